@@ -1,0 +1,1 @@
+"""An overlay that carries live channels from origins to edges over cheap, delay-bounded trees."""

@@ -1,0 +1,1 @@
+"""The `relaytree` command: one module per subcommand."""

@@ -1,0 +1,1 @@
+"""The replicated epoch log. Entries are opaque bytes."""

@@ -1,0 +1,1 @@
+"""The planner replica and frontend processes."""

@@ -1,0 +1,1 @@
+"""Data types and file formats that every process shares. Imports no other package of relaytree."""

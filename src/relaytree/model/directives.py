@@ -1,0 +1,20 @@
+"""Operator decisions. They are saved with each epoch, so they survive a change of leader."""
+
+import msgspec
+
+
+class AudienceEvent(msgspec.Struct, frozen=True):
+    """An expected audience, for which capacity is reserved from shortly before `start_time_s` to `end_time_s`."""
+
+    name: str
+    channel: int
+    edges: tuple[int, ...]
+    viewer_count: int
+    start_time_s: float  # Unix time.
+    end_time_s: float
+
+
+class Directives(msgspec.Struct, frozen=True):
+    drained_nodes: frozenset[int] = frozenset()  # They relay nothing, and still serve their own viewers.
+    drained_trunks: frozenset[tuple[int, int]] = frozenset()  # (source_site, target_site)
+    events: tuple[AudienceEvent, ...] = ()

@@ -1,0 +1,158 @@
+"""One node's part of a plan: its wire format and its lookups. Nodes use this module, so it imports no numpy.
+
+A site has a table of *local trees*. Each is a row with one entry per node of the site: the node's parent, `INGRESS`
+or `NO_NODE`. A *route* belongs to a (site, channel) pair and selects a local tree and a source node for each of two
+planes, primary and backup. A node whose entry is `INGRESS` has the route's source as its parent.
+"""
+
+import struct
+import zlib
+from array import array
+from typing import NamedTuple
+
+import msgspec
+
+from relaytree.model.refusal import Refusal
+from relaytree.model.sizing import Envelope, compute_declared_envelope
+from relaytree.model.topology import Channel, Node
+
+NO_NODE = 0xFFFF  # Also the tree index of a plane that has no route.
+INGRESS = 0xFFFE
+PRIMARY_TREE, PRIMARY_SOURCE, BACKUP_TREE, BACKUP_SOURCE = range(4)
+ROUTE_FIELD_COUNT = 4
+LINK_FORMAT = struct.Struct("<HHIIIff")
+
+
+class Link(NamedTuple):
+    """One overlay link; `join_limit_kbps <= limit_kbps <= reserved_kbps`."""
+
+    source: int
+    target: int
+    reserved_kbps: int  # Billed, and never exceeded. 0 in an update deletes the link.
+    limit_kbps: int  # The sender admits a repair or a planned move up to this requirement. 0: the link is closing.
+    join_limit_kbps: int  # The sender admits a cold join up to this requirement.
+    queue_delay_ms: float  # The parameter of compute_required_kbps.
+    hop_delay_ms: float  # Predicted propagation, scheduling and queueing delay.
+
+
+class OriginStart(msgspec.Struct, frozen=True, array_like=True):
+    """The process with this `incarnation` numbers its frames from `epoch << 32`."""
+
+    incarnation: int
+    epoch: int
+
+
+class SiteUpdate(msgspec.Struct, frozen=True, array_like=True):
+    """Changed routes of one site. All arrays are little-endian uint16."""
+
+    channels: bytes | None  # None: `routes` has every channel.
+    routes: bytes
+    local_trees: bytes | None  # The whole table, or None if it is unchanged.
+
+
+class Directory(msgspec.Struct, frozen=True):
+    nodes: tuple[Node, ...]
+    channels: tuple[Channel, ...]
+
+
+def encode_directory(directory: Directory) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode(directory))
+
+
+class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
+    """A saved epoch as one node receives it: changes since `base_epoch`, or a snapshot if that is None."""
+
+    epoch: int
+    epoch_hash: str
+    base_epoch: int | None
+    directory: bytes | None = None  # From encode_directory; omitted if the node has the current one.
+    site: SiteUpdate | None = None
+    links: bytes = b""  # LINK_FORMAT rows whose source or target is the node.
+    envelopes: dict[int, Envelope] = {}
+    refusals: dict[int, Refusal | None] = {}  # By channel; None withdraws a refusal.
+    origin_start: OriginStart | None = None  # Origins only; omitted if unchanged.
+
+
+class NodePlan:
+    """The adopted epoch of the node called `name`. Valid after the first `apply_update`."""
+
+    def __init__(self, name: str) -> None:
+        self.name = name
+        self.epoch: int | None = None
+        self.epoch_hash = ""
+        self.index = NO_NODE
+        self.directory = Directory((), ())
+        self.channel_indexes: dict[str, int] = {}
+        self.outgoing_links: dict[int, Link] = {}  # By target.
+        self.incoming_links: dict[int, Link] = {}  # By source.
+        self.refusals: dict[int, Refusal] = {}
+        self.origin_start: OriginStart | None = None
+        self._envelopes: dict[int, Envelope] = {}
+        self._routes = array("H")
+        self._local_parents = array("H")  # This node's column of the local trees.
+        self._site_position = self._site_node_count = 0
+
+    def can_apply(self, update: NodeUpdate) -> bool:
+        if update.base_epoch is None:
+            return self.epoch is None or update.epoch > self.epoch
+        return update.base_epoch == self.epoch
+
+    def apply_update(self, update: NodeUpdate) -> None:
+        """Adopt `update`, for which `can_apply` must hold."""
+        if update.directory is not None:
+            self._load_directory(update.directory)
+        if update.base_epoch is None:
+            self.outgoing_links, self.incoming_links, self.refusals, self._envelopes = {}, {}, {}, {}
+        if update.site is not None:
+            self._apply_site_update(update.site)
+        for link in map(Link._make, LINK_FORMAT.iter_unpack(update.links)):
+            is_outgoing = link.source == self.index
+            links, peer = (self.outgoing_links, link.target) if is_outgoing else (self.incoming_links, link.source)
+            if link.reserved_kbps:
+                links[peer] = link
+            else:
+                links.pop(peer, None)
+        for channel, refusal in update.refusals.items():
+            if refusal is None:
+                self.refusals.pop(channel, None)
+            else:
+                self.refusals[channel] = refusal
+        self._envelopes.update(update.envelopes)
+        self.origin_start = update.origin_start or self.origin_start
+        self.epoch, self.epoch_hash = update.epoch, update.epoch_hash
+
+    def get_parents(self, channel: int) -> tuple[int, int]:
+        """Return the primary and the backup parent; either may be `NO_NODE`, and they may be equal."""
+        offset = channel * ROUTE_FIELD_COUNT
+        primary_tree, primary_source, backup_tree, backup_source = self._routes[offset : offset + ROUTE_FIELD_COUNT]
+        return self._get_parent(primary_tree, primary_source), self._get_parent(backup_tree, backup_source)
+
+    def get_envelope(self, channel: int) -> Envelope:
+        return self._envelopes.get(channel) or compute_declared_envelope(self.directory.channels[channel])
+
+    def _get_parent(self, tree: int, source: int) -> int:
+        if tree == NO_NODE:
+            return NO_NODE
+        parent = self._local_parents[tree]
+        return source if parent == INGRESS else parent
+
+    def _load_directory(self, encoded_directory: bytes) -> None:
+        self.directory = msgspec.msgpack.decode(zlib.decompress(encoded_directory), type=Directory)
+        nodes = self.directory.nodes
+        self.index = {node.name: index for index, node in enumerate(nodes)}[self.name]
+        site_nodes = [index for index, node in enumerate(nodes) if node.site == nodes[self.index].site]
+        self._site_position, self._site_node_count = site_nodes.index(self.index), len(site_nodes)
+        self.channel_indexes = {
+            channel.name: index for index, channel in enumerate(self.directory.channels) if not channel.is_removed
+        }
+
+    def _apply_site_update(self, update: SiteUpdate) -> None:
+        if update.local_trees is not None:
+            self._local_parents = array("H", update.local_trees)[self._site_position :: self._site_node_count]
+        if update.channels is None:
+            self._routes = array("H", update.routes)
+            return
+        # One route is one 64-bit word.
+        routes = memoryview(self._routes).cast("B").cast("Q")
+        for channel, route in zip(array("H", update.channels), array("Q", update.routes), strict=True):
+            routes[channel] = route

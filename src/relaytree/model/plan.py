@@ -1,0 +1,74 @@
+"""The plan of a whole cluster. `node_plan` defines routes, local trees and links."""
+
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.directives import Directives
+from relaytree.model.node_plan import INGRESS, NO_NODE, ROUTE_FIELD_COUNT, Link, OriginStart
+from relaytree.model.sizing import Envelope
+from relaytree.model.topology import Topology
+
+# A table is a structured array that is sorted by its first two fields, which are its key.
+Table = NDArray[Any]
+LINK_DTYPE = np.dtype(list(zip(Link._fields, ["<u2", "<u2", "<u4", "<u4", "<u4", "<f4", "<f4"], strict=True)))
+REFUSAL_DTYPE = np.dtype(
+    [
+        ("edge", "<u2"),
+        ("channel", "<u2"),
+        ("resource", "u1"),  # A refusal.Resource.
+        ("resource_index", "<u4"),
+        ("required", "<f4"),
+        ("available", "<f4"),
+    ]
+)
+
+
+@dataclass(frozen=True, eq=False)
+class Plan:
+    """The content of one epoch. Its arrays are never modified, so successive plans may share them."""
+
+    epoch: int
+    topology: Topology
+    routes: NDArray[np.uint16]  # [site, channel, ROUTE_FIELD_COUNT]
+    local_trees: tuple[NDArray[np.uint16], ...]  # By site: [tree, position of the node in the site]
+    links: Table  # LINK_DTYPE; every row has reserved_kbps > 0.
+    refusals: Table  # REFUSAL_DTYPE
+    envelopes: dict[int, Envelope] = field(default_factory=dict)  # Replace declared envelopes; never deleted.
+    origin_starts: dict[int, OriginStart] = field(default_factory=dict)
+    lost_nodes: frozenset[int] = frozenset()
+    lost_trunks: frozenset[tuple[int, int]] = frozenset()  # (source_site, target_site)
+    directives: Directives = field(default_factory=Directives)
+    # Opaque to all but the planning package: what a new leader requires to continue from this plan without churn.
+    planner_state: bytes = b""
+
+
+def create_empty_plan(topology: Topology) -> Plan:
+    """Return epoch 0, which has no route and no link and is never saved."""
+    return Plan(
+        epoch=0,
+        topology=topology,
+        routes=np.full((len(topology.sites), len(topology.channels), ROUTE_FIELD_COUNT), NO_NODE, np.uint16),
+        local_trees=tuple(np.empty((0, len(nodes)), np.uint16) for nodes in topology.group_nodes_by_site()),
+        links=np.empty(0, LINK_DTYPE),
+        refusals=np.empty(0, REFUSAL_DTYPE),
+    )
+
+
+def compute_table_keys(table: Table) -> NDArray[np.uint32]:
+    first_field, second_field = (table.dtype.names or ())[:2]
+    keys: NDArray[np.uint32] = table[first_field].astype(np.uint32) << 16 | table[second_field]
+    return keys
+
+
+def compute_parents(plan: Plan, channels: NDArray[Any], is_backup: bool = False) -> NDArray[np.uint16]:
+    """Return the matrix [position in `channels`, node] of parents in one plane, as `NodePlan.get_parents` finds them."""
+    parents = np.full((len(channels), len(plan.topology.nodes)), NO_NODE, np.uint16)
+    for site, nodes in enumerate(plan.topology.group_nodes_by_site()):
+        trees, sources = plan.routes[site, channels, 2 * is_backup : 2 * is_backup + 2].T
+        rows = np.flatnonzero(trees != NO_NODE)
+        entries = plan.local_trees[site][trees[rows]]
+        parents[np.ix_(rows, np.array(nodes, np.intp))] = np.where(entries == INGRESS, sources[rows, None], entries)
+    return parents

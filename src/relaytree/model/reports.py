@@ -1,0 +1,35 @@
+"""What nodes tell the planner."""
+
+import msgspec
+
+from relaytree.model.sizing import Envelope
+
+
+class NodeReport(msgspec.Struct, omit_defaults=True, tag=True):
+    """A node's state at the time it held `epoch`. Only `viewer_counts` is incremental; the rest is the whole state."""
+
+    node: int
+    incarnation: int
+    epoch: int
+    # True: channels that `viewer_counts` omits have no viewers. False: they are unchanged.
+    is_snapshot: bool = False
+    # Includes viewers that wait for admission; 0 ends the demand.
+    viewer_counts: dict[int, int] = {}
+    # Channels whose viewers have no upstream subscription, because no parent admitted one.
+    blocked_channels: list[int] = []
+    # Channels that the node receives from a node other than its primary parent.
+    detoured_channels: list[int] = []
+    # By target: the rate of each outgoing link whose admitted load requires more than its limit_kbps. The node
+    # promises that, until a later epoch raises a limit, no link exceeds the larger of its limit and this value.
+    excess_kbps: dict[int, int] = {}
+    # Sources of incoming links with reserved_kbps > limit_kbps to which the node has no connection.
+    closed_sources: list[int] = []
+    # Sources that the node requires and that are silent or refuse connections.
+    suspected_sources: list[int] = []
+    # By source: the measured delay of each incoming link that is slower than its hop_delay_ms.
+    slow_sources_ms: dict[int, float] = {}
+    # Origins only: envelopes that the measured streams require, where they differ from the plan's.
+    requested_envelopes: dict[int, Envelope] = {}
+    # The node received SIGTERM and asks to be relieved of its children.
+    is_draining: bool = False
+    child_subscription_count: int = 0

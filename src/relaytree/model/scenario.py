@@ -1,0 +1,41 @@
+"""A topology with its demand and faults."""
+
+from dataclasses import dataclass
+from typing import Any, Literal
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.topology import Topology
+
+DEMAND_DTYPE = np.dtype([("time_s", "f8"), ("channel", "i4"), ("edge", "i4"), ("viewers", "i4")])
+
+FaultAction = Literal["kill", "kill_wipe", "kill_rollback", "pause", "isolate", "cut"]
+
+
+class Fault(msgspec.Struct, frozen=True):
+    time_s: float
+    action: FaultAction
+    target: str  # As in faults.csv, such as "node:chicago-001".
+    duration_s: float | None  # None: never undone.
+
+
+@dataclass(frozen=True, eq=False)
+class Scenario:
+    topology: Topology
+    demand: NDArray[Any]  # DEMAND_DTYPE, sorted by time_s; `edge` is a node index.
+    faults: tuple[Fault, ...] = ()
+
+    @property
+    def duration_s(self) -> float:
+        """The time of the last demand row or of the end of the last fault."""
+        fault_end_times_s = [fault.time_s + (fault.duration_s or 0) for fault in self.faults]
+        return float(max([0.0, *self.demand["time_s"][-1:], *fault_end_times_s]))
+
+    def get_demand_at(self, time_s: float) -> NDArray[Any]:
+        """Return the latest row of each (channel, edge) pair that has viewers at `time_s`, sorted by pair."""
+        rows = self.demand[: np.searchsorted(self.demand["time_s"], time_s, side="right")][::-1]
+        keys = rows["channel"].astype(np.int64) * len(self.topology.nodes) + rows["edge"]
+        latest_rows: NDArray[Any] = rows[np.unique(keys, return_index=True)[1]]
+        return latest_rows[latest_rows["viewers"] > 0]

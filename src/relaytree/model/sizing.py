@@ -1,0 +1,61 @@
+"""Link sizing. The planner reserves, and a node admits, by these functions.
+
+The load of a link is the element-wise sum of its channels' loads, so adding or removing a channel takes constant time.
+`compute_required_kbps` uses only scalar arithmetic, because the planner compiles it with numba.
+"""
+
+import math
+
+import msgspec
+
+from relaytree.model.topology import Channel
+
+# A reservation of R bit/s permits R / 8 * (T + BURST_DURATION_S) + BURST_SIZE_BYTES bytes in any T seconds.
+BURST_DURATION_S = 0.05
+BURST_SIZE_BYTES = 65536
+# Reserved for each frame's link header, and on each link for its handshake, heartbeats and grants.
+FRAME_OVERHEAD_BYTES = 48
+HEARTBEAT_KBPS = 8
+# Spare rate that drains a backlog after jitter, and covers an encoder's clock error.
+RATE_MARGIN = 1.005
+
+_KBIT_PER_BYTE = 0.008
+_BURST_SIZE_KBIT = BURST_SIZE_BYTES * _KBIT_PER_BYTE
+_BURST_PERIOD_S = 2.0
+_LOG_OVERFLOW_PROBABILITY = math.log(100)
+
+Load = tuple[float, float, float]  # Rate in kbit/s, burst in kbit, and the square of the burst.
+
+
+class Envelope(msgspec.Struct, frozen=True, gc=False, array_like=True):
+    """A channel sends at most `rate_kbps * 125 * T + burst_bytes` bytes in any T seconds, link headers included."""
+
+    rate_kbps: float
+    burst_bytes: float
+
+
+def compute_declared_envelope(channel: Channel) -> Envelope:
+    """Return the envelope of a periodic stream with the parameters of `channel`."""
+    return Envelope(
+        rate_kbps=channel.bitrate_kbps + channel.fps * FRAME_OVERHEAD_BYTES * _KBIT_PER_BYTE,
+        burst_bytes=max(channel.keyframe_size_bytes, channel.frame_size_bytes) + FRAME_OVERHEAD_BYTES,
+    )
+
+
+def compute_channel_load(envelope: Envelope) -> Load:
+    burst_kbit = envelope.burst_bytes * _KBIT_PER_BYTE
+    return envelope.rate_kbps, burst_kbit, burst_kbit * burst_kbit
+
+
+def compute_required_kbps(rate_kbps: float, burst_kbit: float, squared_burst: float, queue_delay_ms: float) -> float:
+    """Return the reservation at which a link with this summed `Load` queues for at most `queue_delay_ms`."""
+    window_s = BURST_DURATION_S + queue_delay_ms / 1000
+    simultaneous_kbps = (burst_kbit - _BURST_SIZE_KBIT) / window_s
+    # With independent phases the backlog is a Brownian bridge. It exceeds x = R * window_s + burst size with
+    # probability exp(-2 x (x + (R - rate_kbps) * period) / squared_burst), which is a quadratic equation in x.
+    slope = _BURST_PERIOD_S / window_s
+    offset_kbit = slope * _BURST_SIZE_KBIT + rate_kbps * _BURST_PERIOD_S
+    discriminant = offset_kbit * offset_kbit + 2 * (1 + slope) * _LOG_OVERFLOW_PROBABILITY * max(squared_burst, 0.0)
+    backlog_kbit = (offset_kbit + math.sqrt(discriminant)) / (2 * (1 + slope))
+    independent_kbps = (backlog_kbit - _BURST_SIZE_KBIT) / window_s
+    return max(rate_kbps * RATE_MARGIN, min(simultaneous_kbps, independent_kbps)) + HEARTBEAT_KBPS

@@ -1,0 +1,81 @@
+"""Sites, nodes, trunks and channels.
+
+Sites, nodes and channels are identified by their index in `Topology`. Indexes never change during a cluster's life:
+additions are appended, and a removed node or channel keeps its index with `is_removed` set.
+"""
+
+from typing import Literal
+
+import msgspec
+
+DEFAULT_DELAY_BOUND_MS = 400.0
+# Node and channel indexes are stored in 16 bits, and the highest values are sentinels.
+MAX_NODE_COUNT = 65_000
+MAX_CHANNEL_COUNT = 65_000
+MAX_SITE_COUNT = 1_000
+
+NodeRole = Literal["origin", "edge"]
+
+
+class Site(msgspec.Struct, frozen=True, gc=False):
+    name: str
+    local_delay_ms: float
+    local_price_per_mbps: float
+    latitude: float | None = None
+    longitude: float | None = None
+
+
+class Node(msgspec.Struct, frozen=True, gc=False):
+    name: str
+    site: int
+    role: NodeRole
+    egress_mbps: float
+    address: str | None = None  # The host:port to which children connect.
+    is_removed: bool = False
+
+
+class Trunk(msgspec.Struct, frozen=True, gc=False):
+    source_site: int
+    target_site: int
+    delay_ms: float
+    price_per_mbps: float
+    capacity_mbps: float
+
+
+class Channel(msgspec.Struct, frozen=True, gc=False):
+    name: str
+    origin: int
+    bitrate_kbps: float
+    fps: float
+    keyframe_interval_s: float
+    keyframe_ratio: float
+    delay_bound_ms: float = DEFAULT_DELAY_BOUND_MS
+    is_removed: bool = False
+
+    @property
+    def frames_per_keyframe(self) -> int:
+        return max(1, round(self.fps * self.keyframe_interval_s))
+
+    @property
+    def frame_size_bytes(self) -> float:
+        """The payload size of a frame that is not a keyframe."""
+        mean_size_bytes = self.bitrate_kbps * 125 / self.fps
+        return mean_size_bytes * self.frames_per_keyframe / (self.frames_per_keyframe - 1 + self.keyframe_ratio)
+
+    @property
+    def keyframe_size_bytes(self) -> float:
+        return self.frame_size_bytes * self.keyframe_ratio
+
+
+class Topology(msgspec.Struct, frozen=True):
+    sites: tuple[Site, ...]
+    nodes: tuple[Node, ...]
+    trunks: tuple[Trunk, ...]
+    channels: tuple[Channel, ...]
+
+    def group_nodes_by_site(self) -> list[list[int]]:
+        """Return each site's node indexes in ascending order, which is the column order of its local trees."""
+        site_nodes: list[list[int]] = [[] for _ in self.sites]
+        for index, node in enumerate(self.nodes):
+            site_nodes[node.site].append(index)
+        return site_nodes

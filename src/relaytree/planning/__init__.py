@@ -1,0 +1,1 @@
+"""Pure planning: forecast, trees, placement, reservations and transitions."""

@@ -1,0 +1,1 @@
+"""What every server process needs: configuration, TLS, message framing, HTTP access control and logs."""
