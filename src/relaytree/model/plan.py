@@ -64,7 +64,7 @@ def compute_table_keys(table: Table) -> NDArray[np.uint32]:
 
 
 def compute_parents(plan: Plan, channels: NDArray[Any], is_backup: bool = False) -> NDArray[np.uint16]:
-    """Return the matrix [position in `channels`, node] of parents in one plane, as `NodePlan.get_parents` finds them."""
+    """Return the matrix [position in `channels`, node] of parents in one plane; see `NodePlan.get_parents`."""
     parents = np.full((len(channels), len(plan.topology.nodes)), NO_NODE, np.uint16)
     for site, nodes in enumerate(plan.topology.group_nodes_by_site()):
         trees, sources = plan.routes[site, channels, 2 * is_backup : 2 * is_backup + 2].T
