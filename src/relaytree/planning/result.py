@@ -1,0 +1,31 @@
+"""What the planner returns for each epoch."""
+
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.plan import Plan
+
+# The columns of PlanResult.link_components_kbps. Each row sums to the link's reserved_kbps.
+RESERVATION_COMPONENTS = ("traffic", "burst", "protection", "join", "overlap")
+
+
+class PlanStatistics(msgspec.Struct, frozen=True):
+    is_full: bool  # A full plan, as opposed to an incremental one.
+    causes: tuple[str, ...]  # Why the epoch was planned, such as "interval", "blocked" or "release".
+    pair_count: int  # (channel, edge) pairs with viewers.
+    refused_pair_count: int
+    unprotected_pair_count: int  # Served pairs that the failure of one other edge can interrupt until a repair epoch.
+    branch_count: int
+    trunk_branch_count: int
+    moved_branch_count: int  # Branches that carry frames and whose primary parent changed.
+    moved_trunk_branch_count: int
+
+
+@dataclass(frozen=True, eq=False)
+class PlanResult:
+    plan: Plan
+    statistics: PlanStatistics
+    link_components_kbps: NDArray[np.float32]  # [row of plan.links, RESERVATION_COMPONENTS]
