@@ -1,0 +1,178 @@
+"""Publish and subscribe from Python.
+
+async with Client(publish_token) as client:
+    await client.publish(origin_url, "channel-1", generate_frames())
+
+async with Client(view_token) as client:
+    async for record in client.follow([edge_url, other_edge_url], "channel-1", start_at_keyframe=True):
+        ...
+"""
+
+import asyncio
+import itertools
+import ssl
+from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Sequence
+from contextlib import asynccontextmanager
+from typing import NamedTuple, Self
+from urllib.parse import quote
+
+import aiohttp
+import msgspec
+
+from relaytree.model.records import KEYFRAME_FLAG, GapPayload, Record, RecordKind, RecordParser, encode_record
+from relaytree.model.refusal import Refusal
+
+# An edge answers within 2 s and sends a record at least every 2 s, so a longer silence means that it has failed.
+DEFAULT_SILENCE_TIMEOUT_S = 2.5
+_RETRY_INTERVAL_S = 0.2
+
+
+class RequestError(Exception):
+    """The node answered with an HTTP error."""
+
+    def __init__(self, status: int, refusal: Refusal) -> None:
+        super().__init__(f"HTTP {status} {refusal.reason}: {refusal.message}")
+        self.status, self.refusal = status, refusal
+
+
+class Frame(NamedTuple):
+    payload: bytes
+    is_keyframe: bool = False
+
+
+def decode_gap(record: Record) -> GapPayload:
+    return msgspec.json.decode(record.payload, type=GapPayload)
+
+
+def decode_end(record: Record) -> Refusal:
+    return msgspec.json.decode(record.payload, type=Refusal)
+
+
+class Subscription:
+    """An open stream. Iteration yields records of every kind, and stops when the edge closes the stream."""
+
+    def __init__(self, session: aiohttp.ClientSession, edge_url: str, response: aiohttp.ClientResponse) -> None:
+        self.id = response.headers["Subscription-Id"]
+        self._session, self._edge_url, self._response = session, edge_url, response
+        self._parser = RecordParser()
+
+    async def read_records(self) -> list[Record]:
+        """Return all records that have arrived, waiting for at least one; an empty list at the end of the stream."""
+        while chunk := await self._response.content.readany():
+            if records := self._parser.parse_chunk(chunk):
+                return records
+        return []
+
+    async def __aiter__(self) -> AsyncIterator[Record]:
+        while records := await self.read_records():
+            for record in records:
+                yield record
+
+    async def set_viewer_count(self, viewer_count: int) -> None:
+        url = f"{self._edge_url}/v1/subscriptions/{self.id}"
+        async with self._session.patch(url, json={"viewers": viewer_count}) as response:
+            await _raise_for_error(response)
+            await response.read()
+
+
+class Client:
+    """A connection pool with one token. Network failures raise `aiohttp.ClientError` or `TimeoutError`."""
+
+    def __init__(
+        self,
+        token: str,
+        ssl_context: ssl.SSLContext | None = None,
+        silence_timeout_s: float | None = DEFAULT_SILENCE_TIMEOUT_S,
+    ) -> None:
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, ssl=ssl_context or True),
+            headers={"Authorization": f"Bearer {token}"},
+            timeout=aiohttp.ClientTimeout(sock_connect=silence_timeout_s, sock_read=silence_timeout_s),
+        )
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def publish(self, origin_url: str, channel: str, frames: AsyncIterable[Frame]) -> None:
+        """Send each frame as `frames` yields it. Raise `RequestError` if the origin rejects or replaces the stream."""
+        body = (
+            encode_record(RecordKind.FRAME, frame.payload, KEYFRAME_FLAG if frame.is_keyframe else 0)
+            async for frame in frames
+        )
+        timeout = aiohttp.ClientTimeout(sock_connect=self._session.timeout.sock_connect)
+        async with self._session.put(_get_frames_url(origin_url, channel), data=body, timeout=timeout) as response:
+            await _raise_for_error(response)
+
+    @asynccontextmanager
+    async def subscribe(
+        self,
+        edge_url: str,
+        channel: str,
+        *,
+        viewer_count: int = 1,
+        after: int | None = None,
+        start_at_keyframe: bool = False,
+    ) -> AsyncIterator[Subscription]:
+        """Open one stream. Raise `RequestError` if the edge refuses it."""
+        parameters = {"viewers": str(viewer_count)}
+        if after is not None:
+            parameters["after"] = str(after)
+        elif start_at_keyframe:
+            parameters["start"] = "keyframe"
+        async with self._session.get(_get_frames_url(edge_url, channel), params=parameters) as response:
+            await _raise_for_error(response)
+            yield Subscription(self._session, edge_url, response)
+
+    async def follow(
+        self,
+        edge_urls: Sequence[str],
+        channel: str,
+        *,
+        viewer_count: int = 1,
+        after: int | None = None,
+        start_at_keyframe: bool = False,
+    ) -> AsyncGenerator[Record, None]:
+        """Yield frame and gap records without end, each sequence number once and in order.
+
+        After an end record, a refusal or a network failure, resume at the next of `edge_urls`.
+        Raise `RequestError` only for errors that a retry cannot correct, such as an unknown channel or token.
+        """
+        for edge_url in itertools.cycle(edge_urls):
+            try:
+                async with self.subscribe(
+                    edge_url, channel, viewer_count=viewer_count, after=after, start_at_keyframe=start_at_keyframe
+                ) as subscription:
+                    async for record in subscription:
+                        if record.kind == RecordKind.FRAME:
+                            after = record.sequence
+                            yield record
+                        elif record.kind == RecordKind.GAP:
+                            after = decode_gap(record).last_sequence
+                            yield record
+            except RequestError as error:
+                if error.status not in (429, 503):
+                    raise
+            except (aiohttp.ClientError, TimeoutError):
+                pass
+            await asyncio.sleep(_RETRY_INTERVAL_S)
+
+
+def _get_frames_url(node_url: str, channel: str) -> str:
+    return f"{node_url}/v1/channels/{quote(channel, safe='')}/frames"
+
+
+async def _raise_for_error(response: aiohttp.ClientResponse) -> None:
+    if response.ok:
+        return
+    body = await response.read()
+    try:
+        refusal = msgspec.json.decode(body, type=Refusal)
+    except msgspec.DecodeError:  # A proxy answered.
+        refusal = Refusal("http_error", body[:200].decode(errors="replace"))
+    raise RequestError(response.status, refusal)

@@ -1,0 +1,246 @@
+"""The HTTP server of nodes, planners and frontends: token roles, JSON errors, limits and probes."""
+
+import asyncio
+import hmac
+import logging
+import resource
+import ssl
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable, Mapping
+from dataclasses import dataclass
+from typing import Literal, TypeVar
+
+import msgspec
+from aiohttp import hdrs, web
+from aiohttp.http_exceptions import HttpProcessingError
+
+from relaytree.model.errors import InputError, OperationError
+from relaytree.model.refusal import Refusal
+from relaytree.runtime.metrics import Metrics
+
+Role = Literal["admin", "publish", "view"]
+Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+
+MAX_INTEGER_PARAMETER = (1 << 64) - 1
+# Descriptors that HTTP connections leave free for overlay links, control connections and files.
+_RESERVED_DESCRIPTOR_COUNT = 512
+_LISTEN_BACKLOG = 4096
+_SHUTDOWN_TIMEOUT_S = 0.25
+
+_Body = TypeVar("_Body")
+
+
+@dataclass(frozen=True)
+class HttpLimits:
+    max_connection_count: int = 16_384
+    # Each role, requests without a valid token, and the probes have separate token buckets of this rate and size, so
+    # that no class of clients can exhaust the budget of another.
+    requests_per_s: float = 2_000
+    request_burst_count: int = 20_000
+    max_body_size_bytes: int = 1 << 20  # Streamed bodies are limited per frame instead.
+    idle_timeout_s: float = 120
+
+
+class HttpError(Exception):
+    """Raised by a handler to answer with `status` and the body `{"reason": ..., "message": ...}`."""
+
+    def __init__(self, status: int, reason: str, message: str) -> None:
+        super().__init__(f"HTTP {status} {reason}: {message}")
+        self.status, self.reason, self.message = status, reason, message
+
+
+def create_json_response(value: object, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")
+
+
+async def read_json_body(request: web.Request, body_type: type[_Body]) -> _Body:
+    try:
+        return msgspec.json.decode(await request.read(), type=body_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InputError(f"invalid JSON body: {error}") from error
+
+
+def parse_integer(name: str, text: str, minimum: int = 0, maximum: int = MAX_INTEGER_PARAMETER) -> int:
+    """Return the value of the decimal request parameter `name`."""
+    if text.isascii() and text.isdigit() and len(text) <= 20 and minimum <= int(text) <= maximum:
+        return int(text)
+    raise InputError(f"{name}={text[:40]!r}; expected an integer from {minimum} to {maximum}")
+
+
+class HttpServer:
+    """Add routes, then `start`. A handler is cancelled when its client disconnects.
+
+    A handler may raise `HttpError`, `InputError` (400) or `OperationError` (503).
+    `get_unready_reason` returns None while the process can serve requests.
+    """
+
+    def __init__(
+        self,
+        tokens: Mapping[str, str],
+        get_unready_reason: Callable[[], Refusal | None],
+        limits: HttpLimits = HttpLimits(),
+    ) -> None:
+        self.metrics = Metrics()
+        self._tokens = {role: token.encode() for role, token in tokens.items()}
+        self._get_unready_reason = get_unready_reason
+        self._limits = limits
+        self._rate_limiters = {name: _RateLimiter(limits) for name in (*tokens, "unauthenticated", "public")}
+        self._error_counts: Counter[str] = Counter()
+        self._application = web.Application(
+            middlewares=[web.middleware(lambda request, handler: self._convert_errors(request, handler))],
+            client_max_size=limits.max_body_size_bytes,
+        )
+        self._runner = web.AppRunner(
+            self._application,
+            access_log=None,  # A request target can contain a token.
+            logger=_create_server_logger(),
+            handler_cancellation=True,
+            auto_decompress=False,
+            keepalive_timeout=limits.idle_timeout_s,
+            shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
+        )
+        self._listener: asyncio.Server | None = None
+        self.add_route("GET", "/healthz", None, self._get_health)
+        self.add_route("GET", "/readyz", None, self._get_readiness)
+        self.add_route("GET", "/metrics", None, self._get_metrics)
+        self.metrics.add_gauge("http_connections", "Open HTTP connections.", self._count_connections)
+        self.metrics.add_labeled_counter("http_errors", "HTTP error responses.", "reason", lambda: self._error_counts)
+
+    def add_route(self, method: str, path: str, role: Role | None, handler: Handler) -> None:
+        """Serve `path` to the holders of the token of `role`, or to everybody if `role` is None."""
+
+        async def authorize_and_handle(request: web.Request) -> web.StreamResponse:
+            self._authorize(request, role)
+            return await handler(request)
+
+        self._application.router.add_route(method, path, authorize_and_handle)
+
+    async def start(self, address: str, ssl_context: ssl.SSLContext | None = None) -> int:
+        """Listen on `address` (host:port) and return the port."""
+        descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+        resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+        max_connection_count = min(self._limits.max_connection_count, descriptor_limit - _RESERVED_DESCRIPTOR_COUNT)
+        await self._runner.setup()
+        create_handler = self._runner.server
+        assert create_handler is not None
+
+        def create_protocol() -> asyncio.BaseProtocol:
+            if self._count_connections() < max_connection_count:
+                return create_handler()
+            self._error_counts["connection_limit"] += 1
+            return _RejectedConnection(max_connection_count)
+
+        host, _, port = address.rpartition(":")
+        try:
+            self._listener = await asyncio.get_running_loop().create_server(
+                create_protocol, host.strip("[]"), int(port), ssl=ssl_context, backlog=_LISTEN_BACKLOG
+            )
+        except OSError as error:
+            raise OperationError(f"cannot listen for HTTP on {address}: {error.strerror}") from error
+        return int(self._listener.sockets[0].getsockname()[1])
+
+    async def close(self) -> None:
+        if self._listener is not None:
+            self._listener.close()
+        await self._runner.cleanup()
+
+    def _count_connections(self) -> int:
+        return len(self._runner.server.connections) if self._runner.server else 0
+
+    def _authorize(self, request: web.Request, required_role: Role | None) -> None:
+        if required_role is None:
+            self._rate_limiters["public"].count_request()
+            return
+        role = self._find_role(request)
+        self._rate_limiters[role or "unauthenticated"].count_request()
+        if role is None:
+            raise HttpError(401, "unauthorized", f"the token is missing or unknown; expected the {required_role} token")
+        if role != required_role:
+            raise HttpError(403, "forbidden", f"the token has the role {role}; expected the {required_role} token")
+
+    def _find_role(self, request: web.Request) -> str | None:
+        scheme, _, credentials = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
+        token = credentials.strip() if scheme.lower() == "bearer" else request.query.get("token", "")
+        encoded_token = token.encode(errors="replace")
+        for role, expected_token in self._tokens.items():
+            if hmac.compare_digest(encoded_token, expected_token):
+                return role
+        return None
+
+    async def _convert_errors(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        headers: dict[str, str] = {}
+        try:
+            return await handler(request)
+        except HttpError as error:
+            status, reason, message = error.status, error.reason, error.message
+        except (InputError, web.RequestPayloadError, HttpProcessingError) as error:
+            status, reason, message = 400, "bad_request", str(error)
+        except OperationError as error:
+            status, reason, message = 503, "unavailable", str(error)
+        except web.HTTPError as error:
+            status, reason = error.status, error.reason.lower().replace(" ", "_")
+            message = f"{request.method} {request.path[:200]}: {error.text}"
+            headers = {name: error.headers[name] for name in (hdrs.ALLOW,) if name in error.headers}
+        self._error_counts[reason] += 1
+        response = create_json_response(Refusal(reason, message), status)
+        response.headers.update(headers)
+        if status == 401:
+            response.headers[hdrs.WWW_AUTHENTICATE] = "Bearer"
+        elif status in (429, 503):
+            response.headers[hdrs.RETRY_AFTER] = "1"
+        if not request.content.is_eof():
+            response.force_close()
+        return response
+
+    async def _get_health(self, request: web.Request) -> web.Response:
+        return create_json_response({"status": "alive"})
+
+    async def _get_readiness(self, request: web.Request) -> web.Response:
+        refusal = self._get_unready_reason()
+        return create_json_response({"status": "ready"}) if refusal is None else create_json_response(refusal, 503)
+
+    async def _get_metrics(self, request: web.Request) -> web.Response:
+        headers = {hdrs.CONTENT_TYPE: "text/plain; version=0.0.4; charset=utf-8"}
+        return web.Response(body=self.metrics.render_text(), headers=headers)
+
+
+class _RateLimiter:
+    def __init__(self, limits: HttpLimits) -> None:
+        self._rate, self._capacity = limits.requests_per_s, limits.request_burst_count
+        self._available_count = float(self._capacity)
+        self._update_time_s = time.monotonic()
+
+    def count_request(self) -> None:
+        now_s = time.monotonic()
+        self._available_count = min(self._capacity, self._available_count + (now_s - self._update_time_s) * self._rate)
+        self._update_time_s = now_s
+        if self._available_count < 1:
+            limit = f"{self._rate:g} requests per second after a burst of {self._capacity}"
+            raise HttpError(429, "rate_limit", f"the request rate exceeds {limit}")
+        self._available_count -= 1
+
+
+class _RejectedConnection(asyncio.Protocol):
+    """Answers 503 without parsing the request."""
+
+    def __init__(self, max_connection_count: int) -> None:
+        self._refusal = Refusal("connection_limit", f"all {max_connection_count} HTTP connections are in use")
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        body = msgspec.json.encode(self._refusal)
+        head = b"HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nConnection: close\r\n"
+        transport.write(head + b"Content-Length: %d\r\n\r\n%b" % (len(body), body))  # type: ignore[attr-defined]
+        # Closing with the request unread would reset the connection and could discard the response.
+        asyncio.get_running_loop().call_later(0.05, transport.close)
+
+
+def _is_loggable(record: logging.LogRecord) -> bool:
+    """Drop reports of malformed requests: they quote the request line or a header, which can contain a token."""
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError | web.RequestPayloadError))
+
+
+def _create_server_logger() -> logging.Logger:
+    logger = logging.getLogger(__name__)
+    logger.addFilter(_is_loggable)
+    return logger

@@ -1,0 +1,59 @@
+"""Prometheus metrics that are read from the process's state at scrape time, so that the hot path pays nothing."""
+
+from collections.abc import Callable, Iterator, Mapping
+
+from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+METRIC_PREFIX = "relaytree_"
+
+_FamilyType = type[CounterMetricFamily] | type[GaugeMetricFamily]
+
+
+class Metrics(Collector):
+    """The metrics of one process. Names get `METRIC_PREFIX`, and counters also the suffix `_total`.
+
+    Register ordinary prometheus_client instruments, such as histograms, with `registry`.
+    """
+
+    def __init__(self) -> None:
+        self._family_factories: list[Callable[[], Metric]] = []
+        self.registry = CollectorRegistry()
+        self.registry.register(self)
+        ProcessCollector(registry=self.registry)
+
+    def add_gauge(self, name: str, description: str, get_value: Callable[[], float]) -> None:
+        self._family_factories.append(lambda: GaugeMetricFamily(METRIC_PREFIX + name, description, get_value()))
+
+    def add_counter(self, name: str, description: str, get_value: Callable[[], float]) -> None:
+        self._family_factories.append(lambda: CounterMetricFamily(METRIC_PREFIX + name, description, get_value()))
+
+    def add_labeled_gauge(
+        self, name: str, description: str, label: str, get_values: Callable[[], Mapping[str, float]]
+    ) -> None:
+        """Add one series for each key of `get_values()`. The number of keys must be small and bounded."""
+        self._family_factories.append(lambda: _create_family(GaugeMetricFamily, name, description, label, get_values()))
+
+    def add_labeled_counter(
+        self, name: str, description: str, label: str, get_values: Callable[[], Mapping[str, float]]
+    ) -> None:
+        """Add one series for each key of `get_values()`. The number of keys must be small and bounded."""
+        self._family_factories.append(
+            lambda: _create_family(CounterMetricFamily, name, description, label, get_values())
+        )
+
+    def collect(self) -> Iterator[Metric]:
+        return (create_family() for create_family in self._family_factories)
+
+    def render_text(self) -> bytes:
+        return generate_latest(self.registry)
+
+
+def _create_family(
+    family_type: _FamilyType, name: str, description: str, label: str, values: Mapping[str, float]
+) -> Metric:
+    family = family_type(METRIC_PREFIX + name, description, labels=[label])
+    for label_value, value in values.items():
+        family.add_metric([label_value], value)
+    return family
