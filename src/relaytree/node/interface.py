@@ -1,0 +1,156 @@
+"""What the HTTP API and the control connection call in the data plane, and the callbacks that they implement.
+
+Everything runs on the node's event loop, and no method blocks. Channels and nodes are indexes of `NodePlan.directory`.
+No callback runs inside `watch_channel`, `unwatch_channel` or `request_replay`, and a callback may call any method.
+"""
+
+from collections.abc import Callable, Mapping
+from typing import Protocol
+
+import msgspec
+
+from relaytree.model.node_plan import NodePlan, NodeUpdate
+from relaytree.model.refusal import Refusal
+from relaytree.model.reports import NodeReport
+from relaytree.model.sizing import Envelope
+
+# A *frame* is an immutable link message. From this offset it is a complete record of the frames API, so
+# `memoryview(frame)[RECORD_OFFSET:]` can be written to a viewer unchanged.
+RECORD_OFFSET = 11
+# A frame stays in the replay buffer for at least this long, unless its channel far exceeds its envelope.
+REPLAY_DURATION_S = 3.0
+# An origin sends a keepalive on a channel that has had no frame for this long.
+KEEPALIVE_INTERVAL_S = 0.25
+
+
+class ChannelListener(Protocol):
+    """Receives one channel for all of the node's viewers."""
+
+    def handle_grant(self, live_sequence: int, has_publisher: bool) -> None:
+        """The node receives the channel: every frame above `live_sequence` follows, unless a failure loses it.
+
+        Called after `watch_channel`, before any frame or keepalive, and again after each repair.
+        """
+
+    def handle_frame(self, sequence: int, frame: bytes) -> None:
+        """Take a frame that is new to the node. Replayed frames arrive after frames with higher sequence numbers."""
+
+    def handle_keepalive(self, last_sequence: int, has_publisher: bool) -> None:
+        """The path from the origin works, and the channel has no frame above `last_sequence`."""
+
+    def handle_replay_limit(self, first_sequence: int) -> None:
+        """Frames below `first_sequence` that are not in the replay buffer now will not arrive."""
+
+    def handle_refusal(self, refusal: Refusal) -> None:
+        """No parent provides the channel. This is not final: the node retries until `unwatch_channel`."""
+
+
+class ChannelStatus(msgspec.Struct):
+    parents: list[str]
+    children: list[str]
+    viewer_count: int
+    last_sequence: int
+    delay_ms: float  # Predicted, from the origin.
+
+
+class LinkStatus(msgspec.Struct):
+    target: str
+    reserved_mbps: float
+    sent_bytes: int
+    rate_mbps: float  # The shaper's rate.
+    required_mbps: float  # The requirement of the admitted channels.
+    queued_bytes: int
+    is_connected: bool
+
+
+class NodeCounters(msgspec.Struct):
+    """Totals since the start of the process."""
+
+    received_bytes: int = 0
+    duplicate_frame_count: int = 0
+    replayed_frame_count: int = 0
+    excess_frame_count: int = 0  # Published above the channel's envelope.
+    granted_subscription_count: int = 0
+    refused_subscription_count: int = 0
+    repair_count: int = 0
+    switchover_count: int = 0
+    link_failure_count: int = 0
+
+
+class NodeStatus(msgspec.Struct):
+    """The data plane's part of `GET /v1/status`."""
+
+    name: str
+    epoch: int | None
+    epoch_hash: str
+    is_draining: bool
+    channels: dict[str, ChannelStatus]
+    links: list[LinkStatus]
+    counters: NodeCounters
+
+
+class DataPlane(Protocol):
+    @property
+    def plan(self) -> NodePlan:
+        """The adopted epoch; read-only for callers. `plan.epoch` is None until the first `apply_update`."""
+
+    @property
+    def incarnation(self) -> int:
+        """The random identifier of this process."""
+
+    def is_ready(self) -> bool:
+        """Return whether the node has an epoch and, on an origin, an `origin_start` that names this process."""
+
+    def get_status(self) -> NodeStatus: ...
+
+    # Viewers. These methods require `is_ready`.
+
+    def watch_channel(self, channel: int, listener: ChannelListener) -> None:
+        """Start to receive `channel`. A channel has at most one listener."""
+
+    def unwatch_channel(self, channel: int) -> None:
+        """Remove the listener and set the viewer count to 0. The branch is released if no child requires it."""
+
+    def set_viewer_count(self, channel: int, viewer_count: int) -> None:
+        """Set the demand that is reported for a watched channel, including viewers that wait for admission."""
+
+    def get_buffered_frames(self, channel: int) -> Mapping[int, bytes]:
+        """Return the replay buffer of a watched channel by sequence number: a live view, unordered and with holes."""
+
+    def get_keyframe_sequence(self, channel: int) -> int | None:
+        """Return the latest keyframe of a granted channel. It may be buffered only upstream; see `request_replay`."""
+
+    def request_replay(self, channel: int, after_sequence: int) -> None:
+        """Fetch the frames above `after_sequence` that precede the grant, at low priority and in ascending order.
+
+        May be called before the grant. Frames that a failure interrupts are fetched without this call.
+        """
+
+    # Publishers. These methods require `is_ready` and a channel whose origin is this node.
+
+    def set_publisher_state(self, channel: int, has_publisher: bool) -> None: ...
+
+    def publish_frame(
+        self, channel: int, payload: bytes | memoryview, flags: int, origin_time_us: int
+    ) -> int | Refusal:
+        """Number and forward a frame; return its sequence number.
+
+        A frame above `plan.get_envelope(channel)` travels at low priority on every link, so it delays no other channel.
+        """
+
+    def request_envelope(self, channel: int, envelope: Envelope | None) -> None:
+        """Set the entry of `NodeReport.requested_envelopes`; None removes it."""
+
+    # Control connection.
+
+    def apply_update(self, update: NodeUpdate) -> None:
+        """Adopt a saved epoch, for which `plan.can_apply` must hold, and log `epoch_adopted`."""
+
+    def create_report(self, is_snapshot: bool) -> NodeReport:
+        """Return the state, with the viewer counts that changed since the previous call. Requires an epoch."""
+
+    def set_report_callback(self, callback: Callable[[], None]) -> None:
+        """Call `callback` when a report should be sent before the next periodic one.
+
+        It may be called many times in a row and inside any method, so it should only schedule the report.
+        """
