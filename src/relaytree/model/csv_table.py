@@ -1,0 +1,176 @@
+"""A CSV file as typed columns. Every error names the file, line, column and cause."""
+
+import csv
+import io
+import itertools
+import math
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any, NoReturn
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.csv
+from numpy.typing import NDArray
+
+from relaytree.model.errors import InputError
+
+MAX_FILE_SIZE_BYTES = 1 << 30  # After decompression.
+MAX_NAME_LENGTH = 100
+_HEADER_SEARCH_LINE_COUNT = 20
+_NUMBER_PATTERN = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
+_AMBIGUOUS_NUMBER_PATTERN = r"^[1-9]\d{0,2}[.,]\d{3}$"
+
+
+class CsvTable:
+    """The non-empty rows below the header of `path`, with surrounding spaces removed from each value."""
+
+    def __init__(self, path: Path, required_columns: Sequence[str], optional_columns: Sequence[str] = ()) -> None:
+        self.path = path
+        self._content = _read_content(path)
+        self._header_line, self._delimiter, self._header = self._find_header(required_columns)
+        for column in (*required_columns, *optional_columns):
+            if self._header.count(column) > 1:
+                raise InputError(f"{path}:{self._header_line}: column {column!r} occurs more than once in the header")
+        self._rows = self._parse_rows()
+        self.row_count: int = self._rows.num_rows
+
+    def get_texts(self, column: str) -> list[str]:
+        texts: list[str] = self._get_column(column).to_pylist()
+        return texts
+
+    def get_unique_names(self, column: str) -> list[str]:
+        names = self.get_texts(column)
+        self.require(column, [bool(name) for name in names], "expected a name")
+        self.require(column, [len(name) <= MAX_NAME_LENGTH for name in names], f"over {MAX_NAME_LENGTH} characters")
+        self.require(column, [name.isprintable() for name in names], "contains a control or invisible character")
+        self.require_unique(column, names, "duplicate name")
+        return names
+
+    def get_indexes(self, column: str, names: Sequence[str], description: str) -> NDArray[np.int32]:
+        """Return each value's index in `names`. `description` says in an error what the names are."""
+        indexes = pc.index_in(self._get_column(column), value_set=pa.array(names, pa.string()))
+        self.require(column, pc.is_valid(indexes), f"expected {description}")
+        return np.asarray(indexes, np.int32)
+
+    def get_numbers(
+        self, column: str, minimum: float, maximum: float, default: float | None = None
+    ) -> NDArray[np.float64]:
+        """Return the values of `column`. Without a `default`, an empty value is an error."""
+        texts = self._get_column(column)
+        if self._delimiter != ",":
+            # Spreadsheets that separate fields by semicolons or tabs may also write decimal commas.
+            if maximum >= 1000:
+                is_ambiguous = pc.match_substring_regex(texts, _AMBIGUOUS_NUMBER_PATTERN)
+                cause = "ambiguous separator; write thousands without one, or append 0 to a decimal fraction"
+                self.require(column, pc.invert(is_ambiguous), cause)
+            texts = pc.replace_substring(texts, ",", ".")
+        is_default = np.asarray(pc.equal(texts, "")) & (default is not None)
+        is_number = pc.match_substring_regex(texts, _NUMBER_PATTERN)
+        self.require(column, np.asarray(is_number) | is_default, "expected a number such as 1234.5")
+        numbers = np.asarray(pc.cast(pc.if_else(is_number, texts, "nan"), pa.float64()))
+        is_in_range = (numbers >= minimum) & (numbers <= maximum)
+        self.require(column, is_in_range | is_default, f"expected a number from {minimum:.10g} to {maximum:.10g}")
+        return numbers if default is None else np.where(is_default, default, numbers)
+
+    def get_optional_numbers(self, column: str, minimum: float, maximum: float) -> list[float | None]:
+        numbers = self.get_numbers(column, minimum, maximum, math.nan).tolist()
+        return [None if math.isnan(number) else number for number in numbers]
+
+    def require(self, column: str, is_valid: Any, cause: str) -> None:
+        """Raise InputError for the first row whose element of `is_valid` is false."""
+        invalid_rows = np.flatnonzero(~np.asarray(is_valid, bool))
+        if len(invalid_rows):
+            self._raise_error(int(invalid_rows[0]), column, cause)
+
+    def require_unique(self, column: str, keys: Sequence[object], cause: str) -> None:
+        first_rows: dict[object, int] = {}
+        for row, key in enumerate(keys):
+            if first_rows.setdefault(key, row) != row:
+                self._raise_error(row, column, f"{cause}, first on line {self._find_line(first_rows[key])}")
+
+    def require_row_count(self, minimum: int, maximum: int) -> None:
+        if not minimum <= self.row_count <= maximum:
+            raise InputError(f"{self.path}: has {self.row_count} rows; expected {minimum} to {maximum}")
+
+    def _raise_error(self, row: int, column: str, cause: str) -> NoReturn:
+        value = self._get_column(column)[row].as_py()[: 2 * MAX_NAME_LENGTH]
+        raise InputError(f"{self.path}:{self._find_line(row)}: column {column!r} has value {value!r}: {cause}")
+
+    def _get_column(self, column: str) -> Any:
+        if column not in self._header:
+            return pa.repeat("", self.row_count)
+        return self._rows.column(self._header.index(column))
+
+    def _open_text(self) -> io.TextIOWrapper:
+        return io.TextIOWrapper(io.BytesIO(self._content), encoding="utf-8-sig", newline="")
+
+    def _find_header(self, required_columns: Sequence[str]) -> tuple[int, str, list[str]]:
+        """Return the line number, delimiter and column names of the line that has the most `required_columns`."""
+        lines = list(itertools.islice(self._open_text(), _HEADER_SEARCH_LINE_COUNT)) or [""]
+        candidates = [
+            (line_number, delimiter, [name.strip(' "\t\r\n').lower() for name in line.split(delimiter)])
+            for line_number, line in enumerate(lines, 1)
+            for delimiter in ",;\t"
+        ]
+        line_number, delimiter, header = max(candidates, key=lambda item: len({*required_columns} & {*item[2]}))
+        for column in required_columns:
+            if column not in header:
+                expected = ", ".join(required_columns)
+                raise InputError(f"{self.path}:{line_number}: column {column!r} is missing; expected {expected}")
+        _, names = next(self._iterate_rows(line_number - 1, delimiter))
+        return line_number, delimiter, [name.strip().lower() for name in names]
+
+    def _parse_rows(self) -> Any:
+        names = [str(index) for index in range(len(self._header))]
+        try:
+            table = pyarrow.csv.read_csv(
+                pa.py_buffer(self._content + b"\n"),
+                pyarrow.csv.ReadOptions(skip_rows=self._header_line - 1, column_names=names),
+                pyarrow.csv.ParseOptions(
+                    delimiter=self._delimiter,
+                    newlines_in_values=b'"' in self._content,
+                    invalid_row_handler=lambda row: "error" if row.text.strip(" \t,;") else "skip",
+                ),
+                pyarrow.csv.ConvertOptions(column_types=dict.fromkeys(names, pa.string())),
+            ).slice(1)
+        except pa.ArrowInvalid as error:
+            for line_number, fields in self._iterate_rows(self._header_line, self._delimiter):
+                if len(fields) != len(names):
+                    cause = f"has {len(fields)} fields; expected {len(names)}: {', '.join(self._header)}"
+                    raise InputError(f"{self.path}:{line_number}: {cause}") from error
+            raise InputError(f"{self.path}: {error}") from error
+        columns = [pc.utf8_trim_whitespace(column) for column in table.columns]
+        is_used = np.any([np.asarray(pc.not_equal(column, "")) for column in columns], axis=0)
+        return pa.table(columns, names=names).filter(is_used)
+
+    def _find_line(self, row: int) -> int:
+        return next(itertools.islice(self._iterate_rows(self._header_line, self._delimiter), row, None))[0]
+
+    def _iterate_rows(self, skipped_line_count: int, delimiter: str) -> Iterator[tuple[int, list[str]]]:
+        """Yield the line number and fields of each non-empty row. pyarrow does not report line numbers."""
+        reader = csv.reader(itertools.islice(self._open_text(), skipped_line_count, None), delimiter=delimiter)
+        try:
+            for fields in reader:
+                if any(field.strip() for field in fields):
+                    yield skipped_line_count + reader.line_num, fields
+        except csv.Error as error:
+            raise InputError(f"{self.path}:{skipped_line_count + reader.line_num}: {error}") from error
+
+
+def _read_content(path: Path) -> bytes:
+    """Return the decompressed content of `path`, which is valid UTF-8."""
+    try:
+        with pa.input_stream(path) as stream:
+            content: bytes = stream.read(MAX_FILE_SIZE_BYTES + 1)
+    except OSError as error:
+        raise InputError(f"{path}: cannot be read: {error}") from error
+    if len(content) > MAX_FILE_SIZE_BYTES:
+        raise InputError(f"{path}: is larger than the limit of {MAX_FILE_SIZE_BYTES} bytes")
+    try:
+        content.decode()
+    except UnicodeDecodeError as error:
+        line_number = content.count(b"\n", 0, error.start) + 1
+        raise InputError(f"{path}:{line_number}: is not UTF-8 text; save the file as CSV UTF-8") from error
+    return content

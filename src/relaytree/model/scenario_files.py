@@ -1,0 +1,240 @@
+"""Scenario directories; docs/scenarios.md defines the format."""
+
+import csv
+import math
+import re
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Any, get_args
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+from numpy.typing import NDArray
+
+from relaytree.model.csv_table import CsvTable
+from relaytree.model.errors import InputError
+from relaytree.model.records import MAX_FRAME_SIZE_BYTES
+from relaytree.model.scenario import DEMAND_DTYPE, Fault, FaultAction, Scenario
+from relaytree.model.topology import (
+    DEFAULT_DELAY_BOUND_MS,
+    MAX_CHANNEL_COUNT,
+    MAX_NODE_COUNT,
+    MAX_SITE_COUNT,
+    Channel,
+    Node,
+    NodeRole,
+    Site,
+    Topology,
+    Trunk,
+)
+
+# The required and the optional columns of each file.
+_COLUMNS = {
+    "sites": (("site", "local_delay_ms", "local_price_per_mbps"), ("latitude", "longitude")),
+    "nodes": (("node", "site", "role", "egress_mbps"), ("address",)),
+    "trunks": (("source_site", "target_site", "delay_ms", "price_per_mbps", "capacity_mbps"), ()),
+    "channels": (
+        ("channel", "origin", "bitrate_kbps", "fps", "keyframe_interval_s", "keyframe_ratio"),
+        ("delay_bound_ms",),
+    ),
+    "demand": (("time_s", "channel", "edge", "viewers"), ()),
+    "faults": (("time_s", "action", "target"), ("duration_s",)),
+}
+_MAX_DELAY_MS = 60_000
+_MAX_PRICE = 1e9
+_MAX_CAPACITY_MBPS = 1e12
+_MAX_BITRATE_KBPS = 1_000_000
+_MAX_TIME_S = 1e7
+_MAX_VIEWER_COUNT = 1_000_000_000
+_MAX_FAULT_COUNT = 100_000
+_ADDRESS_PATTERN = re.compile(r"[\w.-]+:(\d{1,5})")
+_SYMBOLIC_FAULT_TARGETS = ("planner:leader", "planner:follower", "planner:all", "relay:busiest")
+_SITE_DESCRIPTION = "a site of sites.csv"
+
+
+def read_scenario(directory: Path) -> Scenario:
+    topology = read_topology(directory)
+    faults = _read_faults(_open_table(directory, "faults"), topology) if _find_files(directory, "faults") else ()
+    return Scenario(topology, _read_demand(_open_table(directory, "demand"), topology), faults)
+
+
+def read_topology(directory: Path) -> Topology:
+    sites = _read_sites(_open_table(directory, "sites"))
+    site_names = [site.name for site in sites]
+    nodes = _read_nodes(_open_table(directory, "nodes"), site_names)
+    trunks = _read_trunks(_open_table(directory, "trunks"), site_names)
+    return Topology(sites, nodes, trunks, _read_channels(_open_table(directory, "channels"), nodes))
+
+
+def write_scenario(scenario: Scenario, directory: Path) -> None:
+    """Write `scenario` without its removed nodes and channels, replacing the scenario files of `directory`."""
+    sites, nodes, channels = scenario.topology.sites, scenario.topology.nodes, scenario.topology.channels
+    rows: dict[str, Iterable[Sequence[object]]] = {
+        "sites": [(s.name, s.local_delay_ms, s.local_price_per_mbps, s.latitude, s.longitude) for s in sites],
+        "nodes": [(n.name, sites[n.site].name, n.role, n.egress_mbps, n.address) for n in nodes if not n.is_removed],
+        "trunks": [
+            (sites[t.source_site].name, sites[t.target_site].name, t.delay_ms, t.price_per_mbps, t.capacity_mbps)
+            for t in scenario.topology.trunks
+        ],
+        "channels": [
+            (
+                *(c.name, nodes[c.origin].name),
+                *(c.bitrate_kbps, c.fps, c.keyframe_interval_s, c.keyframe_ratio, c.delay_bound_ms),
+            )
+            for c in channels
+            if not c.is_removed
+        ],
+    }
+    if scenario.faults:
+        rows["faults"] = [(fault.time_s, fault.action, fault.target, fault.duration_s) for fault in scenario.faults]
+    directory.mkdir(parents=True, exist_ok=True)
+    for name in _COLUMNS:
+        for path in _find_files(directory, name):
+            path.unlink()
+    for name, file_rows in rows.items():
+        with (directory / f"{name}.csv").open("w", newline="", encoding="utf-8") as output_file:
+            header = [column for columns in _COLUMNS[name] for column in columns]
+            csv.writer(output_file, lineterminator="\n").writerows([header, *file_rows])
+    demand = {column: np.ascontiguousarray(scenario.demand[column]) for column in _COLUMNS["demand"][0]}
+    demand["channel"] = pa.array([channel.name for channel in channels], pa.string()).take(demand["channel"])
+    demand["edge"] = pa.array([node.name for node in nodes]).take(demand["edge"])
+    with pa.output_stream(directory / "demand.csv.gz") as stream:
+        pyarrow.csv.write_csv(pa.table(demand), stream)
+
+
+def _find_files(directory: Path, name: str) -> list[Path]:
+    return [path for path in (directory / f"{name}.csv", directory / f"{name}.csv.gz") if path.exists()]
+
+
+def _open_table(directory: Path, name: str) -> CsvTable:
+    paths = _find_files(directory, name)
+    if len(paths) != 1:
+        raise InputError(f"{directory}: expected either {name}.csv or {name}.csv.gz; found {len(paths)} such files")
+    return CsvTable(paths[0], *_COLUMNS[name])
+
+
+def _read_sites(table: CsvTable) -> tuple[Site, ...]:
+    table.require_row_count(1, MAX_SITE_COUNT)
+    return tuple(
+        map(
+            Site,
+            table.get_unique_names("site"),
+            table.get_numbers("local_delay_ms", 0, _MAX_DELAY_MS).tolist(),
+            table.get_numbers("local_price_per_mbps", 0, _MAX_PRICE).tolist(),
+            table.get_optional_numbers("latitude", -90, 90),
+            table.get_optional_numbers("longitude", -180, 180),
+        )
+    )
+
+
+def _read_nodes(table: CsvTable, site_names: list[str]) -> tuple[Node, ...]:
+    table.require_row_count(1, MAX_NODE_COUNT)
+    roles = get_args(NodeRole)
+    addresses = table.get_texts("address")
+    table.require("address", [not text or _is_address(text) for text in addresses], "expected host:port")
+    table.require_unique("address", [text or row for row, text in enumerate(addresses)], "duplicate address")
+    return tuple(
+        map(
+            Node,
+            table.get_unique_names("node"),
+            table.get_indexes("site", site_names, _SITE_DESCRIPTION).tolist(),
+            [roles[index] for index in table.get_indexes("role", roles, "'origin' or 'edge'")],
+            table.get_numbers("egress_mbps", 0, _MAX_CAPACITY_MBPS).tolist(),
+            [text or None for text in addresses],
+        )
+    )
+
+
+def _is_address(text: str) -> bool:
+    match = _ADDRESS_PATTERN.fullmatch(text)
+    return match is not None and 0 < int(match[1]) < 65536
+
+
+def _read_trunks(table: CsvTable, site_names: list[str]) -> tuple[Trunk, ...]:
+    sources = table.get_indexes("source_site", site_names, _SITE_DESCRIPTION)
+    targets = table.get_indexes("target_site", site_names, _SITE_DESCRIPTION)
+    table.require("target_site", sources != targets, "expected a site other than source_site")
+    table.require_unique("target_site", (sources * len(site_names) + targets).tolist(), "duplicate trunk")
+    return tuple(
+        map(
+            Trunk,
+            sources.tolist(),
+            targets.tolist(),
+            table.get_numbers("delay_ms", 0, _MAX_DELAY_MS).tolist(),
+            table.get_numbers("price_per_mbps", 0, _MAX_PRICE).tolist(),
+            table.get_numbers("capacity_mbps", 0, _MAX_CAPACITY_MBPS).tolist(),
+        )
+    )
+
+
+def _read_channels(table: CsvTable, nodes: Sequence[Node]) -> tuple[Channel, ...]:
+    table.require_row_count(0, MAX_CHANNEL_COUNT)
+    channels = tuple(
+        map(
+            Channel,
+            table.get_unique_names("channel"),
+            _get_node_indexes(table, "origin", nodes).tolist(),
+            table.get_numbers("bitrate_kbps", 0.001, _MAX_BITRATE_KBPS).tolist(),
+            table.get_numbers("fps", 0.1, 999).tolist(),
+            table.get_numbers("keyframe_interval_s", 0.001, 600).tolist(),
+            table.get_numbers("keyframe_ratio", 1, 999).tolist(),
+            table.get_numbers("delay_bound_ms", 0.001, _MAX_DELAY_MS, DEFAULT_DELAY_BOUND_MS).tolist(),
+        )
+    )
+    is_within_limit = [math.ceil(channel.keyframe_size_bytes) <= MAX_FRAME_SIZE_BYTES for channel in channels]
+    table.require("bitrate_kbps", is_within_limit, f"gives keyframes above the limit of {MAX_FRAME_SIZE_BYTES} bytes")
+    return channels
+
+
+def _get_node_indexes(table: CsvTable, role: NodeRole, nodes: Sequence[Node]) -> NDArray[np.int32]:
+    """Return the nodes that the column called `role` names, all of which must have that role."""
+    indexes = table.get_indexes(role, [node.name for node in nodes], "a node of nodes.csv")
+    table.require(role, np.array([node.role == role for node in nodes])[indexes], f"expected a node with role {role!r}")
+    return indexes
+
+
+def _read_demand(table: CsvTable, topology: Topology) -> NDArray[Any]:
+    demand = np.empty(table.row_count, DEMAND_DTYPE)
+    demand["time_s"] = table.get_numbers("time_s", 0, _MAX_TIME_S)
+    is_sorted = np.diff(demand["time_s"], prepend=0) >= 0
+    table.require("time_s", is_sorted, "earlier than the previous row; sort the file by time_s")
+    channel_names = [channel.name for channel in topology.channels]
+    demand["channel"] = table.get_indexes("channel", channel_names, "a channel of channels.csv")
+    demand["edge"] = _get_node_indexes(table, "edge", topology.nodes)
+    viewer_counts = table.get_numbers("viewers", 0, _MAX_VIEWER_COUNT)
+    table.require("viewers", viewer_counts % 1 == 0, "expected an integer")
+    demand["viewers"] = viewer_counts
+    return demand
+
+
+def _read_faults(table: CsvTable, topology: Topology) -> tuple[Fault, ...]:
+    table.require_row_count(0, _MAX_FAULT_COUNT)
+    action_names = get_args(FaultAction)
+    action_indexes = table.get_indexes("action", action_names, f"one of {', '.join(action_names)}")
+    actions = [action_names[index] for index in action_indexes]
+    trunk_targets = {
+        f"trunk:{topology.sites[first].name}/{topology.sites[second].name}"
+        for trunk in topology.trunks
+        for first, second in ((trunk.source_site, trunk.target_site), (trunk.target_site, trunk.source_site))
+    }
+    process_targets = {
+        *_SYMBOLIC_FAULT_TARGETS,
+        *(f"node:{node.name}" for node in topology.nodes),
+        *(f"site:{site.name}" for site in topology.sites),
+    }
+    targets = table.get_texts("target")
+    rows = list(zip(actions, targets, strict=True))
+    table.require(
+        "target",
+        [action != "cut" or target in trunk_targets for action, target in rows],
+        "action 'cut' expects trunk:SITE_A/SITE_B with a trunk of trunks.csv",
+    )
+    table.require(
+        "target",
+        [action == "cut" or target in process_targets for action, target in rows],
+        f"expected node:NAME or site:NAME with a known name, or one of {', '.join(_SYMBOLIC_FAULT_TARGETS)}",
+    )
+    times_s = table.get_numbers("time_s", 0, _MAX_TIME_S).tolist()
+    faults = map(Fault, times_s, actions, targets, table.get_optional_numbers("duration_s", 0, _MAX_TIME_S))
+    return tuple(sorted(faults, key=lambda fault: fault.time_s))

@@ -1,0 +1,1 @@
+"""Generation of the built-in scenarios. Prices, delays, capacities and demand are assumptions."""
