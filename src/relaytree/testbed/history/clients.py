@@ -1,0 +1,57 @@
+"""What the publishers and viewers of one load worker observed, apart from frames."""
+
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+# closed: by the viewer. refused: an HTTP error. ended: an `end` record. lost: the connection failed or was cut short.
+RequestOutcome = Literal["closed", "refused", "ended", "lost"]
+
+
+class GapRecord(msgspec.Struct, frozen=True, gc=False):
+    time_s: float
+    frame_count: int  # The frames that the request had received before this marker.
+    first_sequence: int
+    last_sequence: int
+    reason: str
+
+
+class ViewerRequest(msgspec.Struct, omit_defaults=True, gc=False):
+    """One GET of a channel's frames."""
+
+    number: int
+    channel: int
+    edge: int
+    start_time_s: float
+    after_sequence: int | None = None
+    is_retry: bool = False  # The same viewer's previous request was refused, ended or lost.
+    status: int | None = None
+    end_time_s: float = 0.0
+    outcome: RequestOutcome = "closed"
+    reason: str = ""
+    message: str = ""
+    gaps: list[GapRecord] = []
+    keepalive_times_s: list[float] = []
+    failed_patch_times_s: list[float] = []
+
+
+class PublisherConnection(msgspec.Struct, gc=False):
+    """One PUT of a channel's frames, which carried the frame numbers from `first_frame_number` to the next PUT's."""
+
+    channel: int
+    first_frame_number: int
+    start_time_s: float
+    end_time_s: float = 0.0
+    error: str = ""  # Empty if the publisher closed it at the end of the run.
+
+
+class WorkerHistory(msgspec.Struct):
+    """Written when the worker finishes, so its absence shows that the worker's tables are incomplete."""
+
+    requests: list[ViewerRequest] = []  # Indexed by `number`.
+    publisher_connections: list[PublisherConnection] = []
+
+
+def get_worker_history_path(directory: Path, worker_name: str) -> Path:
+    return directory / "load" / f"{worker_name}.json"

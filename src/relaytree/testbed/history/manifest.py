@@ -1,0 +1,113 @@
+"""The description of a run: its settings, its scenario and the faults as they were applied."""
+
+import shutil
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from relaytree.model.errors import InputError
+from relaytree.model.scenario import FaultAction, Scenario
+from relaytree.model.scenario_files import write_scenario
+from relaytree.model.topology import Channel
+
+FORMAT_VERSION = 1
+_SUBDIRECTORY_NAMES = ("scenario", "events", "load", "links", "lag")
+_T = TypeVar("_T")
+
+
+class LoadSettings(msgspec.Struct, frozen=True):
+    """The defaults play the scenario unchanged. Reducing the load does not change the declared bitrates."""
+
+    frame_rate_scale: float = 1.0
+    frame_size_scale: float = 1.0
+    channel_share: float = 1.0  # The other channels have no publisher and no viewer.
+    has_aligned_keyframes: bool = False
+    warm_up_s: float = 3.0  # The demand of time 0 is requested during this period before time 0.
+    seed: int = 1
+
+    def __post_init__(self) -> None:
+        for name in ("frame_rate_scale", "frame_size_scale", "channel_share"):
+            if not 0 < getattr(self, name) <= 1:
+                raise InputError(f"{name} is {getattr(self, name)}; expected a value above 0 and at most 1")
+        if not self.warm_up_s >= 0:
+            raise InputError(f"warm_up_s is {self.warm_up_s}; expected 0 or more")
+
+    def is_channel_played(self, channel: int) -> bool:
+        """Select `channel_share` of the channels, evenly spaced and beginning with channel 0."""
+        return channel * self.channel_share % 1 < self.channel_share - 1e-9
+
+    def get_frame_period_s(self, channel: Channel) -> float:
+        return 1 / (channel.fps * self.frame_rate_scale)
+
+
+class RunManifest(msgspec.Struct, frozen=True):
+    start_time_s: float  # Time 0 of the scenario.
+    end_time_s: float  # The load stops at this time.
+    planners: tuple[str, ...]  # The names of all planner replicas.
+    load: LoadSettings = LoadSettings()
+    has_link_records: bool = True  # False only if no emulator carried the links.
+    clock_offset_s: float = 0.0  # The largest difference between the clocks of two machines.
+    unexpected_exits: tuple[str, ...] = ()  # A description of each process exit that no fault caused.
+    version: int = FORMAT_VERSION
+
+
+class AppliedFault(msgspec.Struct, frozen=True):
+    action: FaultAction
+    target: str  # As in faults.csv.
+    start_time_s: float  # Taken immediately before the fault was applied.
+    end_time_s: float | None  # Taken immediately after it was undone; None if it never was.
+    nodes: tuple[str, ...] = ()  # The origins and edges to which `target` resolved.
+    planners: tuple[str, ...] = ()  # The planner replicas to which it resolved, also as part of a site.
+    trunk: tuple[str, str] | None = None  # The two site names of a cut.
+
+
+def create_run_directory(directory: Path, scenario: Scenario) -> None:
+    """Store `scenario` in `directory`, and delete the history of an earlier run that is there."""
+    is_earlier_run = (directory / "faults.json").exists()
+    for name in _SUBDIRECTORY_NAMES:
+        if is_earlier_run:
+            shutil.rmtree(directory / name, ignore_errors=True)
+        elif (directory / name).exists():
+            raise InputError(f"{directory / name} exists and is not part of a run; choose another output directory")
+    for name in _SUBDIRECTORY_NAMES:
+        (directory / name).mkdir(parents=True)
+    for name in ("run.json", "report.json"):
+        (directory / name).unlink(missing_ok=True)
+    write_applied_faults(directory, [])
+    write_scenario(scenario, directory / "scenario")
+
+
+def get_event_log_path(directory: Path, process_name: str) -> Path:
+    """Return the file to which all incarnations of the process append."""
+    return directory / "events" / f"{process_name}.jsonl"
+
+
+def write_manifest(directory: Path, manifest: RunManifest) -> None:
+    write_json(directory / "run.json", manifest)
+
+
+def read_manifest(directory: Path) -> RunManifest:
+    manifest = read_json(directory / "run.json", RunManifest)
+    if manifest.version != FORMAT_VERSION:
+        raise InputError(f"{directory / 'run.json'}: version is {manifest.version}; expected {FORMAT_VERSION}")
+    return manifest
+
+
+def write_applied_faults(directory: Path, faults: list[AppliedFault]) -> None:
+    write_json(directory / "faults.json", faults)
+
+
+def read_applied_faults(directory: Path) -> list[AppliedFault]:
+    return read_json(directory / "faults.json", list[AppliedFault])
+
+
+def write_json(path: Path, value: object) -> None:
+    path.write_bytes(msgspec.json.format(msgspec.json.encode(value)) + b"\n")
+
+
+def read_json(path: Path, value_type: type[_T]) -> _T:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=value_type)
+    except (OSError, msgspec.DecodeError) as error:
+        raise InputError(f"{path}: {error}") from error
