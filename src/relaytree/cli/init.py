@@ -1,0 +1,66 @@
+"""`relaytree init`: create a cluster's identity and secrets."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from relaytree.model.errors import InputError
+from relaytree.model.topology import Topology
+from relaytree.runtime.config import TOKENS_FILE, Endpoint, join_address, split_address
+from relaytree.runtime.identity import LOOPBACK_HOST, create_cluster_directory
+from relaytree.testbed.builtin_scenarios import load_topology
+
+FIRST_PLANNER_PORT = 7000
+HTTP_PORT_OFFSET = 100
+FRONTEND_PORT_OFFSET = 200
+PLANNER_COUNTS = (3, 5)
+
+
+def command(
+    scenario: Annotated[str, typer.Argument(help="A scenario directory or a built-in name. Demand is not read.")],
+    config_directory: Annotated[Path, typer.Option(help="The directory to create.")],
+    planner: Annotated[
+        list[str] | None,
+        typer.Option(help="[SITE=]HOST:PORT of a replica; give 3 or 5. HTTP uses PORT+100. Default: 3 on loopback."),
+    ] = None,
+    frontend: Annotated[
+        list[str] | None,
+        typer.Option(help="[SITE=]HOST:PORT of a frontend. Default: one beside each replica, at its PORT+200."),
+    ] = None,
+    data_tls: Annotated[bool, typer.Option(help="Encrypt the links between nodes.")] = False,
+    http_tls: Annotated[bool, typer.Option(help="Serve HTTPS instead of HTTP.")] = False,
+) -> None:
+    """Create a cluster's identity, tokens and certificates. Node addresses come from nodes.csv."""
+    topology = load_topology(scenario)
+    planner_values = planner or [f"{LOOPBACK_HOST}:{FIRST_PLANNER_PORT + index}" for index in range(3)]
+    if len(planner_values) not in PLANNER_COUNTS:
+        raise InputError(f"--planner was given {len(planner_values)} times; expected 3 or 5")
+    planners = parse_endpoints("planner", planner_values, topology)
+    frontend_values = frontend or [
+        f"{replica.site}={add_port_offset(replica.address, FRONTEND_PORT_OFFSET)}" for replica in planners
+    ]
+    frontends = parse_endpoints("frontend", frontend_values, topology)
+    cluster = create_cluster_directory(
+        config_directory, topology, planners, frontends, data_tls=data_tls, http_tls=http_tls
+    )
+    print(f"Created cluster {cluster.cluster_id} with {len(topology.nodes)} nodes in {config_directory}")
+    for endpoint in (*planners, *frontends):
+        print(f"  {endpoint.name}: {endpoint.address}, HTTP {endpoint.http_address}")
+    print(f"The tokens are in {config_directory / TOKENS_FILE}")
+
+
+def parse_endpoints(role: str, values: list[str], topology: Topology) -> list[Endpoint]:
+    site_names = {site.name for site in topology.sites}
+    endpoints = []
+    for number, value in enumerate(values, start=1):
+        site, _, address = value.rpartition("=")
+        if site and site not in site_names:
+            raise InputError(f"--{role} {value!r} names site {site!r}, which is not in sites.csv")
+        endpoints.append(Endpoint(f"{role}-{number}", site, address, add_port_offset(address, HTTP_PORT_OFFSET)))
+    return endpoints
+
+
+def add_port_offset(address: str, offset: int) -> str:
+    host, port = split_address(address)
+    return join_address(host, port + offset)

@@ -1,0 +1,123 @@
+"""Reading a cluster's configuration directory, which `identity.create_cluster_directory` writes.
+
+config.json, ca.pem    no secrets; on every machine
+topology.json          the initial topology; on planners
+processes/NAME/        one process's key, certificate and addresses; on its machine only
+operator/              the tokens and the key of the certificate authority; on the operator's machine only
+"""
+
+import hashlib
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal, TypeVar
+from urllib.parse import quote
+
+import msgspec
+
+from relaytree.model.errors import InputError
+from relaytree.model.topology import Topology
+
+CONFIG_FILE = "config.json"
+TOPOLOGY_FILE = "topology.json"
+CA_CERTIFICATE_FILE = "ca.pem"
+CA_KEY_FILE = "operator/ca.key"
+TOKENS_FILE = "operator/tokens.json"
+PROCESS_FILE = "process.json"
+IDENTITY_FILE = "identity.pem"
+
+ProcessRole = Literal["planner", "frontend", "origin", "edge"]
+TokenRole = Literal["admin", "publish", "view"]
+Document = TypeVar("Document")
+
+
+class Endpoint(msgspec.Struct, frozen=True):
+    """A planner or frontend. Both addresses are the host:port at which others reach it."""
+
+    name: str
+    site: str
+    address: str
+    http_address: str
+
+
+class Tokens(msgspec.Struct, frozen=True):
+    admin: str
+    publish: str
+    view: str
+
+
+class ClusterConfig(msgspec.Struct, frozen=True):
+    cluster_id: str
+    planners: list[Endpoint]
+    frontends: list[Endpoint]
+    token_roles: dict[str, TokenRole]  # By `hash_token`, so that no process holds a token.
+    data_tls: bool = False
+    http_tls: bool = False
+    format_version: Literal[1] = 1
+
+    def get_token_role(self, token: str) -> TokenRole | None:
+        return self.token_roles.get(hash_token(token))
+
+
+class ProcessConfig(msgspec.Struct, frozen=True):
+    role: ProcessRole
+    address: str
+    http_address: str
+    link_secret: bytes = b""  # Nodes only: the key that authenticates data links.
+
+
+@dataclass(frozen=True)
+class ProcessOptions:
+    """A process listens on `listen_address` and `http_address`, and binds outgoing connections to `source_host`."""
+
+    config_directory: Path
+    name: str
+    listen_address: str
+    http_address: str
+    source_host: str | None = None
+    event_log_path: Path | None = None
+
+
+def hash_token(token: str) -> str:
+    return hashlib.sha256(token.encode(errors="replace")).hexdigest()
+
+
+def split_address(address: str) -> tuple[str, int]:
+    """Return the host and the port of `host:port` or `[IPv6 address]:port`."""
+    host, _, port = address.rpartition(":")
+    if not host or not port.isdecimal() or int(port) > 65_535:
+        raise InputError(f"address {address!r} is invalid; expected HOST:PORT with a port of at most 65535")
+    return host.strip("[]"), int(port)
+
+
+def join_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def get_process_directory(config_directory: Path, name: str) -> Path:
+    # Dots are escaped too, so that a node called ".." stays inside the directory.
+    return config_directory / "processes" / quote(name, safe="").replace(".", "%2E")
+
+
+def load_config(config_directory: Path) -> ClusterConfig:
+    return read_json_file(config_directory / CONFIG_FILE, ClusterConfig)
+
+
+def load_process_config(config_directory: Path, name: str) -> ProcessConfig:
+    return read_json_file(get_process_directory(config_directory, name) / PROCESS_FILE, ProcessConfig)
+
+
+def load_tokens(config_directory: Path) -> Tokens:
+    return read_json_file(config_directory / TOKENS_FILE, Tokens)
+
+
+def load_initial_topology(config_directory: Path) -> Topology:
+    return read_json_file(config_directory / TOPOLOGY_FILE, Topology)
+
+
+def read_json_file(path: Path, document_type: type[Document]) -> Document:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=document_type)
+    except OSError as error:
+        raise InputError(f"{path}: {error.strerror}; expected a file written by `relaytree init`") from error
+    except msgspec.DecodeError as error:
+        raise InputError(f"{path}: {error}") from error

@@ -1,0 +1,200 @@
+"""Creating a cluster's identity, tokens and certificates. Only operator commands import this module."""
+
+import collections
+import datetime
+import ipaddress
+import os
+import secrets
+from collections.abc import Collection, Mapping, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.kdf.hkdf import HKDF
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from relaytree.model.errors import InputError
+from relaytree.model.topology import Topology
+from relaytree.runtime import config
+from relaytree.runtime.config import ClusterConfig, Endpoint, ProcessConfig, TokenRole, Tokens
+from relaytree.runtime.tls import Identity, format_identity_uri
+
+LOOPBACK_HOST = "127.0.0.1"
+FIRST_NODE_PORT = 10_000
+FIRST_NODE_HTTP_PORT = 8080
+CERTIFICATE_LIFETIME = datetime.timedelta(days=3650)
+CLOCK_SKEW_MARGIN = datetime.timedelta(days=1)
+
+
+class Authority(NamedTuple):
+    key: ec.EllipticCurvePrivateKey
+    certificate: x509.Certificate
+
+
+def create_cluster_directory(
+    directory: Path,
+    topology: Topology,
+    planners: Sequence[Endpoint],
+    frontends: Sequence[Endpoint],
+    *,
+    data_tls: bool = False,
+    http_tls: bool = False,
+    node_http_addresses: Mapping[str, str] | None = None,
+) -> ClusterConfig:
+    """Write the files that `config` describes. Nodes without an address get one on the loopback interface."""
+    if (directory / config.CONFIG_FILE).exists():
+        raise InputError(f"{directory} already holds a cluster's identity; expected a new directory")
+    names = [process.name for processes in (planners, frontends, topology.nodes) for process in processes]
+    if duplicate_names := [name for name, count in collections.Counter(names).items() if count > 1]:
+        raise InputError(f"name {duplicate_names[0]!r} is used twice; planners, frontends and nodes need unique names")
+    tokens = Tokens(*(secrets.token_hex(24) for _ in range(3)))
+    roles: dict[str, TokenRole] = {tokens.admin: "admin", tokens.publish: "publish", tokens.view: "view"}
+    token_roles = {config.hash_token(token): role for token, role in roles.items()}
+    cluster = ClusterConfig(secrets.token_hex(16), list(planners), list(frontends), token_roles, data_tls, http_tls)
+    authority = _create_authority(cluster.cluster_id)
+    topology = assign_node_addresses(topology)
+    write_private_file(directory / config.CA_KEY_FILE, _encode_key(authority.key))
+    write_private_file(directory / config.CA_CERTIFICATE_FILE, _encode_certificate(authority.certificate))
+    write_json_file(directory / config.TOKENS_FILE, tokens)
+    write_json_file(directory / config.TOPOLOGY_FILE, topology)
+    for planner in planners:
+        create_process_directory(
+            directory, planner.name, ProcessConfig("planner", planner.address, planner.http_address)
+        )
+    for frontend in frontends:
+        process = ProcessConfig("frontend", frontend.address, frontend.http_address)
+        create_process_directory(directory, frontend.name, process)
+    create_node_directories(directory, topology, {node.name for node in topology.nodes}, node_http_addresses)
+    # Written last, so that an interrupted call can be repeated.
+    write_json_file(directory / config.CONFIG_FILE, cluster)
+    return cluster
+
+
+def assign_node_addresses(topology: Topology) -> Topology:
+    nodes = tuple(
+        msgspec.structs.replace(node, address=node.address or f"{LOOPBACK_HOST}:{FIRST_NODE_PORT + index}")
+        for index, node in enumerate(topology.nodes)
+    )
+    return msgspec.structs.replace(topology, nodes=nodes)
+
+
+def create_node_directories(
+    directory: Path, topology: Topology, names: Collection[str], http_addresses: Mapping[str, str] | None = None
+) -> None:
+    """Issue the identities of the nodes in `names`. The nodes of one host get consecutive loopback HTTP ports."""
+    authority = _load_authority(directory)
+    link_secret = HKDF(hashes.SHA256(), 32, None, b"relaytree link secret").derive(_encode_key(authority.key))
+    node_counts: collections.Counter[str] = collections.Counter()
+    for node in topology.nodes:
+        assert node.address is not None, f"node {node.name!r} has no address"
+        host = config.split_address(node.address)[0]
+        if node.name in names:
+            default_http_address = f"{LOOPBACK_HOST}:{FIRST_NODE_HTTP_PORT + node_counts[host]}"
+            http_address = (http_addresses or {}).get(node.name, default_http_address)
+            process = ProcessConfig(node.role, node.address, http_address, link_secret)
+            _write_process_directory(directory, authority, node.name, process)
+        node_counts[host] += 1
+
+
+def create_process_directory(directory: Path, name: str, process: ProcessConfig) -> None:
+    _write_process_directory(directory, _load_authority(directory), name, process)
+
+
+def write_json_file(path: Path, document: object) -> None:
+    write_private_file(path, msgspec.json.format(msgspec.json.encode(document)) + b"\n")
+
+
+def write_private_file(path: Path, content: bytes) -> None:
+    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        file.write(content)
+
+
+def _write_process_directory(directory: Path, authority: Authority, name: str, process: ProcessConfig) -> None:
+    hosts = {config.split_address(address)[0] for address in (process.address, process.http_address)}
+    alternative_names = [
+        x509.UniformResourceIdentifier(format_identity_uri(Identity(process.role, name))),
+        *map(_create_host_name, sorted({*hosts, LOOPBACK_HOST, "localhost"})),
+    ]
+    key = ec.generate_private_key(ec.SECP256R1())
+    usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+    certificate = (
+        _create_builder(_create_name(f"relaytree {process.role}"), authority.certificate.subject, key)
+        .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+        .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(authority.key.public_key()), critical=False)
+        .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+        .add_extension(x509.SubjectAlternativeName(alternative_names), critical=False)
+        .sign(authority.key, hashes.SHA256())
+    )
+    process_directory = config.get_process_directory(directory, name)
+    write_private_file(process_directory / config.IDENTITY_FILE, _encode_key(key) + _encode_certificate(certificate))
+    write_json_file(process_directory / config.PROCESS_FILE, process)
+
+
+def _create_authority(cluster_id: str) -> Authority:
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = _create_name(f"relaytree cluster {cluster_id}")
+    key_usage = x509.KeyUsage(
+        digital_signature=False,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        key_cert_sign=True,
+        crl_sign=True,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    certificate = (
+        _create_builder(name, name, key)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(key_usage, critical=True)
+        .sign(key, hashes.SHA256())
+    )
+    return Authority(key, certificate)
+
+
+def _load_authority(directory: Path) -> Authority:
+    try:
+        key = serialization.load_pem_private_key((directory / config.CA_KEY_FILE).read_bytes(), password=None)
+        certificate = x509.load_pem_x509_certificate((directory / config.CA_CERTIFICATE_FILE).read_bytes())
+    except (OSError, ValueError) as error:
+        raise InputError(f"{directory}: cannot load the certificate authority: {error}") from error
+    assert isinstance(key, ec.EllipticCurvePrivateKey), f"{config.CA_KEY_FILE} holds a {type(key).__name__}"
+    return Authority(key, certificate)
+
+
+def _create_builder(subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurvePrivateKey) -> x509.CertificateBuilder:
+    now = datetime.datetime.now(datetime.UTC)
+    return x509.CertificateBuilder(
+        issuer_name=issuer,
+        subject_name=subject,
+        public_key=key.public_key(),
+        serial_number=x509.random_serial_number(),
+        not_valid_before=now - CLOCK_SKEW_MARGIN,
+        not_valid_after=now + CERTIFICATE_LIFETIME,
+    ).add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+
+
+def _create_name(common_name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+
+
+def _create_host_name(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host.encode("idna").decode())
+
+
+def _encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
+    return key.private_bytes(
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+
+
+def _encode_certificate(certificate: x509.Certificate) -> bytes:
+    return certificate.public_bytes(serialization.Encoding.PEM)

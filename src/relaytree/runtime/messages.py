@@ -1,0 +1,201 @@
+"""Management connections: length-prefixed MessagePack messages over mutual TLS.
+
+The client's first message is the name of its protocol, which includes the version, so one listener can serve several
+protocols. Every failure, a malformed or oversized message included, is raised as an `OSError`.
+"""
+
+import asyncio
+import struct
+from collections.abc import Awaitable, Callable, Mapping
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+import msgspec
+import structlog
+
+from relaytree.model.errors import OperationError
+from relaytree.runtime.config import split_address
+from relaytree.runtime.tls import Credentials, Identity, get_peer_identity
+
+LENGTH_PREFIX = struct.Struct("!I")
+HANDSHAKE_TIMEOUT_S = 10.0
+MAX_PROTOCOL_NAME_BYTES = 256
+LISTEN_BACKLOG = 4096
+
+Received = TypeVar("Received")
+ClientMessage = TypeVar("ClientMessage")
+ServerMessage = TypeVar("ServerMessage")
+
+_encoder = msgspec.msgpack.Encoder()
+_protocol_name_decoder = msgspec.msgpack.Decoder(str)
+_logger = structlog.get_logger()
+
+
+class MessageError(ConnectionError):
+    """The peer violated the protocol or has the wrong identity."""
+
+
+@dataclass(frozen=True, eq=False)
+class MessageProtocol(Generic[ClientMessage, ServerMessage]):
+    name: str  # With the version, such as "epoch-log/1".
+    client_roles: frozenset[str]
+    client_decoder: "msgspec.msgpack.Decoder[ClientMessage]"
+    server_decoder: "msgspec.msgpack.Decoder[ServerMessage]"
+    max_client_message_bytes: int
+    max_server_message_bytes: int
+
+
+class MessageConnection(Generic[Received]):
+    def __init__(
+        self,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+        decoder: "msgspec.msgpack.Decoder[Received]",
+        max_received_bytes: int,
+        max_backlog_bytes: int,
+    ) -> None:
+        self.peer: Identity = get_peer_identity(writer.get_extra_info("peercert"))
+        self._reader, self._writer, self._decoder = reader, writer, decoder
+        self._max_received_bytes, self._max_backlog_bytes = max_received_bytes, max_backlog_bytes
+
+    @property
+    def backlog_bytes(self) -> int:
+        """The bytes that were passed to `send` and that the kernel has not accepted."""
+        return 0 if self.is_closed else self._writer.transport.get_write_buffer_size()
+
+    @property
+    def is_closed(self) -> bool:
+        return self._writer.is_closing()
+
+    async def receive(self) -> Received:
+        """Return the next message. Close the connection after an exception or a cancellation."""
+        return await read_message(self._reader, self._decoder, self._max_received_bytes)
+
+    def send(self, message: object) -> None:
+        """Queue `message` without blocking or raising. A peer whose backlog exceeds the bound is disconnected."""
+        self.send_encoded(encode_message(message))
+
+    def send_encoded(self, encoded_message: bytes) -> None:
+        """Like `send`, for a result of `encode_message` that goes to several peers."""
+        if self.backlog_bytes > self._max_backlog_bytes:
+            _logger.warning("peer_too_slow", peer=self.peer.name, backlog_bytes=self.backlog_bytes)
+            self.close()
+        if not self.is_closed:
+            self._writer.write(encoded_message)
+
+    async def drain(self) -> None:
+        await self._writer.drain()
+
+    def close(self) -> None:
+        """Close at once and discard the backlog. A pending `receive` raises."""
+        self._writer.transport.abort()
+
+
+Handler = Callable[[MessageConnection[Any]], Awaitable[None]]
+
+
+class MessageServer:
+    """Runs a handler for each connection, and closes the connection when the handler returns or raises `OSError`."""
+
+    def __init__(self, handlers: Mapping[MessageProtocol[Any, Any], Handler]) -> None:
+        self._handlers = {protocol.name: (protocol, handler) for protocol, handler in handlers.items()}
+        self._writers: set[asyncio.StreamWriter] = set()
+
+    @property
+    def port(self) -> int:
+        return int(self._listener.sockets[0].getsockname()[1])
+
+    async def listen(self, address: str, credentials: Credentials) -> None:
+        try:
+            self._listener = await asyncio.start_server(
+                self._handle_connection,
+                *split_address(address),
+                ssl=credentials.server_context,
+                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
+                backlog=LISTEN_BACKLOG,
+            )
+        except OSError as error:
+            raise OperationError(f"cannot listen on {address}: {error}") from error
+
+    def close(self) -> None:
+        """Stop listening and close every connection."""
+        self._listener.close()
+        for writer in self._writers:
+            writer.transport.abort()
+
+    async def _handle_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        self._writers.add(writer)
+        try:
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+                name = await read_message(reader, _protocol_name_decoder, MAX_PROTOCOL_NAME_BYTES)
+            if name not in self._handlers:
+                raise MessageError(f"protocol {name!r} is unknown; expected one of {sorted(self._handlers)}")
+            protocol, handler = self._handlers[name]
+            connection = MessageConnection(
+                reader,
+                writer,
+                protocol.client_decoder,
+                protocol.max_client_message_bytes,
+                protocol.max_server_message_bytes,
+            )
+            if connection.peer.role not in protocol.client_roles:
+                raise MessageError(f"{connection.peer} may not use protocol {name!r}")
+            await handler(connection)
+        except MessageError as error:
+            _logger.warning("connection_rejected", peer_address=writer.get_extra_info("peername"), error=str(error))
+        except OSError as error:
+            _logger.debug("connection_closed", error=str(error))
+        finally:
+            self._writers.discard(writer)
+            writer.transport.abort()
+
+
+async def serve(
+    address: str, credentials: Credentials, handlers: Mapping[MessageProtocol[Any, Any], Handler]
+) -> MessageServer:
+    server = MessageServer(handlers)
+    await server.listen(address, credentials)
+    return server
+
+
+async def connect(
+    address: str,
+    credentials: Credentials,
+    protocol: MessageProtocol[ClientMessage, ServerMessage],
+    expected_peer: Identity,
+    source_host: str | None = None,
+    timeout_s: float = HANDSHAKE_TIMEOUT_S,
+) -> MessageConnection[ServerMessage]:
+    async with asyncio.timeout(timeout_s):
+        reader, writer = await asyncio.open_connection(
+            *split_address(address),
+            ssl=credentials.client_context,
+            local_addr=(source_host, 0) if source_host else None,
+        )
+    connection = MessageConnection(
+        reader, writer, protocol.server_decoder, protocol.max_server_message_bytes, protocol.max_client_message_bytes
+    )
+    if connection.peer != expected_peer:
+        connection.close()
+        raise MessageError(f"{address} is {connection.peer}; expected {expected_peer}")
+    connection.send(protocol.name)
+    return connection
+
+
+def encode_message(message: object) -> bytes:
+    body = _encoder.encode(message)
+    return LENGTH_PREFIX.pack(len(body)) + body
+
+
+async def read_message(
+    reader: asyncio.StreamReader, decoder: "msgspec.msgpack.Decoder[Received]", max_size_bytes: int
+) -> Received:
+    try:
+        (size_bytes,) = LENGTH_PREFIX.unpack(await reader.readexactly(LENGTH_PREFIX.size))
+        if size_bytes > max_size_bytes:
+            raise MessageError(f"a message has {size_bytes} bytes; expected at most {max_size_bytes}")
+        return decoder.decode(await reader.readexactly(size_bytes))
+    except asyncio.IncompleteReadError as error:
+        raise ConnectionResetError("the connection was closed") from error
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise MessageError(f"a message is malformed: {error}") from error
