@@ -1,0 +1,112 @@
+"""The division of a scenario's load among worker processes."""
+
+import math
+import os
+import random
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.scenario import Scenario
+from relaytree.model.topology import Channel
+from relaytree.testbed.history.manifest import LoadSettings
+
+# Each keeps a worker near half of one core, so that its own queueing adds little to the measured delay.
+_PUBLISHED_FRAMES_PER_WORKER_S = 6_000
+_RECEIVED_FRAMES_PER_WORKER_S = 20_000
+_PEAK_SAMPLE_COUNT = 5
+
+
+class PublisherJob(msgspec.Struct, frozen=True):
+    channel_index: int
+    channel: Channel
+    origin_url: str
+    phase: float  # The fraction of a keyframe interval by which keyframes follow time 0.
+
+
+class DemandChange(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    time_s: float  # Scenario time; negative during the warm-up.
+    channel: int
+    edge: int
+    viewer_count: int
+
+
+class WorkerJob(msgspec.Struct, frozen=True):
+    name: str
+    directory: str
+    duration_s: float
+    settings: LoadSettings
+    token: str
+    publishers: list[PublisherJob] = []
+    demand: list[DemandChange] = []  # Sorted by time_s.
+    channel_names: list[str] = []
+    edge_urls: dict[int, str] = {}
+
+
+def create_jobs(
+    base_job: WorkerJob, scenario: Scenario, node_urls: Mapping[str, str], publish_token: str, view_token: str
+) -> list[WorkerJob]:
+    """Return the jobs that publish to the origins and watch at the edges that `node_urls` names."""
+    topology, settings = scenario.topology, base_job.settings
+    urls = {index: node_urls[node.name] for index, node in enumerate(topology.nodes) if node.name in node_urls}
+    frame_rates = np.array([1 / settings.get_frame_period_s(channel) for channel in topology.channels])
+    is_played = np.array([settings.is_channel_played(index) for index in range(len(topology.channels))], bool)
+
+    phases = np.random.default_rng(settings.seed).random(len(topology.channels)) * (not settings.has_aligned_keyframes)
+    publishers = [
+        PublisherJob(index, channel, urls[channel.origin], float(phases[index]))
+        for index, channel in enumerate(topology.channels)
+        if is_played[index] and channel.origin in urls
+    ]
+    published_rate = sum(frame_rates[publisher.channel_index] for publisher in publishers)
+    publisher_worker_count = _compute_worker_count(published_rate / _PUBLISHED_FRAMES_PER_WORKER_S)
+
+    rows = scenario.demand
+    rows = rows[is_played[rows["channel"]] & np.isin(rows["edge"], list(urls)) & (rows["time_s"] < base_job.duration_s)]
+    played_scenario = Scenario(topology, rows)
+    peak_rate = max(
+        frame_rates[played_scenario.get_demand_at(time_s)["channel"]].sum()
+        for time_s in np.linspace(0, base_job.duration_s, _PEAK_SAMPLE_COUNT)
+    )
+    viewer_worker_count = _compute_worker_count(peak_rate / _RECEIVED_FRAMES_PER_WORKER_S) or min(1, len(rows))
+    # One worker has all of an edge's viewers, so that it reads all that the edge wrote in a tick on one wake-up.
+    edge_ranks = np.unique(rows["edge"], return_inverse=True)[1]
+
+    publisher_jobs = [
+        msgspec.structs.replace(
+            base_job,
+            name=f"{base_job.name}-publishers-{index}",
+            token=publish_token,
+            publishers=publishers[index::publisher_worker_count],
+        )
+        for index in range(publisher_worker_count)
+    ]
+    return publisher_jobs + [
+        msgspec.structs.replace(
+            base_job,
+            name=f"{base_job.name}-viewers-{index}",
+            token=view_token,
+            demand=_spread_initial_demand(rows[edge_ranks % viewer_worker_count == index], settings),
+            channel_names=[channel.name for channel in topology.channels],
+            edge_urls=urls,
+        )
+        for index in range(viewer_worker_count)
+    ]
+
+
+def _compute_worker_count(required_count: float) -> int:
+    return min(math.ceil(required_count), len(os.sched_getaffinity(0)))
+
+
+def _spread_initial_demand(rows: NDArray[Any], settings: LoadSettings) -> list[DemandChange]:
+    """Move the rows of time 0 to random times in the first half of the warm-up; one pair's rows keep their order."""
+    changes = [DemandChange(*row) for row in rows.tolist()]
+    initial_changes = list({(change.channel, change.edge): change for change in changes if not change.time_s}.values())
+    random.Random(settings.seed).shuffle(initial_changes)
+    return [
+        msgspec.structs.replace(change, time_s=settings.warm_up_s * (index / len(initial_changes) / 2 - 1))
+        for index, change in enumerate(initial_changes)
+    ] + [change for change in changes if change.time_s]

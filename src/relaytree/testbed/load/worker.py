@@ -1,0 +1,78 @@
+"""A load worker process.
+
+It reads a WorkerJob from stdin as one JSON line, writes an empty line when it is ready, and then reads the start time.
+It stops early when stdin closes, so it never outlives its launcher.
+"""
+
+import asyncio
+import gc
+import resource
+import sys
+from pathlib import Path
+
+import msgspec
+import uvloop
+
+from relaytree.client import Client
+from relaytree.testbed.history.clients import WorkerHistory, get_worker_history_path
+from relaytree.testbed.history.lag import record_scheduling_lag
+from relaytree.testbed.history.tables import PUBLISHED_FRAMES, RECEIVED_FRAMES
+from relaytree.testbed.load.jobs import WorkerJob
+from relaytree.testbed.load.publisher import Publisher
+from relaytree.testbed.load.timing import PUBLISHER_LEAD_S, sleep_until
+from relaytree.testbed.load.viewer import follow_demand
+
+# A full collection visits every open connection, and its pause would be measured as delay.
+_GC_THRESHOLDS = (20_000, 20, 1_000)
+
+
+async def run_job(job: WorkerJob, start_time_s: float, stop_event: asyncio.Event) -> None:
+    """Play `job` until its end or until `stop_event` is set, and write its history."""
+    directory, history = Path(job.directory), WorkerHistory()
+    with (PUBLISHED_FRAMES if job.publishers else RECEIVED_FRAMES).open_file(directory, job.name) as file:
+        async with Client(job.token, silence_timeout_s=None) as client, asyncio.TaskGroup() as task_group:
+
+            async def publish_frames(publisher: Publisher) -> None:
+                await sleep_until(start_time_s - job.settings.warm_up_s - PUBLISHER_LEAD_S)
+                await publisher.publish_frames(client)
+
+            async def stop_at_end() -> None:
+                # Publishers outlast viewers, which would otherwise see the end of the run as a stall.
+                await sleep_until(start_time_s + job.duration_s + (PUBLISHER_LEAD_S if job.publishers else 0))
+                stop_event.set()
+
+            coroutines = [
+                stop_at_end(),
+                record_scheduling_lag(directory, job.name),
+                follow_demand(client, job, start_time_s, file, history),
+                *(
+                    publish_frames(Publisher(each, job.settings, start_time_s, file, history))
+                    for each in job.publishers
+                ),
+            ]
+            tasks = [task_group.create_task(coroutine) for coroutine in coroutines]
+            await stop_event.wait()
+            for task in tasks:
+                task.cancel()
+    get_worker_history_path(directory, job.name).write_bytes(msgspec.json.encode(history))
+
+
+async def _run_until_stdin_closes(job: WorkerJob, start_time_s: float) -> None:
+    stop_event = asyncio.Event()
+    asyncio.get_running_loop().add_reader(sys.stdin, stop_event.set)
+    await run_job(job, start_time_s, stop_event)
+
+
+def main() -> None:
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    job = msgspec.json.decode(sys.stdin.buffer.readline(), type=WorkerJob)
+    gc.freeze()
+    gc.set_threshold(*_GC_THRESHOLDS)
+    print(flush=True)
+    if start_time_line := sys.stdin.buffer.readline():
+        uvloop.run(_run_until_stdin_closes(job, float(start_time_line)))
+
+
+if __name__ == "__main__":
+    main()
