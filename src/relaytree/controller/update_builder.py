@@ -1,0 +1,147 @@
+"""Turns the saved plan and its recent deltas into each node's `NodeUpdate`."""
+
+from collections import deque
+from dataclasses import dataclass
+from itertools import islice
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.node_plan import Directory, NodeUpdate, SiteUpdate, encode_directory
+from relaytree.model.plan import Plan, Table
+from relaytree.model.plan_delta import PlanDelta, apply_delta, get_changed_keys, select_rows, view_route_words
+from relaytree.model.refusal import Refusal, describe_refusal
+
+# A node that is more epochs behind than this receives a snapshot.
+MAX_HISTORY_LENGTH = 64
+
+
+@dataclass(frozen=True)
+class _ChangedKeys:
+    """What one delta changed, without the values."""
+
+    site_channels: dict[int, bytes | None]  # As in SiteUpdate.channels.
+    local_tree_sites: frozenset[int]
+    link_keys: NDArray[np.uint32]
+    refusal_keys: NDArray[np.uint32]
+    envelope_channels: tuple[int, ...]
+
+
+class UpdateBuilder:
+    """Holds the latest saved plan. Work that a site's nodes share is done once for each base epoch."""
+
+    def __init__(self, snapshot: PlanDelta, epoch_hash: str) -> None:
+        self.plan = apply_delta(None, snapshot)
+        self.epoch_hash = epoch_hash
+        self._history: deque[_ChangedKeys] = deque(maxlen=MAX_HISTORY_LENGTH)
+        self._changes_by_base: dict[int | None, _Changes] = {}
+        self._load_topology()
+
+    def apply_delta(self, delta: PlanDelta, epoch_hash: str) -> set[int]:
+        """Advance to `delta.epoch`; return the nodes whose routes or links changed."""
+        self.plan = apply_delta(self.plan, delta, overwrite_routes=True)
+        self.epoch_hash = epoch_hash
+        self._changes_by_base.clear()
+        if delta.is_snapshot:
+            self._history.clear()
+            self._load_topology()
+            return set(range(len(self.plan.topology.nodes)))
+        keys = _ChangedKeys(
+            site_channels={site: update.channels for site, update in delta.sites.items()},
+            local_tree_sites=frozenset(site for site, update in delta.sites.items() if update.local_trees is not None),
+            link_keys=get_changed_keys(self.plan.links, delta.links),
+            refusal_keys=get_changed_keys(self.plan.refusals, delta.refusals),
+            envelope_channels=tuple(delta.envelopes),
+        )
+        self._history.append(keys)
+        link_ends = np.unique(np.concatenate([keys.link_keys >> 16, keys.link_keys & 0xFFFF]))
+        return set(link_ends.tolist()).union(*(self._site_nodes[site] for site in delta.sites))
+
+    def create_update(self, node: int, base_epoch: int | None) -> NodeUpdate:
+        """Return an update for a node that holds `base_epoch`. It is also valid for any later epoch of the node."""
+        plan = self.plan
+        has_directory = base_epoch is not None and base_epoch >= self._directory_epoch
+        if base_epoch is not None and plan.epoch - base_epoch > len(self._history):
+            base_epoch = None
+        changes = self._changes_by_base.get(base_epoch)
+        if changes is None:
+            history = None if base_epoch is None else list(islice(reversed(self._history), plan.epoch - base_epoch))
+            changes = self._changes_by_base[base_epoch] = _Changes(plan, history)
+        return NodeUpdate(
+            epoch=plan.epoch,
+            epoch_hash=self.epoch_hash,
+            base_epoch=base_epoch,
+            directory=None if has_directory else self._directory,
+            site=changes.get_site_update(plan.topology.nodes[node].site),
+            links=changes.get_links(node),
+            envelopes=changes.envelopes,
+            refusals=changes.describe_refusals(node),
+            origin_start=plan.origin_starts.get(node),
+        )
+
+    def _load_topology(self) -> None:
+        topology = self.plan.topology
+        self.node_indexes = {node.name: index for index, node in enumerate(topology.nodes) if not node.is_removed}
+        self._site_nodes = topology.group_nodes_by_site()
+        self._directory = encode_directory(Directory(topology.nodes, topology.channels))
+        self._directory_epoch = self.plan.epoch
+
+
+class _Changes:
+    """The current values of every key in `history`, grouped by node; the whole plan if `history` is None."""
+
+    def __init__(self, plan: Plan, history: list[_ChangedKeys] | None) -> None:
+        self._plan, self._history = plan, history
+        self._site_updates: dict[int, SiteUpdate | None] = {}
+        if history is None:
+            links, self._refusals = plan.links, plan.refusals
+            self._is_refused = np.ones(len(plan.refusals), np.bool_)
+            self.envelopes = plan.envelopes
+        else:
+            links, _ = _select_changed_rows(plan.links, [keys.link_keys for keys in history])
+            self._refusals, self._is_refused = _select_changed_rows(
+                plan.refusals, [keys.refusal_keys for keys in history]
+            )
+            self.envelopes = {channel: plan.envelopes[channel] for keys in history for channel in keys.envelope_channels}
+        node_bounds = np.arange(len(plan.topology.nodes) + 1)
+        link_ends = np.concatenate([links["source"], links["target"]])
+        order = np.argsort(link_ends, kind="stable")
+        self._links = np.take(links, order, mode="wrap").tobytes() if len(links) else b""
+        self._link_offsets: list[int] = (np.searchsorted(link_ends[order], node_bounds) * links.itemsize).tolist()
+        self._refusal_offsets: list[int] = np.searchsorted(self._refusals["edge"], node_bounds).tolist()
+
+    def get_links(self, node: int) -> bytes:
+        return self._links[self._link_offsets[node] : self._link_offsets[node + 1]]
+
+    def describe_refusals(self, node: int) -> dict[int, Refusal | None]:
+        start, end = self._refusal_offsets[node : node + 2]
+        if start == end:
+            return {}
+        return {
+            row[1]: describe_refusal(self._plan.topology, *row) if is_refused else None
+            for row, is_refused in zip(self._refusals[start:end].tolist(), self._is_refused[start:end], strict=True)
+        }
+
+    def get_site_update(self, site: int) -> SiteUpdate | None:
+        if site not in self._site_updates:
+            self._site_updates[site] = self._create_site_update(site)
+        return self._site_updates[site]
+
+    def _create_site_update(self, site: int) -> SiteUpdate | None:
+        words, local_trees = view_route_words(self._plan.routes[site]), self._plan.local_trees[site]
+        if self._history is None:
+            return SiteUpdate(None, words.tobytes(), local_trees.tobytes())
+        changes = [keys.site_channels[site] for keys in self._history if site in keys.site_channels]
+        if not changes:
+            return None
+        has_new_trees = any(site in keys.local_tree_sites for keys in self._history)
+        encoded_trees = local_trees.tobytes() if has_new_trees else None
+        if None in changes:
+            return SiteUpdate(None, words.tobytes(), encoded_trees)
+        channels = np.unique(np.frombuffer(b"".join(filter(None, changes)), np.uint16))
+        return SiteUpdate(channels.tobytes(), words[channels].tobytes(), encoded_trees)
+
+
+def _select_changed_rows(table: Table, key_arrays: list[NDArray[np.uint32]]) -> tuple[Table, NDArray[np.bool_]]:
+    keys = np.unique(np.concatenate(key_arrays))
+    return select_rows(table if len(keys) else table[:0], keys)

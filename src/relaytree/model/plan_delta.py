@@ -1,0 +1,234 @@
+"""Sparse differences between plans, and their encoding as entries of the epoch log.
+
+An entry is one version byte and a checksummed Zstandard frame of a MessagePack `PlanDelta`. A delta sets values and
+never increments them, so the union of several deltas' keys with the latest values is again a delta.
+"""
+
+from collections.abc import Mapping
+from typing import Any, TypeVar
+
+import msgspec
+import numpy as np
+import zstandard
+from numpy.typing import NDArray
+
+from relaytree.model.directives import Directives
+from relaytree.model.node_plan import ROUTE_FIELD_COUNT, OriginStart, SiteUpdate
+from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan
+from relaytree.model.sizing import Envelope
+from relaytree.model.topology import Topology
+
+ENTRY_VERSION = 1
+MAX_DECOMPRESSED_SIZE_BYTES = 2 << 30
+_COMPRESSION_LEVEL = 1
+
+_Value = TypeVar("_Value")
+
+
+class PlanDeltaError(ValueError):
+    """An entry is malformed, or does not follow the plan to which it is applied."""
+
+
+class TableDelta(msgspec.Struct, frozen=True, array_like=True):
+    rows: bytes = b""  # Added or changed rows, sorted by key.
+    deleted_keys: bytes = b""  # Sorted uint32 values of compute_table_keys.
+
+
+class PlanDelta(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The changes from epoch `epoch - 1`, or from the empty plan if `topology` is set. None means unchanged."""
+
+    epoch: int
+    topology: Topology | None = None
+    sites: dict[int, SiteUpdate] = {}
+    links: TableDelta = TableDelta()
+    refusals: TableDelta = TableDelta()
+    envelopes: dict[int, Envelope] = {}
+    origin_starts: dict[int, OriginStart] = {}
+    lost_nodes: frozenset[int] | None = None
+    lost_trunks: frozenset[tuple[int, int]] | None = None
+    directives: Directives | None = None
+    planner_state: bytes | None = None
+    # Descriptions of the epoch that are no part of the plan.
+    time_s: float = 0.0  # Unix time at which the epoch was planned.
+    statistics: dict[str, Any] = {}  # The fields of planning.result.PlanStatistics.
+
+    @property
+    def is_snapshot(self) -> bool:
+        return self.topology is not None
+
+
+def compute_delta(base: Plan, plan: Plan) -> PlanDelta:
+    """Return the delta from `base` to its successor `plan`; the first epoch and a new topology give a snapshot."""
+    if base.epoch == 0 or (plan.topology is not base.topology and plan.topology != base.topology):
+        return compute_snapshot(plan)
+    return _compute_changes(base, plan)
+
+
+def compute_snapshot(plan: Plan) -> PlanDelta:
+    return msgspec.structs.replace(_compute_changes(create_empty_plan(plan.topology), plan), topology=plan.topology)
+
+
+def apply_delta(base: Plan | None, delta: PlanDelta, *, overwrite_routes: bool = False) -> Plan:
+    """Return the plan of `delta.epoch`. `overwrite_routes` saves a copy of `base.routes` and invalidates `base`."""
+    if delta.topology is not None:
+        if not all(0 <= node.site < len(delta.topology.sites) for node in delta.topology.nodes):
+            raise PlanDeltaError(f"epoch {delta.epoch} has a node whose site index is out of range")
+        base, overwrite_routes = create_empty_plan(delta.topology), True
+    elif base is None or base.epoch != delta.epoch - 1:
+        raise PlanDeltaError(f"the delta of epoch {delta.epoch} does not follow epoch {base and base.epoch}")
+    try:
+        routes, local_trees = _apply_site_updates(base, delta.sites, overwrite_routes)
+        links = _apply_table_delta(base.links, delta.links)
+        refusals = _apply_table_delta(base.refusals, delta.refusals)
+    except (ValueError, IndexError) as error:
+        raise PlanDeltaError(f"epoch {delta.epoch} has an array that does not fit its topology: {error}") from error
+    return Plan(
+        epoch=delta.epoch,
+        topology=base.topology,
+        routes=routes,
+        local_trees=local_trees,
+        links=links,
+        refusals=refusals,
+        envelopes=base.envelopes | delta.envelopes if delta.envelopes else base.envelopes,
+        origin_starts=base.origin_starts | delta.origin_starts,
+        lost_nodes=base.lost_nodes if delta.lost_nodes is None else delta.lost_nodes,
+        lost_trunks=base.lost_trunks if delta.lost_trunks is None else delta.lost_trunks,
+        directives=base.directives if delta.directives is None else delta.directives,
+        planner_state=base.planner_state if delta.planner_state is None else delta.planner_state,
+    )
+
+
+def encode_delta(delta: PlanDelta) -> bytes:
+    compressor = zstandard.ZstdCompressor(_COMPRESSION_LEVEL, write_checksum=True)
+    return bytes([ENTRY_VERSION]) + compressor.compress(msgspec.msgpack.encode(delta))
+
+
+def decode_delta(entry: bytes) -> PlanDelta:
+    if entry[:1] != bytes([ENTRY_VERSION]):
+        raise PlanDeltaError(f"the entry has version {entry[:1].hex() or None}; expected {ENTRY_VERSION:02x}")
+    frame = memoryview(entry)[1:]
+    try:
+        size_bytes = zstandard.frame_content_size(frame)
+        if not 0 <= size_bytes <= MAX_DECOMPRESSED_SIZE_BYTES:
+            raise PlanDeltaError(f"the entry declares {size_bytes} bytes; the limit is {MAX_DECOMPRESSED_SIZE_BYTES}")
+        return msgspec.msgpack.decode(zstandard.ZstdDecompressor().decompress(frame), type=PlanDelta)
+    except (zstandard.ZstdError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise PlanDeltaError(f"the entry is malformed: {error}") from error
+
+
+def get_changed_keys(table: Table, delta: TableDelta) -> NDArray[np.uint32]:
+    """Return the keys that `delta` sets or deletes; `table` provides only the row type."""
+    row_keys = compute_table_keys(np.frombuffer(delta.rows, table.dtype))
+    return np.concatenate([row_keys, np.frombuffer(delta.deleted_keys, np.uint32)])
+
+
+def select_rows(table: Table, keys: NDArray[np.uint32]) -> tuple[Table, NDArray[np.bool_]]:
+    """Return one row for each of `keys`, and whether `table` has it. A missing row is zero apart from its key."""
+    positions, is_present = _find_keys(compute_table_keys(table), keys)
+    rows = np.zeros(len(keys), table.dtype)
+    first_field, second_field = (table.dtype.names or ())[:2]
+    rows[first_field], rows[second_field] = keys >> 16, keys & 0xFFFF
+    _view_opaque_rows(rows)[is_present] = _view_opaque_rows(table)[positions[is_present]]
+    return rows, is_present
+
+
+def view_route_words(routes: NDArray[np.uint16]) -> NDArray[np.uint64]:
+    """Return `routes` without its last axis: one route is one 64-bit word."""
+    return np.ascontiguousarray(routes).view(np.uint64)[..., 0]
+
+
+def _compute_changes(base: Plan, plan: Plan) -> PlanDelta:
+    return PlanDelta(
+        epoch=plan.epoch,
+        sites=_compute_site_updates(base, plan),
+        links=_compute_table_delta(base.links, plan.links),
+        refusals=_compute_table_delta(base.refusals, plan.refusals),
+        envelopes=_select_changed_items(base.envelopes, plan.envelopes),
+        origin_starts=_select_changed_items(base.origin_starts, plan.origin_starts),
+        lost_nodes=_select_changed_value(base.lost_nodes, plan.lost_nodes),
+        lost_trunks=_select_changed_value(base.lost_trunks, plan.lost_trunks),
+        directives=_select_changed_value(base.directives, plan.directives),
+        planner_state=_select_changed_value(base.planner_state, plan.planner_state),
+    )
+
+
+def _select_changed_value(old_value: _Value, new_value: _Value) -> _Value | None:
+    return None if new_value == old_value else new_value
+
+
+def _select_changed_items(old_items: Mapping[int, _Value], new_items: Mapping[int, _Value]) -> dict[int, _Value]:
+    if new_items is old_items:
+        return {}
+    return {key: value for key, value in new_items.items() if old_items.get(key) != value}
+
+
+def _compute_site_updates(base: Plan, plan: Plan) -> dict[int, SiteUpdate]:
+    updates = {}
+    old_words, new_words = view_route_words(base.routes), view_route_words(plan.routes)
+    unchanged_channels = np.empty(0, np.intp)
+    for site, (old_trees, new_trees) in enumerate(zip(base.local_trees, plan.local_trees, strict=True)):
+        words = new_words[site]
+        channels = unchanged_channels if plan.routes is base.routes else np.flatnonzero(words != old_words[site])
+        local_trees = None if new_trees is old_trees or np.array_equal(old_trees, new_trees) else new_trees.tobytes()
+        if 2 * len(channels) > len(words):
+            updates[site] = SiteUpdate(None, words.tobytes(), local_trees)
+        elif len(channels) or local_trees is not None:
+            updates[site] = SiteUpdate(channels.astype(np.uint16).tobytes(), words[channels].tobytes(), local_trees)
+    return updates
+
+
+def _apply_site_updates(
+    base: Plan, updates: dict[int, SiteUpdate], overwrite_routes: bool
+) -> tuple[NDArray[np.uint16], tuple[NDArray[np.uint16], ...]]:
+    is_copy_required = not overwrite_routes and any(update.routes for update in updates.values())
+    routes = base.routes.copy() if is_copy_required else base.routes
+    local_trees = list(base.local_trees)
+    for site, update in updates.items():
+        if not 0 <= site < len(local_trees):
+            raise IndexError(f"site index {site} is not below {len(local_trees)}")
+        if update.routes:
+            channels = slice(None) if update.channels is None else np.frombuffer(update.channels, np.uint16)
+            routes[site, channels] = np.frombuffer(update.routes, np.uint16).reshape(-1, ROUTE_FIELD_COUNT)
+        if update.local_trees is not None:
+            node_count = local_trees[site].shape[1]
+            entries = np.frombuffer(update.local_trees, np.uint16)
+            local_trees[site] = entries.reshape(len(entries) // max(node_count, 1), node_count).copy()
+    return routes, tuple(local_trees)
+
+
+def _view_opaque_rows(table: Table) -> NDArray[np.void]:
+    """Return `table` as rows without fields, which numpy copies and compares several times faster."""
+    return np.ascontiguousarray(table).view(np.dtype((np.void, table.dtype.itemsize)))
+
+
+def _find_keys(sorted_keys: NDArray[np.uint32], keys: NDArray[np.uint32]) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
+    """Return the insertion position of each of `keys`, and whether `sorted_keys` has the key there."""
+    positions = np.searchsorted(sorted_keys, keys)
+    is_present = positions < len(sorted_keys)
+    is_present[is_present] = sorted_keys[positions[is_present]] == keys[is_present]
+    return positions, is_present
+
+
+def _compute_table_delta(old_table: Table, new_table: Table) -> TableDelta:
+    if new_table is old_table:
+        return TableDelta()
+    old_keys, new_keys = compute_table_keys(old_table), compute_table_keys(new_table)
+    old_rows, new_rows = _view_opaque_rows(old_table), _view_opaque_rows(new_table)
+    positions, is_unchanged = _find_keys(old_keys, new_keys)
+    kept_positions = positions[is_unchanged]
+    is_unchanged[is_unchanged] = old_rows[kept_positions] == new_rows[is_unchanged]
+    return TableDelta(new_rows[~is_unchanged].tobytes(), np.delete(old_keys, kept_positions).tobytes())
+
+
+def _apply_table_delta(table: Table, delta: TableDelta) -> Table:
+    if not delta.rows and not delta.deleted_keys:
+        return table
+    rows = np.frombuffer(delta.rows, table.dtype)
+    keys, row_keys = compute_table_keys(table), compute_table_keys(rows)
+    if np.any(row_keys[1:] <= row_keys[:-1]):
+        raise ValueError("the rows are not sorted by key")
+    positions, is_present = _find_keys(keys, get_changed_keys(table, delta))
+    removed_positions = positions[is_present]
+    insert_positions = np.searchsorted(np.delete(keys, removed_positions), row_keys)
+    kept_rows = np.delete(_view_opaque_rows(table), removed_positions)
+    return np.insert(kept_rows, insert_positions, _view_opaque_rows(rows)).view(table.dtype)
