@@ -4,6 +4,7 @@ import csv
 import io
 import itertools
 import math
+import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, NoReturn
@@ -21,6 +22,13 @@ MAX_NAME_LENGTH = 100
 _HEADER_SEARCH_LINE_COUNT = 20
 _NUMBER_PATTERN = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
 _AMBIGUOUS_NUMBER_PATTERN = r"^[1-9]\d{0,2}[.,]\d{3}$"
+_CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
+_FORMULA_PREFIXES = ("=", "+", "-", "@")
+
+
+def escape_cell(value: object) -> object:
+    """Prefix an apostrophe to text that a spreadsheet would evaluate. CsvTable removes it again."""
+    return f"'{value}" if isinstance(value, str) and value.startswith(_FORMULA_PREFIXES) else value
 
 
 class CsvTable:
@@ -44,7 +52,7 @@ class CsvTable:
         names = self.get_texts(column)
         self.require(column, [bool(name) for name in names], "expected a name")
         self.require(column, [len(name) <= MAX_NAME_LENGTH for name in names], f"over {MAX_NAME_LENGTH} characters")
-        self.require(column, [name.isprintable() for name in names], "contains a control or invisible character")
+        self.require(column, [not _CONTROL_CHARACTER_PATTERN.search(name) for name in names], "has a control character")
         self.require_unique(column, names, "duplicate name")
         return names
 
@@ -142,6 +150,9 @@ class CsvTable:
                     raise InputError(f"{self.path}:{line_number}: {cause}") from error
             raise InputError(f"{self.path}: {error}") from error
         columns = [pc.utf8_trim_whitespace(column) for column in table.columns]
+        if b"'" in self._content:
+            escape_pattern = f"^'([{re.escape(''.join(_FORMULA_PREFIXES))}])"
+            columns = [pc.replace_substring_regex(column, escape_pattern, r"\1") for column in columns]
         is_used = np.any([np.asarray(pc.not_equal(column, "")) for column in columns], axis=0)
         return pa.table(columns, names=names).filter(is_used)
 

@@ -1,6 +1,7 @@
 """Scenario directories; docs/scenarios.md defines the format."""
 
 import csv
+import gzip
 import math
 import re
 from collections.abc import Iterable, Sequence
@@ -12,7 +13,7 @@ import pyarrow as pa
 import pyarrow.csv
 from numpy.typing import NDArray
 
-from relaytree.model.csv_table import CsvTable
+from relaytree.model.csv_table import CsvTable, escape_cell
 from relaytree.model.errors import InputError
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES
 from relaytree.model.scenario import DEMAND_DTYPE, Fault, FaultAction, Scenario
@@ -95,11 +96,15 @@ def write_scenario(scenario: Scenario, directory: Path) -> None:
     for name, file_rows in rows.items():
         with (directory / f"{name}.csv").open("w", newline="", encoding="utf-8") as output_file:
             header = [column for columns in _COLUMNS[name] for column in columns]
-            csv.writer(output_file, lineterminator="\n").writerows([header, *file_rows])
+            csv.writer(output_file, lineterminator="\n").writerows(
+                map(escape_cell, row) for row in [header, *file_rows]
+            )
     demand = {column: np.ascontiguousarray(scenario.demand[column]) for column in _COLUMNS["demand"][0]}
-    demand["channel"] = pa.array([channel.name for channel in channels], pa.string()).take(demand["channel"])
-    demand["edge"] = pa.array([node.name for node in nodes]).take(demand["edge"])
-    with pa.output_stream(directory / "demand.csv.gz") as stream:
+    demand["channel"] = pa.array([escape_cell(channel.name) for channel in channels], pa.string()).take(
+        demand["channel"]
+    )
+    demand["edge"] = pa.array([escape_cell(node.name) for node in nodes]).take(demand["edge"])
+    with gzip.GzipFile(directory / "demand.csv.gz", "wb", compresslevel=3, mtime=0) as stream:
         pyarrow.csv.write_csv(pa.table(demand), stream)
 
 
