@@ -1,0 +1,302 @@
+"""Delay-bounded directed Steiner trees: the shortest-path heuristic with local search and several starts.
+
+`solve_tree`, `complete_tree` and `compute_fastest_arrivals_ms` are numba kernels that other kernels may call.
+`steiner_graph` defines graphs and trees.
+"""
+
+import heapq
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import numba
+import numpy as np
+from numba import njit
+from numpy.typing import NDArray
+
+from relaytree.planning.steiner_graph import (
+    NO_ARC,
+    SITE_STATE_DTYPE,
+    TOLERANCE,
+    Floats,
+    Graph,
+    SiteStates,
+    Tree,
+    compute_arrivals_ms,
+    index_tree,
+)
+from relaytree.planning.steiner_search import copy_tree, improve_tree
+
+_MAX_THREAD_COUNT = 8
+_MIN_CHANNELS_PER_THREAD = 32
+# A perturbed start multiplies the cost of entering each site by a random factor of 1 to 1 + this value.
+_MAX_COST_PERTURBATION = 1.0
+
+
+@njit(cache=True, nogil=True)
+def _grow_tree(
+    graph: Graph,
+    tree: Tree,
+    arrivals_ms: Floats,
+    deadlines_ms: Floats,
+    is_missing: NDArray[np.bool_],
+    cost_factors: Floats,
+    delay_weight: float,
+) -> Tree:
+    """Run Dijkstra's algorithm from the sites with a finite arrival time, and return each site's last arc.
+
+    An arc's length is `cost_factors[target] * cost + delay_weight * delay_ms`. A site with `is_missing` joins `tree`
+    with its path when it is reached, and that path becomes a source too. Updates `arrivals_ms` and `is_missing`.
+    """
+    arcs, offsets, outgoing_arcs = graph.arcs, graph.outgoing_offsets, graph.outgoing_arcs
+    last_arcs, distances, is_in_tree = tree.copy(), np.full(len(tree), np.inf), np.zeros(len(tree), np.bool_)
+    heap, path, missing_count = [(0.0, 0)][:0], [0], 0
+    for site in range(len(tree)):
+        missing_count += is_missing[site]
+        if arrivals_ms[site] < np.inf:
+            distances[site], is_in_tree[site] = delay_weight * arrivals_ms[site], True
+            heapq.heappush(heap, (distances[site], site))
+    while len(heap) > 0:
+        distance, site = heapq.heappop(heap)
+        if distance > distances[site]:
+            continue
+        if is_missing[site]:
+            path.clear()
+            while not is_in_tree[site]:
+                path.append(site)
+                site = arcs[last_arcs[site]].source
+            while len(path) > 0:
+                site = path.pop()
+                arc = arcs[last_arcs[site]]
+                # An ancestor may have changed to a cheaper but slower path since this site was reached.
+                arrivals_ms[site] = arrivals_ms[arc.source] + arc.delay_ms
+                if arrivals_ms[site] > deadlines_ms[site] + TOLERANCE:
+                    break
+                missing_count -= is_missing[site]
+                tree[site], is_in_tree[site], is_missing[site] = last_arcs[site], True, False
+                distances[site] = delay_weight * arrivals_ms[site]
+                heapq.heappush(heap, (distances[site], site))
+            if missing_count == 0:
+                break
+            continue
+        for offset in range(offsets[site], offsets[site + 1]):
+            arc = arcs[outgoing_arcs[offset]]
+            target = np.int64(arc.target)
+            # A disabled arc has an infinite or NaN length, so it fails the comparison.
+            new_distance = distance + cost_factors[target] * arc.cost + delay_weight * arc.delay_ms
+            if new_distance < distances[target] and not is_in_tree[target]:
+                arrival_ms = arrivals_ms[site] + arc.delay_ms
+                if arrival_ms <= deadlines_ms[target] + TOLERANCE:
+                    distances[target], arrivals_ms[target] = new_distance, arrival_ms
+                    last_arcs[target] = outgoing_arcs[offset]
+                    heapq.heappush(heap, (new_distance, target))
+    return last_arcs
+
+
+@njit(cache=True, nogil=True)
+def _find_fastest_paths(graph: Graph, tree: Tree, root: int) -> tuple[Tree, Floats]:
+    """Return the extension of `tree` that reaches every other site as early as possible, and its arrival times."""
+    arrivals_ms, site_count = compute_arrivals_ms(graph, tree, root), len(tree)
+    deadlines_ms, is_missing = np.full(site_count, np.inf), np.zeros(site_count, np.bool_)
+    return _grow_tree(graph, tree, arrivals_ms, deadlines_ms, is_missing, np.zeros(site_count), 1.0), arrivals_ms
+
+
+@njit(cache=True, nogil=True)
+def compute_fastest_arrivals_ms(graph: Graph, root: int) -> Floats:
+    """Return each site's smallest delay from `root`, without its terminal delay; infinite if it is unreachable."""
+    arrivals_ms: Floats = _find_fastest_paths(graph, np.full(len(graph.terminal_delays_ms), NO_ARC, np.int32), root)[1]
+    return arrivals_ms
+
+
+@njit(cache=True, nogil=True)
+def _graft_fastest_path(
+    arcs: NDArray[Any], tree: Tree, arrivals_ms: Floats, fastest_tree: Tree, site: int, latest_ms: float
+) -> None:
+    """Give `site` the shortest suffix of its fastest path that arrives by `latest_ms`. No site becomes later."""
+    while arrivals_ms[site] > latest_ms + TOLERANCE and fastest_tree[site] != NO_ARC:
+        tree[site] = fastest_tree[site]
+        latest_ms -= arcs[tree[site]].delay_ms
+        site = arcs[tree[site]].source
+
+
+@njit(cache=True, nogil=True)
+def _attach_terminals(
+    graph: Graph,
+    tree: Tree,
+    root: int,
+    states: SiteStates,
+    order: NDArray[np.int32],
+    fastest_tree: Tree,
+    cost_factors: Floats,
+    delay_weight: float,
+) -> float:
+    """Extend `tree` to every terminal, prune it and return its cost."""
+    cost: float = index_tree(graph.arcs, tree, root, states, order)
+    site_count = len(tree)
+    arrivals_ms, deadlines_ms, is_missing = np.empty(site_count), np.empty(site_count), np.empty(site_count, np.bool_)
+    is_grafting = False
+    while cost == np.inf:
+        for site, state in enumerate(states):
+            arrivals_ms[site], deadlines_ms[site] = state.arrival_ms, state.deadline_ms
+            is_missing[site] = state.is_terminal and state.position < 0
+        if is_grafting:
+            # The cheap paths are too slow. Starting with the most urgent terminal often serves the others too.
+            urgent_site, min_slack_ms = root, np.inf
+            for site, state in enumerate(states):
+                if is_missing[site] and state.deadline_ms - state.fastest_ms <= min_slack_ms:
+                    urgent_site, min_slack_ms = site, state.deadline_ms - state.fastest_ms
+            _graft_fastest_path(graph.arcs, tree, arrivals_ms, fastest_tree, urgent_site, deadlines_ms[urgent_site])
+        else:
+            _grow_tree(graph, tree, arrivals_ms, deadlines_ms, is_missing, cost_factors, delay_weight)
+        is_grafting = not is_grafting
+        cost = index_tree(graph.arcs, tree, root, states, order)
+    return cost
+
+
+@njit(cache=True, nogil=True)
+def solve_tree(
+    graph: Graph,
+    tree: Tree,
+    root: int,
+    is_terminal: NDArray[np.bool_],
+    delay_bound_ms: float,
+    start_count: int,
+    minimum_gain: float,
+) -> float:
+    """Replace `tree` by a cheap tree that meets `delay_bound_ms` at every terminal that can, and return its cost.
+
+    The other terminals are left out, unless they are transit sites; `compute_fastest_arrivals_ms` identifies them.
+    `tree` is the warm start: it may be empty, incomplete or late, and may use disabled arcs. It is first repaired and
+    extended, which is all that `start_count=0` does. Start 1 is a local search from there, and further starts build
+    new trees. The result replaces a non-empty repaired tree only if it is cheaper by the fraction `minimum_gain`.
+    """
+    site_count = len(tree)
+    trial = np.full(site_count, NO_ARC, np.int32)
+    fastest_tree, fastest_arrivals_ms = _find_fastest_paths(graph, trial, root)
+    states, order = np.zeros(site_count, SITE_STATE_DTYPE), np.empty(site_count, np.int32)
+    has_warm_start = False
+    for site, state in enumerate(states):
+        deadline_ms = delay_bound_ms - graph.terminal_delays_ms[site]
+        state.fastest_ms, state.label_latest_ms = fastest_arrivals_ms[site], -np.inf
+        state.is_terminal = is_terminal[site] and state.fastest_ms <= deadline_ms and state.fastest_ms < np.inf
+        state.deadline_ms = deadline_ms if state.is_terminal else max(delay_bound_ms, 0.0)
+        has_warm_start |= tree[site] != NO_ARC
+    cost_factors = np.ones(site_count)
+    cost: float = _attach_terminals(graph, tree, root, states, order, fastest_tree, cost_factors, 0.0)
+    cost_limit = cost * (1 - minimum_gain) if has_warm_start else cost
+    np.random.seed(root)
+    for start in range(start_count):
+        copy_tree(tree, trial)
+        if start > 0:
+            trial.fill(NO_ARC)
+            delay_weight = 0.0
+            if start > 1 or not has_warm_start:
+                amplitude = _MAX_COST_PERTURBATION * np.random.random()
+                for site in range(site_count):
+                    cost_factors[site] = 1 + amplitude * np.random.random()
+                delay_weight = np.random.random() ** 2 * cost / max(delay_bound_ms, TOLERANCE) / 2
+            _attach_terminals(graph, trial, root, states, order, fastest_tree, cost_factors, delay_weight)
+        trial_cost = improve_tree(graph, trial, root, states, order)
+        if trial_cost < cost_limit - TOLERANCE:
+            copy_tree(trial, tree)
+            cost = cost_limit = trial_cost
+    return cost
+
+
+@njit(cache=True, nogil=True)
+def complete_tree(graph: Graph, tree: Tree, root: int, delay_bound_ms: float) -> None:
+    """Give each site outside `tree` a default parent, on a cheap path from `tree` that meets `delay_bound_ms`.
+
+    The sites of `tree` keep their parents, so a site that only a changed tree can serve in time keeps `NO_ARC`.
+    """
+    site_count = len(tree)
+    deadlines_ms, arrivals_ms = np.empty(site_count), compute_arrivals_ms(graph, tree, root)
+    for site in range(site_count):
+        deadlines_ms[site] = delay_bound_ms - graph.terminal_delays_ms[site]
+        if arrivals_ms[site] == np.inf:
+            tree[site] = NO_ARC
+    is_missing = np.zeros(site_count, np.bool_)
+    cheapest_tree = _grow_tree(graph, tree, arrivals_ms, deadlines_ms, is_missing, np.ones(site_count), 0.0)
+    is_complete = True
+    for site in range(site_count):
+        has_incoming_arc = graph.incoming_offsets[site] < graph.incoming_offsets[site + 1]
+        is_complete &= arrivals_ms[site] < np.inf or not has_incoming_arc
+    if not is_complete:
+        fastest_tree, fastest_arrivals_ms = _find_fastest_paths(graph, tree, root)
+        for site in range(site_count):
+            if arrivals_ms[site] == np.inf and fastest_arrivals_ms[site] <= deadlines_ms[site]:
+                _graft_fastest_path(graph.arcs, cheapest_tree, arrivals_ms, fastest_tree, site, deadlines_ms[site])
+                arrivals_ms = compute_arrivals_ms(graph, cheapest_tree, root)
+    copy_tree(cheapest_tree, tree)
+
+
+def map_channel_batches(process_batch: Callable[[NDArray[np.int64]], None], channel_count: int) -> None:
+    """Call `process_batch`, which should release the GIL, on interleaved batches of channel indexes in parallel."""
+    max_thread_count = min(_MAX_THREAD_COUNT, numba.config.NUMBA_NUM_THREADS)
+    thread_count = min(max_thread_count, channel_count // _MIN_CHANNELS_PER_THREAD)
+    if thread_count <= 1:
+        process_batch(np.arange(channel_count))
+        return
+    with ThreadPoolExecutor(thread_count) as executor:
+        list(executor.map(process_batch, (np.arange(i, channel_count, thread_count) for i in range(thread_count))))
+
+
+@njit(cache=True, nogil=True)
+def _solve_batch(
+    graph: Graph,
+    trees: Tree,
+    roots: NDArray[np.int64],
+    is_terminal: NDArray[np.bool_],
+    delay_bounds_ms: Floats,
+    start_counts: NDArray[np.int64],
+    minimum_gain: float,
+    costs: Floats,
+    rows: NDArray[np.int64],
+) -> None:
+    for row in rows:
+        costs[row] = solve_tree(
+            graph, trees[row], roots[row], is_terminal[row], delay_bounds_ms[row], start_counts[row], minimum_gain
+        )
+
+
+def solve_trees(
+    graph: Graph,
+    roots: NDArray[Any],
+    is_terminal: NDArray[np.bool_],
+    delay_bounds_ms: NDArray[Any] | float,
+    initial_trees: Tree | None = None,
+    start_counts: NDArray[Any] | int = 1,
+    minimum_gain: float = 0.0,
+) -> tuple[Tree, Floats]:
+    """Apply `solve_tree` to each row of `is_terminal`, and return the trees [channel, site] and their costs."""
+    trees = np.full(is_terminal.shape, NO_ARC, np.int32)
+    if initial_trees is not None:
+        trees[:] = initial_trees
+    costs = np.empty(len(roots))
+    arguments = (
+        *(graph, trees, roots.astype(np.int64), np.array(is_terminal, np.bool_, order="C")),
+        *(np.full(len(roots), delay_bounds_ms, np.float64), np.full(len(roots), start_counts, np.int64)),
+        *(float(minimum_gain), costs),
+    )
+    map_channel_batches(lambda rows: _solve_batch(*arguments, rows), len(roots))
+    return trees, costs
+
+
+@njit(cache=True, nogil=True)
+def _complete_batch(
+    graph: Graph, trees: Tree, roots: NDArray[np.int64], delay_bounds_ms: Floats, arrivals_ms: Floats, rows: Tree
+) -> None:
+    for row in rows:
+        complete_tree(graph, trees[row], roots[row], delay_bounds_ms[row])
+        for site, arrival_ms in enumerate(compute_arrivals_ms(graph, trees[row], roots[row])):
+            arrivals_ms[row, site] = arrival_ms
+
+
+def complete_trees(
+    graph: Graph, roots: NDArray[Any], trees: Tree, delay_bounds_ms: NDArray[Any] | float
+) -> tuple[Tree, Floats]:
+    """Apply `complete_tree` to a copy of each row of `trees`, and return the trees and their arrival times."""
+    completed_trees, arrivals_ms = np.array(trees, np.int32, order="C"), np.empty(trees.shape)
+    arguments = (graph, completed_trees, roots.astype(np.int64), np.full(len(roots), delay_bounds_ms, np.float64))
+    map_channel_batches(lambda rows: _complete_batch(*arguments, arrivals_ms, rows), len(roots))
+    return completed_trees, arrivals_ms
