@@ -1,15 +1,14 @@
 """The HTTP server of nodes, planners and frontends: token roles, JSON errors, limits and probes."""
 
 import asyncio
-import hmac
 import logging
 import resource
 import ssl
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from typing import Literal, TypeVar
+from typing import TypeVar, get_args
 
 import msgspec
 from aiohttp import hdrs, web
@@ -17,9 +16,10 @@ from aiohttp.http_exceptions import HttpProcessingError
 
 from relaytree.model.errors import InputError, OperationError
 from relaytree.model.refusal import Refusal
+from relaytree.runtime.config import ClusterConfig, ProcessOptions, TokenRole, split_address
 from relaytree.runtime.metrics import Metrics
+from relaytree.runtime.tls import create_http_server_context
 
-Role = Literal["admin", "publish", "view"]
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 MAX_INTEGER_PARAMETER = (1 << 64) - 1
@@ -27,6 +27,8 @@ MAX_INTEGER_PARAMETER = (1 << 64) - 1
 _RESERVED_DESCRIPTOR_COUNT = 512
 _LISTEN_BACKLOG = 4096
 _SHUTDOWN_TIMEOUT_S = 0.25
+# After an early error response the rest of the body is discarded for this long, so that the client can read the error.
+_LINGERING_TIME_S = 1.0
 
 _Body = TypeVar("_Body")
 
@@ -77,15 +79,17 @@ class HttpServer:
 
     def __init__(
         self,
-        tokens: Mapping[str, str],
+        get_token_role: Callable[[str], TokenRole | None],
         get_unready_reason: Callable[[], Refusal | None],
         limits: HttpLimits = HttpLimits(),
     ) -> None:
         self.metrics = Metrics()
-        self._tokens = {role: token.encode() for role, token in tokens.items()}
+        self._get_token_role = get_token_role
         self._get_unready_reason = get_unready_reason
         self._limits = limits
-        self._rate_limiters = {name: _RateLimiter(limits) for name in (*tokens, "unauthenticated", "public")}
+        self._rate_limiters = {
+            name: _RateLimiter(limits) for name in (*get_args(TokenRole), "unauthenticated", "public")
+        }
         self._error_counts: Counter[str] = Counter()
         self._application = web.Application(
             middlewares=[web.middleware(lambda request, handler: self._convert_errors(request, handler))],
@@ -98,6 +102,7 @@ class HttpServer:
             handler_cancellation=True,
             auto_decompress=False,
             keepalive_timeout=limits.idle_timeout_s,
+            lingering_time=_LINGERING_TIME_S,
             shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
         )
         self._listener: asyncio.Server | None = None
@@ -107,7 +112,7 @@ class HttpServer:
         self.metrics.add_gauge("http_connections", "Open HTTP connections.", self._count_connections)
         self.metrics.add_labeled_counter("http_errors", "HTTP error responses.", "reason", lambda: self._error_counts)
 
-    def add_route(self, method: str, path: str, role: Role | None, handler: Handler) -> None:
+    def add_route(self, method: str, path: str, role: TokenRole | None, handler: Handler) -> None:
         """Serve `path` to the holders of the token of `role`, or to everybody if `role` is None."""
 
         async def authorize_and_handle(request: web.Request) -> web.StreamResponse:
@@ -131,14 +136,18 @@ class HttpServer:
             self._error_counts["connection_limit"] += 1
             return _RejectedConnection(max_connection_count)
 
-        host, _, port = address.rpartition(":")
         try:
             self._listener = await asyncio.get_running_loop().create_server(
-                create_protocol, host.strip("[]"), int(port), ssl=ssl_context, backlog=_LISTEN_BACKLOG
+                create_protocol, *split_address(address), ssl=ssl_context, backlog=_LISTEN_BACKLOG
             )
         except OSError as error:
             raise OperationError(f"cannot listen for HTTP on {address}: {error.strerror}") from error
         return int(self._listener.sockets[0].getsockname()[1])
+
+    async def start_for_process(self, config: ClusterConfig, options: ProcessOptions) -> int:
+        """Listen on `options.http_address`, with TLS if `config.http_tls` is set, and return the port."""
+        ssl_context = create_http_server_context(options.config_directory, options.name) if config.http_tls else None
+        return await self.start(options.http_address, ssl_context)
 
     async def close(self) -> None:
         if self._listener is not None:
@@ -148,7 +157,7 @@ class HttpServer:
     def _count_connections(self) -> int:
         return len(self._runner.server.connections) if self._runner.server else 0
 
-    def _authorize(self, request: web.Request, required_role: Role | None) -> None:
+    def _authorize(self, request: web.Request, required_role: TokenRole | None) -> None:
         if required_role is None:
             self._rate_limiters["public"].count_request()
             return
@@ -162,11 +171,7 @@ class HttpServer:
     def _find_role(self, request: web.Request) -> str | None:
         scheme, _, credentials = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
         token = credentials.strip() if scheme.lower() == "bearer" else request.query.get("token", "")
-        encoded_token = token.encode(errors="replace")
-        for role, expected_token in self._tokens.items():
-            if hmac.compare_digest(encoded_token, expected_token):
-                return role
-        return None
+        return self._get_token_role(token)
 
     async def _convert_errors(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         headers: dict[str, str] = {}
