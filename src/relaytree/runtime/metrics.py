@@ -1,6 +1,6 @@
 """Prometheus metrics that are read from the process's state at scrape time, so that the hot path pays nothing."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
@@ -19,6 +19,7 @@ class Metrics(Collector):
 
     def __init__(self) -> None:
         self._family_factories: list[Callable[[], Metric]] = []
+        self._sources: list[Callable[[], Iterable[Metric]]] = []
         self.registry = CollectorRegistry()
         self.registry.register(self)
         ProcessCollector(registry=self.registry)
@@ -43,8 +44,15 @@ class Metrics(Collector):
             lambda: _create_family(CounterMetricFamily, name, description, label, get_values())
         )
 
+    def add_source(self, collect_families: Callable[[], Iterable[Metric]]) -> None:
+        """Add metrics that are computed together, from one snapshot. Their names must include the prefix."""
+        self._sources.append(collect_families)
+
     def collect(self) -> Iterator[Metric]:
-        return (create_family() for create_family in self._family_factories)
+        for create_family in self._family_factories:
+            yield create_family()
+        for collect_families in self._sources:
+            yield from collect_families()
 
     def render_text(self) -> bytes:
         return generate_latest(self.registry)

@@ -1,0 +1,47 @@
+"""Exactly-once order for one viewer (sans-I/O).
+
+Invariant: the frames and gaps that a `ReorderBuffer` has returned cover every sequence number from its first one up to
+`next_sequence - 1` exactly once, in order.
+"""
+
+from typing import NamedTuple
+
+
+class Gap(NamedTuple):
+    first_sequence: int
+    last_sequence: int
+
+
+class ReorderBuffer:
+    __slots__ = ("next_sequence", "pending_frames")
+
+    def __init__(self, next_sequence: int) -> None:
+        self.next_sequence = next_sequence
+        self.pending_frames: dict[int, bytes] = {}
+
+    def add_frame(self, sequence: int, frame: bytes) -> None:
+        """Hold `frame`, unless a frame or a gap has already covered `sequence`."""
+        if sequence >= self.next_sequence:
+            self.pending_frames[sequence] = frame
+
+    def pop_output(self, last_sequence: int, replay_limit: int) -> list[bytes | Gap]:
+        """Return what can be emitted, given that missing frames below `replay_limit` will never arrive.
+
+        `last_sequence` is the highest sequence number that is known to exist. A gap is withheld until the frame after
+        it is present or does not exist yet, so that one range of missing frames is one gap.
+        """
+        output: list[bytes | Gap] = []
+        while self.next_sequence <= last_sequence:
+            frame = self.pending_frames.pop(self.next_sequence, None)
+            if frame is not None:
+                output.append(frame)
+                self.next_sequence += 1
+                continue
+            if self.next_sequence >= replay_limit:
+                break
+            resume_sequence = min(self.pending_frames, default=last_sequence + 1)
+            if resume_sequence > replay_limit:
+                break
+            output.append(Gap(self.next_sequence, resume_sequence - 1))
+            self.next_sequence = resume_sequence
+        return output

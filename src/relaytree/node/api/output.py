@@ -1,0 +1,167 @@
+"""Writing viewers' responses: shared frame bytes go directly to transports, in slices that keep the event loop free."""
+
+import asyncio
+import socket
+import time
+from collections import Counter, deque
+
+import msgspec
+
+from relaytree.model.records import KEYFRAME_FLAG, RECORD_HEADER, GapPayload, RecordKind, encode_record
+from relaytree.model.refusal import Refusal
+from relaytree.node.api.mpegts import NULL_PACKET
+from relaytree.node.api.ordering import Gap
+from relaytree.node.interface import RECORD_OFFSET
+
+# A viewer is too slow if bytes that were queued this long ago are still in the process, or if this many bytes are.
+MAX_BACKLOG_AGE_S = 2.5
+MAX_BACKLOG_SIZE_BYTES = 32 << 20
+
+# Keeps a stalled viewer's backlog in the process, where it is measured and shared, instead of in the kernel.
+_MAX_UNSENT_KERNEL_BYTES = 128 << 10
+# One slice of writes takes about 1 ms; a write costs as much as copying `_WRITE_COST_BYTES`.
+_SLICE_SIZE_BYTES = 3 << 20
+_WRITE_COST_BYTES = 24 << 10
+_KEEPALIVE_RECORD = encode_record(RecordKind.KEEPALIVE)
+_PAYLOAD_OFFSET = RECORD_OFFSET + RECORD_HEADER.size
+
+
+class OutputScheduler:
+    """Flushes responses in FIFO order, one slice per loop iteration, so that overlay links are served in between.
+
+    A response that waits for its turn accumulates frames, so the number of system calls falls as the load rises.
+    """
+
+    def __init__(self) -> None:
+        self.sent_bytes = 0
+        self.gap_count = 0
+        self.end_counts: Counter[str] = Counter()
+        self._loop = asyncio.get_running_loop()
+        self._queue: deque[RecordResponse] = deque()
+
+    def schedule_flush(self, response: "RecordResponse") -> None:
+        if not self._queue:
+            self._loop.call_soon(self._flush_slice)
+        self._queue.append(response)
+
+    def _flush_slice(self) -> None:
+        cost_bytes = 0
+        while self._queue and cost_bytes < _SLICE_SIZE_BYTES:
+            size_bytes = self._queue.popleft().flush()
+            self.sent_bytes += size_bytes
+            cost_bytes += size_bytes + _WRITE_COST_BYTES
+        if self._queue:
+            self._loop.call_soon(self._flush_slice)
+
+
+class RecordResponse:
+    """The `Sink` of a frames request. Output is queued until `attach` provides the transport."""
+
+    content_type = "application/octet-stream"
+
+    def __init__(self, scheduler: OutputScheduler) -> None:
+        self.decided = asyncio.Event()  # Set by the first write, or by a refusal.
+        self.closed = asyncio.Event()
+        self.refusal: Refusal | None = None  # Set if the response was closed before its first write.
+        self._scheduler = scheduler
+        self._transport: asyncio.WriteTransport | None = None
+        self._is_chunked = True
+        self._parts: list[bytes | memoryview] = []
+        self._written_bytes = 0
+        self._checkpoint_bytes = 0  # The value of `_written_bytes` at `_checkpoint_time_s`.
+        self._checkpoint_time_s = 0.0
+
+    def attach(self, transport: asyncio.WriteTransport, is_chunked: bool) -> None:
+        """Start to write to `transport`, on which the response headers have been sent."""
+        transport.get_extra_info("socket").setsockopt(
+            socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_KERNEL_BYTES
+        )
+        self._transport, self._is_chunked = transport, is_chunked
+        self._scheduler.schedule_flush(self)
+
+    def write_frame(self, frame: bytes) -> None:
+        self._add_part(memoryview(frame)[RECORD_OFFSET:])
+
+    def write_gap(self, gap: Gap, reason: str) -> None:
+        self._scheduler.gap_count += 1
+        payload = msgspec.json.encode(GapPayload(gap.last_sequence, reason))
+        self._add_part(encode_record(RecordKind.GAP, payload, sequence=gap.first_sequence))
+
+    def write_keepalive(self) -> None:
+        self._add_part(_KEEPALIVE_RECORD)
+
+    def close(self, refusal: Refusal) -> None:
+        if self.closed.is_set():
+            return
+        if self.decided.is_set():
+            self._scheduler.end_counts[refusal.reason] += 1
+            self._write_end(refusal)
+        else:
+            self.refusal = refusal
+            self.decided.set()
+        self.closed.set()
+
+    def flush(self) -> int:
+        """Write the queued output as one HTTP chunk, and return its size."""
+        transport, parts = self._transport, self._parts
+        if not parts or transport is None or transport.is_closing():
+            return 0
+        self._parts = []
+        size_bytes = sum(map(len, parts))
+        backlog_bytes = transport.get_write_buffer_size()
+        transport.writelines((b"%x\r\n" % size_bytes, *parts, b"\r\n") if self._is_chunked else parts)
+        if backlog_bytes:
+            self._check_backlog(backlog_bytes)
+        self._written_bytes += size_bytes
+        return size_bytes
+
+    def _check_backlog(self, backlog_bytes: int) -> None:
+        now_s = time.monotonic()
+        if backlog_bytes > MAX_BACKLOG_SIZE_BYTES:
+            self._close_slow_viewer(backlog_bytes)
+        elif self._written_bytes - backlog_bytes >= self._checkpoint_bytes or not self._checkpoint_time_s:
+            self._checkpoint_bytes, self._checkpoint_time_s = self._written_bytes, now_s
+        elif now_s - self._checkpoint_time_s > MAX_BACKLOG_AGE_S:
+            self._close_slow_viewer(backlog_bytes)
+
+    def _close_slow_viewer(self, backlog_bytes: int) -> None:
+        limits = f"{MAX_BACKLOG_AGE_S:g} s and {MAX_BACKLOG_SIZE_BYTES} bytes"
+        self.close(Refusal("slow_viewer", f"the viewer is {backlog_bytes} bytes behind; the limits are {limits}"))
+
+    def _write_end(self, refusal: Refusal) -> None:
+        self._add_part(encode_record(RecordKind.END, msgspec.json.encode(refusal)))
+
+    def _add_part(self, part: bytes | memoryview) -> None:
+        if self.closed.is_set():
+            return
+        if not self._parts:
+            if self._transport is None:
+                self.decided.set()
+            else:
+                self._scheduler.schedule_flush(self)
+        self._parts.append(part)
+
+
+class TransportStreamResponse(RecordResponse):
+    """The `Sink` of a stream.ts request: payloads only. After a gap it resumes at a keyframe."""
+
+    content_type = "video/mp2t"
+    _requires_keyframe = False
+
+    def write_frame(self, frame: bytes) -> None:
+        if self._requires_keyframe and not frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG:
+            return
+        self._requires_keyframe = False
+        if len(frame) > _PAYLOAD_OFFSET:  # An empty HTTP chunk would end the response.
+            self._add_part(memoryview(frame)[_PAYLOAD_OFFSET:])
+
+    def write_gap(self, gap: Gap, reason: str) -> None:
+        self._scheduler.gap_count += 1
+        self._requires_keyframe = True
+
+    def write_keepalive(self) -> None:
+        if self.decided.is_set():
+            self._add_part(NULL_PACKET)
+
+    def _write_end(self, refusal: Refusal) -> None:
+        """MPEG-TS has no end record; the response just ends."""

@@ -1,0 +1,24 @@
+"""Checks that viewers' and publishers' requests share."""
+
+from aiohttp import web
+
+from relaytree.model.refusal import Refusal
+from relaytree.node.interface import DataPlane
+from relaytree.runtime.http import HttpError
+
+
+def get_unready_reason(data_plane: DataPlane) -> Refusal | None:
+    if data_plane.is_ready():
+        return None
+    return Refusal("not_ready", f"{data_plane.plan.name} has not received a current epoch from a planner majority")
+
+
+def resolve_channel(data_plane: DataPlane, request: web.Request) -> int:
+    """Return the index of the request's channel; raise 503 if the node is not ready and 404 if it is unknown."""
+    if (refusal := get_unready_reason(data_plane)) is not None:
+        raise HttpError(503, refusal.reason, refusal.message)
+    name = request.match_info["channel"]
+    channel = data_plane.plan.channel_indexes.get(name)
+    if channel is None:
+        raise HttpError(404, "unknown_channel", f"epoch {data_plane.plan.epoch} has no channel {name[:200]!r}")
+    return channel
