@@ -101,10 +101,7 @@ class Client:
 
     async def publish(self, origin_url: str, channel: str, frames: AsyncIterable[Frame]) -> None:
         """Send each frame as `frames` yields it. Raise `RequestError` if the origin rejects or replaces the stream."""
-        body = (
-            encode_record(RecordKind.FRAME, frame.payload, KEYFRAME_FLAG if frame.is_keyframe else 0)
-            async for frame in frames
-        )
+        body = _encode_frames(frames)
         timeout = aiohttp.ClientTimeout(sock_connect=self._session.timeout.sock_connect)
         async with self._session.put(_get_frames_url(origin_url, channel), data=body, timeout=timeout) as response:
             await _raise_for_error(response)
@@ -161,6 +158,13 @@ class Client:
             except (aiohttp.ClientError, TimeoutError):
                 pass
             await asyncio.sleep(_RETRY_INTERVAL_S)
+
+
+async def _encode_frames(frames: AsyncIterable[Frame]) -> AsyncIterator[bytes]:
+    # aiohttp sends the request headers with the first chunk, and the origin should know the publisher at once.
+    yield encode_record(RecordKind.KEEPALIVE)
+    async for frame in frames:
+        yield encode_record(RecordKind.FRAME, frame.payload, KEYFRAME_FLAG if frame.is_keyframe else 0)
 
 
 def _get_frames_url(node_url: str, channel: str) -> str:

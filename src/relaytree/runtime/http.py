@@ -241,8 +241,9 @@ class _RejectedConnection(asyncio.Protocol):
 
 
 def _is_loggable(record: logging.LogRecord) -> bool:
-    """Drop reports of malformed requests: they quote the request line or a header, which can contain a token."""
-    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError | web.RequestPayloadError))
+    """Drop clients' errors. The report of a malformed request quotes a line of it, which can contain a token."""
+    client_errors = (HttpProcessingError, web.RequestPayloadError, ConnectionResetError)
+    return not (record.exc_info and isinstance(record.exc_info[1], client_errors))
 
 
 def _create_server_logger() -> logging.Logger:

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import Annotated
 
 import msgspec
-from aiohttp import HttpVersion11, hdrs, web
+from aiohttp import HttpVersion11, web
 
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
 from relaytree.model.errors import InputError
@@ -90,8 +90,8 @@ class SubscriptionService:
             await sink.decided.wait()
             if sink.refusal is not None:
                 raise HttpError(503, sink.refusal.reason, sink.refusal.message)
-            headers = {hdrs.CONTENT_TYPE: sink.content_type, hdrs.CACHE_CONTROL: "no-store"}
-            response = web.StreamResponse(headers={**headers, "Subscription-Id": subscription_id})
+            response = web.StreamResponse(headers={"Cache-Control": "no-store", "Subscription-Id": subscription_id})
+            response.content_type = sink.content_type
             response.force_close()
             await response.prepare(request)
             sink.attach(transport, is_chunked=request.version >= HttpVersion11)

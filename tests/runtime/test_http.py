@@ -1,0 +1,97 @@
+import asyncio
+import logging
+import random
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+
+import aiohttp
+import pytest
+from aiohttp import web
+
+from relaytree.model.errors import OperationError
+from relaytree.runtime.http import HttpLimits, HttpServer, create_json_response, read_json_body
+
+TOKEN_ROLES = {"admin-secret": "admin", "view-secret": "view"}
+
+
+async def echo_numbers(request: web.Request) -> web.Response:
+    return create_json_response(await read_json_body(request, list[int]))
+
+
+@asynccontextmanager
+async def serve(limits: HttpLimits = HttpLimits()) -> AsyncIterator[tuple[aiohttp.ClientSession, int]]:  # noqa: B008
+    server = HttpServer(TOKEN_ROLES.get, lambda: None, limits)
+    server.add_route("POST", "/echo", "admin", echo_numbers)
+    port = await server.start("127.0.0.1:0")
+    async with aiohttp.ClientSession(f"http://127.0.0.1:{port}") as session:
+        yield session, port
+    await server.close()
+
+
+@pytest.mark.parametrize(
+    ("target", "authorization", "body", "expected_status"),
+    [
+        ("/echo", "Bearer admin-secret", b"[1]", 200),
+        ("/echo", "bearer admin-secret", b"[1]", 200),
+        ("/echo?token=admin-secret", "", b"[1]", 200),
+        ("/echo", "", b"[1]", 401),
+        ("/echo", "Basic admin-secret", b"[1]", 401),
+        ("/echo?token=%ff", "", b"[1]", 401),
+        ("/echo", "Bearer view-secret", b"[1]", 403),
+        ("/echo", "Bearer admin-secret", b"[\xff", 400),
+        ("/echo", "Bearer admin-secret", b" " * 2000, 413),
+        ("/missing?token=admin-secret", "", b"", 404),
+        ("/healthz", "", b"", 405),
+    ],
+)
+async def test_status_and_json_error(target: str, authorization: str, body: bytes, expected_status: int) -> None:
+    async with serve(HttpLimits(max_body_size_bytes=1000)) as (session, _):
+        response = await session.post(target, data=body, headers={"Authorization": authorization})
+        assert response.status == expected_status
+        assert "secret" not in await response.text()
+        assert set(await response.json()) == ({1} if expected_status == 200 else {"reason", "message"})
+
+
+async def test_requests_without_a_token_do_not_use_the_rate_of_a_role() -> None:
+    async with serve(HttpLimits(requests_per_s=0.001, request_burst_count=3)) as (session, _):
+        assert [(await session.post("/echo")).status for _ in range(4)] == [401, 401, 401, 429]
+        assert (await session.post("/echo?token=admin-secret", json=[])).status == 200
+        assert 'relaytree_http_errors_total{reason="rate_limit"} 1.0' in await (await session.get("/metrics")).text()
+
+
+async def test_connection_above_the_limit_gets_503() -> None:
+    async with serve(HttpLimits(max_connection_count=1)) as (session, port):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        writer.write(b"GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n")
+        await reader.readuntil(b"}")
+        response = await session.get("/healthz")
+        assert (response.status, (await response.json())["reason"]) == (503, "connection_limit")
+        writer.close()
+
+
+async def test_address_in_use_is_an_operation_error() -> None:
+    async with serve() as (_, port):
+        server = HttpServer(TOKEN_ROLES.get, lambda: None)
+        with pytest.raises(OperationError, match=f"127.0.0.1:{port}"):
+            await server.start(f"127.0.0.1:{port}")
+        await server.close()
+
+
+async def test_mutated_requests_close_only_their_connection_and_log_no_token(caplog: pytest.LogCaptureFixture) -> None:
+    caplog.set_level(logging.DEBUG)
+    generator = random.Random(1)
+    request = b"POST /echo?token=admin-secret HTTP/1.1\r\nHost: test\r\nAuthorization: Bearer admin-secret\r\n"
+    request += b"Transfer-Encoding: chunked\r\n\r\n3\r\n[1]\r\n0\r\n\r\n"
+    async with serve() as (session, port):
+        for _ in range(500):
+            data = bytearray(request)
+            for _ in range(generator.randint(1, 3)):
+                data[generator.randrange(len(data))] = generator.randrange(256)
+            reader, writer = await asyncio.open_connection("127.0.0.1", port)
+            writer.write(data)
+            with suppress(TimeoutError, ConnectionResetError):
+                assert b" 500 " not in await asyncio.wait_for(reader.readline(), 0.02)
+            writer.close()
+        assert (await session.get("/readyz")).status == 200
+    assert "secret" not in caplog.text
+    assert not [record for record in caplog.records if record.levelno >= logging.WARNING]

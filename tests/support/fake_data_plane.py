@@ -1,0 +1,137 @@
+"""A data plane without links, for tests of the HTTP API: the test decides what arrives, and when."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+
+from relaytree.model.node_plan import Directory, NodePlan, NodeUpdate, encode_directory
+from relaytree.model.records import KEYFRAME_FLAG, RecordKind, encode_record
+from relaytree.model.sizing import Envelope
+from relaytree.model.topology import Channel, Node
+from relaytree.node.api.requests import get_unready_reason
+from relaytree.node.api.server import NodeApi
+from relaytree.node.interface import RECORD_OFFSET, ChannelListener, NodeCounters, NodeStatus
+from relaytree.runtime.http import HttpServer
+
+CHANNEL = Channel("channel-1", origin=0, bitrate_kbps=4000, fps=30, keyframe_interval_s=2, keyframe_ratio=8)
+FIRST_SEQUENCE = 5 << 32
+TOKEN_ROLES = {"admin-token": "admin", "publish-token": "publish", "view-token": "view"}
+_DIRECTORY = Directory((Node("origin-1", 0, "origin", 1000), Node("edge-1", 1, "edge", 1000)), (CHANNEL,))
+_BUFFERED_FRAME_COUNT = 90
+
+
+def create_frame(sequence: int, origin_time_us: int, payload: bytes = b"", flags: int = 0) -> bytes:
+    return bytes(RECORD_OFFSET) + encode_record(RecordKind.FRAME, payload, flags, sequence, origin_time_us)
+
+
+class FakeDataPlane:
+    """Carries `CHANNEL`. An origin passes what is published to `child`."""
+
+    def __init__(self, name: str, child: "FakeDataPlane | None" = None) -> None:
+        self.plan = NodePlan(name)
+        self.plan.apply_update(NodeUpdate(1, "hash", None, directory=encode_directory(_DIRECTORY)))
+        self.child = child
+        self.listener: ChannelListener | None = None
+        self.viewer_count = 0
+        self.frames: dict[int, bytes] = {}
+        self.keyframe_sequence: int | None = None
+        self.replay_requests: list[int] = []
+        self.requested_envelope: Envelope | None = None
+        self.has_publisher = False
+        self.last_sequence = FIRST_SEQUENCE - 1
+
+    def receive_frame(self, sequence: int, frame: bytes) -> None:
+        self.frames[sequence] = frame
+        self.frames.pop(sequence - _BUFFERED_FRAME_COUNT, None)
+        if frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG:
+            self.keyframe_sequence = max(sequence, self.keyframe_sequence or 0)
+        if self.listener is not None:
+            self.listener.handle_frame(sequence, frame)
+
+    def send_keepalive(self) -> None:
+        if self.child is not None and self.child.listener is not None:
+            self.child.listener.handle_keepalive(self.last_sequence, self.has_publisher)
+
+    def is_ready(self) -> bool:
+        return self.plan.epoch is not None
+
+    def get_status(self) -> NodeStatus:
+        return NodeStatus(self.plan.name, self.plan.epoch, self.plan.epoch_hash, False, {}, [], NodeCounters())
+
+    def watch_channel(self, channel: int, listener: ChannelListener) -> None:
+        assert self.listener is None
+        self.listener = listener
+
+    def unwatch_channel(self, channel: int) -> None:
+        assert self.listener is not None
+        self.listener, self.viewer_count = None, 0
+
+    def set_viewer_count(self, channel: int, viewer_count: int) -> None:
+        assert self.listener is not None
+        self.viewer_count = viewer_count
+
+    def get_buffered_frames(self, channel: int) -> dict[int, bytes]:
+        assert self.listener is not None
+        return self.frames
+
+    def get_keyframe_sequence(self, channel: int) -> int | None:
+        assert self.listener is not None
+        return self.keyframe_sequence
+
+    def request_replay(self, channel: int, after_sequence: int) -> None:
+        assert self.listener is not None
+        self.replay_requests.append(after_sequence)
+
+    def set_publisher_state(self, channel: int, has_publisher: bool) -> None:
+        self.has_publisher = has_publisher
+        self.send_keepalive()
+
+    def publish_frame(self, channel: int, payload: bytes, flags: int, origin_time_us: int) -> int:
+        assert self.child is not None
+        self.last_sequence += 1
+        self.child.receive_frame(self.last_sequence, create_frame(self.last_sequence, origin_time_us, payload, flags))
+        return self.last_sequence
+
+    def request_envelope(self, channel: int, envelope: Envelope | None) -> None:
+        self.requested_envelope = envelope
+
+
+@dataclass
+class ServedNode:
+    data_plane: FakeDataPlane
+    api: NodeApi
+    port: int
+
+    @property
+    def url(self) -> str:
+        return f"http://127.0.0.1:{self.port}"
+
+
+@asynccontextmanager
+async def serve_fake_node(data_plane: FakeDataPlane) -> AsyncIterator[ServedNode]:
+    async def send_keepalives() -> None:
+        while True:
+            last_sequence = data_plane.last_sequence
+            await asyncio.sleep(0.1)
+            if data_plane.last_sequence == last_sequence:
+                data_plane.send_keepalive()
+
+    server = HttpServer(TOKEN_ROLES.get, lambda: get_unready_reason(data_plane))
+    api = NodeApi(data_plane, server)
+    port = await server.start("127.0.0.1:0")
+    task = asyncio.create_task(send_keepalives())
+    try:
+        yield ServedNode(data_plane, api, port)
+    finally:
+        task.cancel()
+        api.close_streams()
+        await server.close()
+
+
+async def wait_until(condition: Callable[[], object], timeout_s: float = 10.0) -> None:
+    deadline_s = time.monotonic() + timeout_s
+    while not condition():
+        assert time.monotonic() < deadline_s, f"the condition did not hold within {timeout_s} s"
+        await asyncio.sleep(0.005)
