@@ -154,3 +154,6 @@ class DataPlane(Protocol):
 
         It may be called many times in a row and inside any method, so it should only schedule the report.
         """
+
+    async def probe_peer(self, node: int, timeout_s: float) -> bool:
+        """Return whether `node` answers on a new connection to its data address. No link is affected."""
