@@ -1,0 +1,68 @@
+"""`relaytree cluster up`, `start` and `down`."""
+
+import asyncio
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from relaytree.testbed.cluster.supervisor_protocol import ClusterNotRunningError, send_request
+from relaytree.testbed.cluster_file import CLUSTER_FILE_NAME, read_cluster_file
+
+command = typer.Typer(help="Run a cluster on this machine, with emulated links and no load.", no_args_is_help=True)
+
+StateDirectoryOption = Annotated[
+    Path, typer.Option(file_okay=False, help="Holds cluster.json, the keys, the planners' disks and the logs.")
+]
+
+
+@command.command("up")
+def launch_cluster(
+    scenario: Annotated[str, typer.Argument(help="A scenario directory or a built-in name.")],
+    state_directory: StateDirectoryOption,
+    planner_count: Annotated[int, typer.Option(help="3 or 5 planner replicas, each with a frontend.")] = 3,
+    data_tls: Annotated[bool, typer.Option("--data-tls", help="Encrypt the overlay links.")] = False,
+    seed: Annotated[int, typer.Option(min=0, help="Seed of a built-in scenario.")] = 1,
+) -> None:
+    """Start every process, write cluster.json, and return when all are ready."""
+    # These load numpy and numba, which would delay `start` and `down` by a second.
+    from relaytree.testbed.builtin_scenarios import load_scenario
+    from relaytree.testbed.cluster.launcher import start_cluster
+    from relaytree.testbed.cluster.provisioning import ClusterSettings
+    from relaytree.testbed.progress import Progress
+
+    async def start_detached_cluster(progress: Progress) -> int:
+        settings = ClusterSettings(planner_count, data_tls=data_tls)
+        progress.show_status("Loading the scenario")
+        topology = load_scenario(scenario, seed).topology
+        async with start_cluster(
+            topology, state_directory, settings, progress.show_status, is_detached=True
+        ) as cluster:
+            return len(cluster.file.processes)
+
+    with Progress() as progress:
+        process_count = asyncio.run(start_detached_cluster(progress))
+    print(
+        f"{process_count} processes are ready; their addresses and tokens are in {state_directory / CLUSTER_FILE_NAME}"
+    )
+
+
+@command.command("start")
+def restart_process(
+    name: Annotated[str, typer.Argument(help="A process of cluster.json.")], state_directory: StateDirectoryOption
+) -> None:
+    """Start one process again at its address and update cluster.json, without waiting for its readiness."""
+    cluster = read_cluster_file(state_directory)
+    has_started = send_request(cluster, "start", cluster.get_process(name).name).has_started
+    print(f"{name} started" if has_started else f"{name} is already running")
+
+
+@command.command("down")
+def stop_cluster(state_directory: StateDirectoryOption) -> None:
+    """Stop every process. The logs remain."""
+    try:
+        send_request(read_cluster_file(state_directory), "stop")
+    except ClusterNotRunningError as error:
+        print(error)
+    else:
+        print("the cluster has stopped")

@@ -1,0 +1,74 @@
+"""`relaytree run`."""
+
+import asyncio
+import dataclasses
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from relaytree.model.errors import InputError
+from relaytree.testbed.builtin_scenarios import load_scenario
+from relaytree.testbed.cluster.provisioning import ClusterSettings
+from relaytree.testbed.faults.random_schedule import DEFAULT_MEAN_INTERVAL_S, generate_faults
+from relaytree.testbed.history.manifest import LoadSettings
+from relaytree.testbed.progress import Progress
+from relaytree.testbed.report import create_report
+from relaytree.testbed.report_summary import print_summary
+from relaytree.testbed.run import RunSettings, record_run
+
+
+def command(
+    scenario: Annotated[str, typer.Argument(help="A scenario directory or a built-in name.")],
+    output_directory: Annotated[Path, typer.Option(file_okay=False, help="Receives report.json and the histories.")],
+    duration: Annotated[float | None, typer.Option(help="Seconds to play.", show_default="the whole scenario")] = None,
+    faults: Annotated[bool, typer.Option(help="Play the scenario's faults.csv.")] = True,
+    random_faults: Annotated[
+        int | None, typer.Option(metavar="SEED", min=0, help="Play random, overlapping faults instead of faults.csv.")
+    ] = None,
+    fault_interval: Annotated[
+        float, typer.Option(min=0.1, help="Mean seconds between random faults.")
+    ] = DEFAULT_MEAN_INTERVAL_S,
+    seed: Annotated[int, typer.Option(min=0, help="Seed of a built-in scenario and of the keyframe phases.")] = 1,
+    planner_count: Annotated[int, typer.Option(help="3 or 5 planner replicas, each with a frontend.")] = 3,
+    data_tls: Annotated[bool, typer.Option("--data-tls", help="Encrypt the overlay links.")] = False,
+    aligned_keyframes: Annotated[
+        bool, typer.Option("--aligned-keyframes", help="Send the keyframes of all channels at the same time.")
+    ] = False,
+    frame_rate_scale: Annotated[float, typer.Option(help="Multiplies the frame rate; at most 1.")] = 1.0,
+    frame_size_scale: Annotated[float, typer.Option(help="Multiplies the frame size; at most 1.")] = 1.0,
+    channel_share: Annotated[float, typer.Option(help="Share of the channels that are played.")] = 1.0,
+    warm_up: Annotated[
+        float, typer.Option(help="Seconds before time 0 in which the initial viewers join.")
+    ] = LoadSettings().warm_up_s,
+) -> None:
+    """Play a scenario's demand and faults on a local cluster, and check every promise."""
+    if random_faults is not None and not faults:
+        raise InputError("--random-faults and --no-faults exclude each other")
+    load_settings = LoadSettings(
+        frame_rate_scale=frame_rate_scale,
+        frame_size_scale=frame_size_scale,
+        channel_share=channel_share,
+        has_aligned_keyframes=aligned_keyframes,
+        warm_up_s=warm_up,
+        seed=seed,
+    )
+    cluster_settings = ClusterSettings(planner_count, data_tls=data_tls)
+    with Progress() as progress:
+        progress.show_status("Loading the scenario")
+        loaded_scenario = load_scenario(scenario, seed)
+        duration_s = loaded_scenario.duration_s if duration is None else duration
+        settings = RunSettings(duration_s, load_settings, cluster_settings)
+        if random_faults is not None:
+            schedule = generate_faults(loaded_scenario.topology, duration_s, random_faults, fault_interval)
+        else:
+            schedule = loaded_scenario.faults if faults else ()
+        asyncio.run(
+            record_run(dataclasses.replace(loaded_scenario, faults=schedule), output_directory, settings, progress)
+        )
+        progress.show_status("Checking the histories")
+        report = create_report(output_directory)
+    print_summary(report)
+    print(f"The report and the histories are in {output_directory}")
+    if report.verdict != "passed":
+        raise typer.Exit(1)

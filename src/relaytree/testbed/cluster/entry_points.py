@@ -1,0 +1,32 @@
+"""What each forked process of a local cluster runs.
+
+Node code is imported before the fork, so that all nodes share its memory pages and start in milliseconds. The other
+roles load numpy, which a node must not inherit, so they are imported after the fork.
+"""
+
+from pathlib import Path
+
+from relaytree.node.process import run_node
+from relaytree.runtime.config import ProcessOptions
+from relaytree.testbed.cluster.layout import ProcessLayout, StateDirectory
+
+
+def run_process(state: StateDirectory, process: ProcessLayout, is_first_start: bool) -> None:
+    event_log_path = Path(process.event_log_path) if process.event_log_path else None
+    options = ProcessOptions(
+        state.config_directory, process.name, process.listen_address, process.http_address, process.host, event_log_path
+    )
+    if process.role == "emulator":
+        from relaytree.testbed.emulator.process import run_emulator
+
+        run_emulator(state, process)
+    elif process.role == "planner":
+        from relaytree.controller.planner_process import run_planner
+
+        run_planner(options, state.get_data_directory(process.name), is_first_start)
+    elif process.role == "frontend":
+        from relaytree.controller.frontend_process import run_frontend
+
+        run_frontend(options)
+    else:
+        run_node(options)

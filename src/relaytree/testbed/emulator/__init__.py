@@ -1,0 +1,1 @@
+"""The link emulator: TCP proxies that add delay, drop traffic and record the bytes of each overlay link."""

@@ -1,0 +1,1 @@
+"""Fault schedules, and their application to a local cluster."""

@@ -1,0 +1,115 @@
+"""One run: a local cluster that plays a scenario's demand and faults, and records histories for the checker."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+
+from relaytree.model.errors import InputError
+from relaytree.model.scenario import Scenario
+from relaytree.testbed.cluster.handle import LocalCluster
+from relaytree.testbed.cluster.launcher import check_not_running, start_cluster
+from relaytree.testbed.cluster.provisioning import ClusterSettings
+from relaytree.testbed.cluster.resources import ResourceMonitor
+from relaytree.testbed.faults.injector import FaultInjector
+from relaytree.testbed.faults.player import play_faults
+from relaytree.testbed.history import manifest
+from relaytree.testbed.history.manifest import LoadSettings, RunManifest
+from relaytree.testbed.load.launcher import RunningLoad, start_load
+from relaytree.testbed.progress import Progress
+
+STATE_DIRECTORY_NAME = "cluster"
+PROGRESS_INTERVAL_S = 0.5
+
+
+@dataclass(frozen=True)
+class RunSettings:
+    duration_s: float
+    load: LoadSettings = field(default_factory=LoadSettings)
+    cluster: ClusterSettings = field(default_factory=ClusterSettings)
+
+    def __post_init__(self) -> None:
+        if not 0 < self.duration_s < float("inf"):
+            raise InputError(f"the run would last {self.duration_s:g} s; expected a positive --duration")
+
+
+@dataclass(frozen=True)
+class ActiveRun:
+    cluster: LocalCluster
+    injector: FaultInjector
+    start_time_s: float  # The Unix time of the scenario's time 0.
+    end_time_s: float
+
+
+# Runs beside the load from time 0, for what faults.csv cannot express, such as operator commands.
+RunScript = Callable[[ActiveRun], Awaitable[None]]
+
+
+async def record_run(
+    scenario: Scenario, directory: Path, settings: RunSettings, progress: Progress, script: RunScript | None = None
+) -> None:
+    """Write the histories that `report.create_report` checks. The run lasts until `script` has returned too."""
+    check_not_running(directory / STATE_DIRECTORY_NAME)
+    manifest.create_run_directory(directory, scenario)
+    cluster_settings = replace(settings.cluster, history_directory=directory)
+    async with start_cluster(
+        scenario.topology, directory / STATE_DIRECTORY_NAME, cluster_settings, progress.show_status
+    ) as cluster:
+        progress.show_status("Starting publishers and viewers")
+        injector, monitor = FaultInjector(cluster), ResourceMonitor(cluster)
+        node_urls = {node.name: cluster.urls[node.name] for node in scenario.topology.nodes}
+        tokens = cluster.tokens["publish"], cluster.tokens["view"]
+        async with start_load(directory, scenario, settings.duration_s, node_urls, *tokens, settings.load) as load:
+            run = ActiveRun(cluster, injector, load.start_time_s, load.end_time_s)
+            faults = [fault for fault in scenario.faults if fault.time_s < settings.duration_s]
+            await _run_tasks(
+                required=[
+                    load.wait_until_finished(),
+                    monitor.record_samples(directory, load.start_time_s, load.end_time_s),
+                    *([_run_script(script, run)] if script else []),
+                ],
+                background=[
+                    play_faults(injector, faults, load.start_time_s, progress.show_event),
+                    _show_elapsed_time(load, progress),
+                ],
+            )
+        manifest.write_applied_faults(directory, injector.list_applied_faults())
+        run_manifest = RunManifest(
+            load.start_time_s,
+            load.end_time_s,
+            planners=tuple(process.name for process in cluster.file.select_processes("planner")),
+            load=settings.load,
+            unexpected_exits=tuple(await cluster.describe_unexpected_exits()),
+            cpu_time_s_by_role=dict(monitor.cpu_time_s_by_role),
+        )
+        manifest.write_manifest(directory, run_manifest)
+        progress.show_status("Stopping the cluster")
+
+
+async def _run_tasks(required: list[Awaitable[None]], background: list[Awaitable[None]]) -> None:
+    """Return when all of `required` have finished, and raise the first exception of any task."""
+    tasks = [asyncio.ensure_future(awaitable) for awaitable in (*required, *background)]
+    pending = set(tasks)
+    try:
+        while not pending.isdisjoint(tasks[: len(required)]):
+            finished, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            for task in finished:
+                task.result()
+    finally:
+        for task in pending:
+            task.cancel()
+        await asyncio.gather(*pending, return_exceptions=True)
+
+
+async def _run_script(script: RunScript, run: ActiveRun) -> None:
+    await asyncio.sleep(run.start_time_s - time.time())
+    await script(run)
+
+
+async def _show_elapsed_time(load: RunningLoad, progress: Progress) -> None:
+    duration_s = load.end_time_s - load.start_time_s
+    while True:
+        elapsed_s = min(time.time() - load.start_time_s, duration_s)
+        progress.show_status(f"Playing: {elapsed_s:.0f} of {duration_s:.0f} s" if elapsed_s >= 0 else "Warming up")
+        await asyncio.sleep(PROGRESS_INTERVAL_S)
