@@ -13,6 +13,7 @@ from relaytree.model.topology import Channel
 
 _BYTES_PER_KBIT = 125
 _MAX_JITTER_S = 5.0
+_MAX_INITIAL_JITTER_S = 0.5
 _SAMPLE_INTERVAL_S = 0.01
 _MIN_REQUEST_INTERVAL_S = 0.1
 
@@ -44,7 +45,7 @@ class EnvelopeMeter:
         self._backlog_bytes = 0.0  # In a queue that drains at the requested rate.
         self._granted_backlog_bytes = 0.0  # In a queue that drains at the granted rate.
         self._trigger_bytes = self._get_tolerated_backlog(granted_envelope)
-        self._fit_time_s = self._review_time_s = self._start_time_s = float("-inf")
+        self._fit_time_s = self._review_time_s = float("-inf")
         self._excess_since_s: float | None = None
 
     def record_frame(
@@ -71,7 +72,7 @@ class EnvelopeMeter:
         """
         if self._stream_time_s is None:
             # The first frame may itself be late, or the first of several that the publisher had queued.
-            self._stream_time_s, self._start_time_s = now_s - 1.0, now_s
+            self._stream_time_s = now_s - _MAX_INITIAL_JITTER_S
             self._review_time_s = now_s + self._settings.history_duration_s
             return self._stream_time_s, 0.0
         previous_time_s = self._stream_time_s

@@ -1,0 +1,85 @@
+import random
+
+import pytest
+
+from relaytree.model.refusal import Refusal
+from relaytree.model.sizing import FRAME_OVERHEAD_BYTES, Envelope, compute_declared_envelope
+from relaytree.model.topology import Channel
+from relaytree.node.api.envelope import EnvelopeMeter
+
+CHANNEL = Channel("channel-1", origin=0, bitrate_kbps=4000, fps=30, keyframe_interval_s=2, keyframe_ratio=8)
+DECLARED = compute_declared_envelope(CHANNEL)
+
+
+class Stream:
+    """A periodic stream whose requests are granted at once, unless `is_granted` is False."""
+
+    def __init__(self, channel: Channel = CHANNEL, fps: float | None = None, is_granted: bool = True) -> None:
+        self.channel, self.fps, self.is_granted = channel, fps or channel.fps, is_granted
+        self.granted = compute_declared_envelope(channel)
+        self.meter = EnvelopeMeter(channel, self.granted)
+        self.frame_index, self.now_s = 0, 0.0
+        self.envelopes: list[Envelope] = []
+
+    def publish(self, duration_s: float, scale: float = 1.0, get_lateness_s=lambda: 0.0) -> Refusal | None:
+        for _ in range(round(duration_s * self.fps)):
+            is_keyframe = self.frame_index % self.channel.frames_per_keyframe == 0
+            size_bytes = self.channel.keyframe_size_bytes if is_keyframe else self.channel.frame_size_bytes
+            self.now_s = max(self.now_s, self.frame_index / self.fps + get_lateness_s())
+            self.frame_index += 1
+            if refusal := self.meter.record_frame(round(size_bytes * scale), True, self.granted, self.now_s):
+                return refusal
+            if self.is_granted:
+                self.granted = self.meter.requested_envelope
+            self.envelopes.append(self.meter.requested_envelope)
+        return None
+
+
+@pytest.mark.parametrize("channel", [CHANNEL, Channel("low-rate", 0, 20, 2, 2, 8), Channel("flat", 0, 500, 25, 1, 1)])
+@pytest.mark.parametrize("seed", range(5))
+def test_declared_stream_with_jitter_and_stalls_keeps_its_envelope(channel: Channel, seed: int) -> None:
+    generator, stream = random.Random(seed), Stream(channel)
+
+    def get_lateness_s() -> float:
+        is_stalled = stream.frame_index and generator.random() < 0.003
+        return generator.uniform(0, 3 if is_stalled else 0.2)
+
+    assert stream.publish(200, get_lateness_s=get_lateness_s) is None
+    assert set(stream.envelopes) == {compute_declared_envelope(channel)}
+
+
+def test_envelope_follows_the_stream_up_and_down() -> None:
+    stream = Stream()
+    stream.publish(10)
+    stream.publish(0.2, scale=3)
+    assert stream.granted.burst_bytes > 3 * CHANNEL.keyframe_size_bytes + FRAME_OVERHEAD_BYTES
+    assert stream.publish(10, scale=3) is None
+    assert 3 * 4000 < stream.granted.rate_kbps < 4 * 4000
+    stream.publish(90, scale=1.5)
+    assert 1.5 * 4000 < stream.granted.rate_kbps < 1.9 * 4000
+    stream.publish(80)
+    assert stream.granted == DECLARED
+
+
+# At the higher frame rate some windows of one declared keyframe interval contain two keyframes.
+@pytest.mark.parametrize(("scale", "fps", "max_rate_ratio"), [(1.05, 30, 1.15), (1.0, 31.5, 1.35)])
+def test_steady_stream_above_its_declaration_settles(scale: float, fps: float, max_rate_ratio: float) -> None:
+    stream = Stream(fps=fps)
+    assert stream.publish(200, scale) is None
+    assert 1.05 * 4000 < stream.granted.rate_kbps < max_rate_ratio * 4000
+    assert len(set(stream.envelopes)) <= 5
+
+
+def test_sustained_excess_without_a_grant_is_refused_with_both_values() -> None:
+    stream = Stream(is_granted=False)
+    refusal = stream.publish(10, scale=3)
+    assert refusal.reason == "capacity"
+    assert f"{stream.meter.requested_envelope.rate_kbps} kbit/s" in refusal.message
+    assert "only 4012 kbit/s" in refusal.message
+    assert stream.now_s < 2.5
+
+
+def test_short_excess_without_a_grant_is_not_refused() -> None:
+    stream = Stream(is_granted=False)
+    assert stream.publish(0.5, scale=2) is None
+    assert stream.publish(30, scale=0.9) is None
