@@ -2,9 +2,11 @@
 
 import shutil
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from relaytree.model.errors import InputError
 from relaytree.model.scenario import FaultAction, Scenario
@@ -37,6 +39,10 @@ class LoadSettings(msgspec.Struct, frozen=True):
         """Select `channel_share` of the channels, evenly spaced and beginning with channel 0."""
         return channel * self.channel_share % 1 < self.channel_share - 1e-9
 
+    def select_played_demand(self, scenario: Scenario) -> NDArray[Any]:
+        channels = list(filter(self.is_channel_played, range(len(scenario.topology.channels))))
+        return scenario.demand[np.isin(scenario.demand["channel"], channels)]
+
     def get_frame_period_s(self, channel: Channel) -> float:
         return 1 / (channel.fps * self.frame_rate_scale)
 
@@ -49,6 +55,7 @@ class RunManifest(msgspec.Struct, frozen=True):
     has_link_records: bool = True  # False only if no emulator carried the links.
     clock_offset_s: float = 0.0  # The largest difference between the clocks of two machines.
     unexpected_exits: tuple[str, ...] = ()  # A description of each process exit that no fault caused.
+    cpu_time_s_by_role: dict[str, float] = {}  # Used by the cluster's processes while the load ran.
     version: int = FORMAT_VERSION
 
 

@@ -1,6 +1,7 @@
 """Binary tables: files of fixed-size little-endian rows, appended with `struct` and read with numpy."""
 
 import struct
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -48,3 +49,14 @@ RECEIVED_FRAMES = TableFormat(
 
 # A timer that was due at `time_s - lag_s` ran at `time_s`.
 SCHEDULING_LAG = TableFormat("lag/{}.bin", time_s="d", lag_s="f")
+
+
+def group_rows(rows: NDArray[Any], keys: NDArray[Any]) -> Iterator[tuple[int, NDArray[Any]]]:
+    """Yield each distinct value of `keys` with its rows, in their original order."""
+    if not len(rows):
+        return
+    # numpy's stable sort is a radix sort for keys of up to 16 bits.
+    keys = keys.astype(np.min_scalar_type(keys.max()))
+    order = np.argsort(keys, kind="stable")
+    for indexes in np.split(order, np.flatnonzero(np.diff(keys[order])) + 1):
+        yield int(keys[indexes[0]]), rows.take(indexes)

@@ -53,19 +53,18 @@ def create_jobs(
     topology, settings = scenario.topology, base_job.settings
     urls = {index: node_urls[node.name] for index, node in enumerate(topology.nodes) if node.name in node_urls}
     frame_rates = np.array([1 / settings.get_frame_period_s(channel) for channel in topology.channels])
-    is_played = np.array([settings.is_channel_played(index) for index in range(len(topology.channels))], bool)
 
     phases = np.random.default_rng(settings.seed).random(len(topology.channels)) * (not settings.has_aligned_keyframes)
     publishers = [
         PublisherJob(index, channel, urls[channel.origin], float(phases[index]))
         for index, channel in enumerate(topology.channels)
-        if is_played[index] and channel.origin in urls
+        if settings.is_channel_played(index) and channel.origin in urls
     ]
     published_rate = sum(frame_rates[publisher.channel_index] for publisher in publishers)
     publisher_worker_count = _compute_worker_count(published_rate / _PUBLISHED_FRAMES_PER_WORKER_S)
 
-    rows = scenario.demand
-    rows = rows[is_played[rows["channel"]] & np.isin(rows["edge"], list(urls)) & (rows["time_s"] < base_job.duration_s)]
+    rows = settings.select_played_demand(scenario)
+    rows = rows[np.isin(rows["edge"], list(urls)) & (rows["time_s"] < base_job.duration_s)]
     played_scenario = Scenario(topology, rows)
     peak_rate = max(
         frame_rates[played_scenario.get_demand_at(time_s)["channel"]].sum()

@@ -1,0 +1,19 @@
+"""`relaytree verify`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from rich.console import Console
+
+from relaytree.testbed.report import create_report
+from relaytree.testbed.report_summary import print_summary
+
+
+def command(directory: Annotated[Path, typer.Argument(help="The output directory of a run.")]) -> None:
+    """Check a recorded run against every promise again, and rewrite its report.json."""
+    with Console(stderr=True).status("Checking the history"):
+        report = create_report(directory)
+    print_summary(report)
+    if report.verdict != "passed":
+        raise typer.Exit(1)

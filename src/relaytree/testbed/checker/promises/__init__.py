@@ -1,0 +1,1 @@
+"""One module for each rule. Every check yields the violations that it finds."""

@@ -1,0 +1,46 @@
+"""A gap marker appears only within 2 s of a fault upstream, or for one of the three exempt causes."""
+
+from collections.abc import Iterator
+
+from relaytree.testbed.checker.streams import Stream
+from relaytree.testbed.checker.violations import Kind, Violation
+from relaytree.testbed.history.clients import GapRecord
+
+REPLAY_BUFFER_S = 3.0
+_INCARNATION_SHIFT = 32  # Each start of an origin continues at a new multiple of 2 ** 32.
+
+
+def check_gaps(stream: Stream) -> Iterator[Violation]:
+    pair = stream.pair
+    for gap in stream.request.gaps:
+        description = f"gap {gap.first_sequence} to {gap.last_sequence} ({gap.reason})"
+        if _spans_origin_restart(stream, gap):
+            continue
+        if gap.last_sequence - gap.first_sequence >= len(pair.publication.send_times_s):
+            message = f"{description} covers more than was published, and is not the one marker of an origin restart"
+            yield stream.create_violation(Kind.GAP, gap.time_s, message)
+        elif not pair.is_recovering(gap.time_s) and not _is_older_than_replay_buffer(stream, gap):
+            yield stream.create_violation(
+                Kind.GAP, gap.time_s, f"{description}; {pair.describe_last_fault(gap.time_s)}"
+            )
+
+
+def _spans_origin_restart(stream: Stream, gap: GapRecord) -> bool:
+    observations = stream.pair.observations
+    kills = observations.faults.select_kills(observations.topology.channels[stream.pair.channel].origin)
+    has_restarted = any(kill.start_time_s < gap.time_s for kill in kills)
+    return (
+        has_restarted and (gap.first_sequence - 1) >> _INCARNATION_SHIFT < (gap.last_sequence + 1) >> _INCARNATION_SHIFT
+    )
+
+
+def _is_older_than_replay_buffer(stream: Stream, gap: GapRecord) -> bool:
+    """Return whether the gap begins with a frame that `after` asked for and that no buffer holds any more."""
+    previous_frame, send_times_s = stream.get_frame_before(gap.frame_count), stream.pair.publication.send_times_s
+    if stream.request.after_sequence is None or previous_frame is None:
+        return False
+    frame_number = previous_frame.frame_number + gap.first_sequence - previous_frame.sequence
+    if not 0 <= frame_number < len(send_times_s):
+        return False
+    expiry_time_s = send_times_s[frame_number] + REPLAY_BUFFER_S - stream.pair.observations.clock_offset_s
+    return bool(send_times_s[frame_number] < stream.request.start_time_s and expiry_time_s <= gap.time_s)

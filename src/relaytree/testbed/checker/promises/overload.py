@@ -1,0 +1,40 @@
+"""A run that overloads its machine is invalid: the observers' own timestamps then cannot be trusted."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.testbed.checker.observations import Observations
+from relaytree.testbed.checker.promises.delay import compute_p99
+from relaytree.testbed.checker.violations import Kind, Violation
+from relaytree.testbed.history.tables import SCHEDULING_LAG
+
+# A quarter of the default delay bound, and the whole of it.
+MAX_P99_LAG_S = 0.1
+MAX_LAG_S = 0.4
+
+
+def read_lag_samples(observations: Observations) -> dict[str, NDArray[Any]]:
+    """Return each observer's samples from the start of the warm-up to the end of the run."""
+    manifest, samples = observations.manifest, {}
+    for path in SCHEDULING_LAG.list_paths(observations.history.directory):
+        rows = SCHEDULING_LAG.read_rows(path)
+        is_in_run = rows["time_s"] >= manifest.start_time_s - manifest.load.warm_up_s
+        samples[path.stem] = rows[is_in_run & (rows["time_s"] - rows["lag_s"] <= manifest.end_time_s)]
+    return samples
+
+
+def check_overload(lag_samples: dict[str, NDArray[Any]]) -> Iterator[Violation]:
+    for name, rows in lag_samples.items():
+        p99_lag_s, max_lag_s = compute_p99(rows["lag_s"]), np.max(rows["lag_s"], initial=0)
+        if p99_lag_s > MAX_P99_LAG_S or max_lag_s > MAX_LAG_S:
+            yield Violation(
+                Kind.OVERLOAD,
+                float(rows["time_s"][rows["lag_s"].argmax()]),
+                f"the machine was overloaded: the timers of {name} ran {p99_lag_s * 1000:.0f} ms late at p99 and "
+                f"{max_lag_s * 1000:.0f} ms at worst; the limits are {MAX_P99_LAG_S * 1000:.0f} and "
+                f"{MAX_LAG_S * 1000:.0f} ms",
+                f"lag/{name}.bin",
+            )

@@ -1,0 +1,99 @@
+"""There is no silent stall, a stream is interrupted only by a fault, and a paused edge emits no stale backlog."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from relaytree.testbed.checker.streams import Pair, Stream
+from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S
+from relaytree.testbed.checker.violations import Kind, Violation
+
+# The reading of "as soon as it resumes".
+RESUME_LIMIT_S = 0.5
+# A stream of reduced frame rate has nothing to deliver between its frames, so longer periods extend the deadline.
+_NORMAL_FRAME_PERIOD_S = 0.05
+# A process can be stopped between its clock check and its write, so frames of that instant are not a backlog.
+_PAUSE_ONSET_S = 0.1
+
+
+def check_stalls(stream: Stream) -> Iterator[Violation]:
+    """After its first frame, a stream has a live frame, a truthful keepalive or its end by each deadline."""
+    pair, request = stream.pair, stream.request
+    is_live = stream.delays_s <= pair.delay_bound_s + pair.observations.clock_offset_s
+    is_live[:1] = True
+    times_s, send_times_s = stream.receive_times_s[is_live], stream.send_times_s[is_live]
+    if request.keepalive_times_s:
+        keepalive_times_s = stream.get_idle_keepalive_times_s()
+        times_s = np.sort(np.concatenate([times_s, keepalive_times_s]))
+        send_times_s = np.sort(np.concatenate([send_times_s, keepalive_times_s]))
+    if not len(times_s):
+        return
+    next_times_s = np.append(times_s[1:], request.end_time_s)
+    # The first frame may be a cached one, which was sent before faults that the request never experienced.
+    send_times_s = np.maximum(send_times_s, request.start_time_s)
+    for index in np.flatnonzero(next_times_s - send_times_s > RECOVERY_LIMIT_S):
+        time_s, next_time_s = times_s[index], next_times_s[index]
+        if next_time_s > _compute_deadline_s(pair, send_times_s[index], time_s):
+            ending = f"the request was {request.outcome}" if index == len(times_s) - 1 else "the next one"
+            message = f"no live frame for {next_time_s - time_s:.3f} s, until {ending}; "
+            yield stream.create_violation(Kind.STALL, next_time_s, message + pair.describe_last_fault(next_time_s))
+
+
+def _compute_deadline_s(pair: Pair, send_time_s: float, receive_time_s: float) -> float:
+    """Return the deadline after a live frame: 2 s from the faults that follow its publication, or from its arrival."""
+    deadline_s, has_fault = receive_time_s + RECOVERY_LIMIT_S, False
+    for outage in pair.upstream_outages:
+        first_time_s, last_time_s = pair.get_recovery_window_s(outage)
+        is_paused = outage in pair.pauses and send_time_s < outage.end_time_s
+        if (send_time_s < first_time_s or is_paused) and first_time_s <= deadline_s:
+            deadline_s, has_fault = max(deadline_s, last_time_s) if has_fault else last_time_s, True
+    return deadline_s + max(0.0, pair.frame_period_s - _NORMAL_FRAME_PERIOD_S)
+
+
+def check_interruption(stream: Stream) -> Iterator[Violation]:
+    """Only a fault upstream ends a served stream, and only the edge's death breaks a connection."""
+    pair, request, faults = stream.pair, stream.request, stream.pair.observations.faults
+    time_s = request.end_time_s
+    recent_outages = faults.select_outages(time_s - RECOVERY_LIMIT_S, time_s + pair.observations.clock_offset_s)
+    if request.outcome == "lost":
+        is_excused = any(outage.is_kill and pair.edge in outage.nodes for outage in recent_outages)
+        description = "the connection was lost"
+    elif request.outcome == "ended" and not stream.is_refused:
+        is_excused = pair.is_recovering(time_s) or faults.is_cut_off(pair.channel, pair.edge, recent_outages)
+        description = "the edge ended the stream"
+    else:
+        return
+    if not is_excused:
+        message = f"{description} ({request.reason}: {request.message}); {pair.describe_last_fault(time_s)}"
+        yield stream.create_violation(Kind.INTERRUPTION, time_s, message)
+
+
+def check_resumption(stream: Stream) -> Iterator[Violation]:
+    request = stream.request
+    for pause in stream.pair.pauses:
+        if not request.start_time_s < pause.end_time_s < request.end_time_s + RESUME_LIMIT_S:
+            continue
+        if request.after_sequence is None or request.start_time_s < pause.start_time_s:
+            is_stale = stream.delays_s > RECOVERY_LIMIT_S + stream.pair.observations.clock_offset_s
+            is_stale &= stream.send_times_s > max(pause.start_time_s + _PAUSE_ONSET_S, request.start_time_s)
+            is_stale &= stream.send_times_s < pause.end_time_s
+            if is_stale.any():
+                message = (
+                    f"after its pause the edge emitted {np.count_nonzero(is_stale)} frames "
+                    f"that were up to {stream.delays_s[is_stale].max():.3f} s old"
+                )
+                yield stream.create_violation(Kind.STALE_BACKLOG, pause.end_time_s, message)
+        deadline_s = max(pause.end_time_s + RESUME_LIMIT_S, pause.start_time_s + RECOVERY_LIMIT_S)
+        deadline_s += stream.pair.observations.clock_offset_s
+        if stream.first_frame_time_s < pause.start_time_s and request.end_time_s > deadline_s:
+            times_s = np.append(stream.receive_times_s, [gap.time_s for gap in request.gaps])
+            times_s = np.append(times_s, stream.get_idle_keepalive_times_s())
+            is_paused_again = any(
+                each is not pause and each.overlaps(deadline_s, deadline_s) for each in stream.pair.pauses
+            )
+            if (
+                not is_paused_again
+                and not ((pause.end_time_s - RESUME_LIMIT_S < times_s) & (times_s <= deadline_s)).any()
+            ):
+                message = f"no frame, gap marker or end record within {RESUME_LIMIT_S} s of the end of the edge's pause"
+                yield stream.create_violation(Kind.STALL, deadline_s, message)

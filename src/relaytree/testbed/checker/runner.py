@@ -1,0 +1,70 @@
+"""Runs every check on one history."""
+
+from collections.abc import Callable, Iterator
+
+from relaytree.testbed.checker.observations import Observations
+from relaytree.testbed.checker.promises import (
+    answers,
+    byte_limits,
+    capacity,
+    delay,
+    epochs,
+    evidence,
+    gaps,
+    loops,
+    order,
+    overload,
+    refusals,
+    stalls,
+)
+from relaytree.testbed.checker.streams import Pair, read_pairs
+from relaytree.testbed.checker.violations import Violation
+
+_STREAM_CHECKS = (
+    order.check_order,
+    order.check_payloads,
+    gaps.check_gaps,
+    stalls.check_stalls,
+    stalls.check_interruption,
+    stalls.check_resumption,
+    answers.check_answer_time,
+    answers.check_answer_content,
+    answers.check_heal,
+)
+_RUN_CHECKS = (
+    epochs.check_saved_epochs,
+    epochs.check_adoptions,
+    capacity.check_capacities,
+    loops.check_loops,
+    evidence.check_logs,
+    evidence.check_publishers,
+    evidence.check_demand,
+)
+
+
+def check_run(
+    observations: Observations, measure_pair: Callable[[Pair, delay.DelaySamples], None]
+) -> Iterator[Violation]:
+    """Yield all violations. `measure_pair` sees each pair, so that a report needs no second pass over the frames."""
+    lag_samples = overload.read_lag_samples(observations)
+    yield from overload.check_overload(lag_samples)
+    yield from evidence.check_observers(observations, lag_samples)
+    for run_check in _RUN_CHECKS:
+        yield from run_check(observations)
+
+    numbering, delivery = order.NumberingCheck(observations), evidence.DeliveryCheck(observations)
+    for pair in read_pairs(observations):
+        for stream in pair.streams:
+            for stream_check in (*_STREAM_CHECKS, numbering.check_stream):
+                yield from stream_check(stream)
+        samples = delay.select_delay_samples(pair)
+        yield from delay.check_delay(pair, samples)
+        yield from refusals.check_refusals(pair)
+        yield from delivery.check_pair(pair)
+        measure_pair(pair, samples)
+    yield from numbering.check_connections()
+
+    for link, records in byte_limits.read_link_records(observations):
+        yield from byte_limits.check_byte_limit(observations, link, records)
+        delivery.add_link(link, records)
+    yield from delivery.check_totals()

@@ -1,0 +1,137 @@
+"""Joins what each viewer request received with what was published and with the faults above it."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.records import KEYFRAME_FLAG
+from relaytree.testbed.checker.observations import Observations
+from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S, Outage
+from relaytree.testbed.checker.violations import Kind, Violation
+from relaytree.testbed.history.clients import GapRecord, ViewerRequest
+from relaytree.testbed.history.tables import RECEIVED_FRAMES, group_rows
+
+_NO_FRAMES = np.empty(0, RECEIVED_FRAMES.dtype)
+
+
+class FrameIdentity(NamedTuple):
+    sequence: int
+    frame_number: int
+
+
+class Pair:
+    """One (channel, edge) pair with its requests, in the order in which they were sent."""
+
+    def __init__(self, observations: Observations, worker_name: str, channel: int, edge: int) -> None:
+        self.observations, self.worker_name, self.channel, self.edge = observations, worker_name, channel, edge
+        specification = observations.topology.channels[channel]
+        self.name = f"{specification.name} at {observations.topology.nodes[edge].name}"
+        self.delay_bound_s = specification.delay_bound_ms / 1000
+        self.frame_period_s = observations.manifest.load.get_frame_period_s(specification)
+        self.publication = observations.publications[channel]
+        self.pauses = observations.faults.select_pauses(edge)
+        self.upstream_outages = [
+            each
+            for each in observations.faults.outages
+            if observations.subscriptions.is_downstream(channel, edge, each)
+        ]
+        self.streams: list[Stream] = []
+
+    def get_recovery_window_s(self, outage: Outage) -> tuple[float, float]:
+        """Return the interval in which one of `upstream_outages` may affect the pair's viewers."""
+        last_time_s = outage.end_time_s if outage in self.pauses else outage.start_time_s
+        offset_s = self.observations.clock_offset_s
+        return outage.start_time_s - offset_s, last_time_s + RECOVERY_LIMIT_S + offset_s
+
+    def is_recovering(self, time_s: float) -> bool:
+        windows_s = map(self.get_recovery_window_s, self.upstream_outages)
+        return any(first_time_s <= time_s <= last_time_s for first_time_s, last_time_s in windows_s)
+
+    def describe_last_fault(self, time_s: float) -> str:
+        outages = [outage for outage in self.upstream_outages if outage.start_time_s <= time_s]
+        if not outages:
+            return "there was no fault upstream"
+        fault = outages[-1].fault
+        return (
+            f"the last fault upstream ({fault.action} {fault.target}) was {time_s - fault.start_time_s:.3f} s earlier"
+        )
+
+
+class Stream:
+    """One request and its frames. The arrays have one element for each frame, in the order of arrival."""
+
+    def __init__(self, pair: Pair, request: ViewerRequest, frames: NDArray[Any]) -> None:
+        self.pair, self.request = pair, request
+        self.sequences: NDArray[np.uint64] = frames["sequence"].copy()
+        self.frame_numbers: NDArray[np.int64] = frames["frame_number"].astype(np.int64)
+        self.receive_times_s: NDArray[np.float64] = frames["receive_time_s"].copy()
+        self.is_keyframe: NDArray[np.bool_] = (frames["flags"] & KEYFRAME_FLAG) != 0
+        publication = pair.publication
+        self.is_intact: NDArray[np.bool_] = self.frame_numbers < len(publication.send_times_s)
+        self.send_times_s = self.receive_times_s
+        if self.is_intact.any():
+            self.is_intact &= publication.checksums.take(self.frame_numbers, mode="clip") == frames["checksum"]
+            self.is_intact &= publication.flags.take(self.frame_numbers, mode="clip") == self.is_keyframe
+            send_times_s = publication.send_times_s.take(self.frame_numbers, mode="clip")
+            self.send_times_s = np.where(self.is_intact, send_times_s, self.receive_times_s)
+        self.delays_s: NDArray[np.float64] = self.receive_times_s - self.send_times_s
+        self.first_frame_time_s = float(self.receive_times_s[0]) if len(frames) else math.inf
+        self.previous_stream = pair.streams[-1] if request.is_retry and pair.streams else None
+        # The last frame that the same viewer received on an earlier request.
+        self.resumed_frame: FrameIdentity | None = (
+            self.previous_stream.get_frame_before(len(self.previous_stream.sequences)) if self.previous_stream else None
+        )
+
+    @property
+    def is_refused(self) -> bool:
+        """An `end` record before the first frame is a refusal too."""
+        return self.request.outcome == "refused" or (self.request.outcome == "ended" and not len(self.sequences))
+
+    def get_frame_before(self, index: int) -> FrameIdentity | None:
+        if index:
+            return FrameIdentity(int(self.sequences[index - 1]), int(self.frame_numbers[index - 1]))
+        return self.resumed_frame
+
+    def get_idle_keepalive_times_s(self) -> NDArray[np.float64]:
+        """Return the keepalives that were truthful: the publisher had been silent when the edge sent them."""
+        times_s = np.array(self.request.keepalive_times_s)
+        last_times_s = times_s - self.pair.delay_bound_s
+        frame_counts = self.pair.publication.count_frames(last_times_s - 2 * self.pair.frame_period_s, last_times_s)
+        idle_times_s: NDArray[np.float64] = times_s[frame_counts == 0]
+        return idle_times_s
+
+    def count_lost_frames(self, gap: GapRecord) -> int:
+        """Return the published frames that `gap` stands for, without the sequence numbers that an origin skipped."""
+        sequence_count = gap.last_sequence - gap.first_sequence + 1
+        previous_frame = self.get_frame_before(gap.frame_count)
+        if previous_frame is not None and gap.frame_count < len(self.frame_numbers):
+            return max(
+                0, min(sequence_count, int(self.frame_numbers[gap.frame_count]) - previous_frame.frame_number - 1)
+            )
+        return sequence_count if sequence_count <= len(self.pair.publication.send_times_s) else 0
+
+    def create_violation(self, kind: Kind, time_s: float, message: str) -> Violation:
+        evidence = f"load/{self.pair.worker_name}.json, request {self.request.number}"
+        return Violation(kind, float(time_s), f"{self.pair.name}: {message}", evidence)
+
+
+def read_pairs(observations: Observations) -> Iterator[Pair]:
+    """Yield every pair that was requested. Only one worker's frames are in memory at a time."""
+    for name, worker in observations.history.workers.items():
+        path = RECEIVED_FRAMES.get_path(observations.history.directory, name)
+        rows = RECEIVED_FRAMES.read_rows(path) if path.exists() else _NO_FRAMES
+        frames_by_request = dict(group_rows(rows, rows["request"]))
+        requests_by_pair: dict[tuple[int, int], list[ViewerRequest]] = defaultdict(list)
+        for request in worker.requests:
+            requests_by_pair[request.channel, request.edge].append(request)
+        for (channel, edge), requests in requests_by_pair.items():
+            pair = Pair(observations, name, channel, edge)
+            for request in requests:
+                pair.streams.append(Stream(pair, request, frames_by_request.pop(request.number, _NO_FRAMES)))
+            yield pair
+            # Breaks the reference cycle, so that the arrays are freed now and not by the garbage collector.
+            pair.streams.clear()

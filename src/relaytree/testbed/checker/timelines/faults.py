@@ -1,0 +1,104 @@
+"""Which parts of the cluster were out of service at each time."""
+
+import math
+from dataclasses import dataclass
+from functools import cache
+
+from relaytree.testbed.history.manifest import AppliedFault
+from relaytree.testbed.history.run import RunHistory
+
+# The time that every promise allows after a fault, a heal or a request.
+RECOVERY_LIMIT_S = 2.0
+
+
+@dataclass(frozen=True, eq=False)
+class Outage:
+    """One fault, resolved to indexes. A killed process is out of service until it has logged its next start."""
+
+    fault: AppliedFault
+    start_time_s: float
+    end_time_s: float
+    nodes: frozenset[int]
+    unavailable_nodes: frozenset[int]  # Excludes the nodes of an isolated site, which still reach each other.
+    trunks: frozenset[tuple[int, int]]  # (source_site, target_site)
+
+    @property
+    def is_kill(self) -> bool:
+        return self.fault.action.startswith("kill")
+
+    @property
+    def is_planner_fault(self) -> bool:
+        return not self.nodes and not self.trunks
+
+    def overlaps(self, first_time_s: float, last_time_s: float) -> bool:
+        return self.start_time_s <= last_time_s and first_time_s <= self.end_time_s
+
+
+class FaultTimeline:
+    def __init__(self, history: RunHistory) -> None:
+        self._history, self._topology = history, history.scenario.topology
+        self.outages = [self._resolve_fault(fault) for fault in history.faults]
+        self.site_edges = [
+            [node for node in nodes if self._topology.nodes[node].role == "edge"]
+            for nodes in self._topology.group_nodes_by_site()
+        ]
+        self._find_reachable_sites = cache(self._search_reachable_sites)
+
+    def select_outages(self, first_time_s: float, last_time_s: float) -> tuple[Outage, ...]:
+        return tuple(outage for outage in self.outages if outage.overlaps(first_time_s, last_time_s))
+
+    def select_pauses(self, node: int) -> list[Outage]:
+        return [outage for outage in self.outages if outage.fault.action == "pause" and node in outage.nodes]
+
+    def select_kills(self, node: int) -> list[Outage]:
+        return [outage for outage in self.outages if outage.is_kill and node in outage.nodes]
+
+    def has_planner_majority(self, outages: tuple[Outage, ...]) -> bool:
+        planner_count = len(self._history.manifest.planners)
+        return planner_count - len({name for outage in outages for name in outage.fault.planners}) > planner_count / 2
+
+    def is_cut_off(self, channel: int, edge: int, outages: tuple[Outage, ...]) -> bool:
+        """Return whether no path leads from the channel's origin to `edge` while all of `outages` are in effect."""
+        origin = self._topology.channels[channel].origin
+        if any(origin in outage.unavailable_nodes or edge in outage.unavailable_nodes for outage in outages):
+            return True
+        origin_site, edge_site = self._topology.nodes[origin].site, self._topology.nodes[edge].site
+        return edge_site not in self._find_reachable_sites(origin_site, outages)
+
+    def _search_reachable_sites(self, origin_site: int, outages: tuple[Outage, ...]) -> set[int]:
+        unavailable_nodes = {node for outage in outages for node in outage.unavailable_nodes}
+        trunks = {
+            (trunk.source_site, trunk.target_site)
+            for trunk in self._topology.trunks
+            if not unavailable_nodes.issuperset(self.site_edges[trunk.target_site])
+        }.difference(*(outage.trunks for outage in outages))
+        sites = {origin_site}
+        while new_sites := {target for source, target in trunks if source in sites} - sites:
+            sites |= new_sites
+        return sites
+
+    def _resolve_fault(self, fault: AppliedFault) -> Outage:
+        nodes = frozenset(self._history.node_indexes[name] for name in fault.nodes)
+        site_indexes = {site.name: index for index, site in enumerate(self._topology.sites)}
+        site_pairs = [(site_indexes[fault.trunk[0]], site_indexes[fault.trunk[1]])] if fault.trunk else []
+        is_site_isolated = fault.action == "isolate" and fault.target.startswith("site:")
+        if is_site_isolated:
+            site_pairs = [(site_indexes[fault.target.removeprefix("site:")], site) for site in site_indexes.values()]
+        end_time_s = math.inf if fault.end_time_s is None else fault.end_time_s
+        if fault.action.startswith("kill"):
+            restart_times_s = (self._find_restart_time_s(name, fault) for name in (*fault.nodes, *fault.planners))
+            end_time_s = max([end_time_s, *restart_times_s])
+        return Outage(
+            fault=fault,
+            start_time_s=fault.start_time_s,
+            end_time_s=end_time_s,
+            nodes=nodes,
+            unavailable_nodes=frozenset() if is_site_isolated else nodes,
+            trunks=frozenset(site_pairs) | {(second, first) for first, second in site_pairs},
+        )
+
+    def _find_restart_time_s(self, process: str, fault: AppliedFault) -> float:
+        """Return 0 if `process` never started again, so that a failed restart does not extend the outage."""
+        events = self._history.events.get(process, [])
+        times_s = (event.time_s for event in events if event.event == "process_started")
+        return next((time_s for time_s in times_s if time_s > fault.start_time_s), 0.0)

@@ -1,0 +1,86 @@
+"""The forwarding graph of each channel over time, from the nodes' event logs."""
+
+import math
+from collections import defaultdict
+from typing import NamedTuple
+
+from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S, Outage
+from relaytree.testbed.history.events import Event
+from relaytree.testbed.history.run import RunHistory
+
+
+class Subscription(NamedTuple):
+    """Active from the parent's grant until either end closes it or dies."""
+
+    channel: int
+    parent: int
+    child: int
+    grant_time_s: float
+    close_time_s: float
+
+
+class SubscriptionTimeline:
+    def __init__(self, history: RunHistory) -> None:
+        self._topology, self._clock_offset_s = history.scenario.topology, history.manifest.clock_offset_s
+        self.subscriptions = _read_subscriptions(history)
+        self._by_child: dict[tuple[int, int], list[Subscription]] = defaultdict(list)
+        for subscription in self.subscriptions:
+            self._by_child[subscription.channel, subscription.child].append(subscription)
+
+    def select_upstream(self, channel: int, node: int, first_time_s: float, last_time_s: float) -> list[Subscription]:
+        """Return the subscriptions above `node`, at any distance, that were active at some time of the interval."""
+        upstream, pending_nodes, visited_nodes = [], [node], {node}
+        while pending_nodes:
+            for subscription in self._by_child.get((channel, pending_nodes.pop()), ()):
+                if subscription.grant_time_s <= last_time_s and first_time_s <= subscription.close_time_s:
+                    upstream.append(subscription)
+                    if subscription.parent not in visited_nodes:
+                        visited_nodes.add(subscription.parent)
+                        pending_nodes.append(subscription.parent)
+        return upstream
+
+    def is_downstream(self, channel: int, edge: int, outage: Outage) -> bool:
+        """Return whether the pair's frames passed through the fault's target when it failed or during the repair."""
+        if outage.is_planner_fault:
+            return False
+        if edge in outage.nodes or self._topology.channels[channel].origin in outage.nodes:
+            return True
+        nodes, fault_time_s = self._topology.nodes, outage.start_time_s
+        upstream = self.select_upstream(
+            channel, edge, fault_time_s - self._clock_offset_s, fault_time_s + RECOVERY_LIMIT_S
+        )
+        return any(
+            each.parent in outage.nodes or (nodes[each.parent].site, nodes[each.child].site) in outage.trunks
+            for each in upstream
+        )
+
+
+def _read_subscriptions(history: RunHistory) -> list[Subscription]:
+    channel_indexes = {channel.name: index for index, channel in enumerate(history.scenario.topology.channels)}
+    close_times_s = {_get_key(event): event.time_s for event in reversed(history.select_events("subscription_closed"))}
+    down_intervals_s = _find_down_intervals_s(history)
+    subscriptions = []
+    for event in history.select_events("subscription_granted"):
+        close_time_s = close_times_s.get(_get_key(event), math.inf)
+        for death_time_s, restart_time_s in (*down_intervals_s[event.parent], *down_intervals_s[event.child]):
+            if event.time_s < restart_time_s:
+                close_time_s = min(close_time_s, death_time_s)
+        parent, child = history.node_indexes[event.parent], history.node_indexes[event.child]
+        subscriptions.append(Subscription(channel_indexes[event.channel], parent, child, event.time_s, close_time_s))
+    return subscriptions
+
+
+def _get_key(event: Event) -> tuple[object, ...]:
+    return event.channel, event.parent, event.child, event.subscription
+
+
+def _find_down_intervals_s(history: RunHistory) -> dict[str, list[tuple[float, float]]]:
+    """Return when each node was dead. A restart that follows no recorded kill gives an empty interval."""
+    intervals_s: dict[str, list[tuple[float, float]]] = defaultdict(list)
+    for event in history.select_events("process_started"):
+        intervals_s[event.process].append((event.time_s, event.time_s))
+    for fault in history.faults:
+        for name in fault.nodes if fault.action.startswith("kill") else ():
+            restart_times_s = (time_s for _, time_s in intervals_s[name] if time_s > fault.start_time_s)
+            intervals_s[name].append((fault.start_time_s, min(restart_times_s, default=math.inf)))
+    return intervals_s

@@ -1,0 +1,66 @@
+"""The readable form of a report."""
+
+from rich.console import Console
+from rich.table import Table
+
+from relaytree.testbed.report import REPORT_FILE_NAME, Report
+
+_MAX_PRINTED_VIOLATIONS_PER_KIND = 3
+_VERDICTS = {
+    "passed": ("PASSED: every promise was kept.", "bold green"),
+    "failed": ("FAILED: a promise was broken, or the history is incomplete.", "bold red"),
+    "invalid": ("INVALID: the machine was overloaded. Use more cores or reduce the load.", "bold yellow"),
+}
+
+
+def print_summary(report: Report) -> None:
+    # Names come from scenario files, so they must not be interpreted as markup.
+    console = Console(markup=False, highlight=False, emoji=False)
+    console.print(_create_totals_table(report))
+    if report.faults:
+        console.print(_create_faults_table(report))
+    for kind, count in report.violation_counts.items():
+        console.print(f"{kind}: {count} in all; see {REPORT_FILE_NAME}", style="bold red")
+        for violation in [each for each in report.violations if each.kind == kind][:_MAX_PRINTED_VIOLATIONS_PER_KIND]:
+            console.print(f"  t={violation.time_s:.3f} s {violation.message} [{violation.evidence}]", soft_wrap=True)
+    if not report.has_link_records:
+        console.print("The byte limit was not checked: this run has no link records.")
+    text, style = _VERDICTS[report.verdict]
+    console.print(text, style=style)
+
+
+def _create_totals_table(report: Report) -> Table:
+    bill, table = report.bill, Table(show_header=False, box=None, padding=(0, 2, 0, 0))
+    ratio = f" = {bill.total / report.lower_bound:.3f}" if report.lower_bound else ""
+    table.add_row("Bill / lower bound", f"{bill.total:,.2f} / {report.lower_bound:,.2f}{ratio}")
+    table.add_row("Bill by link", f"origin {bill.origin:,.2f}, trunk {bill.trunk:,.2f}, local {bill.local:,.2f}")
+    table.add_row(
+        "Requests", f"{report.request_count:,} ({report.retry_count:,} retries), {report.refusal_count:,} refused"
+    )
+    table.add_row("Frames", f"{report.frame_count:,} delivered, {report.gap_frame_count:,} in gaps")
+    table.add_row(
+        "Worst p99 delay", f"{report.worst_p99_delay_ms:.0f} ms, keyframes {report.worst_keyframe_p99_delay_ms:.0f} ms"
+    )
+    table.add_row("p99 first frame", f"{report.p99_first_frame_ms:.0f} ms")
+    table.add_row("Longest stall", f"{report.max_stall_ms:.0f} ms")
+    table.add_row("Epochs", f"{report.epoch_count:,}, which moved {report.moved_branch_count:,} branches")
+    if report.node_cpu_us_per_frame is not None:
+        table.add_row("Node CPU", f"{report.node_cpu_us_per_frame:.0f} us per delivered frame")
+    table.add_row("Test bed lag", f"at most {report.max_scheduling_lag_ms:.0f} ms")
+    return table
+
+
+def _create_faults_table(report: Report) -> Table:
+    table = Table("t (s)", "fault", "pairs cut off", "pairs below", "stall (ms)", "lost frames", "next epoch (ms)")
+    for fault in report.faults:
+        resolved_target = f" ({fault.resolved_targets[0]})" if len(fault.resolved_targets) == 1 else ""
+        table.add_row(
+            f"{fault.time_s:.1f}",
+            f"{fault.action} {fault.target}{resolved_target}",
+            str(fault.cut_off_pair_count),
+            str(fault.downstream_pair_count),
+            f"{fault.max_stall_ms:.0f}",
+            str(fault.lost_frame_count),
+            "-" if fault.next_epoch_ms is None else f"{fault.next_epoch_ms:.0f}",
+        )
+    return table

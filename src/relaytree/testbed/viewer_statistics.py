@@ -1,0 +1,130 @@
+"""What the viewers of a run experienced: in total, after each fault and in each second."""
+
+import math
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.testbed.checker.observations import Observations
+from relaytree.testbed.checker.promises.delay import DelaySamples, compute_p99
+from relaytree.testbed.checker.streams import Pair, Stream
+from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S, Outage
+
+_MAX_HISTOGRAM_DELAY_MS = 2000
+
+
+class FaultEffect(msgspec.Struct):
+    """The effect of one fault on the pairs that it did not cut off from their origin."""
+
+    action: str
+    target: str
+    resolved_targets: list[str]
+    time_s: float
+    duration_s: float | None
+    next_epoch_ms: float | None  # From the fault to the next saved epoch.
+    cut_off_pair_count: int = 0
+    downstream_pair_count: int = 0
+    max_stall_ms: float = 0.0  # The longest interval without a frame that overlaps the 2 s after the fault.
+    lost_frame_count: int = 0
+    ended_stream_count: int = 0
+
+
+class ViewerStatistics:
+    """Each `*_by_second` array has one element for each second of scenario time; the warm-up counts as second 0."""
+
+    def __init__(self, observations: Observations) -> None:
+        self._observations, self._start_time_s = observations, observations.manifest.start_time_s
+        self.second_count = max(1, math.ceil(round(observations.manifest.end_time_s - self._start_time_s, 3)))
+        self.requests_by_second, self.refusals_by_second, self.gap_frames_by_second, self.frames_by_second = np.zeros(
+            (4, self.second_count), np.int64
+        )
+        self._delay_histogram = np.zeros((self.second_count, _MAX_HISTOGRAM_DELAY_MS + 1), np.int64)
+        self.first_frame_delays_s: list[float] = []
+        self.pair_count = self.retry_count = self.frame_count = 0
+        self.worst_p99_delay_s = self.worst_keyframe_p99_delay_s = self.max_stall_s = 0.0
+        self.fault_effects = [self._create_fault_effect(outage) for outage in observations.faults.outages]
+
+    def measure_pair(self, pair: Pair, samples: DelaySamples) -> None:
+        self.pair_count += 1
+        self.worst_p99_delay_s = max(self.worst_p99_delay_s, compute_p99(samples.delays_s))
+        keyframe_p99_delay_s = compute_p99(samples.delays_s[samples.is_keyframe])
+        self.worst_keyframe_p99_delay_s = max(self.worst_keyframe_p99_delay_s, keyframe_p99_delay_s)
+        delays_ms = (samples.delays_s * 1000).clip(0, _MAX_HISTOGRAM_DELAY_MS).astype(np.intp)
+        cells = self._get_seconds(samples.receive_times_s) * self._delay_histogram.shape[1] + delays_ms
+        np.add.at(self._delay_histogram.ravel(), cells, 1)
+        viewers: list[list[Stream]] = []  # Each is a request with its retries.
+        for stream in pair.streams:
+            self._measure_stream(stream)
+            if stream.previous_stream is None:
+                viewers.append([])
+            viewers[-1].append(stream)
+        for streams in viewers:
+            self._measure_fault_effects(pair, streams)
+
+    def compute_delay_percentiles_ms(self, fraction: float) -> list[int | None]:
+        """Return each second's percentile, rounded up, of the frames to which the delay bound applies."""
+        counts = self._delay_histogram.cumsum(axis=1)
+        return [int(row.searchsorted(fraction * row[-1])) + 1 if row[-1] else None for row in counts]
+
+    def _measure_stream(self, stream: Stream) -> None:
+        request, times_s = stream.request, stream.receive_times_s
+        self.retry_count += request.is_retry
+        self.requests_by_second[self._get_seconds(request.start_time_s)] += 1
+        self.refusals_by_second[self._get_seconds(request.end_time_s)] += stream.is_refused
+        for gap in request.gaps:
+            self.gap_frames_by_second[self._get_seconds(gap.time_s)] += stream.count_lost_frames(gap)
+        if not len(times_s):
+            return
+        self.frame_count += len(times_s)
+        np.add.at(self.frames_by_second, self._get_seconds(times_s[times_s >= self._start_time_s]), 1)
+        next_times_s = np.append(times_s[1:], request.end_time_s)
+        stalls_s = next_times_s - times_s
+        for pause in stream.pair.pauses:
+            stalls_s[(times_s < pause.end_time_s) & (pause.start_time_s < next_times_s)] = 0
+        self.max_stall_s = max(self.max_stall_s, float(stalls_s.max()))
+        if not any(pause.overlaps(request.start_time_s, times_s[0]) for pause in stream.pair.pauses):
+            self.first_frame_delays_s.append(stream.first_frame_time_s - request.start_time_s)
+
+    def _measure_fault_effects(self, pair: Pair, streams: list[Stream]) -> None:
+        faults, end_time_s = self._observations.faults, streams[-1].request.end_time_s
+        times_s = np.concatenate([*(stream.receive_times_s for stream in streams), [end_time_s]])
+        for outage, effect in zip(faults.outages, self.fault_effects, strict=True):
+            first_time_s, last_time_s = outage.start_time_s, outage.start_time_s + RECOVERY_LIMIT_S
+            if not times_s[0] < first_time_s < end_time_s:
+                continue
+            if faults.is_cut_off(
+                pair.channel, pair.edge, faults.select_outages(first_time_s - RECOVERY_LIMIT_S, last_time_s)
+            ):
+                effect.cut_off_pair_count += 1
+                continue
+            effect.downstream_pair_count += outage in pair.upstream_outages
+            first_index, last_index = times_s.searchsorted([first_time_s, last_time_s])
+            stall_s = np.diff(times_s[first_index - 1 : last_index + 1]).max()
+            effect.max_stall_ms = max(effect.max_stall_ms, round(float(stall_s) * 1000, 1))
+            for stream in streams:
+                request = stream.request
+                if request.outcome == "ended" and first_time_s <= request.end_time_s <= last_time_s:
+                    effect.ended_stream_count += 1
+                # A resumed request reports the frames that were lost while the viewer had no stream.
+                is_resumed = request.is_retry and first_time_s <= request.start_time_s <= outage.end_time_s
+                for gap in request.gaps:
+                    if first_time_s <= gap.time_s <= last_time_s or (is_resumed and not gap.frame_count):
+                        effect.lost_frame_count += stream.count_lost_frames(gap)
+
+    def _create_fault_effect(self, outage: Outage) -> FaultEffect:
+        fault = outage.fault
+        save_time_s = next((each for each in self._observations.epochs.save_times_s if each > fault.start_time_s), None)
+        return FaultEffect(
+            action=fault.action,
+            target=fault.target,
+            resolved_targets=[*fault.nodes, *fault.planners, *(fault.trunk or ())],
+            time_s=round(fault.start_time_s - self._start_time_s, 3),
+            duration_s=None if fault.end_time_s is None else round(fault.end_time_s - fault.start_time_s, 3),
+            next_epoch_ms=None if save_time_s is None else round((save_time_s - fault.start_time_s) * 1000, 1),
+        )
+
+    def _get_seconds(self, unix_times_s: Any) -> NDArray[np.intp]:
+        seconds: NDArray[np.intp] = np.clip(unix_times_s - self._start_time_s, 0, self.second_count - 1).astype(np.intp)
+        return seconds
