@@ -55,6 +55,7 @@ class NodeApi:
         publishers = {
             plan.directory.channels[channel].name: {
                 "frame_count": publication.frame_count,
+                "last_sequence": publication.last_sequence,
                 "size_bytes": publication.size_bytes,
                 "envelope": msgspec.structs.asdict(plan.get_envelope(channel)),
                 "requested_envelope": msgspec.structs.asdict(publication.requested_envelope),
