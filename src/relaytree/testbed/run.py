@@ -17,6 +17,7 @@ from relaytree.testbed.faults.player import play_faults
 from relaytree.testbed.history import manifest
 from relaytree.testbed.history.manifest import LoadSettings, RunManifest
 from relaytree.testbed.load.launcher import RunningLoad, start_load
+from relaytree.testbed.load.timing import sleep_until
 from relaytree.testbed.progress import Progress
 
 STATE_DIRECTORY_NAME = "cluster"
@@ -103,7 +104,7 @@ async def _run_tasks(required: list[Awaitable[None]], background: list[Awaitable
 
 
 async def _run_script(script: RunScript, run: ActiveRun) -> None:
-    await asyncio.sleep(run.start_time_s - time.time())
+    await sleep_until(run.start_time_s)
     await script(run)
 
 

@@ -10,6 +10,7 @@ import msgspec
 import psutil
 
 from relaytree.testbed.cluster.handle import LocalCluster
+from relaytree.testbed.load.timing import sleep_until
 
 RESOURCE_FILE_NAME = "resources.jsonl"
 SAMPLE_PERIOD_S = 2.0
@@ -39,7 +40,7 @@ class ResourceMonitor:
 
     async def record_samples(self, directory: Path, start_time_s: float, end_time_s: float) -> None:
         """Write one line per sample, the first at `start_time_s` and the last at `end_time_s`."""
-        await asyncio.sleep(start_time_s - time.time())
+        await sleep_until(start_time_s)
         await asyncio.to_thread(self._take_sample)
         self.cpu_time_s_by_role.clear()
         with (directory / RESOURCE_FILE_NAME).open("wb", buffering=0) as file:

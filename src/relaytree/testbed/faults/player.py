@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 
 from relaytree.model.scenario import Fault
 from relaytree.testbed.faults.injector import FaultInjector
+from relaytree.testbed.load.timing import sleep_until
 
 # `kill_rollback` restores a copy of the disk from this long before the fault.
 ROLLBACK_AGE_S = 10.0
@@ -18,22 +19,20 @@ async def play_faults(
 ) -> None:
     """Return when every fault is applied and undone. `start_time_s` is the Unix time of the schedule's time 0."""
 
-    async def sleep_until(scenario_time_s: float) -> None:
-        await asyncio.sleep(start_time_s + scenario_time_s - time.time())
-
     async def play_fault(fault: Fault) -> None:
+        due_time_s = start_time_s + fault.time_s
         if fault.action == "kill_rollback":
-            await sleep_until(fault.time_s - ROLLBACK_AGE_S)
+            await sleep_until(due_time_s - ROLLBACK_AGE_S)
             await injector.copy_planner_disks()
-        await sleep_until(fault.time_s - (RELAY_QUERY_LEAD_S if fault.target == "relay:busiest" else 0))
+        await sleep_until(due_time_s - (RELAY_QUERY_LEAD_S if fault.target == "relay:busiest" else 0))
         names = await injector.resolve_target(fault.target)
-        await sleep_until(fault.time_s)
+        await sleep_until(due_time_s)
         injected_fault = await injector.apply_fault(fault.action, fault.target, names)
         is_resolved_by_role = fault.target.startswith(("relay:", "planner:"))
         description = f"{fault.action} {fault.target}" + (f" ({', '.join(names)})" if is_resolved_by_role else "")
         show_event(f"{injected_fault.start_time_s - start_time_s:6.1f} s  {description}")
         if fault.duration_s is not None:
-            await sleep_until(injected_fault.start_time_s - start_time_s + fault.duration_s)
+            await sleep_until(injected_fault.start_time_s + fault.duration_s)
             await injector.undo_fault(injected_fault)
             show_event(f"{time.time() - start_time_s:6.1f} s  end of {description}")
 

@@ -1,0 +1,133 @@
+"""Faults under load on real processes. The checker judges every run against all promises."""
+
+import asyncio
+import dataclasses
+import json
+
+import numpy as np
+import pytest
+
+from relaytree.model.scenario import DEMAND_DTYPE, Fault, Scenario
+from relaytree.testbed.cluster.provisioning import ClusterSettings
+from relaytree.testbed.faults.random_schedule import generate_faults
+from relaytree.testbed.faults.targets import find_busiest_relay, find_planner
+from relaytree.testbed.load.timing import sleep_until
+from relaytree.testbed.run import ActiveRun
+from tests.support.cluster import assert_passed, create_scenario, run_command, run_scenario
+
+RELAY_ACTIONS = ("kill", "pause", "isolate")
+
+
+def test_demo_passes_with_its_faults(tmp_path):
+    result = run_command("demo", "--output-directory", tmp_path)
+    assert result.returncode == 0, result.stdout + result.stderr
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["violations"] == []
+    assert [fault["action"] for fault in report["faults"]] == ["kill", "kill", "cut"]
+    assert report["frame_count"] > 100_000
+    assert run_command("verify", tmp_path).returncode == 0
+
+
+async def test_relay_is_killed_paused_and_isolated(tmp_path):
+    faults = tuple(Fault(3 + 5 * index, action, "relay:busiest", 2.5) for index, action in enumerate(RELAY_ACTIONS))
+    report = await run_scenario(create_scenario(faults=faults), tmp_path, duration_s=18)
+    assert_passed(report)
+    assert [effect.downstream_pair_count > 0 for effect in report.faults] == [True] * 3
+    assert [effect.ended_stream_count for effect in report.faults] == [0] * 3
+    assert report.faults[0].lost_frame_count == 0
+
+
+@pytest.mark.parametrize("action", RELAY_ACTIONS)
+async def test_relay_fails_and_viewers_join_while_every_planner_is_stopped(tmp_path, action):
+    """One more edge joins each channel after the planners have stopped, and then the busiest relay fails."""
+    faults = (Fault(1.5, "pause", "planner:all", None), Fault(4, action, "relay:busiest", None))
+    scenario = create_scenario(faults=faults)
+    initial_rows = scenario.get_demand_at(0)
+    initial_rows["time_s"] = 0
+    joins = []
+    for channel in range(len(scenario.topology.channels)):
+        watching_edges = initial_rows["edge"][initial_rows["channel"] == channel]
+        watching_sites = {scenario.topology.nodes[edge].site for edge in watching_edges}
+        nodes = enumerate(scenario.topology.nodes)
+        edges = [edge for edge, node in nodes if node.site in watching_sites and edge not in watching_edges]
+        joins += [(2.5, channel, edge, 1) for edge in edges[-1:]]
+    assert len(joins) >= 2
+    demand = np.concatenate([initial_rows, np.array(joins, DEMAND_DTYPE)])
+    report = await run_scenario(Scenario(scenario.topology, demand, faults), tmp_path, duration_s=7)
+    assert_passed(report)
+    assert report.time_series.request_count[2] == len(joins)
+    assert report.time_series.refusal_count[:4] == [0] * 4
+    assert report.faults[1].downstream_pair_count > 0
+    assert report.faults[1].ended_stream_count == 0
+    assert action != "kill" or report.faults[1].lost_frame_count == 0
+
+
+async def test_site_of_the_leader_and_then_a_trunk_in_use_are_lost(tmp_path):
+    async def inject_faults(run: ActiveRun) -> None:
+        sites = {process.name: process.site for process in run.cluster.file.processes}
+        for time_s, action in ((2, "isolate"), (8, "kill")):
+            await sleep_until(run.start_time_s + time_s)
+            leader = await find_planner(run.cluster, "leader")
+            fault = await run.injector.apply_fault(action, f"site:{sites[leader]}")
+            await asyncio.sleep(3)
+            await run.injector.undo_fault(fault)
+        await sleep_until(run.start_time_s + 15)
+        statuses = await run.cluster.fetch_statuses(node.name for node in run.cluster.topology.nodes)
+        trunks = [
+            f"trunk:{sites[parent]}/{sites[name]}"
+            for name, status in statuses.items()
+            for channel in status["channels"].values()
+            for parent in channel["parents"]
+            if sites[parent] != sites[name]
+        ]
+        await run.injector.apply_fault("cut", max(trunks, key=trunks.count))
+
+    report = await run_scenario(create_scenario(), tmp_path, 18, inject_faults)
+    assert_passed(report)
+    assert [effect.action for effect in report.faults] == ["isolate", "kill", "cut"]
+    assert report.faults[2].downstream_pair_count > 0
+
+
+@pytest.mark.parametrize("action", ["kill", "pause"])
+async def test_relay_and_the_backup_of_its_child_fail_together(tmp_path, action):
+    async def inject_faults(run: ActiveRun) -> None:
+        await sleep_until(run.start_time_s + 3)
+        relay = await find_busiest_relay(run.cluster)
+        edges = [process.name for process in run.cluster.file.select_processes("edge")]
+        backups = [
+            channel["backup_parent"]
+            for status in (await run.cluster.fetch_statuses(edges)).values()
+            for channel in status["channels"].values()
+            if channel["parents"] == [relay] and channel["backup_parent"] in set(edges) - {relay}
+        ]
+        for name in (relay, max(backups, key=backups.count)):
+            await run.injector.apply_fault(action, f"node:{name}")
+
+    report = await run_scenario(create_scenario(), tmp_path, 7, inject_faults)
+    assert_passed(report)
+    assert report.faults[0].downstream_pair_count > 0
+
+
+async def test_origin_and_edge_restart_and_their_viewers_resume(tmp_path):
+    scenario = create_scenario()
+    first_row = scenario.demand[0]
+    origin = scenario.topology.nodes[scenario.topology.channels[first_row["channel"]].origin].name
+    faults = (
+        Fault(1, "kill", f"node:{origin}", 0.5),
+        Fault(5, "kill", f"node:{scenario.topology.nodes[first_row['edge']].name}", 0.5),
+        Fault(8, "pause", f"node:{origin}", 3),
+    )
+    report = await run_scenario(dataclasses.replace(scenario, faults=faults), tmp_path, duration_s=14)
+    assert_passed(report)
+    assert [effect.cut_off_pair_count > 0 for effect in report.faults] == [True] * 3
+    assert report.retry_count > 0
+
+
+@pytest.mark.parametrize(("seed", "planner_count"), [(1, 3), (2, 5)])
+async def test_random_overlapping_faults(tmp_path, seed, planner_count):
+    scenario = create_scenario(seed)
+    faults = generate_faults(scenario.topology, 25, seed, mean_interval_s=2)
+    scenario = dataclasses.replace(scenario, faults=faults)
+    report = await run_scenario(scenario, tmp_path, 25, cluster=ClusterSettings(planner_count))
+    assert_passed(report)
+    assert len(report.faults) == len(faults) >= 5
