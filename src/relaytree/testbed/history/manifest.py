@@ -1,5 +1,6 @@
 """The description of a run: its settings, its scenario and the faults as they were applied."""
 
+import math
 import shutil
 from pathlib import Path
 from typing import Any, TypeVar
@@ -14,6 +15,7 @@ from relaytree.model.scenario_files import write_scenario
 from relaytree.model.topology import Channel
 
 FORMAT_VERSION = 1
+DEFAULT_WARM_UP_S = 3.0
 _SUBDIRECTORY_NAMES = ("scenario", "events", "load", "links", "lag")
 _T = TypeVar("_T")
 
@@ -25,7 +27,7 @@ class LoadSettings(msgspec.Struct, frozen=True):
     frame_size_scale: float = 1.0
     channel_share: float = 1.0  # The other channels have no publisher and no viewer.
     has_aligned_keyframes: bool = False
-    warm_up_s: float = 3.0  # The demand of time 0 is requested during this period before time 0.
+    warm_up_s: float = DEFAULT_WARM_UP_S  # The demand of time 0 is requested during this period before time 0.
     seed: int = 1
 
     def __post_init__(self) -> None:
@@ -37,7 +39,9 @@ class LoadSettings(msgspec.Struct, frozen=True):
 
     def is_channel_played(self, channel: int) -> bool:
         """Select `channel_share` of the channels, evenly spaced and beginning with channel 0."""
-        return channel * self.channel_share % 1 < self.channel_share - 1e-9
+        return math.ceil(round((channel + 1) * self.channel_share, 9)) > math.ceil(
+            round(channel * self.channel_share, 9)
+        )
 
     def select_played_demand(self, scenario: Scenario) -> NDArray[Any]:
         channels = list(filter(self.is_channel_played, range(len(scenario.topology.channels))))

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from pathlib import Path
 
+from relaytree.model.errors import InputError
 from relaytree.model.scenario import Scenario
 from relaytree.model.scenario_files import read_scenario
 from relaytree.testbed.history.clients import WorkerHistory
@@ -31,7 +32,7 @@ class RunHistory:
 def read_run_history(directory: Path) -> RunHistory:
     manifest = read_manifest(directory)
     scenario = read_scenario(directory / "scenario")
-    return RunHistory(
+    history = RunHistory(
         directory=directory,
         manifest=manifest,
         scenario=scenario,
@@ -40,3 +41,19 @@ def read_run_history(directory: Path) -> RunHistory:
         workers={path.stem: read_json(path, WorkerHistory) for path in sorted((directory / "load").glob("*.json"))},
         node_indexes={node.name: index for index, node in enumerate(scenario.topology.nodes)},
     )
+    _validate_names(history)
+    return history
+
+
+def _validate_names(history: RunHistory) -> None:
+    """Reject a directory whose files belong to different scenarios."""
+    topology = history.scenario.topology
+    known_names = {"", *(item.name for items in (topology.sites, topology.nodes, topology.channels) for item in items)}
+    names_by_file = {"faults.json": {name for fault in history.faults for name in (*fault.nodes, *(fault.trunk or ()))}}
+    for process, events in history.events.items():
+        names = {name for event in events for name in (event.channel, event.parent, event.child)}
+        names.update(name for event in events for link in event.links for name in link[:2])
+        names_by_file[f"events/{process}.jsonl"] = names
+    for file_name, names in names_by_file.items():
+        if unknown_names := names - known_names:
+            raise InputError(f"{history.directory / file_name}: {min(unknown_names)!r} is not in the run's scenario")

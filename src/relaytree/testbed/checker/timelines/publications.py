@@ -1,5 +1,6 @@
 """What the publishers sent."""
 
+from collections import defaultdict
 from typing import Any
 
 import numpy as np
@@ -29,12 +30,12 @@ class Publication:
 
 def read_publications(history: RunHistory) -> list[Publication]:
     """Return a publication for each channel of the topology; it is empty if nothing was recorded."""
-    publications = [Publication(np.empty(0, PUBLISHED_FRAMES.dtype), []) for _ in history.scenario.topology.channels]
-    for name, worker in history.workers.items():
-        path = PUBLISHED_FRAMES.get_path(history.directory, name)
-        if path.exists():
-            rows = PUBLISHED_FRAMES.read_rows(path)
-            for channel, frames in group_rows(rows, rows["channel"]):
-                connections = [each for each in worker.publisher_connections if each.channel == channel]
-                publications[channel] = Publication(frames, connections)
-    return publications
+    frames: dict[int, NDArray[Any]] = defaultdict(lambda: np.empty(0, PUBLISHED_FRAMES.dtype))
+    for path in PUBLISHED_FRAMES.list_paths(history.directory):
+        rows = PUBLISHED_FRAMES.read_rows(path)
+        frames.update(group_rows(rows, rows["channel"]))
+    connections = defaultdict(list)
+    for worker in history.workers.values():
+        for connection in worker.publisher_connections:
+            connections[connection.channel].append(connection)
+    return [Publication(frames[index], connections[index]) for index in range(len(history.scenario.topology.channels))]

@@ -1,0 +1,103 @@
+"""Promise 2."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.history import START_TIME_S, TOPOLOGY
+
+
+@pytest.mark.parametrize(("late_frame_count", "expected"), [(5, set()), (6, {"delay"})])
+def test_at_most_one_percent_of_one_pairs_frames_are_late(history, late_frame_count, expected):
+    late_frames = [frame for frame in history.east.frames[10::20] if not frame.is_keyframe][:late_frame_count]
+    for frame in late_frames:
+        history.east.hold_frames(frame.time_s, frame.time_s + 0.36)
+    assert history.check() == expected
+
+
+def test_one_late_keyframe_is_rejected(history):
+    keyframe = next(frame for frame in history.east.frames if frame.is_keyframe)
+    history.east.hold_frames(keyframe.time_s, keyframe.time_s + 0.36)
+    assert history.check() == {"keyframe_delay"}
+
+
+@pytest.mark.parametrize(("clock_offset_s", "expected"), [(0, {"delay", "keyframe_delay"}), (0.02, set())])
+def test_channels_own_bound_applies_with_stated_clock_offset(history, clock_offset_s, expected):
+    history.topology = replace(TOPOLOGY, channels=(replace(TOPOLOGY.channels[0], delay_bound_ms=40),))
+    history.manifest = replace(history.manifest, clock_offset_s=clock_offset_s)
+    assert history.check() - {"stall"} == expected
+
+
+@pytest.mark.parametrize(
+    ("target", "expected"), [("node:east-1", set()), ("node:west-1", {"delay"}), ("planner:all", {"delay"})]
+)
+def test_fault_excuses_delay_only_downstream(history, target, expected):
+    history.add_fault("isolate", target, 5.2, 1)
+    history.east.hold_frames(5.2, 6.5)
+    assert history.check() == expected
+
+
+def test_cached_frames_that_viewer_asked_for_are_exempt(history):
+    viewing = history.watch("east-2", 5)
+    viewing.request.start_time_s, viewing.request.after_sequence = START_TIME_S + 7.5, viewing.frames[0].sequence - 1
+    viewing.hold_frames(5, 7.6)
+    assert history.check() == set()
+
+
+@pytest.mark.parametrize(("wait_s", "expected"), [(1.9, set()), (2.1, {"slow_answer"})])
+def test_first_frame_comes_within_two_seconds(history, wait_s, expected):
+    history.watch("east-2", 10).request.start_time_s -= wait_s - 0.05
+    assert history.check() == expected
+
+
+def test_request_that_is_never_answered_is_rejected(history):
+    viewing = history.watch("east-2", 10)
+    viewing.frames, viewing.request.status = [], None
+    assert history.check() == {"slow_answer"}
+
+
+def test_request_to_paused_edge_is_answered_after_the_pause(history):
+    history.add_fault("pause", "node:east-1", 5, 5)
+    history.watch("east-1", 10).request.start_time_s = START_TIME_S + 6
+    assert history.check() == set()
+
+
+def test_refusal_of_feasible_request_is_rejected(history):
+    history.refuse("east-1", 10)
+    assert history.check() == {"feasible_refusal"}
+
+
+def test_end_before_first_frame_is_judged_as_refusal(history):
+    history.watch("east-1", 10).end(10, 11)
+    assert history.check() == {"feasible_refusal"}
+
+
+@pytest.mark.parametrize(
+    ("channel_fields", "expected"),
+    [({}, {"feasible_refusal"}), ({"bitrate_kbps": 90_000}, set()), ({"delay_bound_ms": 5}, set())],
+)
+def test_refusal_passes_only_if_no_path_has_capacity_and_delay(history, channel_fields, expected):
+    history.topology = replace(
+        TOPOLOGY, channels=(*TOPOLOGY.channels, replace(TOPOLOGY.channels[0], name="film", **channel_fields))
+    )
+    history.connections.append(replace(history.connections[0], channel=1))
+    history.refuse("east-1", 10).request.channel = 1
+    assert history.check() - {"missing_evidence"} == expected
+
+
+@pytest.mark.parametrize(("reason", "expected"), [("capacity", set()), ("no_planner", {"feasible_refusal"})])
+def test_without_planner_majority_only_headroom_limits_joins(history, reason, expected):
+    history.add_fault("pause", "planner:all", 5, 10)
+    history.refuse("east-1", 10, reason)
+    assert history.check() == expected
+
+
+@pytest.mark.parametrize("fields", [{"message": ""}, {"message": "no room"}, {"status": 500}])
+def test_refusal_names_resource_and_values(history, fields):
+    history.add_fault("pause", "planner:leader", 9, 1)
+    history.refuse("east-1", 10, **fields)
+    assert history.check() == {"wrong_answer"}
+
+
+def test_rejected_viewer_count_change_is_rejected(history):
+    history.east.request.failed_patch_times_s.append(START_TIME_S + 5)
+    assert history.check() == {"wrong_answer"}

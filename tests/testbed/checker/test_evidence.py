@@ -1,0 +1,79 @@
+"""An incomplete history fails, and an overloaded run is invalid."""
+
+import pytest
+from msgspec.structs import replace
+
+from relaytree.model.scenario import Fault
+from relaytree.testbed.history.clients import PublisherConnection
+from tests.support.history import START_TIME_S, check_directory
+
+EVIDENCE_FILES = [
+    "events/east-1.jsonl",
+    "events/planner-1.jsonl",
+    "events/planner-3.jsonl",
+    "load/worker.published",
+    "load/worker.received",
+    "links/emulator.bin",
+    "lag/worker.bin",
+    "lag/emulator.bin",
+]
+
+
+@pytest.mark.parametrize("name", [*EVIDENCE_FILES, "load/worker.json"])
+def test_missing_file_fails(history, name):
+    (history.write() / name).unlink()
+    assert "missing_evidence" in check_directory(history.directory)
+
+
+@pytest.mark.parametrize("name", EVIDENCE_FILES)
+def test_empty_file_fails(history, name):
+    (history.write() / name).write_bytes(b"")
+    assert "missing_evidence" in check_directory(history.directory)
+
+
+def test_link_records_that_stop_early_fail(history):
+    history.link_records = [record for record in history.link_records if record[-1] < 15]
+    assert history.check() == {"missing_evidence"}
+
+
+def test_run_that_declares_no_emulator_needs_no_link_records(history):
+    history.link_records, history.manifest = [], replace(history.manifest, has_link_records=False)
+    assert history.check() == set()
+
+
+def test_demand_that_was_not_played_to_its_end_fails(history):
+    history.west.end(10, 10, "closed")
+    assert history.check() == {"missing_evidence"}
+
+
+def test_fault_that_was_not_applied_fails(history):
+    history.scenario_faults.append(Fault(5, "kill", "relay:busiest", 1))
+    assert history.check() == {"missing_evidence"}
+
+
+def test_epoch_whose_reservations_were_not_logged_fails(history):
+    history.save_epoch(3, 5)
+    assert history.check() == {"missing_evidence"}
+
+
+def test_frames_without_logged_subscription_fail(history):
+    history.events = [event for event in history.events if event.child != "east-1"]
+    assert history.check() == {"missing_evidence"}
+
+
+def test_unexpected_process_exit_fails(history):
+    history.manifest = replace(history.manifest, unexpected_exits=("east-1 exited with status 1",))
+    assert history.check() == {"process_exit"}
+
+
+def test_publisher_that_is_disconnected_without_fault_fails(history):
+    history.connections.insert(0, PublisherConnection(0, 0, START_TIME_S - 9, START_TIME_S - 5, "HTTP 429"))
+    assert history.check() == {"interruption"}
+
+
+@pytest.mark.parametrize(
+    ("lag_s", "sample_count", "expected"), [(0.3, 1, set()), (0.5, 1, {"overload"}), (0.15, 10, {"overload"})]
+)
+def test_scheduling_lag_makes_run_invalid(history, lag_s, sample_count, expected):
+    history.lag_samples += [(10, lag_s)] * sample_count
+    assert history.check() == expected

@@ -1,0 +1,251 @@
+"""Promise 1."""
+
+import pytest
+from msgspec.structs import replace
+
+from relaytree.testbed.history.clients import GapRecord, PublisherConnection
+from tests.support.history import DURATION_S, START_TIME_S
+
+
+def test_valid_history_passes(history):
+    assert history.check() == set()
+
+
+def test_duplicate_frame_is_rejected(history):
+    history.east.frames.insert(100, history.east.frames[100])
+    assert history.check() == {"order"}
+
+
+def test_reordered_frames_are_rejected(history):
+    first, second = history.east.frames[100:102]
+    first.time_s = second.time_s
+    history.east.frames[100:102] = second, first
+    assert history.check() == {"order"}
+
+
+def test_missing_frame_without_marker_is_rejected(history):
+    del history.east.frames[100]
+    assert history.check() == {"order"}
+
+
+@pytest.mark.parametrize("error", [-1, 1, -100])
+def test_marker_with_wrong_range_is_rejected(history, error):
+    history.add_fault("pause", "node:east-1", 5, 3)
+    history.east.lose_frames(5, 6)
+    gap = history.east.request.gaps[0]
+    history.east.request.gaps[0] = replace(gap, last_sequence=gap.last_sequence + error)
+    assert history.check() == {"order"}
+
+
+@pytest.mark.parametrize(("offset", "expected"), [(-1, set()), (0, {"order"}), (-2, {"order"})])
+def test_resumed_stream_begins_directly_after_its_sequence(history, offset, expected):
+    viewing = history.watch("east-2", 5)
+    viewing.request.after_sequence = viewing.frames[0].sequence + offset
+    assert history.check() == expected
+
+
+@pytest.mark.parametrize(("field", "value"), [("checksum", 7), ("is_keyframe", True), ("frame_number", 10**6)])
+def test_changed_frame_is_rejected(history, field, value):
+    setattr(history.east.frames[100], field, value)
+    assert history.check() == {"payload"}
+
+
+def test_frame_that_origin_dropped_before_numbering_is_rejected(history):
+    for viewing in (history.east, history.west):
+        del viewing.frames[100]
+        for frame in viewing.frames[100:]:
+            frame.sequence -= 1
+    assert history.check() == {"numbering"}
+
+
+def test_edges_that_disagree_on_sequence_numbers_are_rejected(history):
+    for frame in history.west.frames:
+        frame.sequence += 5
+    assert history.check() == {"numbering"}
+
+
+def test_gap_without_fault_is_rejected(history):
+    history.east.lose_frames(5, 5.1)
+    assert history.check() == {"gap"}
+
+
+@pytest.mark.parametrize(
+    ("action", "target", "expected"),
+    [
+        ("kill", "node:east-1", set()),
+        ("pause", "node:east-1", set()),
+        ("isolate", "node:east-1", set()),
+        ("isolate", "node:origin", set()),
+        ("cut", "trunk:east/source", set()),
+        ("cut", "trunk:east/west", {"gap"}),
+        ("isolate", "node:west-1", {"gap"}),
+        ("kill", "planner:leader", {"gap"}),
+        ("pause", "planner:all", {"gap"}),
+    ],
+)
+def test_fault_excuses_gap_only_downstream(history, action, target, expected):
+    history.add_fault(action, target, 5, 1)
+    history.east.lose_frames(5, 6.5)
+    assert history.check() == expected
+
+
+def test_former_parent_excuses_no_gap(history):
+    history.subscribe("west-1", "east-2", 3, 4)
+    history.add_fault("isolate", "node:west-1", 5, 1)
+    history.east.lose_frames(5, 6)
+    assert history.check() == {"gap"}
+
+
+@pytest.mark.parametrize("times_s", [(4.5, 4.9), (7, 7.1)])
+def test_gap_outside_two_seconds_after_fault_is_rejected(history, times_s):
+    history.add_fault("pause", "node:east-1", 5, 10)
+    history.east.lose_frames(*times_s)
+    assert history.check() == {"gap"}
+
+
+@pytest.mark.parametrize(("end_time_s", "expected"), [(6.98, set()), (7.02, {"stall"})])
+def test_two_seconds_count_from_fault_and_not_from_last_frame(history, end_time_s, expected):
+    history.add_fault("pause", "node:east-1", 5.005, 10)
+    history.east.hold_frames(5.06, end_time_s)
+    assert history.check() - {"delay", "keyframe_delay"} == expected
+
+
+def test_second_fault_upstream_starts_new_deadline(history):
+    history.add_fault("pause", "node:east-1", 5, 10)
+    history.add_fault("cut", "trunk:east/source", 6.5, 10)
+    history.east.lose_frames(5, 8.3)
+    assert history.check() == set()
+
+
+def test_late_frames_do_not_end_stall(history):
+    history.add_fault("pause", "node:east-1", 5, 10)
+    for frame in history.east.frames[history.east.get_index(5) :]:
+        frame.time_s += 1
+    assert "stall" in history.check()
+
+
+@pytest.mark.parametrize("has_keepalives", [False, True])
+def test_stream_that_stays_silent_while_frames_are_published_is_rejected(history, has_keepalives):
+    history.east.end(10, DURATION_S, "closed")
+    if has_keepalives:
+        history.east.request.keepalive_times_s = [START_TIME_S + time_s for time_s in range(10, 20)]
+    assert history.check() == {"stall"}
+
+
+@pytest.mark.parametrize(("has_keepalives", "expected"), [(True, set()), (False, {"stall"})])
+def test_open_streams_get_keepalives_without_publisher(history, has_keepalives, expected):
+    history.send_times_s = [time_s for time_s in history.send_times_s if time_s < 17.5]
+    history.connections[0].end_time_s = START_TIME_S + 17.5
+    for viewing in (history.east, history.west):
+        viewing.end(17.55, DURATION_S, "closed")
+        viewing.request.keepalive_times_s = [START_TIME_S + 18.5] * has_keepalives
+    assert history.check() == expected
+
+
+@pytest.mark.parametrize(("reason", "expected"), [("no_publisher", set()), ("unreachable", {"wrong_answer"})])
+def test_request_without_publisher_gets_no_publisher(history, reason, expected):
+    history.connections[0].end_time_s = START_TIME_S + 15
+    history.refuse("east-1", 18, reason)
+    assert history.check() == expected
+
+
+@pytest.mark.parametrize("outcome", ["ended", "lost"])
+def test_interruption_without_fault_is_rejected(history, outcome):
+    history.east.end(19.5, 19.5, outcome)
+    assert history.check() == {"interruption"}
+
+
+def test_connection_to_killed_edge_may_be_lost(history):
+    history.add_fault("kill", "node:east-2", 5, 4)
+    history.east.end(5, 5.01, "lost")
+    history.resume(history.east, 9.5)
+    assert history.check() == set()
+
+
+@pytest.mark.parametrize(("end_time_s", "expected"), [(6.8, set()), (7.2, {"stall"})])
+def test_cut_off_edge_ends_its_streams_and_serves_after_heal(history, end_time_s, expected):
+    history.add_fault("isolate", "site:east", 5, 6)
+    history.east.end(5, end_time_s)
+    history.resume(history.east, 11.5)
+    history.refuse("east-1", 9, "unreachable")
+    assert history.check() == expected
+
+
+def test_cut_off_edge_that_accepts_request_is_rejected(history):
+    history.add_fault("isolate", "node:east-1", 5, 10)
+    history.watch("east-1", 9).end(9, 10.5)
+    assert history.check() == {"wrong_answer"}
+
+
+@pytest.mark.parametrize(("time_s", "expected"), [(12.9, set()), (13.1, {"feasible_refusal"})])
+def test_healed_edge_stops_refusing_within_two_seconds(history, time_s, expected):
+    history.add_fault("isolate", "node:east-1", 5, 6)
+    history.refuse("east-1", time_s, "unreachable")
+    assert history.check() == expected
+
+
+def test_retry_that_is_served_too_long_after_heal_is_rejected(history):
+    history.add_fault("isolate", "site:east", 5, 6)
+    history.east.end(5, 6.8)
+    history.refuse("east-2", 12.3, "unreachable").request.is_retry = True
+    history.resume(history.east, 12.5).hold_frames(12.5, 14)
+    assert history.check() == {"slow_heal"}
+
+
+@pytest.mark.parametrize(("resume_time_s", "expected"), [(8.1, set()), (7.3, {"gap"})])
+def test_resume_marker_is_exempt_only_beyond_replay_buffer(history, resume_time_s, expected):
+    history.add_fault("isolate", "site:east", 5, 2)
+    history.east.end(5, 6.8)
+    history.resume(history.east, resume_time_s)
+    assert history.check() == expected
+
+
+@pytest.mark.parametrize(("marker_time_s", "expected"), [(10.05, set()), (11, {"stall"})])
+def test_paused_edge_reports_gap_as_soon_as_it_resumes(history, marker_time_s, expected):
+    history.add_fault("pause", "node:east-2", 5, 5)
+    history.east.lose_frames(5, marker_time_s)
+    assert history.check() == expected
+
+
+def test_paused_edge_that_emits_stale_backlog_is_rejected(history):
+    history.add_fault("pause", "node:east-2", 5, 5)
+    history.east.hold_frames(5, 10.01)
+    assert history.check() == {"stale_backlog"}
+
+
+def restart_origin(history, first_sequence):
+    """Kill the origin from t=5 to t=6; return the resumed viewings, which begin at `first_sequence`."""
+    history.add_fault("kill", "node:origin", 5, 1)
+    resumed_viewings = []
+    for viewing in (history.east, history.west):
+        viewing.end(5, 6.8)
+        resumed_viewings.append(resumed := history.resume(viewing, 7.3))
+        for index, frame in enumerate(resumed.frames):
+            frame.sequence = first_sequence + index
+        resumed.request.gaps[0] = replace(resumed.request.gaps[0], last_sequence=first_sequence - 1)
+    history.connections.append(
+        PublisherConnection(0, resumed.frames[0].frame_number, START_TIME_S + 7, history.connections[0].end_time_s)
+    )
+    history.connections[0].end_time_s, history.connections[0].error = START_TIME_S + 5, "connection reset"
+    return resumed_viewings
+
+
+def test_origin_restart_is_one_exempt_marker(history):
+    restart_origin(history, 2 << 32)
+    assert history.check() == set()
+
+
+def test_origin_restart_in_two_markers_is_rejected(history):
+    gaps = restart_origin(history, 2 << 32)[0].request.gaps
+    split_sequence = 3 << 31
+    gaps[:] = (
+        replace(gaps[0], last_sequence=split_sequence),
+        GapRecord(gaps[0].time_s, 0, split_sequence + 1, gaps[0].last_sequence, "origin_restart"),
+    )
+    assert history.check() == {"gap"}
+
+
+def test_sequence_numbers_that_repeat_after_origin_restart_are_rejected(history):
+    for viewing in restart_origin(history, 1 << 32):
+        viewing.request.after_sequence, viewing.request.gaps = None, []
+    assert history.check() == {"numbering"}

@@ -1,0 +1,79 @@
+import json
+import sys
+
+import pytest
+from msgspec.structs import replace
+
+from relaytree.cli.main import main
+from relaytree.testbed.report import create_report
+from tests.support.history import DELAY_S
+
+
+def run_verify(directory, monkeypatch):
+    monkeypatch.setattr(sys, "argv", ["relaytree", "verify", str(directory)])
+    with pytest.raises(SystemExit) as exit_info:
+        main()
+    return exit_info.value.code
+
+
+def test_report_has_time_averaged_bill_and_viewer_statistics(history):
+    history.save_epoch(2, 15, {("origin", "west-1"): 6000})
+    history.add_fault("pause", "node:east-1", 5, 3)
+    history.east.lose_frames(5, 6)
+    create_report(history.write())
+
+    report = json.loads((history.directory / "report.json").read_text())
+    assert (report["verdict"], report["violations"]) == ("passed", [])
+    # 2 Mbit/s at each of the prices 1, 2 and 0.1, and 4 Mbit/s more at price 2 for a quarter of the run.
+    assert report["bill"] == pytest.approx({"total": 8.2, "origin": 8, "trunk": 0, "local": 0.2})
+    assert report["time_series"]["bill"] == pytest.approx([6.2] * 15 + [14.2] * 5)
+    assert report["lower_bound"] == pytest.approx(2.5)
+    assert report["frame_count"] == len(history.east.frames) + len(history.west.frames)
+    expected_counts = {"request_count": 2, "refusal_count": 0, "epoch_count": 1, "moved_branch_count": 2}
+    assert {name: report[name] for name in expected_counts} == expected_counts
+    assert report["gap_frame_count"] == report["time_series"]["gap_frame_count"][6] == 25
+    assert report["worst_p99_delay_ms"] == pytest.approx(DELAY_S * 1000)
+    assert report["p99_first_frame_ms"] == pytest.approx(70)
+    assert report["max_stall_ms"] == pytest.approx(1040)
+    expected_effect = {
+        "downstream_pair_count": 1,
+        "max_stall_ms": 1040,
+        "lost_frame_count": 25,
+        "next_epoch_ms": 10_000,
+    }
+    assert {name: report["faults"][0][name] for name in expected_effect} == pytest.approx(expected_effect)
+
+
+def test_verify_exits_with_0_for_valid_history(history, monkeypatch, capsys):
+    assert run_verify(history.write(), monkeypatch) == 0
+    assert "PASSED" in capsys.readouterr().out
+
+
+def test_verify_exits_with_1_and_locates_violation(history, monkeypatch, capsys):
+    history.west.lose_frames(5, 5.5)
+    assert run_verify(history.write(), monkeypatch) == 1
+    output = capsys.readouterr().out
+    assert "t=5.500 s news at west-1: gap" in output
+    assert "load/worker.json, request 1" in output
+
+
+def test_overloaded_run_is_invalid_and_never_passed(history, monkeypatch):
+    history.lag_samples.append((10, 1.0))
+    assert run_verify(history.write(), monkeypatch) == 1
+    assert json.loads((history.directory / "report.json").read_text())["verdict"] == "invalid"
+
+
+def test_verify_exits_with_2_for_directory_without_run(tmp_path, monkeypatch):
+    assert run_verify(tmp_path, monkeypatch) == 2
+
+
+def test_verify_exits_with_2_for_other_format_version(history, monkeypatch, capsys):
+    history.manifest = replace(history.manifest, version=99)
+    assert run_verify(history.write(), monkeypatch) == 2
+    assert "version is 99" in capsys.readouterr().err
+
+
+def test_verify_exits_with_2_for_event_that_names_unknown_node(history, monkeypatch, capsys):
+    history.subscribe("east-1", "north-1", 5)
+    assert run_verify(history.write(), monkeypatch) == 2
+    assert "north-1" in capsys.readouterr().err
