@@ -9,7 +9,7 @@ from relaytree.model.errors import InputError, OperationError
 
 # Module relaytree.cli.NAME defines `command`: a function, or a typer.Typer for a group of subcommands.
 COMMAND_NAMES = (
-    *("demo", "run", "verify", "cluster"),
+    *("demo", "run", "verify", "cluster", "load"),
     *("generate", "plan", "simulate", "compare"),
     *("init", "planner", "frontend", "node"),
 )
