@@ -40,7 +40,7 @@ class TimeSeries(msgspec.Struct):
 
 
 class Report(msgspec.Struct):
-    """docs/guarantees.md defines the fields."""
+    """docs/histories.md defines the fields."""
 
     verdict: Literal["passed", "failed", "invalid"]
     duration_s: float

@@ -14,6 +14,7 @@ from relaytree.testbed.checker.promises import (
     loops,
     order,
     overload,
+    publishers,
     refusals,
     stalls,
 )
@@ -36,6 +37,7 @@ _RUN_CHECKS = (
     epochs.check_adoptions,
     capacity.check_capacities,
     loops.check_loops,
+    publishers.check_connections,
     evidence.check_logs,
     evidence.check_publishers,
     evidence.check_demand,

@@ -73,15 +73,6 @@ def check_publishers(observations: Observations) -> Iterator[Violation]:
         if frame_count < _MIN_PUBLISHED_SHARE * expected_count or not publication.connections:
             message = f"{channel.name}: {frame_count} frames were published; expected at least {expected_count:.0f}"
             yield _create_violation(observations, message, "load/*.published")
-        for connection in publication.connections:
-            time_s = connection.end_time_s
-            outages = observations.faults.select_outages(
-                time_s - RECOVERY_LIMIT_S, time_s + observations.clock_offset_s
-            )
-            is_established = time_s - connection.start_time_s > RECOVERY_LIMIT_S and time_s < manifest.end_time_s
-            if connection.error and is_established and not any(channel.origin in outage.nodes for outage in outages):
-                message = f"{channel.name}: the publisher was disconnected without a fault ({connection.error})"
-                yield Violation(Kind.INTERRUPTION, time_s, message, "load/*.json, publisher_connections")
 
 
 def check_demand(observations: Observations) -> Iterator[Violation]:
