@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Callable, Iterable
 
 import pytest
-from hypothesis import given
+from hypothesis import example, given
 from hypothesis import strategies as st
 
 from relaytree.model.records import RECORD_HEADER
@@ -374,6 +374,7 @@ _ACTIONS = st.tuples(
 
 
 @given(st.lists(_ACTIONS, max_size=40))
+@example([("after", 1), ("deliver", 1), ("restart", 1), ("limit", 1)])
 def test_every_schedule_gives_each_sequence_number_once_and_a_timely_answer(actions: list[tuple[str, int]]) -> None:
     edge = Edge()
     lost: list[int] = []

@@ -217,7 +217,7 @@ class ChannelFeed:
             is_last_attempt = waiting_time_s >= ADMISSION_TIMEOUT_S
             if viewer.after_sequence is not None:
                 sequence = viewer.after_sequence + 1
-                is_lost = sequence < self._replay_limit or (is_last_attempt and sequence <= self._last_sequence)
+                is_lost = sequence <= self._last_sequence and (sequence < self._replay_limit or is_last_attempt)
                 if sequence in frames or sequence == live_sequence or is_lost:
                     self._start_viewer(viewer, sequence, now_s)
             elif viewer.keyframe_timeout_s is not None:
