@@ -102,7 +102,9 @@ class _Changes:
             self._refusals, self._is_refused = _select_changed_rows(
                 plan.refusals, [keys.refusal_keys for keys in history]
             )
-            self.envelopes = {channel: plan.envelopes[channel] for keys in history for channel in keys.envelope_channels}
+            self.envelopes = {
+                channel: plan.envelopes[channel] for keys in history for channel in keys.envelope_channels
+            }
         node_bounds = np.arange(len(plan.topology.nodes) + 1)
         link_ends = np.concatenate([links["source"], links["target"]])
         order = np.argsort(link_ends, kind="stable")

@@ -1,0 +1,36 @@
+"""`relaytree planner`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from relaytree.cli import process_options as options
+from relaytree.controller.planner_process import run_planner
+from relaytree.planning.settings import PlannerSettings
+
+
+def command(
+    name: options.Name,
+    config_directory: options.ConfigDirectory,
+    data_directory: Annotated[Path, typer.Option(help="The directory of this replica's epoch log.")],
+    is_first_start: Annotated[
+        bool, typer.Option("--first-start", help="Only for the first start of a new cluster, on every replica.")
+    ] = False,
+    max_moved_fraction: Annotated[
+        float, typer.Option(min=0, max=1, help="The share of branches that one full plan may move to reduce the bill.")
+    ] = PlannerSettings.max_moved_fraction,
+    full_plan_interval_s: Annotated[
+        float, typer.Option(min=0.1, help="The time between full plans.")
+    ] = PlannerSettings.full_plan_interval_s,
+    listen_address: options.ListenAddress = None,
+    http_address: options.HttpAddress = None,
+    source_host: options.SourceHost = None,
+    event_log_path: options.EventLogPath = None,
+) -> None:
+    """Run one planner replica."""
+    process_options = options.resolve_process_options(
+        ("planner",), name, config_directory, listen_address, http_address, source_host, event_log_path
+    )
+    settings = PlannerSettings(max_moved_fraction=max_moved_fraction, full_plan_interval_s=full_plan_interval_s)
+    run_planner(process_options, data_directory, is_first_start, settings)

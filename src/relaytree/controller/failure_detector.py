@@ -1,0 +1,235 @@
+"""Decides which nodes and trunks are lost. Sans-I/O; see journal/failure-detection.md.
+
+A suspicion only starts an *investigation* of the suspect's site. It pings every node of the site through the frontends,
+and lets the reporter probe the suspect's data address. Each verdict requires evidence from both planes:
+
+    ping of the suspect   data probe   verdict
+    no answer             fails        the suspect is lost, and so are the site's other nodes that did not answer
+    answered              fails        the trunk is lost, unless a second pair of nodes can use it
+    any                   succeeds     nothing is lost
+
+A node returns when it answers a ping, and a trunk when a data probe crosses it.
+"""
+
+import random
+from dataclasses import dataclass
+
+from relaytree.controller.probe_router import ProbeRouter, ProbeState
+from relaytree.model.control_messages import ProbeOutcome
+from relaytree.model.topology import Topology
+
+PING_TIMEOUT_S = 0.3  # The frontend adds the connection's round-trip time.
+DATA_PROBE_TIMEOUT_S = 0.35
+DATA_PROBE_ROUND_TRIP_COUNT = 3  # TCP, TLS and the probe itself.
+INVESTIGATION_INTERVAL_S = 0.25  # Between the starts of two investigations of one site.
+MAX_SUSPECTS_PER_INVESTIGATION = 8
+RETURN_PROBE_INTERVAL_S = 0.1
+# A node without a control connection for this long is investigated even if no child suspects it.
+DISCONNECTION_TIMEOUT_S = 1.5
+# The same for a node that never connected. It is long so that a starting cluster is planned as a whole.
+FIRST_CONNECTION_TIMEOUT_S = 60.0
+
+SitePair = tuple[int, int]
+_ANSWERED_OUTCOMES = (ProbeOutcome.SUCCESS, ProbeOutcome.FAILURE)
+
+
+@dataclass(frozen=True)
+class _Investigation:
+    pings: dict[int, ProbeState]
+    # The reporter's probe of a suspect and, between sites, that of another pair of nodes.
+    data_probes: list[tuple[ProbeState, ProbeState | None]]
+
+    @property
+    def is_complete(self) -> bool:
+        data_probes = (probe for probes in self.data_probes for probe in probes if probe is not None)
+        return all(probe.is_complete for probe in (*self.pings.values(), *data_probes))
+
+
+class FailureDetector:
+    """Feed `router` and `set_suspicions`, call `advance` after each input and periodically, and send the probes."""
+
+    def __init__(self, router: ProbeRouter, random_generator: random.Random) -> None:
+        self.lost_nodes: frozenset[int] = frozenset()
+        self.lost_trunks: frozenset[SitePair] = frozenset()
+        self._router, self._random = router, random_generator
+        self._topology = Topology((), (), (), ())
+        self._site_nodes: list[list[int]] = []
+        self._trunk_delays_s: dict[SitePair, float] = {}
+        self._suspicions: dict[int, list[int]] = {}  # Sources by reporter.
+        self._has_new_suspicion = False
+        self._first_connection_deadlines_s: dict[int, float] = {}
+        self._investigations: dict[int, _Investigation] = {}
+        self._next_investigation_times_s: dict[int, float] = {}
+        self._return_pings: dict[int, ProbeState] = {}
+        self._return_probes: dict[SitePair, ProbeState] = {}
+        self._next_scan_time_s = 0.0
+
+    def set_topology(self, topology: Topology, now_s: float) -> None:
+        for node in range(len(self._topology.nodes), len(topology.nodes)):
+            self._first_connection_deadlines_s[node] = now_s + FIRST_CONNECTION_TIMEOUT_S
+        self._topology = topology
+        self._site_nodes = [
+            [node for node in nodes if not topology.nodes[node].is_removed] for nodes in topology.group_nodes_by_site()
+        ]
+        self._trunk_delays_s = {
+            (trunk.source_site, trunk.target_site): trunk.delay_ms / 1000 for trunk in topology.trunks
+        }
+        self.set_lost(self.lost_nodes, self.lost_trunks)
+
+    def set_lost(self, nodes: frozenset[int], trunks: frozenset[SitePair]) -> None:
+        """Replace the verdicts, for example by those of a saved epoch. Probes then decide when each returns."""
+        self.lost_nodes = frozenset(node for node in nodes if not self._topology.nodes[node].is_removed)
+        self.lost_trunks = frozenset(trunk for trunk in trunks if trunk in self._trunk_delays_s)
+
+    def set_suspicions(self, reporter: int, sources: list[int]) -> None:
+        if sources:
+            self._has_new_suspicion |= sources != self._suspicions.get(reporter)
+            self._suspicions[reporter] = sources
+        else:
+            self._suspicions.pop(reporter, None)
+
+    def advance(self, now_s: float, may_declare_loss: bool) -> None:
+        """Evaluate complete probes and start new ones. `may_declare_loss` is False if this replica may be cut off."""
+        self._router.abandon_silent_frontends(now_s)
+        self._evaluate_return_probes()
+        for site in [site for site, investigation in self._investigations.items() if investigation.is_complete]:
+            investigation = self._investigations.pop(site)
+            if may_declare_loss:
+                self._evaluate_investigation(site, investigation)
+        is_scan_due = now_s >= self._next_scan_time_s
+        if is_scan_due:
+            self._next_scan_time_s = now_s + RETURN_PROBE_INTERVAL_S
+            self._start_return_probes(now_s)
+        if may_declare_loss and (is_scan_due or self._has_new_suspicion):
+            self._has_new_suspicion = False
+            self._start_investigations(now_s)
+
+    def _start_investigations(self, now_s: float) -> None:
+        nodes = self._topology.nodes
+        # By the suspect's site: one reporter, or None, for each (suspect, reporter's site).
+        candidates: dict[int, dict[tuple[int, int], int | None]] = {}
+        for reporter, sources in self._suspicions.items():
+            if self._is_available(reporter):
+                reporter_site = nodes[reporter].site
+                for source in filter(self._is_in_service, sources):
+                    if (nodes[source].site, reporter_site) not in self.lost_trunks:
+                        suspects = candidates.setdefault(nodes[source].site, {})
+                        # A random choice, so that one unresponsive reporter cannot block a verdict.
+                        if (source, reporter_site) not in suspects or self._random.random() < 0.5:
+                            suspects[source, reporter_site] = reporter
+        for node in filter(self._is_in_service, self._find_disconnected_nodes(now_s)):
+            suspects = candidates.setdefault(nodes[node].site, {})
+            if len(suspects) < MAX_SUSPECTS_PER_INVESTIGATION:
+                suspects.setdefault((node, nodes[node].site), None)
+        for site, suspects in candidates.items():
+            if site not in self._investigations and now_s >= self._next_investigation_times_s.get(site, 0.0):
+                self._next_investigation_times_s[site] = now_s + INVESTIGATION_INTERVAL_S
+                self._start_investigation(
+                    site, [(source, reporter) for (source, _), reporter in suspects.items()], now_s
+                )
+
+    def _find_disconnected_nodes(self, now_s: float) -> list[int]:
+        router, deadlines_s = self._router, self._first_connection_deadlines_s
+        for node in [node for node in deadlines_s if router.is_connected(node) or node in router.disconnection_times_s]:
+            del deadlines_s[node]
+        latest_time_s = now_s - DISCONNECTION_TIMEOUT_S
+        return [
+            *(node for node, time_s in router.disconnection_times_s.items() if time_s <= latest_time_s),
+            *(node for node, deadline_s in deadlines_s.items() if deadline_s <= now_s),
+        ]
+
+    def _start_investigation(self, site: int, suspects: list[tuple[int, int | None]], now_s: float) -> None:
+        data_probes = []
+        for suspect, reporter in self._random.sample(suspects, min(len(suspects), MAX_SUSPECTS_PER_INVESTIGATION)):
+            prober = self._choose_witness(site) if reporter is None else reporter
+            if prober is None:
+                continue
+            prober_site, second_probe = self._topology.nodes[prober].site, None
+            if prober_site != site and reporter is not None:
+                second_probe = self._start_second_probe(prober, suspect, now_s)
+            data_probes.append((self._start_data_probe(prober, suspect, now_s), second_probe))
+        if data_probes:
+            pings = {
+                node: self._router.start_probe(node, None, PING_TIMEOUT_S, now_s)
+                for node in self._site_nodes[site]
+                if node not in self.lost_nodes
+            }
+            self._investigations[site] = _Investigation(pings, data_probes)
+
+    def _start_second_probe(self, prober: int, suspect: int, now_s: float) -> ProbeState:
+        """Probe the trunk between two nodes with other nodes of their sites, as far as the sites have any."""
+        others = [self._choose_node(self._topology.nodes[node].site, node) for node in (prober, suspect)]
+        return self._start_data_probe(
+            prober if others[0] is None else others[0], suspect if others[1] is None else others[1], now_s
+        )
+
+    def _evaluate_investigation(self, site: int, investigation: _Investigation) -> None:
+        lost_nodes, lost_trunks = set(), set()
+        for probe, second_probe in investigation.data_probes:
+            if probe.outcome != ProbeOutcome.FAILURE or probe.peer not in investigation.pings:
+                continue
+            ping, prober_site = investigation.pings[probe.peer], self._topology.nodes[probe.node].site
+            is_trunk_working = prober_site == site or (second_probe and second_probe.outcome == ProbeOutcome.SUCCESS)
+            if ping.outcome not in _ANSWERED_OUTCOMES:
+                lost_nodes.add(ping.node)
+            elif ping.outcome == ProbeOutcome.SUCCESS and not is_trunk_working:
+                lost_trunks |= {(site, prober_site), (prober_site, site)}
+        if lost_nodes:
+            reached_nodes = {
+                probe.peer for probes in investigation.data_probes for probe in probes
+                if probe is not None and probe.outcome == ProbeOutcome.SUCCESS
+            }  # fmt: skip
+            lost_nodes.update(
+                node
+                for node, ping in investigation.pings.items()
+                if node not in reached_nodes
+                and (ping.outcome == ProbeOutcome.NO_ANSWER or node in self._router.closed_nodes)
+            )
+        if lost_nodes or lost_trunks:
+            self.set_lost(self.lost_nodes | lost_nodes, self.lost_trunks | lost_trunks)
+
+    def _start_return_probes(self, now_s: float) -> None:
+        for node in self.lost_nodes - self._return_pings.keys():
+            if self._router.is_connected(node):
+                self._return_pings[node] = self._router.start_probe(node, None, PING_TIMEOUT_S, now_s)
+        for source_site, target_site in self.lost_trunks:
+            if not {(source_site, target_site), (target_site, source_site)} & self._return_probes.keys():
+                prober, peer = self._choose_node(target_site), self._choose_node(source_site)
+                if prober is not None and peer is not None:
+                    self._return_probes[source_site, target_site] = self._start_data_probe(prober, peer, now_s)
+
+    def _evaluate_return_probes(self) -> None:
+        returned_nodes = {
+            node for node in [node for node, ping in self._return_pings.items() if ping.is_complete]
+            if self._return_pings.pop(node).outcome in _ANSWERED_OUTCOMES
+        }  # fmt: skip
+        if returned_nodes:
+            self.lost_nodes -= returned_nodes
+        for trunk in [trunk for trunk, probe in self._return_probes.items() if probe.is_complete]:
+            if self._return_probes.pop(trunk).outcome == ProbeOutcome.SUCCESS:
+                self.lost_trunks -= {trunk, trunk[::-1]}
+
+    def _start_data_probe(self, node: int, peer: int, now_s: float) -> ProbeState:
+        sites = self._topology.nodes[peer].site, self._topology.nodes[node].site
+        delay_s = self._trunk_delays_s.get(sites) or self._trunk_delays_s.get(sites[::-1], 0.0)
+        timeout_s = DATA_PROBE_TIMEOUT_S + DATA_PROBE_ROUND_TRIP_COUNT * 2 * min(delay_s, 1.0)
+        return self._router.start_probe(node, peer, timeout_s, now_s)
+
+    def _choose_witness(self, site: int) -> int | None:
+        """Return a node that can probe `site`: one of its own, or else one at the far end of a working trunk."""
+        witness = self._choose_node(site)
+        if witness is not None:
+            return witness
+        trunks = [trunk for trunk in self._trunk_delays_s if site in trunk and trunk not in self.lost_trunks]
+        return self._choose_node(sum(self._random.choice(trunks)) - site) if trunks else None
+
+    def _choose_node(self, site: int, excluded_node: int | None = None) -> int | None:
+        nodes = [node for node in self._site_nodes[site] if node != excluded_node and self._is_available(node)]
+        return self._random.choice(nodes) if nodes else None
+
+    def _is_in_service(self, node: int) -> bool:
+        nodes = self._topology.nodes
+        return node < len(nodes) and not nodes[node].is_removed and node not in self.lost_nodes
+
+    def _is_available(self, node: int) -> bool:
+        return self._is_in_service(node) and self._router.is_connected(node)

@@ -1,0 +1,35 @@
+"""What the planner and frontend processes share at start and exit."""
+
+import asyncio
+import gc
+import signal
+from collections.abc import Coroutine
+from contextlib import suppress
+
+import uvloop
+
+from relaytree.model.errors import InputError, OperationError
+
+# A full collection walks every connection and report, and stalls the event loop; this makes it rare.
+_GARBAGE_COLLECTION_THRESHOLDS = (50_000, 10, 20)
+
+
+def run_until_terminated(coroutine: Coroutine[None, None, None]) -> None:
+    """Run `coroutine` on uvloop, and cancel it on SIGTERM or SIGINT."""
+
+    async def run_with_signal_handlers() -> None:
+        task = asyncio.create_task(coroutine)
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        with suppress(asyncio.CancelledError):
+            await task
+
+    gc.freeze()
+    gc.set_threshold(*_GARBAGE_COLLECTION_THRESHOLDS)
+    try:
+        uvloop.run(run_with_signal_handlers())
+    except* (InputError, OperationError) as errors:
+        error: BaseException = errors
+        while isinstance(error, BaseExceptionGroup):
+            error = error.exceptions[0]
+        raise error from None

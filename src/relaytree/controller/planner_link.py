@@ -1,0 +1,134 @@
+"""A frontend's connection to one planner replica."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import Protocol
+
+import structlog
+
+from relaytree.controller.clock import StallAwareClock
+from relaytree.model.control_messages import (
+    PLANNER_HEARTBEAT_INTERVAL_S,
+    EntryChunk,
+    FrontendState,
+    PlannerHeartbeat,
+    PlannerMessage,
+    ProbeBatch,
+    SequencedReport,
+    StartGrant,
+)
+from relaytree.model.plan_delta import MAX_DECOMPRESSED_SIZE_BYTES, PlanDelta, PlanDeltaError, decode_delta
+from relaytree.runtime.messages import MessageConnection, MessageError
+
+CONNECT_TIMEOUT_S = 1.5
+RETRY_DELAY_S = 0.1
+LEADER_SILENCE_TIMEOUT_S = 0.5
+SILENCE_TIMEOUT_S = 2.0
+MAX_BATCH_SIZE_BYTES = 256 << 10
+_REPORT_OVERHEAD_BYTES = 128
+_MIN_THREAD_DECODE_BYTES = 1 << 20
+
+_logger = structlog.get_logger()
+
+
+class PlannerLinkListener(Protocol):
+    def get_epoch(self) -> int: ...
+
+    def handle_planner_connection(self, link: "PlannerLink") -> None:
+        """Queue the frontend's whole state on `link`."""
+
+    def handle_delta(self, delta: PlanDelta, epoch_hash: str) -> None: ...
+
+    def handle_planner_message(self, link: "PlannerLink", message: StartGrant | ProbeBatch) -> None: ...
+
+
+class PlannerLink:
+    """Collects changes in `pending` and sends them in batches. A planner that does not keep up is disconnected."""
+
+    def __init__(
+        self,
+        name: str,
+        connect: Callable[[float], Awaitable[MessageConnection[PlannerMessage]]],
+        listener: PlannerLinkListener,
+        clock: StallAwareClock,
+    ) -> None:
+        self.name = name
+        self.connection: MessageConnection[PlannerMessage] | None = None
+        self.pending = FrontendState(0)
+        self._connect, self._listener, self._clock = connect, listener, clock
+        self._is_leader = False
+        self._last_message_time_s = self._next_heartbeat_time_s = 0.0
+
+    def is_leader(self, now_s: float) -> bool:
+        return self._is_leader and now_s - self._last_message_time_s < LEADER_SILENCE_TIMEOUT_S
+
+    async def run(self) -> None:
+        while True:
+            try:
+                await self._run_connection()
+            except (MessageError, PlanDeltaError) as error:
+                _logger.warning("planner_rejected", planner=self.name, error=str(error))
+            except OSError as error:
+                _logger.debug("planner_unavailable", planner=self.name, error=str(error))
+            await asyncio.sleep(RETRY_DELAY_S)
+
+    def handle_tick(self, now_s: float) -> None:
+        if self.connection is not None and now_s - self._last_message_time_s > SILENCE_TIMEOUT_S:
+            self.connection.close()
+        if now_s >= self._next_heartbeat_time_s:
+            self.flush_pending()
+
+    def flush_pending(self) -> None:
+        state, self.pending = self.pending, FrontendState(0)
+        self._next_heartbeat_time_s = self._clock.get_time_s() + PLANNER_HEARTBEAT_INTERVAL_S
+        if self.connection is not None:
+            state.epoch = self._listener.get_epoch()
+            state.reports, *other_batches = _split_reports(state.reports)
+            self.connection.send(state)
+            for reports in other_batches:
+                self.connection.send(FrontendState(state.epoch, reports=reports))
+
+    async def _run_connection(self) -> None:
+        connection = self.connection = await self._connect(CONNECT_TIMEOUT_S)
+        try:
+            self._last_message_time_s = self._clock.get_time_s()
+            self.pending = FrontendState(0)
+            self._listener.handle_planner_connection(self)
+            entry = bytearray()
+            while True:
+                message = await connection.receive()
+                self._last_message_time_s = self._clock.get_time_s()
+                if isinstance(message, PlannerHeartbeat):
+                    self._is_leader = message.is_leader
+                elif isinstance(message, EntryChunk):
+                    await self._handle_chunk(entry, message)
+                else:
+                    self._listener.handle_planner_message(self, message)
+        finally:
+            self.connection, self._is_leader = None, False
+            connection.close()
+
+    async def _handle_chunk(self, entry: bytearray, chunk: EntryChunk) -> None:
+        entry += chunk.data
+        if len(entry) > MAX_DECOMPRESSED_SIZE_BYTES:
+            raise MessageError(f"an entry exceeds {MAX_DECOMPRESSED_SIZE_BYTES} bytes")
+        if chunk.epoch_hash is not None:
+            data = bytes(entry)
+            entry.clear()
+            is_large = len(data) >= _MIN_THREAD_DECODE_BYTES
+            delta = await asyncio.to_thread(decode_delta, data) if is_large else decode_delta(data)
+            self._listener.handle_delta(delta, chunk.epoch_hash)
+
+
+def _split_reports(reports: list[SequencedReport]) -> list[list[SequencedReport]]:
+    """Return at least one batch, each of about `MAX_BATCH_SIZE_BYTES` at most."""
+    batches: list[list[SequencedReport]] = [[]]
+    size_bytes = 0
+    for report in reports:
+        if size_bytes > MAX_BATCH_SIZE_BYTES:
+            batches.append([])
+            size_bytes = 0
+        batches[-1].append(report)
+        channel_count = len(report.state.blocked_channels) + len(report.state.detoured_channels)
+        size_bytes += _REPORT_OVERHEAD_BYTES + len(report.viewer_counts) + 3 * channel_count
+    return batches

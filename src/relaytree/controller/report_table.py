@@ -1,0 +1,113 @@
+"""Validation, deduplication and merging of node reports."""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.control_messages import SequencedReport
+from relaytree.model.topology import Topology
+
+_PAIR_SIZE_BYTES = 8
+# Superseded viewer counts are removed whenever a node's counts grow past a multiple of this size.
+_COMPACTION_INTERVAL_BYTES = 2048
+_MAX_INTEGER = (1 << 31) - 1
+
+
+class Demand(NamedTuple):
+    """Parallel arrays in the order of `PlanningEngine.update_demand`'s parameters."""
+
+    channels: NDArray[np.int32]
+    edges: NDArray[np.int32]
+    viewer_counts: NDArray[np.int32]
+
+
+class ReportTable:
+    """For each node, one report that has the effect of all that were added."""
+
+    def __init__(self) -> None:
+        self.reports: dict[int, SequencedReport] = {}
+
+    def is_next(self, report: SequencedReport) -> bool:
+        """Return whether `report` continues its node's reports, as opposed to a duplicate or an outdated one."""
+        latest = self.reports.get(report.state.node)
+        if report.state.is_snapshot:
+            return latest is None or (report.start_epoch, report.sequence) > (latest.start_epoch, latest.sequence)
+        return (
+            latest is not None and report.start_epoch == latest.start_epoch and report.sequence == latest.sequence + 1
+        )
+
+    def add_report(self, report: SequencedReport) -> None:
+        """Merge `report`, which stays unmodified, into its node's entry."""
+        previous = self.reports.get(report.state.node)
+        if previous is not None and not report.state.is_snapshot:
+            state = report.state
+            if previous.state.is_snapshot:
+                state = msgspec.structs.replace(state, is_snapshot=True)
+            counts = previous.viewer_counts + report.viewer_counts
+            if len(counts) // _COMPACTION_INTERVAL_BYTES > len(previous.viewer_counts) // _COMPACTION_INTERVAL_BYTES:
+                counts = _compact_counts(counts, state.is_snapshot)
+            report = SequencedReport(report.start_epoch, report.sequence, state, counts)
+        self.reports[report.state.node] = report
+
+    def take_reports(self) -> list[SequencedReport]:
+        reports, self.reports = self.reports, {}
+        return list(reports.values())
+
+
+def collect_demand(reports: Collection[SequencedReport]) -> Demand:
+    """Return the viewer counts of `reports` in order; a pair may occur more than once, and its last row counts."""
+    pairs = np.frombuffer(b"".join(report.viewer_counts for report in reports), np.int32).reshape(-1, 2)
+    nodes = np.array([report.state.node for report in reports], np.int32)
+    edges = np.repeat(nodes, [len(report.viewer_counts) // _PAIR_SIZE_BYTES for report in reports])
+    return Demand(pairs[:, 0].copy(), edges, pairs[:, 1].copy())
+
+
+def compute_current_demand(reports: Collection[SequencedReport]) -> Demand:
+    """Return one row for each pair that has viewers; `reports` are the snapshots of a `ReportTable`."""
+    demand = collect_demand(reports)
+    rows = _find_last_rows(demand.edges.astype(np.int64) << 16 | demand.channels)
+    rows = rows[demand.viewer_counts[rows] > 0]
+    return Demand(*(column[rows] for column in demand))
+
+
+def find_report_error(report: SequencedReport, node: int, topology: Topology) -> str | None:
+    """Return why the planner must not receive this report from `node`, or None if it is valid."""
+    state, counts = report.state, report.viewer_counts
+    if state.node != node:
+        return f"node={state.node}; expected {node}"
+    if state.viewer_counts or len(counts) % _PAIR_SIZE_BYTES:
+        return f"viewer counts must be packed as pairs of {_PAIR_SIZE_BYTES} bytes"
+    if counts and topology.nodes[node].role != "edge":
+        return "an origin has viewer counts"
+    words, envelopes = memoryview(counts).cast("I"), state.requested_envelopes
+    channels = [*words[::2], *state.blocked_channels, *state.detoured_channels, *envelopes]
+    nodes = [*state.excess_kbps, *state.closed_sources, *state.suspected_sources, *state.slow_sources_ms]
+    integers = [state.epoch, state.child_subscription_count, *words[1::2], *state.excess_kbps.values()]
+    for name, values, limit in (
+        ("channel index", channels, len(topology.channels)),
+        ("node index", nodes, len(topology.nodes)),
+        ("count", integers, _MAX_INTEGER),
+    ):
+        if values and (min(values) < 0 or max(values) >= limit):
+            return f"a {name} is outside the range from 0 to {limit - 1}"
+    measurements = list(state.slow_sources_ms.values())
+    for channel, envelope in envelopes.items():
+        if topology.channels[channel].origin != node:
+            return f"an envelope is requested for channel {channel} of another origin"
+        measurements += envelope.rate_kbps, envelope.burst_bytes
+    if not all(0 <= value < _MAX_INTEGER for value in measurements):
+        return f"a delay or an envelope is not a number from 0 to {_MAX_INTEGER}"
+    return None
+
+
+def _find_last_rows(keys: NDArray[np.integer]) -> NDArray[np.intp]:
+    return len(keys) - 1 - np.unique(keys[::-1], return_index=True)[1]
+
+
+def _compact_counts(counts: bytes, is_snapshot: bool) -> bytes:
+    pairs = np.frombuffer(counts, np.int32).reshape(-1, 2)
+    pairs = pairs[_find_last_rows(pairs[:, 0])]
+    return (pairs[pairs[:, 1] > 0] if is_snapshot else pairs).tobytes()

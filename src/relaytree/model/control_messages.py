@@ -1,0 +1,129 @@
+"""Messages between nodes and frontends, and between frontends and planners. Nodes use this module: no numpy.
+
+A node sends the same numbered reports to two frontends, and each frontend forwards them to every planner replica. Each
+such stream begins with a snapshot and omits nothing, so a replica takes each report from the stream that is first.
+"""
+
+from enum import IntEnum
+from typing import Annotated
+
+import msgspec
+
+from relaytree.model.delay_histogram import DELAY_BUCKET_COUNT
+from relaytree.model.node_plan import NodeUpdate
+from relaytree.model.reports import NodeReport
+from relaytree.model.topology import MAX_NODE_COUNT
+
+NodeIndex = Annotated[int, msgspec.Meta(ge=0, lt=MAX_NODE_COUNT)]
+Counter = Annotated[int, msgspec.Meta(ge=0)]
+DelayHistogram = Annotated[
+    list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 48)]], msgspec.Meta(max_length=DELAY_BUCKET_COUNT)
+]
+
+# A node sends a report or a heartbeat at this interval, and the frontend acknowledges each.
+REPORT_INTERVAL_S = 1.0
+# A frontend and a planner send each other a message at least at this interval.
+PLANNER_HEARTBEAT_INTERVAL_S = 0.1
+
+
+class _Message(msgspec.Struct, tag=True, omit_defaults=True):
+    pass
+
+
+class NodeHello(_Message):
+    """A node's first message; its certificate gives its name. `epoch` is None until the process has adopted one."""
+
+    incarnation: Counter
+    epoch: Counter | None
+
+
+class SequencedReport(_Message):
+    """(`start_epoch`, `sequence`) orders all reports of one node name, across its restarts."""
+
+    start_epoch: Counter  # The first epoch that the process adopted, which was planned after its start.
+    sequence: Counter
+    state: NodeReport  # With empty `viewer_counts`.
+    viewer_counts: bytes = b""  # Little-endian uint32 pairs (channel, count); the last pair of a channel counts.
+
+
+class Heartbeat(_Message):
+    """Replaces a report that would equal the previous one."""
+
+
+class DelayReport(_Message):
+    """A `delay_histogram` of the frames since the previous one. It goes to one frontend only."""
+
+    frame_counts: DelayHistogram
+
+
+class Acknowledgement(_Message):
+    has_leader: bool  # The frontend is in contact with a planner that leads.
+
+
+class ReportRequest(_Message):
+    """The frontend found the node in the topology, and expects reports that begin with a snapshot."""
+
+
+class Probe(_Message):
+    """Asks `node` to answer, or, with `peer`, to connect to that node's data address within `timeout_s`."""
+
+    probe_id: Counter
+    node: NodeIndex
+    peer: NodeIndex | None
+    timeout_s: Annotated[float, msgspec.Meta(gt=0, le=60)]
+
+
+class ProbeOutcome(IntEnum):
+    SUCCESS = 0
+    FAILURE = 1  # The node answered: it did not reach `peer`, or it has no epoch yet.
+    NO_ANSWER = 2
+    NOT_CONNECTED = 3
+
+
+class ProbeResult(_Message):
+    probe_id: Counter
+    outcome: ProbeOutcome
+
+
+class FrontendState(_Message):
+    """A frontend's changes since its previous message to a planner, and its heartbeat."""
+
+    epoch: Counter  # The latest epoch that the frontend holds; 0 if none.
+    connections: dict[NodeIndex, bool] = {}  # True: the node connected. False: its connection closed.
+    reports: list[SequencedReport] = []
+    probe_results: list[ProbeResult] = []
+    delay_frame_counts: list[Counter] = []  # The sum of the nodes' delay reports.
+
+
+class StartRequest(_Message):
+    """Asks for a saved epoch that is planned after this message. It replaces the frontend's previous request."""
+
+    request_id: Counter
+    node_count: Counter  # The nodes that wait; 0 withdraws the request.
+    origin_incarnations: dict[NodeIndex, Counter]  # The origins among them.
+
+
+class StartGrant(_Message):
+    request_id: Counter
+    epoch: Counter
+
+
+class PlannerHeartbeat(_Message):
+    is_leader: bool
+
+
+class ProbeBatch(_Message):
+    probes: list[Probe]
+
+
+class EntryChunk(_Message):
+    """Part of a saved entry or snapshot in the format of `plan_delta`. Chunks let heartbeats pass a large entry."""
+
+    data: bytes
+    epoch_hash: str | None = None  # Set in the last chunk.
+
+
+NodeMessage = NodeHello | SequencedReport | Heartbeat | DelayReport | ProbeResult
+MessageToNode = NodeUpdate | Acknowledgement | ReportRequest | Probe
+FrontendMessage = FrontendState | StartRequest
+PlannerMessage = PlannerHeartbeat | EntryChunk | StartGrant | ProbeBatch

@@ -1,0 +1,170 @@
+"""A node's connections to frontends: which frontends it uses, and when it replaces a connection.
+
+A node keeps two connections, to frontends in different sites, and uses both at once. The loss of one therefore delays
+nothing, and needs no fast heartbeat. Timeouts are short only while neither connection reaches a leader.
+"""
+
+import asyncio
+import random
+from collections.abc import Awaitable, Callable, Iterator
+from typing import Protocol
+
+import structlog
+
+from relaytree.model.control_messages import Acknowledgement, MessageToNode
+from relaytree.runtime.config import Endpoint
+from relaytree.runtime.messages import MessageConnection
+
+SHORT_RESPONSE_TIMEOUT_S = 0.6
+SHORT_CONNECT_TIMEOUT_S = 0.8
+LONG_TIMEOUT_S = 5.0
+MIN_RETRY_DELAY_S = 0.05
+MAX_RETRY_DELAY_S = 0.4
+# While its other connection works, a node spreads its reconnection so that the cluster makes this many per second.
+RECONNECTIONS_PER_S = 1000
+# A node whose frontends all lack a leader tries another frontend at an interval that doubles between these values.
+MIN_ROTATION_INTERVAL_S = 1.0
+MAX_ROTATION_INTERVAL_S = 30.0
+
+Connect = Callable[[Endpoint, float], Awaitable[MessageConnection[MessageToNode]]]
+
+_logger = structlog.get_logger()
+
+
+class Session:
+    def __init__(self, connection: MessageConnection[MessageToNode]) -> None:
+        self.connection = connection
+        self.has_leader = False
+        self.is_reporting = False  # The frontend asked for reports.
+        self.request_time_s: float | None = None  # Of the first request since the frontend's last message.
+        self.response_timer: asyncio.TimerHandle | None = None
+
+    def is_responsive(self, now_s: float) -> bool:
+        return self.request_time_s is None or now_s - self.request_time_s < SHORT_RESPONSE_TIMEOUT_S / 2
+
+    def cancel_response_timer(self) -> None:
+        if self.response_timer is not None:
+            self.response_timer.cancel()
+        self.request_time_s = self.response_timer = None
+
+
+class SessionListener(Protocol):
+    def handle_connection(self, session: Session) -> None: ...
+
+    def handle_message(self, session: Session, message: MessageToNode) -> None: ...
+
+    def get_node_count(self) -> int:
+        """Return the size of the cluster, or 0 until the node has adopted an epoch."""
+
+
+class SessionPool:
+    """Two *slots*, each of which holds a session or tries to open one."""
+
+    def __init__(self, name: str, frontends: list[Endpoint], connect: Connect, listener: SessionListener) -> None:
+        self._random = random.Random(name)
+        self._frontends = self._random.sample(frontends, len(frontends))
+        self._connect, self._listener = connect, listener
+        self._loop = asyncio.get_running_loop()
+        self._sessions: list[Session | None] = [None, None]
+        self._endpoints: list[Endpoint | None] = [None, None]
+        self._rotation_interval_s = MIN_ROTATION_INTERVAL_S
+        self._rotation_time_s: float | None = None
+        self._has_epoch = asyncio.Event()
+
+    def get_sessions(self) -> list[Session]:
+        return [session for session in self._sessions if session is not None]
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._run_slot(0))
+            if len(self._frontends) > 1:
+                # Opened earlier, the second connection would fetch a second snapshot.
+                await self._has_epoch.wait()
+                tasks.create_task(self._run_slot(1))
+
+    def send_request(self, session: Session, encoded_message: bytes) -> None:
+        """Send a message that the frontend acknowledges."""
+        session.connection.send_encoded(encoded_message)
+        if session.request_time_s is None:
+            session.request_time_s = self._loop.time()
+            session.response_timer = self._loop.call_later(SHORT_RESPONSE_TIMEOUT_S, self._check_response, session)
+
+    async def _run_slot(self, slot: int) -> None:
+        retry_delay_s = MIN_RETRY_DELAY_S
+        for endpoint in self._iterate_frontends(slot):
+            self._endpoints[slot], start_time_s = endpoint, self._loop.time()
+            try:
+                await self._run_session(slot, endpoint)
+            except OSError as error:
+                _logger.debug("frontend_unavailable", frontend=endpoint.name, error=str(error))
+            self._endpoints[slot] = None
+            if self._loop.time() - start_time_s > MAX_RETRY_DELAY_S:
+                retry_delay_s = MIN_RETRY_DELAY_S
+            delay_s, retry_delay_s = retry_delay_s, min(2 * retry_delay_s, MAX_RETRY_DELAY_S)
+            if self._reaches_leader(1 - slot):
+                delay_s = max(4 * delay_s, self._listener.get_node_count() / RECONNECTIONS_PER_S)
+            await asyncio.sleep(self._random.uniform(0, delay_s))
+
+    def _iterate_frontends(self, slot: int) -> Iterator[Endpoint]:
+        """Yield the frontends in rounds, without the other slot's, and those in the other slot's site last."""
+        previous = None
+        while True:
+            other = self._endpoints[1 - slot]
+            ranks = {
+                endpoint: (endpoint == previous, other is not None and endpoint.site == other.site)
+                for endpoint in self._frontends
+            }
+            for endpoint in sorted(ranks, key=ranks.__getitem__):
+                if endpoint != self._endpoints[1 - slot]:
+                    previous = endpoint
+                    yield endpoint
+
+    async def _run_session(self, slot: int, endpoint: Endpoint) -> None:
+        timeout_s = SHORT_CONNECT_TIMEOUT_S if self._has_short_timeouts(slot) else LONG_TIMEOUT_S
+        session = self._sessions[slot] = Session(await self._connect(endpoint, timeout_s))
+        try:
+            self._listener.handle_connection(session)
+            while True:
+                message = await session.connection.receive()
+                session.cancel_response_timer()
+                if isinstance(message, Acknowledgement):
+                    session.has_leader = message.has_leader
+                    self._rotate_if_leaderless(session)
+                else:
+                    self._listener.handle_message(session, message)
+                    if self._listener.get_node_count():
+                        self._has_epoch.set()
+        finally:
+            self._sessions[slot] = None
+            session.cancel_response_timer()
+            session.connection.close()
+
+    def _check_response(self, session: Session) -> None:
+        assert session.request_time_s is not None
+        is_expired = self._loop.time() - session.request_time_s >= LONG_TIMEOUT_S
+        if is_expired or self._has_short_timeouts(self._sessions.index(session)):
+            session.connection.close()
+        else:
+            session.response_timer = self._loop.call_later(SHORT_RESPONSE_TIMEOUT_S / 2, self._check_response, session)
+
+    def _has_short_timeouts(self, slot: int) -> bool:
+        """While no frontend responds, slot 1 keeps long timeouts, so that overloaded frontends still make progress."""
+        if len(self._frontends) == 1 or not self._has_epoch.is_set() or self._reaches_leader(1 - slot):
+            return False
+        first_session = self._sessions[0]
+        return slot == 0 or (first_session is not None and first_session.is_responsive(self._loop.time()))
+
+    def _reaches_leader(self, slot: int) -> bool:
+        session = self._sessions[slot]
+        return session is not None and session.has_leader and session.is_responsive(self._loop.time())
+
+    def _rotate_if_leaderless(self, session: Session) -> None:
+        now_s = self._loop.time()
+        if self._reaches_leader(0) or self._reaches_leader(1):
+            self._rotation_time_s, self._rotation_interval_s = None, MIN_ROTATION_INTERVAL_S
+        elif self._rotation_time_s is None:
+            self._rotation_time_s = now_s + self._rotation_interval_s * self._random.uniform(1, 2)
+        elif now_s >= self._rotation_time_s and len(self._frontends) > len(self.get_sessions()):
+            self._rotation_time_s = None
+            self._rotation_interval_s = min(2 * self._rotation_interval_s, MAX_ROTATION_INTERVAL_S)
+            session.connection.close()
