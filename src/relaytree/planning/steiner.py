@@ -81,7 +81,7 @@ def _grow_tree(
             continue
         for offset in range(offsets[site], offsets[site + 1]):
             arc = arcs[outgoing_arcs[offset]]
-            target = np.int64(arc.target)
+            target = arc.target
             # A disabled arc has an infinite or NaN length, so it fails the comparison.
             new_distance = distance + cost_factors[target] * arc.cost + delay_weight * arc.delay_ms
             if new_distance < distances[target] and not is_in_tree[target]:
@@ -173,11 +173,11 @@ def solve_tree(
     site_count = len(tree)
     trial = np.full(site_count, NO_ARC, np.int32)
     fastest_tree, fastest_arrivals_ms = _find_fastest_paths(graph, trial, root)
-    states, order = np.zeros(site_count, SITE_STATE_DTYPE), np.empty(site_count, np.int32)
-    has_warm_start = False
+    states: SiteStates = np.zeros(site_count, SITE_STATE_DTYPE)
+    order, has_warm_start = np.empty(site_count, np.int32), False
     for site, state in enumerate(states):
         deadline_ms = delay_bound_ms - graph.terminal_delays_ms[site]
-        state.fastest_ms, state.label_latest_ms = fastest_arrivals_ms[site], -np.inf
+        state.fastest_ms, state.label_latest_ms = fastest_arrivals_ms[site], fastest_arrivals_ms[site] - TOLERANCE
         state.is_terminal = is_terminal[site] and state.fastest_ms <= deadline_ms and state.fastest_ms < np.inf
         state.deadline_ms = deadline_ms if state.is_terminal else max(delay_bound_ms, 0.0)
         has_warm_start |= tree[site] != NO_ARC
@@ -232,7 +232,7 @@ def complete_tree(graph: Graph, tree: Tree, root: int, delay_bound_ms: float) ->
 
 def map_channel_batches(process_batch: Callable[[NDArray[np.int64]], None], channel_count: int) -> None:
     """Call `process_batch`, which should release the GIL, on interleaved batches of channel indexes in parallel."""
-    max_thread_count = min(_MAX_THREAD_COUNT, numba.config.NUMBA_NUM_THREADS)
+    max_thread_count = min(_MAX_THREAD_COUNT, numba.config.NUMBA_NUM_THREADS)  # type: ignore[attr-defined]
     thread_count = min(max_thread_count, channel_count // _MIN_CHANNELS_PER_THREAD)
     if thread_count <= 1:
         process_batch(np.arange(channel_count))
@@ -284,7 +284,12 @@ def solve_trees(
 
 @njit(cache=True, nogil=True)
 def _complete_batch(
-    graph: Graph, trees: Tree, roots: NDArray[np.int64], delay_bounds_ms: Floats, arrivals_ms: Floats, rows: Tree
+    graph: Graph,
+    trees: Tree,
+    roots: NDArray[np.int64],
+    delay_bounds_ms: Floats,
+    arrivals_ms: Floats,
+    rows: NDArray[np.int64],
 ) -> None:
     for row in rows:
         complete_tree(graph, trees[row], roots[row], delay_bounds_ms[row])

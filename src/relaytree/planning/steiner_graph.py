@@ -16,10 +16,10 @@ TOLERANCE = 1e-9
 
 Tree = NDArray[np.int32]
 Floats = NDArray[np.float64]
-SiteStates = NDArray[Any]  # SITE_STATE_DTYPE
+SiteStates = Any  # An array of SITE_STATE_DTYPE, whose fields numba exposes as attributes.
 
 ARC_DTYPE = np.dtype(
-    [("source", "i4"), ("target", "i4"), ("reverse", "i4"), ("cost", "f8"), ("delay_ms", "f8")], align=True
+    [("source", "i8"), ("target", "i8"), ("reverse", "i8"), ("cost", "f8"), ("delay_ms", "f8")], align=True
 )
 SITE_STATE_DTYPE = np.dtype(
     [
@@ -43,7 +43,7 @@ SITE_STATE_DTYPE = np.dtype(
         ("trial_arrival_ms", "f8"),
         ("reversal_cost", "f8"),
         ("reversal_latest_ms", "f8"),
-        ("label_latest_ms", "f8"),
+        ("label_latest_ms", "f8"),  # A path from this site is useful only if it allows a later arrival.
     ],
     align=True,
 )
@@ -158,7 +158,7 @@ def index_tree(arcs: NDArray[Any], tree: Tree, root: int, states: SiteStates, or
 @njit(cache=True, nogil=True)
 def compute_arrivals_ms(graph: Graph, tree: Tree, root: int) -> Floats:
     """Return each site's delay from `root` along `tree`; infinite outside the tree."""
-    states = np.zeros(len(tree), SITE_STATE_DTYPE)
+    states: SiteStates = np.zeros(len(tree), SITE_STATE_DTYPE)
     for state in states:
         state.deadline_ms = np.inf
     _traverse_tree(graph.arcs, tree.copy(), root, states, np.empty(len(tree), np.int32))

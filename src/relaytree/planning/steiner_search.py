@@ -67,23 +67,22 @@ def _find_connection(graph: Graph, states: SiteStates, labels: list[Label], cost
             labels.append(label)
         cost, negated_latest_ms, site, _, _ = labels[index]
         for offset in range(offsets[site], offsets[site + 1]):
-            arc_index = incoming_arcs[offset]
+            arc_index: Any = np.int64(incoming_arcs[offset])
             arc = arcs[arc_index]
             if arc.cost == np.inf:
                 continue
             if cost + arc.cost >= best_label[0]:
                 break
             source, latest_ms = states[arc.source], -negated_latest_ms - arc.delay_ms
-            label = (cost + arc.cost, -latest_ms, np.int64(arc.source), np.int64(arc_index), index)
+            label = (cost + arc.cost, -latest_ms, arc.source, arc_index, index)
             if source.component == _ATTACHED:
                 if source.trial_arrival_ms <= latest_ms + TOLERANCE:
                     best_label = label
-            elif source.component == _FREE and latest_ms + TOLERANCE >= source.fastest_ms:
-                if latest_ms > source.label_latest_ms:
-                    heapq.heappush(heap, label)
+            elif source.component == _FREE and latest_ms > source.label_latest_ms:
+                heapq.heappush(heap, label)
         index += 1
     for label in labels:
-        states[label[2]].label_latest_ms = -np.inf
+        states[label[2]].label_latest_ms = states[label[2]].fastest_ms - TOLERANCE
     if best_label[2] == NO_SITE:
         return np.inf
     labels.append(best_label)

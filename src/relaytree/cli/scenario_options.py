@@ -1,0 +1,52 @@
+"""Arguments and output that `plan`, `simulate` and `compare` share."""
+
+import math
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import typer
+
+from relaytree.model.errors import InputError, OperationError
+from relaytree.model.scenario import Scenario
+from relaytree.planning.bill import Bill
+from relaytree.planning.settings import Protection
+
+ScenarioArgument = Annotated[str, typer.Argument(help="A scenario directory or a built-in name.")]
+OutputOption = Annotated[Path | None, typer.Option(dir_okay=False, help="Receives the result as JSON.")]
+ProtectionOption = Annotated[Protection, typer.Option(help="`none` omits the spare for the failure of one edge.")]
+SeedOption = Annotated[int, typer.Option(min=0, help="Seed of a built-in scenario and of the keyframe phases.")]
+DurationOption = Annotated[
+    float | None, typer.Option(min=0, help="Seconds of demand to play.", show_default="the whole scenario")
+]
+
+
+def resolve_duration_s(scenario: Scenario, duration_s: float | None) -> float:
+    if duration_s is not None and not math.isfinite(duration_s):
+        raise InputError(f"--duration is {duration_s}; expected a finite number of seconds")
+    return scenario.duration_s if duration_s is None else duration_s
+
+
+def prepare_output(path: Path | None) -> None:
+    """Create the directory of `path`, so that a bad path fails before the long computation."""
+    if path is None:
+        return
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+    except OSError as error:
+        raise InputError(f"--output {path}: {error.strerror}") from error
+
+
+def write_output(path: Path | None, result: msgspec.Struct) -> None:
+    if path is None:
+        return
+    try:
+        path.write_bytes(msgspec.json.encode(result) + b"\n")
+    except OSError as error:
+        raise OperationError(f"--output {path}: {error.strerror}") from error
+
+
+def format_bill(bill: Bill, lower_bound: float) -> str:
+    ratio = f", ratio {bill.total / lower_bound:.3f}" if lower_bound else ""
+    parts = f"origin {bill.origin:,.2f}, trunk {bill.trunk:,.2f}, local {bill.local:,.2f}"
+    return f"bill {bill.total:,.2f} per month ({parts}); lower bound {lower_bound:,.2f}{ratio}"

@@ -1,0 +1,112 @@
+"""The subscriptions and link loads of all nodes, which adopt each epoch at the same time."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.errors import OperationError
+from relaytree.model.node_plan import PRIMARY_TREE
+from relaytree.model.plan import Plan, compute_table_keys
+from relaytree.model.sizing import compute_channel_load, compute_declared_envelope
+from relaytree.testbed.simulation import subscriptions
+from relaytree.testbed.simulation.frame_delay import compute_branch_delays_ms
+
+Indexes = NDArray[np.int64]
+
+
+class Network:
+    def __init__(self, plan: Plan) -> None:
+        topology, self.plan = plan.topology, plan
+        rows = [
+            (channel.origin, channel.delay_bound_ms, *compute_channel_load(compute_declared_envelope(channel)))
+            for channel in topology.channels
+        ]
+        self._channels = np.array(rows, subscriptions.CHANNEL_DTYPE)
+        self._site_nodes = topology.group_nodes_by_site()
+        self._subscriptions = np.zeros((len(topology.channels), len(topology.nodes)), subscriptions.SUBSCRIPTION_DTYPE)
+        self._overlay = self._create_overlay(np.zeros(len(plan.links), subscriptions.LOAD_DTYPE))
+        self._may_have_detour = np.zeros(len(topology.channels), np.bool_)
+        self.detour_count = 0  # Subscriptions whose last move to the primary parent was refused.
+
+    def adopt_plan(self, plan: Plan) -> None:
+        """Raise OperationError if `plan` deletes a link that has a subscription."""
+        old_plan, old_loads = self.plan, self._overlay.loads
+        busy_links = np.flatnonzero(old_loads["channel_count"])
+        busy_keys, keys = compute_table_keys(old_plan.links)[busy_links], compute_table_keys(plan.links)
+        rows = np.searchsorted(keys, busy_keys)
+        for link in old_plan.links[busy_links[np.append(keys, -1)[rows] != busy_keys]]:
+            source, target = plan.topology.nodes[link["source"]].name, plan.topology.nodes[link["target"]].name
+            raise OperationError(f"epoch {plan.epoch} deletes the link {source}/{target}, which has a subscription")
+        loads = np.zeros(len(keys), subscriptions.LOAD_DTYPE)
+        loads[rows] = old_loads[busy_links]
+        self._may_have_detour |= (plan.routes != old_plan.routes).any(axis=(0, 2))
+        for site, (old_trees, trees) in enumerate(zip(old_plan.local_trees, plan.local_trees, strict=True)):
+            if trees is not old_trees:
+                count = min(len(old_trees), len(trees))
+                changed_trees = np.flatnonzero((old_trees[:count] != trees[:count]).any(axis=1))
+                self._may_have_detour |= np.isin(plan.routes[site, :, PRIMARY_TREE], changed_trees)
+        self.plan = plan
+        self._overlay = self._create_overlay(loads)
+
+    def join_channels(self, channels: Indexes, edges: Indexes) -> NDArray[np.bool_]:
+        """Request each (channel, edge) pair in turn, and return whether it was admitted."""
+        is_admitted: NDArray[np.bool_] = subscriptions.join_channels(self._overlay, channels, edges)
+        self._may_have_detour[channels[is_admitted]] = True
+        return is_admitted
+
+    def leave_channels(self, channels: Indexes, edges: Indexes) -> None:
+        subscriptions.leave_channels(self._overlay, channels, edges)
+
+    def start_moves(self) -> Indexes:
+        """Move subscriptions to their primary parents, and return the old branches for `finish_moves`."""
+        old_branches: Indexes
+        old_branches, refused_channels = subscriptions.move_branches(self._overlay, self._may_have_detour.nonzero()[0])
+        self._may_have_detour[:] = False
+        self._may_have_detour[refused_channels] = True
+        self.detour_count = len(refused_channels)
+        return old_branches
+
+    def finish_moves(self, old_branches: Indexes) -> None:
+        subscriptions.close_branches(self._overlay, old_branches)
+
+    def compute_requirements_kbps(self) -> Indexes:
+        """Return the rate that each link of `plan` requires for its subscriptions."""
+        requirements_kbps: Indexes = subscriptions.compute_requirements_kbps(self._overlay)
+        return requirements_kbps
+
+    def compute_excess_kbps(self) -> dict[tuple[int, int], int]:
+        """Return the nodes' `NodeReport.excess_kbps` by (source, target)."""
+        links, requirements_kbps = self.plan.links, self.compute_requirements_kbps()
+        rows = np.flatnonzero(requirements_kbps > links["limit_kbps"])
+        return dict(zip(links[["source", "target"]][rows].tolist(), requirements_kbps[rows].tolist(), strict=True))
+
+    def compute_delays_ms(self, channels: Indexes, edges: Indexes, seed: int | None) -> NDArray[np.float64]:
+        """Return the frame-level delay of these served pairs; `seed` is that of `compute_branch_delays_ms`."""
+        has_parent = self._subscriptions["user_count"] > 0
+        has_parent[np.arange(len(self._channels)), self._channels["origin"]] = False
+        keys, node_count = np.flatnonzero(has_parent), has_parent.shape[1]
+        branches = np.stack([keys // node_count, self._subscriptions.ravel()["parent"][keys], keys % node_count], 1)
+        links = self.plan.links
+        rates_kbps = self.compute_requirements_kbps().clip(links["limit_kbps"], links["reserved_kbps"])
+        delays_ms = compute_branch_delays_ms(self.plan, rates_kbps, branches, seed)
+        rows: Indexes = np.searchsorted(keys, channels * node_count + edges)
+        return delays_ms[rows]
+
+    def _create_overlay(self, loads: NDArray[Any]) -> subscriptions.Overlay:
+        plan, offset = self.plan, 0
+        nodes = np.zeros(len(plan.topology.nodes), subscriptions.NODE_DTYPE)
+        for site, (site_nodes, trees) in enumerate(zip(self._site_nodes, plan.local_trees, strict=True)):
+            nodes["site"][site_nodes], nodes["site_node_count"][site_nodes] = site, len(site_nodes)
+            nodes["tree_offset"][site_nodes] = offset + np.arange(len(site_nodes))
+            offset += trees.size
+        return subscriptions.Overlay(
+            channels=self._channels,
+            nodes=nodes,
+            routes=plan.routes.copy(),
+            local_trees=np.concatenate([trees.ravel() for trees in plan.local_trees]),
+            links=plan.links.copy(),
+            link_offsets=np.searchsorted(plan.links["source"], np.arange(len(nodes) + 1)),
+            loads=loads,
+            subscriptions=self._subscriptions,
+        )

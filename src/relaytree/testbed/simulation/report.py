@@ -1,0 +1,82 @@
+"""The output of `relaytree simulate`. docs/simulation.md describes the fields."""
+
+import msgspec
+
+from relaytree.planning.bill import Bill
+from relaytree.testbed.simulation.frame_delay import DelaySummary
+
+
+class Sample(msgspec.Struct):
+    """The state at `time_s`. The last five counts are totals since time 0."""
+
+    time_s: float
+    bill: float
+    lower_bound: float
+    served_pair_count: int
+    waiting_pair_count: int
+    unprotected_pair_count: int
+    detour_count: int
+    link_count: int
+    request_count: int
+    blocked_join_count: int
+    refusal_count: int
+    epoch_count: int
+    moved_branch_count: int
+
+
+class FullPlan(msgspec.Struct):
+    time_s: float
+    moved_fraction: float
+    moved_trunk_fraction: float
+
+
+class DelayCheck(msgspec.Struct):
+    time_s: float
+    random_keyframes: DelaySummary
+    aligned_keyframes: DelaySummary
+
+
+class Outage(msgspec.Struct):
+    start_s: float
+    duration_s: float
+    join_count: int = 0
+    served_join_count: int = 0  # Admitted at once, on standing headroom.
+
+
+class PlanningTimes(msgspec.Struct):
+    """Measured wall-clock times. They differ between runs, and the simulation does not depend on them."""
+
+    first_s: float
+    max_full_s: float
+    median_incremental_s: float
+    max_incremental_s: float
+
+
+class SimulationReport(msgspec.Struct):
+    duration_s: float
+    bill: Bill
+    bill_components: dict[str, float]
+    peak_bill: float
+    lower_bound: float
+    request_count: int
+    refusal_count: int
+    blocked_join_count: int
+    max_join_wait_s: float
+    epoch_count: int
+    epoch_counts_by_cause: dict[str, int]
+    moved_branch_count: int
+    overloaded_link_count: int
+    outage: Outage | None
+    delay_checks: list[DelayCheck]
+    full_plans: list[FullPlan]
+    samples: list[Sample]
+    planning_times: PlanningTimes
+    wall_time_s: float
+
+    @property
+    def bill_ratio(self) -> float:
+        return self.bill.total / self.lower_bound if self.lower_bound else float("nan")
+
+    @property
+    def late_pair_count(self) -> int:
+        return max((check.random_keyframes.late_pair_count for check in self.delay_checks), default=0)

@@ -1,0 +1,267 @@
+"""Plays a scenario's demand through the planning engine and the nodes' admission rules, in virtual time.
+
+Reports, planning, saving and distribution each take time, so joins race with epochs as in a cluster. Nodes and trunks
+do not fail; `relaytree run` plays faults.
+"""
+
+import math
+import sched
+import statistics
+import time
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.scenario import Scenario
+from relaytree.node.upstream import RETURN_DELAY_S
+from relaytree.planning.demand_counts import count_by_site
+from relaytree.planning.engine import PlanningEngine
+from relaytree.planning.lower_bound import LowerBound
+from relaytree.planning.result import PlanResult
+from relaytree.testbed.simulation.billing import BillMeter
+from relaytree.testbed.simulation.frame_delay import summarize_delays
+from relaytree.testbed.simulation.network import Indexes, Network
+from relaytree.testbed.simulation.report import DelayCheck, FullPlan, Outage, PlanningTimes, Sample, SimulationReport
+from relaytree.testbed.simulation.snapshot import compute_first_plan, find_refused_pairs
+from relaytree.testbed.simulation.viewers import Viewers
+
+_TICK_S = 0.1
+_SAMPLE_INTERVAL_COUNT = 120
+_REPORT_INTERVAL_S = 0.5  # Of viewer counts, while no join is blocked.
+_REPORT_LATENCY_S = 0.05
+_SAVE_LATENCY_S = 0.02
+_DISTRIBUTION_LATENCY_S = 0.05
+_OVERLAP_DURATION_S = 0.2  # For which a moved branch keeps its old subscription.
+# Planning time is modelled, so that a run is reproducible: a fixed part, and a part per (channel, edge) pair.
+_BASE_PLANNING_TIME_S = 0.01
+_INCREMENTAL_TIME_PER_PAIR_S = 0.2e-6
+_FULL_TIME_PER_PAIR_S = 2e-6
+
+
+@dataclass(frozen=True)
+class SimulationSettings:
+    duration_s: float
+    outage_start_s: float = math.inf  # The planner neither hears reports nor plans from then on ...
+    outage_duration_s: float = 30.0  # ... for this long.
+    delay_check_count: int = 2  # Evenly spaced; the last one is at the end.
+    seed: int = 1  # Of the keyframe phases.
+
+
+class Simulator:
+    """One run. `engine` must be new."""
+
+    def __init__(self, scenario: Scenario, engine: PlanningEngine, settings: SimulationSettings) -> None:
+        self._scenario, self._engine, self._settings = scenario, engine, settings
+        self._now_s, self._start_wall_time_s = 0.0, time.perf_counter()
+        self._scheduler = sched.scheduler(lambda: self._now_s, self._advance_time)
+        self._row_times_s = np.ascontiguousarray(scenario.demand["time_s"])
+        self._played_row_count = self._reported_row_count = self._count_rows_until(0.0)
+        self._report_time_s = 0.0
+        self._lower_bound = LowerBound(scenario.topology)
+        self._samples: list[Sample] = []
+        self._delay_checks: list[DelayCheck] = []
+        self._full_plans: list[FullPlan] = []
+        self._epoch_count = self._moved_branch_count = self._overloaded_link_count = 0
+        self._cause_counts: Counter[str] = Counter()
+        self._planning_times_s: dict[bool, list[float]] = {True: [], False: []}  # By PlanStatistics.is_full.
+        self._is_planning, self._is_acknowledgement_due = False, True
+        self._outage = Outage(settings.outage_start_s, settings.outage_duration_s)
+        self._deferred_inputs: list[tuple[Callable[..., None], tuple[Any, ...]]] = []
+
+        demand, start_time_s = scenario.get_demand_at(0.0), time.perf_counter()
+        self._result = compute_first_plan(engine, demand)
+        self._first_planning_time_s = time.perf_counter() - start_time_s
+        self._meter, self._network = BillMeter(self._result), Network(self._result.plan)
+        self._count_epoch(self._result)
+        self._viewers = Viewers(self._network)
+        is_refused = find_refused_pairs(self._result.plan, demand["channel"], demand["edge"])
+        self._viewers.apply_demand(demand[~is_refused], 0.0)
+        self._viewers.apply_demand(demand[is_refused], 0.0)
+        self._viewers.retry_requests(0.0)
+
+    def run_scenario(self, report_progress: Callable[[float], None] = lambda time_s: None) -> SimulationReport:
+        """Play the demand, and call `report_progress` with the virtual time of each sample."""
+        duration_s, scheduler = self._settings.duration_s, self._scheduler
+        self._schedule_call(0.0, self._handle_tick, 0)
+        self._schedule_call(RETURN_DELAY_S, self._return_to_primary_parents)
+        for time_s in np.linspace(0, duration_s, min(_SAMPLE_INTERVAL_COUNT, math.ceil(duration_s)) + 1).tolist():
+            scheduler.enterabs(time_s, 1, self._record_sample)
+            scheduler.enterabs(time_s, 1, report_progress, (time_s,))
+        for time_s in np.unique(np.linspace(0, duration_s, self._settings.delay_check_count + 1)[1:]).tolist():
+            scheduler.enterabs(time_s, 1, self._check_delays)
+        scheduler.run()
+        return self._create_report()
+
+    def _advance_time(self, elapsed_s: float) -> None:
+        self._now_s += elapsed_s
+
+    def _schedule_call(self, delay_s: float, function: Callable[..., None], *arguments: Any) -> None:
+        if self._now_s + delay_s <= self._settings.duration_s:
+            self._scheduler.enter(delay_s, 0, function, arguments)
+
+    def _count_rows_until(self, time_s: float) -> int:
+        return int(np.searchsorted(self._row_times_s, time_s + 1e-9, side="right"))
+
+    # The nodes.
+
+    def _handle_tick(self, tick: int) -> None:
+        viewers, row_count = self._viewers, self._count_rows_until(self._now_s)
+        viewers.retry_requests(self._now_s)
+        request_count, blocked_count = viewers.request_count, viewers.blocked_count
+        is_blocked = viewers.apply_demand(self._scenario.demand[self._played_row_count : row_count], self._now_s)
+        self._played_row_count = row_count
+        if self._is_in_outage():
+            join_count = viewers.request_count - request_count
+            self._outage.join_count += join_count
+            self._outage.served_join_count += join_count - (viewers.blocked_count - blocked_count)
+        if is_blocked or self._now_s >= self._report_time_s:
+            self._send_reports()
+        self._run_planner()
+        self._schedule_call(round((tick + 1) * _TICK_S, 6) - self._now_s, self._handle_tick, tick + 1)
+
+    def _send_reports(self) -> None:
+        rows = self._scenario.demand[self._reported_row_count : self._played_row_count]
+        self._reported_row_count, self._report_time_s = self._played_row_count, self._now_s + _REPORT_INTERVAL_S - 1e-9
+        blocked_pairs = self._viewers.get_waiting_pairs()
+        self._schedule_call(_REPORT_LATENCY_S, self._receive_input, self._apply_report, rows, *blocked_pairs)
+        if self._is_acknowledgement_due:
+            excess_kbps = self._network.compute_excess_kbps()
+            self._is_acknowledgement_due = bool(excess_kbps)
+            arguments = self._engine.acknowledge_epoch, self._network.plan.epoch, excess_kbps
+            self._schedule_call(_REPORT_LATENCY_S, self._receive_input, *arguments)
+
+    def _adopt_epoch(self, result: PlanResult) -> None:
+        network = self._network
+        network.adopt_plan(result.plan)
+        self._overloaded_link_count += int(
+            (network.compute_requirements_kbps() > result.plan.links["reserved_kbps"]).sum()
+        )
+        self._move_branches()
+        self._viewers.retry_requests(self._now_s)
+        self._is_acknowledgement_due = True
+        self._send_reports()
+
+    def _move_branches(self) -> None:
+        self._schedule_call(_OVERLAP_DURATION_S, self._network.finish_moves, self._network.start_moves())
+
+    def _return_to_primary_parents(self) -> None:
+        self._move_branches()
+        self._schedule_call(RETURN_DELAY_S, self._return_to_primary_parents)
+
+    # The planner.
+
+    def _is_in_outage(self) -> bool:
+        return self._outage.start_s <= self._now_s < self._outage.start_s + self._outage.duration_s
+
+    def _apply_report(self, rows: NDArray[Any], blocked_channels: Indexes, blocked_edges: Indexes) -> None:
+        self._engine.update_demand(rows["channel"], rows["edge"], rows["viewers"])
+        if len(blocked_channels):
+            self._engine.report_blocked(blocked_channels, blocked_edges)
+
+    def _receive_input(self, function: Callable[..., None], *arguments: Any) -> None:
+        self._deferred_inputs.append((function, arguments))
+        self._run_planner()
+
+    def _run_planner(self) -> None:
+        if self._is_planning or self._is_in_outage():
+            return
+        for function, arguments in self._deferred_inputs:
+            function(*arguments)
+        self._deferred_inputs.clear()
+        if self._now_s < self._engine.get_deadline_s():
+            return
+        start_time_s = time.perf_counter()
+        result = self._engine.compute_plan(self._now_s)
+        if result is None:
+            return
+        is_full = result.statistics.is_full
+        self._planning_times_s[is_full].append(time.perf_counter() - start_time_s)
+        time_per_pair_s = _FULL_TIME_PER_PAIR_S if is_full else _INCREMENTAL_TIME_PER_PAIR_S
+        planning_time_s = _BASE_PLANNING_TIME_S + time_per_pair_s * result.statistics.pair_count
+        self._is_planning = True
+        self._schedule_call(planning_time_s + _SAVE_LATENCY_S, self._save_epoch, result)
+
+    def _save_epoch(self, result: PlanResult) -> None:
+        self._meter.advance_time(self._now_s)
+        self._meter.record_epoch(result)
+        self._count_epoch(result)
+        self._schedule_call(_DISTRIBUTION_LATENCY_S, self._adopt_epoch, result)
+        self._result, self._is_planning = result, False
+        self._run_planner()
+
+    # Measurements.
+
+    def _count_epoch(self, result: PlanResult) -> None:
+        counts = result.statistics
+        self._epoch_count += 1
+        self._moved_branch_count += counts.moved_branch_count
+        self._cause_counts.update(counts.causes)
+        if counts.is_full:
+            moved_trunk_fraction = counts.moved_trunk_branch_count / max(counts.trunk_branch_count, 1)
+            moved_fraction = counts.moved_branch_count / max(counts.branch_count, 1)
+            self._full_plans.append(FullPlan(round(self._now_s, 3), moved_fraction, moved_trunk_fraction))
+
+    def _record_sample(self) -> None:
+        viewers = self._viewers
+        channels, edges = viewers.get_served_pairs()
+        sample = Sample(
+            time_s=round(self._now_s, 6),
+            bill=self._meter.current_total,
+            lower_bound=self._lower_bound.compute_bound(count_by_site(self._scenario.topology, channels, edges)),
+            served_pair_count=len(channels),
+            waiting_pair_count=len(viewers.get_waiting_pairs()[0]),
+            unprotected_pair_count=self._result.statistics.unprotected_pair_count,
+            detour_count=self._network.detour_count,
+            link_count=len(self._result.plan.links),
+            request_count=viewers.request_count,
+            blocked_join_count=viewers.blocked_count,
+            refusal_count=viewers.refusal_count,
+            epoch_count=self._epoch_count,
+            moved_branch_count=self._moved_branch_count,
+        )
+        self._samples.append(sample)
+
+    def _check_delays(self) -> None:
+        channels, edges = self._viewers.get_served_pairs()
+        bounds_ms = np.array([channel.delay_bound_ms for channel in self._scenario.topology.channels])[channels]
+        summaries = [
+            summarize_delays(self._network.compute_delays_ms(channels, edges, seed), bounds_ms)
+            for seed in (self._settings.seed + len(self._delay_checks), None)
+        ]
+        self._delay_checks.append(DelayCheck(round(self._now_s, 6), *summaries))
+
+    def _create_report(self) -> SimulationReport:
+        duration_s, meter, viewers = self._settings.duration_s, self._meter, self._viewers
+        meter.advance_time(duration_s)
+        bounds = [sample.lower_bound for sample in self._samples]
+        incremental_times_s = self._planning_times_s[False] or [0.0]
+        return SimulationReport(
+            duration_s=duration_s,
+            bill=meter.compute_average_bill(),
+            bill_components=meter.compute_average_components(),
+            peak_bill=meter.compute_peak_bill(),
+            lower_bound=float(np.trapezoid(bounds)) / (len(bounds) - 1) if len(bounds) > 1 else bounds[0],
+            request_count=viewers.request_count,
+            refusal_count=viewers.refusal_count,
+            blocked_join_count=viewers.blocked_count,
+            max_join_wait_s=round(viewers.max_wait_s, 3),
+            epoch_count=self._epoch_count,
+            epoch_counts_by_cause=dict(self._cause_counts),
+            moved_branch_count=self._moved_branch_count,
+            overloaded_link_count=self._overloaded_link_count,
+            outage=self._outage if self._outage.start_s < duration_s else None,
+            delay_checks=self._delay_checks,
+            full_plans=self._full_plans,
+            samples=self._samples,
+            planning_times=PlanningTimes(
+                first_s=self._first_planning_time_s,
+                max_full_s=max(self._planning_times_s[True], default=0.0),
+                median_incremental_s=statistics.median(incremental_times_s),
+                max_incremental_s=max(incremental_times_s),
+            ),
+            wall_time_s=time.perf_counter() - self._start_wall_time_s,
+        )

@@ -1,0 +1,71 @@
+"""The requests of all edges: one per (channel, edge) pair, from its first viewer to its last."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.node.api.feed import ADMISSION_TIMEOUT_S
+from relaytree.testbed.simulation.network import Indexes, Network
+from relaytree.testbed.simulation.snapshot import find_refused_pairs
+
+_IDLE, _WAITING, _SERVED = range(3)
+_REQUEST_DTYPE = np.dtype([("channel", "i8"), ("edge", "i8"), ("time_s", "f8"), ("is_refused", "?")])
+
+
+class Viewers:
+    """A refused request is counted once and is retried for as long as its pair has viewers."""
+
+    def __init__(self, network: Network) -> None:
+        self._network = network
+        self._states = np.zeros((len(network.plan.topology.channels), len(network.plan.topology.nodes)), np.uint8)
+        self._waiting = np.empty(0, _REQUEST_DTYPE)
+        self.request_count = self.refusal_count = 0
+        self.blocked_count = 0  # Requests that the standing headroom did not admit.
+        self.max_wait_s = 0.0  # Of the blocked requests that were admitted before a refusal.
+
+    def get_served_pairs(self) -> tuple[Indexes, Indexes]:
+        channels, edges = np.nonzero(self._states == _SERVED)
+        return channels, edges
+
+    def get_waiting_pairs(self) -> tuple[Indexes, Indexes]:
+        return self._waiting["channel"].copy(), self._waiting["edge"].copy()
+
+    def apply_demand(self, rows: NDArray[Any], now_s: float) -> bool:
+        """Apply demand rows, of which the last of each pair counts. Return whether a new request is blocked."""
+        keys = rows["channel"][::-1].astype(np.int64) * self._states.shape[1] + rows["edge"][::-1]
+        rows = rows[::-1][np.unique(keys, return_index=True)[1]]
+        channels, edges = rows["channel"].astype(np.int64), rows["edge"].astype(np.int64)
+        states, has_viewers = self._states[channels, edges], rows["viewers"] > 0
+        is_leaving = (states == _SERVED) & ~has_viewers
+        self._network.leave_channels(channels[is_leaving], edges[is_leaving])
+        self._states[channels[~has_viewers], edges[~has_viewers]] = _IDLE
+        self._waiting = self._waiting[self._states[self.get_waiting_pairs()] == _WAITING]
+        is_new = (states == _IDLE) & has_viewers
+        requests = np.zeros(is_new.sum(), _REQUEST_DTYPE)
+        requests["channel"], requests["edge"], requests["time_s"] = channels[is_new], edges[is_new], now_s
+        blocked_requests = requests[~self._send_requests(requests)]
+        self._waiting = np.concatenate([self._waiting, blocked_requests])
+        self.request_count += len(requests)
+        self.blocked_count += len(blocked_requests)
+        return len(blocked_requests) > 0
+
+    def retry_requests(self, now_s: float) -> None:
+        if not len(self._waiting):
+            return
+        self._refuse_requests(now_s - self._waiting["time_s"] > ADMISSION_TIMEOUT_S)
+        is_admitted = self._send_requests(self._waiting)
+        request_times_s = self._waiting["time_s"][is_admitted & ~self._waiting["is_refused"]]
+        self.max_wait_s = max(self.max_wait_s, now_s - float(request_times_s.min(initial=now_s)))
+        self._waiting = self._waiting[~is_admitted]
+        self._refuse_requests(find_refused_pairs(self._network.plan, *self.get_waiting_pairs()))
+
+    def _refuse_requests(self, is_refused: NDArray[np.bool_]) -> None:
+        self.refusal_count += int((is_refused & ~self._waiting["is_refused"]).sum())
+        self._waiting["is_refused"] |= is_refused
+
+    def _send_requests(self, requests: NDArray[Any]) -> NDArray[np.bool_]:
+        channels, edges = requests["channel"].copy(), requests["edge"].copy()
+        is_admitted = self._network.join_channels(channels, edges)
+        self._states[channels, edges] = np.where(is_admitted, _SERVED, _WAITING)
+        return is_admitted
