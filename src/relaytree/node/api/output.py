@@ -1,6 +1,7 @@
 """Writing viewers' responses: shared frame bytes go directly to transports, in slices that keep the event loop free."""
 
 import asyncio
+import functools
 import socket
 import time
 from collections import Counter, deque
@@ -20,10 +21,27 @@ MAX_BACKLOG_SIZE_BYTES = 32 << 20
 # Keeps a stalled viewer's backlog in the process, where it is measured and shared, instead of in the kernel.
 _MAX_UNSENT_KERNEL_BYTES = 128 << 10
 # One slice of writes takes about 1 ms; a write costs as much as copying `_WRITE_COST_BYTES`.
-_SLICE_SIZE_BYTES = 3 << 20
+_SLICE_SIZE_BYTES = 2 << 20
 _WRITE_COST_BYTES = 24 << 10
 _KEEPALIVE_RECORD = encode_record(RecordKind.KEEPALIVE)
-_PAYLOAD_OFFSET = RECORD_OFFSET + RECORD_HEADER.size
+
+
+class BodyEncoder:
+    """Encodes output for one response format. The viewers of a channel share the encoding of its latest frame."""
+
+    __slots__ = ("_encoded_frame", "_frame", "_is_chunked", "_offset")
+
+    def __init__(self, offset: int, is_chunked: bool) -> None:
+        self._offset, self._is_chunked = offset, is_chunked
+        self._frame = self._encoded_frame = b""
+
+    def encode_frame(self, frame: bytes) -> bytes:
+        if frame is not self._frame:
+            self._frame, self._encoded_frame = frame, self.encode_data(memoryview(frame)[self._offset :])
+        return self._encoded_frame
+
+    def encode_data(self, data: bytes | memoryview) -> bytes:
+        return b"".join((b"%x\r\n" % len(data), data, b"\r\n")) if self._is_chunked else bytes(data)
 
 
 class OutputScheduler:
@@ -38,6 +56,7 @@ class OutputScheduler:
         self.end_counts: Counter[str] = Counter()
         self._loop = asyncio.get_running_loop()
         self._queue: deque[RecordResponse] = deque()
+        self.get_encoder = functools.cache(BodyEncoder)
 
     def schedule_flush(self, response: "RecordResponse") -> None:
         if not self._queue:
@@ -58,40 +77,42 @@ class RecordResponse:
     """The `Sink` of a frames request. Output is queued until `attach` provides the transport."""
 
     content_type = "application/octet-stream"
+    _frame_offset = RECORD_OFFSET
 
-    def __init__(self, scheduler: OutputScheduler) -> None:
+    def __init__(self, scheduler: OutputScheduler, is_chunked: bool) -> None:
         self.decided = asyncio.Event()  # Set by the first write, or by a refusal.
         self.closed = asyncio.Event()
         self.refusal: Refusal | None = None  # Set if the response was closed before its first write.
         self._scheduler = scheduler
         self._transport: asyncio.WriteTransport | None = None
-        self._is_chunked = True
-        self._parts: list[bytes | memoryview] = []
+        self._encoder = scheduler.get_encoder(self._frame_offset, is_chunked)
+        self._is_closed = False
+        self._parts: list[bytes] = []
         self._written_bytes = 0
         self._checkpoint_bytes = 0  # The value of `_written_bytes` at `_checkpoint_time_s`.
         self._checkpoint_time_s = 0.0
 
-    def attach(self, transport: asyncio.WriteTransport, is_chunked: bool) -> None:
+    def attach(self, transport: asyncio.WriteTransport) -> None:
         """Start to write to `transport`, on which the response headers have been sent."""
         transport.get_extra_info("socket").setsockopt(
             socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_KERNEL_BYTES
         )
-        self._transport, self._is_chunked = transport, is_chunked
+        self._transport = transport
         self._scheduler.schedule_flush(self)
 
     def write_frame(self, frame: bytes) -> None:
-        self._add_part(memoryview(frame)[RECORD_OFFSET:])
+        self._add_part(self._encoder.encode_frame(frame))
 
     def write_gap(self, gap: Gap, reason: str) -> None:
         self._scheduler.gap_count += 1
         payload = msgspec.json.encode(GapPayload(gap.last_sequence, reason))
-        self._add_part(encode_record(RecordKind.GAP, payload, sequence=gap.first_sequence))
+        self._write_data(encode_record(RecordKind.GAP, payload, sequence=gap.first_sequence))
 
     def write_keepalive(self) -> None:
-        self._add_part(_KEEPALIVE_RECORD)
+        self._write_data(_KEEPALIVE_RECORD)
 
     def close(self, refusal: Refusal) -> None:
-        if self.closed.is_set():
+        if self._is_closed:
             return
         if self.decided.is_set():
             self._scheduler.end_counts[refusal.reason] += 1
@@ -99,17 +120,20 @@ class RecordResponse:
         else:
             self.refusal = refusal
             self.decided.set()
+        self._is_closed = True
         self.closed.set()
 
     def flush(self) -> int:
-        """Write the queued output as one HTTP chunk, and return its size."""
+        """Write the queued output, and return its size."""
         transport, parts = self._transport, self._parts
         if not parts or transport is None or transport.is_closing():
             return 0
-        self._parts = []
-        size_bytes = sum(map(len, parts))
         backlog_bytes = transport.get_write_buffer_size()
-        transport.writelines((b"%x\r\n" % size_bytes, *parts, b"\r\n") if self._is_chunked else parts)
+        size_bytes = 0
+        for part in parts:
+            size_bytes += len(part)
+        transport.writelines(parts)
+        parts.clear()
         if backlog_bytes:
             self._check_backlog(backlog_bytes)
         self._written_bytes += size_bytes
@@ -129,10 +153,13 @@ class RecordResponse:
         self.close(Refusal("slow_viewer", f"the viewer is {backlog_bytes} bytes behind; the limits are {limits}"))
 
     def _write_end(self, refusal: Refusal) -> None:
-        self._add_part(encode_record(RecordKind.END, msgspec.json.encode(refusal)))
+        self._write_data(encode_record(RecordKind.END, msgspec.json.encode(refusal)))
 
-    def _add_part(self, part: bytes | memoryview) -> None:
-        if self.closed.is_set():
+    def _write_data(self, data: bytes) -> None:
+        self._add_part(self._encoder.encode_data(data))
+
+    def _add_part(self, part: bytes) -> None:
+        if self._is_closed:
             return
         if not self._parts:
             if self._transport is None:
@@ -146,14 +173,15 @@ class TransportStreamResponse(RecordResponse):
     """The `Sink` of a stream.ts request: payloads only. After a gap it resumes at a keyframe."""
 
     content_type = "video/mp2t"
+    _frame_offset = RECORD_OFFSET + RECORD_HEADER.size
     _requires_keyframe = False
 
     def write_frame(self, frame: bytes) -> None:
         if self._requires_keyframe and not frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG:
             return
         self._requires_keyframe = False
-        if len(frame) > _PAYLOAD_OFFSET:  # An empty HTTP chunk would end the response.
-            self._add_part(memoryview(frame)[_PAYLOAD_OFFSET:])
+        if len(frame) > self._frame_offset:  # An empty HTTP chunk would end the response.
+            super().write_frame(frame)
 
     def write_gap(self, gap: Gap, reason: str) -> None:
         self._scheduler.gap_count += 1
@@ -161,7 +189,7 @@ class TransportStreamResponse(RecordResponse):
 
     def write_keepalive(self) -> None:
         if self.decided.is_set():
-            self._add_part(NULL_PACKET)
+            self._write_data(NULL_PACKET)
 
     def _write_end(self, refusal: Refusal) -> None:
         """MPEG-TS has no end record; the response just ends."""

@@ -52,14 +52,11 @@ class SubscriptionService:
         start = request.query.get("start", "live")
         if start not in ("live", "keyframe"):
             raise InputError(f"start={start[:40]!r}; expected 'keyframe' or 'live'")
-        after_sequence = parse_integer("after", request.query["after"]) if "after" in request.query else None
         keyframe_timeout_s = ADMISSION_TIMEOUT_S if start == "keyframe" else None
-        return await self._serve_viewer(request, RecordResponse(self.scheduler), after_sequence, keyframe_timeout_s)
+        return await self._serve_viewer(request, RecordResponse, keyframe_timeout_s)
 
     async def get_transport_stream(self, request: web.Request) -> web.StreamResponse:
-        after_sequence = parse_integer("after", request.query["after"]) if "after" in request.query else None
-        sink = TransportStreamResponse(self.scheduler)
-        return await self._serve_viewer(request, sink, after_sequence, PLAYER_KEYFRAME_TIMEOUT_S)
+        return await self._serve_viewer(request, TransportStreamResponse, PLAYER_KEYFRAME_TIMEOUT_S)
 
     async def patch_subscription(self, request: web.Request) -> web.Response:
         change = await read_json_body(request, _SubscriptionChange)
@@ -75,13 +72,15 @@ class SubscriptionService:
             viewer.sink.close(refusal)
 
     async def _serve_viewer(
-        self, request: web.Request, sink: RecordResponse, after_sequence: int | None, keyframe_timeout_s: float | None
+        self, request: web.Request, sink_type: type[RecordResponse], keyframe_timeout_s: float | None
     ) -> web.StreamResponse:
+        after_sequence = parse_integer("after", request.query["after"]) if "after" in request.query else None
         viewer_count = parse_integer("viewers", request.query.get("viewers", "1"), 1, MAX_VIEWER_COUNT)
         feed = self._get_feed(resolve_channel(self._data_plane, request))
         transport = request.transport
         if transport is None:
             raise ConnectionResetError("the viewer disconnected before its request was handled")
+        sink = sink_type(self.scheduler, is_chunked=request.version >= HttpVersion11)
         viewer = Viewer(sink, viewer_count, after_sequence, keyframe_timeout_s)
         subscription_id = secrets.token_hex(12)
         self.subscriptions[subscription_id] = feed, viewer
@@ -94,7 +93,7 @@ class SubscriptionService:
             response.content_type = sink.content_type
             response.force_close()
             await response.prepare(request)
-            sink.attach(transport, is_chunked=request.version >= HttpVersion11)
+            sink.attach(transport)
             await sink.closed.wait()
         finally:
             feed.remove_viewer(viewer)
