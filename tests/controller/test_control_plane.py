@@ -1,0 +1,97 @@
+"""Real planners with their workers, real frontends and the nodes' real control client, without a data plane."""
+
+import asyncio
+
+import psutil
+import pytest
+
+from relaytree.model.node_plan import NO_NODE
+from tests.support.cluster import wait_until
+from tests.support.control_plane import START_TIMEOUT_S, ControlPlane, create_control_plane
+from tests.support.plans import create_topology
+
+ORIGIN, RELAY, EDGE = 0, 1, 4
+
+
+@pytest.fixture
+async def control_plane(tmp_path):
+    async with create_control_plane(tmp_path, create_topology()) as control_plane:
+        for planner, frontend in zip(control_plane.planners, control_plane.frontends, strict=True):
+            control_plane.start_planner(planner, is_first_start=True)
+            control_plane.start_frontend(frontend)
+        for index in range(len(control_plane.topology.nodes)):
+            control_plane.start_node(index)
+        await control_plane.wait_for_adoption(1, START_TIMEOUT_S)
+        yield control_plane
+
+
+def has_pair_count(pair_count: int):
+    return lambda status: (status["statistics"] or {}).get("pair_count") == pair_count
+
+
+def request_channel(control_plane: ControlPlane, edge: int, channel: int) -> None:
+    node = control_plane.nodes[edge]
+    node.set_viewer_count(channel, 10)
+    node.blocked_channels = [channel]
+    node.request_report()
+
+
+async def restart_node(control_plane: ControlPlane, index: int):
+    await control_plane.stop_process(control_plane.topology.nodes[index].name)
+    return control_plane.start_node(index)
+
+
+async def test_demand_and_verdicts_survive_the_loss_of_the_leader_and_a_frontend(control_plane):
+    request_channel(control_plane, EDGE, channel=2)
+    leader, status = await control_plane.wait_for_leader(has_pair_count(1))
+    await control_plane.wait_for_adoption(status["saved_epoch"])
+    control_plane.nodes[EDGE].blocked_channels = []
+    plan = control_plane.nodes[EDGE].plan
+    assert plan.get_parents(2)[0] != NO_NODE
+    assert (await control_plane.fetch_json(leader, f"/v1/epochs/{plan.epoch}"))["epoch_hash"] == plan.epoch_hash
+    assert (await control_plane.fetch_json(leader, "/v1/epochs/99999"))["reason"] == "unknown_epoch"
+
+    relay_name = control_plane.topology.nodes[RELAY].name
+    await asyncio.gather(*map(control_plane.stop_process, (leader.name, "frontend-1", relay_name)))
+    request_channel(control_plane, EDGE + 1, channel=3)
+    control_plane.nodes[EDGE].suspected_sources = [RELAY]
+    _, status = await control_plane.wait_for_leader(lambda status: has_pair_count(2)(status) and status["lost_nodes"])
+    assert (status["lost_nodes"], status["lost_trunks"]) == ([relay_name], [])
+    await control_plane.wait_for_adoption(status["saved_epoch"])
+
+    control_plane.start_node(RELAY)
+    _, status = await control_plane.wait_for_leader(lambda status: not status["lost_nodes"])
+    await control_plane.wait_for_adoption(status["saved_epoch"])
+
+
+async def test_restarted_origin_waits_for_a_majority_and_gets_a_later_start_epoch(control_plane):
+    old_origin = control_plane.nodes[ORIGIN]
+    assert old_origin.plan.origin_start.incarnation == old_origin.incarnation
+    leader, _ = await control_plane.wait_for_leader()
+    followers = [planner for planner in control_plane.planners if planner != leader]
+    await asyncio.gather(*(control_plane.stop_process(follower.name) for follower in followers))
+    origin, edge = await restart_node(control_plane, ORIGIN), await restart_node(control_plane, EDGE)
+    await asyncio.sleep(2)
+    assert (origin.plan.epoch, edge.plan.epoch) == (None, None)
+
+    for follower in followers:
+        control_plane.start_planner(follower)
+    await control_plane.wait_for_adoption(old_origin.plan.epoch + 1, timeout_s=60)
+    assert origin.plan.origin_start.incarnation == origin.incarnation
+    assert origin.plan.origin_start.epoch > old_origin.plan.epoch
+
+
+async def test_killed_workers_are_replaced_and_end_with_their_planner(control_plane):
+    def find_workers() -> list[psutil.Process]:
+        children = [child for child in psutil.Process().children() if child.status() != psutil.STATUS_ZOMBIE]
+        return [child for child in children if "relaytree.controller.worker" in " ".join(child.cmdline())]
+
+    workers = find_workers()
+    assert len(workers) == 3
+    for worker in workers:
+        worker.kill()
+    request_channel(control_plane, EDGE, channel=2)
+    await control_plane.wait_for_leader(has_pair_count(1), timeout_s=60)
+    await wait_until(lambda: len(find_workers()) == 3)
+    await asyncio.gather(*(control_plane.stop_process(planner.name) for planner in control_plane.planners))
+    assert find_workers() == []

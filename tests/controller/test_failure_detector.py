@@ -1,0 +1,236 @@
+"""The failure detector against a model of frontends, nodes and trunks, on a virtual clock."""
+
+import heapq
+import itertools
+import random
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from relaytree.controller.failure_detector import FIRST_CONNECTION_TIMEOUT_S, FailureDetector
+from relaytree.controller.probe_router import ProbeRouter
+from relaytree.model.control_messages import FrontendState, Probe, ProbeOutcome, ProbeResult
+from tests.support.plans import create_topology
+
+TOPOLOGY = create_topology((1, 3, 3, 1))
+ORIGIN, SITE_1, SITE_2, SINGLE_NODE = 0, (1, 2, 3), (4, 5, 6), 7
+ALL_NODES = range(len(TOPOLOGY.nodes))
+FRONTENDS = ("a", "b", "c")
+STEP_S = 0.025
+
+
+class Cluster:
+    def __init__(self, seed: int = 1, started_nodes=ALL_NODES) -> None:
+        self.now_s = 0.0
+        self.router = ProbeRouter()
+        self.detector = FailureDetector(self.router, random.Random(seed))
+        self.detector.set_topology(TOPOLOGY, self.now_s)
+        self.silent_nodes: set[int] = set(ALL_NODES) - set(started_nodes)
+        self.silent_frontends: set[str] = set()
+        self.cut_trunks: set[frozenset[int]] = set()
+        self.answer_delay_s = 0.02
+        self.may_declare_loss = True
+        self.verdicts: list[tuple[frozenset, frozenset]] = [(frozenset(), frozenset())]
+        self.probe_count = 0
+        self._results: list[tuple[float, int, str, ProbeResult]] = []
+        self._order = itertools.count()
+        for node in started_nodes:
+            self.set_connected(node, True)
+
+    def set_connected(self, node: int, is_connected: bool) -> None:
+        for name in {FRONTENDS[node % 3], FRONTENDS[(node + 1) % 3]} - self.silent_frontends:
+            self.router.handle_frontend_state(name, FrontendState(1, {node: is_connected}), self.now_s)
+
+    def kill_node(self, node: int) -> None:
+        self.silent_nodes.add(node)
+        self.set_connected(node, False)
+
+    def kill_frontend(self, name: str) -> None:
+        self.silent_frontends.add(name)
+        self.router.remove_frontend(name, self.now_s)
+
+    def run_for(self, duration_s: float) -> None:
+        for _ in range(round(duration_s / STEP_S)):
+            self.now_s += STEP_S
+            results = {name: [] for name in FRONTENDS}
+            while self._results and self._results[0][0] <= self.now_s:
+                _, _, name, result = heapq.heappop(self._results)
+                results[name].append(result)
+            for name in set(FRONTENDS) - self.silent_frontends:
+                self.router.handle_frontend_state(name, FrontendState(1, probe_results=results[name]), self.now_s)
+            self.detector.advance(self.now_s, self.may_declare_loss)
+            for name, probes in self.router.take_unsent_probes().items():
+                for probe in probes:
+                    self.probe_count += 1
+                    delay_s, outcome = self._run_probe(probe)
+                    result = ProbeResult(probe.probe_id, outcome)
+                    heapq.heappush(self._results, (self.now_s + delay_s, next(self._order), name, result))
+            if (self.detector.lost_nodes, self.detector.lost_trunks) != self.verdicts[-1]:
+                self.verdicts.append((self.detector.lost_nodes, self.detector.lost_trunks))
+
+    def assert_verdicts(self, *expected: tuple) -> None:
+        """Compare every change of the verdict since the start, so that flapping fails."""
+        assert self.verdicts[1:] == [(set(nodes), set(trunks)) for nodes, trunks in expected]
+
+    def _run_probe(self, probe: Probe) -> tuple[float, ProbeOutcome]:
+        if probe.node in self.silent_nodes:
+            return probe.timeout_s + (0.02 if probe.peer is None else 0.32), ProbeOutcome.NO_ANSWER
+        if probe.peer is not None:
+            sites = frozenset(TOPOLOGY.nodes[node].site for node in (probe.node, probe.peer))
+            if probe.peer in self.silent_nodes or sites in self.cut_trunks:
+                return probe.timeout_s + 0.02, ProbeOutcome.FAILURE
+        return self.answer_delay_s, ProbeOutcome.SUCCESS
+
+
+def test_idle_cluster_sends_no_probe():
+    cluster = Cluster()
+    cluster.run_for(2 * FIRST_CONNECTION_TIMEOUT_S)
+    assert cluster.probe_count == 0
+
+
+@pytest.mark.parametrize("reporter", [SITE_1[1], SITE_2[0], SINGLE_NODE])
+def test_paused_node_is_lost_and_returns(reporter):
+    cluster = Cluster()
+    cluster.silent_nodes.add(SITE_1[0])
+    cluster.detector.set_suspicions(reporter, [SITE_1[0]])
+    cluster.run_for(0.5)
+    cluster.assert_verdicts(([SITE_1[0]], []))
+    cluster.run_for(3)
+    cluster.silent_nodes.clear()  # The reporter's suspicion stays, as it does until its link is open again.
+    cluster.run_for(0.5)
+    assert not cluster.detector.lost_nodes
+    cluster.run_for(3)
+    cluster.assert_verdicts(([SITE_1[0]], []), ([], []))
+
+
+def test_killed_node_that_nobody_suspects_is_lost():
+    cluster = Cluster()
+    cluster.kill_node(SINGLE_NODE)
+    cluster.run_for(2.2)
+    cluster.assert_verdicts(([SINGLE_NODE], []))
+
+
+def test_one_suspicion_finds_a_relay_and_its_backup():
+    cluster = Cluster()
+    cluster.silent_nodes.update(SITE_1[:2])
+    cluster.detector.set_suspicions(SITE_1[2], [SITE_1[0]])
+    cluster.run_for(0.5)
+    cluster.assert_verdicts((SITE_1[:2], []))
+
+
+@given(st.integers(), st.sampled_from(FRONTENDS))
+def test_isolated_site_with_a_frontend_is_lost_as_a_whole_and_no_trunk_is(seed, frontend):
+    cluster = Cluster(seed)
+    cluster.silent_nodes.update(SITE_1)
+    cluster.silent_frontends.add(frontend)
+    cluster.run_for(0.3)
+    cluster.detector.set_suspicions(SITE_2[0], [SITE_1[0]])
+    cluster.run_for(0.5)
+    cluster.assert_verdicts((SITE_1, []))
+    cluster.silent_nodes.clear()
+    cluster.silent_frontends.clear()
+    for node in SITE_1:
+        cluster.detector.set_suspicions(node, [ORIGIN, SITE_2[0]])  # Delayed by the partition.
+    cluster.run_for(3)
+    assert cluster.verdicts[-1] == (set(), set())
+    assert all(nodes <= set(SITE_1) and not trunks for nodes, trunks in cluster.verdicts)
+
+
+@pytest.mark.parametrize(
+    ("source", "target", "expected_trunks"),
+    [(SITE_1[0], SITE_2[0], [(1, 2), (2, 1)]), (ORIGIN, SINGLE_NODE, [(0, 3)])],
+)
+def test_cut_trunk_is_lost_without_its_end_nodes_and_returns(source, target, expected_trunks):
+    cluster = Cluster()
+    cluster.cut_trunks.add(frozenset(expected_trunks[0]))
+    cluster.detector.set_suspicions(target, [source])
+    cluster.run_for(0.5)
+    cluster.detector.set_suspicions(target, [])
+    cluster.run_for(5)
+    cluster.assert_verdicts(([], expected_trunks))
+    cluster.cut_trunks.clear()
+    cluster.run_for(0.6)
+    cluster.assert_verdicts(([], expected_trunks), ([], []))
+
+
+@pytest.mark.parametrize("killed_frontends", ["a", "ab", "abc"])
+def test_killed_frontends_make_no_node_lost(killed_frontends):
+    cluster = Cluster()
+    for name in killed_frontends:
+        cluster.kill_frontend(name)
+    cluster.detector.set_suspicions(SITE_1[1], [SITE_1[2]])
+    cluster.run_for(10)
+    cluster.assert_verdicts()
+
+
+def test_node_without_frontends_is_not_lost_with_a_dead_neighbor():
+    cluster = Cluster()
+    cluster.kill_frontend("a")
+    cluster.kill_frontend("b")  # Node 3 had connections to both.
+    cluster.kill_node(1)
+    cluster.detector.set_suspicions(2, [1])
+    cluster.run_for(10)
+    cluster.assert_verdicts(([1], []))
+
+
+def test_false_suspicions_of_slow_nodes_lose_nothing():
+    cluster = Cluster()
+    cluster.answer_delay_s = 0.28
+    for node in ALL_NODES:
+        cluster.detector.set_suspicions(node, [source for source in ALL_NODES if source != node])
+    cluster.run_for(5)
+    cluster.assert_verdicts()
+
+
+def test_replica_that_may_be_cut_off_declares_nothing():
+    cluster = Cluster()
+    cluster.may_declare_loss = False
+    cluster.kill_node(SITE_1[0])
+    cluster.detector.set_suspicions(SITE_1[1], [SITE_1[0]])
+    cluster.run_for(5)
+    cluster.assert_verdicts()
+
+
+def test_node_that_never_starts_is_lost_only_after_the_first_connection_timeout():
+    cluster = Cluster(started_nodes=ALL_NODES[:-1])
+    cluster.run_for(FIRST_CONNECTION_TIMEOUT_S - 1)
+    cluster.assert_verdicts()
+    cluster.run_for(2)
+    cluster.assert_verdicts(([SINGLE_NODE], []))
+
+
+def test_saved_verdict_lasts_until_the_node_answers():
+    cluster = Cluster(started_nodes=ALL_NODES[:-1])
+    cluster.detector.set_lost(frozenset({SITE_1[0], SINGLE_NODE}), frozenset({(1, 2), (2, 1)}))
+    cluster.run_for(1)
+    assert cluster.verdicts[-1] == ({SINGLE_NODE}, set())
+
+
+@settings(deadline=None, max_examples=200)
+@given(
+    st.integers(),
+    st.sets(st.sampled_from([ORIGIN, *SITE_1[1:], *SITE_2[1:], SINGLE_NODE])),
+    st.sets(st.sampled_from([(trunk.source_site, trunk.target_site) for trunk in TOPOLOGY.trunks]), max_size=3),
+)
+def test_overlapping_faults_blame_only_what_failed_and_all_of_it_returns(seed, silent_nodes, cut_trunks):
+    cluster = Cluster(seed)
+    cluster.silent_nodes.update(silent_nodes)
+    cluster.cut_trunks.update(map(frozenset, cut_trunks))
+    for node in set(ALL_NODES[1:]) - silent_nodes:
+        site = TOPOLOGY.nodes[node].site
+        sources = [
+            source
+            for source in ALL_NODES
+            if source in silent_nodes or frozenset({TOPOLOGY.nodes[source].site, site}) in cluster.cut_trunks
+        ]
+        cluster.detector.set_suspicions(node, sources)
+    cluster.run_for(3)
+    assert cluster.detector.lost_nodes == silent_nodes
+    cluster.silent_nodes.clear()
+    cluster.cut_trunks.clear()
+    cluster.run_for(1.5)
+    assert cluster.verdicts[-1] == (set(), set())
+    for nodes, trunks in cluster.verdicts:
+        assert nodes <= silent_nodes
+        assert set(map(frozenset, trunks)) <= set(map(frozenset, cut_trunks))

@@ -1,0 +1,214 @@
+"""Real frontends and control clients against a scripted leader."""
+
+import asyncio
+import dataclasses
+import random
+from contextlib import suppress
+
+import msgspec
+import numpy as np
+import pytest
+
+from relaytree.controller.report_table import ReportTable, compute_current_demand
+from relaytree.model.control_messages import (
+    DelayReport,
+    EntryChunk,
+    Heartbeat,
+    NodeHello,
+    PlannerHeartbeat,
+    ProbeOutcome,
+    ProbeResult,
+    SequencedReport,
+    StartGrant,
+    StartRequest,
+)
+from relaytree.model.node_plan import NodeUpdate, OriginStart
+from relaytree.model.plan import create_empty_plan
+from relaytree.model.plan_delta import compute_delta, compute_snapshot, encode_delta
+from relaytree.model.reports import NodeReport
+from relaytree.node.control import open_frontend_connection
+from relaytree.runtime.control_protocols import FRONTEND_PROTOCOL
+from relaytree.runtime.messages import LENGTH_PREFIX, encode_message, serve
+from relaytree.runtime.tls import load_credentials
+from tests.support.cluster import wait_until
+from tests.support.control_plane import ControlPlane, create_control_plane
+from tests.support.plans import create_topology
+
+ORIGIN, EDGE, OTHER_EDGE = 0, 1, 2
+CHANNEL_COUNT = 20_000
+
+
+class ScriptedLeader:
+    def __init__(self, control_plane: ControlPlane) -> None:
+        self.control_plane = control_plane
+        self.plan = dataclasses.replace(create_empty_plan(control_plane.topology), epoch=1)
+        self.connections = {}
+        self.start_requests: dict[str, StartRequest] = {}
+        self.connected_nodes: dict[str, set[int]] = {}
+        self.reports = ReportTable()
+        self.is_granting = True
+
+    async def handle_connection(self, connection) -> None:
+        name = connection.peer.name
+        self.connections[name], self.connected_nodes[name] = connection, set()
+        connection.send(EntryChunk(encode_delta(compute_snapshot(self.plan)), "hash"))
+        while True:
+            message = await connection.receive()
+            connection.send(PlannerHeartbeat(is_leader=True))
+            if isinstance(message, StartRequest):
+                self.start_requests[name] = message
+                if self.is_granting:
+                    connection.send(StartGrant(message.request_id, self.plan.epoch))
+                continue
+            for node, is_connected in message.connections.items():
+                (self.connected_nodes[name].add if is_connected else self.connected_nodes[name].discard)(node)
+            for report in filter(self.reports.is_next, message.reports):
+                self.reports.add_report(report)
+
+    def publish_epoch(self, **changes) -> None:
+        base, self.plan = self.plan, dataclasses.replace(self.plan, epoch=self.plan.epoch + 1, **changes)
+        entry = encode_delta(compute_delta(base, self.plan))
+        for connection in self.connections.values():
+            connection.send(EntryChunk(entry[:5]))
+            connection.send(EntryChunk(entry[5:], "hash"))
+
+    def get_frontends(self, node: int) -> list[str]:
+        return [name for name, nodes in self.connected_nodes.items() if node in nodes]
+
+    def get_viewer_count(self) -> int:
+        return compute_current_demand(list(self.reports.reports.values())).viewer_counts.sum()
+
+    async def start_edge(self, index: int = EDGE):
+        node = self.control_plane.start_node(index)
+        await wait_until(lambda: len(self.get_frontends(index)) == 2)
+        return node
+
+    async def connect_as_node(self, index: int):
+        credentials = load_credentials(self.control_plane.directory, self.control_plane.topology.nodes[index].name)
+        return await open_frontend_connection(credentials, None, self.control_plane.frontends[0], 5)
+
+
+@pytest.fixture
+async def leader(tmp_path):
+    async with create_control_plane(tmp_path, create_topology(channel_count=CHANNEL_COUNT)) as control_plane:
+        leader, planner = ScriptedLeader(control_plane), control_plane.planners[0]
+        credentials = load_credentials(tmp_path, planner.name)
+        server = await serve(planner.address, credentials, {FRONTEND_PROTOCOL: leader.handle_connection})
+        for frontend in control_plane.frontends:
+            control_plane.start_frontend(frontend)
+        await wait_until(lambda: len(leader.start_requests) == 3)
+        yield leader
+        server.close()
+
+
+async def test_starting_origin_gets_nothing_before_a_granted_epoch_names_it(leader):
+    async def wait_for_request(after_request_id: int):
+        return await wait_until(
+            lambda: [
+                (leader.connections[name], request)
+                for name, request in leader.start_requests.items()
+                if request.origin_incarnations and request.request_id > after_request_id
+            ]
+        )
+
+    leader.is_granting = False
+    origin = leader.control_plane.start_node(ORIGIN)
+    [(connection, request)] = await wait_for_request(0)
+    assert request.origin_incarnations == {ORIGIN: origin.incarnation}
+    connection.send(StartGrant(request.request_id - 1, 1))  # For nodes that started earlier.
+    leader.publish_epoch(origin_starts={ORIGIN: OriginStart(origin.incarnation + 1, 2)})
+    connection.send(StartGrant(request.request_id, 2))
+    [(connection, request)] = await wait_for_request(request.request_id)
+    connection.send(StartGrant(request.request_id, 4))
+    leader.publish_epoch(origin_starts={ORIGIN: OriginStart(origin.incarnation, 3)})
+    await asyncio.sleep(0.5)
+    assert origin.plan.epoch is None
+
+    leader.publish_epoch()
+    await leader.control_plane.wait_for_adoption(4)
+    leader.publish_epoch(origin_starts={ORIGIN: OriginStart(origin.incarnation + 1, 5)})
+    await leader.control_plane.wait_for_adoption(5)
+    assert origin.plan.origin_start == OriginStart(origin.incarnation, 3)
+
+
+async def test_node_keeps_its_epochs_and_reports_through_the_loss_of_both_frontends(leader):
+    node = await leader.start_edge()
+    for viewer_count, name in enumerate(leader.get_frontends(EDGE), start=1):
+        await leader.control_plane.stop_process(name)
+        node.set_viewer_count(viewer_count, 10)
+        leader.publish_epoch()
+        await leader.control_plane.wait_for_adoption(leader.plan.epoch)
+        await wait_until(lambda expected=10 * viewer_count: leader.get_viewer_count() == expected)
+    assert list(node.adoption_times_s) == [1, 2, 3]
+
+
+async def test_reconnected_planner_receives_the_whole_state(leader):
+    node = await leader.start_edge()
+    for channel in range(3):
+        node.set_viewer_count(channel, 10)
+        node.request_report()
+        await wait_until(lambda expected=10 * (channel + 1): leader.get_viewer_count() == expected)
+    leader.reports, leader.connected_nodes = ReportTable(), {}
+    for connection in leader.connections.values():
+        connection.close()
+    await wait_until(lambda: leader.get_viewer_count() == 30 and len(leader.get_frontends(EDGE)) == 2)
+
+
+async def test_idle_node_sends_no_report(leader):
+    await leader.start_edge()
+    await asyncio.sleep(1.2)
+    sequence = leader.reports.reports[EDGE].sequence
+    await asyncio.sleep(2.2)
+    assert leader.reports.reports[EDGE].sequence == sequence
+    assert len(leader.get_frontends(EDGE)) == 2
+
+
+async def test_node_that_stops_reading_skips_epochs_and_delays_no_other_node(leader):
+    node, connection = await leader.start_edge(), await leader.connect_as_node(OTHER_EDGE)
+    connection.send(NodeHello(incarnation=1, epoch=1))
+    for value in range(200):  # 32 MB for each node of the site.
+        routes = leader.plan.routes.copy()
+        routes[1] = value
+        leader.publish_epoch(routes=routes)
+        connection.send(Heartbeat())
+        async with asyncio.timeout(5):
+            while node.plan.epoch < leader.plan.epoch:
+                await asyncio.sleep(0.001)
+    updates = []
+    while not updates or updates[-1].epoch < leader.plan.epoch:
+        if isinstance(message := await connection.receive(), NodeUpdate):
+            updates.append(message)
+    connection.close()
+    assert len(updates) < 150
+    assert set(np.frombuffer(updates[-1].site.routes, np.uint16)) == {199}
+
+
+VALID_MESSAGES = [
+    NodeHello(1, 1),
+    SequencedReport(1, 1, NodeReport(OTHER_EDGE, 1, 1, True, blocked_channels=[3], excess_kbps={0: 5}), bytes(8)),
+    ProbeResult(0, ProbeOutcome.SUCCESS),
+    DelayReport([1, 2]),
+]
+
+
+async def test_malformed_input_closes_only_its_own_connection(leader):
+    node, generator = await leader.start_edge(), random.Random(1)
+    loop_errors = []
+    asyncio.get_running_loop().set_exception_handler(lambda _loop, context: loop_errors.append(context))
+    for _ in range(300):
+        bodies = [bytearray(msgspec.msgpack.encode(message)) for message in VALID_MESSAGES]
+        body = generator.choice(bodies)
+        position = generator.randrange(len(body))
+        body[position : position + generator.randrange(3)] = generator.randbytes(generator.randrange(3))
+        connection = await leader.connect_as_node(OTHER_EDGE)
+        connection.send_encoded(b"".join(LENGTH_PREFIX.pack(len(body)) + body for body in bodies))
+        connection.send_encoded(generator.choice([LENGTH_PREFIX.pack(1 << 30), encode_message(NodeHello(1, 1))]))
+        async with asyncio.timeout(3):
+            with suppress(ConnectionError):
+                while True:
+                    await connection.receive()
+        connection.close()
+    leader.publish_epoch()
+    await leader.control_plane.wait_for_adoption(leader.plan.epoch)
+    assert list(node.adoption_times_s) == [1, 2]
+    assert loop_errors == []

@@ -1,0 +1,56 @@
+import random
+from itertools import pairwise
+
+import msgspec
+import numpy as np
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from relaytree.controller.update_builder import MAX_HISTORY_LENGTH, UpdateBuilder
+from relaytree.model.node_plan import Link, NodePlan, NodeUpdate
+from relaytree.model.plan import Plan, compute_parents
+from relaytree.model.plan_delta import PlanDelta, compute_delta, compute_snapshot
+from relaytree.model.refusal import describe_refusal
+from relaytree.model.sizing import compute_declared_envelope
+from tests.support.plans import create_random_plans
+
+
+def assert_node_holds_plan(node_plan: NodePlan, plan: Plan) -> None:
+    node, channels = node_plan.index, np.arange(len(plan.topology.channels))
+    parents = zip(*(compute_parents(plan, channels, is_backup)[:, node] for is_backup in (False, True)), strict=True)
+    assert [node_plan.get_parents(channel) for channel in channels] == list(parents)
+    links = [Link(*row) for row in plan.links.tolist()]
+    assert node_plan.outgoing_links == {link.target: link for link in links if link.source == node}
+    assert node_plan.incoming_links == {link.source: link for link in links if link.target == node}
+    refusals = [row for row in plan.refusals.tolist() if row[0] == node]
+    assert node_plan.refusals == {row[1]: describe_refusal(plan.topology, *row) for row in refusals}
+    for index, channel in enumerate(plan.topology.channels):
+        assert node_plan.get_envelope(index) == plan.envelopes.get(index, compute_declared_envelope(channel))
+
+
+@settings(deadline=None, max_examples=40)
+@given(st.integers(0, 1 << 32))
+def test_update_from_any_earlier_base_gives_the_saved_plan(seed):
+    """The base is any epoch that the node once held, as when the node's other frontend was faster."""
+    plans, generator = create_random_plans(seed, 20), random.Random(seed)
+    builder = UpdateBuilder(compute_snapshot(plans[1]), "hash")
+    node_plans = [NodePlan(node.name) for node in plans[0].topology.nodes]
+    adopted_epochs = [[None] for _ in node_plans]
+    for base, plan in pairwise(plans[1:]):
+        builder.apply_delta(compute_delta(base, plan), f"hash-{plan.epoch}")
+        for node in generator.sample(range(len(node_plans)), 3):
+            update = builder.create_update(node, generator.choice(adopted_epochs[node][-3:]))
+            update = msgspec.msgpack.decode(msgspec.msgpack.encode(update), type=NodeUpdate)
+            node_plans[node].apply_update(update)
+            adopted_epochs[node].append(plan.epoch)
+            assert (update.epoch, update.epoch_hash) == (plan.epoch, f"hash-{plan.epoch}")
+            assert_node_holds_plan(node_plans[node], plan)
+
+
+def test_node_beyond_the_history_receives_a_snapshot_without_the_directory():
+    builder = UpdateBuilder(compute_snapshot(create_random_plans(1, 1)[1]), "")
+    for epoch in range(2, MAX_HISTORY_LENGTH + 3):
+        assert builder.apply_delta(PlanDelta(epoch), "") == set()
+    assert builder.create_update(1, 2) == NodeUpdate(builder.plan.epoch, "", base_epoch=2)
+    update = builder.create_update(1, 1)
+    assert (update.base_epoch, update.directory, update.site.channels) == (None, None, None)
