@@ -6,10 +6,11 @@ from typing import Annotated
 import typer
 
 from relaytree.model.errors import InputError
+from relaytree.model.scenario_files import read_topology
 from relaytree.model.topology import Topology
 from relaytree.runtime.config import TOKENS_FILE, Endpoint, join_address, split_address
 from relaytree.runtime.identity import LOOPBACK_HOST, create_cluster_directory
-from relaytree.testbed.builtin_scenarios import load_topology
+from relaytree.testbed.builtin_scenarios import load_scenario
 
 FIRST_PLANNER_PORT = 7000
 HTTP_PORT_OFFSET = 100
@@ -32,7 +33,7 @@ def command(
     http_tls: Annotated[bool, typer.Option(help="Serve HTTPS instead of HTTP.")] = False,
 ) -> None:
     """Create a cluster's identity, tokens and certificates. Node addresses come from nodes.csv."""
-    topology = load_topology(scenario)
+    topology = read_topology(Path(scenario)) if Path(scenario).is_dir() else load_scenario(scenario).topology
     planner_values = planner or [f"{LOOPBACK_HOST}:{FIRST_PLANNER_PORT + index}" for index in range(3)]
     if len(planner_values) not in PLANNER_COUNTS:
         raise InputError(f"--planner was given {len(planner_values)} times; expected 3 or 5")

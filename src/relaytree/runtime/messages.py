@@ -5,6 +5,7 @@ protocols. Every failure, a malformed or oversized message included, is raised a
 """
 
 import asyncio
+import socket
 import struct
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
@@ -21,6 +22,7 @@ LENGTH_PREFIX = struct.Struct("!I")
 HANDSHAKE_TIMEOUT_S = 10.0
 MAX_PROTOCOL_NAME_BYTES = 256
 LISTEN_BACKLOG = 4096
+SLICE_SIZE_BYTES = 1 << 20
 
 Received = TypeVar("Received")
 ClientMessage = TypeVar("ClientMessage")
@@ -82,6 +84,25 @@ class MessageConnection(Generic[Received]):
             self.close()
         if not self.is_closed:
             self._writer.write(encoded_message)
+
+    async def send_in_slices(self, message: object) -> None:
+        """Send a message of any size without stalling the event loop. Nothing else may be sent until this returns."""
+        encoded_message = memoryview(encode_message(message))
+        for offset in range(0, len(encoded_message), SLICE_SIZE_BYTES):
+            if self.is_closed:
+                raise ConnectionResetError("the connection was closed")
+            self._writer.write(encoded_message[offset : offset + SLICE_SIZE_BYTES])
+            await self._writer.drain()
+            await asyncio.sleep(0)
+
+    def set_silence_timeout(self, timeout_s: int) -> None:
+        """Make the kernel reset the connection once the peer's host has acknowledged nothing for `timeout_s`."""
+        if not self.is_closed:
+            tcp_socket = self._writer.get_extra_info("socket")
+            tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 1)
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_s * 1000)
 
     async def drain(self) -> None:
         await self._writer.drain()

@@ -1,0 +1,49 @@
+"""A candidate's state, and the rule that says which votes elect it."""
+
+from collections.abc import Collection
+from dataclasses import dataclass, field
+
+from relaytree.consensus.protocol import RESTORED_BALLOT, Ballot, Prepare, Vote
+
+# An upper bound on the sustained rate of epochs, and on the offset between the replicas' wall clocks.
+MAX_EPOCHS_PER_S = 100
+MAX_CLOCK_OFFSET_S = 60
+
+
+@dataclass
+class Probing:
+    """The first phase. It changes no replica's state, so a candidate that cannot win disturbs nobody."""
+
+    votes: dict[int, Vote] = field(default_factory=dict)
+
+
+@dataclass
+class Preparing:
+    ballot: Ballot
+    admitted_incarnations: frozenset[int]
+    unanswered_prepares: dict[int, Prepare]
+    deadline_s: float
+    votes: dict[int, Vote] = field(default_factory=dict)
+
+
+def is_election_quorum(votes: Collection[Vote], replica_count: int) -> bool:
+    """Rule 3: f+1 replicas that are not recovering, or f+1+r of any kind; with r = f, that is all of them."""
+    if sum(not vote.is_recovering for vote in votes) > replica_count // 2:
+        return True
+    has_epoch = any(vote.position.last_epoch for vote in votes)
+    return len(votes) == replica_count and (has_epoch or not has_lost_majority(votes, replica_count))
+
+
+def has_lost_majority(votes: Collection[Vote], replica_count: int) -> bool:
+    return sum(vote.has_lost_disk for vote in votes) > replica_count // 2
+
+
+def may_have_lost_epochs(votes: Collection[Vote], replica_count: int) -> bool:
+    """Return whether epochs may have been saved that no voter holds, in which case their numbers must be skipped."""
+    best_position = max(vote.position for vote in votes)
+    return best_position.accepted_ballot == RESTORED_BALLOT or has_lost_majority(votes, replica_count)
+
+
+def compute_unused_epoch(last_epoch: int, elapsed_s: float) -> int:
+    """Return a number above every epoch that can have followed `last_epoch` within `elapsed_s`."""
+    return last_epoch + int(MAX_EPOCHS_PER_S * (max(elapsed_s, 0) + MAX_CLOCK_OFFSET_S))

@@ -1,0 +1,127 @@
+"""A replica's log in memory: a snapshot and the entries after it.
+
+Each entry's hash covers the previous hash, so two logs that agree on one (epoch, hash) agree on everything before it.
+Epochs are consecutive, except at a *skip entry*, which has no payload and only advances the number.
+"""
+
+import hashlib
+import struct
+from bisect import bisect_left, bisect_right
+from operator import attrgetter
+from typing import Annotated, NamedTuple
+
+import msgspec
+
+# An origin's sequence numbers start at epoch << 32 and have 64 bits.
+Epoch = Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]
+EpochHash = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{32}\Z")]
+HISTORY_ROW = struct.Struct("<Id16s")  # epoch, time_s, hash
+# A history row is deleted only when it is beyond both limits, so that a step of the wall clock cannot erase them all.
+HISTORY_RETENTION_S = 25 * 3600
+MIN_HISTORY_ROW_COUNT = 100_000
+
+_get_epoch = attrgetter("epoch")
+
+
+class EpochRecord(NamedTuple):
+    epoch: Epoch
+    time_s: float  # Unix time on the leader that proposed the epoch.
+    epoch_hash: EpochHash
+
+
+class Entry(msgspec.Struct, frozen=True, array_like=True):
+    epoch: Epoch
+    time_s: float
+    epoch_hash: EpochHash
+    payload: bytes
+
+
+class Snapshot(msgspec.Struct, frozen=True, array_like=True):
+    """The application's state after the saved epoch `last`."""
+
+    last: EpochRecord
+    data: bytes
+    history: bytes  # HISTORY_ROW rows in ascending order, up to `last`.
+
+
+def create_initial_snapshot(cluster_id: str) -> Snapshot:
+    return Snapshot(EpochRecord(0, 0.0, compute_epoch_hash(cluster_id, 0, 0.0, b"")), b"", b"")
+
+
+def compute_epoch_hash(previous_hash: str, epoch: int, time_s: float, payload: bytes) -> str:
+    digest = hashlib.sha256(previous_hash.encode() + struct.pack("<Id", epoch, time_s))
+    digest.update(payload)
+    return digest.hexdigest()[:32]
+
+
+def is_hash_chain_valid(previous_hash: str, entries: list[Entry]) -> bool:
+    for entry in entries:
+        if entry.epoch_hash != compute_epoch_hash(previous_hash, entry.epoch, entry.time_s, entry.payload):
+            return False
+        previous_hash = entry.epoch_hash
+    return True
+
+
+class Log:
+    def __init__(self, snapshot: Snapshot, entries: list[Entry]) -> None:
+        self.snapshot = snapshot
+        self.entries = entries
+
+    @property
+    def last(self) -> Entry | EpochRecord:
+        return self.entries[-1] if self.entries else self.snapshot.last
+
+    def create_entry(self, epoch: int, time_s: float, payload: bytes) -> Entry:
+        assert epoch > self.last.epoch, f"epoch {epoch} does not follow epoch {self.last.epoch}"
+        return Entry(epoch, time_s, compute_epoch_hash(self.last.epoch_hash, epoch, time_s, payload), payload)
+
+    def get_hash(self, epoch: int) -> str | None:
+        """Return the hash of the snapshot's epoch or of an entry."""
+        if epoch == self.snapshot.last.epoch:
+            return self.snapshot.last.epoch_hash
+        entry = self._find_entry(epoch)
+        return entry.epoch_hash if entry else None
+
+    def get_record(self, epoch: int) -> EpochRecord | None:
+        """Return the record of an entry or of a compacted epoch that is still in the history."""
+        if entry := self._find_entry(epoch):
+            return EpochRecord(entry.epoch, entry.time_s, entry.epoch_hash)
+        rows = range(len(self.snapshot.history) // HISTORY_ROW.size)
+        row = bisect_left(rows, epoch, key=lambda row: self._read_history_row(row).epoch)
+        record = self._read_history_row(row) if row in rows else None
+        return record if record and record.epoch == epoch else None
+
+    def get_entries_after(self, epoch: int) -> list[Entry]:
+        return self.entries[self._count_entries_until(epoch) :]
+
+    def replace_entries_after(self, epoch: int, entries: list[Entry]) -> None:
+        self.entries[self._count_entries_until(epoch) :] = entries
+
+    def compact(self, epoch: int, data: bytes) -> None:
+        """Replace the entries up to `epoch` with a snapshot whose application state is `data`."""
+        last = self.get_record(epoch)
+        assert last is not None and epoch > self.snapshot.last.epoch, f"epoch {epoch} is not an entry"
+        entry_count = self._count_entries_until(epoch)
+        row_count = len(self.snapshot.history) // HISTORY_ROW.size
+        deletable_rows = range(max(0, min(row_count, row_count + entry_count - MIN_HISTORY_ROW_COUNT)))
+        first_row = next(
+            (row for row in deletable_rows if self._read_history_row(row).time_s > last.time_s - HISTORY_RETENTION_S),
+            len(deletable_rows),
+        )
+        new_rows = b"".join(
+            HISTORY_ROW.pack(entry.epoch, entry.time_s, bytes.fromhex(entry.epoch_hash))
+            for entry in self.entries[:entry_count]
+        )
+        self.snapshot = Snapshot(last, data, self.snapshot.history[first_row * HISTORY_ROW.size :] + new_rows)
+        del self.entries[:entry_count]
+
+    def _count_entries_until(self, epoch: int) -> int:
+        return bisect_right(self.entries, epoch, key=_get_epoch)
+
+    def _find_entry(self, epoch: int) -> Entry | None:
+        count = self._count_entries_until(epoch)
+        return self.entries[count - 1] if count and self.entries[count - 1].epoch == epoch else None
+
+    def _read_history_row(self, row: int) -> EpochRecord:
+        epoch, time_s, digest = HISTORY_ROW.unpack_from(self.snapshot.history, row * HISTORY_ROW.size)
+        return EpochRecord(epoch, time_s, digest.hex())

@@ -1,0 +1,133 @@
+"""The messages between replicas, and the writes that a replica asks its storage to make durable."""
+
+from typing import NamedTuple
+
+import msgspec
+
+from relaytree.consensus.log import Entry, Epoch, EpochHash, Snapshot
+
+
+class Ballot(NamedTuple):
+    """The incarnation keeps ballots unique when a candidate's disk has forgotten an earlier one."""
+
+    round: int
+    replica: int
+    incarnation: int
+
+
+EMPTY_BALLOT = Ballot(0, 0, 0)  # The accepted ballot of an empty disk.
+RESTORED_BALLOT = Ballot(0, 0, 1)  # The accepted ballot of a log that was restored from a backup.
+
+
+class LogPosition(NamedTuple):
+    """Of two logs, the one with the greater position holds every saved epoch that the other acknowledged."""
+
+    accepted_ballot: Ballot
+    last_epoch: Epoch
+
+
+class Vote(msgspec.Struct, frozen=True, array_like=True):
+    """A replica's state, as it matters to an election."""
+
+    incarnation: int
+    promised_ballot: Ballot
+    position: LogPosition
+    is_recovering: bool
+    has_lost_disk: bool  # Its disk is empty, and this is not the cluster's first start.
+
+
+class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    pass
+
+
+class Probe(_Message, frozen=True):
+    position: LogPosition
+
+
+class ProbeReply(_Message, frozen=True):
+    vote: Vote
+    has_other_leader: bool
+
+
+class Prepare(_Message, frozen=True):
+    ballot: Ballot
+    probed_incarnation: int
+    probed_ballot: Ballot
+
+
+class PrepareReply(_Message, frozen=True):
+    ballot: Ballot
+    vote: Vote | None  # None: refused.
+
+
+class Term(msgspec.Struct, frozen=True, array_like=True):
+    """A won election."""
+
+    ballot: Ballot
+    start_epoch: Epoch  # The end of the winner's log.
+    admitted_incarnations: frozenset[int]  # Known before the first Prepare; only these may recover in this term.
+
+
+class Heartbeat(_Message, frozen=True):
+    ballot: Ballot
+    number: int
+    saved_epoch: Epoch
+
+
+class HeartbeatReply(_Message, frozen=True):
+    ballot: Ballot
+    number: int
+    vote: Vote
+
+
+class Append(_Message, frozen=True):
+    term: Term
+    previous_epoch: Epoch
+    previous_hash: EpochHash
+    entries: list[Entry]
+
+
+class InstallSnapshot(_Message, frozen=True):
+    term: Term
+    snapshot: Snapshot
+
+
+class Acknowledgement(_Message, frozen=True):
+    """The sender's disk matches the leader's log up to `epoch`."""
+
+    ballot: Ballot
+    epoch: Epoch
+
+
+class Mismatch(_Message, frozen=True):
+    """The sender lacks the entry that precedes an Append."""
+
+    ballot: Ballot
+    last_epoch: Epoch
+    last_hash: EpochHash
+    saved_epoch: Epoch
+
+
+Message = (
+    Probe
+    | ProbeReply
+    | Prepare
+    | PrepareReply
+    | Heartbeat
+    | HeartbeatReply
+    | Append
+    | InstallSnapshot
+    | Acknowledgement
+    | Mismatch
+)
+
+
+class Write(msgspec.Struct, frozen=True):
+    """One atomic change of the disk: replace the snapshot if given, then the entries after `previous_epoch`."""
+
+    promised_ballot: Ballot
+    accepted_ballot: Ballot
+    previous_epoch: int
+    entries: list[Entry]
+    last_hash: str
+    snapshot: Snapshot | None = None

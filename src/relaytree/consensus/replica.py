@@ -1,0 +1,414 @@
+"""The sans-I/O core of the epoch log: one process lifetime (incarnation) of one replica.
+
+With 2f+1 replicas, no saved epoch is lost or changed while at most f of them have an old or empty disk and have not
+yet recovered. A disk's age cannot be detected locally, so five rules replace the trust that Raft and Paxos put in it:
+
+1. Every start is *recovering*, with a new random incarnation.
+2. A replica promises a ballot only if its incarnation and its promised ballot are unchanged since the probe.
+3. An election needs f+1 promises of replicas that are not recovering, or every replica's. No promiser's log may be
+   ahead of the winner's.
+4. A replica recovers, and acknowledges, only in a ballot that was prepared after the candidate knew its incarnation.
+5. An epoch is saved after f+1 synced acknowledgements in one ballot.
+
+The caller calls `handle_tick` every `TICK_INTERVAL_S`. After each call of any method it sends `outbox`, which may lose,
+duplicate and reorder messages, and stores `state.pending_writes`.
+"""
+
+import math
+import random
+from collections.abc import Callable, Collection
+
+from relaytree.consensus import election
+from relaytree.consensus.election import Preparing, Probing
+from relaytree.consensus.leader import Leader
+from relaytree.consensus.log import Entry, is_hash_chain_valid
+from relaytree.consensus.protocol import (
+    EMPTY_BALLOT,
+    Acknowledgement,
+    Append,
+    Ballot,
+    Heartbeat,
+    HeartbeatReply,
+    InstallSnapshot,
+    Message,
+    Mismatch,
+    Prepare,
+    PrepareReply,
+    Probe,
+    ProbeReply,
+    Term,
+    Vote,
+)
+from relaytree.consensus.state import DurableState
+
+TICK_INTERVAL_S = 0.05
+ELECTION_TIMEOUT_S = 0.4
+QUORUM_TIMEOUT_S = 1.0  # A leader that hears from no majority for this long resigns.
+MAX_RETRY_DELAY_S = 0.25
+FIRST_PREPARE_TIMEOUT_S = 0.6
+MAX_PREPARE_TIMEOUT_S = 10.0
+
+
+class Replica:
+    def __init__(
+        self,
+        index: int,
+        replica_count: int,
+        state: DurableState,
+        is_first_start: bool,
+        generator: random.Random,
+        get_unix_time_s: Callable[[], float],
+    ) -> None:
+        self.index, self.replica_count, self.state = index, replica_count, state
+        self.incarnation = generator.getrandbits(63)
+        self.is_recovering = True  # Rule 1.
+        self.saved_epoch = state.log.snapshot.last.epoch
+        self.outbox: list[tuple[int, Message]] = []
+        self.leader: Leader | None = None
+        self.leader_index: int | None = None
+        # Changes whenever a proposal may have been discarded. A leader's re-election does not change it.
+        self.resignation_count = 0
+        self._is_first_start, self._generator, self._get_unix_time_s = is_first_start, generator, get_unix_time_s
+        self._peers = [peer for peer in range(replica_count) if peer != index]
+        self._incarnations = {index: self.incarnation}
+        self._election: Probing | Preparing | None = None
+        self._now_s = self._election_time_s = self._leader_expiry_time_s = -math.inf
+        self._prepare_timeout_s = FIRST_PREPARE_TIMEOUT_S
+        self._has_yielded = False
+        self._highest_seen_round = 0
+
+    @property
+    def is_leading(self) -> bool:
+        """Whether this replica leads and a majority holds the log with which it won."""
+        return self.leader is not None and self.leader.get_majority_epoch() >= 0
+
+    def propose_entry(self, payload: bytes, now_s: float) -> Entry:
+        assert self.leader is not None and payload, "only a leader proposes, and only a skip entry is empty"
+        self._now_s = now_s
+        entry = self.state.log.create_entry(self.state.log.last.epoch + 1, self._get_unix_time_s(), payload)
+        self._store_own_entries(self.leader.term, [entry])
+        self._send_transfers()
+        return entry
+
+    def start_read(self) -> tuple[Ballot, int]:
+        """Send a heartbeat, and return the argument for `is_read_confirmed`."""
+        assert self.leader is not None, "only a leader confirms reads"
+        self._send_heartbeats(self.leader)
+        return self.leader.term.ballot, self.leader.heartbeat_number
+
+    def is_read_confirmed(self, read: tuple[Ballot, int]) -> bool:
+        """Return whether `saved_epoch` is known to include every epoch that was saved before `start_read`."""
+        if self.leader is None or self.leader.term.ballot != read[0]:
+            return False
+        return self.is_leading and self.leader.get_majority_heartbeat_number() >= read[1]
+
+    def compact_log(self, epoch: int, data: bytes) -> None:
+        if self.state.log.snapshot.last.epoch < epoch <= self.saved_epoch:
+            self.state.compact_log(epoch, data)
+
+    def complete_writes(self, write_count: int, now_s: float) -> None:
+        self._now_s = now_s
+        self.state.complete_writes(write_count)
+
+    def handle_tick(self, now_s: float) -> None:
+        self._now_s = now_s
+        if self.leader is not None:
+            self.leader.progress[self.index].contact_time_s = now_s
+            if now_s - self.leader.get_majority_contact_time_s() > QUORUM_TIMEOUT_S:
+                self._abandon_ballot()
+            else:
+                self._send_heartbeats(self.leader)
+                self._send_transfers()
+        if isinstance(self._election, Preparing):
+            if now_s < self._election.deadline_s:
+                self.outbox.extend(self._election.unanswered_prepares.items())
+            else:
+                self._prepare_timeout_s = min(2 * self._prepare_timeout_s, MAX_PREPARE_TIMEOUT_S)
+                self._abandon_ballot()
+        elif self._election is not None or (self.leader is None and now_s >= self._election_time_s):
+            self.start_election(now_s)
+
+    def handle_disconnection(self, peer: int, now_s: float) -> None:
+        """The connection from `peer` was closed. If it led, it has probably crashed, so do not wait for the timeout."""
+        if peer == self.leader_index:
+            self._leader_expiry_time_s = -math.inf
+            self.start_election(now_s)
+
+    def handle_reconnection(self, peer: int) -> None:
+        """The connection to `peer` was opened again, so a transfer that was in flight is lost."""
+        if self.leader is not None:
+            self.leader.progress[peer].end_transfer()
+
+    def start_election(self, now_s: float) -> None:
+        """Start or repeat a probe. A leader continues to lead until it prepares the new ballot."""
+        self._now_s = now_s
+        if isinstance(self._election, Preparing):
+            return
+        self._election = self._election or Probing()
+        if self.leader is None:
+            self.leader_index = None
+        self.outbox.extend((peer, Probe(self.state.position)) for peer in self._peers)
+
+    def handle_message(self, sender: int, message: Message, now_s: float) -> None:
+        self._now_s = now_s
+        match message:
+            case Heartbeat():
+                self._handle_heartbeat(sender, message)
+            case HeartbeatReply():
+                self._handle_heartbeat_reply(sender, message)
+            case Append():
+                self._handle_append(sender, message)
+            case Acknowledgement():
+                self._handle_acknowledgement(sender, message)
+            case Probe():
+                self._handle_probe(sender, message)
+            case ProbeReply():
+                self._handle_probe_reply(sender, message)
+            case Prepare():
+                self._handle_prepare(sender, message)
+            case PrepareReply():
+                self._handle_prepare_reply(sender, message)
+            case InstallSnapshot():
+                self._handle_snapshot(sender, message)
+            case Mismatch():
+                self._handle_mismatch(sender, message)
+
+    # The conditions that safety depends on.
+
+    def is_probe_current(self, prepare: Prepare) -> bool:
+        """Rule 2."""
+        return (prepare.probed_incarnation, prepare.probed_ballot) == (self.incarnation, self.state.promised_ballot)
+
+    def is_election_quorum(self, votes: Collection[Vote]) -> bool:
+        """Rule 3."""
+        return election.is_election_quorum(votes, self.replica_count)
+
+    def is_log_current(self, vote: Vote) -> bool:
+        """Rule 3."""
+        return vote.position <= self.state.position
+
+    def may_acknowledge(self, term: Term) -> bool:
+        """Rule 4."""
+        return not self.is_recovering or self.incarnation in term.admitted_incarnations
+
+    def send_when_durable(self, receiver: int, message: Message) -> None:
+        """Rule 5. A replica's own promises and acknowledgements wait for its disk like any other's."""
+        self.state.call_when_durable(lambda: self._send_message(receiver, message))
+
+    # Election.
+
+    def _handle_probe(self, sender: int, probe: Probe) -> None:
+        has_other_leader = self._has_other_leader(sender)
+        self._send_message(sender, ProbeReply(self._create_vote(), has_other_leader))
+        if has_other_leader or self._has_yielded or isinstance(self._election, Preparing):
+            return
+        # Two simultaneous candidates would refuse each other, so one yields; only once, as the other may never win.
+        has_priority = self._election is None or sender < self.index
+        if (probe.position, has_priority) > (self.state.position, False):
+            self._election, self._has_yielded = None, True
+            self._election_time_s = max(self._election_time_s, self._now_s + MAX_RETRY_DELAY_S)
+
+    def _handle_probe_reply(self, sender: int, reply: ProbeReply) -> None:
+        self._incarnations[sender] = reply.vote.incarnation
+        if not isinstance(self._election, Probing):
+            return
+        votes = self._election.votes
+        votes.pop(sender, None)
+        if not reply.has_other_leader and self.is_log_current(reply.vote):
+            votes[sender] = reply.vote
+        votes[self.index] = self._create_vote()
+        if self.is_election_quorum(votes.values()):
+            self._prepare_ballot(votes)
+
+    def _prepare_ballot(self, probed_votes: dict[int, Vote]) -> None:
+        highest_round = max(vote.promised_ballot.round for vote in probed_votes.values())
+        ballot = Ballot(max(highest_round, self._highest_seen_round) + 1, self.index, self.incarnation)
+        # Rule 2 requires every probe to precede every Prepare, so a replica that answers later is not asked.
+        prepares = {
+            peer: Prepare(ballot, vote.incarnation, vote.promised_ballot)
+            for peer, vote in probed_votes.items()
+            if peer != self.index
+        }
+        deadline_s = self._now_s + self._prepare_timeout_s
+        self.leader = None
+        self._election = Preparing(ballot, frozenset(self._incarnations.values()), prepares, deadline_s)
+        self.outbox.extend(prepares.items())
+        self.state.promise_ballot(ballot)
+        self.send_when_durable(self.index, PrepareReply(ballot, self._create_vote()))
+
+    def _handle_prepare(self, sender: int, prepare: Prepare) -> None:
+        is_repeated = (prepare.probed_incarnation, prepare.ballot) == (self.incarnation, self.state.promised_ballot)
+        is_new = prepare.ballot > self.state.promised_ballot and self.is_probe_current(prepare)
+        if is_repeated or (is_new and not self._has_other_leader(sender)):
+            self._follow_ballot(sender, prepare.ballot)
+            self.send_when_durable(sender, PrepareReply(prepare.ballot, self._create_vote()))
+        else:
+            self._send_message(sender, PrepareReply(prepare.ballot, None))
+
+    def _handle_prepare_reply(self, sender: int, reply: PrepareReply) -> None:
+        preparing = self._election
+        if not isinstance(preparing, Preparing) or reply.ballot != preparing.ballot:
+            return
+        preparing.unanswered_prepares.pop(sender, None)
+        if reply.vote is not None and self.is_log_current(reply.vote):
+            preparing.votes[sender] = reply.vote
+        if self.index not in preparing.votes:
+            return
+        if self.is_election_quorum(preparing.votes.values()):
+            self._start_term(preparing)
+        elif not preparing.unanswered_prepares:
+            self._abandon_ballot()
+
+    def _start_term(self, preparing: Preparing) -> None:
+        log, skip_entries = self.state.log, []
+        if election.may_have_lost_epochs(preparing.votes.values(), self.replica_count):
+            time_s = self._get_unix_time_s()
+            epoch = election.compute_unused_epoch(log.last.epoch, time_s - log.last.time_s)
+            skip_entries.append(log.create_entry(epoch, time_s, b""))
+            self.resignation_count += 1
+        start_epoch = skip_entries[0].epoch if skip_entries else log.last.epoch
+        term = Term(preparing.ballot, start_epoch, preparing.admitted_incarnations)
+        self.leader, self.leader_index = Leader(term, self.replica_count, self._now_s), self.index
+        self._election, self._has_yielded, self._prepare_timeout_s = None, False, FIRST_PREPARE_TIMEOUT_S
+        self._store_own_entries(term, skip_entries)
+        self._send_heartbeats(self.leader)
+        self._send_transfers()
+
+    def _abandon_ballot(self) -> None:
+        self._resign()
+        self._election_time_s = self._now_s + self._generator.uniform(0, MAX_RETRY_DELAY_S)
+
+    def _resign(self) -> None:
+        self.resignation_count += self.leader_index == self.index
+        self.leader = self.leader_index = self._election = None
+
+    def _has_other_leader(self, candidate: int) -> bool:
+        is_following = self.leader_index not in (None, candidate) and self._now_s < self._leader_expiry_time_s
+        return is_following or self.leader_index == self.index
+
+    def _create_vote(self) -> Vote:
+        has_lost_disk = self.state.accepted_ballot == EMPTY_BALLOT and not self._is_first_start
+        position = self.state.position
+        return Vote(self.incarnation, self.state.promised_ballot, position, self.is_recovering, has_lost_disk)
+
+    # Follower.
+
+    def _follow_ballot(self, sender: int, ballot: Ballot) -> bool:
+        """Follow `sender` and return True, unless a higher ballot is promised."""
+        if ballot < self.state.promised_ballot:
+            return False
+        self._resign()
+        self.state.promise_ballot(ballot)
+        self.leader_index, self._has_yielded = sender, False
+        self._election_time_s = self._leader_expiry_time_s = self._now_s + ELECTION_TIMEOUT_S
+        return True
+
+    def _handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
+        if self._follow_ballot(sender, heartbeat.ballot) and self.state.accepted_ballot == heartbeat.ballot:
+            self.saved_epoch = max(self.saved_epoch, min(heartbeat.saved_epoch, self.state.log.last.epoch))
+        self._send_message(sender, HeartbeatReply(heartbeat.ballot, heartbeat.number, self._create_vote()))
+
+    def _handle_append(self, sender: int, append: Append) -> None:
+        if not self._follow_ballot(sender, append.term.ballot) or not self.may_acknowledge(append.term):
+            return
+        log = self.state.log
+        if log.get_hash(append.previous_epoch) != append.previous_hash:
+            self._send_mismatch(sender, append.term)
+            return
+        assert is_hash_chain_valid(append.previous_hash, append.entries), (
+            f"the entries after epoch {append.previous_epoch} from replica {sender} do not match their hashes"
+        )
+        new_entries = [entry for entry in append.entries if log.get_hash(entry.epoch) != entry.epoch_hash]
+        known_entries = append.entries[: len(append.entries) - len(new_entries)]
+        common_epoch = known_entries[-1].epoch if known_entries else append.previous_epoch
+        self._accept_entries(sender, append.term, common_epoch, new_entries)
+
+    def _handle_snapshot(self, sender: int, install: InstallSnapshot) -> None:
+        if not self._follow_ballot(sender, install.term.ballot) or not self.may_acknowledge(install.term):
+            return
+        last = install.snapshot.last
+        if last.epoch < self.state.log.snapshot.last.epoch:
+            self._send_mismatch(sender, install.term)
+            return
+        if self.state.log.get_hash(last.epoch) != last.epoch_hash:
+            assert last.epoch > self.saved_epoch, f"a snapshot conflicts with saved epoch {last.epoch}"
+            self.state.replace_log(install.snapshot)
+        self.saved_epoch = max(self.saved_epoch, last.epoch)
+        self._accept_entries(sender, install.term, last.epoch, [])
+
+    def _accept_entries(self, sender: int, term: Term, common_epoch: int, new_entries: list[Entry]) -> None:
+        """The log equals the leader's up to `common_epoch`, after which the leader has `new_entries`."""
+        assert not new_entries or common_epoch >= self.saved_epoch, (
+            f"replica {sender} would replace the entries after epoch {common_epoch}; {self.saved_epoch} is saved"
+        )
+        matched_epoch = new_entries[-1].epoch if new_entries else common_epoch
+        # The accepted ballot vouches for the whole log with which the leader won, and for nothing that it lacks.
+        is_complete = matched_epoch >= term.start_epoch
+        accepted_ballot = term.ballot if is_complete else self.state.accepted_ballot
+        if new_entries or accepted_ballot != self.state.accepted_ballot:
+            self.state.store_entries(accepted_ballot, common_epoch, new_entries)
+        if is_complete:
+            self.state.call_when_durable(self._finish_recovery)
+        self.send_when_durable(sender, Acknowledgement(term.ballot, matched_epoch))
+
+    def _finish_recovery(self) -> None:
+        self.is_recovering = False
+
+    def _send_mismatch(self, receiver: int, term: Term) -> None:
+        last = self.state.log.last
+        self._send_message(receiver, Mismatch(term.ballot, last.epoch, last.epoch_hash, self.saved_epoch))
+
+    # Leader.
+
+    def _store_own_entries(self, term: Term, entries: list[Entry]) -> None:
+        self._accept_entries(self.index, term, self.state.log.last.epoch, entries)
+
+    def _send_heartbeats(self, leader: Leader) -> None:
+        leader.heartbeat_number += 1
+        leader.progress[self.index].heartbeat_number = leader.heartbeat_number
+        heartbeat = Heartbeat(leader.term.ballot, leader.heartbeat_number, self.saved_epoch)
+        self.outbox.extend((peer, heartbeat) for peer in self._peers)
+
+    def _send_transfers(self) -> None:
+        assert self.leader is not None
+        for peer in self._peers:
+            if transfer := self.leader.create_transfer(peer, self.state.log, self._now_s):
+                self._send_message(peer, transfer)
+
+    def _handle_heartbeat_reply(self, sender: int, reply: HeartbeatReply) -> None:
+        vote = reply.vote
+        self._incarnations[sender] = vote.incarnation
+        self._highest_seen_round = max(self._highest_seen_round, vote.promised_ballot.round)
+        if self.leader is None or reply.ballot != self.leader.term.ballot:
+            return
+        progress = self.leader.progress[sender]
+        progress.is_recovering = vote.is_recovering
+        is_excluded = vote.is_recovering and vote.incarnation not in self.leader.term.admitted_incarnations
+        if is_excluded or vote.promised_ballot > reply.ballot:
+            # Only a new ballot lets this replica acknowledge again.
+            if self._election is None:
+                self.start_election(self._now_s)
+            return
+        progress.contact_time_s = self._now_s
+        if not vote.is_recovering:
+            progress.heartbeat_number = max(progress.heartbeat_number, reply.number)
+
+    def _handle_acknowledgement(self, sender: int, acknowledgement: Acknowledgement) -> None:
+        if self.leader is None or acknowledgement.ballot != self.leader.term.ballot:
+            return
+        self.leader.handle_acknowledgement(sender, acknowledgement.epoch)
+        if (majority_epoch := self.leader.get_majority_epoch()) > self.saved_epoch:
+            self.saved_epoch = majority_epoch
+            self._send_heartbeats(self.leader)
+        self._send_transfers()
+
+    def _handle_mismatch(self, sender: int, mismatch: Mismatch) -> None:
+        if self.leader is not None and mismatch.ballot == self.leader.term.ballot:
+            self.leader.handle_mismatch(sender, mismatch, self.state.log)
+            self._send_transfers()
+
+    def _send_message(self, receiver: int, message: Message) -> None:
+        if receiver == self.index:
+            self.handle_message(receiver, message, self._now_s)
+        else:
+            self.outbox.append((receiver, message))

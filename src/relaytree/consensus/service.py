@@ -1,0 +1,331 @@
+"""A replica on asyncio: it connects the core to the network, the disk and the application."""
+
+import asyncio
+import random
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Literal, Protocol
+
+import msgspec
+import structlog
+
+from relaytree.consensus.log import Entry, EpochRecord, Log, create_initial_snapshot
+from relaytree.consensus.protocol import EMPTY_BALLOT, Ballot, Message, Write
+from relaytree.consensus.replica import TICK_INTERVAL_S, Replica
+from relaytree.consensus.state import DurableState
+from relaytree.consensus.storage import DamagedStorageError, Storage
+from relaytree.consensus.transport import PROTOCOL, Transport
+from relaytree.model.errors import InputError
+from relaytree.runtime.config import ProcessOptions, load_config
+from relaytree.runtime.logs import EventLog
+from relaytree.runtime.messages import Handler, MessageProtocol
+
+STORAGE_RETRY_DELAY_S = 1.0
+# A snapshot is taken when the entries after the last one exceed its size and MIN_COMPACTED_BYTES, or MAX_ENTRY_COUNT.
+MIN_COMPACTED_BYTES = 1 << 20
+MAX_ENTRY_COUNT = 500
+# Entries outlive their snapshot by this long, so that a follower that is slightly behind needs no snapshot.
+COMPACTION_DELAY_S = 2.0
+
+_logger = structlog.get_logger()
+
+
+class Application(Protocol):
+    """Receives saved epochs only, in order, one call at a time, on the leader and on followers."""
+
+    async def apply_entry(self, entry: Entry) -> None: ...
+
+    async def load_snapshot(self, epoch: int, epoch_hash: str, data: bytes) -> None:
+        """Replace the whole state. After a skip entry, `epoch` is higher than when `data` was created."""
+
+    async def create_snapshot(self) -> bytes: ...
+
+    async def handle_leadership(self, is_leader: bool) -> None:
+        """Leadership starts after every earlier epoch is applied. This call must not wait for a proposal."""
+
+
+class PeerStatus(msgspec.Struct, frozen=True):
+    name: str
+    stored_epoch: int | None
+    is_recovering: bool
+    silence_s: float
+
+
+class ReplicaStatus(msgspec.Struct, frozen=True):
+    role: Literal["leader", "follower", "recovering"]
+    saved_epoch: int | None  # None while the replica recovers, because its disk may be old.
+    epoch_hash: str | None
+    leader_name: str | None
+    replicas: list[PeerStatus]  # On the leader only.
+
+
+class ReplicaService:
+    def __init__(
+        self,
+        options: ProcessOptions,
+        data_directory: Path,
+        is_first_start: bool,
+        application: Application,
+        event_log: EventLog,
+    ) -> None:
+        config = load_config(options.config_directory)
+        self._names = [planner.name for planner in config.planners]
+        self._index = self._names.index(options.name)
+        self._is_first_start, self._application, self._event_log = is_first_start, application, event_log
+        self._storage = Storage(data_directory, config.cluster_id)
+        self._storage_thread = ThreadPoolExecutor(1, "epoch-log-storage")
+        self._transport = Transport(
+            options, config.planners, self._handle_message, self._handle_disconnection, self._handle_reconnection
+        )
+        self._replica: Replica | None = None  # None while the disk is unusable.
+        self._initial_log = Log(create_initial_snapshot(config.cluster_id), [])
+        self._applied = self._initial_log.snapshot.last
+        self._leadership: tuple[Replica, int] | None = None  # What the application was told; see `_get_leadership`.
+        self._next_read: asyncio.Task[int | None] | None = None
+        self._is_compacting = False
+        self._checked_epoch = 0  # The last epoch at which the need for a snapshot was checked.
+        self._changed = asyncio.Event()
+        self.handlers: dict[MessageProtocol[Any, Any], Handler] = {PROTOCOL: self._transport.handle_connection}
+
+    @property
+    def is_leader(self) -> bool:
+        return self._leadership is not None and self._leadership == self._get_leadership()
+
+    async def run(self) -> None:
+        """Run until cancelled."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._transport.run())
+                tasks.create_task(self._run_ticks())
+                tasks.create_task(self._run_incarnations())
+                tasks.create_task(self._deliver_epochs(tasks))
+        except* InputError as errors:
+            raise errors.exceptions[0] from None
+        finally:
+            self._replica = None
+            self._notify_change()
+            self._storage_thread.submit(self._storage.close)
+            self._storage_thread.shutdown()
+
+    async def propose(self, epoch: int, payload: bytes) -> Entry | None:
+        """Return the entry once it is saved and applied, or None if leadership ends first; it may still be saved."""
+        leadership = self._leadership
+        if leadership is None or not await self._wait_as_leader(leadership, lambda: leadership[0].leader is not None):
+            return None
+        replica = leadership[0]
+        last_epoch = replica.state.log.last.epoch
+        assert epoch == last_epoch + 1, f"proposed epoch {epoch} does not follow epoch {last_epoch}"
+        entry = replica.propose_entry(payload, time.monotonic())
+        self._flush_output()
+        return entry if await self._wait_as_leader(leadership, lambda: self._applied.epoch >= epoch) else None
+
+    async def confirm_epoch(self) -> int | None:
+        """Return an applied epoch that includes every epoch saved before this call; None unless this is the leader."""
+        if self._next_read is None:
+            self._next_read = asyncio.create_task(self._confirm_read())
+        return await asyncio.shield(self._next_read)
+
+    def get_status(self) -> ReplicaStatus:
+        replica = self._replica
+        if replica is None or replica.is_recovering:
+            return ReplicaStatus("recovering", None, None, None, [])
+        leader_name = None if replica.leader_index is None else self._names[replica.leader_index]
+        peers = [
+            PeerStatus(
+                name,
+                progress.acknowledged_epoch if progress.acknowledged_epoch >= 0 else None,
+                progress.is_recovering,
+                round(time.monotonic() - progress.contact_time_s, 3),
+            )
+            for name, progress in zip(self._names, replica.leader.progress if replica.leader else (), strict=False)
+        ]
+        role: Literal["leader", "follower"] = "leader" if self.is_leader else "follower"
+        return ReplicaStatus(role, self._applied.epoch, self._applied.epoch_hash, leader_name, peers)
+
+    def get_epoch(self, epoch: int) -> EpochRecord | None:
+        """Return the record of a saved epoch, unless its number was skipped or it has left the history."""
+        return self._get_log().get_record(epoch) if epoch <= self._applied.epoch else None
+
+    def get_saved_log(self) -> Log:
+        """Return a copy of the log that ends at the last applied epoch or later, and has saved epochs only."""
+        log = self._get_log()
+        return Log(log.snapshot, [entry for entry in log.entries if entry.epoch <= self._applied.epoch])
+
+    def _get_log(self) -> Log:
+        is_current = self._replica is not None and not self._replica.is_recovering
+        return self._replica.state.log if self._replica is not None and is_current else self._initial_log
+
+    def _get_leadership(self) -> tuple[Replica, int] | None:
+        """Return a value that stays equal for as long as the core leads without interruption."""
+        replica = self._replica
+        return (replica, replica.resignation_count) if replica and replica.leader_index == self._index else None
+
+    async def _confirm_read(self) -> int | None:
+        self._next_read = None  # Later callers need a heartbeat that is sent after their call.
+        leadership = self._leadership
+        while leadership and await self._wait_as_leader(leadership, lambda: leadership[0].leader is not None):
+            read = leadership[0].start_read()
+            self._flush_output()
+            if await self._wait_for_read(leadership, read):
+                return self._applied.epoch
+        return None
+
+    async def _wait_for_read(self, leadership: tuple[Replica, int], read: tuple[Ballot, int]) -> bool:
+        replica, leader = leadership[0], leadership[0].leader
+        await self._wait_as_leader(leadership, lambda: replica.leader is not leader or replica.is_read_confirmed(read))
+        if not replica.is_read_confirmed(read):
+            return False
+        saved_epoch = replica.saved_epoch
+        return await self._wait_as_leader(leadership, lambda: self._applied.epoch >= saved_epoch)
+
+    async def _wait_as_leader(self, leadership: tuple[Replica, int], predicate: Callable[[], bool]) -> bool:
+        await self._wait_until(lambda: self._get_leadership() != leadership or predicate())
+        return self._get_leadership() == leadership
+
+    async def _wait_until(self, predicate: Callable[[], object]) -> None:
+        while not predicate():
+            await self._changed.wait()
+
+    def _notify_change(self) -> None:
+        self._changed.set()
+        self._changed.clear()
+
+    # Network.
+
+    def _handle_message(self, peer: int, message: Message) -> None:
+        if self._replica is not None:
+            self._replica.handle_message(peer, message, time.monotonic())
+            self._flush_output()
+
+    def _handle_disconnection(self, peer: int) -> None:
+        if self._replica is not None:
+            self._replica.handle_disconnection(peer, time.monotonic())
+            self._flush_output()
+
+    def _handle_reconnection(self, peer: int) -> None:
+        if self._replica is not None:
+            self._replica.handle_reconnection(peer)
+
+    async def _run_ticks(self) -> None:
+        while True:
+            await asyncio.sleep(TICK_INTERVAL_S)
+            if self._replica is not None:
+                self._replica.handle_tick(time.monotonic())
+                self._flush_output()
+
+    def _flush_output(self) -> None:
+        assert self._replica is not None
+        for peer, message in self._replica.outbox:
+            self._transport.send_message(peer, message)
+        self._replica.outbox.clear()
+        self._notify_change()
+
+    # Disk.
+
+    async def _run_incarnations(self) -> None:
+        """After a failed write the disk's content is unknown, so the replica starts again, as after a crash."""
+        loop = asyncio.get_running_loop()
+        while True:
+            try:
+                state = await loop.run_in_executor(self._storage_thread, self._load_state)
+                generator = random.SystemRandom()
+                self._replica = Replica(
+                    self._index, len(self._names), state, self._is_first_start, generator, time.time
+                )
+                self._is_first_start = False
+                await self._store_writes(self._replica)
+            except OSError as error:
+                _logger.error("epoch_log_unavailable", error=str(error))
+            self._replica = None
+            self._notify_change()
+            await loop.run_in_executor(self._storage_thread, self._storage.close)
+            await asyncio.sleep(STORAGE_RETRY_DELAY_S)
+
+    def _load_state(self) -> DurableState:
+        try:
+            state = self._storage.open()
+        except DamagedStorageError as error:
+            _logger.error("epoch_log_damaged", error=str(error))
+            self._storage.discard_damaged_file()
+            self._is_first_start = False
+            state = self._storage.open()
+        if self._is_first_start and state.accepted_ballot != EMPTY_BALLOT:
+            raise InputError("the data directory already holds an epoch log; start without --first-start")
+        # What was read may be unsynced data of a killed process. This write syncs it, and fails on a full disk.
+        last = state.log.last
+        self._storage.store_writes(
+            [Write(state.promised_ballot, state.accepted_ballot, last.epoch, [], last.epoch_hash)]
+        )
+        self._record_stored_epochs(state.log.entries)
+        return state
+
+    async def _store_writes(self, replica: Replica) -> None:
+        while True:
+            await self._wait_until(lambda: replica.state.pending_writes)
+            writes = list(replica.state.pending_writes)
+            await asyncio.get_running_loop().run_in_executor(self._storage_thread, self._storage.store_writes, writes)
+            self._record_stored_epochs([entry for write in writes for entry in write.entries])
+            replica.complete_writes(len(writes), time.monotonic())
+            self._flush_output()
+
+    def _record_stored_epochs(self, entries: list[Entry]) -> None:
+        for entry in entries:
+            self._event_log.record_event("epoch_stored", epoch=entry.epoch, epoch_hash=entry.epoch_hash)
+
+    # Application.
+
+    async def _deliver_epochs(self, tasks: asyncio.TaskGroup) -> None:
+        while True:
+            replica = self._replica
+            if self._leadership is not None and not self.is_leader:
+                await self._set_leadership(None)
+            elif replica is not None and replica.saved_epoch > self._applied.epoch:
+                await self._deliver_next_epoch(replica.state.log)
+                self._notify_change()
+                await asyncio.sleep(0)
+            elif replica is not None and replica.is_leading and self._leadership is None:
+                await self._set_leadership(self._get_leadership())
+            elif replica is not None and not self._is_compacting and self._is_compaction_due(replica.state.log):
+                self._is_compacting = True
+                tasks.create_task(self._compact_log(self._applied.epoch, await self._application.create_snapshot()))
+            else:
+                await self._changed.wait()
+
+    async def _set_leadership(self, leadership: tuple[Replica, int] | None) -> None:
+        _logger.info("leadership_changed", is_leader=leadership is not None, epoch=self._applied.epoch)
+        self._leadership = leadership
+        await self._application.handle_leadership(leadership is not None)
+
+    async def _deliver_next_epoch(self, log: Log) -> None:
+        snapshot = log.snapshot
+        if snapshot.last.epoch > self._applied.epoch:
+            await self._application.load_snapshot(snapshot.last.epoch, snapshot.last.epoch_hash, snapshot.data)
+            self._applied = snapshot.last
+            return
+        entry = log.get_entries_after(self._applied.epoch)[0]
+        if entry.payload:
+            await self._application.apply_entry(entry)
+        else:
+            _logger.warning("epochs_skipped", last_epoch=self._applied.epoch, next_epoch=entry.epoch)
+            data = await self._application.create_snapshot()
+            await self._application.load_snapshot(entry.epoch, entry.epoch_hash, data)
+        self._applied = EpochRecord(entry.epoch, entry.time_s, entry.epoch_hash)
+
+    def _is_compaction_due(self, log: Log) -> bool:
+        if self._applied.epoch <= log.snapshot.last.epoch or self._applied.epoch == self._checked_epoch:
+            return False
+        self._checked_epoch = self._applied.epoch
+        # Replicas use different thresholds, so that they seldom write their snapshots at the same time.
+        factor = 1 + self._index / len(self._names) / 2
+        max_size_bytes = factor * max(MIN_COMPACTED_BYTES, len(log.snapshot.data))
+        size_bytes = sum(len(entry.payload) for entry in log.entries)
+        return len(log.entries) > factor * MAX_ENTRY_COUNT or size_bytes > max_size_bytes
+
+    async def _compact_log(self, epoch: int, data: bytes) -> None:
+        await asyncio.sleep(COMPACTION_DELAY_S)
+        self._is_compacting = False
+        if self._replica is not None:
+            self._replica.compact_log(epoch, data)
+            self._flush_output()

@@ -1,0 +1,159 @@
+"""The SQLite file of one replica. A call returns only after its transaction is synced.
+
+SQLite does not detect damaged page content, so everything is checked on load: the header and the snapshot by their
+checksums, and the entries by a hash chain whose end is in the header. A damaged file is never used in part, because a
+log that lost entries but kept its accepted ballot could win an election.
+"""
+
+import hashlib
+import os
+import sqlite3
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from relaytree.consensus.log import Entry, Log, Snapshot, create_initial_snapshot, is_hash_chain_valid
+from relaytree.consensus.protocol import Ballot, Write
+from relaytree.consensus.state import DurableState
+from relaytree.model.errors import InputError
+
+DATABASE_FILE = "epoch-log.sqlite"
+DAMAGED_SUFFIX = ".damaged"
+FORMAT_VERSION = 1
+CHECKSUM_SIZE_BYTES = hashlib.sha256().digest_size
+SCHEMA = """
+PRAGMA page_size = 16384;
+PRAGMA locking_mode = EXCLUSIVE;
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+PRAGMA fullfsync = ON;
+PRAGMA journal_size_limit = 8388608;
+PRAGMA wal_autocheckpoint = 256;
+CREATE TABLE IF NOT EXISTS header (id INTEGER PRIMARY KEY, content BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS snapshot (id INTEGER PRIMARY KEY, content BLOB NOT NULL);
+CREATE TABLE IF NOT EXISTS entries (epoch INTEGER PRIMARY KEY, time_s REAL, epoch_hash TEXT, payload BLOB);
+"""
+# The errors of a file that is intact but cannot be used now. Any other error means damage.
+UNAVAILABLE_ERROR_CODES = (
+    *(sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN),
+    *(sqlite3.SQLITE_READONLY, sqlite3.SQLITE_PERM, sqlite3.SQLITE_NOMEM),
+)
+
+Document = TypeVar("Document")
+
+
+class DamagedStorageError(Exception):
+    """The content of a file fails its checks."""
+
+
+class Header(msgspec.Struct, frozen=True):
+    format_version: int
+    cluster_id: str
+    promised_ballot: Ballot
+    accepted_ballot: Ballot
+    last_hash: str
+
+
+class Storage:
+    """Methods may be called from any thread, one at a time. They raise `OSError` if the disk is full or fails."""
+
+    def __init__(self, directory: Path, cluster_id: str) -> None:
+        self._path = directory / DATABASE_FILE
+        self._cluster_id = cluster_id
+        self._connection: sqlite3.Connection | None = None
+
+    def open(self) -> DurableState:
+        """Lock the file, which is created if necessary, and return its content."""
+        self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        _sync_directory(self._path.parent.parent)
+        try:
+            self._connection = sqlite3.connect(self._path, timeout=1.0, check_same_thread=False)
+            self._connection.executescript(SCHEMA)
+            return self._read_state(self._connection)
+        except (sqlite3.Error, msgspec.DecodeError, UnicodeDecodeError) as error:
+            error_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+            if error_code == sqlite3.SQLITE_BUSY:
+                raise InputError(f"{self._path} is in use by another process") from error
+            if error_code in UNAVAILABLE_ERROR_CODES:
+                raise OSError(f"{self._path}: {error}") from error
+            raise DamagedStorageError(f"{self._path}: {error}") from error
+
+    def store_writes(self, writes: Sequence[Write]) -> None:
+        """Store `writes` in one transaction."""
+        assert self._connection is not None, f"{self._path} is not open"
+        last = writes[-1]
+        header = Header(FORMAT_VERSION, self._cluster_id, last.promised_ballot, last.accepted_ballot, last.last_hash)
+        try:
+            with self._connection as connection:
+                for write in writes:
+                    _store_log_changes(connection, write)
+                connection.execute("REPLACE INTO header VALUES (1, ?)", (encode_with_checksum(header),))
+        except sqlite3.Error as error:
+            raise OSError(f"{self._path}: {error}") from error
+
+    def close(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+            self._connection = None
+
+    def discard_damaged_file(self) -> None:
+        """Keep the file under another name for diagnosis, so that `open` finds an empty disk."""
+        self.close()
+        self._path.with_name(DATABASE_FILE + "-wal").unlink(missing_ok=True)
+        self._path.replace(self._path.with_name(DATABASE_FILE + DAMAGED_SUFFIX))
+
+    def _read_state(self, connection: sqlite3.Connection) -> DurableState:
+        if (verdict := connection.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
+            raise DamagedStorageError(f"{self._path}: {verdict}")
+        header_row = connection.execute("SELECT content FROM header").fetchone()
+        snapshot_row = connection.execute("SELECT content FROM snapshot").fetchone()
+        rows = connection.execute("SELECT epoch, time_s, epoch_hash, payload FROM entries ORDER BY epoch").fetchall()
+        log = Log(create_initial_snapshot(self._cluster_id), msgspec.convert(rows, list[Entry]))
+        if header_row is None:
+            if rows or snapshot_row:
+                raise DamagedStorageError(f"{self._path} has epochs and no header")
+            return DurableState(log)
+        header = decode_with_checksum(header_row[0], Header)
+        if (header.format_version, header.cluster_id) != (FORMAT_VERSION, self._cluster_id):
+            raise InputError(
+                f"{self._path} has format {header.format_version} and belongs to cluster {header.cluster_id}; "
+                f"expected format {FORMAT_VERSION} and cluster {self._cluster_id}"
+            )
+        if snapshot_row is not None:
+            log.snapshot = decode_with_checksum(snapshot_row[0], Snapshot)
+        if log.last.epoch_hash != header.last_hash or not is_hash_chain_valid(
+            log.snapshot.last.epoch_hash, log.entries
+        ):
+            raise DamagedStorageError(f"{self._path}: the entries up to epoch {log.last.epoch} fail their hashes")
+        return DurableState(log, header.promised_ballot, header.accepted_ballot)
+
+
+def encode_with_checksum(document: object) -> bytes:
+    content = msgspec.msgpack.encode(document)
+    return hashlib.sha256(content).digest() + content
+
+
+def decode_with_checksum(encoded_document: object, document_type: type[Document]) -> Document:
+    if isinstance(encoded_document, bytes):
+        content = memoryview(encoded_document)[CHECKSUM_SIZE_BYTES:]
+        if hashlib.sha256(content).digest() == encoded_document[:CHECKSUM_SIZE_BYTES]:
+            return msgspec.msgpack.decode(content, type=document_type)
+    raise DamagedStorageError(f"the {document_type.__name__.lower()} fails its checksum")
+
+
+def _store_log_changes(connection: sqlite3.Connection, write: Write) -> None:
+    if write.snapshot is not None:
+        connection.execute("DELETE FROM entries WHERE epoch <= ?", (write.snapshot.last.epoch,))
+        connection.execute("REPLACE INTO snapshot VALUES (1, ?)", (encode_with_checksum(write.snapshot),))
+    connection.execute("DELETE FROM entries WHERE epoch > ?", (write.previous_epoch,))
+    connection.executemany("INSERT INTO entries VALUES (?, ?, ?, ?)", map(msgspec.structs.astuple, write.entries))
+
+
+def _sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -1,0 +1,157 @@
+import asyncio
+import os
+import resource
+import shutil
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import pytest
+
+from relaytree.consensus.storage import DAMAGED_SUFFIX, DATABASE_FILE
+from relaytree.model.errors import InputError
+from tests.support.replicas import ReplicaGroup, wait_until
+
+# Longer than an election takes, so a replica that has not acted by then is waiting.
+OBSERVATION_TIME_S = 1.0
+
+
+@pytest.fixture
+async def group(tmp_path: Path) -> AsyncIterator[ReplicaGroup]:
+    group = ReplicaGroup(tmp_path)
+    group.start_replicas(0, 1, 2, is_first_start=True)
+    await group.save_payload(b"first")
+    await group.wait_for_convergence(1)
+    yield group
+    await group.stop_replicas(*group.tasks)
+
+
+async def get_leader_and_followers(group: ReplicaGroup) -> tuple[int, int, int]:
+    leader = await group.wait_for_leader()
+    return leader, (leader + 1) % 3, (leader + 2) % 3
+
+
+async def assert_all_recovering(group: ReplicaGroup) -> None:
+    await asyncio.sleep(OBSERVATION_TIME_S)
+    for service in group.services.values():
+        assert service.get_status().role == "recovering"
+        assert service.get_status().saved_epoch is None
+        assert await service.confirm_epoch() is None
+
+
+async def test_every_replica_applies_saved_epochs_with_one_hash(group: ReplicaGroup) -> None:
+    entry = await group.save_payload(b"second")
+    await group.wait_for_convergence(2)
+    for index, service in group.services.items():
+        assert group.applications[index].payloads == [b"first", b"second"]
+        assert service.get_status().epoch_hash == service.get_epoch(2).epoch_hash == entry.epoch_hash
+        assert service.get_epoch(3) is None
+
+
+async def test_new_leader_continues_from_the_saved_epoch(group: ReplicaGroup) -> None:
+    await group.stop_replicas(await group.wait_for_leader())
+    assert (await group.save_payload(b"second")).epoch == 2
+
+
+async def test_leader_without_a_majority_saves_and_confirms_nothing(group: ReplicaGroup) -> None:
+    leader, *followers = await get_leader_and_followers(group)
+    service = group.services[leader]
+    assert await asyncio.gather(service.confirm_epoch(), service.confirm_epoch()) == [1, 1]
+    await group.stop_replicas(*followers)
+    assert await asyncio.gather(service.propose(2, b"second"), service.confirm_epoch()) == [None, None]
+    await wait_until(lambda: group.applications[leader].leadership_changes[-1] is False)
+    assert group.applications[leader].payloads == [b"first"]
+
+
+async def test_follower_restart_does_not_interrupt_leadership(group: ReplicaGroup) -> None:
+    leader, follower, _ = await get_leader_and_followers(group)
+    await group.stop_replicas(follower)
+    group.start_replicas(follower)
+    service, application = group.services[leader], group.applications[leader]
+    while group.services[follower].get_status().role == "recovering":
+        assert await service.propose(application.epoch + 1, b"next") is not None
+
+
+@pytest.mark.parametrize("disk", ["old", "empty", "damaged"])
+async def test_epoch_held_by_one_stopped_replica_is_not_lost(group: ReplicaGroup, disk: str) -> None:
+    leader, restored, lagging = await get_leader_and_followers(group)
+    directory, old_directory = group.get_data_directory(restored), group.directory / "old"
+    shutil.copytree(directory, old_directory)
+    await group.stop_replicas(lagging)
+    entry = await group.save_payload(b"second")
+    await group.stop_replicas(leader, restored)
+    if disk == "damaged":
+        path = directory / DATABASE_FILE
+        path.write_bytes(path.read_bytes().replace(b"second", b"secoNd"))
+    else:
+        shutil.rmtree(directory)
+    if disk == "old":
+        old_directory.rename(directory)
+
+    group.start_replicas(restored, lagging)
+    await assert_all_recovering(group)
+    group.start_replicas(leader)
+    await group.wait_for_convergence(2)
+    assert {service.get_status().epoch_hash for service in group.services.values()} == {entry.epoch_hash}
+    assert (directory / (DATABASE_FILE + DAMAGED_SUFFIX)).exists() == (disk == "damaged")
+
+
+async def test_empty_disks_never_initialize_without_first_start(group: ReplicaGroup) -> None:
+    await group.stop_replicas(0, 1, 2)
+    for index in range(3):
+        shutil.rmtree(group.get_data_directory(index))
+    group.start_replicas(0, 1, 2)
+    await assert_all_recovering(group)
+
+
+async def test_epoch_numbers_are_skipped_after_a_majority_of_disks_is_lost(group: ReplicaGroup) -> None:
+    leader, follower, survivor = await get_leader_and_followers(group)
+    await group.stop_replicas(survivor)
+    lost_entry = await group.save_payload(b"lost")
+    await group.stop_replicas(leader, follower)
+    for index in (leader, follower):
+        shutil.rmtree(group.get_data_directory(index))
+    group.start_replicas(0, 1, 2)
+    entry = await group.save_payload(b"next")
+    await group.wait_for_convergence(entry.epoch)
+    for index, service in group.services.items():
+        assert service.get_epoch(lost_entry.epoch) is None
+        assert group.applications[index].payloads == [b"first", b"next"]
+
+
+async def test_first_start_is_refused_on_an_existing_log(group: ReplicaGroup) -> None:
+    await group.stop_replicas(0)
+    group.start_replicas(0, is_first_start=True)
+    with pytest.raises(InputError, match="without --first-start"):
+        await group.tasks.pop(0)
+
+
+async def test_empty_replica_gets_a_large_snapshot_and_the_hashes_before_it(group: ReplicaGroup) -> None:
+    entries = [await group.save_payload(os.urandom(5_000_000)) for _ in range(4)]
+    await wait_until(lambda: is_compacted(group))
+    _, follower, _ = await get_leader_and_followers(group)
+    await group.stop_replicas(follower)
+    shutil.rmtree(group.get_data_directory(follower))
+    group.start_replicas(follower)
+    await group.wait_for_convergence(5)
+    assert group.applications[follower].snapshot_load_count >= 1
+    assert group.applications[follower].payloads[1:] == [entry.payload for entry in entries]
+    for entry in entries:
+        assert group.services[follower].get_epoch(entry.epoch).epoch_hash == entry.epoch_hash
+
+
+def is_compacted(group: ReplicaGroup) -> bool:
+    return all(len(service.get_saved_log().snapshot.data) > 10_000_000 for service in group.services.values())
+
+
+async def test_full_disks_save_nothing_and_recover_when_space_returns(group: ReplicaGroup) -> None:
+    leader = await group.wait_for_leader()
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (2_000_000, limits[1]))
+    try:
+        assert await group.services[leader].propose(2, bytes(3_000_000)) is None
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    entry = await group.save_payload(b"next")
+    await group.wait_for_convergence(entry.epoch)
+    assert len({tuple(application.payloads) for application in group.applications.values()}) == 1
+    assert group.applications[0].payloads[0] == b"first"
