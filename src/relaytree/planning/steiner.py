@@ -4,7 +4,6 @@
 `steiner_graph` defines graphs and trees.
 """
 
-import heapq
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -16,16 +15,15 @@ from numpy.typing import NDArray
 
 from relaytree.planning.steiner_graph import (
     NO_ARC,
-    SITE_STATE_DTYPE,
     TOLERANCE,
     Floats,
     Graph,
-    SiteStates,
     Tree,
     compute_arrivals_ms,
     index_tree,
 )
-from relaytree.planning.steiner_search import copy_tree, improve_tree
+from relaytree.planning.steiner_heap import HEAP_DTYPE, NOT_QUEUED, pop_item, push_item
+from relaytree.planning.steiner_search import Workspace, copy_tree, create_workspace, improve_tree
 
 _MAX_THREAD_COUNT = 8
 _MIN_CHANNELS_PER_THREAD = 32
@@ -50,23 +48,23 @@ def _grow_tree(
     """
     arcs, offsets, outgoing_arcs = graph.arcs, graph.outgoing_offsets, graph.outgoing_arcs
     last_arcs, distances, is_in_tree = tree.copy(), np.full(len(tree), np.inf), np.zeros(len(tree), np.bool_)
-    heap, path, missing_count = [(0.0, 0)][:0], [0], 0
+    heap: Any = np.empty(len(tree), HEAP_DTYPE)
+    path, heap_size, missing_count = np.empty(len(tree), np.int64), 0, 0
     for site in range(len(tree)):
+        heap[site].position = NOT_QUEUED
         missing_count += is_missing[site]
         if arrivals_ms[site] < np.inf:
             distances[site], is_in_tree[site] = delay_weight * arrivals_ms[site], True
-            heapq.heappush(heap, (distances[site], site))
-    while len(heap) > 0:
-        distance, site = heapq.heappop(heap)
-        if distance > distances[site]:
-            continue
+            heap_size = push_item(heap, heap_size, site, distances[site])
+    while heap_size:
+        site, heap_size = pop_item(heap, heap_size)
         if is_missing[site]:
-            path.clear()
+            length = 0
             while not is_in_tree[site]:
-                path.append(site)
+                path[length], length = site, length + 1
                 site = arcs[last_arcs[site]].source
-            while len(path) > 0:
-                site = path.pop()
+            for index in range(length - 1, -1, -1):
+                site = path[index]
                 arc = arcs[last_arcs[site]]
                 # An ancestor may have changed to a cheaper but slower path since this site was reached.
                 arrivals_ms[site] = arrivals_ms[arc.source] + arc.delay_ms
@@ -74,8 +72,8 @@ def _grow_tree(
                     break
                 missing_count -= is_missing[site]
                 tree[site], is_in_tree[site], is_missing[site] = last_arcs[site], True, False
-                distances[site] = delay_weight * arrivals_ms[site]
-                heapq.heappush(heap, (distances[site], site))
+                distances[site] = min(distances[site], delay_weight * arrivals_ms[site])
+                heap_size = push_item(heap, heap_size, site, distances[site])
             if missing_count == 0:
                 break
             continue
@@ -83,13 +81,13 @@ def _grow_tree(
             arc = arcs[outgoing_arcs[offset]]
             target = arc.target
             # A disabled arc has an infinite or NaN length, so it fails the comparison.
-            new_distance = distance + cost_factors[target] * arc.cost + delay_weight * arc.delay_ms
+            new_distance = distances[site] + cost_factors[target] * arc.cost + delay_weight * arc.delay_ms
             if new_distance < distances[target] and not is_in_tree[target]:
                 arrival_ms = arrivals_ms[site] + arc.delay_ms
                 if arrival_ms <= deadlines_ms[target] + TOLERANCE:
                     distances[target], arrivals_ms[target] = new_distance, arrival_ms
                     last_arcs[target] = outgoing_arcs[offset]
-                    heapq.heappush(heap, (new_distance, target))
+                    heap_size = push_item(heap, heap_size, target, new_distance)
     return last_arcs
 
 
@@ -124,13 +122,13 @@ def _attach_terminals(
     graph: Graph,
     tree: Tree,
     root: int,
-    states: SiteStates,
-    order: NDArray[np.int32],
+    workspace: Workspace,
     fastest_tree: Tree,
     cost_factors: Floats,
     delay_weight: float,
 ) -> float:
     """Extend `tree` to every terminal, prune it and return its cost."""
+    states, order = workspace.states, workspace.order
     cost: float = index_tree(graph.arcs, tree, root, states, order)
     site_count = len(tree)
     arrivals_ms, deadlines_ms, is_missing = np.empty(site_count), np.empty(site_count), np.empty(site_count, np.bool_)
@@ -173,16 +171,15 @@ def solve_tree(
     site_count = len(tree)
     trial = np.full(site_count, NO_ARC, np.int32)
     fastest_tree, fastest_arrivals_ms = _find_fastest_paths(graph, trial, root)
-    states: SiteStates = np.zeros(site_count, SITE_STATE_DTYPE)
-    order, has_warm_start = np.empty(site_count, np.int32), False
-    for site, state in enumerate(states):
+    workspace, has_warm_start = create_workspace(site_count), False
+    for site, state in enumerate(workspace.states):
         deadline_ms = delay_bound_ms - graph.terminal_delays_ms[site]
         state.fastest_ms, state.label_latest_ms = fastest_arrivals_ms[site], fastest_arrivals_ms[site] - TOLERANCE
         state.is_terminal = is_terminal[site] and state.fastest_ms <= deadline_ms and state.fastest_ms < np.inf
         state.deadline_ms = deadline_ms if state.is_terminal else max(delay_bound_ms, 0.0)
         has_warm_start |= tree[site] != NO_ARC
     cost_factors = np.ones(site_count)
-    cost: float = _attach_terminals(graph, tree, root, states, order, fastest_tree, cost_factors, 0.0)
+    cost: float = _attach_terminals(graph, tree, root, workspace, fastest_tree, cost_factors, 0.0)
     cost_limit = cost * (1 - minimum_gain) if has_warm_start else cost
     np.random.seed(root)
     for start in range(start_count):
@@ -195,8 +192,8 @@ def solve_tree(
                 for site in range(site_count):
                     cost_factors[site] = 1 + amplitude * np.random.random()
                 delay_weight = np.random.random() ** 2 * cost / max(delay_bound_ms, TOLERANCE) / 2
-            _attach_terminals(graph, trial, root, states, order, fastest_tree, cost_factors, delay_weight)
-        trial_cost = improve_tree(graph, trial, root, states, order)
+            _attach_terminals(graph, trial, root, workspace, fastest_tree, cost_factors, delay_weight)
+        trial_cost = improve_tree(graph, trial, root, workspace)
         if trial_cost < cost_limit - TOLERANCE:
             copy_tree(trial, tree)
             cost = cost_limit = trial_cost

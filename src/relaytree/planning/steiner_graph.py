@@ -9,6 +9,8 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
+from relaytree.planning.steiner_heap import compile_without_allocation
+
 NO_ARC = -1
 NO_SITE = -1
 # Costs and delays that differ by less than this are equal.
@@ -84,7 +86,7 @@ def create_graph(
     return Graph(arcs, *group_arcs("source"), *group_arcs("target"), terminal_delays)
 
 
-@njit(cache=True, nogil=True)
+@compile_without_allocation
 def _traverse_tree(arcs: NDArray[Any], tree: Tree, root: int, states: SiteStates, order: NDArray[np.int32]) -> int:
     """Write the preorder and arrival times, remove late and disconnected sites, and return the number of sites."""
     for state in states:
@@ -116,7 +118,7 @@ def _traverse_tree(arcs: NDArray[Any], tree: Tree, root: int, states: SiteStates
     return count
 
 
-@njit(cache=True, nogil=True)
+@compile_without_allocation
 def index_tree(arcs: NDArray[Any], tree: Tree, root: int, states: SiteStates, order: NDArray[np.int32]) -> float:
     """Prune `tree` to the terminals that it reaches in time, index it, and return its cost.
 

@@ -4,97 +4,127 @@ A *key site* is the root, a terminal or a site with several children. A *key pat
 its interior. Every move keeps every deadline.
 """
 
-import heapq
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from relaytree.planning.steiner_graph import NO_ARC, NO_SITE, TOLERANCE, Graph, SiteStates, Tree, index_tree
+from relaytree.planning.steiner_graph import NO_ARC, SITE_STATE_DTYPE, TOLERANCE, Graph, SiteStates, Tree, index_tree
+from relaytree.planning.steiner_heap import (
+    HEAP_DTYPE,
+    NOT_QUEUED,
+    Heap,
+    compile_without_allocation,
+    pop_item,
+    push_item,
+)
 
 # Values of the `component` field.
 _FREE, _ATTACHED, _DETACHED = range(3)
-# The number of Pareto-optimal paths can be exponential, so a search ends after this many labels per site.
-_MAX_LABELS_PER_SITE = 64
+# The number of Pareto-optimal paths can be exponential, so a search creates a bounded number of labels.
+_BASE_LABEL_COUNT, _LABELS_PER_SITE = 4096, 16
 _MAX_INSERTION_PARENTS = 3
+_NO_LABEL = -1
+# A path from `site` into a detached subtree. It begins with `arc` and continues with the label `next`.
+_LABEL_DTYPE = np.dtype([("cost", "f8"), ("latest_ms", "f8"), ("site", "i8"), ("arc", "i8"), ("next", "i8")])
 
-# A path into a detached subtree: its cost, the negated latest arrival at its first site, that site, its first arc and
-# the index of the label that continues it.
-Label = tuple[float, float, int, int, int]
+
+class Workspace(NamedTuple):
+    states: SiteStates
+    order: NDArray[np.int32]  # The sites of the indexed tree in preorder.
+    trial: Tree  # The tree that a move modifies.
+    tops: NDArray[np.int64]  # The roots of the detached subtrees.
+    labels: Any  # _LABEL_DTYPE
+    heap: Heap
 
 
 @njit(cache=True, nogil=True)
-def _create_root_labels(
-    arcs: NDArray[Any], tree: Tree, states: SiteStates, order: NDArray[np.int32], top: int, labels: list[Label]
-) -> None:
-    """Append a label for each site that can become the root of the subtree at `top` by reversing the arcs above it."""
-    state = states[top]
+def create_workspace(site_count: int) -> Workspace:
+    label_count = _BASE_LABEL_COUNT + _LABELS_PER_SITE * site_count
+    return Workspace(
+        np.zeros(site_count, SITE_STATE_DTYPE),
+        np.empty(site_count, np.int32),
+        np.empty(site_count, np.int32),
+        np.empty(site_count, np.int64),
+        np.empty(label_count, _LABEL_DTYPE),
+        np.empty(label_count, HEAP_DTYPE),
+    )
+
+
+@njit(inline="always")
+def _set_label(label: Any, cost: float, latest_ms: float, site: int, arc: int, next_label: int) -> None:
+    label.cost, label.latest_ms, label.site, label.arc, label.next = cost, latest_ms, site, arc, next_label
+
+
+@compile_without_allocation
+def _create_root_labels(arcs: NDArray[Any], workspace: Workspace, top: int) -> int:
+    """Label each site that can become the root of the subtree at `top` by reversing the arcs above it."""
+    states, state, label_count = workspace.states, workspace.states[top], 0
     state.reversal_cost, state.reversal_latest_ms = 0.0, np.inf
-    labels.append((0.0, -state.latest_ms, top, NO_ARC, -1))
-    position, end_position = state.position + 1, state.position + state.size
+    position, end_position = state.position, state.position + state.size
     while position < end_position:
-        site = int(order[position])
-        state, arc = states[site], arcs[tree[site]]
-        if arc.reverse == NO_ARC:
-            position += state.size
-            continue
-        parent, reverse_arc = states[arc.source], arcs[arc.reverse]
-        is_most_urgent = state.latest_ms - arc.delay_ms <= parent.latest_ms
-        parent_latest_ms = parent.second_latest_ms if is_most_urgent else parent.latest_ms
-        state.reversal_latest_ms = min(parent_latest_ms, parent.reversal_latest_ms) - reverse_arc.delay_ms
-        state.reversal_cost = parent.reversal_cost + reverse_arc.cost - arc.cost
-        labels.append((state.reversal_cost, -min(state.latest_ms, state.reversal_latest_ms), site, NO_ARC, -1))
-        position += 1
+        site = workspace.order[position]
+        state, arc = states[site], arcs[workspace.trial[site]]
+        if site != top:
+            if arc.reverse == NO_ARC:
+                position += state.size
+                continue
+            parent, reverse_arc = states[arc.source], arcs[arc.reverse]
+            is_most_urgent = state.latest_ms - arc.delay_ms <= parent.latest_ms
+            parent_latest_ms = parent.second_latest_ms if is_most_urgent else parent.latest_ms
+            state.reversal_latest_ms = min(parent_latest_ms, parent.reversal_latest_ms) - reverse_arc.delay_ms
+            state.reversal_cost = parent.reversal_cost + reverse_arc.cost - arc.cost
+        latest_ms = min(state.latest_ms, state.reversal_latest_ms)
+        _set_label(workspace.labels[label_count], state.reversal_cost, latest_ms, site, NO_ARC, _NO_LABEL)
+        position, label_count = position + 1, label_count + 1
+    return label_count
 
 
-@njit(cache=True, nogil=True)
-def _find_connection(graph: Graph, states: SiteStates, labels: list[Label], cost_limit: float) -> float:
-    """Search backward from `labels` for the cheapest path from an attached site that keeps the deadlines.
+@compile_without_allocation
+def _find_connection(graph: Graph, workspace: Workspace, top: int, cost_limit: float) -> float:
+    """Search backward from the subtree at `top` for the cheapest path from an attached site that keeps the deadlines.
 
-    If one costs less than `cost_limit`, append its label and return its cost; otherwise return infinity.
+    If one costs less than `cost_limit`, store it in the last label and return its cost; otherwise return infinity.
     """
-    arcs, offsets, incoming_arcs = graph.arcs, graph.incoming_offsets, graph.incoming_arcs
-    heap = labels[:0]
-    best_label = (cost_limit - TOLERANCE, 0.0, NO_SITE, NO_ARC, -1)
-    index, max_label_count = 0, _MAX_LABELS_PER_SITE * len(states)
-    while index < len(labels) or (len(heap) > 0 and heap[0][0] < best_label[0] and index < max_label_count):
-        if index == len(labels):
-            label = heapq.heappop(heap)
-            if -label[1] <= states[label[2]].label_latest_ms:
+    arcs, states, labels, heap = graph.arcs, workspace.states, workspace.labels, workspace.heap
+    label_count = root_label_count = _create_root_labels(arcs, workspace, top)
+    best, heap_size, next_root_label = labels[-1], 0, 0
+    best.cost, best.arc = cost_limit - TOLERANCE, NO_ARC
+    while next_root_label < root_label_count or (heap_size and heap[0].key < best.cost):
+        if next_root_label < root_label_count:
+            index, next_root_label = next_root_label, next_root_label + 1
+        else:
+            index, heap_size = pop_item(heap, heap_size)
+            if labels[index].latest_ms <= states[labels[index].site].label_latest_ms:
                 continue
-            states[label[2]].label_latest_ms = -label[1]
-            labels.append(label)
-        cost, negated_latest_ms, site, _, _ = labels[index]
-        for offset in range(offsets[site], offsets[site + 1]):
-            arc_index: Any = np.int64(incoming_arcs[offset])
+            states[labels[index].site].label_latest_ms = labels[index].latest_ms
+        label = labels[index]
+        for arc_index in graph.incoming_arcs[
+            graph.incoming_offsets[label.site] : graph.incoming_offsets[label.site + 1]
+        ]:
             arc = arcs[arc_index]
-            if arc.cost == np.inf:
-                continue
-            if cost + arc.cost >= best_label[0]:
-                break
-            source, latest_ms = states[arc.source], -negated_latest_ms - arc.delay_ms
-            label = (cost + arc.cost, -latest_ms, arc.source, arc_index, index)
-            if source.component == _ATTACHED:
+            source, cost, latest_ms = states[arc.source], label.cost + arc.cost, label.latest_ms - arc.delay_ms
+            if cost >= best.cost:
+                if arc.cost < np.inf:
+                    break
+            elif source.component == _ATTACHED:
                 if source.trial_arrival_ms <= latest_ms + TOLERANCE:
-                    best_label = label
-            elif source.component == _FREE and latest_ms > source.label_latest_ms:
-                heapq.heappush(heap, label)
-        index += 1
-    for label in labels:
-        states[label[2]].label_latest_ms = states[label[2]].fastest_ms - TOLERANCE
-    if best_label[2] == NO_SITE:
-        return np.inf
-    labels.append(best_label)
-    return best_label[0]
+                    _set_label(best, cost, latest_ms, arc.source, arc_index, index)
+            elif source.component == _FREE and latest_ms > source.label_latest_ms and label_count < len(labels) - 1:
+                _set_label(labels[label_count], cost, latest_ms, arc.source, arc_index, index)
+                heap[label_count].position = NOT_QUEUED
+                heap_size, label_count = push_item(heap, heap_size, label_count, cost), label_count + 1
+    for label in labels[root_label_count:label_count]:
+        states[label.site].label_latest_ms = states[label.site].fastest_ms - TOLERANCE
+    return np.inf if best.arc == NO_ARC else float(best.cost)
 
 
-@njit(cache=True, nogil=True)
-def _apply_connection(
-    arcs: NDArray[Any], trial: Tree, states: SiteStates, order: NDArray[np.int32], top: int, labels: list[Label]
-) -> None:
+@compile_without_allocation
+def _apply_connection(arcs: NDArray[Any], workspace: Workspace, top: int) -> None:
     """Attach the subtree at `top` by the path of the last label."""
-    _, _, site, arc, index = labels[-1]
+    states, trial, label = workspace.states, workspace.trial, workspace.labels[-1]
+    arc, label = label.arc, workspace.labels[label.next]
     while True:
         site = arcs[arc].target
         previous_arc, trial[site] = trial[site], arc
@@ -102,57 +132,57 @@ def _apply_connection(
         states[site].trial_arrival_ms = states[arcs[arc].source].trial_arrival_ms + arcs[arc].delay_ms
         if site == top:
             break
-        if labels[index][3] == NO_ARC:
+        if label.arc == NO_ARC:
             arc = arcs[previous_arc].reverse
         else:
-            _, _, _, arc, index = labels[index]
-    for site in order[states[top].position : states[top].position + states[top].size]:
+            arc, label = label.arc, workspace.labels[label.next]
+    for site in workspace.order[states[top].position : states[top].position + states[top].size]:
         if states[site].component == _DETACHED:
             arc = trial[site]
             states[site].component = _ATTACHED
             states[site].trial_arrival_ms = states[arcs[arc].source].trial_arrival_ms + arcs[arc].delay_ms
 
 
-@njit(cache=True, nogil=True)
-def _reconnect_subtrees(
-    graph: Graph, trial: Tree, states: SiteStates, order: NDArray[np.int32], site: int, is_site_removed: bool
-) -> bool:
+@compile_without_allocation
+def _reconnect_subtrees(graph: Graph, workspace: Workspace, site: int, is_site_removed: bool) -> bool:
     """Remove the key path above `site`, and optionally `site` with the key paths below it; then connect the subtrees
-    again, the cheapest first. Return whether `trial` became cheaper; otherwise its content is undefined.
+    again, the cheapest first. Return whether `workspace.trial` became cheaper; otherwise its content is undefined.
     """
+    states, order, tops = workspace.states, workspace.order, workspace.tops
     for state in states:
         state.component = _ATTACHED if state.position >= 0 else _FREE
         state.trial_arrival_ms = state.arrival_ms
     position, end_position = states[states[site].path_top].position, states[site].position + states[site].size
-    tops, cost_limit = [site][:0], 0.0
+    top_count, cost_limit = 0, 0.0
     while position < end_position:
-        member = int(order[position])
-        state = states[member]
-        cost_limit += graph.arcs[trial[member]].cost
-        if (state.is_terminal or state.child_count > 1) and not (is_site_removed and member == site):
-            tops.append(member)
+        state = states[order[position]]
+        cost_limit += graph.arcs[workspace.trial[order[position]]].cost
+        if (state.is_terminal or state.child_count > 1) and not (is_site_removed and order[position] == site):
+            tops[top_count], top_count = order[position], top_count + 1
             for descendant in order[position : position + state.size]:
                 states[descendant].component = _DETACHED
             position += state.size
         else:
             state.component = _FREE
             position += 1
-    while len(tops) > 0:
-        best_index, best_cost, best_labels = -1, cost_limit, [(0.0, 0.0, 0, 0, 0)]
-        for index, top in enumerate(tops):
-            labels = best_labels[:0]
-            _create_root_labels(graph.arcs, trial, states, order, top, labels)
-            cost = _find_connection(graph, states, labels, best_cost)
+    for last_index in range(top_count - 1, -1, -1):
+        best_index, best_cost = -1, cost_limit
+        for index in range(last_index + 1):
+            cost = _find_connection(graph, workspace, tops[index], best_cost)
             if cost < best_cost:
-                best_index, best_cost, best_labels = index, cost, labels
+                best_index, best_cost = index, cost
         if best_index < 0:
             return False
-        _apply_connection(graph.arcs, trial, states, order, tops.pop(best_index), best_labels)
-        cost_limit -= best_cost
+        if best_index != last_index:  # Later searches have overwritten its labels.
+            best_cost = _find_connection(graph, workspace, tops[best_index], cost_limit)
+            if best_cost == np.inf:
+                return False
+        _apply_connection(graph.arcs, workspace, tops[best_index])
+        tops[best_index], cost_limit = tops[last_index], cost_limit - best_cost
     return True
 
 
-@njit(cache=True, nogil=True)
+@compile_without_allocation
 def _insert_site(graph: Graph, tree: Tree, trial: Tree, states: SiteStates, site: int) -> bool:
     """Make `site` the parent of each site whose key path costs more than its arc. Return whether that may gain."""
     arcs, attempt_count = graph.arcs, 0
@@ -185,18 +215,19 @@ def _insert_site(graph: Graph, tree: Tree, trial: Tree, states: SiteStates, site
     return False
 
 
-@njit(cache=True, nogil=True)
+@compile_without_allocation
 def copy_tree(source: Tree, target: Tree) -> None:
     """Equivalent to `target[:] = source`, which takes numba seconds to compile."""
     for site in range(len(source)):
         target[site] = source[site]
 
 
-@njit(cache=True, nogil=True)
-def improve_tree(graph: Graph, tree: Tree, root: int, states: SiteStates, order: NDArray[np.int32]) -> float:
+@compile_without_allocation
+def improve_tree(graph: Graph, tree: Tree, root: int, workspace: Workspace) -> float:
     """Apply improving moves to the feasible `tree` until none is left, and return its cost."""
+    states, order, trial = workspace.states, workspace.order, workspace.trial
     cost: float = index_tree(graph.arcs, tree, root, states, order)
-    trial = tree.copy()
+    copy_tree(tree, trial)
     site, unchanged_count = root, 0
     while unchanged_count < len(tree):
         site = (site + 1) % len(tree)
@@ -206,7 +237,7 @@ def improve_tree(graph: Graph, tree: Tree, root: int, states: SiteStates, order:
             has_gain = _insert_site(graph, tree, trial, states, site)
         elif site != root and (state.is_terminal or state.child_count > 1):
             for move in range(1 if state.is_terminal else 2):
-                has_gain = _reconnect_subtrees(graph, trial, states, order, site, move == 1)
+                has_gain = _reconnect_subtrees(graph, workspace, site, move == 1)
                 if has_gain:
                     break
                 copy_tree(tree, trial)
