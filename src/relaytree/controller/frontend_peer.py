@@ -19,7 +19,8 @@ from relaytree.model.control_messages import (
 from relaytree.runtime.messages import MessageConnection
 
 CHUNK_SIZE_BYTES = 256 << 10
-START_RETRY_DELAY_S = 0.05
+# While many nodes start, this many seconds of one frontend's requests share an epoch.
+START_GRANT_INTERVAL_S = 0.15
 
 
 class FrontendPeer:
@@ -106,9 +107,8 @@ class FrontendPeer:
             self._may_grant_start.clear()
             while self._planning.is_leader and (request := self._start_request) is not None:
                 epoch = await self._planning.request_epoch(request.origin_incarnations)
-                if epoch is None:
-                    await asyncio.sleep(START_RETRY_DELAY_S)
-                    continue
-                self.connection.send(StartGrant(request.request_id, epoch))
-                if self._start_request is request:
-                    self._start_request = None
+                if epoch is not None:
+                    self.connection.send(StartGrant(request.request_id, epoch))
+                    if self._start_request is request:
+                        self._start_request = None
+                await asyncio.sleep(START_GRANT_INTERVAL_S)

@@ -17,13 +17,13 @@ class SimulatedNode:
         self.suspected_sources: list[int] = []
         self.request_report: Callable[[], None] = lambda: None
         self._is_reachable = is_reachable
-        self._viewer_counts: dict[int, int] = {}
+        self.viewer_counts: dict[int, int] = {}
         self._changed_viewer_counts: dict[int, int] = {}
 
     def set_viewer_count(self, channel: int, viewer_count: int) -> None:
-        self._viewer_counts[channel] = self._changed_viewer_counts[channel] = viewer_count
+        self.viewer_counts[channel] = self._changed_viewer_counts[channel] = viewer_count
         if not viewer_count:
-            del self._viewer_counts[channel]
+            del self.viewer_counts[channel]
 
     def apply_update(self, update: NodeUpdate) -> None:
         assert self.plan.can_apply(update), f"epoch {update.epoch} does not apply to epoch {self.plan.epoch}"
@@ -32,7 +32,7 @@ class SimulatedNode:
 
     def create_report(self, is_snapshot: bool) -> NodeReport:
         assert self.plan.epoch is not None
-        viewer_counts = dict(self._viewer_counts) if is_snapshot else self._changed_viewer_counts
+        viewer_counts = dict(self.viewer_counts) if is_snapshot else self._changed_viewer_counts
         self._changed_viewer_counts = {}
         return NodeReport(
             self.plan.index,

@@ -1,0 +1,204 @@
+"""Measure the control plane with real planners and frontends, and simulated nodes that speak the real protocol.
+
+    python benchmarks/control_plane.py curlew-10x --frontend-count 6 --node-process-count 8
+
+The nodes play the scenario's demand. After `--duration-s` the leader and one frontend get `--fault` together.
+Delays count from the leader's proposal of an epoch, which precedes its saving.
+"""
+
+import json
+import multiprocessing
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from enum import StrEnum
+from pathlib import Path
+
+import numpy as np
+import psutil
+import typer
+from control_plane_nodes import NodeHost
+from prometheus_client.parser import text_string_to_metric_families
+
+from relaytree.model.scenario import Scenario
+from relaytree.runtime.config import Endpoint, load_tokens
+from relaytree.runtime.identity import create_cluster_directory
+from relaytree.testbed.builtin_scenarios import load_scenario
+
+MIB = 1 << 20
+START_TIMEOUT_S = 600
+
+
+class Fault(StrEnum):
+    KILL = "kill"
+    PAUSE = "pause"
+
+
+class ControlPlane:
+    def __init__(self, directory: Path, scenario: Scenario, frontend_count: int, host: str, stack: ExitStack) -> None:
+        self.directory, self._stack = directory, stack
+        self.planners, self.frontends = (
+            [
+                Endpoint(f"{role}-{index}", f"site-{index}", f"{host}:{port + index}", f"{host}:{port + 100 + index}")
+                for index in range(count)
+            ]
+            for role, count, port in (("planner", 3, 17_000), ("frontend", frontend_count, 17_200))
+        )
+        create_cluster_directory(directory, scenario.topology, self.planners, self.frontends)
+        self._token = load_tokens(directory).admin
+        self.processes: dict[str, psutil.Popen] = {}
+        for planner in self.planners:
+            self._start_process("planner", planner, "--data-directory", str(directory / planner.name), "--first-start")
+        for frontend in self.frontends:
+            self._start_process("frontend", frontend)
+
+    def fetch_text(self, endpoint: Endpoint, path: str) -> str:
+        with urllib.request.urlopen(f"http://{endpoint.http_address}{path}?token={self._token}", timeout=10) as body:
+            return body.read().decode()
+
+    def fetch_metric(self, endpoint: Endpoint, name: str) -> float:
+        families = text_string_to_metric_families(self.fetch_text(endpoint, "/metrics"))
+        return next(family.samples[0].value for family in families if family.name == f"relaytree_{name}")
+
+    def wait_for_leader(self, predicate: Callable[[dict], object]) -> tuple[Endpoint, dict]:
+        deadline_s = time.monotonic() + START_TIMEOUT_S
+        while time.monotonic() < deadline_s:
+            for planner in self.planners:
+                with suppress(ConnectionError, urllib.error.URLError):
+                    status = json.loads(self.fetch_text(planner, "/v1/status"))
+                    if status["role"] == "leader" and predicate(status):
+                        return planner, status
+            time.sleep(0.01)
+        raise TimeoutError(f"no leader had the expected status within {START_TIMEOUT_S} s")
+
+    def _start_process(self, role: str, endpoint: Endpoint, *arguments: str) -> None:
+        command = [sys.executable, "-m", "relaytree", role, endpoint.name, "--config-directory", str(self.directory)]
+        process = self.processes[endpoint.name] = psutil.Popen([*command, *arguments], stdin=subprocess.DEVNULL)
+        self._stack.callback(process.wait)
+        self._stack.callback(subprocess.Popen.kill, process)
+
+
+def start_node_hosts(hosts: list[NodeHost], stack: ExitStack) -> tuple[list, list[psutil.Process]]:
+    connections, processes = [], []
+    for host in hosts:
+        connection, child_connection = multiprocessing.Pipe()
+        process = multiprocessing.get_context("fork").Process(target=host.run, args=(child_connection,))
+        process.start()
+        child_connection.close()
+        stack.callback(process.join)
+        stack.callback(process.kill)
+        connections.append(connection)
+        processes.append(psutil.Process(process.pid))
+    return connections, processes
+
+
+def compute_adoption_times_s(node_adoptions: list[dict[int, float]], epochs: list[int]) -> np.ndarray:
+    """Return [epoch, node]: the first time at which the node held that epoch or a later one."""
+    columns = [
+        np.array([*adoptions.values(), np.inf])[np.searchsorted(list(adoptions), epochs)]
+        for adoptions in node_adoptions
+    ]
+    return np.array(columns).T
+
+
+def measure_steady_state(
+    control_plane: ControlPlane, leader: Endpoint, node_processes: list[psutil.Process], duration_s: float
+) -> dict:
+    leader_process = control_plane.processes[leader.name]
+    groups = {
+        "leader": [leader_process],
+        "worker": leader_process.children(),
+        "frontend": [control_plane.processes[frontend.name] for frontend in control_plane.frontends],
+        "node_process": node_processes,
+    }
+
+    def read_counters() -> np.ndarray:
+        names = ("planner_saved_epoch", "planner_saved_bytes", "planner_reports")
+        cpu_times_s = [np.mean([sum(process.cpu_times()[:2]) for process in group]) for group in groups.values()]
+        return np.array([*(control_plane.fetch_metric(leader, name) for name in names), *cpu_times_s])
+
+    first_counters = read_counters()
+    time.sleep(duration_s)
+    epoch_count, size_bytes, report_count, *cpu_times_s = read_counters() - first_counters
+    return {
+        "epochs_per_s": epoch_count / duration_s,
+        "reports_per_s": report_count / duration_s,
+        "mean_epoch_kib": size_bytes / max(epoch_count, 1) / 1024,
+        "log_growth_kib_per_s": size_bytes / duration_s / 1024,
+        "log_file_mib": sum(path.stat().st_size for path in (control_plane.directory / leader.name).iterdir()) / MIB,
+        **{f"{name}_cores": time_s / duration_s for name, time_s in zip(groups, cpu_times_s, strict=True)},
+        **{f"{name}_mib": max(process.memory_info().rss for process in group) / MIB for name, group in groups.items()},
+    }
+
+
+def measure_failover(control_plane: ControlPlane, leader: Endpoint, fault: Fault) -> tuple[dict, float, int]:
+    """Return the results, the time of the fault and the first epoch of the next leader."""
+    victims = [control_plane.processes[endpoint.name] for endpoint in (leader, control_plane.frontends[0])]
+    fault_time_s = time.time()
+    for process in victims:
+        process.send_signal(signal.SIGKILL if fault == Fault.KILL else signal.SIGSTOP)
+    control_plane.planners.remove(leader)
+
+    def has_new_epoch(status: dict) -> bool:
+        planner = next(planner for planner in control_plane.planners if planner.name == status["leader_name"])
+        record = json.loads(control_plane.fetch_text(planner, f"/v1/epochs/{status['saved_epoch']}"))
+        return record["time_s"] > fault_time_s + 0.01
+
+    _, status = control_plane.wait_for_leader(has_new_epoch)
+    results = {"failover_saved_s": time.time() - fault_time_s}
+    control_plane.wait_for_leader(lambda later_status: later_status["saved_epoch"] > status["saved_epoch"])
+    results["failover_planned_s"] = time.time() - fault_time_s
+    return results, fault_time_s, status["saved_epoch"]
+
+
+def run_benchmark(
+    scenario_name: str,
+    frontend_count: int = 3,
+    node_process_count: int = 4,
+    duration_s: float = 35,
+    blocked_fraction: float = typer.Option(0.01, help="The share of cold joins that ask the planner."),
+    fault: Fault = Fault.PAUSE,
+    host: str = typer.Option("127.77.0.1", help="A loopback address for the planners and frontends."),
+) -> None:
+    scenario = load_scenario(scenario_name)
+    demand, node_count = scenario.get_demand_at(0), len(scenario.topology.nodes)
+    with tempfile.TemporaryDirectory(prefix="control-plane-") as directory, ExitStack() as stack:
+        control_plane = ControlPlane(Path(directory), scenario, frontend_count, host, stack)
+        control_plane.wait_for_leader(lambda status: status["saved_epoch"])
+        start_time_s = time.time()
+        index_ranges = [range(index, node_count, node_process_count) for index in range(node_process_count)]
+        hosts = [NodeHost(Path(directory), scenario, demand, indexes, blocked_fraction) for indexes in index_ranges]
+        connections, node_processes = start_node_hosts(hosts, stack)
+        for connection in connections:
+            connection.recv()
+        results = {"node_count": node_count, "pair_count": len(demand), "start_s": time.time() - start_time_s}
+        control_plane.wait_for_leader(lambda status: status["statistics"]["pair_count"] >= len(demand))
+        time.sleep(3)
+        leader, status = control_plane.wait_for_leader(bool)
+        for connection in connections:
+            connection.send("play")
+        results |= measure_steady_state(control_plane, leader, node_processes, duration_s)
+        last_leader, last_status = control_plane.wait_for_leader(bool)
+        epochs = list(range(status["saved_epoch"] + 1, last_status["saved_epoch"] + 1))
+        records = [json.loads(control_plane.fetch_text(last_leader, f"/v1/epochs/{epoch}")) for epoch in epochs]
+        time.sleep(1)
+        failover_results, fault_time_s, failover_epoch = measure_failover(control_plane, last_leader, fault)
+        time.sleep(6)
+        results["lost_node_count"] = len(control_plane.wait_for_leader(bool)[1]["lost_nodes"])
+        for connection in connections:
+            connection.send("stop")
+        node_adoptions = [adoptions for connection in connections for adoptions in connection.recv()]
+    times_s = compute_adoption_times_s(node_adoptions, [*epochs, failover_epoch])
+    delays_s = np.percentile(times_s, 99, axis=1, method="higher") - [*(row["time_s"] for row in records), fault_time_s]
+    results |= {"p99_delay_median_s": np.median(delays_s[:-1]), "p99_delay_max_s": delays_s[:-1].max()}
+    results |= failover_results | {"failover_adopted_s": delays_s[-1], "leader_changes": int(leader != last_leader)}
+    print(json.dumps({name: round(float(value), 3) for name, value in results.items()}, indent=1))
+
+
+if __name__ == "__main__":
+    typer.run(run_benchmark)

@@ -1,0 +1,95 @@
+"""Simulated nodes for benchmarks/control_plane.py: the real control client and TLS, without a data plane."""
+
+import asyncio
+import gc
+import random
+import time
+from dataclasses import dataclass
+from multiprocessing.connection import Connection
+from pathlib import Path
+
+import numpy as np
+import uvloop
+
+from relaytree.model.node_plan import Directory, NodePlan, NodeUpdate
+from relaytree.model.scenario import Scenario
+from relaytree.node.control import run_control_connection
+from relaytree.runtime.config import ProcessOptions, load_config
+from relaytree.runtime.logs import configure_logging
+from relaytree.testbed.simulated_node import SimulatedNode
+
+DEMAND_INTERVAL_S = 0.1
+
+
+class EpochOnlyPlan(NodePlan):
+    """Keeps only the epoch of each decoded update: 12,000 copies of the directory would not fit in memory."""
+
+    def __init__(self, directory: Directory, index: int) -> None:
+        super().__init__(directory.nodes[index].name)
+        self.index, self._shared_directory = index, directory
+
+    def apply_update(self, update: NodeUpdate) -> None:
+        self.directory, self.epoch, self.epoch_hash = self._shared_directory, update.epoch, update.epoch_hash
+
+
+class BlockingNode(SimulatedNode):
+    """A blocked join stays blocked until the node's next epoch."""
+
+    def apply_update(self, update: NodeUpdate) -> None:
+        super().apply_update(update)
+        self.blocked_channels = []
+
+
+@dataclass(frozen=True)
+class NodeHost:
+    """One process that runs the nodes in `indexes`. It says when they have an epoch, and then awaits two commands."""
+
+    config_directory: Path
+    scenario: Scenario
+    initial_demand: np.ndarray
+    indexes: range
+    blocked_fraction: float
+
+    def run(self, connection: Connection) -> None:
+        configure_logging("nodes")
+        gc.disable()  # One collection would stall thousands of nodes at once, which real nodes never do.
+        uvloop.run(self._run_nodes(connection))
+
+    async def _run_nodes(self, connection: Connection) -> None:
+        topology, config = self.scenario.topology, load_config(self.config_directory)
+        directory = Directory(topology.nodes, topology.channels)
+        nodes = {index: BlockingNode(EpochOnlyPlan(directory, index)) for index in self.indexes}
+        for _, channel, edge, viewer_count in self._select_rows(self.initial_demand).tolist():
+            nodes[edge].set_viewer_count(channel, viewer_count)
+        rows = self._select_rows(self.scenario.demand[np.searchsorted(self.scenario.demand["time_s"], 0, "right") :])
+        tasks = []
+        for node in nodes.values():
+            options = ProcessOptions(self.config_directory, node.plan.name, "", "")
+            tasks.append(asyncio.create_task(run_control_connection(node, config, options)))
+            await asyncio.sleep(0.002)
+        while any(node.plan.epoch is None for node in nodes.values()):
+            await asyncio.sleep(0.1)
+        connection.send("ready")
+        await asyncio.to_thread(connection.recv)
+        tasks.append(asyncio.create_task(self._play_demand(nodes, rows)))
+        await asyncio.to_thread(connection.recv)
+        for task in tasks:
+            if task.done():
+                task.result()
+        connection.send([node.adoption_times_s for node in nodes.values()])
+
+    def _select_rows(self, rows: np.ndarray) -> np.ndarray:
+        return rows[rows["edge"] % self.indexes.step == self.indexes.start]
+
+    async def _play_demand(self, nodes: dict[int, BlockingNode], rows: np.ndarray) -> None:
+        start_time_s, position, times_s = time.monotonic(), 0, rows["time_s"].copy()
+        while position < len(rows):
+            await asyncio.sleep(DEMAND_INTERVAL_S)
+            end = np.searchsorted(times_s, time.monotonic() - start_time_s)
+            for _, channel, edge, viewer_count in rows[position:end].tolist():
+                node = nodes[edge]
+                if channel not in node.viewer_counts and random.random() < self.blocked_fraction:
+                    node.blocked_channels.append(channel)
+                    node.request_report()
+                node.set_viewer_count(channel, viewer_count)
+            position = end
