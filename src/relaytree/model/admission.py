@@ -15,6 +15,15 @@ def add_load(total: Load, load: Load, factor: int = 1) -> Load:
     return total[0] + factor * load[0], total[1] + factor * load[1], total[2] + factor * load[2]
 
 
+def is_admissible(
+    rate_kbps: float, burst_kbit: float, squared_burst: float, queue_delay_ms: float, limit_kbps: float
+) -> bool:
+    """Return whether a link can carry a summed `Load` within `limit_kbps`. It uses only scalars, for numba."""
+    return (
+        compute_required_kbps(rate_kbps, burst_kbit, squared_burst, queue_delay_ms) <= limit_kbps + RATE_TOLERANCE_KBPS
+    )
+
+
 def compute_link_requirement_kbps(link: Link, load: Load) -> int:
     """Return the lowest limit at which `link` admits channels whose summed load is `load`."""
     return math.ceil(compute_required_kbps(*load, link.queue_delay_ms) - RATE_TOLERANCE_KBPS)
@@ -26,7 +35,7 @@ def get_admission_limit_kbps(link: Link, is_cold_join: bool) -> int:
 
 def can_admit_load(link: Link, load: Load, is_cold_join: bool) -> bool:
     """Return whether `link` can carry `load`, which includes the new channel."""
-    return compute_link_requirement_kbps(link, load) <= get_admission_limit_kbps(link, is_cold_join)
+    return is_admissible(*load, link.queue_delay_ms, get_admission_limit_kbps(link, is_cold_join))
 
 
 def is_within_delay_bound(path_delay_ms: float, delay_bound_ms: float) -> bool:

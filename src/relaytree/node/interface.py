@@ -74,6 +74,7 @@ class NodeCounters(msgspec.Struct):
     refused_subscription_count: int = 0
     repair_count: int = 0
     switchover_count: int = 0
+    suspicion_count: int = 0
     link_failure_count: int = 0
 
 

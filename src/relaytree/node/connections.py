@@ -1,0 +1,125 @@
+"""Non-blocking TCP connections, plain and with TLS.
+
+They bypass asyncio's transports because the shaper must know exactly when, and how many, bytes reach the kernel.
+"""
+
+import asyncio
+import select
+import socket
+import ssl
+from collections.abc import Awaitable, Callable, Sequence
+from mmap import mmap
+
+from relaytree.node.shaper import Buffer
+
+TLS_HEADER_SIZE = 5
+TLS_RECORD_SIZE = 16384
+TLS_RECORD_OVERHEAD = 22
+
+
+class PlainConnection:
+    """Implements `shaper.Connection`. An error in a write is not reported, because the next read repeats it."""
+
+    def __init__(self, tcp_socket: socket.socket) -> None:
+        self.socket = tcp_socket
+        self.close_callback: Callable[[], None] = lambda: None
+        self.epoll: select.epoll | None = None  # Set once the handshake is complete.
+        tcp_socket.setblocking(False)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+
+    async def read_exactly(self, size: int) -> bytes:
+        data = b""
+        while len(data) < size:
+            data += await self._read_some(size - len(data))
+        return data
+
+    async def write_all(self, data: bytes) -> None:
+        await asyncio.get_running_loop().sock_sendall(self.socket, data)
+
+    def receive_into(self, buffer: mmap) -> int:
+        """Return the byte count, or 0 at the end of the stream. Raises `BlockingIOError` if nothing has arrived."""
+        return self.socket.recv_into(buffer)
+
+    def send_buffers(self, buffers: Sequence[Buffer]) -> int:
+        try:
+            return self.socket.sendmsg(buffers)
+        except OSError:
+            return 0
+
+    def handle_writable(self) -> None:
+        pass
+
+    def compute_wire_size(self, size: int) -> int:
+        return size
+
+    def set_unsent_limit(self, size: int) -> None:
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, size)
+
+    def close(self) -> None:
+        if self.socket.fileno() >= 0:
+            self.close_callback()
+            self.socket.close()
+
+    async def _read_some(self, max_size: int) -> bytes:
+        data = await asyncio.get_running_loop().sock_recv(self.socket, max_size)
+        if not data:
+            raise ConnectionResetError("the peer closed the connection during the handshake")
+        return data
+
+
+class TlsConnection(PlainConnection):
+    """Encrypts in memory, so that the size of each write is known before it is made."""
+
+    def __init__(self, tcp_socket: socket.socket, context: ssl.SSLContext, is_server: bool) -> None:
+        super().__init__(tcp_socket)
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self.tls = context.wrap_bio(self._incoming, self._outgoing, server_side=is_server)
+        self._unsent = memoryview(b"")
+
+    async def run_tls_handshake(self, write: Callable[[bytes], Awaitable[None]]) -> None:
+        """Complete the TLS handshake. It reads record by record, so that later data stays in the socket."""
+        while True:
+            try:
+                self.tls.do_handshake()
+            except ssl.SSLWantReadError:
+                await write(self._outgoing.read())
+                header = await self.read_exactly(TLS_HEADER_SIZE)
+                self._incoming.write(header + await self.read_exactly(int.from_bytes(header[-2:])))
+            else:
+                await write(self._outgoing.read())
+                return
+
+    def receive_into(self, buffer: mmap) -> int:
+        # Half of the buffer leaves room for a record that earlier reads began, so no plaintext stays behind.
+        view = memoryview(buffer)
+        size = self.socket.recv_into(view, len(view) // 2)
+        if not size:
+            return 0
+        self._incoming.write(view[:size])
+        size = 0
+        try:
+            while record_size := self.tls.read(TLS_RECORD_SIZE, view[size:]):  # type: ignore[arg-type]
+                size += record_size
+        except ssl.SSLWantReadError:
+            if not size:
+                raise BlockingIOError from None
+        return size
+
+    def send_buffers(self, buffers: Sequence[Buffer]) -> int:
+        if self._unsent:
+            return 0
+        data = b"".join(buffers)
+        self.tls.write(data)
+        self._unsent = memoryview(self._outgoing.read())
+        self._unsent = self._unsent[super().send_buffers([self._unsent]) :]
+        if self._unsent and self.epoll is not None:
+            self.epoll.modify(self.socket, select.EPOLLIN | select.EPOLLOUT)
+        return len(data)
+
+    def handle_writable(self) -> None:
+        self._unsent = self._unsent[super().send_buffers([self._unsent]) :]
+        if not self._unsent and self.epoll is not None:
+            self.epoll.modify(self.socket, select.EPOLLIN)
+
+    def compute_wire_size(self, size: int) -> int:
+        return size + (size + TLS_RECORD_SIZE - 1) // TLS_RECORD_SIZE * TLS_RECORD_OVERHEAD

@@ -1,0 +1,268 @@
+"""The forwarding core of a node. It performs no I/O, and reads the time only from the clock that it is given.
+
+state       the data structures
+links       connections, heartbeats and failure detection
+upstream    subscriptions to parents; `parent_selection` has the order in which they are asked
+downstream  subscriptions of children: admission and grants
+frames      the hot path
+origin      sequence numbers, keepalives and policing
+
+A driver passes received bytes to `links`, and then calls `process_events`, which sends what they caused.
+"""
+
+import math
+import random
+from collections import deque
+from collections.abc import Callable, Mapping
+
+from relaytree.model.node_plan import NodePlan, NodeUpdate
+from relaytree.model.refusal import Refusal
+from relaytree.model.reports import NodeReport
+from relaytree.model.sizing import Envelope
+from relaytree.node import reporting
+from relaytree.node.downstream import DownstreamManager
+from relaytree.node.interface import ChannelListener, NodeStatus
+from relaytree.node.links import CHECK_INTERVAL_S, LinkManager
+from relaytree.node.origin import Origin
+from relaytree.node.shaper import Clock
+from relaytree.node.state import Channel, Environment, NodeState
+from relaytree.node.upstream import UpstreamManager
+from relaytree.node.wire import PathState
+
+# Each check expires the frames of a share of the channels, so that all are visited within this time.
+EXPIRY_INTERVAL_S = 0.25
+# A check that is later than this means that the process was not running.
+STALL_THRESHOLD_S = 0.02
+
+
+class ForwardingCore:
+    """Implements `interface.DataPlane`, except for `probe_peer`."""
+
+    def __init__(self, name: str, clock: Clock, environment: Environment, generator: random.Random) -> None:
+        self.state = node = NodeState(name, clock, environment, generator)
+        self._origin = Origin(node)
+        self._upstreams = UpstreamManager(node)
+        self._downstreams = DownstreamManager(node, self._origin)
+        self.links = LinkManager(node, self._upstreams, self._downstreams)
+        self._check_time_s = math.inf
+        self._running_time_s = math.inf  # The node has stalled if it finds the clock far past this time.
+        self._expiry_order: deque[Channel] = deque()
+        self._changed_viewer_counts: dict[int, int] = {}
+        self._requested_envelopes: dict[int, Envelope] = {}
+
+    # The driver's methods.
+
+    def observe_time(self) -> float:
+        """Return the time. Call this before passing on received bytes, which are stale after a long pause."""
+        now_s = self.state.clock()
+        if now_s > self._running_time_s + STALL_THRESHOLD_S:
+            self.links.handle_own_stall(now_s - self._running_time_s)
+            self._running_time_s = now_s
+        return now_s
+
+    def process_events(self) -> float:
+        """Act on everything since the last call, and write to the connections. Return the time of the next call."""
+        node, now_s = self.state, self.observe_time()
+        if now_s >= self._check_time_s:
+            self._run_checks(now_s)
+        if self.links.reconnect_times_s:
+            self.links.reconnect_due_links(now_s)
+        while node.changed_channels:
+            channels, node.changed_channels = node.changed_channels, {}
+            for channel in channels:
+                if node.channels.get(channel.index) is channel:
+                    self._update_channel(channel, now_s)
+        flush_delay_s = self.links.flush_links(node.clock())
+        if self._check_time_s == math.inf and (node.channels or node.active_outgoing_links):
+            self._check_time_s = self._running_time_s = now_s + CHECK_INTERVAL_S
+        return min(now_s + flush_delay_s, self._check_time_s, *self.links.reconnect_times_s.values())
+
+    def start_draining(self) -> None:
+        self.state.is_draining = True
+        self.state.report_callback()
+
+    def count_child_subscriptions(self) -> int:
+        return sum(len(link.downstreams) for link in self.state.outgoing_links.values())
+
+    # DataPlane.
+
+    @property
+    def plan(self) -> NodePlan:
+        return self.state.plan
+
+    @property
+    def incarnation(self) -> int:
+        return self.state.incarnation
+
+    def is_ready(self) -> bool:
+        plan = self.plan
+        return plan.epoch is not None and (
+            plan.directory.nodes[plan.index].role != "origin" or self._origin.is_started()
+        )
+
+    def get_status(self) -> NodeStatus:
+        return reporting.create_status(self.state)
+
+    def watch_channel(self, channel: int, listener: ChannelListener) -> None:
+        state = self.state.get_or_create_channel(channel)
+        if state.is_origin:
+            self._origin.start_channel(state)
+        state.watcher, state.listener, state.notified_refusal = listener, None, None
+        self._schedule_update(state)
+
+    def unwatch_channel(self, channel: int) -> None:
+        state = self.state.channels.get(channel)
+        if state is not None:
+            self.set_viewer_count(channel, 0)
+            state.watcher = state.listener = state.watcher_after_sequence = None
+            self._schedule_update(state)
+
+    def set_viewer_count(self, channel: int, viewer_count: int) -> None:
+        state = self.state.channels[channel]
+        if viewer_count != state.viewer_count:
+            state.viewer_count = self._changed_viewer_counts[channel] = viewer_count
+
+    def get_buffered_frames(self, channel: int) -> Mapping[int, bytes]:
+        return self.state.channels[channel].buffer.frames
+
+    def get_keyframe_sequence(self, channel: int) -> int | None:
+        state = self.state.channels[channel]
+        sequence = state.buffer.keyframe_sequence or 0
+        return sequence if sequence > max(state.ended_sequence, state.buffer.expired_sequence) else None
+
+    def request_replay(self, channel: int, after_sequence: int) -> None:
+        state = self.state.channels[channel]
+        after_sequence = min(max(after_sequence, 1), 2**63 - 1)
+        state.buffer.require_frames_after(after_sequence)
+        state.watcher_after_sequence = min(after_sequence, state.watcher_after_sequence or after_sequence)
+        self._schedule_update(state)
+
+    def set_publisher_state(self, channel: int, has_publisher: bool) -> None:
+        self._origin.set_publisher_state(channel, has_publisher)
+        self.state.environment.schedule_processing()
+
+    def publish_frame(
+        self, channel: int, payload: bytes | memoryview, flags: int, origin_time_us: int
+    ) -> int | Refusal:
+        self.state.environment.schedule_processing()
+        return self._origin.publish_frame(channel, payload, flags, origin_time_us)
+
+    def request_envelope(self, channel: int, envelope: Envelope | None) -> None:
+        if envelope is None:
+            self._requested_envelopes.pop(channel, None)
+        elif envelope != self._requested_envelopes.get(channel):
+            self._requested_envelopes[channel] = envelope
+            self.state.report_callback()
+
+    def apply_update(self, update: NodeUpdate) -> None:
+        node, plan = self.state, self.plan
+        plan.apply_update(update)
+        node.environment.record_event("epoch_adopted", epoch=update.epoch, epoch_hash=update.epoch_hash)
+        have_envelopes_changed = bool(update.envelopes) or update.directory is not None or update.base_epoch is None
+        for channel in list(node.channels.values()):
+            self._apply_route(channel)
+        self.links.handle_epoch(have_envelopes_changed)
+        if have_envelopes_changed:
+            self._origin.handle_epoch()
+        if update.links:
+            node.report_callback()
+        node.environment.schedule_processing()
+
+    def create_report(self, is_snapshot: bool) -> NodeReport:
+        report = reporting.create_report(self.state, is_snapshot)
+        if not is_snapshot:
+            report.viewer_counts = self._changed_viewer_counts
+        self._changed_viewer_counts = {}
+        report.requested_envelopes = dict(self._requested_envelopes)
+        report.slow_sources_ms = self.links.get_slow_sources_ms()
+        report.child_subscription_count = self.count_child_subscriptions()
+        return report
+
+    def set_report_callback(self, callback: Callable[[], None]) -> None:
+        self.state.report_callback = callback
+
+    # Channel updates.
+
+    def _schedule_update(self, channel: Channel) -> None:
+        self.state.mark_changed(channel)
+        self.state.environment.schedule_processing()
+
+    def _apply_route(self, channel: Channel) -> None:
+        definition = self.plan.directory.channels[channel.index]
+        if definition.is_removed:
+            for downstream in list(channel.downstreams.values()):
+                self._downstreams.refuse_downstream(
+                    downstream, Refusal("unreachable", f"{definition.name} was removed")
+                )
+        parents = self.plan.get_parents(channel.index)
+        if parents != channel.parents or channel.is_detoured or not channel.is_healthy:
+            channel.parents = parents
+            self._upstreams.allow_retry(channel)
+
+    def _run_checks(self, now_s: float) -> None:
+        node = self.state
+        is_check_required = self.links.check_links(now_s) or bool(node.channels)
+        self._check_time_s = self._running_time_s = now_s + CHECK_INTERVAL_S if is_check_required else math.inf
+        self._origin.send_due_keepalives(now_s)
+        for channel, deadline_s in node.channel_deadlines_s.items():
+            if deadline_s <= now_s:
+                node.mark_changed(channel)
+        if not self._expiry_order:
+            self._expiry_order.extend(node.channels.values())
+        share = math.ceil(len(node.channels) * CHECK_INTERVAL_S / EXPIRY_INTERVAL_S) or len(self._expiry_order)
+        for _ in range(min(share, len(self._expiry_order))):
+            self._expiry_order.popleft().buffer.expire_frames(now_s)
+
+    def _update_channel(self, channel: Channel, now_s: float) -> None:
+        node = self.state
+        if channel.steady_link is not None:
+            channel.steady_link.steady_channels.pop(channel.index, None)
+            channel.steady_link = None
+        node.channel_deadlines_s.pop(channel, None)
+        if channel.is_origin:
+            self._downstreams.notify_children(channel, PathState.HEALTHY, is_forced=False)
+        elif channel.watcher is None and not channel.downstreams:
+            self._release_channel(channel)
+            return
+        else:
+            path_state = self._upstreams.update_upstreams(channel, now_s)
+            self._downstreams.notify_children(channel, path_state, is_forced=self._catch_up_watermark(channel))
+            if (deadline_s := self._upstreams.get_deadline_s(channel, now_s)) < math.inf:
+                node.channel_deadlines_s[channel] = deadline_s
+        self._downstreams.answer_requests(channel)
+        active = channel.active
+        if active is not None:
+            is_detoured = active.link.source != channel.parents[0]
+            if is_detoured and not channel.is_detoured and channel.candidate is None:
+                node.report_callback()
+            channel.is_detoured = is_detoured
+            if active.is_healthy and not channel.is_frozen and not channel.waiting_downstreams:
+                channel.steady_link, active.link.steady_channels[channel.index] = active.link, channel
+        self._notify_watcher(channel)
+
+    def _release_channel(self, channel: Channel) -> None:
+        for upstream in channel.get_upstreams():
+            self._upstreams.close_upstream(upstream)
+        del self.state.channels[channel.index]
+        channel.buffer.frames.clear()
+
+    def _catch_up_watermark(self, channel: Channel) -> bool:
+        """Return whether the watermark rose to one that arrived in a notice, or while the channel was frozen."""
+        if channel.active is None or channel.is_frozen or channel.active.watermark <= channel.watermark:
+            return False
+        channel.watermark = channel.active.watermark
+        return True
+
+    def _notify_watcher(self, channel: Channel) -> None:
+        if channel.watcher is not None and channel.is_healthy and channel.listener is None:
+            channel.listener = channel.watcher
+            channel.listener.handle_grant(channel.buffer.last_sequence, channel.has_publisher)
+        if channel.listener is not None and (after_sequence := channel.watcher_after_sequence) is not None:
+            channel.watcher_after_sequence = None
+            if after_sequence < channel.buffer.expired_sequence:
+                channel.listener.handle_replay_limit(channel.buffer.expired_sequence + 1)
+        if channel.watcher is not None and channel.is_blocked:
+            refusal = self.plan.refusals.get(channel.index, channel.refusal)
+            if refusal is not None and refusal != channel.notified_refusal:
+                channel.notified_refusal = refusal
+                channel.watcher.handle_refusal(refusal)

@@ -1,0 +1,137 @@
+"""Forwarding of frames, keepalives and replay limits from parents to children and viewers."""
+
+import msgspec
+
+from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
+from relaytree.node.parser import ReceiveBuffer
+from relaytree.node.state import Channel, Downstream, NodeState, Phase, Upstream
+from relaytree.node.wire import FRAME_HEADER_SIZE, FRAME_ROUTING_HEADER, Keepalive, ReplayLimit, replace_watermark
+
+_unpack_header = FRAME_ROUTING_HEADER.unpack_from
+
+
+def forward_steady_frames(channels: dict[int, Channel], data: ReceiveBuffer, offset: int, end: int) -> int:
+    """The hot path: forward complete, new, live frames of `channels`. Return the offset of the first other message.
+
+    A steady channel has one healthy upstream and no waiting request, so no state depends on its frames.
+    """
+    last_offset = end - FRAME_HEADER_SIZE
+    get_channel = channels.get
+    while offset <= last_offset:
+        kind, index, watermark, flags, length, sequence = _unpack_header(data, offset)
+        frame_end = offset + FRAME_HEADER_SIZE + length
+        channel = get_channel(index)
+        if kind or frame_end > end or channel is None or length > MAX_FRAME_SIZE_BYTES:
+            break
+        buffer = channel.buffer
+        if sequence <= buffer.last_sequence or watermark < channel.watermark:
+            break
+        buffer.frames[sequence] = frame = data[offset:frame_end]
+        buffer.last_sequence = sequence
+        channel.watermark = watermark
+        if flags & KEYFRAME_FLAG:
+            buffer.keyframe_sequence = sequence
+        for queue in channel.queues:
+            queue.append(frame)
+        if channel.listener is not None:
+            channel.listener.handle_frame(sequence, frame)
+        offset = frame_end
+    return offset
+
+
+def receive_watermark(upstream: Upstream, watermark: int) -> None:
+    upstream.watermark = max(upstream.watermark, watermark)
+    if not upstream.channel.is_frozen:
+        upstream.channel.watermark = max(upstream.channel.watermark, watermark)
+
+
+def receive_live_frame(node: NodeState, upstream: Upstream, frame: bytes) -> None:
+    channel = upstream.channel
+    _, _, watermark, flags, _, sequence = _unpack_header(frame)
+    receive_watermark(upstream, watermark)
+    if watermark > channel.watermark:
+        frame = replace_watermark(frame, channel.index, channel.watermark)
+    if _store_frame(node, channel, sequence, frame, flags):
+        forward_live_frame(channel, sequence, frame)
+
+
+def receive_background_frame(node: NodeState, channel: Channel, frame: bytes, is_repair: bool) -> None:
+    """Take a frame that arrived as fragments. Its watermark is not the sender's, and is ignored."""
+    _, _, _, flags, _, sequence = _unpack_header(frame)
+    if _store_frame(node, channel, sequence, frame, flags):
+        forward_background_frame(channel, sequence, frame, is_repair)
+
+
+def _store_frame(node: NodeState, channel: Channel, sequence: int, frame: bytes, flags: int) -> bool:
+    if channel.steady_link is None:
+        node.mark_changed(channel)
+    is_new = channel.buffer.add_frame(sequence, frame, bool(flags & KEYFRAME_FLAG))
+    node.counters.duplicate_frame_count += not is_new
+    return is_new
+
+
+def forward_live_frame(channel: Channel, sequence: int, frame: bytes) -> None:
+    for queue in channel.queues:
+        queue.append(frame)
+    if channel.listener is not None:
+        channel.listener.handle_frame(sequence, frame)
+
+
+def forward_background_frame(channel: Channel, sequence: int, frame: bytes, is_repair: bool) -> None:
+    for downstream in channel.get_granted_downstreams():
+        if sequence > (downstream.after_sequence or 0):
+            downstream.link.shaper.add_background_frame(downstream.background, sequence, is_repair)
+    if channel.listener is not None:
+        channel.listener.handle_frame(sequence, frame)
+
+
+def create_keepalive(channel: Channel) -> Keepalive:
+    stream_state = channel.buffer.last_sequence, channel.has_publisher, channel.ended_sequence
+    return Keepalive(channel.index, channel.watermark, channel.keepalive_watermark, *stream_state)
+
+
+def receive_channel_state(upstream: Upstream, state: Keepalive) -> bool:
+    """Adopt the content of a keepalive or a grant, and return whether it is newer than any before."""
+    channel = upstream.channel
+    receive_watermark(upstream, state.watermark)
+    channel.buffer.last_sequence = max(channel.buffer.last_sequence, state.last_sequence)
+    if state.origin_watermark <= channel.keepalive_watermark:
+        return False
+    channel.keepalive_watermark, channel.has_publisher = state.origin_watermark, state.has_publisher
+    channel.ended_sequence = state.ended_sequence
+    return True
+
+
+def receive_keepalive(node: NodeState, upstream: Upstream, keepalive: Keepalive) -> None:
+    channel = upstream.channel
+    if channel.steady_link is None:
+        node.mark_changed(channel)
+    if receive_channel_state(upstream, keepalive):
+        forward_keepalive(node, channel, msgspec.structs.replace(keepalive, watermark=channel.watermark))
+
+
+def forward_keepalive(node: NodeState, channel: Channel, keepalive: Keepalive) -> None:
+    node.send_to_children(channel, keepalive)
+    if channel.listener is not None:
+        channel.listener.handle_keepalive(keepalive.last_sequence, keepalive.has_publisher)
+
+
+def start_replay(node: NodeState, downstream: Downstream, after_sequence: int, last_sequence: int) -> None:
+    """Queue the buffered frames above `after_sequence` through `last_sequence` for a granted child."""
+    buffer = downstream.channel.buffer
+    if after_sequence < buffer.expired_sequence:
+        node.send_to_child(downstream.link, ReplayLimit(downstream.channel.index, buffer.expired_sequence + 1))
+    for sequence in buffer.frames:
+        if after_sequence < sequence <= last_sequence:
+            downstream.link.shaper.add_background_frame(downstream.background, sequence, downstream.is_repair_replay)
+            node.counters.replayed_frame_count += 1
+
+
+def forward_replay_limit(node: NodeState, channel: Channel) -> None:
+    """Tell those who may wait for frames through `expired_sequence` that they will not arrive."""
+    first_sequence = channel.buffer.expired_sequence + 1
+    for downstream in channel.downstreams.values():
+        if downstream.phase is Phase.GRANTED and (downstream.after_sequence or 0) < first_sequence - 1:
+            node.send_to_child(downstream.link, ReplayLimit(channel.index, first_sequence))
+    if channel.listener is not None:
+        channel.listener.handle_replay_limit(first_sequence)

@@ -1,0 +1,119 @@
+"""The origin's side of a channel: sequence numbers, watermarks, keepalives and policing."""
+
+from dataclasses import dataclass
+
+from relaytree.model.records import KEYFRAME_FLAG
+from relaytree.model.refusal import Refusal
+from relaytree.model.sizing import RATE_MARGIN, Envelope
+from relaytree.node import frames
+from relaytree.node.interface import KEEPALIVE_INTERVAL_S
+from relaytree.node.state import Channel, NodeState
+from relaytree.node.token_bucket import TokenBucket
+from relaytree.node.wire import FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, encode_frame
+
+EPOCH_SHIFT = 32
+# Frames that the publisher's network delays by up to this much still conform to the envelope.
+PUBLISHER_JITTER_S = 0.1
+# Frames above this multiple of the envelope are refused, which bounds the replay buffer.
+PEAK_RATE_FACTOR = 8
+PEAK_BURST_BYTES = 4 * MAX_FRAME_MESSAGE_SIZE
+
+
+@dataclass(slots=True)
+class _Stream:
+    """A two-rate marker as in RFC 2698: a frame is live, excess or refused."""
+
+    channel: Channel
+    committed_bucket: TokenBucket
+    peak_bucket: TokenBucket
+    keepalive_time_s: float = 0.0
+
+
+class Origin:
+    def __init__(self, node: NodeState) -> None:
+        self._node = node
+        self._streams: dict[int, _Stream] = {}  # Never removed, so that counters continue.
+
+    def is_started(self) -> bool:
+        start = self._node.plan.origin_start
+        return start is not None and start.incarnation == self._node.incarnation
+
+    def start_channel(self, channel: Channel) -> None:
+        """Initialize the counters of `channel`, unless that is done. Requires `is_started`."""
+        if channel.index in self._streams:
+            return
+        start = self._node.plan.origin_start
+        assert start is not None
+        channel.watermark = channel.keepalive_watermark = start.epoch << EPOCH_SHIFT
+        channel.buffer.abandon_frames_before(start.epoch << EPOCH_SHIFT)
+        channel.ended_sequence = channel.buffer.last_sequence
+        now_s = self._node.clock()
+        buckets = TokenBucket(now_s, PEAK_BURST_BYTES), TokenBucket(now_s, PEAK_BURST_BYTES)
+        stream = self._streams[channel.index] = _Stream(channel, *buckets)
+        self._set_envelope(stream, self._node.plan.get_envelope(channel.index))
+
+    def handle_epoch(self) -> None:
+        for index, stream in self._streams.items():
+            self._set_envelope(stream, self._node.plan.get_envelope(index))
+
+    def set_publisher_state(self, index: int, has_publisher: bool) -> None:
+        channel = self._get_stream(index).channel
+        channel.has_publisher, channel.ended_sequence = has_publisher, channel.buffer.last_sequence
+        self.send_keepalive(channel)
+
+    def publish_frame(self, index: int, payload: bytes | memoryview, flags: int, origin_time_us: int) -> int | Refusal:
+        stream = self._get_stream(index)
+        channel, now_s, size = stream.channel, self._node.clock(), FRAME_HEADER_SIZE + len(payload)
+        if stream.peak_bucket.refill_tokens(now_s) < size:
+            rate_kbps = self._node.plan.get_envelope(index).rate_kbps
+            return Refusal(
+                "capacity", f"the stream exceeds {PEAK_RATE_FACTOR} times its {rate_kbps:.0f} kbit/s envelope"
+            )
+        if not self._advance_watermark(channel):
+            return Refusal("unreachable", f"the sequence numbers of epoch {self._node.plan.epoch} are exhausted")
+        stream.peak_bucket.tokens -= size
+        sequence = channel.buffer.last_sequence + 1
+        frame = encode_frame(index, channel.watermark, flags, sequence, origin_time_us, payload)
+        channel.buffer.add_frame(sequence, frame, bool(flags & KEYFRAME_FLAG))
+        if stream.committed_bucket.refill_tokens(now_s) >= size:
+            stream.committed_bucket.tokens -= size
+            stream.keepalive_time_s = now_s + KEEPALIVE_INTERVAL_S
+            frames.forward_live_frame(channel, sequence, frame)
+        else:
+            self._node.counters.excess_frame_count += 1
+            frames.forward_background_frame(channel, sequence, frame, is_repair=False)
+        return sequence
+
+    def send_due_keepalives(self, now_s: float) -> None:
+        for stream in self._streams.values():
+            if stream.keepalive_time_s <= now_s and stream.channel.queues:
+                self.send_keepalive(stream.channel)
+
+    def send_keepalive(self, channel: Channel) -> None:
+        if self._advance_watermark(channel):
+            channel.keepalive_watermark = channel.watermark
+            self._streams[channel.index].keepalive_time_s = self._node.clock() + KEEPALIVE_INTERVAL_S
+            frames.forward_keepalive(self._node, channel, frames.create_keepalive(channel))
+
+    def _advance_watermark(self, channel: Channel) -> bool:
+        """Return whether the watermark, which bounds the sequence numbers, stays below those of a later process.
+
+        A later process starts at an epoch above the adopted one, so a counter may pass 2^32 once any epoch follows.
+        """
+        if (channel.watermark + 1) >> EPOCH_SHIFT > (self._node.plan.epoch or 0):
+            return False
+        channel.watermark += 1
+        return True
+
+    def _get_stream(self, index: int) -> _Stream:
+        if index not in self._streams:
+            self.start_channel(self._node.get_or_create_channel(index))
+        return self._streams[index]
+
+    def _set_envelope(self, stream: _Stream, envelope: Envelope) -> None:
+        now_s, rate, bucket = self._node.clock(), envelope.rate_kbps * 125, stream.committed_bucket
+        capacity = envelope.burst_bytes + rate * PUBLISHER_JITTER_S
+        added_capacity = max(0.0, capacity - bucket.capacity)
+        bucket.set_rate(now_s, rate * RATE_MARGIN, capacity)
+        bucket.tokens += added_capacity
+        stream.peak_bucket.set_rate(now_s, rate * PEAK_RATE_FACTOR, PEAK_BURST_BYTES)

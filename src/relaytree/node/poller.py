@@ -1,0 +1,145 @@
+"""Drives the core from the event loop, and batches reads and writes on a tick when the node is busy.
+
+The link sockets are in their own epoll instance. While events are rare the event loop watches that instance, and each
+event is handled at once. When they average more than one per tick, a timer polls it instead, so that one system call
+per link moves many frames. The event loop is never blocked, so HTTP and control traffic do not wait for a tick.
+"""
+
+import asyncio
+import math
+import mmap
+import select
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+import structlog
+
+from relaytree.node.connections import PlainConnection
+from relaytree.node.core import ForwardingCore
+from relaytree.node.parser import ReceiveBuffer
+from relaytree.node.wire import LinkProtocolError
+
+TICK_S = 0.005
+# This many polls may follow each other without a tick between them.
+POLL_BURST_COUNT = 4
+# Small enough to stay in the CPU's cache between the kernel's copy and the parser's.
+RECEIVE_BUFFER_SIZE = 256 << 10
+MAX_READ_COUNT = 32  # Per connection and poll.
+TIMER_RESOLUTION_S = 0.001
+
+_logger = structlog.get_logger()
+
+
+class _Registration(NamedTuple):
+    connection: PlainConnection
+    handle_data: Callable[[ReceiveBuffer, int, float], None]
+    handle_failure: Callable[[], None]  # Must close the connection.
+
+
+class Poller:
+    def __init__(self, core: ForwardingCore) -> None:
+        self._core = core
+        self._loop = asyncio.get_running_loop()
+        self._epoll = select.epoll()
+        self._registrations: dict[int, _Registration] = {}
+        self._buffer = mmap.mmap(-1, RECEIVE_BUFFER_SIZE, mmap.MAP_PRIVATE)
+        self._timer: asyncio.Handle | None = None
+        self._timer_time_s = math.inf
+        self._next_poll_time_s = 0.0  # The earliest that the rate limit allows.
+        self._is_watching = False
+        self._is_closed = False
+        self._set_watching(True)
+
+    def register_connection(
+        self,
+        connection: PlainConnection,
+        handle_data: Callable[[ReceiveBuffer, int, float], None],
+        handle_failure: Callable[[], None],
+    ) -> None:
+        descriptor = connection.socket.fileno()
+
+        def unregister_connection() -> None:
+            self._epoll.unregister(descriptor)
+            del self._registrations[descriptor]
+
+        self._registrations[descriptor] = _Registration(connection, handle_data, handle_failure)
+        self._epoll.register(descriptor, select.EPOLLIN)
+        connection.epoll, connection.close_callback = self._epoll, unregister_connection
+
+    def schedule_poll(self) -> None:
+        if self._timer_time_s > self._next_poll_time_s and not self._is_closed:
+            self._set_timer(self._next_poll_time_s)
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._set_watching(False)
+        self._set_timer(math.inf)
+        for registration in list(self._registrations.values()):
+            registration.connection.close()
+        self._epoll.close()
+
+    def _handle_timer(self) -> None:
+        self._timer, self._timer_time_s = None, math.inf
+        self._poll_connections()
+
+    def _poll_connections(self) -> None:
+        now_s = self._core.observe_time()
+        self._next_poll_time_s = max(self._next_poll_time_s, now_s - POLL_BURST_COUNT * TICK_S) + TICK_S
+        events = self._epoll.poll(0)
+        for descriptor, event_mask in events:
+            registration = self._registrations.get(descriptor)
+            if registration is not None:
+                if event_mask & select.EPOLLOUT:
+                    registration.connection.handle_writable()
+                self._read_connection(registration, now_s)
+        deadline_s = self._core.process_events()
+        # Polls that find events one tick apart stay on the timer, which saves two system calls for each.
+        is_ticking = self._next_poll_time_s > now_s + TIMER_RESOLUTION_S or (bool(events) and not self._is_watching)
+        self._set_watching(not is_ticking)
+        if is_ticking:
+            self._next_poll_time_s = now_s + TICK_S
+            self._set_timer(self._next_poll_time_s)
+        elif (deadline_s := max(deadline_s, now_s + TIMER_RESOLUTION_S)) < self._timer_time_s:
+            self._set_timer(deadline_s)
+
+    def _read_connection(self, registration: _Registration, now_s: float) -> None:
+        connection, handle_data, handle_failure = registration
+        for _ in range(MAX_READ_COUNT):
+            try:
+                size = connection.receive_into(self._buffer)
+            except BlockingIOError:
+                return
+            except OSError:
+                size = 0
+            if not size:
+                handle_failure()
+                return
+            try:
+                handle_data(self._buffer, size, now_s)
+            except LinkProtocolError as error:
+                _logger.warning("link_protocol_error", error=str(error))
+                handle_failure()
+                return
+            if (
+                size < RECEIVE_BUFFER_SIZE // 4
+            ):  # A short read has emptied the socket; a full TLS read yields under half.
+                return
+
+    def _set_watching(self, is_watching: bool) -> None:
+        if is_watching and not self._is_watching:
+            self._loop.add_reader(self._epoll.fileno(), self._poll_connections)
+        elif self._is_watching and not is_watching:
+            self._loop.remove_reader(self._epoll.fileno())
+        self._is_watching = is_watching
+
+    def _set_timer(self, time_s: float) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer, self._timer_time_s = None, time_s
+        if time_s < math.inf:
+            # The loop rounds to its resolution; the added half makes that a rounding up.
+            delay_s = time_s - time.monotonic()
+            self._timer = self._loop.call_later(
+                delay_s + TIMER_RESOLUTION_S / 2 if delay_s > 0 else 0, self._handle_timer
+            )

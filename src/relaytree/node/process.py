@@ -1,0 +1,68 @@
+"""The node process: the data plane, the HTTP API and the control connection on one event loop."""
+
+import asyncio
+import contextlib
+import gc
+import os
+import signal
+from typing import Any
+
+import structlog
+import uvloop
+
+from relaytree.node.api.server import serve_api
+from relaytree.node.control import run_control_connection
+from relaytree.node.transport import NetworkNode
+from relaytree.runtime.config import ProcessOptions, load_config, load_process_config
+from relaytree.runtime.logs import EventLog, configure_logging
+from relaytree.runtime.tls import load_credentials
+
+DRAIN_TIMEOUT_S = 10.0
+DRAIN_POLL_INTERVAL_S = 0.05
+
+_logger = structlog.get_logger()
+
+
+def run_node(options: ProcessOptions) -> None:
+    """Run until SIGTERM or SIGINT. An edge first waits for its children to move; a second signal ends that wait."""
+    configure_logging(options.name)
+    with contextlib.closing(EventLog(options.event_log_path, options.name)) as event_log:
+        uvloop.run(_serve_until_signal(options, event_log))
+
+
+async def _serve_until_signal(options: ProcessOptions, event_log: EventLog) -> None:
+    config = load_config(options.config_directory)
+    process_config = load_process_config(options.config_directory, options.name)
+    credentials = load_credentials(options.config_directory, options.name) if config.data_tls else None
+    loop, signal_received = asyncio.get_running_loop(), asyncio.Event()
+    loop.set_exception_handler(_handle_loop_exception)
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        loop.add_signal_handler(signal_number, signal_received.set)
+    event_log.record_event("process_started")
+    node = NetworkNode(options, process_config.link_secret, credentials, event_log)
+    async with node.serve_links(), serve_api(node, config, options) as api, asyncio.TaskGroup() as tasks:
+        control_task = tasks.create_task(run_control_connection(node, config, options, api.take_delay_histogram))
+        gc.freeze()  # Later collections skip the imported modules, which take 40 ms to traverse.
+        _logger.info("node_started", listen_address=options.listen_address, http_address=options.http_address)
+        await signal_received.wait()
+        signal_received.clear()
+        if process_config.role == "edge":  # No other node can replace an origin.
+            await _drain_node(node, signal_received)
+        control_task.cancel()
+
+
+async def _drain_node(node: NetworkNode, signal_received: asyncio.Event) -> None:
+    node.start_draining()
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(DRAIN_TIMEOUT_S):
+            while node.count_child_subscriptions() and not signal_received.is_set():
+                await asyncio.sleep(DRAIN_POLL_INTERVAL_S)
+    _logger.info("node_stopping", child_subscription_count=node.count_child_subscriptions())
+
+
+def _handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """Stop the process if a callback raised an exception: the state is then unknown, and children repair a crash."""
+    loop.default_exception_handler(context)
+    exception = context.get("exception")
+    if exception is not None and not isinstance(exception, OSError) and "transport" not in context:
+        os._exit(1)

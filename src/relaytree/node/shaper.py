@@ -1,0 +1,228 @@
+"""The send queues of one link, and the token bucket that keeps it within its reservation.
+
+Live frames and control messages share one FIFO queue. Replayed and excess frames are sent only while that queue is
+empty, as fragments that fit the available tokens, so they never occupy the link when a live frame arrives.
+"""
+
+import heapq
+import math
+from collections import deque
+from collections.abc import Callable, Mapping, Sequence
+from typing import Protocol
+
+from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES
+from relaytree.node.token_bucket import TokenBucket
+from relaytree.node.wire import (
+    FIRST_FRAGMENT_FLAG,
+    FRAGMENT_HEADER,
+    LAST_FRAGMENT_FLAG,
+    REPAIR_FRAGMENT_FLAG,
+    encode_fragment_header,
+)
+
+Clock = Callable[[], float]
+Buffer = bytes | memoryview
+
+MAX_BUFFER_COUNT = 1024  # IOV_MAX
+# A link that waits for tokens sends at least this often, so that its receiver never takes it for silent.
+MAX_TOKEN_WAIT_S = 0.02
+# Not used by the bucket: it covers the TLS record headers of one write.
+BURST_MARGIN_BYTES = 512
+# The kernel holds about this much unsent data, which leaves as one burst when the path or the receiver resumes.
+UNSENT_DURATION_S = 0.01
+MIN_UNSENT_BYTES = 16384
+# Traffic that is not a repair takes only this top part of the bucket, and leaves the rest to live keyframes.
+SPARE_DURATION_S = 0.015
+SPARE_BYTES = 8192
+MIN_FRAGMENT_BYTES = 1024
+
+
+class Connection(Protocol):
+    def send_buffers(self, buffers: Sequence[Buffer]) -> int:
+        """Write without blocking, and return the number of bytes that were accepted."""
+
+    def compute_wire_size(self, size: int) -> int:
+        """Return the TCP payload size of one write of `size` bytes."""
+
+    def set_unsent_limit(self, size: int) -> None: ...
+
+    def close(self) -> None: ...
+
+
+class BackgroundQueue:
+    """The low-priority frames of one subscription. It holds sequence numbers, so expired frames use no memory."""
+
+    __slots__ = ("frames", "is_repair", "sequences")
+
+    def __init__(self, frames: Mapping[int, bytes]) -> None:
+        self.frames = frames
+        self.sequences: list[int] = []  # A heap.
+        self.is_repair = False
+
+    def drop_expired_sequences(self) -> None:
+        while self.sequences and self.sequences[0] not in self.frames:
+            heapq.heappop(self.sequences)
+
+
+class Shaper:
+    def __init__(self, clock: Clock) -> None:
+        self._clock = clock
+        # It starts empty, because a previous process may have just used the burst allowance.
+        self.bucket = TokenBucket(clock())
+        self.rate_kbps = 0
+        self.sent_bytes = 0
+        self.connection: Connection | None = None
+        self.queue: list[bytes] = []  # Live messages since the last flush. The hot path appends to this list.
+        self.has_backlog = False  # A flush is required even if `queue` is empty.
+        self.backlog_bytes = 0
+        self._backlog: deque[Buffer] = deque()
+        # Ordered sets, each served round-robin.
+        self._repair_queues: dict[BackgroundQueue, None] = {}
+        self._spare_queues: dict[BackgroundQueue, None] = {}
+        self._fragmented_queue: BackgroundQueue | None = None  # Its frame `_fragmented_sequence` is partly sent.
+        self._fragmented_sequence = self._fragment_offset = 0
+        self._unsent_limit = MIN_UNSENT_BYTES
+
+    def set_rate(self, rate_kbps: int) -> None:
+        if rate_kbps == self.rate_kbps:
+            return
+        self.rate_kbps, rate = rate_kbps, rate_kbps * 125.0
+        self.bucket.set_rate(self._clock(), rate, rate * BURST_DURATION_S + BURST_SIZE_BYTES - BURST_MARGIN_BYTES)
+        self._unsent_limit = MIN_UNSENT_BYTES + int(rate * UNSENT_DURATION_S)
+        if self.connection is not None:
+            self.connection.set_unsent_limit(self._unsent_limit)
+
+    def set_connection(self, connection: Connection | None) -> None:
+        """Replace the connection and drop every queued message. The bucket keeps its balance."""
+        self.connection = connection
+        for collection in (self.queue, self._backlog, self._repair_queues, self._spare_queues):
+            collection.clear()
+        self.has_backlog, self.backlog_bytes, self._fragmented_queue = False, 0, None
+        if connection is not None:
+            connection.set_unsent_limit(self._unsent_limit)
+
+    def charge_bytes(self, size: int) -> None:
+        # The time is read after the write. A process that was descheduled before it earns no tokens for that time.
+        self.bucket.consume_tokens(self._clock(), size)
+        self.sent_bytes += size
+
+    def add_background_frame(self, queue: BackgroundQueue, sequence: int, is_repair: bool) -> None:
+        if is_repair and not queue.is_repair:
+            self._spare_queues.pop(queue, None)
+        queue.is_repair = is_repair or queue in self._repair_queues
+        heapq.heappush(queue.sequences, sequence)
+        (self._repair_queues if queue.is_repair else self._spare_queues)[queue] = None
+        self.has_backlog = True
+
+    def remove_background_queue(self, queue: BackgroundQueue) -> None:
+        self._repair_queues.pop(queue, None)
+        self._spare_queues.pop(queue, None)
+        if queue is self._fragmented_queue:
+            self._fragmented_queue = None
+
+    def flush(self, now_s: float) -> float:
+        """Send what the bucket allows. Return the delay until the next flush, which is infinite if nothing is left."""
+        connection, queue = self.connection, self.queue
+        assert connection is not None
+        tokens = self.bucket.refill_tokens(now_s)
+        size = sum(map(len, queue))
+        if not self.has_backlog and size <= tokens and len(queue) <= MAX_BUFFER_COUNT:
+            wire_size = connection.compute_wire_size(size)
+            if wire_size <= tokens:
+                sent_size = connection.send_buffers(queue)
+                if sent_size == size:
+                    self.charge_bytes(wire_size)
+                    queue.clear()
+                    return math.inf
+                self._move_queue_to_backlog(size)
+                self._finish_write(connection, sent_size, size)
+                return 0.0
+        self._move_queue_to_backlog(size)
+        budget = 2 * int(tokens) - connection.compute_wire_size(int(tokens)) if tokens > 0 else 0
+        self._add_fragments(budget)
+        while self._backlog and budget > 0:
+            buffers, size = self._select_buffers(budget)
+            if not self._finish_write(connection, connection.send_buffers(buffers), size):
+                return 0.0
+            budget -= connection.compute_wire_size(size)
+        return self._compute_flush_delay_s()
+
+    def _move_queue_to_backlog(self, size: int) -> None:
+        self._backlog.extend(self.queue)
+        self.backlog_bytes += size
+        self.queue.clear()
+        self.has_backlog = True
+
+    def _select_buffers(self, budget: int) -> tuple[list[Buffer], int]:
+        buffers: list[Buffer] = []
+        size = 0
+        for buffer in self._backlog:
+            buffers.append(buffer if size + len(buffer) <= budget else memoryview(buffer)[: budget - size])
+            size += len(buffers[-1])
+            if size == budget or len(buffers) == MAX_BUFFER_COUNT:
+                break
+        return buffers, size
+
+    def _finish_write(self, connection: Connection, sent_size: int, size: int) -> bool:
+        """Remove `sent_size` bytes from the backlog, and return whether the connection accepted all `size` bytes."""
+        if sent_size:
+            self.charge_bytes(connection.compute_wire_size(sent_size))
+        self.backlog_bytes -= sent_size
+        backlog, remaining_size = self._backlog, sent_size
+        while remaining_size and remaining_size >= len(backlog[0]):
+            remaining_size -= len(backlog.popleft())
+        if remaining_size:
+            backlog[0] = memoryview(backlog[0])[remaining_size:]
+        if sent_size < size:
+            # The kernel may exceed its unsent limit by one segment of up to BURST_SIZE_BYTES.
+            ceiling = self.bucket.capacity - self._unsent_limit - BURST_SIZE_BYTES
+            self.bucket.tokens = min(self.bucket.tokens, max(ceiling, MIN_FRAGMENT_BYTES))
+        return sent_size == size
+
+    def _get_spare_threshold(self) -> float:
+        return self.bucket.capacity - self.bucket.rate * SPARE_DURATION_S - SPARE_BYTES
+
+    def _add_fragments(self, budget: int) -> None:
+        """Append low-priority frames to the backlog, as far as `budget` covers the whole backlog."""
+        while queues := self._repair_queues or self._spare_queues:
+            reserve = 0 if queues is self._repair_queues else int(self._get_spare_threshold())
+            room = budget - reserve - self.backlog_bytes - FRAGMENT_HEADER.size
+            if room < MIN_FRAGMENT_BYTES:
+                return
+            queue = self._fragmented_queue
+            if queue is None or queue not in queues or self._fragmented_sequence not in queue.frames:
+                if queue is not None:  # A repair preempts it; it starts again later.
+                    heapq.heappush(queue.sequences, self._fragmented_sequence)
+                    self._fragmented_queue = None
+                queue = next(iter(queues))
+                queue.drop_expired_sequences()
+                if not queue.sequences:
+                    del queues[queue]
+                    continue
+                self._fragmented_queue, self._fragment_offset = queue, 0
+                self._fragmented_sequence = heapq.heappop(queue.sequences)
+            if self._add_fragment(queue, room):
+                self._fragmented_queue = None
+                del queues[queue]
+                if queue.sequences:
+                    queues[queue] = None
+
+    def _add_fragment(self, queue: BackgroundQueue, room: int) -> bool:
+        """Append the next part of the fragmented frame, and return whether it is the last."""
+        frame, offset = queue.frames[self._fragmented_sequence], self._fragment_offset
+        data = memoryview(frame)[offset : offset + room]
+        self._fragment_offset += len(data)
+        is_last = self._fragment_offset == len(frame)
+        flags = (offset == 0) * FIRST_FRAGMENT_FLAG | is_last * LAST_FRAGMENT_FLAG
+        self._backlog += (encode_fragment_header(len(data), flags | queue.is_repair * REPAIR_FRAGMENT_FLAG), data)
+        self.backlog_bytes += FRAGMENT_HEADER.size + len(data)
+        return is_last
+
+    def _compute_flush_delay_s(self) -> float:
+        if self._backlog:
+            return min(self.bucket.compute_wait_s(len(self._backlog[0])), MAX_TOKEN_WAIT_S)
+        if self._repair_queues or self._spare_queues:
+            reserve = 0 if self._repair_queues else self._get_spare_threshold()
+            return min(self.bucket.compute_wait_s(reserve + SPARE_BYTES), MAX_TOKEN_WAIT_S)
+        self.has_backlog = False
+        return math.inf

@@ -1,0 +1,305 @@
+"""The child's side of subscriptions: joins, repairs and make-before-break moves.
+
+Messages only record facts. `update_upstreams` then derives every request from the channel's state, so the order in
+which failures, epochs and answers arrive does not matter.
+"""
+
+import math
+
+from relaytree.model.node_plan import NO_NODE
+from relaytree.model.refusal import Refusal
+from relaytree.node import frames
+from relaytree.node.parent_selection import Demand, compute_demand, get_usable_link, has_alternative, select_parent
+from relaytree.node.state import Channel, IncomingLink, NodeState, Phase, Upstream
+from relaytree.node.wire import (
+    Grant,
+    Keepalive,
+    LinkProtocolError,
+    PathNotice,
+    PathState,
+    Prepare,
+    Ready,
+    Refuse,
+    ReplayLimit,
+    RequestKind,
+    RequestReplay,
+    SetAlternative,
+    Subscribe,
+    Unsubscribe,
+)
+
+SUBSCRIBE_TIMEOUT_S = 1.0
+PREPARE_TIMEOUT_S = 3.0
+OVERLAP_TIMEOUT_S = 1.5
+# Viewers wait no longer than this for a missing frame, so older frames are not worth a replay.
+REPAIR_DURATION_S = 2.0
+MIN_RETRY_DELAY_S = 0.1
+MAX_BLOCKED_RETRY_DELAY_S = 0.4
+MAX_MOVE_RETRY_DELAY_S = 10.0
+# From a grant by another parent to the first attempt to return to the primary one.
+RETURN_DELAY_S = 0.5
+
+ChannelMessage = Ready | Keepalive | Grant | Refuse | PathNotice | ReplayLimit
+
+
+class UpstreamManager:
+    def __init__(self, node: NodeState) -> None:
+        self._node = node
+        self._subscription_id = node.incarnation
+
+    def handle_message(self, link: IncomingLink, message: ChannelMessage) -> None:
+        upstream = link.upstreams.get(message.channel)
+        if upstream is None:
+            return
+        channel = upstream.channel
+        # Messages of a subscription that this node has closed may still arrive. They precede the next grant.
+        if isinstance(message, Ready | Grant | Refuse):
+            if message.subscription_id == upstream.subscription_id:
+                self._handle_answer(upstream, message)
+                self._node.mark_changed(channel)
+        elif upstream.phase is not Phase.GRANTED:
+            return
+        elif isinstance(message, Keepalive):
+            frames.receive_keepalive(self._node, upstream, message)
+        elif isinstance(message, PathNotice):
+            upstream.notified_state, upstream.delay_ms = message.state, message.delay_ms
+            upstream.watermark = max(upstream.watermark, message.watermark)
+            self._node.mark_changed(channel)
+        elif upstream is channel.active:
+            channel.buffer.abandon_frames_before(message.first_sequence)
+            frames.forward_replay_limit(self._node, channel)
+            self._node.mark_changed(channel)
+
+    def close_upstream(self, upstream: Upstream, is_known_to_parent: bool = False) -> None:
+        """End a subscription at once: its frames are discarded from now on, so no acknowledgement is required."""
+        node, channel, link = self._node, upstream.channel, upstream.link
+        if upstream.phase in (Phase.PENDING, Phase.GRANTED):
+            fields = channel.index, link.source, node.plan.index, upstream.subscription_id
+            node.record_subscription_event("subscription_closed", *fields)
+        del link.upstreams[channel.index]
+        link.steady_channels.pop(channel.index, None)
+        if upstream is channel.candidate:
+            channel.candidate = None
+        elif upstream is channel.previous:
+            channel.previous = None
+        else:
+            channel.active, channel.previous = channel.previous, None
+        if not is_known_to_parent:
+            node.send_to_parent(link, Unsubscribe(channel.index))
+
+    def fail_upstream(self, upstream: Upstream, refusal: Refusal, is_known_to_parent: bool = False) -> None:
+        channel = upstream.channel
+        # A refusal by admission says more than the failure of the other parent.
+        if channel.refusal is None or refusal.reason != "unreachable" or not channel.tried_parents:
+            channel.refusal = refusal
+        if upstream is channel.candidate:
+            channel.tried_parents.add(upstream.link.source)
+        self.close_upstream(upstream, is_known_to_parent)
+        self._node.mark_changed(channel)
+
+    def allow_retry(self, channel: Channel) -> None:
+        """Let the channel ask every parent again, because an epoch or a connection has changed what is possible."""
+        channel.tried_parents.clear()
+        channel.retry_time_s, channel.retry_count = 0.0, 0
+        self._node.mark_changed(channel)
+
+    def update_upstreams(self, channel: Channel, now_s: float) -> PathState:
+        """Open and close subscriptions for a channel that has viewers or children; return the state of its path."""
+        self._close_obsolete_upstreams(channel, now_s)
+        if channel.is_healthy:
+            self._note_recovery(channel, now_s)
+            self._advance_move(channel, now_s)
+            self._update_alternatives(channel, compute_demand(channel))
+            state = PathState.HEALTHY
+        else:
+            state = self._advance_acquisition(channel, now_s)
+        self._request_missing_frames(channel, now_s)
+        return state
+
+    def get_deadline_s(self, channel: Channel, now_s: float) -> float:
+        deadlines_s = [
+            upstream.deadline_s for upstream in (channel.candidate, channel.previous) if upstream is not None
+        ]
+        if channel.retry_time_s > now_s:
+            deadlines_s.append(channel.retry_time_s)
+        return min(deadlines_s, default=math.inf)
+
+    def _handle_answer(self, upstream: Upstream, answer: Ready | Grant | Refuse) -> None:
+        if isinstance(answer, Refuse):
+            self.fail_upstream(upstream, answer.refusal, is_known_to_parent=True)
+        elif upstream.phase is not (Phase.PREPARING if isinstance(answer, Ready) else Phase.PENDING):
+            raise LinkProtocolError(f"{type(answer).__name__} for channel {answer.channel} in {upstream.phase}")
+        elif isinstance(answer, Ready):
+            upstream.phase = Phase.READY
+        else:
+            self._handle_grant(upstream, answer)
+
+    def _handle_grant(self, upstream: Upstream, grant: Grant) -> None:
+        node, channel, now_s = self._node, upstream.channel, self._node.clock()
+        live_sequence = upstream.grant_sequence = grant.state.last_sequence
+        upstream.phase, upstream.delay_ms = Phase.GRANTED, grant.delay_ms
+        upstream.after_sequence = min(live_sequence, upstream.after_sequence or live_sequence)
+        channel.active, channel.previous, channel.candidate = upstream, channel.active, None
+        if channel.previous is not None:
+            channel.previous.deadline_s = now_s + OVERLAP_TIMEOUT_S
+        frames.receive_channel_state(upstream, grant.state)
+        if grant.keyframe_sequence is not None:
+            channel.buffer.note_keyframe(grant.keyframe_sequence)
+        channel.buffer.require_frames_after(live_sequence)
+        if self._is_outage_stale(channel, now_s):
+            channel.buffer.drop_frames_through(live_sequence)
+            frames.forward_replay_limit(node, channel)
+        channel.tried_parents.clear()
+        channel.retry_time_s, channel.retry_count = now_s + RETURN_DELAY_S, 0
+        if upstream.link.source == channel.parents[0]:
+            channel.retry_time_s = 0.0
+        node.counters.repair_count += upstream.kind is RequestKind.REPAIR
+        node.counters.switchover_count += upstream.kind is RequestKind.MOVE and channel.previous is not None
+        if channel.watcher is not None and (channel.listener is None or channel.loss_time_s is not None):
+            channel.listener = channel.watcher
+            channel.listener.handle_grant(live_sequence, channel.has_publisher)
+
+    def _close_obsolete_upstreams(self, channel: Channel, now_s: float) -> None:
+        active, previous, candidate = channel.active, channel.previous, channel.candidate
+        if candidate is not None and (candidate.link.is_silent or now_s >= candidate.deadline_s):
+            name = self._node.get_node_name(candidate.link.source)
+            self.fail_upstream(candidate, Refusal("unreachable", f"{name} did not answer {self._node.plan.name}"))
+        if active is None or previous is None:
+            return
+        if previous.is_healthy and not active.is_healthy:
+            self.close_upstream(active)
+        elif (
+            channel.buffer.is_complete_through(active.grant_sequence)
+            or now_s >= previous.deadline_s
+            or not active.is_healthy
+            # A suspected parent may still deliver the missing frames, but a relay must not stay frozen for them.
+            or (not previous.is_healthy and channel.downstreams)
+        ):
+            self.close_upstream(previous)
+
+    def _note_recovery(self, channel: Channel, now_s: float) -> None:
+        assert channel.active is not None
+        if channel.loss_time_s is not None:
+            channel.repair_deadline_s = now_s + REPAIR_DURATION_S
+        channel.last_parent = channel.active.link.source
+        channel.loss_time_s = channel.refusal = channel.notified_refusal = None
+        channel.is_blocked = False
+
+    def _advance_move(self, channel: Channel, now_s: float) -> None:
+        node, candidate = self._node, channel.candidate
+        assert channel.active is not None
+        primary = channel.parents[0]
+        if candidate is not None:
+            if candidate.kind is RequestKind.MOVE and candidate.link.source == primary:
+                if candidate.phase is Phase.READY:
+                    self._send_subscribe(candidate, 0, now_s)
+                return
+            self.close_upstream(candidate)
+        if channel.tried_parents:
+            channel.tried_parents.clear()
+            self._schedule_retry(channel, now_s, MAX_MOVE_RETRY_DELAY_S)
+        if channel.active.link.source == primary or channel.previous is not None or now_s < channel.retry_time_s:
+            return
+        if now_s < channel.repair_deadline_s and not channel.buffer.is_complete_through(channel.active.grant_sequence):
+            channel.retry_time_s = now_s + MIN_RETRY_DELAY_S  # Only the current link has spare for the replay.
+        elif (link := get_usable_link(node, channel, primary)) is not None:
+            self._open_upstream(channel, link, Demand(RequestKind.MOVE, 0, False), now_s)
+
+    def _advance_acquisition(self, channel: Channel, now_s: float) -> PathState:
+        node, active = self._node, channel.active
+        demand = compute_demand(channel)
+        if channel.loss_time_s is None and channel.last_parent != NO_NODE:
+            channel.loss_time_s, channel.repair_deadline_s = now_s, now_s + REPAIR_DURATION_S
+            self.allow_retry(channel)
+        if demand.kind > channel.request_kind or (channel.is_blocked and 0 < channel.retry_time_s <= now_s):
+            channel.tried_parents.clear()
+            channel.retry_time_s = 0.0
+        channel.request_kind = demand.kind
+        candidate = channel.candidate
+        if candidate is not None and self._is_candidate_obsolete(candidate, demand):
+            self.close_upstream(candidate)
+        elif candidate is not None and candidate.phase is Phase.READY:
+            self._send_subscribe(candidate, demand.hop_count, now_s)
+        is_repaired_above = (
+            active is not None
+            and active.path_state is PathState.LOST
+            and active.link.source == channel.parents[1]
+            and demand.requires_backup
+        )
+        if channel.candidate is None and not is_repaired_above:
+            link = select_parent(node, channel, demand)
+            if link is not None:
+                self._open_upstream(channel, link, demand, now_s)
+        self._update_alternatives(channel, demand)
+        if channel.candidate is not None or is_repaired_above:
+            return PathState.LOST
+        self._block_channel(channel, now_s)
+        is_failed = demand.requires_backup and (active is None or active.path_state is PathState.FAILED)
+        return PathState.FAILED if is_failed else PathState.LOST
+
+    def _is_candidate_obsolete(self, candidate: Upstream, demand: Demand) -> bool:
+        if candidate.kind is RequestKind.MOVE and demand.kind is not RequestKind.MOVE:
+            return True
+        return candidate.link.source not in candidate.channel.parents
+
+    def _block_channel(self, channel: Channel, now_s: float) -> None:
+        node = self._node
+        if channel.retry_time_s <= now_s:
+            self._schedule_retry(channel, now_s, MAX_BLOCKED_RETRY_DELAY_S)
+        if not channel.is_blocked and channel.watcher is not None:
+            node.report_callback()
+        channel.is_blocked = True
+        if channel.refusal is None:
+            message = f"{node.plan.name} has no reachable parent with a reservation in epoch {node.plan.epoch}"
+            channel.refusal = Refusal("unreachable", message)
+
+    def _schedule_retry(self, channel: Channel, now_s: float, max_delay_s: float) -> None:
+        delay_s = min(max_delay_s, MIN_RETRY_DELAY_S * 2 ** min(channel.retry_count, 16))
+        channel.retry_time_s = now_s + delay_s * self._node.generator.uniform(0.75, 1.25)
+        channel.retry_count += 1
+
+    def _open_upstream(self, channel: Channel, link: IncomingLink, demand: Demand, now_s: float) -> None:
+        node = self._node
+        if not link.upstreams:  # An idle link carries no heartbeats, so its silence counts from the expected answer.
+            link.receive_time_s = now_s + link.answer_delay_s
+        self._subscription_id += 1
+        deadline_s = now_s + PREPARE_TIMEOUT_S
+        upstream = Upstream(channel, link, self._subscription_id, demand.kind, Phase.PREPARING, deadline_s)
+        channel.candidate = link.upstreams[channel.index] = upstream
+        if demand.kind is RequestKind.MOVE:
+            prepare = Prepare(channel.index, upstream.subscription_id, demand.hop_count, node.plan.epoch or 0)
+            node.send_to_parent(link, prepare)
+        else:
+            upstream.has_alternative = has_alternative(node, channel, link.source, demand)
+            self._send_subscribe(upstream, demand.hop_count, now_s)
+
+    def _send_subscribe(self, upstream: Upstream, hop_count: int, now_s: float) -> None:
+        channel = upstream.channel
+        upstream.phase, upstream.deadline_s = Phase.PENDING, now_s + SUBSCRIBE_TIMEOUT_S
+        fields = upstream.subscription_id, hop_count, upstream.kind, upstream.has_alternative, channel.watermark
+        self._node.send_to_parent(upstream.link, Subscribe(channel.index, *fields))
+
+    def _update_alternatives(self, channel: Channel, demand: Demand) -> None:
+        for upstream in channel.get_upstreams():
+            is_available = has_alternative(self._node, channel, upstream.link.source, demand)
+            if is_available != upstream.has_alternative and upstream.phase in (Phase.PENDING, Phase.GRANTED):
+                upstream.has_alternative = is_available
+                self._node.send_to_parent(upstream.link, SetAlternative(channel.index, is_available))
+
+    def _is_outage_stale(self, channel: Channel, now_s: float) -> bool:
+        return channel.loss_time_s is not None and now_s - channel.loss_time_s > REPAIR_DURATION_S
+
+    def _request_missing_frames(self, channel: Channel, now_s: float) -> None:
+        sequence = channel.buffer.get_contiguous_sequence()
+        if sequence is None or self._is_outage_stale(channel, now_s):
+            return
+        upstream = channel.active if channel.is_healthy else channel.candidate
+        previous = channel.previous
+        if previous is not None and previous.is_healthy and sequence >= (previous.after_sequence or 0):
+            return  # During a move, the old parent sends the frames before the grant.
+        if upstream is None or upstream.phase in (Phase.PREPARING, Phase.READY):
+            return
+        if upstream.after_sequence is None or sequence < upstream.after_sequence:
+            upstream.after_sequence = sequence
+            is_repair = now_s < channel.repair_deadline_s or upstream.kind is RequestKind.MOVE
+            self._node.send_to_parent(upstream.link, RequestReplay(channel.index, sequence, is_repair))

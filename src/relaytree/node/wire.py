@@ -1,0 +1,204 @@
+"""The messages of a link, after its handshake. The first byte of each is a `MessageKind`; integers are big-endian.
+
+frame     kind, channel (2), watermark (8), then a record of the frames API. Relays forward these bytes unchanged.
+fragment  kind, length (4), flags (1), then a part of a frame that travels at low priority.
+control   kind, length (4), then a MessagePack array.
+"""
+
+import struct
+from enum import IntEnum
+from typing import Annotated, TypeAlias
+
+import msgspec
+
+from relaytree.model.records import MAX_FRAME_SIZE_BYTES, RecordKind
+from relaytree.model.refusal import Refusal
+
+# kind, channel, watermark, record kind, flags, length, sequence, origin_time_us
+FRAME_HEADER = struct.Struct("!BHQBBIQQ")
+# The fields that a relay reads: kind, channel, watermark, flags, length, sequence
+FRAME_ROUTING_HEADER = struct.Struct("!BHQxBIQ8x")
+FRAME_HEADER_SIZE = FRAME_HEADER.size
+MAX_FRAME_MESSAGE_SIZE = FRAME_HEADER_SIZE + MAX_FRAME_SIZE_BYTES
+MESSAGE_HEADER = struct.Struct("!BI")
+FRAGMENT_HEADER = struct.Struct("!BIB")
+MAX_CONTROL_SIZE_BYTES = 4096
+FIRST_FRAGMENT_FLAG, LAST_FRAGMENT_FLAG, REPAIR_FRAGMENT_FLAG = 1, 2, 4
+
+_FRAME_PREFIX = struct.Struct("!BHQ")
+
+ChannelIndex = Annotated[int, msgspec.Meta(ge=0, le=0xFFFF)]
+Counter = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+Delay = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+
+
+class LinkProtocolError(Exception):
+    """The peer sent invalid bytes. Only its connection is closed."""
+
+
+class MessageKind(IntEnum):
+    FRAME = 0
+    FRAGMENT = 1
+    CONTROL = 2
+
+
+class RequestKind(IntEnum):
+    MOVE = 0  # The child has a working parent, and follows its plan.
+    JOIN = 1
+    REPAIR = 2
+
+
+class PathState(IntEnum):
+    """The state of the path from the origin to a node."""
+
+    HEALTHY = 0
+    LOST = 1  # A child that has an alternative parent should use it; the node repairs the path for the others.
+    FAILED = 2  # The node has tried all of its parents.
+
+
+class Message(msgspec.Struct, gc=False, array_like=True):
+    pass
+
+
+class Prepare(Message, tag=0):
+    """Asks for admission, and for `Ready` once the parent has adopted `epoch` and made its own move."""
+
+    channel: ChannelIndex
+    subscription_id: Counter
+    hop_count: Counter
+    epoch: Counter
+
+
+class Subscribe(Message, tag=1):
+    channel: ChannelIndex
+    subscription_id: Counter
+    hop_count: Counter  # The number of nodes that passed this request on without receiving the channel.
+    kind: RequestKind
+    has_alternative: bool
+    watermark: Counter
+
+
+class SetAlternative(Message, tag=2):
+    channel: ChannelIndex
+    has_alternative: bool
+
+
+class RequestReplay(Message, tag=3):
+    channel: ChannelIndex
+    after_sequence: Counter
+    is_repair: bool
+
+
+class Unsubscribe(Message, tag=4):
+    channel: ChannelIndex
+
+
+class Ping(Message, tag=5):
+    send_time_ms: Counter
+
+
+class Ready(Message, tag=6):
+    channel: ChannelIndex
+    subscription_id: Counter
+
+
+class Keepalive(Message, tag=7):
+    channel: ChannelIndex
+    watermark: Counter
+    origin_watermark: Counter  # Orders the keepalives that arrive over different paths.
+    last_sequence: Counter
+    has_publisher: bool
+    ended_sequence: Counter  # The last frame of the publishers that have ended.
+
+
+class Grant(Message, tag=8):
+    channel: ChannelIndex
+    subscription_id: Counter
+    state: Keepalive  # Every frame above `state.last_sequence` follows.
+    keyframe_sequence: Counter | None
+    delay_ms: Delay  # Predicted, from the origin to the child.
+
+
+class Refuse(Message, tag=9):
+    channel: ChannelIndex
+    subscription_id: Counter
+    refusal: Refusal
+
+
+class PathNotice(Message, tag=10):
+    channel: ChannelIndex
+    state: PathState
+    watermark: Counter
+    delay_ms: Delay
+
+
+class ReplayLimit(Message, tag=11):
+    channel: ChannelIndex
+    first_sequence: Counter
+
+
+class Heartbeat(Message, tag=12):
+    ping_time_ms: Counter | None = None  # Set in the answer to a `Ping`.
+
+
+ChildMessage: TypeAlias = Prepare | Subscribe | SetAlternative | RequestReplay | Unsubscribe | Ping
+ParentMessage: TypeAlias = Ready | Keepalive | Grant | Refuse | PathNotice | ReplayLimit | Heartbeat
+
+_encoder = msgspec.msgpack.Encoder()
+_child_decoder: msgspec.msgpack.Decoder[ChildMessage] = msgspec.msgpack.Decoder(ChildMessage)
+_parent_decoder: msgspec.msgpack.Decoder[ParentMessage] = msgspec.msgpack.Decoder(ParentMessage)
+
+
+def encode_message(message: Message) -> bytes:
+    body = _encoder.encode(message)
+    return MESSAGE_HEADER.pack(MessageKind.CONTROL, len(body)) + body
+
+
+def decode_child_message(data: bytes) -> ChildMessage:
+    try:
+        return _child_decoder.decode(data[MESSAGE_HEADER.size :])
+    except (ValueError, RecursionError) as error:
+        raise LinkProtocolError(f"invalid control message: {error}") from error
+
+
+def decode_parent_message(data: bytes) -> ParentMessage:
+    try:
+        return _parent_decoder.decode(data[MESSAGE_HEADER.size :])
+    except (ValueError, RecursionError) as error:
+        raise LinkProtocolError(f"invalid control message: {error}") from error
+
+
+def encode_frame(
+    channel: int, watermark: int, flags: int, sequence: int, origin_time_us: int, payload: bytes | memoryview
+) -> bytes:
+    fields = (channel, watermark, RecordKind.FRAME, flags, len(payload), sequence, origin_time_us)
+    return FRAME_HEADER.pack(MessageKind.FRAME, *fields) + payload
+
+
+def replace_watermark(frame: bytes, channel: int, watermark: int) -> bytes:
+    return _FRAME_PREFIX.pack(MessageKind.FRAME, channel, watermark) + memoryview(frame)[_FRAME_PREFIX.size :]
+
+
+def encode_fragment_header(data_size: int, flags: int) -> bytes:
+    return FRAGMENT_HEADER.pack(MessageKind.FRAGMENT, data_size + 1, flags)
+
+
+def compute_message_size(prefix: bytes) -> int:
+    """Return the size of the message that starts with `prefix`, or of its header if `prefix` is shorter than that."""
+    kind = prefix[0]
+    if kind == MessageKind.FRAME:
+        if len(prefix) < FRAME_HEADER_SIZE:
+            return FRAME_HEADER_SIZE
+        length: int = FRAME_ROUTING_HEADER.unpack_from(prefix)[4]
+        header_size, min_length, max_length = FRAME_HEADER_SIZE, 0, MAX_FRAME_SIZE_BYTES
+    elif kind in (MessageKind.FRAGMENT, MessageKind.CONTROL):
+        if len(prefix) < MESSAGE_HEADER.size:
+            return MESSAGE_HEADER.size
+        length = MESSAGE_HEADER.unpack_from(prefix)[1]
+        header_size, min_length = MESSAGE_HEADER.size, 1
+        max_length = MAX_CONTROL_SIZE_BYTES if kind == MessageKind.CONTROL else MAX_FRAME_MESSAGE_SIZE + 1
+    else:
+        raise LinkProtocolError(f"unknown message kind {kind}")
+    if not min_length <= length <= max_length:
+        raise LinkProtocolError(f"a message of kind {kind} has length={length}; expected {min_length} to {max_length}")
+    return header_size + length
