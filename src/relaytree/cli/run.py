@@ -7,11 +7,12 @@ from typing import Annotated
 
 import typer
 
+from relaytree.cli import load_options
 from relaytree.model.errors import InputError
 from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.cluster.provisioning import ClusterSettings
 from relaytree.testbed.faults.random_schedule import DEFAULT_MEAN_INTERVAL_S, generate_faults
-from relaytree.testbed.history.manifest import LoadSettings
+from relaytree.testbed.history.manifest import DEFAULT_WARM_UP_S, LoadSettings
 from relaytree.testbed.progress import Progress
 from relaytree.testbed.report import create_report
 from relaytree.testbed.report_summary import print_summary
@@ -29,18 +30,14 @@ def command(
     fault_interval: Annotated[
         float, typer.Option(min=0.1, help="Mean seconds between random faults.")
     ] = DEFAULT_MEAN_INTERVAL_S,
-    seed: Annotated[int, typer.Option(min=0, help="Seed of a built-in scenario and of the keyframe phases.")] = 1,
+    seed: load_options.Seed = 1,
     planner_count: Annotated[int, typer.Option(help="3 or 5 planner replicas, each with a frontend.")] = 3,
     data_tls: Annotated[bool, typer.Option("--data-tls", help="Encrypt the overlay links.")] = False,
-    aligned_keyframes: Annotated[
-        bool, typer.Option("--aligned-keyframes", help="Send the keyframes of all channels at the same time.")
-    ] = False,
-    frame_rate_scale: Annotated[float, typer.Option(help="Multiplies the frame rate; at most 1.")] = 1.0,
-    frame_size_scale: Annotated[float, typer.Option(help="Multiplies the frame size; at most 1.")] = 1.0,
-    channel_share: Annotated[float, typer.Option(help="Share of the channels that are played.")] = 1.0,
-    warm_up: Annotated[
-        float, typer.Option(help="Seconds before time 0 in which the initial viewers join.")
-    ] = LoadSettings().warm_up_s,
+    aligned_keyframes: load_options.AlignedKeyframes = False,
+    frame_rate_scale: load_options.FrameRateScale = 1.0,
+    frame_size_scale: load_options.FrameSizeScale = 1.0,
+    channel_share: load_options.ChannelShare = 1.0,
+    warm_up: load_options.WarmUp = DEFAULT_WARM_UP_S,
 ) -> None:
     """Play a scenario's demand and faults on a local cluster, and check every promise."""
     if random_faults is not None and not faults:

@@ -6,6 +6,8 @@ roles load numpy, which a node must not inherit, so they are imported after the 
 
 from pathlib import Path
 
+import msgspec
+
 from relaytree.node.process import run_node
 from relaytree.runtime.config import ProcessOptions
 from relaytree.testbed.cluster.layout import ProcessLayout, StateDirectory
@@ -22,8 +24,10 @@ def run_process(state: StateDirectory, process: ProcessLayout, is_first_start: b
         run_emulator(state, process)
     elif process.role == "planner":
         from relaytree.controller.planner_process import run_planner
+        from relaytree.planning.settings import PlannerSettings
 
-        run_planner(options, state.get_data_directory(process.name), is_first_start)
+        settings = msgspec.convert(process.planner_settings, PlannerSettings)
+        run_planner(options, state.get_data_directory(process.name), is_first_start, settings)
     elif process.role == "frontend":
         from relaytree.controller.frontend_process import run_frontend
 

@@ -21,6 +21,7 @@ class ProcessLayout(msgspec.Struct, frozen=True):
     site: int | None = None  # None for an emulator.
     node: int | None = None  # The index in the topology, for an origin or edge.
     event_log_path: str | None = None
+    planner_settings: dict[str, object] = {}  # The fields of a PlannerSettings.
 
     @property
     def advertised_address(self) -> str:

@@ -7,7 +7,7 @@ import random
 import resource
 import shutil
 import socket
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
@@ -16,6 +16,7 @@ from scipy.sparse.csgraph import csgraph_from_dense, shortest_path
 
 from relaytree.model.errors import InputError, OperationError
 from relaytree.model.topology import Topology
+from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime.config import Endpoint
 from relaytree.runtime.identity import create_cluster_directory
 from relaytree.testbed.cluster.layout import ClusterLayout, ProcessLayout, StateDirectory
@@ -37,6 +38,7 @@ class ClusterSettings:
     # The run directory in which processes record their histories. Without one, disk use does not grow with traffic.
     history_directory: Path | None = None
     data_tls: bool = False
+    planner: PlannerSettings = field(default_factory=PlannerSettings)
 
     def __post_init__(self) -> None:
         if self.planner_count not in (3, 5):
@@ -83,7 +85,9 @@ def create_layout(topology: Topology, settings: ClusterSettings, block: int, des
     def add_process(name: str, role: ProcessRole, site: int | None = None, node: int | None = None) -> None:
         subnet, host = divmod(len(processes), HOSTS_PER_SUBNET)
         event_log_path = history_directory and str(get_event_log_path(Path(history_directory), name))
-        processes.append(ProcessLayout(name, role, f"127.{block}.{subnet}.{host + 1}", site, node, event_log_path))
+        planner_settings = msgspec.to_builtins(settings.planner) if role == "planner" else {}
+        address = f"127.{block}.{subnet}.{host + 1}"
+        processes.append(ProcessLayout(name, role, address, site, node, event_log_path, planner_settings))
 
     for index in range(_compute_emulator_count(len(topology.nodes), descriptor_limit)):
         add_process(f"emulator-{index + 1}", "emulator")
