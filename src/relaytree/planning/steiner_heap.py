@@ -4,7 +4,8 @@ numba's `heapq` requires a list. Its reference counts and reallocations took mos
 threads wait for each other (journal/tree-search.md).
 """
 
-from typing import Any
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
 
 import numpy as np
 from numba import njit
@@ -14,8 +15,13 @@ HEAP_DTYPE = np.dtype([("key", "f8"), ("item", "i8"), ("position", "i8")])
 NOT_QUEUED = -1
 Heap = Any  # An array of HEAP_DTYPE with one row per possible item.
 
-# Compiles a kernel without reference counting. It cannot allocate or return an array.
-compile_without_allocation = njit(cache=True, nogil=True, _nrt=False)
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+
+
+def compile_without_allocation(function: _Function) -> _Function:
+    """Compile a kernel without reference counting. It cannot allocate or return an array."""
+    options: dict[str, Any] = {"cache": True, "nogil": True, "_nrt": False}
+    return cast(_Function, njit(**options)(function))
 
 
 @compile_without_allocation

@@ -1,0 +1,86 @@
+"""`relaytree compare`."""
+
+import os
+from typing import Annotated
+
+import typer
+from rich import box
+from rich.console import Console
+from rich.table import Column, Table
+
+from relaytree.cli.scenario_options import (
+    DurationOption,
+    OutputOption,
+    ProtectionOption,
+    ScenarioArgument,
+    SeedOption,
+    prepare_output,
+    resolve_duration_s,
+    write_output,
+)
+from relaytree.planning.result import RESERVATION_COMPONENTS
+from relaytree.planning.settings import Protection
+from relaytree.testbed.builtin_scenarios import load_scenario
+from relaytree.testbed.progress import Progress
+from relaytree.testbed.simulation.baselines import POLICY_NAMES
+from relaytree.testbed.simulation.billing import PEAK_WINDOW_S
+from relaytree.testbed.simulation.comparison import Comparison, compare_policies
+from relaytree.testbed.simulation.simulator import SimulationSettings
+
+_TABLE_WIDTH = 120
+
+
+def command(
+    scenario: ScenarioArgument,
+    output: OutputOption = None,
+    duration: DurationOption = None,
+    protection: ProtectionOption = Protection.EDGE,
+    jobs: Annotated[
+        int | None, typer.Option(min=1, help="Policies to simulate at once.", show_default="one per CPU")
+    ] = None,
+    seed: SeedOption = 1,
+) -> None:
+    """Simulate the planner and five baselines under the same headroom rules, and print their bills."""
+    with Progress() as progress:
+        progress.show_status("Loading the scenario")
+        loaded_scenario = load_scenario(scenario, seed)
+        settings = SimulationSettings(resolve_duration_s(loaded_scenario, duration), delay_check_count=1, seed=seed)
+        prepare_output(output)
+        progress.show_status("Loading the planner; the first run compiles it")
+        comparison = compare_policies(
+            loaded_scenario,
+            settings,
+            protection,
+            jobs or len(os.sched_getaffinity(0)),
+            lambda count: progress.show_status(f"Simulating: {count} of {len(POLICY_NAMES)} policies done"),
+        )
+    write_output(output, comparison)
+    _print_tables(comparison)
+
+
+def _create_table(*headers: str) -> Table:
+    return Table("policy", *(Column(header, justify="right") for header in headers), box=box.SIMPLE_HEAD)
+
+
+def _print_tables(comparison: Comparison) -> None:
+    product = comparison.policies[0].simulation
+    cost_format = ",.0f" if product.bill.total >= 1000 else ".2f"
+    totals = _create_table(
+        "settings", "bill", "/ bound", f"at {PEAK_WINDOW_S:.0f} s maximum", "refused", "unprotected", "late"
+    )
+    splits = _create_table("origin", "trunk", "local", *RESERVATION_COMPONENTS)
+    for policy in comparison.policies:
+        report, bill = policy.simulation, policy.simulation.bill
+        unprotected_count = max(sample.unprotected_pair_count for sample in report.samples)
+        totals.add_row(
+            *(policy.name, policy.settings, format(bill.total, cost_format), f"{report.bill_ratio:.3f}"),
+            format(report.peak_bill, cost_format),
+            *(f"{count:,}" for count in (report.refusal_count, unprotected_count, report.late_pair_count)),
+        )
+        costs = bill.origin, bill.trunk, bill.local, *report.bill_components.values()
+        splits.add_row(policy.name, *(format(cost, cost_format) for cost in costs))
+    console = Console(highlight=False, width=_TABLE_WIDTH)
+    console.print(
+        f"Monthly bills averaged over {product.duration_s:.0f} s; lower bound {product.lower_bound:{cost_format}}"
+    )
+    console.print(totals, splits)
