@@ -98,8 +98,9 @@ class TlsConnection(PlainConnection):
         self._incoming.write(view[:size])
         size = 0
         try:
-            while record_size := self.tls.read(TLS_RECORD_SIZE, view[size:]):  # type: ignore[arg-type]
-                size += record_size
+            while record := self.tls.read(TLS_RECORD_SIZE):
+                view[size : size + len(record)] = record
+                size += len(record)
         except ssl.SSLWantReadError:
             if not size:
                 raise BlockingIOError from None
