@@ -1,5 +1,6 @@
 """`relaytree init`: create a cluster's identity and secrets."""
 
+from collections import Counter
 from pathlib import Path
 from typing import Annotated
 
@@ -42,6 +43,11 @@ def command(
         f"{replica.site}={add_port_offset(replica.address, FRONTEND_PORT_OFFSET)}" for replica in planners
     ]
     frontends = parse_endpoints("frontend", frontend_values, topology)
+    addresses = [address for item in (*planners, *frontends) for address in (item.address, item.http_address)]
+    for address, count in Counter([*addresses, *(node.address for node in topology.nodes if node.address)]).items():
+        split_address(address)
+        if count > 1:
+            raise InputError(f"address {address} is used by {count} listeners; expected one")
     cluster = create_cluster_directory(
         config_directory, topology, planners, frontends, data_tls=data_tls, http_tls=http_tls
     )

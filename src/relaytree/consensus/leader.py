@@ -62,7 +62,8 @@ class Leader:
     def create_transfer(self, replica: int, log: Log, now_s: float) -> Append | InstallSnapshot | None:
         """Return the next message for a follower that is behind, unless one is in flight."""
         progress = self.progress[replica]
-        if progress.acknowledged_epoch >= log.last.epoch or now_s < progress.retransmission_time_s:
+        # A silent follower gets no retransmission, so a partition does not lengthen the timeout that follows its heal.
+        if progress.acknowledged_epoch >= log.last.epoch or progress.contact_time_s < progress.retransmission_time_s:
             return None
         progress.retransmission_time_s = now_s + progress.retransmission_timeout_s
         progress.retransmission_timeout_s = min(2 * progress.retransmission_timeout_s, MAX_RETRANSMISSION_TIMEOUT_S)

@@ -43,6 +43,7 @@ from relaytree.consensus.state import DurableState
 
 TICK_INTERVAL_S = 0.05
 ELECTION_TIMEOUT_S = 0.4
+MAX_ELECTION_JITTER_S = 0.075
 QUORUM_TIMEOUT_S = 1.0  # A leader that hears from no majority for this long resigns.
 MAX_RETRY_DELAY_S = 0.25
 FIRST_PREPARE_TIMEOUT_S = 0.6
@@ -300,7 +301,8 @@ class Replica:
         self._resign()
         self.state.promise_ballot(ballot)
         self.leader_index, self._has_yielded = sender, False
-        self._election_time_s = self._leader_expiry_time_s = self._now_s + ELECTION_TIMEOUT_S
+        self._leader_expiry_time_s = self._now_s + ELECTION_TIMEOUT_S
+        self._election_time_s = self._leader_expiry_time_s + self._generator.uniform(0, MAX_ELECTION_JITTER_S)
         return True
 
     def _handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:

@@ -7,6 +7,7 @@ operator/              the tokens and the key of the certificate authority; on t
 """
 
 import hashlib
+import re
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, TypeVar
@@ -24,6 +25,7 @@ CA_KEY_FILE = "operator/ca.key"
 TOKENS_FILE = "operator/tokens.json"
 PROCESS_FILE = "process.json"
 IDENTITY_FILE = "identity.pem"
+MAX_FILE_NAME_LENGTH = 255
 
 ProcessRole = Literal["planner", "frontend", "origin", "edge"]
 TokenRole = Literal["admin", "publish", "view"]
@@ -94,8 +96,11 @@ def join_address(host: str, port: int) -> str:
 
 
 def get_process_directory(config_directory: Path, name: str) -> Path:
-    # Dots are escaped too, so that a node called ".." stays inside the directory.
-    return config_directory / "processes" / quote(name, safe="").replace(".", "%2E")
+    # A leading dot is escaped too, so that a node called ".." stays inside the directory.
+    file_name = re.sub(r"^\.", "%2E", quote(name, safe=""))
+    if len(file_name) > MAX_FILE_NAME_LENGTH:
+        file_name = hashlib.sha256(name.encode()).hexdigest()
+    return config_directory / "processes" / file_name
 
 
 def load_config(config_directory: Path) -> ClusterConfig:

@@ -1,0 +1,142 @@
+import os
+import random
+import shutil
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from relaytree.consensus.log import HISTORY_RETENTION_S, MIN_HISTORY_ROW_COUNT, Log, create_initial_snapshot
+from relaytree.consensus.protocol import Ballot
+from relaytree.consensus.state import DurableState
+from relaytree.consensus.storage import DATABASE_FILE, DamagedStorageError, Storage
+from relaytree.model.errors import InputError
+
+CLUSTER_ID = "cluster"
+BALLOT = Ballot(1, 0, 7)
+
+
+def describe_state(state: DurableState) -> tuple[object, ...]:
+    return state.promised_ballot, state.accepted_ballot, state.log.snapshot, state.log.entries
+
+
+def load_state(directory: Path, cluster_id: str = CLUSTER_ID) -> DurableState:
+    with closing(Storage(directory, cluster_id)) as storage:
+        return storage.open()
+
+
+def append_entry(state: DurableState, payload: bytes) -> None:
+    last_epoch = state.log.last.epoch
+    state.store_entries(state.promised_ballot, last_epoch, [state.log.create_entry(last_epoch + 1, 1.5, payload)])
+
+
+def sync_state(storage: Storage, state: DurableState) -> None:
+    if state.pending_writes:
+        storage.store_writes(state.pending_writes)
+        state.complete_writes(len(state.pending_writes))
+
+
+def write_example_log(directory: Path) -> DurableState:
+    with closing(Storage(directory, CLUSTER_ID)) as storage:
+        state = storage.open()
+        state.promise_ballot(BALLOT)
+        for size_bytes in (10, 20_000, 30, 20_000, 50):
+            append_entry(state, random.Random(size_bytes).randbytes(size_bytes))
+        state.compact_log(2, b"application state" * 1000)
+        sync_state(storage, state)
+    return state
+
+
+@settings(deadline=None, max_examples=40)
+@given(st.lists(st.tuples(st.sampled_from(["append", "promise", "truncate", "compact", "sync"]), st.integers(0, 99))))
+def test_file_equals_memory_after_any_changes(tmp_path_factory, operations: list[tuple[str, int]]) -> None:
+    directory = tmp_path_factory.mktemp("storage")
+    with closing(Storage(directory, CLUSTER_ID)) as storage:
+        state = storage.open()
+        for operation, number in operations:
+            entries = state.log.entries
+            if operation == "append":
+                append_entry(state, bytes([number]) * number)
+            elif operation == "promise":
+                state.promise_ballot(Ballot(number, 0, 1))
+            elif operation == "truncate" and entries:
+                state.store_entries(state.promised_ballot, entries[number % len(entries)].epoch - 1, [])
+            elif operation == "compact" and entries:
+                state.compact_log(entries[number % len(entries)].epoch, bytes([number]))
+            else:
+                sync_state(storage, state)
+        sync_state(storage, state)
+    assert describe_state(load_state(directory)) == describe_state(state)
+
+
+def test_damage_is_detected_or_changes_nothing(tmp_path: Path) -> None:
+    expected = describe_state(write_example_log(tmp_path / "intact"))
+    content = (tmp_path / "intact" / DATABASE_FILE).read_bytes()
+    used_offsets = [offset for offset, value in enumerate(content) if value]
+    generator, detected_count = random.Random(1), 0
+    # The file header, the schema and the page headers are a small share of the bytes, so they are all tried.
+    page_header_offsets = [page + offset for page in range(16384, 65536, 16384) for offset in range(12)]
+    for offset in [*range(112), *range(16000, 16384, 3), *page_header_offsets, *generator.sample(used_offsets, 150)]:
+        damaged = bytearray(content)
+        damaged[offset] ^= 1 << generator.randrange(8)
+        shutil.rmtree(tmp_path / "damaged", ignore_errors=True)
+        (tmp_path / "damaged").mkdir()
+        (tmp_path / "damaged" / DATABASE_FILE).write_bytes(damaged)
+        try:
+            assert describe_state(load_state(tmp_path / "damaged")) == expected, f"offset {offset}"
+        except DamagedStorageError:
+            detected_count += 1
+    assert detected_count > 150
+
+
+@pytest.mark.parametrize("kept_fraction", [0.01, 0.5, 0.9])
+def test_truncated_file_is_damaged(tmp_path: Path, kept_fraction: float) -> None:
+    write_example_log(tmp_path)
+    os.truncate(tmp_path / DATABASE_FILE, int((tmp_path / DATABASE_FILE).stat().st_size * kept_fraction))
+    with pytest.raises(DamagedStorageError):
+        load_state(tmp_path)
+
+
+def test_log_of_another_cluster_is_refused(tmp_path: Path) -> None:
+    write_example_log(tmp_path)
+    with pytest.raises(InputError, match="belongs to cluster cluster; expected format 1 and cluster other"):
+        load_state(tmp_path, "other")
+
+
+def test_two_replicas_cannot_share_a_directory(tmp_path: Path) -> None:
+    with closing(Storage(tmp_path, CLUSTER_ID)) as storage:
+        storage.open()
+        with pytest.raises(InputError, match="in use"):
+            load_state(tmp_path)
+
+
+def test_disk_use_is_flat_under_compaction(tmp_path: Path) -> None:
+    sizes_bytes = []
+    with closing(Storage(tmp_path, CLUSTER_ID)) as storage:
+        state = storage.open()
+        for _ in range(30):
+            for _ in range(20):
+                append_entry(state, bytes(50_000))
+                sync_state(storage, state)
+            state.compact_log(state.log.last.epoch, bytes(1_000_000))
+            sizes_bytes.append(sum(path.stat().st_size for path in tmp_path.iterdir()))
+    assert sizes_bytes[-1] < 1.1 * sizes_bytes[9]
+
+
+def test_history_covers_a_day_and_is_bounded() -> None:
+    log, records, interval_s = Log(create_initial_snapshot(CLUSTER_ID), []), {}, 0.5
+    for epoch in range(1, 200_001):
+        log.entries.append(log.create_entry(epoch, epoch * interval_s, b"x"))
+        records[epoch] = log.last.epoch_hash
+        if epoch % 10_000 == 0:
+            log.compact(epoch, b"")
+    first_retained_epoch = 200_000 - int(HISTORY_RETENTION_S / interval_s) + 1
+    assert log.get_record(first_retained_epoch - 1) is None
+    for epoch in range(first_retained_epoch, 200_001, 997):
+        assert log.get_record(epoch) == (epoch, epoch * interval_s, records[epoch])
+
+    log.entries.append(log.create_entry(200_001, 1e9, b"after a step of the wall clock"))
+    log.compact(200_001, b"")
+    assert log.get_record(200_002 - MIN_HISTORY_ROW_COUNT) is not None
