@@ -39,7 +39,7 @@ _OVERLAP_DURATION_S = 0.2  # For which a moved branch keeps its old subscription
 # Planning time is modelled, so that a run is reproducible: a fixed part, and a part per (channel, edge) pair.
 _BASE_PLANNING_TIME_S = 0.01
 _INCREMENTAL_TIME_PER_PAIR_S = 0.2e-6
-_FULL_TIME_PER_PAIR_S = 2e-6
+_FULL_TIME_PER_PAIR_S = 1e-6  # Of the last step, which returns the epoch.
 
 
 @dataclass(frozen=True)
@@ -176,22 +176,27 @@ class Simulator:
             return
         start_time_s = time.perf_counter()
         result = self._engine.compute_plan(self._now_s)
-        if result is None:
-            return
-        is_full = result.statistics.is_full
+        is_full = result is not None and result.statistics.is_full
         self._planning_times_s[is_full].append(time.perf_counter() - start_time_s)
         time_per_pair_s = _FULL_TIME_PER_PAIR_S if is_full else _INCREMENTAL_TIME_PER_PAIR_S
-        planning_time_s = _BASE_PLANNING_TIME_S + time_per_pair_s * result.statistics.pair_count
+        planning_time_s = _BASE_PLANNING_TIME_S + time_per_pair_s * self._result.statistics.pair_count
         self._is_planning = True
-        self._schedule_call(planning_time_s + _SAVE_LATENCY_S, self._save_epoch, result)
+        if result is None:  # Nothing changed, or this was one step of a full plan.
+            self._schedule_call(planning_time_s, self._finish_planning)
+        else:
+            self._schedule_call(planning_time_s + _SAVE_LATENCY_S, self._save_epoch, result)
+
+    def _finish_planning(self) -> None:
+        self._is_planning = False
+        self._run_planner()
 
     def _save_epoch(self, result: PlanResult) -> None:
         self._meter.advance_time(self._now_s)
         self._meter.record_epoch(result)
         self._count_epoch(result)
         self._schedule_call(_DISTRIBUTION_LATENCY_S, self._adopt_epoch, result)
-        self._result, self._is_planning = result, False
-        self._run_planner()
+        self._result = result
+        self._finish_planning()
 
     # Measurements.
 

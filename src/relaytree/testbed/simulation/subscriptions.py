@@ -3,6 +3,7 @@
 A request is granted or refused in one step, so a pending request holds no capacity.
 """
 
+import inspect
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -12,17 +13,10 @@ from numpy.typing import NDArray
 
 from relaytree.model import admission
 from relaytree.model.node_plan import BACKUP_TREE, INGRESS, NO_NODE, PRIMARY_TREE
-from relaytree.model.sizing import Load, compute_required_kbps
+from relaytree.model.sizing import Load
 
 # The nodes' own functions become callable from kernels. A row of Plan.links has the attributes of a Link.
-for _function in (
-    compute_required_kbps,
-    admission.add_load,
-    admission.compute_link_requirement_kbps,
-    admission.get_admission_limit_kbps,
-    admission.can_admit_load,
-    admission.is_within_delay_bound,
-):
+for _, _function in inspect.getmembers(admission, inspect.isfunction):
     register_jitable(_function)
 
 NO_LINK = -1
