@@ -1,5 +1,6 @@
 """The readable form of a report."""
 
+from rich import box
 from rich.console import Console
 from rich.table import Table
 
@@ -51,9 +52,12 @@ def _create_totals_table(report: Report) -> Table:
 
 
 def _create_faults_table(report: Report) -> Table:
-    table = Table("t (s)", "fault", "pairs cut off", "pairs below", "stall (ms)", "lost frames", "next epoch (ms)")
+    table = Table(box=box.SIMPLE_HEAD, padding=0)
+    for header in ("t (s)", "fault", "pairs\ncut off", "pairs\nbelow", "stall\n(ms)", "lost\nframes", "epoch\n(ms)"):
+        table.add_column(header, justify="left" if header == "fault" else "right", overflow="fold")
     for fault in report.faults:
-        resolved_target = f" ({fault.resolved_targets[0]})" if len(fault.resolved_targets) == 1 else ""
+        is_resolved = len(fault.resolved_targets) == 1 and not fault.target.startswith("node:")
+        resolved_target = f" ({fault.resolved_targets[0]})" if is_resolved else ""
         table.add_row(
             f"{fault.time_s:.1f}",
             f"{fault.action} {fault.target}{resolved_target}",

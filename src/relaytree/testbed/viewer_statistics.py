@@ -94,14 +94,14 @@ class ViewerStatistics:
             first_time_s, last_time_s = outage.start_time_s, outage.start_time_s + RECOVERY_LIMIT_S
             if not times_s[0] < first_time_s < end_time_s:
                 continue
-            if faults.is_cut_off(
-                pair.channel, pair.edge, faults.select_outages(first_time_s - RECOVERY_LIMIT_S, last_time_s)
-            ):
+            first_index, last_index = times_s.searchsorted([first_time_s, last_time_s])
+            nearby_times_s = times_s[first_index - 1 : last_index + 1]
+            nearby_outages = faults.select_outages(first_time_s - RECOVERY_LIMIT_S, nearby_times_s[-1])
+            if faults.is_cut_off(pair.channel, pair.edge, nearby_outages):
                 effect.cut_off_pair_count += 1
                 continue
             effect.downstream_pair_count += outage in pair.upstream_outages
-            first_index, last_index = times_s.searchsorted([first_time_s, last_time_s])
-            stall_s = np.diff(times_s[first_index - 1 : last_index + 1]).max()
+            stall_s = np.diff(nearby_times_s).max()
             effect.max_stall_ms = max(effect.max_stall_ms, round(float(stall_s) * 1000, 1))
             for stream in streams:
                 request = stream.request

@@ -249,3 +249,16 @@ def test_sequence_numbers_that_repeat_after_origin_restart_are_rejected(history)
     for viewing in restart_origin(history, 1 << 32):
         viewing.request.after_sequence, viewing.request.gaps = None, []
     assert history.check() == {"numbering"}
+
+
+def test_edge_of_restarted_site_may_serve_while_another_kill_keeps_its_neighbor_down(history):
+    history.add_fault("kill", "node:east-2", 4, 12)
+    history.add_fault("kill", "site:east", 5, 1)
+    history.log("process_started", 6, "east-1")
+    history.adopt_epoch(1, 6.01, "east-1")
+    history.subscribe("origin", "east-1", 6.02)
+    history.east.end(4, 4.01, "lost")
+    history.resume(history.east, 16.5)
+    history.watch("east-1", 10)
+    history.refuse("east-1", 12, "unreachable")
+    assert history.check() == {"feasible_refusal"}

@@ -49,9 +49,7 @@ def _find_wrong_answer(stream: Stream) -> str | None:
     first_time_s = request.start_time_s - RECOVERY_LIMIT_S - pair.observations.clock_offset_s
     last_time_s = min(request.end_time_s, request.start_time_s + RECOVERY_LIMIT_S) + pair.observations.clock_offset_s
     outages = faults.select_outages(first_time_s, last_time_s)
-    lasting_outages = tuple(
-        each for each in outages if each.start_time_s < first_time_s and last_time_s < each.end_time_s
-    )
+    lasting_outages = faults.select_lasting_outages(first_time_s, last_time_s)
     if request.status == 200 and lasting_outages and faults.is_cut_off(pair.channel, pair.edge, lasting_outages):
         return f"{answer} from an edge that had been cut off for over {RECOVERY_LIMIT_S:g} s; expected 503"
     has_publisher = any(

@@ -53,11 +53,7 @@ def _check_first_adoption(observations: Observations, event: Event, start_time_s
     if event.epoch < (saved_epoch := observations.epochs.get_latest_epoch(first_time_s)):
         message = f"is older than epoch {saved_epoch}, which was saved before the process started"
         yield _create_violation(Kind.UNCONFIRMED_START, event, message)
-    lasting_outages = tuple(
-        outage
-        for outage in observations.faults.outages
-        if outage.start_time_s < first_time_s and last_time_s < (outage.fault.end_time_s or math.inf)
-    )
+    lasting_outages = observations.faults.select_lasting_outages(first_time_s, last_time_s)
     if not observations.faults.has_planner_majority(lasting_outages):
         message = "came while there had been no planner majority since the process started"
         yield _create_violation(Kind.UNCONFIRMED_START, event, message)

@@ -47,6 +47,14 @@ class FaultTimeline:
     def select_outages(self, first_time_s: float, last_time_s: float) -> tuple[Outage, ...]:
         return tuple(outage for outage in self.outages if outage.overlaps(first_time_s, last_time_s))
 
+    def select_lasting_outages(self, first_time_s: float, last_time_s: float) -> tuple[Outage, ...]:
+        """Return the outages of which no part was undone, for any of their targets, during the whole interval."""
+        return tuple(
+            outage
+            for outage in self.outages
+            if outage.start_time_s < first_time_s and last_time_s < (outage.fault.end_time_s or math.inf)
+        )
+
     def select_pauses(self, node: int) -> list[Outage]:
         return [outage for outage in self.outages if outage.fault.action == "pause" and node in outage.nodes]
 
@@ -98,7 +106,14 @@ class FaultTimeline:
         )
 
     def _find_restart_time_s(self, process: str, fault: AppliedFault) -> float:
-        """Return 0 if `process` never started again, so that a failed restart does not extend the outage."""
+        """Return 0 if the end of `fault` did not restart `process`: the restart failed, or another kill prevented it."""
+        if any(
+            other.action.startswith("kill")
+            and process in (*other.nodes, *other.planners)
+            and other.start_time_s < (fault.end_time_s or math.inf) < (other.end_time_s or math.inf)
+            for other in self._history.faults
+        ):
+            return 0.0
         events = self._history.events.get(process, [])
         times_s = (event.time_s for event in events if event.event == "process_started")
         return next((time_s for time_s in times_s if time_s > fault.start_time_s), 0.0)
