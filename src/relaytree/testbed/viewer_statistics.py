@@ -96,7 +96,7 @@ class ViewerStatistics:
                 continue
             first_index, last_index = times_s.searchsorted([first_time_s, last_time_s])
             nearby_times_s = times_s[first_index - 1 : last_index + 1]
-            nearby_outages = faults.select_outages(first_time_s - RECOVERY_LIMIT_S, nearby_times_s[-1])
+            nearby_outages = faults.select_outages(nearby_times_s[0] - RECOVERY_LIMIT_S, nearby_times_s[-1])
             if faults.is_cut_off(pair.channel, pair.edge, nearby_outages):
                 effect.cut_off_pair_count += 1
                 continue

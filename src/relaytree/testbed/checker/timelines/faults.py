@@ -106,7 +106,7 @@ class FaultTimeline:
         )
 
     def _find_restart_time_s(self, process: str, fault: AppliedFault) -> float:
-        """Return 0 if the end of `fault` did not restart `process`: the restart failed, or another kill prevented it."""
+        """Return 0 if the end of `fault` did not restart `process`, because it failed or another kill lasted."""
         if any(
             other.action.startswith("kill")
             and process in (*other.nodes, *other.planners)
