@@ -1,15 +1,45 @@
 """The planner as a sans-I/O state machine. The live worker, `plan` and `simulate` all drive this class."""
 
+import math
+from collections.abc import Iterator
 from typing import Any
 
+import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.directives import Directives
-from relaytree.model.plan import Plan
+from relaytree.model.node_plan import OriginStart
+from relaytree.model.plan import Plan, compute_table_keys, create_empty_plan
 from relaytree.model.reports import NodeReport
-from relaytree.model.topology import Topology
-from relaytree.planning.result import PlanResult
-from relaytree.planning.settings import PlannerSettings
+from relaytree.model.sizing import Envelope
+from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
+from relaytree.planning.links import remove_overlaps
+from relaytree.planning.planner import Planner
+from relaytree.planning.refusals import create_refusals, find_unserved_pairs
+from relaytree.planning.reservations import Acknowledgements, issue_reservations, release_reservations
+from relaytree.planning.result import PlanResult, PlanStatistics
+from relaytree.planning.route_tables import encode_routes
+from relaytree.planning.settings import PlannerSettings, Strategy
+from relaytree.planning.state import ACTIVE, ADMITTED, UNUSABLE, WATCHED
+
+# The causes of an epoch, each with the shortest time after the previous planning run at which it is served.
+_CAUSE_DELAYS_S = {
+    "request": -math.inf,
+    "topology": -math.inf,
+    "availability": -math.inf,
+    "origin": -math.inf,
+    "blocked": 0.02,
+    "envelope": 0.05,
+    "capacity": 0.02,  # A release that a raise is waiting for.
+    "headroom": 0.1,
+    "release": 0.5,
+    "demand": 1.0,
+}
+_URGENT_CAUSES = frozenset(cause for cause, delay_s in _CAUSE_DELAYS_S.items() if delay_s < 0.1)
+# Above this size, sizing the headroom would delay an urgent epoch, so it follows in an epoch of its own.
+_LARGE_BRANCH_COUNT = 50_000
+# A large plan's headroom is sized again when this share of its pairs has changed.
+_MAX_DRIFT_FRACTION = 0.01
 
 
 class PlanningEngine:
@@ -20,42 +50,265 @@ class PlanningEngine:
     directives contain audience events. Input methods only record; all planning happens in `compute_plan`.
     """
 
-    def __init__(self, saved_plan: Plan, settings: PlannerSettings | None = None) -> None:
+    def __init__(
+        self, saved_plan: Plan, settings: PlannerSettings | None = None, strategy: Strategy | None = None
+    ) -> None:
         """Continue from `saved_plan`, which is `create_empty_plan(topology)` for a new cluster."""
         self.plan = saved_plan
+        self._settings, self._strategy = settings or PlannerSettings(), strategy or Strategy()
+        self._planner = Planner(saved_plan.topology, saved_plan, self._settings, self._strategy)
+        self._acknowledgements = Acknowledgements()
+        self._lost_nodes, self._lost_trunks = saved_plan.lost_nodes, saved_plan.lost_trunks
+        self._directives = saved_plan.directives
+        self._draining_nodes: set[int] = set()
+        self._incarnations: dict[int, int] = {}
+        self._requested_envelopes: dict[int, Envelope] = {}
+        self._causes = {"availability"}
+        self._full_plan_steps: Iterator[None] | None = None
+        self._last_run_s = -math.inf
+        self._full_plan_s = self._event_s = math.inf
+        self._is_started = self._is_headroom_stale = self._is_raise_waiting = self._has_unreleased_links = False
 
     def handle_report(self, report: NodeReport) -> None:
         """Record a node's demand, blocked channels, acknowledgements, slow links, envelopes and drain request."""
+        state, node = self._planner.network.state, report.node
+        node_count = len(state.nodes)
+        if not 0 <= node < node_count:
+            return
+        viewer_counts = report.viewer_counts
+        if report.is_snapshot:
+            viewer_counts = dict.fromkeys(np.flatnonzero(state.viewer_counts[:, node]).tolist(), 0) | viewer_counts
+        if viewer_counts:
+            channels, counts = np.array(list(viewer_counts.items())).T
+            self.update_demand(channels, np.full(len(channels), node), counts)
+        if report.blocked_channels:
+            self.report_blocked(np.array(report.blocked_channels), np.full(len(report.blocked_channels), node))
+        excess_kbps = {target: rate for target, rate in report.excess_kbps.items() if 0 <= target < node_count}
+        closed_sources = [source for source in report.closed_sources if 0 <= source < node_count]
+        if self._acknowledgements.record(node, report.epoch, excess_kbps, closed_sources):
+            self._note_acknowledgement()
+        if report.is_draining != (node in self._draining_nodes):
+            self._draining_nodes ^= {node}
+            self._causes.add("availability")
+        for channel, envelope in report.requested_envelopes.items():
+            is_own = 0 <= channel < len(state.channels) and state.channels["origin"][channel] == node
+            is_valid = 0 < envelope.rate_kbps < 1e9 and 0 < envelope.burst_bytes < 1e12
+            if is_own and is_valid and self._planner.envelopes.get(channel) != envelope:
+                self._requested_envelopes[channel] = envelope
+                self._causes.add("envelope")
 
     def update_demand(self, channels: NDArray[Any], edges: NDArray[Any], viewer_counts: NDArray[Any]) -> None:
         """Set the viewer count of each (channel, edge) pair; the last row of a pair wins."""
+        demand = self._planner.demand
+        old_count = demand.changed_pair_count
+        demand.update(channels, edges, viewer_counts)
+        if demand.changed_pair_count > old_count:
+            self._causes.add("demand")
 
     def report_blocked(self, channels: NDArray[Any], edges: NDArray[Any]) -> None:
         """Record pairs with viewers that no parent admitted; the array form of `NodeReport.blocked_channels`."""
+        flags = self._planner.network.state.flags
+        is_known = (channels >= 0) & (channels < flags.shape[0]) & (edges >= 0) & (edges < flags.shape[1])
+        channels, edges = channels[is_known], edges[is_known]
+        # The plan already serves or refuses the pairs of an unchanged channel.
+        if (self._planner.demand.is_changed[channels] & (flags[channels, edges] & ACTIVE == 0)).any():
+            self._causes.add("blocked")
 
     def acknowledge_epoch(self, epoch: int, excess_kbps: dict[tuple[int, int], int] | None = None) -> None:
         """Record that every node adopted `epoch`; `excess_kbps` is `NodeReport.excess_kbps` by (source, target)."""
+        self._acknowledgements = Acknowledgements(dict.fromkeys(range(len(self.plan.topology.nodes)), epoch))
+        for (source, target), rate_kbps in (excess_kbps or {}).items():
+            self._acknowledgements.excess_kbps.setdefault(source, {})[target] = rate_kbps
+        self._note_acknowledgement()
 
     def set_lost(self, nodes: frozenset[int], trunks: frozenset[tuple[int, int]]) -> None:
-        """Replace the sets of lost nodes and lost (source_site, target_site) trunks. The caller decides what is lost."""
+        """Replace the lost nodes and the lost (source_site, target_site) trunks. The caller decides what is lost."""
+        if (nodes, trunks) != (self._lost_nodes, self._lost_trunks):
+            self._lost_nodes, self._lost_trunks = nodes, trunks
+            self._causes.add("availability")
 
     def set_directives(self, directives: Directives) -> None:
         """Replace the operator's directives."""
+        if directives != self._directives:
+            self._directives = directives
+            self._causes.add("availability")
 
     def set_topology(self, topology: Topology) -> None:
         """Replace the topology by one with the same site, node and channel indexes, and possibly more."""
+        viewer_counts = self._planner.network.state.viewer_counts
+        channels, edges = np.nonzero(viewer_counts)
+        self._planner = Planner(topology, self.plan, self._settings, self._strategy)
+        self._planner.demand.update(channels, edges, viewer_counts[channels, edges])
+        self._causes |= {"topology", "availability"}
+        self._is_started, self._full_plan_steps = False, None
 
     def register_origin(self, node: int, incarnation: int) -> None:
         """Make the next plan name `incarnation` in `origin_starts`, unless the current plan does."""
+        start = self.plan.origin_starts.get(node)
+        self._incarnations.pop(node, None)
+        if start is None or start.incarnation != incarnation:
+            self._incarnations[node] = incarnation
+            self._causes.add("origin")
+
+    def request_epoch(self) -> None:
+        """Make the next `compute_plan` return an epoch, even if nothing changes."""
+        self._causes.add("request")
 
     def get_deadline_s(self) -> float:
         """Return the time at which `compute_plan` is next due; any input can move it. It may be -inf."""
-        raise NotImplementedError
+        if self._full_plan_steps is not None:
+            return -math.inf
+        expiry_s = self._planner.network.overlaps["expiry_s"].min(initial=math.inf)
+        overlap_s = max(expiry_s, self._last_run_s + _CAUSE_DELAYS_S["headroom"])
+        return float(min(self._get_cause_deadline_s(self._causes), self._full_plan_s, self._event_s, overlap_s))
 
     def compute_plan(self, now_s: float) -> PlanResult | None:
-        """Return the next epoch, or None if the deadline is in the future or nothing would change."""
-        raise NotImplementedError
+        """Return the next epoch, or None if the deadline is in the future or nothing would change.
+
+        A periodic full plan takes several calls, each of which does a short step and returns None. An urgent epoch
+        can come between two steps.
+        """
+        if now_s < self.get_deadline_s():
+            return None
+        planner = self._planner
+        planner.router.now_s = now_s
+        is_full = self.plan.epoch == 0
+        if now_s < self._get_cause_deadline_s(self._causes & _URGENT_CAUSES):
+            if self._full_plan_steps is None and now_s >= self._full_plan_s:
+                self._full_plan_steps, self._full_plan_s = planner.optimize(), math.inf
+            if self._full_plan_steps is not None:
+                planner.serve_changed_demand()
+                if next(self._full_plan_steps, True) is None:
+                    return None
+                self._full_plan_steps, is_full = None, True
+        causes, self._causes, self._last_run_s = self._causes, set(), now_s
+        self._update_routes(causes, now_s)
+        if self.plan.epoch == 0:
+            planner.refine_first_plan()
+        if is_full or (self._full_plan_s == math.inf and self._full_plan_steps is None):
+            self._full_plan_s = now_s + self._settings.full_plan_interval_s
+        self._update_headroom(causes, is_full, now_s)
+        return self._create_result(causes | {"interval"} if is_full else causes, is_full)
+
+    def _get_cause_deadline_s(self, causes: set[str]) -> float:
+        return (
+            self._last_run_s + min((_CAUSE_DELAYS_S[cause] for cause in causes), default=math.inf)
+            if causes
+            else math.inf
+        )
+
+    def _note_acknowledgement(self) -> None:
+        if self._has_unreleased_links:
+            self._causes.add("capacity" if self._is_raise_waiting else "release")
+
+    def _update_routes(self, causes: set[str], now_s: float) -> None:
+        planner, directives = self._planner, self._directives
+        if not self._is_started and (self.plan.epoch > 0 or not planner.demand.site_viewers.any()):
+            # Nothing is known about which sites have been idle.
+            planner.demand.last_viewer_times_s[:] = now_s
+        self._is_started = True
+        self._event_s = planner.demand.update_events(directives.events, now_s)
+        overlap_count = len(planner.network.overlaps)
+        remove_overlaps(planner.network.state, 0, now_s)
+        if len(planner.network.overlaps) < overlap_count:
+            planner.demand.is_changed |= planner.network.state.channels["unserved_count"] > 0
+        if "availability" in causes:
+            drained_nodes = directives.drained_nodes | self._draining_nodes
+            planner.update_availability(self._lost_nodes, drained_nodes, self._lost_trunks, directives.drained_trunks)
+        planner.serve_changed_demand()
+        if self._requested_envelopes:
+            planner.grant_envelopes(self._requested_envelopes)
+            self._requested_envelopes = {}
+
+    def _update_headroom(self, causes: set[str], is_full: bool, now_s: float) -> None:
+        planner = self._planner
+        branch_count = planner.network.state.channels["branch_count"].sum()
+        is_large = branch_count > _LARGE_BRANCH_COUNT
+        self._is_headroom_stale |= planner.demand.changed_pair_count > is_large * _MAX_DRIFT_FRACTION * branch_count
+        self._is_headroom_stale |= is_full or bool(causes & {"availability", "envelope"})
+        if not self._is_headroom_stale:
+            return
+        if is_large and causes & _URGENT_CAUSES and not is_full:
+            self._causes.add("headroom")
+        else:
+            planner.compute_headroom(now_s, is_full)
+            self._is_headroom_stale = False
+
+    def _create_result(self, causes: set[str], is_full: bool) -> PlanResult | None:
+        planner, old_plan, epoch = self._planner, self.plan, self.plan.epoch + 1
+        network, router = planner.network, planner.router
+        state, topology = network.state, network.topology
+        release_reservations(network, self._acknowledgements)
+        # The demand of a node that has not reported is unknown, so no limit may fall.
+        is_unheard = state.nodes["rank"] < UNUSABLE
+        is_unheard[list(self._acknowledgements.epochs)] = False
+        links, components_kbps, self._is_raise_waiting = issue_reservations(
+            network, epoch, is_full and not is_unheard.any()
+        )
+        self._has_unreleased_links = bool((links["reserved_kbps"] > links["limit_kbps"]).any())
+        base = old_plan if topology is old_plan.topology else create_empty_plan(topology)
+        routes, local_trees = encode_routes(state, base, np.flatnonzero(state.channels["is_changed"]).astype(np.int32))
+        state.channels["is_changed"], state.channels["is_live"] = False, True
+        channels, edges = find_unserved_pairs(network, np.arange(len(state.channels)), WATCHED)
+        state.flags[channels, edges] &= ~np.uint8(ADMITTED)
+        refusals = create_refusals(network, planner.graph, channels, edges)
+        if np.array_equal(compute_table_keys(refusals), compute_table_keys(old_plan.refusals)) and not is_full:
+            is_same_reason = np.array_equal(refusals["resource"], old_plan.refusals["resource"])
+            refusals = old_plan.refusals if is_same_reason else refusals
+        origin_starts = {node: OriginStart(incarnation, epoch) for node, incarnation in self._incarnations.items()}
+        self._incarnations = {}
+        plan = Plan(
+            epoch,
+            topology,
+            routes,
+            local_trees,
+            links,
+            refusals,
+            planner.envelopes,
+            old_plan.origin_starts | origin_starts,
+            self._lost_nodes,
+            self._lost_trunks,
+            self._directives,
+            planner.standby_plane.encode_state(),
+        )
+        if not is_full and "request" not in causes and _is_same_content(plan, old_plan):
+            return None
+        self.plan = plan
+        statistics = PlanStatistics(
+            is_full=is_full,
+            causes=tuple(sorted(causes)),
+            pair_count=planner.demand.pair_count,
+            refused_pair_count=len(refusals),
+            unprotected_pair_count=planner.unprotected_pair_count,
+            branch_count=int(state.channels["branch_count"].sum()),
+            trunk_branch_count=int(state.channels["trunk_branch_count"].sum()),
+            moved_branch_count=router.moved_count,
+            moved_trunk_branch_count=router.moved_trunk_count,
+        )
+        router.moved_count = router.moved_trunk_count = 0
+        return PlanResult(plan, statistics, components_kbps)
+
+
+def _is_same_content(plan: Plan, other: Plan) -> bool:
+    values = ("envelopes", "origin_starts", "lost_nodes", "lost_trunks", "directives", "planner_state")
+    return (
+        plan.topology is other.topology
+        and all(getattr(plan, name) == getattr(other, name) for name in values)
+        and plan.links.tobytes() == other.links.tobytes()
+        and plan.refusals.tobytes() == other.refusals.tobytes()
+        and np.array_equal(plan.routes, other.routes)
+        and all(map(np.array_equal, plan.local_trees, other.local_trees))
+    )
 
 
 def compile_kernels() -> None:
     """Plan a tiny topology, so that numba has compiled or loaded every kernel before the first real plan."""
+    topology = Topology(
+        sites=(Site("a", 1.0, 0.01), Site("b", 1.0, 0.01)),
+        nodes=(Node("origin", 0, "origin", 10.0), Node("edge", 1, "edge", 10.0)),
+        trunks=(Trunk(0, 1, 1.0, 0.1, 10.0),),
+        channels=(Channel("channel", 0, 1000.0, 30.0, 2.0, 5.0),),
+    )
+    engine = PlanningEngine(create_empty_plan(topology))
+    engine.update_demand(np.array([0]), np.array([1]), np.array([1]))
+    engine.compute_plan(0.0)

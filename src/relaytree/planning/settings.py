@@ -1,7 +1,12 @@
 """Parameters of the planner."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from enum import StrEnum
+
+from relaytree.planning import steiner
+from relaytree.planning.forecast import ForecastMethod
+from relaytree.planning.steiner_graph import Floats, Tree
 
 
 class Protection(StrEnum):
@@ -15,3 +20,16 @@ class PlannerSettings:
     full_plan_interval_s: float = 30.0
     # The share of all branches, and of trunk branches, that one full plan may move to reduce the bill.
     max_moved_fraction: float = 0.01
+    # More relays divide a failure's load further, but open more links. Others are used when these are full.
+    max_relays_per_site: int = 32
+    # Standing headroom admits the joins that are forecast for this time without a new epoch.
+    join_horizon_s: float = 20.0
+    forecast_method: ForecastMethod = ForecastMethod.SHRUNK
+
+
+@dataclass(frozen=True)
+class Strategy:
+    """The algorithms that a baseline of `compare` replaces. Sizing, headroom and transitions stay the same."""
+
+    solve_trees: Callable[..., tuple[Tree, Floats]] = steiner.solve_trees
+    is_relay_hashed: bool = False

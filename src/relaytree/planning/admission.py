@@ -1,0 +1,137 @@
+"""Kernels that admit a channel's requested edges along its routes, within every capacity and the delay bound.
+
+Placement only proposes routes. This module alone activates branches, so it is what makes a plan valid.
+"""
+
+import math
+
+from relaytree.model.node_plan import NO_NODE
+from relaytree.planning.links import change_branch, get_or_create_link, set_requirement, size_link_with
+from relaytree.planning.state import ACTIVE, REQUESTED, STAMP, UNUSABLE, State, kernel, to_float, to_int
+
+MAX_QUEUE_DELAY_MS = 160.0
+# A link's queue delay is a statistical limit, so part of each path's slack stays unallocated.
+_UNALLOCATED_SLACK_FRACTION = 0.25
+_MAX_UNALLOCATED_SLACK_MS = 60.0
+
+
+@kernel
+def order_routes(state: State, channel_index: int, mask: int) -> int:
+    """List the routes of the active nodes and of those with a flag in `mask`, parents first, and return their number.
+
+    Sets each listed node's `delay_ms`, without queueing, and `weight`. A broken route has infinite delay.
+    """
+    work, nodes = state.node_work, state.nodes
+    parents, flags = state.parents[channel_index], state.flags[channel_index]
+    state.counters[STAMP] += 1
+    stamp, origin = state.counters[STAMP], state.channels[channel_index].origin
+    work[origin].stamp, work[origin].weight = stamp, 0.0
+    work[origin].delay_ms = math.inf if nodes[origin].rank == UNUSABLE else 0.0
+    count = 0
+    for start in range(len(flags)):
+        if not flags[start] & (mask | ACTIVE):
+            continue
+        node, depth = start, 0
+        while node != NO_NODE and work[node].stamp != stamp:
+            work[node].stamp, work[node].delay_ms, work[depth].path = stamp, math.inf, node
+            node, depth = to_int(parents[node]), depth + 1
+        for position in range(depth - 1, -1, -1):
+            node = work[position].path
+            work[count].order, parent, item = node, parents[node], work[node]
+            count += 1
+            item.is_needed, item.scale = False, math.inf
+            if parent == NO_NODE or nodes[node].rank == UNUSABLE:
+                continue
+            item.hop = state.hop_indexes[nodes[parent].site, nodes[node].site]
+            hop = state.hops[item.hop]
+            if hop.is_usable:
+                extra_delay_ms = state.links[state.link_indexes[parent, node]].extra_delay_ms
+                item.delay_ms = work[parent].delay_ms + nodes[parent].scheduling_ms + hop.delay_ms + extra_delay_ms
+                item.weight = work[parent].weight + hop.queue_weight
+    return count
+
+
+@kernel
+def _divide_slack(state: State, channel_index: int, mask: int, count: int) -> None:
+    """Set each node's `scale`: the queue delay per unit of weight that every requested edge below it can afford."""
+    work, bound_ms = state.node_work, state.channels[channel_index].delay_bound_ms
+    for position in range(count - 1, -1, -1):
+        node = work[position].order
+        item = work[node]
+        if state.flags[channel_index, node] & mask and item.delay_ms <= bound_ms:
+            slack_ms = bound_ms - item.delay_ms
+            slack_ms -= min(_UNALLOCATED_SLACK_FRACTION * slack_ms, _MAX_UNALLOCATED_SLACK_MS)
+            item.scale = min(item.scale, slack_ms / item.weight)
+        if item.scale < math.inf:
+            parent_item = work[state.parents[channel_index, node]]
+            parent_item.scale = min(parent_item.scale, item.scale)
+
+
+@kernel
+def admit_channel(state: State, channel_index: int, mask: int) -> None:
+    """Activate the branches of every edge with a flag in `mask` that fits, and deactivate all others."""
+    work, channel = state.node_work, state.channels[channel_index]
+    parents, flags = state.parents[channel_index], state.flags[channel_index]
+    count = order_routes(state, channel_index, mask)
+    _divide_slack(state, channel_index, mask, count)
+    # From here on `delay_ms` includes queueing, and is infinite for a node that does not receive the channel.
+    for position in range(count):
+        node = work[position].order
+        item, parent = work[node], to_int(parents[node])
+        item.delay_ms = math.inf
+        if item.scale == math.inf or work[parent].delay_ms == math.inf:
+            continue
+        link, hop, sender = (
+            state.links[get_or_create_link(state, parent, node)],
+            state.hops[item.hop],
+            state.nodes[parent],
+        )
+        allowance_ms = to_float(math.floor(min(item.scale * hop.queue_weight, MAX_QUEUE_DELAY_MS)))
+        queue_ms = min(allowance_ms, link.queue_delay_ms) if link.branch_count > 0 else allowance_ms
+        is_new = not flags[node] & ACTIVE
+        if is_new or queue_ms < link.queue_delay_ms:
+            required_kbps = size_link_with(link, is_new * channel.rate_kbps, is_new * channel.burst_kbit, queue_ms)
+            available_kbps = min(sender.egress_kbps - sender.used_kbps, hop.capacity_kbps - hop.used_kbps)
+            if required_kbps - link.required_kbps <= max(available_kbps, 0.0):
+                if link.branch_count == 0:
+                    link.allowed_queue_ms = allowance_ms
+                link.queue_delay_ms = queue_ms
+                set_requirement(link, sender, hop, required_kbps)
+                if is_new:
+                    flags[node] |= ACTIVE
+                    change_branch(state, channel_index, parent, node, 1)
+            elif is_new:
+                continue
+        link.allowed_queue_ms = min(link.allowed_queue_ms, allowance_ms)
+        hop_delay_ms = sender.scheduling_ms + hop.delay_ms + link.extra_delay_ms + link.queue_delay_ms
+        item.delay_ms = work[parent].delay_ms + hop_delay_ms
+    _prune_tree(state, channel_index, mask, count)
+
+
+@kernel
+def _prune_tree(state: State, channel_index: int, mask: int, count: int) -> None:
+    work, channel = state.node_work, state.channels[channel_index]
+    parents, flags = state.parents[channel_index], state.flags[channel_index]
+    channel.branch_count = channel.trunk_branch_count = channel.served_count = channel.unserved_count = 0
+    for position in range(count - 1, -1, -1):
+        node = work[position].order
+        item, parent = work[node], to_int(parents[node])
+        if item.is_needed or (flags[node] & mask and item.delay_ms <= channel.delay_bound_ms):
+            work[parent].is_needed = True
+            channel.branch_count += 1
+            channel.trunk_branch_count += state.nodes[parent].site != state.nodes[node].site
+            channel.served_count += flags[node] & REQUESTED != 0
+            continue
+        channel.unserved_count += flags[node] & mask != 0 and state.nodes[node].rank != UNUSABLE
+        if flags[node] & ACTIVE:
+            flags[node] ^= ACTIVE
+            change_branch(state, channel_index, parent, node, -1)
+
+
+@kernel
+def deactivate_channel(state: State, channel_index: int) -> None:
+    flags = state.flags[channel_index]
+    for node in range(len(flags)):
+        if flags[node] & ACTIVE:
+            flags[node] ^= ACTIVE
+            change_branch(state, channel_index, to_int(state.parents[channel_index, node]), node, -1)

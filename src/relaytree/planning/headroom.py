@@ -1,0 +1,264 @@
+"""The headroom of each link: spare for the worst single edge failure, and room for the forecast joins.
+
+A failure is replayed with the nodes' own rule. Each watching edge below the failed relay asks its backup parent, and
+the request climbs the backup plane to the first node with a healthy copy.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.node_plan import INGRESS, NO_NODE
+from relaytree.planning.admission import order_routes
+from relaytree.planning.links import get_or_create_link
+from relaytree.planning.state import (
+    ACTIVE,
+    LINK_COUNT,
+    REQUESTED,
+    STAMP,
+    UNUSABLE,
+    Indexes,
+    Record,
+    Records,
+    State,
+    entry_kernel,
+    kernel,
+    size_link,
+    to_float,
+    to_int,
+)
+
+# Spare rate for replay, as a share of the rate that a failure moves to the link.
+REPLAY_FRACTION = 0.15
+# The queue delays of links that have headroom only.
+_STANDBY_LOCAL_QUEUE_MS = 40.0
+_STANDBY_TRUNK_QUEUE_MS = 25.0
+_JOIN_DEVIATIONS = 2.0
+# Joins may use the failure spare. The headroom for this share of the horizon is kept in addition to that spare.
+_SEPARATE_HORIZON_FRACTION = 0.125
+_MIN_EDGE_JOIN_COUNT = 2
+
+# The active branches of every channel, each tree in preorder.
+_BRANCH_DTYPE = np.dtype(
+    [("node", "u2"), ("channel", "u2"), ("size", "u2"), ("is_requested", "?"), ("is_unprotected", "?")]
+)
+
+
+def compute_protection(state: State) -> int:
+    """Write each link's worst failure load, and return the number of served pairs that some failure interrupts.
+
+    A backup path over a link with `is_short` counts as an interruption.
+    """
+    branches = np.zeros(state.channels["branch_count"].sum(), _BRANCH_DTYPE)
+    _list_branches(state, branches)
+    relay_branches = np.flatnonzero(branches["size"] > 1).astype(np.int32)
+    _replay_failures(state, branches, relay_branches[np.argsort(branches["node"][relay_branches], kind="stable")])
+    return to_int(np.count_nonzero(branches["is_unprotected"]))
+
+
+@entry_kernel
+def _list_branches(state: State, branches: Records) -> None:
+    work, end = state.node_work, 0
+    for channel_index in range(len(state.channels)):
+        count, origin = order_routes(state, channel_index, 0), state.channels[channel_index].origin
+        for position in range(count):
+            work[work[position].order].slot_count = 1
+        for position in range(count - 1, -1, -1):
+            node = work[position].order
+            work[state.parents[channel_index, node]].slot_count += work[node].slot_count
+        # `slot_count` changes from the size of the subtree to the index of its next unwritten branch.
+        work[origin].slot_count, end = end, end + count
+        for position in range(count):
+            node = work[position].order
+            parent_item, size = work[state.parents[channel_index, node]], work[node].slot_count
+            branch = branches[parent_item.slot_count]
+            branch.node, branch.channel, branch.size = node, channel_index, size
+            branch.is_requested = state.flags[channel_index, node] & REQUESTED != 0
+            work[node].slot_count = parent_item.slot_count + 1
+            parent_item.slot_count += size
+
+
+@kernel
+def _prepare_link(state: State, source: int, target: int) -> int:
+    index: int = get_or_create_link(state, source, target)
+    link = state.links[index]
+    if link.branch_count == 0:
+        is_local = state.nodes[source].site == state.nodes[target].site
+        link.queue_delay_ms = _STANDBY_LOCAL_QUEUE_MS if is_local else _STANDBY_TRUNK_QUEUE_MS
+    return index
+
+
+@kernel
+def _size_with(link: Record, rate_kbps: float, burst_kbit: float, squared_burst: float) -> float:
+    rate_kbps, burst_kbit = link.rate_kbps + rate_kbps, link.burst_kbit + burst_kbit
+    required_kbps: float = size_link(
+        rate_kbps, burst_kbit, link.squared_burst + squared_burst, to_float(link.queue_delay_ms)
+    )
+    return required_kbps
+
+
+@entry_kernel
+def _replay_failures(state: State, branches: Records, relay_branches: Indexes) -> None:
+    """Replay each failure in turn. `relay_branches` has the indexes of the branches with children, sorted by node."""
+    work, nodes, headrooms = state.node_work, state.nodes, state.headrooms
+    for node in range(len(nodes)):
+        if nodes[node].local_backup < INGRESS:
+            work[node].hop = _prepare_link(state, to_int(nodes[node].local_backup), node)
+    touched_count = 0
+    for position in range(len(relay_branches)):
+        first = relay_branches[position]
+        failed_node, channel_index, end = branches[first].node, branches[first].channel, first + branches[first].size
+        channel, flags, parents = (
+            state.channels[channel_index],
+            state.flags[channel_index],
+            state.parents[channel_index],
+        )
+        # `stamp` marks the nodes below the failure. `visit_stamp` is stamp if interrupted, stamp + 1 if repaired.
+        state.counters[STAMP] += 2
+        stamp = state.counters[STAMP] - 1
+        for index in range(first, end):
+            work[branches[index].node].stamp = stamp
+        work[failed_node].visit_stamp = stamp
+        for index in range(first + 1, end):
+            if not branches[index].is_requested:
+                continue
+            node, depth = to_int(branches[index].node), 0
+            while work[node].visit_stamp < stamp:
+                work[node].visit_stamp, backup = stamp, to_int(nodes[node].local_backup)
+                link_index = work[node].hop
+                if backup == INGRESS:
+                    backup = to_int(state.backup_sources[channel_index, nodes[node].site])
+                    link_index = 0 if backup == NO_NODE else _prepare_link(state, backup, node)
+                if backup == NO_NODE:
+                    break
+                # The link to a backup that is also the primary parent carries the channel already.
+                is_carried = work[node].stamp == stamp and nodes[backup].rank != UNUSABLE and parents[node] == backup
+                if headrooms[link_index].is_short and not is_carried:
+                    break
+                work[depth].path, work[depth].member, depth = node, 0 if is_carried else link_index, depth + 1
+                node = backup
+                if work[node].visit_stamp < stamp and work[node].stamp != stamp:
+                    if node == channel.origin or flags[node] & ACTIVE:
+                        work[node].visit_stamp = stamp + 1
+            if work[node].visit_stamp == stamp:
+                branches[index].is_unprotected = True
+                continue
+            for step in range(depth):
+                work[work[step].path].visit_stamp = stamp + 1
+                if work[step].member:
+                    headroom = headrooms[work[step].member]
+                    if headroom.rate_kbps == 0:
+                        headrooms[touched_count].touched_link = work[step].member
+                        touched_count += 1
+                    headroom.rate_kbps += channel.rate_kbps
+                    headroom.burst_kbit += channel.burst_kbit
+                    headroom.squared_burst += channel.burst_kbit * channel.burst_kbit
+        if position + 1 == len(relay_branches) or branches[relay_branches[position + 1]].node != failed_node:
+            _record_failure(state, touched_count)
+            touched_count = 0
+
+
+@kernel
+def _record_failure(state: State, touched_count: int) -> None:
+    for position in range(touched_count):
+        index = state.headrooms[position].touched_link
+        link, headroom = state.links[index], state.headrooms[index]
+        rate_kbps, burst_kbit, squared = (
+            to_float(headroom.rate_kbps),
+            to_float(headroom.burst_kbit),
+            to_float(headroom.squared_burst),
+        )
+        required_kbps = max(
+            _size_with(link, rate_kbps, burst_kbit, squared), link.rate_kbps + (1 + REPLAY_FRACTION) * rate_kbps
+        )
+        spare_kbps = math.ceil(required_kbps) + 1 - link.required_kbps
+        if spare_kbps > headroom.protection_kbps:
+            headroom.protection_kbps, headroom.worst_rate_kbps = spare_kbps, rate_kbps
+            headroom.worst_burst_kbit, headroom.worst_squared_burst = burst_kbit, squared
+        headroom.rate_kbps = headroom.burst_kbit = headroom.squared_burst = 0.0
+
+
+@kernel
+def _add_join(headroom: Record, channel: Record, probability: float) -> None:
+    headroom.join_mean_kbps += probability * channel.rate_kbps
+    headroom.join_variance += probability * channel.rate_kbps * channel.rate_kbps
+    headroom.join_total_kbps += channel.rate_kbps
+    headroom.join_max_rate_kbps = max(headroom.join_max_rate_kbps, channel.rate_kbps)
+    headroom.join_max_burst_kbit = max(headroom.join_max_burst_kbit, channel.burst_kbit)
+
+
+@entry_kernel
+def compute_join_headroom(state: State, arrivals: NDArray[np.float32]) -> None:
+    """Write `join_kbps`. `arrivals` has the viewers expected in the horizon by [channel, site], negative to skip one.
+
+    A join finds no room on its primary link, so it loads the edge's backup link and the standby's primary route.
+    """
+    work, nodes, headrooms = state.node_work, state.nodes, state.headrooms
+    for node in range(len(nodes)):
+        is_served_locally = nodes[node].local_backup < INGRESS and nodes[node].rank != UNUSABLE
+        work[node].hop = _prepare_link(state, to_int(nodes[node].local_backup), node) if is_served_locally else 0
+        work[node].cost = -1.0
+    for channel_index in range(len(state.channels)):
+        channel, flags, parents = (
+            state.channels[channel_index],
+            state.flags[channel_index],
+            state.parents[channel_index],
+        )
+        touched_count = 0
+        for site in range(len(state.main_standbys)):
+            node, arrival_count, site_share = (
+                to_int(state.main_standbys[site]),
+                to_float(arrivals[channel_index, site]),
+                0.0,
+            )
+            if arrival_count < 0 or node == NO_NODE:
+                continue
+            for offset in range(state.site_offsets[site], state.site_offsets[site + 1]):
+                edge = state.site_edges[offset]
+                if not flags[edge] & ACTIVE and parents[edge] != NO_NODE:
+                    site_share += nodes[edge].arrival_share
+                    if work[edge].hop:
+                        _add_join(
+                            headrooms[work[edge].hop], channel, min(arrival_count * nodes[edge].arrival_share, 1.0)
+                        )
+            while node != channel.origin and not flags[node] & ACTIVE and parents[node] != NO_NODE:
+                if work[node].cost < 0:
+                    work[touched_count].path, work[node].cost, touched_count = node, 0.0, touched_count + 1
+                work[node].cost += arrival_count * min(site_share, 1.0)
+                node = to_int(parents[node])
+        for position in range(touched_count):
+            node = work[position].path
+            _add_join(headrooms[_prepare_link(state, to_int(parents[node]), node)], channel, min(work[node].cost, 1.0))
+            work[node].cost = -1.0
+    for index in range(1, state.counters[LINK_COUNT]):
+        link = state.links[index]
+        if headrooms[index].join_total_kbps > 0:
+            is_local = nodes[link.source].site == nodes[link.target].site
+            min_count = _MIN_EDGE_JOIN_COUNT if work[link.target].hop == index else 1
+            _size_join_headroom(link, headrooms[index], min_count, is_local)
+
+
+@kernel
+def _count_joins(headroom: Record, horizon_fraction: float, min_count: int) -> float:
+    """Return the joins to provide for, in units of the link's largest possible channel."""
+    deviation_kbps = math.sqrt(horizon_fraction * headroom.join_variance)
+    rate_kbps = horizon_fraction * headroom.join_mean_kbps + _JOIN_DEVIATIONS * deviation_kbps
+    rate_kbps = min(max(rate_kbps, min_count * headroom.join_max_rate_kbps), headroom.join_total_kbps)
+    return to_float(rate_kbps / headroom.join_max_rate_kbps)
+
+
+@kernel
+def _size_join_headroom(link: Record, headroom: Record, min_count: int, is_local: bool) -> None:
+    rate_kbps, burst_kbit = to_float(headroom.join_max_rate_kbps), to_float(headroom.join_max_burst_kbit)
+    count = _count_joins(headroom, 1.0, min_count)
+    shared_kbps = _size_with(link, count * rate_kbps, count * burst_kbit, count * burst_kbit * burst_kbit)
+    count = _count_joins(headroom, _SEPARATE_HORIZON_FRACTION, min_count * is_local)
+    separate_kbps = _size_with(
+        link,
+        headroom.worst_rate_kbps + count * rate_kbps,
+        headroom.worst_burst_kbit + count * burst_kbit,
+        headroom.worst_squared_burst + count * burst_kbit * burst_kbit,
+    )
+    spare_kbps = math.ceil(max(shared_kbps, separate_kbps)) + 1 - link.required_kbps
+    headroom.join_kbps = max(spare_kbps - headroom.protection_kbps, 0.0)

@@ -1,0 +1,140 @@
+"""Kernels that add branches to links and remove them, and keep every resource's usage current."""
+
+import math
+
+from relaytree.model.node_plan import NO_NODE
+from relaytree.planning.state import (
+    LINK_COUNT,
+    NO_INDEX,
+    NO_LINK,
+    OVERLAP_COUNT,
+    Record,
+    State,
+    entry_kernel,
+    kernel,
+    size_link,
+    to_float,
+)
+
+# A maximum over failures is approximated by this norm, whose increments guide the placement of relays.
+NORM_POWER = 8
+
+
+@kernel
+def raise_to_norm_power(value: float) -> float:
+    square = value * value
+    fourth_power = square * square
+    return fourth_power * fourth_power
+
+
+@kernel
+def get_or_create_link(state: State, source: int, target: int) -> int:
+    index: int = state.link_indexes[source, target]
+    if index == NO_LINK:
+        index = state.counters[LINK_COUNT]
+        state.counters[LINK_COUNT] += 1
+        state.link_indexes[source, target] = index
+        link = state.links[index]
+        link.source, link.target = source, target
+        link.hop = state.hop_indexes[state.nodes[source].site, state.nodes[target].site]
+    return index
+
+
+@kernel
+def size_link_with(link: Record, rate_kbps: float, burst_kbit: float, queue_delay_ms: float) -> float:
+    """Return the requirement of `link` with one more channel, in whole kbit/s."""
+    squared_burst = link.squared_burst + burst_kbit * burst_kbit
+    return math.ceil(size_link(link.rate_kbps + rate_kbps, link.burst_kbit + burst_kbit, squared_burst, queue_delay_ms))
+
+
+@kernel
+def set_requirement(link: Record, source: Record, hop: Record, required_kbps: float) -> None:
+    source.used_kbps += required_kbps - link.required_kbps
+    hop.used_kbps += required_kbps - link.required_kbps
+    link.required_kbps = required_kbps
+
+
+@kernel
+def change_load(state: State, index: int, rate_kbps: float, burst_kbit: float, sign: int) -> None:
+    """Add (`sign` = 1) or remove (-1) one channel's load on the link at `index`."""
+    link = state.links[index]
+    old_rate_kbps = link.rate_kbps
+    link.branch_count += sign
+    required_kbps = 0.0
+    if link.branch_count == 0:
+        link.rate_kbps = link.burst_kbit = link.squared_burst = 0.0
+    else:
+        link.rate_kbps += sign * rate_kbps
+        link.burst_kbit += sign * burst_kbit
+        link.squared_burst += sign * burst_kbit * burst_kbit
+        required_kbps = size_link_with(link, 0.0, 0.0, to_float(link.queue_delay_ms))
+    hop = state.hops[link.hop]
+    set_requirement(link, state.nodes[link.source], hop, required_kbps)
+    if hop.source_site == hop.target_site:
+        state.nodes[link.target].ingress_norm += raise_to_norm_power(link.rate_kbps) - raise_to_norm_power(
+            old_rate_kbps
+        )
+
+
+@kernel
+def change_exposure(state: State, channel_index: int, source: int, target: int, sign: int) -> None:
+    """Add or remove the exposure to the failure of either end of one trunk branch."""
+    channel, site = state.channels[channel_index], state.nodes[target].site
+    node = source
+    while state.exposure_rows[channel.origin_slot, site] != NO_INDEX:
+        row = state.exposure_rows[channel.origin_slot, site]
+        if state.nodes[node].is_edge:
+            old_kbps = to_float(state.exposures_kbps[row, node])
+            state.exposures_kbps[row, node] = max(old_kbps + sign * channel.rate_kbps, 0.0)
+            new_power = raise_to_norm_power(to_float(state.exposures_kbps[row, node]))
+            state.exposure_norms[row] += new_power - raise_to_norm_power(old_kbps)
+        if node == source:
+            # The sender exposes only the link into the site. The relay exposes every link back to the origin.
+            node = target
+            continue
+        standby_source = state.standby_sources[channel.origin_slot, site]
+        if standby_source == NO_NODE or standby_source == channel.origin:
+            break
+        site = state.nodes[standby_source].site
+
+
+@kernel
+def change_branch(state: State, channel_index: int, source: int, target: int, sign: int) -> None:
+    channel = state.channels[channel_index]
+    change_load(state, state.link_indexes[source, target], channel.rate_kbps, channel.burst_kbit, sign)
+    if state.nodes[source].site != state.nodes[target].site:
+        change_exposure(state, channel_index, source, target, sign)
+
+
+@kernel
+def add_overlap(state: State, channel_index: int, source: int, target: int, expiry_s: float) -> None:
+    channel, overlap = state.channels[channel_index], state.overlaps[state.counters[OVERLAP_COUNT]]
+    state.counters[OVERLAP_COUNT] += 1
+    overlap.expiry_s, overlap.rate_kbps, overlap.burst_kbit = expiry_s, channel.rate_kbps, channel.burst_kbit
+    overlap.link, overlap.channel = state.link_indexes[source, target], channel_index
+    change_load(state, overlap.link, overlap.rate_kbps, overlap.burst_kbit, 1)
+
+
+@entry_kernel
+def remove_overlaps(state: State, first_index: int, now_s: float) -> None:
+    """Remove the overlaps from `first_index` on that expire by `now_s`."""
+    count = first_index
+    for index in range(first_index, state.counters[OVERLAP_COUNT]):
+        overlap = state.overlaps[index]
+        if overlap.expiry_s <= now_s:
+            change_load(state, overlap.link, overlap.rate_kbps, overlap.burst_kbit, -1)
+        else:
+            state.overlaps[count] = overlap
+            count += 1
+    state.counters[OVERLAP_COUNT] = count
+
+
+@entry_kernel
+def relax_queue_delays(state: State) -> None:
+    """Raise each link's queue delay to what its current branches allow, after every channel was admitted again."""
+    for index in range(1, state.counters[LINK_COUNT]):
+        link = state.links[index]
+        if link.branch_count > 0 and link.queue_delay_ms < link.allowed_queue_ms < math.inf:
+            link.queue_delay_ms = link.allowed_queue_ms
+            required_kbps = size_link_with(link, 0.0, 0.0, to_float(link.queue_delay_ms))
+            set_requirement(link, state.nodes[link.source], state.hops[link.hop], required_kbps)

@@ -1,0 +1,182 @@
+"""The owner of the planner's arrays: it creates them from a topology, and grows and compacts the link table."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.node_plan import NO_NODE
+from relaytree.model.sizing import Envelope, compute_channel_load, compute_declared_envelope
+from relaytree.model.topology import Topology
+from relaytree.planning import state as layout
+from relaytree.planning.scheduling import IDLE_SCHEDULING_DELAY_MS, compute_scheduling_delays_ms
+from relaytree.planning.state import LINK_COUNT, NO_INDEX, NO_LINK, OVERLAP_COUNT, Records, State
+
+# The shares of a path's slack that its hops may spend on queueing.
+_LOCAL_QUEUE_WEIGHT, _TRUNK_QUEUE_WEIGHT, _ORIGIN_QUEUE_WEIGHT = 1.5, 1.0, 2.0
+_ORIGIN_COPY_UTILIZATION = 0.7
+
+
+def _create_nodes(topology: Topology) -> Records:
+    nodes = np.zeros(len(topology.nodes), layout.NODE_DTYPE)
+    nodes["egress_kbps"] = np.floor([node.egress_mbps * 1000 for node in topology.nodes])
+    nodes["site"] = [node.site for node in topology.nodes]
+    nodes["is_edge"] = [node.role == "edge" for node in topology.nodes]
+    nodes["scheduling_ms"], nodes["local_backup"] = IDLE_SCHEDULING_DELAY_MS, NO_NODE
+    return nodes
+
+
+def _create_hops(topology: Topology, nodes: Records) -> Records:
+    trunk_count, site_count = len(topology.trunks), len(topology.sites)
+    hops = np.zeros(trunk_count + site_count + 1, layout.HOP_DTYPE)
+    trunks, local_hops = hops[:trunk_count], hops[trunk_count:-1]
+    hops["capacity_kbps"], hops["queue_weight"] = np.inf, _LOCAL_QUEUE_WEIGHT
+    for field in ("source_site", "target_site", "delay_ms"):
+        trunks[field] = [getattr(trunk, field) for trunk in topology.trunks]
+    trunks["price"] = [trunk.price_per_mbps for trunk in topology.trunks]
+    trunks["capacity_kbps"] = np.floor([trunk.capacity_mbps * 1000 for trunk in topology.trunks])
+    has_edges = np.bincount(nodes["site"], nodes["is_edge"], site_count) > 0
+    trunks["queue_weight"] = np.where(has_edges[trunks["source_site"]], _TRUNK_QUEUE_WEIGHT, _ORIGIN_QUEUE_WEIGHT)
+    local_hops["source_site"] = local_hops["target_site"] = np.arange(site_count)
+    local_hops["price"] = [site.local_price_per_mbps for site in topology.sites]
+    local_hops["delay_ms"] = [site.local_delay_ms for site in topology.sites]
+    hops["is_usable"][:-1], hops["target_site"][-1] = True, NO_INDEX
+    return hops
+
+
+def _grow_table(table: Records, used_count: int, row_count: int) -> Records:
+    grown_table = np.zeros(row_count, table.dtype)
+    grown_table[:used_count] = table[:used_count]
+    return grown_table
+
+
+class Network:
+    """`state` is replaced when a table grows, so do not keep it across a call that can add links."""
+
+    def __init__(self, topology: Topology, envelopes: Mapping[int, Envelope]) -> None:
+        self.topology = topology
+        node_count, site_count, channel_count = len(topology.nodes), len(topology.sites), len(topology.channels)
+        nodes = _create_nodes(topology)
+        hops = _create_hops(topology, nodes)
+        hop_indexes = np.full((site_count, site_count), len(hops) - 1, np.int32)
+        hop_indexes[hops["source_site"][:-1], hops["target_site"][:-1]] = np.arange(len(hops) - 1)
+        edges = np.flatnonzero(nodes["is_edge"]).astype(np.int32)
+        site_edges = edges[np.argsort(nodes["site"][edges], kind="stable")]
+        channels = np.zeros(channel_count, layout.CHANNEL_DTYPE)
+        channels["origin"] = [channel.origin for channel in topology.channels]
+        channels["delay_bound_ms"] = [channel.delay_bound_ms for channel in topology.channels]
+        self.origins, channels["origin_slot"] = np.unique(channels["origin"], return_inverse=True)
+        self.is_node_removed = np.array([node.is_removed for node in topology.nodes], np.bool_)
+        self.is_channel_removed = np.array([channel.is_removed for channel in topology.channels], np.bool_)
+        self.state = State(
+            nodes=nodes,
+            hops=hops,
+            links=np.zeros(1, layout.LINK_DTYPE),
+            headrooms=np.zeros(1, layout.HEADROOM_DTYPE),
+            ledger=np.zeros(1, layout.LEDGER_DTYPE),
+            channels=channels,
+            overlaps=np.zeros(1, layout.OVERLAP_DTYPE),
+            counters=np.array([1, 0, 0], np.int64),
+            site_offsets=np.searchsorted(nodes["site"][site_edges], np.arange(site_count + 1)).astype(np.int32),
+            site_edges=site_edges,
+            hop_indexes=hop_indexes,
+            link_indexes=np.zeros((node_count, node_count), np.int32),
+            parents=np.full((channel_count, node_count), NO_NODE, np.uint16),
+            flags=np.zeros((channel_count, node_count), np.uint8),
+            viewer_counts=np.zeros((channel_count, node_count), np.uint16),
+            standby_sources=np.full((len(self.origins), site_count), NO_NODE, np.uint16),
+            backup_sources=np.full((channel_count, site_count), NO_NODE, np.uint16),
+            main_standbys=np.full(site_count, NO_NODE, np.int32),
+            exposure_rows=np.full((len(self.origins), site_count), NO_INDEX, np.int32),
+            exposures_kbps=np.zeros((0, node_count), np.float32),
+            exposure_norms=np.zeros(0),
+            node_work=np.zeros(node_count + 1, layout.NODE_WORK_DTYPE),
+            site_work=np.zeros(site_count, layout.SITE_WORK_DTYPE),
+        )
+        declared_envelopes = enumerate(map(compute_declared_envelope, topology.channels))
+        self.set_envelopes(dict(declared_envelopes) | dict(envelopes))
+
+    @property
+    def link_count(self) -> int:
+        return int(self.state.counters[LINK_COUNT])
+
+    @property
+    def links(self) -> Records:
+        """The used rows of the link table, including the empty row `NO_LINK`."""
+        return self.state.links[: self.link_count]
+
+    @property
+    def overlaps(self) -> Records:
+        return self.state.overlaps[: self.state.counters[OVERLAP_COUNT]]
+
+    @property
+    def trunks(self) -> Records:
+        return self.state.hops[: len(self.topology.trunks)]
+
+    def set_envelopes(self, envelopes: Mapping[int, Envelope]) -> None:
+        """Set the loads of channels that have no active branch."""
+        channels, nodes = self.state.channels, self.state.nodes
+        loads = np.array([compute_channel_load(envelope) for envelope in envelopes.values()]).reshape(-1, 3)
+        channels["rate_kbps"][list(envelopes)], channels["burst_kbit"][list(envelopes)] = loads[:, 0], loads[:, 1]
+        origin_kbps = np.bincount(channels["origin"], channels["rate_kbps"] * ~self.is_channel_removed, len(nodes))
+        copy_counts = _ORIGIN_COPY_UTILIZATION * nodes["egress_kbps"] / origin_kbps.clip(1)
+        nodes["max_copy_count"] = copy_counts.clip(1, len(nodes))
+
+    def reserve_rows(self, row_count: int) -> None:
+        """Make room for `row_count` more links and as many more overlaps."""
+        state, link_count, overlap_count = self.state, self.link_count, len(self.overlaps)
+        if link_count + row_count > len(state.links):
+            tables = {name: getattr(state, name) for name in ("links", "headrooms", "ledger")}
+            size = 2 * (link_count + row_count)
+            state = state._replace(**{name: _grow_table(table, link_count, size) for name, table in tables.items()})
+        if overlap_count + row_count > len(state.overlaps):
+            state = state._replace(overlaps=_grow_table(state.overlaps, overlap_count, 2 * (overlap_count + row_count)))
+        self.state = state
+
+    def add_links(self, sources: NDArray[Any], targets: NDArray[Any]) -> slice:
+        """Append rows for these links, which do not exist yet, and return their indexes."""
+        self.reserve_rows(len(sources))
+        state, rows = self.state, slice(self.link_count, self.link_count + len(sources))
+        links, sites = state.links[rows], state.nodes["site"]
+        links["source"], links["target"], links["hop"] = (
+            sources,
+            targets,
+            state.hop_indexes[sites[sources], sites[targets]],
+        )
+        state.link_indexes[sources, targets], state.counters[LINK_COUNT] = np.arange(rows.start, rows.stop), rows.stop
+        return rows
+
+    def remove_unused_links(self) -> None:
+        """Compact the link table if a quarter of its rows have no branch, headroom or reservation."""
+        state, links, old_count = self.state, self.links, self.link_count
+        headrooms = state.headrooms[:old_count]
+        is_used = (links["branch_count"] > 0) | (state.ledger["reserved_kbps"][:old_count] > 0)
+        is_used |= (headrooms["protection_kbps"] + headrooms["join_kbps"] > 0) | (links["extra_delay_ms"] > 0)
+        is_used[NO_LINK], count = True, int(np.count_nonzero(is_used[1:])) + 1
+        if 4 * count > 3 * old_count:
+            return
+        new_indexes = np.where(is_used, np.cumsum(is_used) - 1, NO_LINK)
+        state.link_indexes[links["source"][1:], links["target"][1:]] = new_indexes[1:]
+        self.overlaps["link"] = new_indexes[self.overlaps["link"]]
+        for table in (state.links, state.headrooms, state.ledger):
+            table[:count] = table[:old_count][is_used]
+            table[count:old_count] = 0
+        state.counters[LINK_COUNT] = count
+
+    def update_scheduling_delays(self) -> None:
+        """Give each node the predicted delay of its site's slowest node, so that a path's delay depends on sites only."""
+        nodes, links = self.state.nodes, self.links
+        child_counts = np.bincount(links["source"], links["branch_count"] > 0, len(nodes))
+        site_delays_ms = np.zeros(len(self.topology.sites))
+        np.maximum.at(site_delays_ms, nodes["site"], compute_scheduling_delays_ms(nodes["used_kbps"], child_counts))
+        nodes["scheduling_ms"] = site_delays_ms[nodes["site"]]
+
+    def sum_by_site(self, node_values: NDArray[Any]) -> NDArray[np.float64]:
+        return np.bincount(self.state.nodes["site"], node_values, len(self.topology.sites)).astype(np.float64)
+
+    def find_max_by_site(self, node_values: NDArray[Any]) -> NDArray[np.float64]:
+        """Return the largest of each site's values, which are not negative."""
+        site_values = np.zeros(len(self.topology.sites))
+        np.maximum.at(site_values, self.state.nodes["site"], node_values.astype(np.float64))
+        return site_values

@@ -1,0 +1,334 @@
+"""Kernels that turn a tree of sites into routes between nodes: one relay and one local tree for each site.
+
+The relay is the node with the lowest marginal cost. That cost counts the local branch that a watching relay saves,
+the burst headroom of the trunk link, and the failure spare that the relay's load would add to the standby plane.
+"""
+
+import math
+
+from relaytree.model.node_plan import INGRESS, NO_NODE
+from relaytree.planning.links import NORM_POWER, raise_to_norm_power, size_link_with
+from relaytree.planning.state import (
+    ACTIVE,
+    DRAINED,
+    NO_INDEX,
+    NO_LINK,
+    PREFERRED_RELAY,
+    REQUESTED,
+    RESERVE_RELAY,
+    STANDBY,
+    UNUSABLE,
+    Indexes,
+    Record,
+    State,
+    kernel,
+    to_float,
+    to_int,
+)
+
+# A relay is chosen from the best tier that has a node; see _get_tier.
+_FULL_TIER, _PARTIAL_TIER, _STANDBY_TIER, _EXHAUSTED_TIER, _DRAINED_TIER, _NO_TIER = range(2, 8)
+_COMFORTABLE_UTILIZATION = 0.85
+_ESTIMATED_QUEUE_DELAY_MS = 15.0
+# A new link costs its endpoints CPU time, which is valued as this share of a local branch.
+_LINK_COST_FRACTION = 0.1
+# The probability that one viewer leaves before the relay can be chosen again.
+_DEPARTURE_PROBABILITY = 0.3
+_EXPOSURE_WEIGHT = 1.0
+_LOCAL_WEIGHT = 1.0
+_MAX_LOCAL_FAN_OUT = 128
+
+
+@kernel
+def _get_tier(node: Record, rank: int, branch_kbps: float, child_count: int) -> int:
+    """Return how well `node` can relay to `child_count` children; lower is better."""
+    available_kbps = node.egress_kbps - node.used_kbps
+    if rank >= DRAINED:
+        return _DRAINED_TIER if rank == DRAINED else _NO_TIER
+    if available_kbps < branch_kbps * min(child_count, 1):
+        return _EXHAUSTED_TIER
+    if rank == STANDBY:
+        return _STANDBY_TIER
+    if node.used_kbps + branch_kbps * child_count <= _COMFORTABLE_UTILIZATION * node.egress_kbps:
+        return rank
+    return _FULL_TIER if available_kbps >= branch_kbps * child_count else _PARTIAL_TIER
+
+
+@kernel
+def _add_exposure_costs(state: State, channel: Record, site: int, candidate_count: int) -> None:
+    """Add to each candidate's cost the failure spare that it would add on the standby link into `site`."""
+    work, row = state.node_work, state.exposure_rows[channel.origin_slot, site]
+    if row == NO_INDEX:
+        return
+    source_site = state.nodes[state.standby_sources[channel.origin_slot, site]].site
+    price = state.hops[state.hop_indexes[source_site, site]].price * _EXPOSURE_WEIGHT
+    norm = max(state.exposure_norms[row], 0.0) + raise_to_norm_power(channel.rate_kbps)
+    gradient = math.sqrt(math.sqrt(math.sqrt(norm))) / (NORM_POWER * norm)
+    for position in range(candidate_count):
+        exposure_kbps = to_float(state.exposures_kbps[row, work[position].member])
+        increment = raise_to_norm_power(exposure_kbps + channel.rate_kbps) - raise_to_norm_power(exposure_kbps)
+        work[position].cost += price * min(gradient * increment, channel.rate_kbps)
+
+
+@kernel
+def _add_protection_costs(state: State, channel_index: int, site: int, candidate_count: int) -> None:
+    work, channel, sites = state.node_work, state.channels[channel_index], state.site_work
+    child = sites[site].first_child
+    while child != NO_INDEX:
+        _add_exposure_costs(state, channel, child, candidate_count)
+        child = sites[child].next_sibling
+    ancestor, source = site, to_int(state.standby_sources[channel.origin_slot, site])
+    while source != NO_NODE:
+        _add_exposure_costs(state, channel, ancestor, candidate_count)
+        ancestor = state.nodes[source].site
+        source = NO_NODE if source == channel.origin else to_int(state.standby_sources[channel.origin_slot, ancestor])
+    # Each edge's standby link must hold the largest rate that the edge receives from one relay.
+    price, rate_kbps = state.hops[state.hop_indexes[site, site]].price, channel.rate_kbps
+    for offset in range(state.site_offsets[site], state.site_offsets[site + 1]):
+        edge = state.site_edges[offset]
+        if not state.flags[channel_index, edge] & REQUESTED:
+            continue
+        norm = max(state.nodes[edge].ingress_norm, 0.0) + raise_to_norm_power(rate_kbps)
+        gradient = math.sqrt(math.sqrt(math.sqrt(norm))) / (NORM_POWER * norm)
+        for position in range(candidate_count):
+            if work[position].member != edge:
+                link_kbps = state.links[state.link_indexes[work[position].member, edge]].rate_kbps
+                increment = raise_to_norm_power(link_kbps + rate_kbps) - raise_to_norm_power(link_kbps)
+                link_cost = _LINK_COST_FRACTION * rate_kbps * (link_kbps == 0)
+                work[position].cost += price * (_LOCAL_WEIGHT * min(gradient * increment, rate_kbps) + link_cost)
+
+
+@kernel
+def _select_relay(
+    state: State, channel_index: int, site: int, sender: int, child_count: int, branch_kbps: float, options: Record
+) -> int:
+    """Return the relay of `site`, which has `child_count` requested edges and child sites, or NO_NODE."""
+    work, channel, nodes = state.node_work, state.channels[channel_index], state.nodes
+    old_relay, best_tier, candidate_count = state.site_work[site].relay, _NO_TIER, 0
+    if sender == channel.origin and nodes[sender].site == site:
+        # The origin is a relay that cannot fail separately, and costs no extra branch.
+        if child_count <= nodes[sender].max_copy_count and not options.is_rebuilding:
+            return sender
+    for offset in range(state.site_offsets[site], state.site_offsets[site + 1]):
+        edge = state.site_edges[offset]
+        rank, is_requested = nodes[edge].rank, state.flags[channel_index, edge] & REQUESTED != 0
+        if edge == old_relay and rank <= RESERVE_RELAY and options.move_cost == math.inf:
+            return to_int(edge)
+        rank = PREFERRED_RELAY if edge == old_relay and rank == RESERVE_RELAY else rank
+        tier = _get_tier(nodes[edge], rank, branch_kbps, child_count - is_requested)
+        if tier < best_tier:
+            best_tier, candidate_count = tier, 0
+        if tier == best_tier and tier != _NO_TIER:
+            work[candidate_count].member, work[candidate_count].cost = edge, 0.0
+            candidate_count += 1
+    if candidate_count <= 1:
+        return to_int(work[0].member) if candidate_count else NO_NODE
+    if options.is_relay_hashed and best_tier <= _FULL_TIER:
+        preferred = work[(channel_index * 2654435761 + site * 40503) // 256 % candidate_count].member
+        return to_int(old_relay if old_relay != NO_NODE and nodes[old_relay].rank <= RESERVE_RELAY else preferred)
+    if options.is_protected:
+        _add_protection_costs(state, channel_index, site, candidate_count)
+    price = state.hops[state.hop_indexes[nodes[sender].site, site]].price
+    local_cost = state.hops[state.hop_indexes[site, site]].price * channel.rate_kbps
+    move_cost = 0.0 if options.move_cost == math.inf else options.move_cost * (1 + state.site_work[site].child_count)
+    best_relay, best_cost = NO_NODE, math.inf
+    for position in range(candidate_count):
+        edge, cost = work[position].member, work[position].cost
+        link = state.links[state.link_indexes[sender, edge]]
+        queue_ms = to_float(link.queue_delay_ms) if link.branch_count > 0 else _ESTIMATED_QUEUE_DELAY_MS
+        cost += price * (size_link_with(link, channel.rate_kbps, channel.burst_kbit, queue_ms) - link.required_kbps)
+        cost += _LINK_COST_FRACTION * local_cost * (link.branch_count == 0) + move_cost * (edge != old_relay)
+        if state.flags[channel_index, edge] & REQUESTED:
+            cost -= local_cost * (
+                1 - _DEPARTURE_PROBABILITY ** to_float(max(state.viewer_counts[channel_index, edge], 1))
+            )
+        if best_tier == _PARTIAL_TIER:
+            cost = nodes[edge].used_kbps - nodes[edge].egress_kbps
+        if cost < best_cost:
+            best_relay, best_cost = edge, cost
+    return best_relay
+
+
+@kernel
+def _count_slots(node: Record, branch_kbps: float) -> int:
+    """Return the number of children that `node` can feed."""
+    return to_int(min(max(node.egress_kbps - node.used_kbps, 0.0) / branch_kbps, _MAX_LOCAL_FAN_OUT))
+
+
+@kernel
+def _build_local_tree(
+    state: State, channel_index: int, site: int, relay: int, branch_kbps: float, is_kept: bool
+) -> None:
+    """Attach the requested edges of `site` and its child sites below `relay`, breadth-first within each egress.
+
+    With `is_kept`, the site's old branches stay. An edge for which no member has room takes its own trunk branch.
+    """
+    work, sites, nodes = state.node_work, state.site_work, state.nodes
+    parents, flags = state.parents[channel_index], state.flags[channel_index]
+    first_offset, end_offset = state.site_offsets[site], state.site_offsets[site + 1]
+    work[0].member, member_count, missing_count = relay, 1, sites[site].child_count
+    work[relay].slot_count = _count_slots(nodes[relay], branch_kbps)
+    for offset in range(first_offset, end_offset):
+        edge = state.site_edges[offset]
+        item = work[edge]
+        item.slot_count = _count_slots(nodes[edge], branch_kbps) if nodes[edge].rank < DRAINED else 0
+        item.is_member = edge == relay or (is_kept and item.was_active)
+        if item.is_member and edge != relay:
+            work[member_count].member = edge
+            member_count += 1
+        missing_count += not item.is_member and flags[edge] & REQUESTED != 0 and nodes[edge].rank != UNUSABLE
+    for position in range(1, member_count):
+        edge = work[position].member
+        parents[edge] = work[edge].old_parent
+        if nodes[parents[edge]].site == site:
+            work[parents[edge]].slot_count -= 1
+        else:
+            parents[edge] = sites[site].sender
+    slot_count = 0
+    for position in range(member_count):
+        slot_count += max(work[work[position].member].slot_count, 0)
+    feeder_position = 0
+    while missing_count > sites[site].child_count or slot_count < missing_count:
+        # While slots are short, the edge with the most slots comes first, and it may be one without viewers.
+        is_short, new_member, best_score = slot_count < missing_count, NO_NODE, -1
+        for offset in range(first_offset, end_offset):
+            edge = state.site_edges[offset]
+            if work[edge].is_member or nodes[edge].rank == UNUSABLE:
+                continue
+            score = work[edge].slot_count * (nodes[edge].rank != STANDBY or slot_count <= 1)
+            if flags[edge] & REQUESTED:
+                score += _MAX_LOCAL_FAN_OUT * (score > 0 or slot_count > 1)
+            elif not is_short or score < 2 or slot_count == 0:
+                continue
+            if score > best_score:
+                new_member, best_score = edge, score
+                if not is_short:
+                    # This runs once per edge, so the next search starts where this one ended.
+                    first_offset = offset
+                    break
+        if new_member == NO_NODE:
+            break
+        while feeder_position < member_count and work[work[feeder_position].member].slot_count <= 0:
+            feeder_position += 1
+        if feeder_position < member_count:
+            parents[new_member] = work[feeder_position].member
+            work[parents[new_member]].slot_count -= 1
+            slot_count -= 1
+        else:
+            parents[new_member] = sites[site].sender
+        work[new_member].is_member, work[member_count].member = True, new_member
+        member_count += 1
+        slot_count += work[new_member].slot_count
+        missing_count -= flags[new_member] & REQUESTED != 0
+    _assign_senders(state, site, member_count, is_kept)
+
+
+@kernel
+def _assign_senders(state: State, site: int, member_count: int, is_kept: bool) -> None:
+    """Give each child site its old sender if that is possible, else the first member that has a slot."""
+    work, sites, position = state.node_work, state.site_work, 0
+    child = sites[site].first_child
+    while child != NO_INDEX:
+        sender = sites[child].sender
+        if not (
+            is_kept and sender != NO_NODE and state.nodes[sender].site == site and state.nodes[sender].rank < DRAINED
+        ):
+            while position < member_count and work[work[position].member].slot_count <= 0:
+                position += 1
+            sender = work[position if position < member_count else 0].member
+        work[sender].slot_count -= 1
+        sites[child].sender = sender
+        child = sites[child].next_sibling
+
+
+@kernel
+def _can_keep_local_tree(state: State, site: int) -> bool:
+    for offset in range(state.site_offsets[site], state.site_offsets[site + 1]):
+        edge = state.site_edges[offset]
+        if state.node_work[edge].was_active:
+            parent = state.node_work[edge].old_parent
+            is_slow = state.links[state.link_indexes[parent, edge]].extra_delay_ms > 0
+            if state.nodes[parent].site == site and (state.nodes[parent].rank >= DRAINED or is_slow):
+                return False
+    return True
+
+
+@kernel
+def place_channel(state: State, channel_index: int, site_tree: Indexes, options: Record) -> None:
+    """Write the routes of an inactive channel along `site_tree`, which has each site's incoming hop.
+
+    `was_active` of the nodes, and `sender` and `relay` of the sites, describe the channel's previous tree.
+    """
+    sites, channel, nodes = state.site_work, state.channels[channel_index], state.nodes
+    root = nodes[channel.origin].site
+    for site in range(len(sites)):
+        sites[site].first_child, sites[site].child_count = NO_INDEX, 0
+    for site in range(len(sites)):
+        if site_tree[site] != NO_INDEX:
+            parent_item = sites[state.hops[site_tree[site]].source_site]
+            sites[site].next_sibling, parent_item.first_child = parent_item.first_child, site
+            parent_item.child_count += 1
+    single_kbps = size_link_with(state.links[NO_LINK], channel.rate_kbps, channel.burst_kbit, _ESTIMATED_QUEUE_DELAY_MS)
+    branch_kbps = channel.rate_kbps + options.burst_share * (single_kbps - channel.rate_kbps)
+    sites[0].order, sites[root].sender, sites[root].arrival_ms, site_count = root, channel.origin, 0.0, 1
+    for position in range(len(sites)):
+        if position == site_count:
+            break
+        site = sites[position].order
+        item, edge_count = sites[site], 0
+        for offset in range(state.site_offsets[site], state.site_offsets[site + 1]):
+            edge_count += state.flags[channel_index, state.site_edges[offset]] & REQUESTED != 0
+        child_count = edge_count + item.child_count
+        relay = _select_relay(state, channel_index, site, item.sender, child_count, branch_kbps, options)
+        relay = channel.origin if relay == NO_NODE else relay
+        is_kept = relay == item.relay and not options.is_rebuilding and _can_keep_local_tree(state, site)
+        if relay != channel.origin:
+            state.parents[channel_index, relay] = item.sender
+        item.arrival_ms += nodes[relay].scheduling_ms
+        is_late = item.arrival_ms + state.hops[state.hop_indexes[site, site]].delay_ms > channel.delay_bound_ms
+        _build_local_tree(state, channel_index, site, relay, math.inf if is_late else branch_kbps, is_kept)
+        child = item.first_child
+        while child != NO_INDEX:
+            sites[site_count].order, sites[child].arrival_ms = (
+                child,
+                item.arrival_ms + state.hops[site_tree[child]].delay_ms,
+            )
+            site_count += 1
+            child = sites[child].next_sibling
+
+
+@kernel
+def find_ingresses(state: State, channel_index: int) -> None:
+    """Set `relay` and `sender` of each site from the channel's active branches; NO_NODE if it has none."""
+    sites, flags, origin = state.site_work, state.flags[channel_index], state.channels[channel_index].origin
+    for site in range(len(sites)):
+        sites[site].relay = sites[site].sender = NO_NODE
+    sites[state.nodes[origin].site].relay = origin
+    for node in range(len(flags)):
+        if flags[node] & ACTIVE:
+            parent, site = to_int(state.parents[channel_index, node]), state.nodes[node].site
+            if state.nodes[parent].site != site:
+                sites[site].relay, sites[site].sender = node, parent
+            elif parent == origin:
+                # An edge that is the origin's only local child is the relay.
+                sites[site].relay, sites[site].sender = node if sites[site].sender == NO_NODE else origin, origin
+
+
+@kernel
+def write_default_routes(state: State, channel_index: int) -> None:
+    """Route each inactive edge to its site's relay, or along the standby plane if the site lacks the channel."""
+    find_ingresses(state, channel_index)
+    channel, parents, flags = state.channels[channel_index], state.parents[channel_index], state.flags[channel_index]
+    for site in range(len(state.site_work)):
+        item, source = state.site_work[site], state.standby_sources[channel.origin_slot, site]
+        feeder = item.sender if item.sender == NO_NODE or state.nodes[item.relay].rank >= DRAINED else item.relay
+        for offset in range(state.site_offsets[site], state.site_offsets[site + 1]):
+            edge = state.site_edges[offset]
+            if flags[edge] & ACTIVE:
+                continue
+            if feeder != NO_NODE or source == NO_NODE:
+                parents[edge] = feeder
+            else:
+                local_backup = state.nodes[edge].local_backup
+                parents[edge] = source if local_backup == INGRESS else local_backup
+    channel.is_changed = True

@@ -1,0 +1,206 @@
+"""The planning stages for one topology. `engine` decides when each of them runs."""
+
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.node_plan import BACKUP_TREE, NO_NODE
+from relaytree.model.plan import Plan, compute_parents
+from relaytree.model.sizing import Envelope, compute_declared_envelope
+from relaytree.model.topology import Topology
+from relaytree.planning.demand import Demand
+from relaytree.planning.headroom import compute_join_headroom, compute_protection
+from relaytree.planning.links import relax_queue_delays
+from relaytree.planning.network import Network
+from relaytree.planning.reservations import find_short_links, restore_reservations
+from relaytree.planning.router import Router
+from relaytree.planning.settings import PlannerSettings, Protection, Strategy
+from relaytree.planning.site_graph import SiteGraph
+from relaytree.planning.standby import StandbyPlane
+from relaytree.planning.state import ACTIVE, REQUESTED, STANDBY, UNUSABLE
+
+_NO_CHANNELS = np.empty(0, np.int32)
+# The first plan chooses every relay again this many times, unless that would exceed the number of pairs below.
+_MAX_REFINEMENT_COUNT = 2
+_MAX_REFINED_PAIR_COUNT = 1_500_000
+_MAX_SHORTAGE_ROUND_COUNT = 3
+_SHUFFLE_SEED = 1
+
+
+class Planner:
+    def __init__(self, topology: Topology, saved_plan: Plan, settings: PlannerSettings, strategy: Strategy) -> None:
+        """Continue from `saved_plan`, whose topology may have fewer sites, nodes and channels than `topology`."""
+        self._settings, self._rng = settings, np.random.default_rng(_SHUFFLE_SEED)
+        self.envelopes = saved_plan.envelopes
+        self.network = Network(topology, self.envelopes)
+        self.demand = Demand(self.network, settings.forecast_method)
+        self.graph = SiteGraph(self.network, settings.protection == Protection.EDGE)
+        self.router = Router(self.network, self.graph, self.demand, settings, strategy)
+        self.standby_plane = StandbyPlane(self.network, self.graph, settings, saved_plan.planner_state)
+        self.unprotected_pair_count = 0
+        self._all_channels = np.arange(len(topology.channels), dtype=np.int32)
+        self._is_lost = self._is_drained = np.zeros(len(topology.nodes), np.bool_)
+        self._is_restoring = saved_plan.epoch > 0
+        restore_reservations(self.network, saved_plan.links, saved_plan.epoch)
+        if self._is_restoring:
+            self._restore_routes(saved_plan)
+
+    def _restore_routes(self, plan: Plan) -> None:
+        state, (site_count, channel_count, _) = self.network.state, plan.routes.shape
+        parents = compute_parents(plan, np.arange(channel_count))
+        # A route that follows the standby plane is a default, which new demand must replace.
+        is_default = (plan.routes[..., :BACKUP_TREE] == plan.routes[..., BACKUP_TREE:]).all(axis=2)
+        for site, nodes in enumerate(plan.topology.group_nodes_by_site()):
+            if state.site_offsets[site + 1] - state.site_offsets[site] > 1:
+                parents[np.ix_(is_default[site], nodes)] = NO_NODE
+        state.parents[:channel_count, : parents.shape[1]] = parents
+
+    def update_availability(
+        self,
+        lost_nodes: frozenset[int],
+        drained_nodes: frozenset[int],
+        lost_trunks: frozenset[tuple[int, int]],
+        drained_trunks: frozenset[tuple[int, int]],
+    ) -> None:
+        """Move every channel off what is newly lost or drained, and serve what has become possible."""
+        network, graph = self.network, self.graph
+        nodes = np.arange(len(network.state.nodes))
+        self._is_lost = np.isin(nodes, list(lost_nodes)) | network.is_node_removed
+        self._is_drained = np.isin(nodes, list(drained_nodes))
+        was_usable = network.trunks["is_usable"] & ~graph.is_drained
+        network.trunks["is_usable"] = ~self._select_trunks(lost_trunks)
+        graph.is_trunk_drained = self._select_trunks(drained_trunks)
+        is_first = not self._is_restoring and bool((network.state.standby_sources == NO_NODE).all())
+        self._update_roles(was_usable, is_optimizing=is_first)
+
+    def _select_trunks(self, site_pairs: frozenset[tuple[int, int]]) -> NDArray[np.bool_]:
+        state = self.network.state
+        is_selected = np.zeros(len(state.hops), np.bool_)
+        is_selected[[state.hop_indexes[pair] for pair in site_pairs]] = True
+        return is_selected[: len(self.network.trunks)]
+
+    def _update_roles(self, was_trunk_usable: NDArray[np.bool_], is_optimizing: bool) -> None:
+        network, graph = self.network, self.graph
+        old_ranks = network.state.nodes["rank"].copy()
+        self.standby_plane.assign_roles(self._is_lost, self._is_drained)
+        graph.refresh()
+        is_plane_changed = self.standby_plane.update_trees(is_optimizing)
+        ranks, channels = network.state.nodes["rank"], network.state.channels
+        if self._is_restoring:
+            self._admit_saved_routes()
+        demoted_nodes = np.flatnonzero((ranks > old_ranks) & (ranks >= STANDBY))
+        closed_trunks = np.flatnonzero(was_trunk_usable & ~(network.trunks["is_usable"] & ~graph.is_drained))
+        damaged_channels = self._find_channels_on(demoted_nodes, closed_trunks)
+        returned_nodes = np.flatnonzero((old_ranks == UNUSABLE) & (ranks < UNUSABLE))
+        self.demand.is_changed |= (network.state.flags[:, returned_nodes] & REQUESTED).any(axis=1)
+        self.demand.is_changed |= channels["unserved_count"] > 0
+        self.router.serve(self.demand.pop_changed_channels(), damaged_channels)
+        if is_plane_changed:
+            self.router.admit(np.flatnonzero(~channels["is_changed"]) if self._is_restoring else self._all_channels)
+        self._is_restoring = False
+
+    def _admit_saved_routes(self) -> None:
+        """Activate the saved routes of the current demand, as if the nodes and trunks that are lost now were not."""
+        state = self.network.state
+        ranks, is_usable = state.nodes["rank"].copy(), self.network.trunks["is_usable"].copy()
+        state.nodes["rank"], self.network.trunks["is_usable"] = ranks.clip(max=STANDBY), True
+        self.router.admit(self._all_channels)
+        state.nodes["rank"], self.network.trunks["is_usable"] = ranks, is_usable
+        state.channels["is_live"] = True
+        self.demand.is_changed[:] = False
+
+    def _find_channels_on(self, nodes: NDArray[Any], trunks: NDArray[Any]) -> NDArray[np.intp]:
+        """Return the channels with a branch from one of `nodes`, into one that is unusable, or along one of `trunks`."""
+        state, links = self.network.state, self.network.links
+        is_selected = np.isin(links["source"], nodes) | np.isin(links["hop"], trunks)
+        is_selected |= np.isin(links["target"], nodes[state.nodes["rank"][nodes] == UNUSABLE])
+        links = links[is_selected & (links["branch_count"] > 0)]
+        is_affected = np.zeros(len(state.channels), np.bool_)
+        targets, columns = np.unique(links["target"], return_inverse=True)
+        is_source = np.zeros((len(targets), len(state.nodes) + 1), np.bool_)
+        is_source[columns, links["source"]] = True
+        rows, columns = np.nonzero(state.flags.take(targets, axis=1) & ACTIVE)
+        is_affected[rows[is_source[columns, state.parents[rows, targets[columns]]]]] = True
+        return np.flatnonzero(is_affected)
+
+    def serve_changed_demand(self) -> None:
+        self.router.serve(self.demand.pop_changed_channels(), _NO_CHANNELS)
+
+    def grant_envelopes(self, requests: Mapping[int, Envelope]) -> None:
+        """Adopt each requested envelope with which all of the channel's served edges stay served."""
+        channels = np.array(list(requests), np.int32)
+        records = self.network.state.channels
+        old_routes, served_counts = self.network.state.parents[channels], records["served_count"][channels]
+        self._resize_channels(requests, old_routes)
+        self.router.serve(channels[records["served_count"][channels] < served_counts], _NO_CHANNELS)
+        is_refused = records["served_count"][channels] < served_counts
+        declared = self.network.topology.channels
+        old_envelopes = {
+            channel: self.envelopes.get(channel) or compute_declared_envelope(declared[channel])
+            for channel in channels[is_refused].tolist()
+        }
+        self._resize_channels(old_envelopes, old_routes[is_refused])
+        self.envelopes = self.envelopes | {key: value for key, value in requests.items() if key not in old_envelopes}
+
+    def _resize_channels(self, envelopes: Mapping[int, Envelope], routes: NDArray[np.uint16]) -> None:
+        channels = np.array(list(envelopes), np.int32)
+        self.router.admit(channels, mask=0)
+        self.network.set_envelopes(envelopes)
+        for channel, route in zip(channels, routes, strict=True):
+            self.network.state.parents[channel] = route
+        self.router.admit(channels)
+
+    def refine_first_plan(self) -> None:
+        """Improve channels that no epoch has carried, so that moves are free."""
+        records = self.network.state.channels
+        for _ in range(min(_MAX_REFINEMENT_COUNT, _MAX_REFINED_PAIR_COUNT // max(records["served_count"].sum(), 1))):
+            self._prepare_full_pass()
+            self.router.refine(self._all_channels)
+            relax_queue_delays(self.network.state)
+
+    def optimize(self) -> Iterator[None]:
+        """Run a full plan's routing in steps. Other stages may run between two steps."""
+        self.network.remove_unused_links()
+        self._prepare_full_pass()
+        self._update_roles(np.zeros(len(self.network.trunks), np.bool_), is_optimizing=True)
+        yield
+        yield from self.router.optimize(self._rng.permutation(self._all_channels))
+        relax_queue_delays(self.network.state)
+
+    def _prepare_full_pass(self) -> None:
+        self.network.update_scheduling_delays()
+        self.graph.refresh()
+        self.network.links["allowed_queue_ms"] = np.inf
+
+    def compute_headroom(self, now_s: float, is_full: bool) -> None:
+        """Size the failure spare and join headroom. A full plan also moves the standby plane away from a shortage."""
+        is_short = self._compute_protection(None)
+        for _ in range(_MAX_SHORTAGE_ROUND_COUNT * is_full):
+            if not (is_short.any() and self.standby_plane.relieve_shortage(is_short)):
+                break
+            self._update_roles(np.zeros(len(self.network.trunks), np.bool_), is_optimizing=True)
+            is_short = self._compute_protection(None)
+        if is_short.any():
+            headrooms = self.network.state.headrooms[: len(is_short)].copy()
+            self._compute_protection(is_short)
+            self.network.state.headrooms[: len(is_short)] = headrooms
+        compute_join_headroom(self.network.state, self.demand.forecast_arrivals(self._settings.join_horizon_s, now_s))
+        self.demand.changed_pair_count = 0
+
+    def _compute_protection(self, is_short: NDArray[np.bool_] | None) -> NDArray[np.bool_]:
+        """Replay every failure, without the links in `is_short`, and return the links whose spare does not fit."""
+        network = self.network
+        site_count, node_count = len(network.topology.sites), len(network.topology.nodes)
+        # Backup links, trunks between standbys, links from origins, and links from any edge to its main standby.
+        network.reserve_rows(3 * node_count + len(network.trunks) + len(network.origins) * site_count)
+        headrooms = network.state.headrooms[: network.link_count]
+        headrooms.view(np.uint8)[:] = 0
+        if is_short is not None:
+            headrooms["is_short"][: len(is_short)] = is_short
+        if self._settings.protection == Protection.EDGE:
+            self.unprotected_pair_count = compute_protection(network.state)
+        else:
+            self.unprotected_pair_count = int(network.state.channels["served_count"].sum())
+        return find_short_links(network)

@@ -1,0 +1,201 @@
+"""Kernels that change channels' trees: each change is tried, and undone if it loses viewers or moves too much."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.node_plan import NO_NODE
+from relaytree.planning.admission import admit_channel, deactivate_channel, order_routes
+from relaytree.planning.backup_routes import write_backup_sources
+from relaytree.planning.links import add_overlap, change_exposure, remove_overlaps
+from relaytree.planning.placement import find_ingresses, place_channel, write_default_routes
+from relaytree.planning.state import (
+    ACTIVE,
+    ADMITTED,
+    LINK_COUNT,
+    OVERLAP_COUNT,
+    REQUESTED,
+    STAMP,
+    UNUSABLE,
+    Indexes,
+    Record,
+    Records,
+    State,
+    entry_kernel,
+    kernel,
+    to_int,
+)
+
+# The parameters and results of one call of `update_channels`.
+OPTIONS_DTYPE = np.dtype(
+    [
+        ("move_cost", "f8"),  # Of one moved trunk branch. Infinite: a usable relay is never replaced.
+        ("burst_share", "f8"),  # The share of a lone channel's burst headroom that placement expects a branch to need.
+        ("overlap_expiry_s", "f8"),
+        ("max_moved_count", "i8"),
+        ("max_moved_trunk_count", "i8"),
+        ("moved_count", "i8"),
+        ("moved_trunk_count", "i8"),
+        ("rejected_count", "i8"),  # Changes that the two limits prevented.
+        ("is_placing", "?"),  # False: admit along the current routes, and ignore the site trees.
+        ("is_rebuilding", "?"),  # Local trees are built anew, also where the relay stays.
+        ("is_gain_required", "?"),  # A change must serve more edges.
+        ("is_protected", "?"),
+        ("is_relay_hashed", "?"),
+        ("mask", "i8"),  # The flags of the edges to admit.
+    ],
+    align=True,
+)
+# One channel can create or overlap at most this many links for each node.
+ROWS_PER_NODE = 3
+
+
+@kernel
+def _save_tree(state: State, channel_index: int) -> int:
+    """Record the active branches in `old_node`, `old_parent` and `was_active`, and return their number."""
+    work, flags, count = state.node_work, state.flags[channel_index], 0
+    for node in range(len(flags)):
+        if flags[node] & ACTIVE:
+            work[count].old_node, work[node].was_active = node, True
+            work[node].old_parent = state.parents[channel_index, node]
+            flags[node] |= ADMITTED * (flags[node] & REQUESTED != 0)
+            count += 1
+    return count
+
+
+@kernel
+def _count_admitted(state: State, channel_index: int, old_count: int, is_routed: bool) -> int:
+    """Count the saved tree's admitted edges that are active, or with `is_routed`, whose route is intact."""
+    work, count, bound_ms = state.node_work, 0, state.channels[channel_index].delay_bound_ms
+    for position in range(old_count):
+        node = work[position].old_node
+        flags = state.flags[channel_index, node]
+        count += flags & ADMITTED != 0 and (work[node].delay_ms <= bound_ms if is_routed else flags & ACTIVE != 0)
+    return count
+
+
+@kernel
+def _overlap_moved_branches(state: State, channel_index: int, old_count: int, options: Record) -> None:
+    """Count the old branches that the new routes move, and keep them and their old ancestors in the links' loads."""
+    work, nodes, stamp = state.node_work, state.nodes, state.counters[STAMP]
+    for position in range(old_count):
+        work[work[position].old_node].is_member = False
+    for position in range(old_count):
+        node = work[position].old_node
+        old_parent, parent = work[node].old_parent, to_int(state.parents[channel_index, node])
+        if work[node].stamp != stamp or parent == old_parent:
+            continue
+        options.moved_count += 1
+        is_local = nodes[old_parent].site == nodes[node].site and (
+            parent == NO_NODE or nodes[parent].site == nodes[node].site
+        )
+        options.moved_trunk_count += not is_local
+        while work[node].was_active and not work[node].is_member and work[node].old_delay_ms < math.inf:
+            work[node].is_member = True
+            add_overlap(state, channel_index, work[node].old_parent, node, options.overlap_expiry_s)
+            node = work[node].old_parent
+            if work[node].stamp == stamp:
+                break
+
+
+@kernel
+def _replan_channel(state: State, channel_index: int, site_tree: Indexes, options: Record) -> None:
+    work, channel, mask = state.node_work, state.channels[channel_index], options.mask
+    old_count, old_served_count = _save_tree(state, channel_index), channel.served_count
+    order_routes(state, channel_index, 0)
+    intact_count = _count_admitted(state, channel_index, old_count, True)
+    for position in range(old_count):
+        item = work[work[position].old_node]
+        item.old_delay_ms = item.delay_ms
+    find_ingresses(state, channel_index)
+    deactivate_channel(state, channel_index)
+    first_overlap = state.counters[OVERLAP_COUNT]
+    moved_count, moved_trunk_count = options.moved_count, options.moved_trunk_count
+    _clear_routes(state, channel_index)
+    place_channel(state, channel_index, site_tree, options)
+    if channel.is_live:
+        order_routes(state, channel_index, mask)
+        _overlap_moved_branches(state, channel_index, old_count, options)
+    is_accepted = (
+        options.moved_count <= options.max_moved_count and options.moved_trunk_count <= options.max_moved_trunk_count
+    )
+    options.rejected_count += not is_accepted
+    if is_accepted:
+        admit_channel(state, channel_index, mask)
+        if channel.unserved_count > 0:
+            # New edges may have taken the capacity that admitted ones require.
+            deactivate_channel(state, channel_index)
+            admit_channel(state, channel_index, ADMITTED)
+            admit_channel(state, channel_index, mask)
+            is_accepted = _count_admitted(state, channel_index, old_count, False) >= intact_count
+            is_accepted &= not options.is_gain_required or channel.served_count > old_served_count
+    if not is_accepted:
+        deactivate_channel(state, channel_index)
+        remove_overlaps(state, first_overlap, math.inf)
+        options.moved_count, options.moved_trunk_count = moved_count, moved_trunk_count
+        _clear_routes(state, channel_index)
+        for position in range(old_count):
+            node = work[position].old_node
+            state.parents[channel_index, node] = work[node].old_parent
+        admit_channel(state, channel_index, ADMITTED)
+        write_default_routes(state, channel_index)
+        admit_channel(state, channel_index, mask)
+    for position in range(old_count):
+        work[work[position].old_node].was_active = False
+
+
+@kernel
+def _clear_routes(state: State, channel_index: int) -> None:
+    state.parents[channel_index, :] = NO_NODE
+
+
+@entry_kernel
+def update_channels(state: State, channels: Indexes, site_trees: Indexes, options_array: Records) -> int:
+    """Admit or replan `channels` until a table might overflow, and return how many are done."""
+    options, margin = options_array[0], ROWS_PER_NODE * len(state.nodes)
+    for position in range(len(channels)):
+        if state.counters[LINK_COUNT] + margin > len(state.links):
+            return position
+        if state.counters[OVERLAP_COUNT] + margin > len(state.overlaps):
+            return position
+        channel_index = to_int(channels[position])
+        if options.is_placing:
+            _replan_channel(state, channel_index, site_trees[position], options)
+        else:
+            admit_channel(state, channel_index, options.mask)
+        write_default_routes(state, channel_index)
+        write_backup_sources(state, channel_index, options.is_protected)
+    return len(channels)
+
+
+@entry_kernel
+def describe_channels(
+    state: State, channels: Indexes, site_trees: Indexes, is_terminal: NDArray[np.bool_], delays_ms: NDArray[np.float64]
+) -> None:
+    """Write each channel's current site tree, its sites with requested edges, and its largest delay without queueing."""
+    for position in range(len(channels)):
+        channel_index = to_int(channels[position])
+        flags = state.flags[channel_index]
+        for index in range(order_routes(state, channel_index, REQUESTED)):
+            node = state.node_work[index].order
+            item, site = state.node_work[node], state.nodes[node].site
+            is_terminal[position, site] |= flags[node] & REQUESTED != 0 and state.nodes[node].rank != UNUSABLE
+            if flags[node] & ACTIVE:
+                source_site = state.nodes[state.parents[channel_index, node]].site
+                hop = state.hop_indexes[source_site, site]
+                if source_site != site and state.hops[hop].is_usable:
+                    site_trees[position, site] = hop
+                if item.delay_ms < math.inf:
+                    delays_ms[position] = max(delays_ms[position], item.delay_ms)
+
+
+@entry_kernel
+def add_all_exposures(state: State) -> None:
+    for channel_index in range(len(state.channels)):
+        flags = state.flags[channel_index]
+        for node in range(len(flags)):
+            if flags[node] & ACTIVE:
+                parent = to_int(state.parents[channel_index, node])
+                if state.nodes[parent].site != state.nodes[node].site:
+                    change_exposure(state, channel_index, parent, node, 1)

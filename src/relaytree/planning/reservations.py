@@ -1,0 +1,164 @@
+"""From each link's requirement and headroom to its limit and reservation in the next epoch.
+
+A reservation falls in two phases: one epoch lowers the limit, and a later one releases what the sender no longer uses.
+A raise waits until the trunk and the sender's egress have room beside all unreleased reservations.
+"""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.plan import LINK_DTYPE, Table
+from relaytree.planning.network import Network
+from relaytree.planning.state import UNUSABLE
+from relaytree.planning.steiner_graph import Floats
+
+
+@dataclass
+class Acknowledgements:
+    """What the nodes' latest reports promise about their links."""
+
+    epochs: dict[int, int] = field(default_factory=dict)  # By node.
+    excess_kbps: dict[int, dict[int, int]] = field(default_factory=dict)  # By source, then by target.
+    closed_sources: dict[int, list[int]] = field(default_factory=dict)  # By target.
+
+    def record(self, node: int, epoch: int, excess_kbps: dict[int, int], closed_sources: list[int]) -> bool:
+        """Replace the promises of `node`, and return whether they changed."""
+        old_values = (self.epochs.get(node), self.excess_kbps.pop(node, {}), self.closed_sources.pop(node, []))
+        self.epochs[node] = epoch
+        if excess_kbps:
+            self.excess_kbps[node] = excess_kbps
+        if closed_sources:
+            self.closed_sources[node] = closed_sources
+        return old_values != (epoch, excess_kbps, closed_sources)
+
+
+class _Capacities:
+    """Grants rate to links within the trunks' capacities and the senders' egress."""
+
+    def __init__(self, network: Network, used_kbps: Floats) -> None:
+        self._resources = [
+            (network.links["source"].astype(np.intp), network.state.nodes["egress_kbps"].copy()),
+            (network.links["hop"].astype(np.intp), network.state.hops["capacity_kbps"].copy()),
+        ]
+        self._consume(used_kbps)
+
+    def grant(self, requests_kbps: Floats) -> Floats:
+        """Return each request, reduced in proportion on a resource that cannot hold them all."""
+        rows = np.flatnonzero(requests_kbps)
+        granted_kbps, shares = np.zeros(len(requests_kbps)), np.ones(len(rows))
+        for indexes, free_kbps in self._resources:
+            requested_kbps = np.bincount(indexes[rows], requests_kbps[rows], len(free_kbps))
+            shares = np.minimum(shares, (free_kbps.clip(0) / requested_kbps.clip(1))[indexes[rows]])
+        granted_kbps[rows] = np.floor(requests_kbps[rows] * shares)
+        self._consume(granted_kbps)
+        return granted_kbps
+
+    def _consume(self, rates_kbps: Floats) -> None:
+        for indexes, free_kbps in self._resources:
+            free_kbps -= np.bincount(indexes, rates_kbps, len(free_kbps))
+
+
+def find_short_links(network: Network) -> NDArray[np.bool_]:
+    """Return whether each link's failure spare exceeds what the capacities leave."""
+    requests_kbps = network.state.headrooms["protection_kbps"][: network.link_count].astype(np.float64)
+    return _Capacities(network, network.links["required_kbps"]).grant(requests_kbps) < requests_kbps
+
+
+def restore_reservations(network: Network, links: Table, epoch: int) -> None:
+    """Load the links of the saved `epoch` into an empty network."""
+    rows = network.add_links(links["source"], links["target"])
+    ledger = network.state.ledger[rows]
+    ledger["reserved_kbps"], ledger["lowered_epoch"] = links["reserved_kbps"], epoch
+    ledger["limit_kbps"] = ledger["lease_kbps"] = links["limit_kbps"]
+    ledger["queue_delay_ms"] = network.state.links["queue_delay_ms"][rows] = links["queue_delay_ms"]
+
+
+def release_reservations(network: Network, acknowledgements: Acknowledgements) -> None:
+    """Lower each reservation to what its sender has promised, or to its limit if the target has closed the link."""
+    state, links = network.state, network.links
+    ledger = state.ledger[: len(links)]
+    rows = np.flatnonzero(ledger["reserved_kbps"] > ledger["limit_kbps"])
+    if len(rows) == 0:
+        return
+    epochs = np.zeros(len(state.nodes), np.int64)
+    epochs[list(acknowledgements.epochs)] = list(acknowledgements.epochs.values())
+    excess_kbps, is_closed = np.zeros(len(links)), np.zeros(len(links), np.bool_)
+    for source, rates_kbps in acknowledgements.excess_kbps.items():
+        excess_kbps[state.link_indexes[source, list(rates_kbps)]] = list(rates_kbps.values())
+    for target, sources in acknowledgements.closed_sources.items():
+        is_closed[state.link_indexes[sources, target]] = True
+    sources, targets, lowered_epochs = links["source"][rows], links["target"][rows], ledger["lowered_epoch"][rows]
+    promised_kbps = np.where(epochs[sources] >= lowered_epochs, excess_kbps[rows], np.inf)
+    promised_kbps[is_closed[rows] & (epochs[targets] >= lowered_epochs)] = 0
+    is_silent = (state.nodes["rank"][sources] == UNUSABLE) & (state.nodes["rank"][targets] == UNUSABLE)
+    promised_kbps[is_silent & network.is_node_removed[sources]] = 0
+    ledger["reserved_kbps"][rows] = promised_kbps.clip(ledger["limit_kbps"][rows], ledger["reserved_kbps"][rows])
+
+
+def issue_reservations(network: Network, epoch: int, is_renewing: bool) -> tuple[Table, NDArray[np.float32], bool]:
+    """Set the limits of `epoch`. Returns its links, their components, and whether a raise waits for a release.
+
+    A limit falls only if `is_renewing`, if the overlap of a move ends, or if other links require the capacity.
+    """
+    state, links = network.state, network.links
+    ledger, headrooms = state.ledger[: len(links)], state.headrooms[: len(links)]
+    is_node_usable = state.nodes["rank"] < UNUSABLE
+    is_usable = (
+        is_node_usable[links["source"]] & is_node_usable[links["target"]] & state.hops["is_usable"][links["hop"]]
+    )
+    required_kbps, old_limits_kbps = links["required_kbps"] * is_usable, ledger["limit_kbps"].copy()
+    overlap_kbps = np.bincount(network.overlaps["link"], network.overlaps["rate_kbps"], len(links))
+    overlap_kbps = np.where(
+        np.bincount(network.overlaps["link"], minlength=len(links)) == links["branch_count"],
+        required_kbps,
+        overlap_kbps,
+    )
+    capacities = _Capacities(network, required_kbps)
+    protection_kbps = capacities.grant(np.ceil(headrooms["protection_kbps"] * is_usable, dtype=np.float64))
+    join_kbps = capacities.grant(np.ceil(headrooms["join_kbps"] * is_usable, dtype=np.float64))
+    target_kbps = required_kbps + protection_kbps + join_kbps
+    steady_kbps = np.floor(target_kbps - overlap_kbps).clip(0)
+    ledger["lease_kbps"] = steady_kbps if is_renewing else np.maximum(ledger["lease_kbps"] * is_usable, steady_kbps)
+    target_kbps += capacities.grant((ledger["lease_kbps"] - target_kbps).clip(0))
+
+    reserved_kbps = ledger["reserved_kbps"].copy()
+    capacities = _Capacities(network, reserved_kbps)
+    reserved_kbps += capacities.grant((required_kbps - reserved_kbps).clip(0))
+    is_waiting = bool((reserved_kbps < required_kbps).any())
+    reserved_kbps += capacities.grant((target_kbps - reserved_kbps).clip(0))
+    limits_kbps = np.minimum(target_kbps, reserved_kbps)
+    # A new queue delay changes the sender's requirement, so its earlier promise no longer holds either.
+    is_lowered = (limits_kbps < old_limits_kbps) | (links["queue_delay_ms"] != ledger["queue_delay_ms"])
+    ledger["lowered_epoch"][is_lowered], ledger["queue_delay_ms"] = epoch, links["queue_delay_ms"]
+    ledger["reserved_kbps"], ledger["limit_kbps"] = reserved_kbps, limits_kbps
+
+    rows = np.flatnonzero(reserved_kbps)
+    rows = rows[np.argsort((links["source"] << 16 | links["target"]).view(np.uint32)[rows])]
+    traffic_kbps = (links["rate_kbps"] - overlap_kbps).clip(0)
+    steady_required_kbps = np.maximum(required_kbps - overlap_kbps, traffic_kbps)
+    # A lease above the current requirement is room for joins. The remainder waits for a move or a release.
+    levels = (traffic_kbps, steady_required_kbps, steady_required_kbps + protection_kbps, target_kbps - overlap_kbps)
+    components_kbps = np.empty((len(rows), len(levels) + 1), np.float32)
+    lower_kbps, upper_kbps = np.zeros(len(rows)), reserved_kbps[rows]
+    for column, level_kbps in enumerate((*levels, reserved_kbps)):
+        level_kbps = level_kbps[rows].clip(lower_kbps, upper_kbps)
+        components_kbps[:, column], lower_kbps = level_kbps - lower_kbps, level_kbps
+    return _create_link_table(network, rows), components_kbps, is_waiting
+
+
+def _create_link_table(network: Network, rows: NDArray[np.intp]) -> Table:
+    state, table = network.state, np.empty(len(rows), LINK_DTYPE)
+    links, ledger = state.links.take(rows), state.ledger.take(rows)
+    table["source"], table["target"], table["queue_delay_ms"] = (
+        links["source"],
+        links["target"],
+        links["queue_delay_ms"],
+    )
+    table["reserved_kbps"] = ledger["reserved_kbps"]
+    # New viewers precede failure spare, so a join may use all of the limit.
+    table["limit_kbps"] = table["join_limit_kbps"] = ledger["limit_kbps"]
+    propagation_ms = state.hops["delay_ms"][links["hop"]] + links["extra_delay_ms"]
+    table["hop_delay_ms"] = propagation_ms + state.nodes["scheduling_ms"][links["source"]] + links["queue_delay_ms"]
+    return table

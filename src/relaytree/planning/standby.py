@@ -1,0 +1,161 @@
+"""The standby plane: edges that relay nothing in normal operation, and one spanning tree over them for each origin.
+
+Repairs and cold joins use it, so their headroom is pooled on few links. See journal/standby-plane.md.
+"""
+
+import math
+import zlib
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.node_plan import INGRESS, NO_NODE
+from relaytree.planning.network import Network
+from relaytree.planning.replanning import add_all_exposures
+from relaytree.planning.settings import PlannerSettings, Protection
+from relaytree.planning.site_graph import SiteGraph
+from relaytree.planning.state import DRAINED, NO_INDEX, PREFERRED_RELAY, RESERVE_RELAY, STANDBY, UNUSABLE
+from relaytree.planning.steiner import solve_trees
+from relaytree.planning.steiner_graph import NO_ARC
+
+_STATE_VERSION = 1
+_MAX_GROUP_SIZE = 32
+# A repair's request and its first frames each cross the tree once, which limits the tree's delay.
+_MAX_TREE_DELAY_MS = 90.0
+_MIN_TREE_SLACK_MS = 20.0
+# Origins that use the same trunk share its spare.
+_SHARED_COST_FACTOR = 0.7
+_START_COUNT = 8
+_MINIMUM_GAIN = 0.03
+_SHORT_TRUNK_COST_FACTOR = 4.0
+
+
+class _SavedPlane(msgspec.Struct, array_like=True):
+    version: int
+    standbys: list[list[int]]  # By site, the main standby first.
+    trees: dict[int, list[tuple[int, int]]]  # By root site: (source_site, target_site) trunks.
+
+
+class StandbyPlane:
+    def __init__(self, network: Network, graph: SiteGraph, settings: PlannerSettings, saved_state: bytes) -> None:
+        self._network, self._graph, self._settings = network, graph, settings
+        site_count, state = len(network.topology.sites), network.state
+        self._roots, self._root_indexes = np.unique(graph.roots, return_inverse=True)
+        self._trees = np.full((len(self._roots), site_count), NO_ARC, np.int32)
+        self._standbys: list[list[int]] = [[] for _ in range(site_count)]
+        self._cost_factors = np.ones(len(network.trunks))
+        saved = msgspec.msgpack.decode(zlib.decompress(saved_state)) if saved_state else [None]
+        if saved[0] == _STATE_VERSION:
+            plane = msgspec.convert(saved, _SavedPlane)
+            self._standbys[: len(plane.standbys)] = plane.standbys
+            for tree, root in zip(self._trees, self._roots.tolist(), strict=True):
+                for source_site, target_site in plane.trees.get(root, []):
+                    hop = state.hop_indexes[source_site, target_site]
+                    tree[target_site] = hop if hop < len(network.trunks) else NO_ARC
+        self._min_standby_counts = [len(standbys) for standbys in self._standbys]
+
+    def encode_state(self) -> bytes:
+        trunks = np.column_stack([self._graph.sources, self._graph.targets])
+        trees = {
+            root: trunks[tree[tree != NO_ARC]].tolist()
+            for root, tree in zip(self._roots.tolist(), self._trees, strict=True)
+        }
+        return zlib.compress(msgspec.msgpack.encode(_SavedPlane(_STATE_VERSION, self._standbys, trees)))
+
+    def assign_roles(self, is_lost: NDArray[np.bool_], is_drained: NDArray[np.bool_]) -> None:
+        """Write each node's `rank` and `local_backup`. A standby keeps its role while it is available."""
+        state = self._network.state
+        ranks = np.where(is_lost, UNUSABLE, np.where(is_drained & state.nodes["is_edge"], DRAINED, PREFERRED_RELAY))
+        egress_kbps, used_kbps = state.nodes["egress_kbps"].tolist(), state.nodes["used_kbps"].tolist()
+        min_egress_kbps = state.channels["rate_kbps"].max(initial=0)
+        local_backups = np.full(len(ranks), NO_NODE)
+        for site, edges in enumerate(np.split(state.site_edges, state.site_offsets[1:-1])):
+            usable_edges = sorted(
+                edges[ranks[edges] < UNUSABLE].tolist(), key=lambda edge: (ranks[edge], -egress_kbps[edge])
+            )
+            relays = [edge for edge in usable_edges if ranks[edge] < DRAINED]
+            capable_edges = [edge for edge in relays if egress_kbps[edge] >= min_egress_kbps]
+            count = min(
+                max(math.ceil(len(edges) / _MAX_GROUP_SIZE), self._min_standby_counts[site]), len(capable_edges) // 2
+            )
+            standbys = [edge for edge in self._standbys[site] if edge in capable_edges][:count]
+            candidates = [edge for edge in reversed(capable_edges[1:]) if edge not in standbys]
+            candidates.sort(key=lambda edge: used_kbps[edge] - egress_kbps[edge])
+            self._standbys[site] = standbys = standbys + candidates[: count - len(standbys)]
+            ranks[[edge for edge in relays if edge not in standbys][self._settings.max_relays_per_site :]] = (
+                RESERVE_RELAY
+            )
+            if self._settings.protection == Protection.EDGE:
+                ranks[standbys] = STANDBY
+            # A site that cannot spare an edge uses its best relay.
+            standbys = standbys or usable_edges[:1]
+            state.main_standbys[site] = standbys[0] if standbys else NO_NODE
+            if standbys:
+                local_backups[edges] = np.resize(standbys, len(edges))
+                local_backups[standbys], local_backups[standbys[0]] = standbys[0], INGRESS
+        self._has_new_backups = not np.array_equal(local_backups, state.nodes["local_backup"])
+        state.nodes["rank"], state.nodes["local_backup"] = ranks, local_backups
+
+    def update_trees(self, is_optimizing: bool) -> bool:
+        """Repair or improve the trees, and return whether any backup route changed since the last call."""
+        state, graph = self._network.state, self._graph
+        is_terminal = np.tile(state.main_standbys != NO_NODE, (len(self._roots), 1))
+        fastest_ms = graph.fastest_ms[np.unique(self._root_indexes, return_index=True)[1]]
+        required_ms = np.where(is_terminal & np.isfinite(fastest_ms), fastest_ms, 0).max(axis=1, initial=0)
+        bounds_ms = np.maximum(required_ms + _MIN_TREE_SLACK_MS, _MAX_TREE_DELAY_MS)
+        bounds_ms[~np.isfinite(fastest_ms).any(axis=1)] = np.inf
+        # The failure of a standby that also relays interrupts both planes.
+        is_shared = (self._network.sum_by_site(state.nodes["rank"] == STANDBY) == 0) & (graph.relay_counts > 0)
+        costs = graph.prices * self._cost_factors * (1 + is_shared[graph.sources])
+        start_count = _START_COUNT * (is_optimizing or graph.is_drained[self._trees[self._trees != NO_ARC]].any())
+        for _ in range(1 + is_optimizing):
+            is_used = np.bincount(self._trees[self._trees != NO_ARC], minlength=len(costs)) > 1
+            arguments = (self._roots, is_terminal, bounds_ms, self._trees, start_count, _MINIMUM_GAIN)
+            self._trees = solve_trees(
+                graph.create_graph(costs * np.where(is_used, _SHARED_COST_FACTOR, 1)), *arguments
+            )[0]
+        trees, origins = self._trees[self._root_indexes], self._network.origins[:, None]
+        parent_sites = np.append(graph.sources, 0)[trees]
+        sources = np.where(parent_sites == graph.roots[:, None], origins, state.main_standbys[parent_sites])
+        sources[trees == NO_ARC] = NO_NODE
+        has_edges = state.main_standbys[graph.roots] != NO_NODE
+        sources[np.arange(len(origins)), graph.roots] = np.where(has_edges, origins[:, 0], NO_NODE)
+        is_changed, self._has_new_backups = self._has_new_backups, False
+        if not np.array_equal(sources, state.standby_sources):
+            state.standby_sources[:], is_changed = sources, True
+            self._index_exposures()
+        return is_changed
+
+    def relieve_shortage(self, is_short: NDArray[np.bool_]) -> bool:
+        """React to links whose failure spare does not fit: avoid their full trunks, or divide their sender's group.
+
+        Returns whether `assign_roles` and `update_trees` might now give a better plane.
+        """
+        state, links = self._network.state, self._network.links
+        spare_kbps = links["required_kbps"] + state.headrooms["protection_kbps"][: len(links)]
+        is_hop_full = np.bincount(links["hop"], spare_kbps, len(state.hops)) > state.hops["capacity_kbps"]
+        short_trunks = np.unique(links["hop"][is_short & is_hop_full[links["hop"]]])
+        self._cost_factors[short_trunks] = (self._cost_factors[short_trunks] * _SHORT_TRUNK_COST_FACTOR).clip(max=100)
+        senders = np.unique(links["source"][is_short & ~is_hop_full[links["hop"]]])
+        sites = np.unique(state.nodes["site"][senders[state.nodes["rank"][senders] == STANDBY]])
+        # Each further standby is one relay less.
+        sites = [site for site in sites.tolist() if 4 * len(self._standbys[site]) < np.diff(state.site_offsets)[site]]
+        for site in sites:
+            self._min_standby_counts[site] = len(self._standbys[site]) + 1
+        return bool(len(short_trunks) or sites)
+
+    def _index_exposures(self) -> None:
+        state = self._network.state
+        has_source = state.standby_sources != NO_NODE
+        if self._settings.protection == Protection.NONE:
+            has_source[:] = False
+        keys = state.standby_sources.astype(np.int64) * len(state.main_standbys) + np.arange(len(state.main_standbys))
+        unique_keys, rows = np.unique(keys[has_source], return_inverse=True)
+        state.exposure_rows[:] = NO_INDEX
+        state.exposure_rows[has_source] = rows
+        self._network.state = state._replace(
+            exposures_kbps=np.zeros((len(unique_keys), len(state.nodes)), np.float32),
+            exposure_norms=np.zeros(len(unique_keys)),
+        )
+        add_all_exposures(self._network.state)

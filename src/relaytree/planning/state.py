@@ -1,0 +1,188 @@
+"""The arrays on which the planner's kernels work.
+
+Rates are in kbit/s and prices per Mbit/s, so a cost is 1,000 times a monthly bill. A *branch* is one channel on one
+link. A *hop* is what a link runs along: a trunk, or the local network of a site.
+"""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple, cast
+
+import numpy as np
+from numba import njit
+from numba.extending import register_jitable
+from numpy.typing import NDArray
+
+from relaytree.model.sizing import compute_required_kbps
+
+# Kernels allocate nothing, so they need no reference counting, which would double their run and compilation time.
+entry_kernel = njit(cache=True, nogil=True, _nrt=False, error_model="numpy", no_cfunc_wrapper=True)
+kernel = register_jitable(_nrt=False, error_model="numpy", no_cfunc_wrapper=True)
+# In numba, int() and float() keep their argument's width. These widen it, so each kernel is compiled only once.
+to_int = cast(Callable[[Any], int], np.int64)
+to_float = cast(Callable[[Any], float], np.float64)
+size_link = kernel(compute_required_kbps)
+
+Records = NDArray[Any]
+Record = Any
+Indexes = NDArray[np.int32]
+
+NO_INDEX = -1
+NO_LINK = 0  # Row 0 of the link table is unused, so a zeroed index matrix is empty.
+
+# The bits of State.flags.
+WATCHED = 1  # The edge has viewers.
+EXPECTED = 2  # An audience event lists the edge.
+REQUESTED = WATCHED | EXPECTED
+ACTIVE = 4  # The branch into the node is part of its link's load.
+ADMITTED = 8  # The pair was served when its channel was last planned, so it precedes new pairs.
+
+# The values of NODE_DTYPE's `rank`, in descending order of preference as a relay.
+PREFERRED_RELAY, RESERVE_RELAY, STANDBY, DRAINED, UNUSABLE = range(5)
+
+# The fields of State.counters.
+LINK_COUNT, OVERLAP_COUNT, STAMP = range(3)
+
+
+def _create_dtype(**fields: str) -> np.dtype[Any]:
+    return np.dtype(list(fields.items()), align=True)
+
+
+NODE_DTYPE = _create_dtype(
+    egress_kbps="f8",
+    used_kbps="f8",  # The summed required_kbps of outgoing links.
+    scheduling_ms="f8",
+    ingress_norm="f8",  # The summed NORM_POWER-th power of the rates of incoming local links.
+    arrival_share="f4",  # Of the site's new viewers.
+    max_copy_count="i4",  # Origins: the children per channel that the egress allows if all have that many.
+    site="i4",
+    local_backup="i4",  # The backup parent, INGRESS for a site's main standby, or NO_NODE.
+    rank="i1",
+    is_edge="?",
+)
+HOP_DTYPE = _create_dtype(
+    price="f8",
+    delay_ms="f8",
+    capacity_kbps="f8",
+    used_kbps="f8",
+    queue_weight="f8",  # The hop's share of a path's slack.
+    source_site="i4",
+    target_site="i4",
+    is_usable="?",
+)
+LINK_DTYPE = _create_dtype(
+    rate_kbps="f8",  # This and the next two fields are a sizing.Load.
+    burst_kbit="f8",
+    squared_burst="f8",
+    required_kbps="f8",
+    queue_delay_ms="f4",
+    allowed_queue_ms="f4",  # The smallest allowance of the branches that the current full plan has visited.
+    extra_delay_ms="f4",  # Measured delay above the model's.
+    branch_count="i4",
+    source="i4",
+    target="i4",
+    hop="i4",
+)
+# By link: the parts of a reservation above required_kbps, and the accumulators from which they follow.
+HEADROOM_DTYPE = _create_dtype(
+    rate_kbps="f4",  # This and the next two fields are the added Load under the failure that is being analysed.
+    burst_kbit="f4",
+    squared_burst="f4",
+    worst_rate_kbps="f4",  # The same under the worst failure.
+    worst_burst_kbit="f4",
+    worst_squared_burst="f4",
+    join_mean_kbps="f4",
+    join_variance="f4",
+    join_total_kbps="f4",  # Of every channel that a join could add.
+    join_max_rate_kbps="f4",
+    join_max_burst_kbit="f4",
+    protection_kbps="f4",
+    join_kbps="f4",
+    touched_link="i4",  # Indexed by position.
+    is_short="?",  # Capacity does not allow all of protection_kbps.
+)
+# By link: what the epochs have promised.
+LEDGER_DTYPE = _create_dtype(
+    reserved_kbps="f8",
+    limit_kbps="f8",
+    lease_kbps="f8",  # The highest limit, without overlap, since the last full plan.
+    lowered_epoch="i8",  # The latest epoch that the source must adopt before a release.
+    queue_delay_ms="f4",
+)
+CHANNEL_DTYPE = _create_dtype(
+    rate_kbps="f8",
+    burst_kbit="f8",
+    delay_bound_ms="f8",
+    origin="i4",
+    origin_slot="i4",  # The origin's row in State.standby_sources.
+    # The next four fields describe the channel's tree as of its last admission.
+    branch_count="i4",
+    trunk_branch_count="i4",
+    served_count="i4",
+    unserved_count="i4",
+    is_live="?",  # An epoch has carried its branches, so moving one requires overlap.
+    is_changed="?",  # Its routes may differ from the last epoch's.
+)
+# The old branch of a move, which stays in its link's load until the move is complete.
+OVERLAP_DTYPE = _create_dtype(expiry_s="f8", rate_kbps="f8", burst_kbit="f8", link="i4", channel="i4")
+# Scratch space by node. `stamp` equals the STAMP counter if the current traversal has visited the node.
+NODE_WORK_DTYPE = _create_dtype(
+    stamp="i8",
+    visit_stamp="i8",
+    delay_ms="f8",
+    old_delay_ms="f8",
+    weight="f8",
+    scale="f8",
+    cost="f8",
+    order="i4",  # Indexed by position, not by node, as are `path`, `old_node` and `member`.
+    path="i4",
+    old_node="i4",
+    member="i4",
+    old_parent="i4",
+    hop="i4",
+    slot_count="i4",
+    is_needed="?",
+    was_active="?",
+    is_member="?",
+)
+SITE_WORK_DTYPE = _create_dtype(
+    arrival_ms="f8",
+    order="i4",
+    first_child="i4",
+    next_sibling="i4",
+    child_count="i4",
+    sender="i4",  # The node outside the site that feeds it.
+    relay="i4",
+    next_site="i4",
+    distance="f8",
+    status="i1",
+    is_fixed="?",
+    is_affected="?",
+    is_settled="?",
+)
+
+
+class State(NamedTuple):
+    nodes: Records
+    hops: Records  # Topology.trunks, then each site's local network, then an unusable hop for all other pairs.
+    links: Records
+    headrooms: Records
+    ledger: Records
+    channels: Records
+    overlaps: Records
+    counters: NDArray[np.int64]
+    site_offsets: Indexes  # The edges of site s are site_edges[site_offsets[s] : site_offsets[s + 1]].
+    site_edges: Indexes
+    hop_indexes: Indexes  # [source site, target site]
+    link_indexes: Indexes  # [source, target]
+    parents: NDArray[np.uint16]  # [channel, node]: the primary parent, also of inactive nodes.
+    flags: NDArray[np.uint8]  # [channel, node]
+    viewer_counts: NDArray[np.uint16]  # [channel, node], saturating.
+    standby_sources: NDArray[np.uint16]  # [origin slot, site]: the standby plane's source for the site.
+    backup_sources: NDArray[np.uint16]  # [channel, site]: the same, with detours around standbys that relay.
+    main_standbys: Indexes  # [site]
+    # An exposure is the rate that the failure of one node would put on one trunk link of the standby plane.
+    exposure_rows: Indexes  # [origin slot, site]: the row of the link that enters the site.
+    exposures_kbps: NDArray[np.float32]  # [row, node]
+    exposure_norms: NDArray[np.float64]  # [row]: the summed NORM_POWER-th power of the row.
+    node_work: Records
+    site_work: Records
