@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Annotated
 
 import msgspec
+import numpy as np
 import typer
 
 from relaytree.model.errors import InputError, OperationError
@@ -41,7 +42,7 @@ def write_output(path: Path | None, result: msgspec.Struct) -> None:
     if path is None:
         return
     try:
-        path.write_bytes(msgspec.json.encode(result) + b"\n")
+        path.write_bytes(msgspec.json.encode(result, enc_hook=np.generic.item) + b"\n")
     except OSError as error:
         raise OperationError(f"--output {path}: {error.strerror}") from error
 

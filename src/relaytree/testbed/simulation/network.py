@@ -40,7 +40,7 @@ class Network:
             raise OperationError(f"epoch {plan.epoch} deletes the link {source}/{target}, which has a subscription")
         loads = np.zeros(len(keys), subscriptions.LOAD_DTYPE)
         loads[rows] = old_loads[busy_links]
-        self._may_have_detour |= (plan.routes != old_plan.routes).any(axis=(0, 2))
+        self._may_have_detour |= (plan.routes != old_plan.routes).any(axis=0).any(axis=1)
         for site, (old_trees, trees) in enumerate(zip(old_plan.local_trees, plan.local_trees, strict=True)):
             if trees is not old_trees:
                 count = min(len(old_trees), len(trees))

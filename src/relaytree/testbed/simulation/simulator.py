@@ -10,7 +10,9 @@ import statistics
 import time
 from collections import Counter
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -233,10 +235,10 @@ class Simulator:
     def _check_delays(self) -> None:
         channels, edges = self._viewers.get_served_pairs()
         bounds_ms = np.array([channel.delay_bound_ms for channel in self._scenario.topology.channels])[channels]
-        summaries = [
-            summarize_delays(self._network.compute_delays_ms(channels, edges, seed), bounds_ms)
-            for seed in (self._settings.seed + len(self._delay_checks), None)
-        ]
+        seeds = self._settings.seed + len(self._delay_checks), None
+        with ThreadPoolExecutor() as executor:
+            delays_ms = executor.map(partial(self._network.compute_delays_ms, channels, edges), seeds)
+        summaries = [summarize_delays(each, bounds_ms) for each in delays_ms]
         self._delay_checks.append(DelayCheck(round(self._now_s, 6), *summaries))
 
     def _create_report(self) -> SimulationReport:
