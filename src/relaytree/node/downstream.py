@@ -123,6 +123,8 @@ class DownstreamManager:
             if isinstance(request, Prepare) and request.epoch > (self._node.plan.epoch or 0):
                 link.deferred_prepares[request.channel] = request
                 return
+            if isinstance(request, Subscribe) and request.kind is RequestKind.MOVE:
+                return  # It crossed the refusal of its `Prepare`.
             downstream = self._admit_request(link, request)
         elif downstream.phase is not Phase.READY or downstream.subscription_id != request.subscription_id:
             raise LinkProtocolError(f"second request for channel {request.channel}")

@@ -1,0 +1,253 @@
+"""Production forwarding cores and viewer feeds on a virtual clock, joined by simulated TCP connections."""
+
+import heapq
+import itertools
+import math
+import random
+from collections import deque
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from relaytree.node.api.feed import ChannelFeed
+from relaytree.node.core import ForwardingCore
+from relaytree.node.handshake import CHALLENGE_SIZE
+from relaytree.node.shaper import Buffer
+from tests.support.forwarding.checks import ByteAuditor, LoopChecker
+
+SOCKET_BUFFER_BYTES = 200_000
+CONNECT_TIMEOUT_S = 1.0
+HANDSHAKE_POLL_INTERVAL_S = 0.02
+MIN_PROCESSING_INTERVAL_S = 0.002
+
+
+class Network:
+    def __init__(self, node_count: int, generator: random.Random, max_delay_s: float = 0.015) -> None:
+        self.now_s, self.generator = 0.0, generator
+        self.processes: list[Process | None] = [None] * node_count
+        self.loop_checker, self.byte_auditor = LoopChecker(), ByteAuditor()
+        self.delays_s = {}
+        for first, second in itertools.combinations(range(node_count), 2):
+            self.delays_s[first, second] = self.delays_s[second, first] = generator.uniform(0.0005, max_delay_s)
+        self._heal_times_s: dict[tuple[int, int], float] = {}
+        self._events: list[tuple[float, int, Process | None, Callable[[], None]]] = []
+        self._event_numbers = itertools.count()
+
+    def get_time_s(self) -> float:
+        return self.now_s
+
+    def schedule(self, time_s: float, process: "Process | None", callback: Callable[[], None]) -> None:
+        """Call `callback` at `time_s`, or when `process` resumes; never if it is killed."""
+        heapq.heappush(self._events, (time_s, next(self._event_numbers), process, callback))
+
+    def run_until(self, end_time_s: float) -> None:
+        events = self._events
+        while events and events[0][0] <= end_time_s:
+            time_s, _, process, callback = heapq.heappop(events)
+            self.now_s = max(self.now_s, time_s)
+            if process is None or process.resume_time_s <= self.now_s:
+                callback()
+            elif process.resume_time_s < math.inf:
+                self.schedule(process.resume_time_s, process, callback)
+        self.now_s = end_time_s
+
+    def run_for(self, duration_s: float) -> None:
+        self.run_until(self.now_s + duration_s)
+
+    def start_process(self, node: int) -> "Process":
+        process = self.processes[node] = Process(self, node)
+        return process
+
+    def kill_process(self, node: int) -> None:
+        process, self.processes[node] = self.processes[node], None
+        if process is not None:
+            process.resume_time_s = math.inf
+            self.loop_checker.remove_node(process.core.plan.name)
+            for socket in list(process.sockets):
+                socket.close()
+
+    def pause_process(self, node: int, duration_s: float) -> None:
+        if (process := self.processes[node]) is not None:
+            process.resume_time_s = max(process.resume_time_s, self.now_s + duration_s)
+
+    def cut_path(self, sender: int, receiver: int, duration_s: float) -> None:
+        """Hold what `sender` sends to `receiver` from now on, as TCP does by retransmission."""
+        heal_time_s = max(self._heal_times_s.get((sender, receiver), 0.0), self.now_s + duration_s)
+        self._heal_times_s[sender, receiver] = heal_time_s
+
+    def isolate_node(self, node: int, duration_s: float) -> None:
+        for peer in range(len(self.processes)):
+            self.cut_path(node, peer, duration_s)
+            self.cut_path(peer, node, duration_s)
+
+    def compute_arrival_time_s(self, sender: int, receiver: int) -> float:
+        send_time_s = max(self.now_s, self._heal_times_s.get((sender, receiver), 0.0))
+        return send_time_s + self.delays_s[sender, receiver] * (1 + 0.5 * self.generator.random())
+
+
+class Socket:
+    """One end of a connection; implements `shaper.Connection`."""
+
+    def __init__(self, process: "Process", is_source: bool) -> None:
+        self.process, self.is_source, self.is_closed = process, is_source, False
+        self.peer: Socket
+        self._handle_data: Callable[[bytes, int, float], None] | None = None
+        self._handle_failure: Callable[[], None] = lambda: None
+        self._inbox: deque[bytes] = deque()  # An empty item is the end of the stream.
+        self._arrived_count = self._unread_bytes = 0
+        self._arrival_time_s = 0.0
+        process.sockets[self] = None
+
+    def start_reading(self, handle_data: Callable[[bytes, int, float], None], handle_failure: Callable[[], None]) -> None:
+        self._handle_data, self._handle_failure = handle_data, handle_failure
+        self._read_inbox()
+
+    def send_buffers(self, buffers: Sequence[Buffer]) -> int:
+        assert not self.is_closed
+        data, network = b"".join(buffers)[: SOCKET_BUFFER_BYTES - self.peer._unread_bytes], self.process.network
+        if data and not self.peer.is_closed:
+            if self.is_source:
+                network.byte_auditor.record_bytes(self.process.node, self.peer.process.node, len(data), network.now_s)
+            self._send_data(data)
+        return len(data)
+
+    def compute_wire_size(self, size: int) -> int:
+        return size
+
+    def set_unsent_limit(self, size: int) -> None:
+        pass
+
+    def close(self) -> None:
+        if not self.is_closed:
+            self.is_closed = True
+            del self.process.sockets[self]
+            self._send_data(b"")
+
+    def _send_data(self, data: bytes) -> None:
+        network, peer = self.process.network, self.peer
+        peer._inbox.append(data)
+        peer._unread_bytes += len(data)
+        time_s = network.compute_arrival_time_s(self.process.node, peer.process.node)
+        peer._arrival_time_s = max(peer._arrival_time_s, time_s)
+        network.schedule(peer._arrival_time_s, peer.process, peer._handle_arrival)
+
+    def _handle_arrival(self) -> None:
+        self._arrived_count += 1
+        self._read_inbox()
+
+    def _read_inbox(self) -> None:
+        now_s = self.process.core.observe_time()
+        while self._handle_data is not None and self._arrived_count and not self.is_closed:
+            self._arrived_count -= 1
+            data = self._inbox.popleft()
+            self._unread_bytes -= len(data)
+            if not data:
+                self._handle_failure()
+                break
+            split = int(self.process.network.generator.random() * 200)  # Some reads end inside a header.
+            for part in (data[:split], data[split:]) if 0 < split < min(40, len(data)) else (data,):
+                self._handle_data(part, len(part), now_s)
+        self.process.process_events()
+
+
+class Process:
+    """One run of a node: the core's `Environment`, and the `Clock` of its feeds."""
+
+    def __init__(self, network: Network, node: int) -> None:
+        self.network, self.node = network, node
+        self.resume_time_s = 0.0
+        self.wall_clock_offset_s = 1e9
+        self.sockets: dict[Socket, None] = {}
+        self.core = ForwardingCore(f"node-{node}", network.get_time_s, self, network.generator)
+        self.timer_time_s = math.inf
+        self._feeds: dict[int, ChannelFeed] = {}
+
+    def get_feed(self, channel: int) -> ChannelFeed:
+        if channel not in self._feeds:
+            self._feeds[channel] = ChannelFeed(channel, self.core, self, lambda _delay_s: None)
+        return self._feeds[channel]
+
+    def get_time_s(self) -> float:
+        return self.network.now_s
+
+    def get_wall_time_s(self) -> float:
+        return self.network.now_s + self.wall_clock_offset_s
+
+    def set_timer(self, deadline_s: float, callback: Callable[[], None]) -> Callable[[], None]:
+        callbacks = [callback]
+        self.network.schedule(deadline_s + 1e-9, self, lambda: callbacks[0]() if callbacks else None)
+        return callbacks.clear
+
+    def record_event(self, event: str, **fields: object) -> None:
+        self.network.loop_checker.record_event(event, fields)
+
+    def schedule_processing(self) -> None:
+        self._set_processing_timer(self.network.now_s)
+
+    def process_events(self) -> None:
+        self._set_processing_timer(max(self.core.process_events(), self.network.now_s + MIN_PROCESSING_INTERVAL_S))
+
+    def _set_processing_timer(self, time_s: float) -> None:
+        if time_s < self.timer_time_s:
+            self.timer_time_s = time_s
+            self.network.schedule(time_s, self, partial(self._handle_processing_timer, time_s))
+
+    def _handle_processing_timer(self, time_s: float) -> None:
+        if time_s == self.timer_time_s:
+            self.timer_time_s = math.inf
+            self.process_events()
+
+    def connect_to_source(self, source: int, epoch: int) -> None:
+        ConnectionAttempt(self, source, epoch)
+
+
+class ConnectionAttempt:
+    """The steps of `transport.NetworkNode`'s handshake, without the proofs."""
+
+    def __init__(self, target: Process, source: int, epoch: int) -> None:
+        self._network, self._target, self._source, self._epoch = target.network, target, source, epoch
+        self._is_finished = False
+        self._network.schedule(self._network.now_s + CONNECT_TIMEOUT_S, target, self._finish_attempt)
+        arrival_time_s = self._network.compute_arrival_time_s(target.node, source)
+        self._network.schedule(arrival_time_s, None, self._reach_source)
+
+    def _reach_source(self) -> None:
+        network, process = self._network, self._network.processes[self._source]
+        if process is None:
+            self._answer_target(self._finish_attempt)
+        else:
+            network.schedule(network.now_s, process, partial(self._send_challenge, process))
+
+    def _send_challenge(self, process: Process) -> None:
+        network, target = self._network, self._target.node
+        if self._is_finished or self._target.resume_time_s == math.inf:
+            return
+        if process.core.links.reserve_handshake_bytes(target, self._epoch, CHALLENGE_SIZE):
+            self._answer_target(partial(self._finish_attempt, process))
+        else:
+            network.schedule(network.now_s + HANDSHAKE_POLL_INTERVAL_S, process, partial(self._send_challenge, process))
+
+    def _answer_target(self, callback: Callable[[], None]) -> None:
+        time_s = self._network.compute_arrival_time_s(self._source, self._target.node)
+        self._network.schedule(time_s, self._target, callback)
+
+    def _finish_attempt(self, process: Process | None = None) -> None:
+        if self._is_finished:
+            return
+        self._is_finished = True
+        network, links, socket = self._network, self._target.core.links, None
+        if process is not None:
+            socket, source_socket = Socket(self._target, is_source=False), Socket(process, is_source=True)
+            socket.peer, source_socket.peer = source_socket, socket
+            if process.resume_time_s == math.inf:
+                source_socket.close()
+            time_s = network.compute_arrival_time_s(self._target.node, self._source)
+            network.schedule(time_s, process, partial(self._attach_target, source_socket))
+        link = links.attach_source(self._source, self._epoch, socket)
+        if link is not None and socket is not None:
+            socket.start_reading(partial(links.receive_from_source, link), partial(links.close_incoming_link, link))
+        self._target.schedule_processing()
+
+    def _attach_target(self, socket: Socket) -> None:
+        links = socket.process.core.links
+        if (link := links.attach_target(self._target.node, self._epoch, socket)) is not None:
+            socket.start_reading(partial(links.receive_from_target, link), partial(links.close_outgoing_link, link))

@@ -1,0 +1,247 @@
+"""Seeded random schedules for the forwarding core. `python -m tests.support.forwarding.schedules --help`."""
+
+import argparse
+import multiprocessing
+import random
+import sys
+import time
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+
+from relaytree.model.node_plan import NO_NODE
+from tests.support.forwarding.checks import RecordingSink, require
+from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, Parents, get_route_links
+
+CHANNEL_LIMIT_KBPS = 1700  # Twice the rate of one channel, so that replay is never the bottleneck.
+TIGHT_LIMITS_KBPS = (0, 300, 830, 830, 1700, 1700, 5000)
+WARM_UP_DURATION_S = 0.7
+DELAY_BOUND_S = 0.4
+RECOVERY_BOUND_S = 2.0
+
+
+def draw_tree(generator: random.Random, node_count: int) -> Parents:
+    """Return acyclic primary and backup parents. A fresh order in each epoch reverses parents and children."""
+    order = [0, *generator.sample(range(1, node_count), node_count - 1)]
+    parents = {}
+    for position, node in enumerate(order[1:], 1):
+        primary = order[position - 1] if generator.random() < 0.6 else generator.choice(order[:position])
+        others = [other for other in order[:position] if other != primary]
+        parents[node] = primary, generator.choice(others or [primary])
+    return parents
+
+
+def draw_arbitrary_parents(generator: random.Random, node_count: int) -> Parents:
+    """Return parents that may form cycles, which is worse than any mix of epochs."""
+    parents = {}
+    for node in range(1, node_count):
+        choices = [other for other in range(node_count) if other != node]
+        parents[node] = generator.choice(choices), generator.choice([*choices, NO_NODE])
+    return parents
+
+
+class Schedule:
+    def __init__(self, seed: int) -> None:
+        self.generator = generator = random.Random(seed)
+        self.node_count = generator.randint(4, 6)
+        channel_count = 1 + (generator.random() < 0.2)
+        channels = [msgspec.structs.replace(DEFAULT_CHANNEL, name=f"channel-{index}") for index in range(channel_count)]
+        self.overlay = Overlay(self.node_count, channels, seed)
+        self.network = self.overlay.network
+        self._fault_end_time_s = 0.0
+        self._set_valid_plan()
+        self.overlay.start_publishers()
+        self.network.run_for(0.1)
+        self._pairs = [(node, channel) for node in range(1, self.node_count) for channel in range(channel_count)]
+        self._sinks = {pair: self.overlay.add_viewer(*pair) for pair in self._pairs if generator.random() < 0.7}
+        self.network.run_for(WARM_UP_DURATION_S)
+        for pair, sink in self._sinks.items():
+            require(sink.frame_count, "liveness", partial("the first viewer {} has no frame".format, pair))
+
+    def run_moves(self) -> None:
+        """No fault: every tree changes in every epoch, and some nodes adopt late."""
+        generator, overlay = self.generator, self.overlay
+        overlay.draw_adoption_delay_s = lambda _: generator.random() * (1.0 if generator.random() < 0.2 else 0.05)
+        for _ in range(generator.randint(1, 4)):
+            self._set_valid_plan()
+            self.network.run_for(generator.uniform(0.0, 0.3))
+            overlay.release_reservations()
+            self.network.run_for(generator.uniform(0.0, 0.3))
+        overlay.draw_adoption_delay_s = lambda _: 0.005
+        overlay.release_reservations()
+        self._wait_until(self._is_on_primary_parents, 6.0, "nodes are not on their primary parents")
+        self._check_no_loss(self._sinks, DELAY_BOUND_S)
+
+    def run_single_fault(self) -> None:
+        """One relay fails, or is only suspected, and no epoch follows. No other edge loses a frame."""
+        generator, network = self.generator, self.network
+        node, action = generator.randrange(1, self.node_count), generator.randrange(4)
+        duration_s = generator.uniform(0.15, 0.6) if generator.random() < 0.5 else 5.0
+        if action == 0:
+            network.kill_process(node)
+        elif action == 1:
+            network.pause_process(node, duration_s)
+        elif action == 2:
+            network.isolate_node(node, duration_s)
+        else:
+            network.cut_path(self.overlay.routes[0][node][0], node, duration_s)
+        network.run_for(RECOVERY_BOUND_S)
+        sinks = {pair: sink for pair, sink in self._sinks.items() if pair[0] != node}
+        self._check_no_loss(sinks, RECOVERY_BOUND_S)
+        self._check_live(sinks)
+
+    def run_chaos(self) -> None:
+        """Overlapping faults, invalid plans and tight links. Afterwards every viewer is served again."""
+        generator, overlay = self.generator, self.overlay
+        overlay.draw_adoption_delay_s = lambda _: generator.random() * (1.5 if generator.random() < 0.2 else 0.05)
+        actions = [self._change_plan] * 4 + [overlay.release_reservations] * 2
+        actions += [self._inject_fault] * generator.randint(0, 4) + [self._toggle_viewer, self._change_stream]
+        for _ in range(generator.randint(3, 14)):
+            generator.choice(actions)()
+            self.network.run_for(generator.expovariate(1 / 0.1))
+        overlay.size_factors = [1.0] * len(overlay.channels)
+        overlay.draw_adoption_delay_s = lambda _: 0.005
+        self.network.run_until(max(self.network.now_s, self._fault_end_time_s))
+        self._set_valid_plan()
+        self.network.run_for(0.01)
+        self._wait_until(self._are_viewers_live, RECOVERY_BOUND_S + 1.0, "viewers are not live")
+
+    def check_release(self) -> None:
+        """After the last viewer, no node holds a subscription or a frame."""
+        for sink in list(self.overlay.viewers):
+            self.overlay.remove_viewer(sink)
+        self._wait_until(self._is_released, 8.0, "state remains after the last viewer")
+
+    def _set_valid_plan(self) -> None:
+        routes = [draw_tree(self.generator, self.node_count) for _ in self.overlay.channels]
+        self.overlay.set_plan(routes, CHANNEL_LIMIT_KBPS * len(routes))
+
+    def _change_plan(self) -> None:
+        generator = self.generator
+        draw_parents = generator.choice((draw_tree, draw_arbitrary_parents))
+        routes = [draw_parents(generator, self.node_count) for _ in self.overlay.channels]
+        if generator.random() < 0.25:
+            routes = self.overlay.routes
+        if generator.random() < 0.6:
+            self.overlay.set_plan(routes, CHANNEL_LIMIT_KBPS * len(routes))
+        else:
+            self.overlay.set_plan(routes, {key: generator.choice(TIGHT_LIMITS_KBPS) for key in get_route_links(routes)})
+
+    def _inject_fault(self) -> None:
+        generator, network = self.generator, self.network
+        node, peer = generator.sample(range(self.node_count), 2)
+        duration_s = generator.choice((0.01, 0.3, 0.3, 1.0, 3.5)) * generator.random()
+        self._fault_end_time_s = max(self._fault_end_time_s, network.now_s + duration_s)
+        action = generator.randrange(6)
+        if action < 2:
+            network.kill_process(node)
+            network.schedule(network.now_s + duration_s, None, partial(self.overlay.restart_node, node))
+        elif action == 2:
+            network.pause_process(node, duration_s)
+        elif action == 3:
+            network.isolate_node(node, duration_s)
+        elif action == 4:
+            network.cut_path(node, peer, duration_s)
+        elif (process := network.processes[node]) is not None:
+            process.wall_clock_offset_s += generator.choice((-3600, 3600))
+
+    def _change_stream(self) -> None:
+        self.overlay.size_factors[0] = self.generator.choice((0.0, 1.0, 6.0))
+
+    def _toggle_viewer(self) -> None:
+        pair = self.generator.choice(self._pairs)
+        if pair in self._sinks:
+            self.overlay.remove_viewer(self._sinks.pop(pair))
+        elif self._is_serving(pair[0]):
+            self._sinks[pair] = self.overlay.add_viewer(*pair)
+
+    def _is_serving(self, node: int) -> bool:
+        process = self.network.processes[node]
+        return process is not None and process.resume_time_s <= self.network.now_s and process.core.is_ready()
+
+    def _are_viewers_live(self) -> bool:
+        """Resume each ended stream with `after`, as a client does."""
+        for (node, channel), sink in self._sinks.items():
+            process = self.overlay.viewers[sink][0]
+            if (sink.refusal is not None or process is not self.network.processes[node]) and self._is_serving(node):
+                self.overlay.remove_viewer(sink)
+                after_sequence = None if sink.next_sequence is None else sink.next_sequence - 1
+                self._sinks[node, channel] = self.overlay.add_viewer(node, channel, after_sequence)
+        return all(self._is_live(channel, sink) for (_, channel), sink in self._sinks.items())
+
+    def _is_live(self, channel: int, sink: RecordingSink) -> bool:
+        frame = self.overlay.published[channel].get((sink.next_sequence or 0) - 1)
+        return sink.refusal is None and frame is not None and self.network.now_s - frame[0] < DELAY_BOUND_S
+
+    def _is_on_primary_parents(self) -> bool:
+        return all(
+            self.overlay.get_parents(node, channel) == [self.overlay.routes[channel][node][0]]
+            or (self.overlay.get_parents(node, channel) == [] and (node, channel) not in self._sinks)
+            for node, channel in self._pairs
+        )
+
+    def _is_released(self) -> bool:
+        statuses = [process.core.get_status() for process in filter(None, self.network.processes)]
+        return not (
+            self.network.loop_checker.active
+            or any(status.channels for status in statuses if status.name != "node-0")
+            or any(link.required_mbps for status in statuses for link in status.links)
+        )
+
+    def _check_no_loss(self, sinks: dict[tuple[int, int], RecordingSink], max_delay_s: float) -> None:
+        for pair, sink in sinks.items():
+            require(not sink.gaps and not sink.refusal, "gap", partial("{}: {} {}".format, pair, sink.gaps, sink.refusal))
+            require(sink.max_delay_s < max_delay_s, "delay", partial("{}: {:.3f} s".format, pair, sink.max_delay_s))
+
+    def _check_live(self, sinks: dict[tuple[int, int], RecordingSink]) -> None:
+        for (node, channel), sink in sinks.items():
+            require(self._is_live(channel, sink), "liveness", partial("node {} is not live".format, node))
+
+    def _wait_until(self, condition: Callable[[], bool], timeout_s: float, message: str) -> None:
+        deadline_s = self.network.now_s + timeout_s
+        while not condition():
+            require(self.network.now_s < deadline_s, "liveness", lambda: f"{message} after {timeout_s} s")
+            self.network.run_for(0.1)
+
+
+MODES = (Schedule.run_chaos, Schedule.run_moves, Schedule.run_chaos, Schedule.run_single_fault)
+
+
+def run_schedule(seed: int) -> None:
+    """Raise `ViolationError`, with the seed in a note, if the schedule breaks a promise."""
+    mode = MODES[seed % len(MODES)]
+    try:
+        schedule = Schedule(seed)
+        mode(schedule)
+        schedule.check_release()
+    except Exception as error:
+        error.add_note(f"seed {seed} ({mode.__name__})")
+        raise
+
+
+def describe_failure(seed: int) -> str | None:
+    try:
+        run_schedule(seed)
+    except Exception as error:
+        return f"{error.__notes__[-1]}: {type(error).__name__}: {error}"
+    return None
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description="Run seeded schedules, and print the seed of each that fails.")
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--count", type=int, default=10_000)
+    parser.add_argument("--workers", type=int, default=None)
+    arguments, start_time_s, failure_count = parser.parse_args(), time.monotonic(), 0
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
+    with multiprocessing.Pool(arguments.workers) as pool:
+        for failure in filter(None, pool.imap_unordered(describe_failure, seeds, chunksize=20)):
+            failure_count += 1
+            print(failure, flush=True)
+    print(f"{failure_count} of {len(seeds)} schedules failed, in {time.monotonic() - start_time_s:.0f} s")
+    sys.exit(failure_count > 0)
+
+
+if __name__ == "__main__":
+    main()
