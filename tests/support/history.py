@@ -34,7 +34,8 @@ FRAMES_PER_KEYFRAME = 50
 DELAY_S = 0.05
 RESERVED_KBPS = 2000
 NODES = ("origin", "east-1", "east-2", "west-1")
-PLANNERS = ("planner-1", "planner-2", "planner-3")
+PLANNER_SITES = {"planner-1": None, "planner-2": "east", "planner-3": "west"}
+PLANNERS = tuple(PLANNER_SITES)
 TREE = (("origin", "east-1"), ("east-1", "east-2"), ("origin", "west-1"))
 TOPOLOGY = Topology(
     sites=(Site("source", 0.5, 0.1), Site("east", 0.5, 0.1), Site("west", 0.5, 0.1)),
@@ -87,7 +88,7 @@ class Viewing:
 class History:
     def __init__(self, directory: Path) -> None:
         self.directory, self.topology = directory, TOPOLOGY
-        self.manifest = manifest.RunManifest(START_TIME_S, START_TIME_S + DURATION_S, PLANNERS)
+        self.manifest = manifest.RunManifest(START_TIME_S, START_TIME_S + DURATION_S, PLANNER_SITES)
         self.faults, self.scenario_faults, self.events, self.viewings = [], [], [], []
         self.send_times_s = np.arange(-1, DURATION_S + 1, FRAME_PERIOD_S).tolist()
         self.connections = [PublisherConnection(0, 0, START_TIME_S - 5, START_TIME_S + DURATION_S + 1)]

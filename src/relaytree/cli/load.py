@@ -52,7 +52,7 @@ def command(
     manifest = RunManifest(
         start_time,
         start_time + duration_s,
-        tuple(planner.name for planner in planners),
+        {planner.name: planner.site for planner in planners},
         settings,
         has_link_records=False,
         clock_offset_s=clock_offset_ms / 1000,

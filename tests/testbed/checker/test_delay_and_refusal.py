@@ -101,3 +101,12 @@ def test_refusal_names_resource_and_values(history, fields):
 def test_rejected_viewer_count_change_is_rejected(history):
     history.east.request.failed_patch_times_s.append(START_TIME_S + 5)
     assert history.check() == {"wrong_answer"}
+
+
+@pytest.mark.parametrize(("is_leader_paused", "expected"), [(True, set()), (False, {"feasible_refusal"})])
+def test_cut_between_last_two_replicas_is_outage_of_majority(history, is_leader_paused, expected):
+    history.add_fault("cut", "trunk:east/west", 5, 10)
+    if is_leader_paused:
+        history.add_fault("pause", "planner:leader", 5, 10)
+    history.refuse("east-1", 10, "unreachable")
+    assert history.check() == expected

@@ -54,7 +54,7 @@ class LoadSettings(msgspec.Struct, frozen=True):
 class RunManifest(msgspec.Struct, frozen=True):
     start_time_s: float  # Time 0 of the scenario.
     end_time_s: float  # The load stops at this time.
-    planners: tuple[str, ...]  # The names of all planner replicas.
+    planners: dict[str, str | None]  # The site of each planner replica, by name; None if it is in no site.
     load: LoadSettings = LoadSettings()
     has_link_records: bool = True  # False only if no emulator carried the links.
     clock_offset_s: float = 0.0  # The largest difference between the clocks of two machines.

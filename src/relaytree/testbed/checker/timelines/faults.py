@@ -62,8 +62,12 @@ class FaultTimeline:
         return [outage for outage in self.outages if outage.is_kill and node in outage.nodes]
 
     def has_planner_majority(self, outages: tuple[Outage, ...]) -> bool:
-        planner_count = len(self._history.manifest.planners)
-        return planner_count - len({name for outage in outages for name in outage.fault.planners}) > planner_count / 2
+        """Return whether some replica reaches a majority. A cut trunk separates the replicas at its two ends."""
+        planners = self._history.manifest.planners
+        failed_names = {name for outage in outages for name in outage.fault.planners}
+        cuts = {frozenset(outage.fault.trunk) for outage in outages if outage.fault.trunk}
+        sites = [site for name, site in planners.items() if name not in failed_names]
+        return any(sum({site, other} not in cuts for other in sites) > len(planners) / 2 for site in sites)
 
     def is_cut_off(self, channel: int, edge: int, outages: tuple[Outage, ...]) -> bool:
         """Return whether no path leads from the channel's origin to `edge` while all of `outages` are in effect."""
