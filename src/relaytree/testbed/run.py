@@ -79,7 +79,7 @@ async def record_run(
         run_manifest = RunManifest(
             load.start_time_s,
             load.end_time_s,
-            planners=tuple(process.name for process in cluster.file.select_processes("planner")),
+            planners={process.name: process.site for process in cluster.file.select_processes("planner")},
             load=settings.load,
             unexpected_exits=tuple(await cluster.describe_unexpected_exits()),
             cpu_time_s_by_role=dict(monitor.cpu_time_s_by_role),
