@@ -8,7 +8,6 @@ from relaytree.node import frames
 from relaytree.node.origin import Origin
 from relaytree.node.shaper import BackgroundQueue
 from relaytree.node.state import Channel, Downstream, NodeState, OutgoingLink, Phase
-from relaytree.node.upstream import REPAIR_DURATION_S
 from relaytree.node.wire import (
     ChildMessage,
     Grant,
@@ -218,11 +217,11 @@ class DownstreamManager:
         channel, sent_sequence = downstream.channel, downstream.after_sequence
         if sent_sequence is not None and request.after_sequence >= sent_sequence:
             return
-        downstream.after_sequence, downstream.is_repair_replay = request.after_sequence, request.is_repair
+        downstream.after_sequence = request.after_sequence
+        repair_deadline_s = self._node.clock() + request.repair_duration_ms / 1000
+        channel.repair_deadline_s = max(channel.repair_deadline_s, repair_deadline_s)
         if downstream.phase is Phase.GRANTED and sent_sequence is not None:
             frames.start_replay(self._node, downstream, request.after_sequence, sent_sequence)
-        if request.is_repair:
-            channel.repair_deadline_s = self._node.clock() + REPAIR_DURATION_S
         channel.buffer.require_frames_after(request.after_sequence)
         self._node.mark_changed(channel)
 

@@ -55,11 +55,11 @@ def receive_live_frame(node: NodeState, upstream: Upstream, frame: bytes) -> Non
         forward_live_frame(channel, sequence, frame)
 
 
-def receive_background_frame(node: NodeState, channel: Channel, frame: bytes, is_repair: bool) -> None:
+def receive_background_frame(node: NodeState, channel: Channel, frame: bytes) -> None:
     """Take a frame that arrived as fragments. Its watermark is not the sender's, and is ignored."""
     _, _, _, flags, _, sequence = _unpack_header(frame)
     if _store_frame(node, channel, sequence, frame, flags):
-        forward_background_frame(channel, sequence, frame, is_repair)
+        forward_background_frame(channel, sequence, frame)
 
 
 def _store_frame(node: NodeState, channel: Channel, sequence: int, frame: bytes, flags: int) -> bool:
@@ -77,10 +77,10 @@ def forward_live_frame(channel: Channel, sequence: int, frame: bytes) -> None:
         channel.listener.handle_frame(sequence, frame)
 
 
-def forward_background_frame(channel: Channel, sequence: int, frame: bytes, is_repair: bool) -> None:
+def forward_background_frame(channel: Channel, sequence: int, frame: bytes) -> None:
     for downstream in channel.get_granted_downstreams():
         if sequence > (downstream.after_sequence or 0):
-            downstream.link.shaper.add_background_frame(downstream.background, sequence, is_repair)
+            downstream.link.shaper.add_background_frame(downstream.background, sequence, channel.repair_deadline_s)
     if channel.listener is not None:
         channel.listener.handle_frame(sequence, frame)
 
@@ -118,12 +118,12 @@ def forward_keepalive(node: NodeState, channel: Channel, keepalive: Keepalive) -
 
 def start_replay(node: NodeState, downstream: Downstream, after_sequence: int, last_sequence: int) -> None:
     """Queue the buffered frames above `after_sequence` through `last_sequence` for a granted child."""
-    buffer = downstream.channel.buffer
+    channel, buffer = downstream.channel, downstream.channel.buffer
     if after_sequence < buffer.expired_sequence:
-        node.send_to_child(downstream.link, ReplayLimit(downstream.channel.index, buffer.expired_sequence + 1))
+        node.send_to_child(downstream.link, ReplayLimit(channel.index, buffer.expired_sequence + 1))
     for sequence in buffer.frames:
         if after_sequence < sequence <= last_sequence:
-            downstream.link.shaper.add_background_frame(downstream.background, sequence, downstream.is_repair_replay)
+            downstream.link.shaper.add_background_frame(downstream.background, sequence, channel.repair_deadline_s)
             node.counters.replayed_frame_count += 1
 
 

@@ -11,10 +11,8 @@ from relaytree.node.shaper import Connection, Shaper
 from relaytree.node.state import IncomingLink, NodeState, OutgoingLink, Phase
 from relaytree.node.upstream import UpstreamManager
 from relaytree.node.wire import (
-    FRAGMENT_HEADER,
     FRAME_ROUTING_HEADER,
     MAX_FRAME_MESSAGE_SIZE,
-    REPAIR_FRAGMENT_FLAG,
     Heartbeat,
     LinkProtocolError,
     MessageKind,
@@ -47,12 +45,14 @@ class LinkManager:
         self._node, self._upstreams, self._downstreams = node, upstreams, downstreams
         self.reconnect_times_s: dict[IncomingLink, float] = {}
         self._stall_s = 0.0
+        self._has_epoch = False
         # The bucket of a deleted link is kept, so that deleting and adding a link gives no second burst.
         self._shapers: dict[int, Shaper] = {}
 
     def handle_epoch(self, have_envelopes_changed: bool) -> None:
         self._update_incoming_links()
         self._update_outgoing_links(have_envelopes_changed)
+        self._has_epoch = True
 
     # The target's side.
 
@@ -119,8 +119,7 @@ class LinkManager:
         if frame is data:
             frames.receive_live_frame(self._node, upstream, frame)
         else:
-            is_repair = bool(data[FRAGMENT_HEADER.size - 1] & REPAIR_FRAGMENT_FLAG)
-            frames.receive_background_frame(self._node, upstream.channel, frame, is_repair)
+            frames.receive_background_frame(self._node, upstream.channel, frame)
 
     def _record_round_trip(self, link: IncomingLink, round_trip_ms: float) -> None:
         """The answer to a ping waits in the queue of live frames; the lowest round trip is that of an empty queue."""
@@ -256,7 +255,7 @@ class LinkManager:
         for target, row in rows.items():
             if target not in links:
                 if target not in self._shapers:
-                    self._shapers[target] = Shaper(node.clock)
+                    self._shapers[target] = Shaper(node.clock, is_new_link=self._has_epoch)
                 links[target] = OutgoingLink(target, row, self._shapers[target])
                 links[target].shaper.set_rate(row.limit_kbps)
             link = links[target]

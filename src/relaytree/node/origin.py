@@ -81,7 +81,7 @@ class Origin:
             frames.forward_live_frame(channel, sequence, frame)
         else:
             self._node.counters.excess_frame_count += 1
-            frames.forward_background_frame(channel, sequence, frame, is_repair=False)
+            frames.forward_background_frame(channel, sequence, frame)
         return sequence
 
     def send_due_keepalives(self, now_s: float) -> None:

@@ -16,7 +16,6 @@ from relaytree.node.wire import (
     FIRST_FRAGMENT_FLAG,
     FRAGMENT_HEADER,
     LAST_FRAGMENT_FLAG,
-    REPAIR_FRAGMENT_FLAG,
     encode_fragment_header,
 )
 
@@ -52,12 +51,12 @@ class Connection(Protocol):
 class BackgroundQueue:
     """The low-priority frames of one subscription. It holds sequence numbers, so expired frames use no memory."""
 
-    __slots__ = ("frames", "is_repair", "sequences")
+    __slots__ = ("frames", "repair_deadline_s", "sequences")
 
     def __init__(self, frames: Mapping[int, bytes]) -> None:
         self.frames = frames
         self.sequences: list[int] = []  # A heap.
-        self.is_repair = False
+        self.repair_deadline_s = 0.0  # Until this time the frames may use the whole bucket.
 
     def drop_expired_sequences(self) -> None:
         while self.sequences and self.sequences[0] not in self.frames:
@@ -65,10 +64,10 @@ class BackgroundQueue:
 
 
 class Shaper:
-    def __init__(self, clock: Clock) -> None:
+    def __init__(self, clock: Clock, is_new_link: bool) -> None:
         self._clock = clock
-        # It starts empty, because a previous process may have just used the burst allowance.
-        self.bucket = TokenBucket(clock())
+        # A link that is older than this process starts empty, because the previous process may have just sent a burst.
+        self.bucket = TokenBucket(clock(), BURST_SIZE_BYTES - BURST_MARGIN_BYTES if is_new_link else 0)
         self.rate_kbps = 0
         self.sent_bytes = 0
         self.connection: Connection | None = None
@@ -106,12 +105,14 @@ class Shaper:
         self.bucket.consume_tokens(self._clock(), size)
         self.sent_bytes += size
 
-    def add_background_frame(self, queue: BackgroundQueue, sequence: int, is_repair: bool) -> None:
-        if is_repair and not queue.is_repair:
-            self._spare_queues.pop(queue, None)
-        queue.is_repair = is_repair or queue in self._repair_queues
+    def add_background_frame(self, queue: BackgroundQueue, sequence: int, repair_deadline_s: float) -> None:
         heapq.heappush(queue.sequences, sequence)
-        (self._repair_queues if queue.is_repair else self._spare_queues)[queue] = None
+        queue.repair_deadline_s = repair_deadline_s
+        if repair_deadline_s > self._clock():
+            self._spare_queues.pop(queue, None)
+            self._repair_queues[queue] = None
+        elif queue not in self._repair_queues:
+            self._spare_queues[queue] = None
         self.has_backlog = True
 
     def remove_background_queue(self, queue: BackgroundQueue) -> None:
@@ -139,6 +140,9 @@ class Shaper:
                 return 0.0
         self._move_queue_to_backlog(size)
         budget = 2 * int(tokens) - connection.compute_wire_size(int(tokens)) if tokens > 0 else 0
+        for overdue_queue in [queue for queue in self._repair_queues if queue.repair_deadline_s <= now_s]:
+            del self._repair_queues[overdue_queue]
+            self._spare_queues[overdue_queue] = None
         self._add_fragments(budget)
         while self._backlog and budget > 0:
             buffers, size = self._select_buffers(budget)
@@ -214,7 +218,7 @@ class Shaper:
         self._fragment_offset += len(data)
         is_last = self._fragment_offset == len(frame)
         flags = (offset == 0) * FIRST_FRAGMENT_FLAG | is_last * LAST_FRAGMENT_FLAG
-        self._backlog += (encode_fragment_header(len(data), flags | queue.is_repair * REPAIR_FRAGMENT_FLAG), data)
+        self._backlog += (encode_fragment_header(len(data), flags), data)
         self.backlog_bytes += FRAGMENT_HEADER.size + len(data)
         return is_last
 

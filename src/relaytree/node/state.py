@@ -105,6 +105,7 @@ class Upstream:
     has_alternative: bool = True  # As last told to the parent.
     after_sequence: int | None = None  # The parent sends every frame above this one.
     grant_sequence: int = 0  # The parent sends the frames above this one as live frames.
+    requires_replay: bool = True  # False while the previous parent is expected to send the frames before the grant.
     watermark: int = 0  # Not updated by the hot path, which raises the channel's watermark directly.
     delay_ms: float = 0.0
     notified_state: PathState = PathState.HEALTHY
@@ -133,7 +134,6 @@ class Downstream:
     has_alternative: bool = True
     watermark: int = 0
     after_sequence: int | None = None
-    is_repair_replay: bool = False
     notified_delay_ms: float = 0.0
 
 
@@ -163,7 +163,7 @@ class Channel:
     path_state: PathState = PathState.HEALTHY  # As last told to the children.
     notified_delay_ms: float | None = 0.0
     loss_time_s: float | None = None  # Set while a channel that the node received has no healthy upstream.
-    repair_deadline_s: float = 0.0  # Until this time, missing frames are requested at repair priority.
+    repair_deadline_s: float = 0.0  # Until this time, its low-priority frames count as a repair.
     request_kind: RequestKind = RequestKind.MOVE  # That of the requests which filled `tried_parents`.
     tried_parents: set[int] = field(default_factory=set)
     retry_time_s: float = 0.0

@@ -31,8 +31,10 @@ from relaytree.node.wire import (
 SUBSCRIBE_TIMEOUT_S = 1.0
 PREPARE_TIMEOUT_S = 3.0
 OVERLAP_TIMEOUT_S = 1.5
-# Viewers wait no longer than this for a missing frame, so older frames are not worth a replay.
-REPAIR_DURATION_S = 2.0
+# Viewers wait for missing frames for about this long after a loss is detected. Until then, replay has repair priority.
+REPAIR_DURATION_S = 1.3
+# After a longer outage every stream has ended, so nothing is replayed.
+MAX_OUTAGE_DURATION_S = 2.0
 MIN_RETRY_DELAY_S = 0.1
 MAX_BLOCKED_RETRY_DELAY_S = 0.4
 MAX_MOVE_RETRY_DELAY_S = 10.0
@@ -107,7 +109,7 @@ class UpstreamManager:
         """Open and close subscriptions for a channel that has viewers or children; return the state of its path."""
         self._close_obsolete_upstreams(channel, now_s)
         if channel.is_healthy:
-            self._note_recovery(channel, now_s)
+            self._note_recovery(channel)
             self._advance_move(channel, now_s)
             self._update_alternatives(channel, compute_demand(channel))
             state = PathState.HEALTHY
@@ -142,6 +144,7 @@ class UpstreamManager:
         channel.active, channel.previous, channel.candidate = upstream, channel.active, None
         if channel.previous is not None:
             channel.previous.deadline_s = now_s + OVERLAP_TIMEOUT_S
+            upstream.requires_replay = not channel.buffer.is_complete_through(channel.buffer.last_sequence)
         frames.receive_channel_state(upstream, grant.state)
         if grant.keyframe_sequence is not None:
             channel.buffer.note_keyframe(grant.keyframe_sequence)
@@ -164,6 +167,9 @@ class UpstreamManager:
         if candidate is not None and (candidate.link.is_silent or now_s >= candidate.deadline_s):
             name = self._node.get_node_name(candidate.link.source)
             self.fail_upstream(candidate, Refusal("unreachable", f"{name} did not answer {self._node.plan.name}"))
+        elif candidate is not None and self._has_crossed_request(candidate):
+            name = self._node.get_node_name(candidate.link.source)
+            self.fail_upstream(candidate, Refusal("unreachable", f"{name} does not receive the channel either"))
         if active is None or previous is None:
             return
         if previous.is_healthy and not active.is_healthy:
@@ -176,11 +182,16 @@ class UpstreamManager:
             or (not previous.is_healthy and channel.downstreams)
         ):
             self.close_upstream(previous)
+            if not channel.buffer.is_complete_through(active.grant_sequence) and active.kind is RequestKind.MOVE:
+                channel.repair_deadline_s = now_s + REPAIR_DURATION_S
 
-    def _note_recovery(self, channel: Channel, now_s: float) -> None:
+    def _has_crossed_request(self, candidate: Upstream) -> bool:
+        """Return whether the requested parent has meanwhile asked this node, which does not receive the channel."""
+        downstream = candidate.channel.waiting_downstreams.get(candidate.link.source)
+        return downstream is not None and downstream.kind is not RequestKind.MOVE and not candidate.channel.is_healthy
+
+    def _note_recovery(self, channel: Channel) -> None:
         assert channel.active is not None
-        if channel.loss_time_s is not None:
-            channel.repair_deadline_s = now_s + REPAIR_DURATION_S
         channel.last_parent = channel.active.link.source
         channel.loss_time_s = channel.refusal = channel.notified_refusal = None
         channel.is_blocked = False
@@ -287,19 +298,18 @@ class UpstreamManager:
                 self._node.send_to_parent(upstream.link, SetAlternative(channel.index, is_available))
 
     def _is_outage_stale(self, channel: Channel, now_s: float) -> bool:
-        return channel.loss_time_s is not None and now_s - channel.loss_time_s > REPAIR_DURATION_S
+        return channel.loss_time_s is not None and now_s - channel.loss_time_s > MAX_OUTAGE_DURATION_S
 
     def _request_missing_frames(self, channel: Channel, now_s: float) -> None:
         sequence = channel.buffer.get_contiguous_sequence()
         if sequence is None or self._is_outage_stale(channel, now_s):
             return
         upstream = channel.active if channel.is_healthy else channel.candidate
-        previous = channel.previous
-        if previous is not None and previous.is_healthy and sequence >= (previous.after_sequence or 0):
-            return  # During a move, the old parent sends the frames before the grant.
         if upstream is None or upstream.phase in (Phase.PREPARING, Phase.READY):
+            return
+        if not upstream.requires_replay and channel.previous is not None and channel.previous.is_healthy:
             return
         if upstream.after_sequence is None or sequence < upstream.after_sequence:
             upstream.after_sequence = sequence
-            is_repair = now_s < channel.repair_deadline_s or upstream.kind is RequestKind.MOVE
-            self._node.send_to_parent(upstream.link, RequestReplay(channel.index, sequence, is_repair))
+            duration_ms = max(0, int((channel.repair_deadline_s - now_s) * 1000))
+            self._node.send_to_parent(upstream.link, RequestReplay(channel.index, sequence, duration_ms))

@@ -23,7 +23,7 @@ MAX_FRAME_MESSAGE_SIZE = FRAME_HEADER_SIZE + MAX_FRAME_SIZE_BYTES
 MESSAGE_HEADER = struct.Struct("!BI")
 FRAGMENT_HEADER = struct.Struct("!BIB")
 MAX_CONTROL_SIZE_BYTES = 4096
-FIRST_FRAGMENT_FLAG, LAST_FRAGMENT_FLAG, REPAIR_FRAGMENT_FLAG = 1, 2, 4
+FIRST_FRAGMENT_FLAG, LAST_FRAGMENT_FLAG = 1, 2
 
 _FRAME_PREFIX = struct.Struct("!BHQ")
 
@@ -86,7 +86,7 @@ class SetAlternative(Message, tag=2):
 class RequestReplay(Message, tag=3):
     channel: ChannelIndex
     after_sequence: Counter
-    is_repair: bool
+    repair_duration_ms: Annotated[int, msgspec.Meta(ge=0, le=10_000)]  # How long the frames have repair priority.
 
 
 class Unsubscribe(Message, tag=4):

@@ -97,7 +97,9 @@ class Socket:
         self._arrival_time_s = 0.0
         process.sockets[self] = None
 
-    def start_reading(self, handle_data: Callable[[bytes, int, float], None], handle_failure: Callable[[], None]) -> None:
+    def start_reading(
+        self, handle_data: Callable[[bytes, int, float], None], handle_failure: Callable[[], None]
+    ) -> None:
         self._handle_data, self._handle_failure = handle_data, handle_failure
         self._read_inbox()
 

@@ -11,6 +11,7 @@ from functools import partial
 import msgspec
 
 from relaytree.model.node_plan import NO_NODE
+from relaytree.node.api.feed import MAX_CATCH_UP_DURATION_S
 from tests.support.forwarding.checks import RecordingSink, require
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, Parents, get_route_links
 
@@ -50,6 +51,7 @@ class Schedule:
         self.overlay = Overlay(self.node_count, channels, seed)
         self.network = self.overlay.network
         self._fault_end_time_s = 0.0
+        self._probes: dict[tuple[int, int], RecordingSink] = {}
         self._set_valid_plan()
         self.overlay.start_publishers()
         self.network.run_for(0.1)
@@ -105,7 +107,8 @@ class Schedule:
         self.network.run_until(max(self.network.now_s, self._fault_end_time_s))
         self._set_valid_plan()
         self.network.run_for(0.01)
-        self._wait_until(self._are_viewers_live, RECOVERY_BOUND_S + 1.0, "viewers are not live")
+        self._wait_until(self._are_edges_serving, RECOVERY_BOUND_S, "new viewers get no frame")
+        self._wait_until(self._are_viewers_live, MAX_CATCH_UP_DURATION_S + RECOVERY_BOUND_S, "viewers are not live")
 
     def check_release(self) -> None:
         """After the last viewer, no node holds a subscription or a frame."""
@@ -160,6 +163,13 @@ class Schedule:
         process = self.network.processes[node]
         return process is not None and process.resume_time_s <= self.network.now_s and process.core.is_ready()
 
+    def _are_edges_serving(self) -> bool:
+        self._are_viewers_live()
+        for pair in self._sinks:
+            if (pair not in self._probes or self._probes[pair].refusal is not None) and self._is_serving(pair[0]):
+                self._probes[pair] = self.overlay.add_viewer(*pair)
+        return all(pair in self._probes and self._is_live(pair[1], self._probes[pair]) for pair in self._sinks)
+
     def _are_viewers_live(self) -> bool:
         """Resume each ended stream with `after`, as a client does."""
         for (node, channel), sink in self._sinks.items():
@@ -191,7 +201,9 @@ class Schedule:
 
     def _check_no_loss(self, sinks: dict[tuple[int, int], RecordingSink], max_delay_s: float) -> None:
         for pair, sink in sinks.items():
-            require(not sink.gaps and not sink.refusal, "gap", partial("{}: {} {}".format, pair, sink.gaps, sink.refusal))
+            require(
+                not sink.gaps and not sink.refusal, "gap", partial("{}: {} {}".format, pair, sink.gaps, sink.refusal)
+            )
             require(sink.max_delay_s < max_delay_s, "delay", partial("{}: {:.3f} s".format, pair, sink.max_delay_s))
 
     def _check_live(self, sinks: dict[tuple[int, int], RecordingSink]) -> None:
