@@ -1,0 +1,123 @@
+"""`plan`, `simulate` and `compare`, with the real planner."""
+
+import json
+
+import numpy as np
+import pytest
+from typer.testing import CliRunner
+
+from relaytree.cli.main import create_application
+from relaytree.model.errors import InputError
+from relaytree.model.scenario import DEMAND_DTYPE, Scenario
+from relaytree.model.scenario_files import write_scenario
+from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
+from relaytree.planning.demand_counts import compute_activity_changes
+from relaytree.planning.lower_bound import compute_average_lower_bound
+from relaytree.testbed.builtin_scenarios import load_scenario
+
+
+@pytest.fixture
+def run_command(tmp_path):
+    def invoke_application(*arguments):
+        path = tmp_path / "results" / "output.json"
+        application = create_application(("plan", "simulate", "compare"))
+        result = CliRunner().invoke(application, [*map(str, arguments), "--output", str(path)], catch_exceptions=False)
+        assert result.exit_code == 0, result.output
+        return json.loads(path.read_text())
+
+    return invoke_application
+
+
+@pytest.fixture
+def infeasible_scenario(tmp_path):
+    """One edge each is served, too far away, behind a full trunk, and without a trunk."""
+    names = ("origin", "served", "delay", "capacity", "unreachable")
+    topology = Topology(
+        sites=tuple(Site(name, 0.5, 0.01) for name in names),
+        nodes=tuple(Node(name, site, "edge" if site else "origin", 100) for site, name in enumerate(names)),
+        trunks=(Trunk(0, 1, 10, 0.5, 100), Trunk(0, 2, 500, 0.5, 100), Trunk(0, 3, 10, 0.5, 0.5)),
+        channels=(Channel("channel", 0, 1000, 30, 2, 5),),
+    )
+    write_scenario(Scenario(topology, np.array([(0, 0, edge, 1) for edge in range(1, 5)], DEMAND_DTYPE)), tmp_path)
+    return tmp_path
+
+
+def test_plan_reaches_every_viewer_over_reserved_links(run_command):
+    scenario, output = load_scenario("curlew-24"), run_command("plan", "curlew-24")
+    nodes, demand = scenario.topology.nodes, scenario.get_demand_at(0)
+    spare_mbps = {(link["source"], link["target"]): link["reserved_mbps"] for link in output["links"]}
+    for index, channel in enumerate(scenario.topology.channels):
+        parents = output["channels"][channel.name]["parents"]
+        viewers = {nodes[edge].name for edge in demand["edge"][demand["channel"] == index]}
+        assert (viewers | set(parents.values())) - {nodes[channel.origin].name} == parents.keys()
+        for child, parent in parents.items():
+            spare_mbps[parent, child] -= channel.bitrate_kbps / 1000
+    assert min(spare_mbps.values()) > 0
+    unprotected_bill = run_command("plan", "curlew-24", "--protection", "none")["bill"]
+    assert output["lower_bound"] < unprotected_bill["total"] < output["bill"]["total"]
+
+
+def test_plan_names_reason_of_each_refusal(run_command, infeasible_scenario):
+    output = run_command("plan", infeasible_scenario)
+    expected_refusals = {name: name for name in ("delay", "capacity", "unreachable")}
+    assert output["channels"]["channel"] == {"parents": {"served": "origin"}, "refused": expected_refusals}
+    assert output["lower_bound"] == pytest.approx(0.5)
+
+
+@pytest.mark.parametrize("duration_s", [0, 10])
+def test_simulation_counts_each_refused_pair_once(run_command, infeasible_scenario, duration_s):
+    output = run_command("simulate", infeasible_scenario, "--duration", duration_s)
+    assert (output["request_count"], output["refusal_count"], output["lower_bound"]) == (4, 3, pytest.approx(0.5))
+
+
+def test_scenario_without_demand_has_no_requests(run_command, tmp_path):
+    write_scenario(Scenario(load_scenario("curlew-24").topology, np.empty(0, DEMAND_DTYPE)), tmp_path)
+    assert run_command("plan", tmp_path)["lower_bound"] == 0
+    assert run_command("simulate", tmp_path, "--duration", 5)["request_count"] == 0
+
+
+def test_simulation_serves_every_request_and_is_reproducible(run_command):
+    scenario = load_scenario("curlew-24")
+    output, second_output = (run_command("simulate", "curlew-24") for _ in range(2))
+    assert output["request_count"] == (compute_activity_changes(scenario) > 0).sum()
+    assert output["refusal_count"] == output["overloaded_link_count"] == 0
+    assert output["lower_bound"] == pytest.approx(compute_average_lower_bound(scenario, scenario.duration_s), rel=0.01)
+    assert output["lower_bound"] < output["bill"]["total"] <= output["peak_bill"]
+    assert sum(output["bill_components"].values()) == pytest.approx(output["bill"]["total"], rel=1e-4)
+    assert all(0 < check["random_keyframes"]["worst_ms"] < 400 for check in output["delay_checks"])
+    assert output["samples"] == second_output["samples"]
+
+
+def test_planner_does_not_see_future_demand(run_command, tmp_path):
+    scenario = load_scenario("curlew-24")
+    write_scenario(Scenario(scenario.topology, scenario.demand[scenario.demand["time_s"] <= 5]), tmp_path)
+    samples, truncated_samples = (
+        run_command("simulate", each, "--duration", 20)["samples"] for each in ("curlew-24", tmp_path)
+    )
+    assert samples[:6] == truncated_samples[:6]
+    assert samples[-1]["request_count"] > truncated_samples[-1]["request_count"]
+
+
+def test_no_epoch_is_saved_during_outage(run_command):
+    output = run_command("simulate", "curlew-24", "--outage-start", 4, "--outage-duration", 15)
+    samples = output["samples"]
+    assert samples[5]["epoch_count"] == samples[18]["epoch_count"] < samples[-1]["epoch_count"]
+    assert 0 < output["outage"]["served_join_count"] <= output["outage"]["join_count"]
+    assert samples[-1]["waiting_pair_count"] == 0
+
+
+def test_infinite_duration_is_rejected(run_command):
+    with pytest.raises(InputError, match="--duration is inf"):
+        run_command("simulate", "curlew-24", "--duration", "inf")
+
+
+def test_baselines_serve_same_demand_at_their_cheapest_settings(run_command):
+    output = run_command("compare", "curlew-24", "--duration", 10, "--jobs", 2)
+    policies = {policy["name"]: policy for policy in output["policies"]}
+    assert len(policies) == 6
+    for policy in policies.values():
+        assert policy["simulation"]["refusal_count"] == 0
+        assert policy["settings"] == min(policy["trials"], key=lambda trial: trial["bill"])["settings"]
+    bills = {name: policy["simulation"]["bill"] for name, policy in policies.items()}
+    assert bills["origin-direct"]["origin"] > 1.5 * bills["relaytree"]["origin"]
+    assert bills["origin-direct"]["total"] > bills["relaytree"]["total"]

@@ -1,0 +1,138 @@
+"""The simulated nodes on hand-written plans. Node 0 is the origin, and each node is a site of its own."""
+
+import numpy as np
+import pytest
+
+from relaytree.model.errors import OperationError
+from relaytree.model.node_plan import INGRESS, NO_NODE
+from relaytree.model.plan import LINK_DTYPE, REFUSAL_DTYPE, Plan
+from relaytree.model.scenario import DEMAND_DTYPE
+from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, FRAME_OVERHEAD_BYTES
+from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
+from relaytree.planning.result import PlanResult
+from relaytree.testbed.simulation.billing import BillMeter
+from relaytree.testbed.simulation.network import Network
+from relaytree.testbed.simulation.viewers import Viewers
+
+NODE_COUNT = 4
+TOPOLOGY = Topology(
+    sites=tuple(Site(f"site-{index}", 0.5, 0.01) for index in range(NODE_COUNT)),
+    nodes=tuple(Node(f"node-{index}", index, "edge" if index else "origin", 100) for index in range(NODE_COUNT)),
+    trunks=tuple(Trunk(a, b, 10, 1.0, 100) for a in range(NODE_COUNT) for b in range(1, NODE_COUNT) if a != b),
+    channels=tuple(Channel(f"channel-{index}", 0, 4000, 25, 2, 20, delay_bound_ms=3100) for index in range(2)),
+)
+ONE_CHANNEL_KBPS, TWO_CHANNELS_KBPS = 5000, 10_000
+
+
+QUEUE_DELAY_MS = 1000  # So long that admission depends on mean rates only.
+
+
+def create_plan(parents, limits_kbps, hop_delay_ms=10.0, join_share=1.0):
+    """`parents` has (primary, backup) by node, for both channels; `limits_kbps` is by (source, target)."""
+    routes = np.full((NODE_COUNT, 2, 4), NO_NODE, np.uint16)
+    for node, (primary, backup) in parents.items():
+        routes[node] = 0, primary, 0, backup
+    rows = [
+        (*key, rate, rate, rate * join_share, QUEUE_DELAY_MS, QUEUE_DELAY_MS + hop_delay_ms)
+        for key, rate in sorted(limits_kbps.items())
+    ]
+    links = np.array(rows, LINK_DTYPE)
+    local_trees = (np.full((1, 1), INGRESS, np.uint16),) * NODE_COUNT
+    return Plan(1, TOPOLOGY, routes, local_trees, links, np.empty(0, REFUSAL_DTYPE))
+
+
+def join_channel(network, channel, edge):
+    return network.join_channels(np.array([channel]), np.array([edge]))[0]
+
+
+def get_busy_links(network):
+    return set(network.plan.links[["source", "target"]][network.compute_requirements_kbps() > 0].tolist())
+
+
+def test_join_opens_path_and_last_viewer_releases_it():
+    network = Network(create_plan({1: (0, 0), 2: (1, 1)}, {(0, 1): ONE_CHANNEL_KBPS, (1, 2): ONE_CHANNEL_KBPS}))
+    assert join_channel(network, 0, 2)
+    assert join_channel(network, 0, 1)
+    network.leave_channels(np.array([0]), np.array([1]))
+    assert get_busy_links(network) == {(0, 1), (1, 2)}
+    network.leave_channels(np.array([0]), np.array([2]))
+    assert get_busy_links(network) == set()
+
+
+def test_full_primary_path_sends_edge_to_its_own_backup_parent():
+    limits_kbps = {(0, 1): ONE_CHANNEL_KBPS} | dict.fromkeys([(1, 2), (0, 3), (3, 1), (3, 2)], TWO_CHANNELS_KBPS)
+    network = Network(create_plan({1: (0, 3), 2: (1, 3), 3: (0, 0)}, limits_kbps))
+    assert join_channel(network, 0, 1)
+    assert join_channel(network, 1, 2)
+    assert get_busy_links(network) == {(0, 1), (0, 3), (3, 2)}
+
+
+def test_relay_uses_its_backup_for_child_without_alternative():
+    network = Network(create_plan({1: (0, 3), 2: (1, 1), 3: (0, 0)}, dict.fromkeys([(0, 3), (3, 1), (1, 2)], 5000)))
+    assert join_channel(network, 0, 2)
+    assert get_busy_links(network) == {(0, 3), (3, 1), (1, 2)}
+
+
+@pytest.mark.parametrize("options", [{"hop_delay_ms": 551.0}, {"join_share": 0.5}])
+def test_join_is_refused_by_delay_bound_and_join_limit(options):
+    network = Network(create_plan({1: (0, 0), 2: (1, 1)}, dict.fromkeys([(0, 1), (1, 2)], ONE_CHANNEL_KBPS), **options))
+    assert not join_channel(network, 0, 2)
+    assert get_busy_links(network) == set()
+
+
+def test_cyclic_parents_admit_nothing():
+    network = Network(create_plan({1: (2, 2), 2: (1, 1)}, dict.fromkeys([(1, 2), (2, 1)], ONE_CHANNEL_KBPS)))
+    assert not join_channel(network, 0, 1)
+
+
+def test_reversal_keeps_old_branches_until_move_finishes_and_reports_their_excess():
+    old_links = dict.fromkeys([(0, 1), (1, 2)], ONE_CHANNEL_KBPS)
+    new_links = dict.fromkeys([(0, 2), (2, 1)], ONE_CHANNEL_KBPS)
+    network = Network(create_plan({1: (0, 0), 2: (1, 1)}, old_links))
+    assert network.join_channels(np.array([0, 0]), np.array([1, 2])).all()
+    with pytest.raises(OperationError, match="deletes the link node-0/node-1"):
+        network.adopt_plan(create_plan({1: (2, 2), 2: (0, 0)}, new_links))
+    network.adopt_plan(create_plan({1: (2, 2), 2: (0, 0)}, new_links | dict.fromkeys(old_links, 0)))
+    old_branches = network.start_moves()
+    assert network.compute_excess_kbps().keys() == old_links.keys()
+    network.finish_moves(old_branches)
+    assert get_busy_links(network) == new_links.keys()
+
+
+def test_blocked_request_is_refused_once_and_served_by_later_epoch():
+    network = Network(create_plan({1: (0, 0)}, {(0, 1): ONE_CHANNEL_KBPS}))
+    viewers = Viewers(network)
+    assert viewers.apply_demand(np.array([(0, 0, 1, 1), (0, 1, 1, 1)], DEMAND_DTYPE), 0.0)
+    for now_s, expected_count in ((1.0, 0), (2.0, 1), (4.0, 1)):
+        viewers.retry_requests(now_s)
+        assert viewers.refusal_count == expected_count
+    network.adopt_plan(create_plan({1: (0, 0)}, {(0, 1): TWO_CHANNELS_KBPS}))
+    viewers.retry_requests(5.0)
+    assert (viewers.request_count, viewers.blocked_count, len(viewers.get_served_pairs()[0])) == (2, 1, 2)
+
+
+@pytest.mark.parametrize("channel_count", [1, 2])
+def test_aligned_keyframe_delay_matches_token_bucket_formula(channel_count):
+    rate_kbps = channel_count * ONE_CHANNEL_KBPS
+    network = Network(create_plan({1: (0, 0)}, {(0, 1): rate_kbps}))
+    channels, edges = np.arange(channel_count), np.ones(channel_count, int)
+    assert network.join_channels(channels, edges).all()
+    excess_bytes = channel_count * (TOPOLOGY.channels[0].keyframe_size_bytes + FRAME_OVERHEAD_BYTES) - BURST_SIZE_BYTES
+    expected_ms = 10 + 1000 * (excess_bytes / (125 * rate_kbps) - BURST_DURATION_S)
+    assert network.compute_delays_ms(channels, edges, None).max() == pytest.approx(expected_ms)
+    assert 10 <= network.compute_delays_ms(channels, edges, 1).max() <= expected_ms + 1e-6
+
+
+def test_peak_bill_charges_each_link_at_its_maximum_in_window():
+    def create_result(limits_kbps):
+        plan = create_plan({}, limits_kbps)
+        return PlanResult(plan, None, np.outer(plan.links["reserved_kbps"], [0.75, 0.25, 0, 0, 0]))
+
+    meter = BillMeter(create_result({(0, 1): 6000}))
+    meter.advance_time(10)
+    meter.record_epoch(create_result({(1, 2): 3000}))
+    meter.advance_time(60)
+    bill = meter.compute_average_bill()
+    assert (bill.total, bill.origin, bill.trunk) == pytest.approx((3.5, 1, 2.5))
+    assert meter.compute_average_components()["burst"] == pytest.approx(3.5 / 4)
+    assert meter.compute_peak_bill() == pytest.approx((9 + 3) / 2)
