@@ -27,6 +27,7 @@ class Cluster:
         self.detector = FailureDetector(self.router, random.Random(seed))
         self.detector.set_topology(TOPOLOGY, self.now_s)
         self.silent_nodes: set[int] = set(ALL_NODES) - set(started_nodes)
+        self.unmanaged_nodes: set[int] = set()  # Only their control connections are silent.
         self.silent_frontends: set[str] = set()
         self.cut_trunks: set[frozenset[int]] = set()
         self.answer_delay_s = 0.02
@@ -74,7 +75,7 @@ class Cluster:
         assert self.verdicts[1:] == [(set(nodes), set(trunks)) for nodes, trunks in expected]
 
     def _run_probe(self, probe: Probe) -> tuple[float, ProbeOutcome]:
-        if probe.node in self.silent_nodes:
+        if probe.node in self.silent_nodes | self.unmanaged_nodes:
             return probe.timeout_s + (0.02 if probe.peer is None else 0.32), ProbeOutcome.NO_ANSWER
         if probe.peer is not None:
             sites = frozenset(TOPOLOGY.nodes[node].site for node in (probe.node, probe.peer))
@@ -152,6 +153,16 @@ def test_cut_trunk_is_lost_without_its_end_nodes_and_returns(source, target, exp
     cluster.cut_trunks.clear()
     cluster.run_for(0.6)
     cluster.assert_verdicts(([], expected_trunks), ([], []))
+
+
+@given(st.integers())
+def test_trunk_that_also_carried_the_control_connections_makes_no_node_lost(seed):
+    cluster = Cluster(seed)
+    cluster.cut_trunks.add(frozenset({1, 2}))
+    cluster.unmanaged_nodes.update(SITE_1)
+    cluster.detector.set_suspicions(SITE_2[0], [SITE_1[0]])
+    cluster.run_for(3)
+    cluster.assert_verdicts(([], [(1, 2), (2, 1)]))
 
 
 @pytest.mark.parametrize("killed_frontends", ["a", "ab", "abc"])

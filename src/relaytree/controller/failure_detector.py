@@ -1,18 +1,20 @@
 """Decides which nodes and trunks are lost. Sans-I/O; see journal/failure-detection.md.
 
 A suspicion only starts an *investigation* of the suspect's site. It pings every node of the site through the frontends,
-and lets the reporter probe the suspect's data address. Each verdict requires evidence from both planes:
+and lets the reporter probe the suspect's data address. No single broken path makes a node lost:
 
-    ping of the suspect   data probe   verdict
-    no answer             fails        the suspect is lost, and so are the site's other nodes that did not answer
-    answered              fails        the trunk is lost, unless a second pair of nodes can use it
-    any                   succeeds     nothing is lost
+    reporter's probe   ping, or a probe from a third site   verdict
+    succeeds           any                                  nothing is lost
+    fails              both fail                            the suspect is lost, with its site's other silent nodes
+    fails              one succeeds                         the trunk is lost, unless a second pair of nodes can use it
 
 A node returns when it answers a ping, and a trunk when a data probe crosses it.
 """
 
+import math
 import random
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from relaytree.controller.probe_router import ProbeRouter, ProbeState
 from relaytree.model.control_messages import ProbeOutcome
@@ -24,25 +26,41 @@ DATA_PROBE_ROUND_TRIP_COUNT = 3  # TCP, TLS and the probe itself.
 INVESTIGATION_INTERVAL_S = 0.25  # Between the starts of two investigations of one site.
 MAX_SUSPECTS_PER_INVESTIGATION = 8
 RETURN_PROBE_INTERVAL_S = 0.1
+RETURN_HOLD_S = 0.2  # Probes that start this soon after a trunk's return cannot make it lost again.
 # A node without a control connection for this long is investigated even if no child suspects it.
 DISCONNECTION_TIMEOUT_S = 1.5
 # The same for a node that never connected. It is long so that a starting cluster is planned as a whole.
 FIRST_CONNECTION_TIMEOUT_S = 60.0
 
 SitePair = tuple[int, int]
+_SUCCESS = ProbeOutcome.SUCCESS
 _ANSWERED_OUTCOMES = (ProbeOutcome.SUCCESS, ProbeOutcome.FAILURE)
+
+
+class _Case(NamedTuple):
+    """The data probes for one suspect. The last two exist only if the reporter is in another site."""
+
+    probe: ProbeState  # From the reporter.
+    trunk_probe: ProbeState | None  # Along the same trunk, between other nodes as far as the sites have any.
+    witness_probe: ProbeState | None  # To the suspect, along another trunk.
 
 
 @dataclass(frozen=True)
 class _Investigation:
+    start_time_s: float
     pings: dict[int, ProbeState]
-    # The reporter's probe of a suspect and, between sites, that of another pair of nodes.
-    data_probes: list[tuple[ProbeState, ProbeState | None]]
+    cases: list[_Case]
 
     @property
     def is_complete(self) -> bool:
-        data_probes = (probe for probes in self.data_probes for probe in probes if probe is not None)
-        return all(probe.is_complete for probe in (*self.pings.values(), *data_probes))
+        if not all(ping.is_complete for ping in self.pings.values()):
+            return False
+        # A prober that answered no ping will not answer its probe either.
+        silent_nodes = {node for node, ping in self.pings.items() if ping.outcome not in _ANSWERED_OUTCOMES}
+        return all(probe.is_complete or probe.node in silent_nodes for probe in self.get_data_probes())
+
+    def get_data_probes(self) -> list[ProbeState]:
+        return [probe for case in self.cases for probe in case if probe is not None]
 
 
 class FailureDetector:
@@ -55,6 +73,8 @@ class FailureDetector:
         self._topology = Topology((), (), (), ())
         self._site_nodes: list[list[int]] = []
         self._trunk_delays_s: dict[SitePair, float] = {}
+        self._neighbor_sites: list[list[int]] = []
+        self._trunk_return_times_s: dict[SitePair, float] = {}
         self._suspicions: dict[int, list[int]] = {}  # Sources by reporter.
         self._has_new_suspicion = False
         self._first_connection_deadlines_s: dict[int, float] = {}
@@ -74,6 +94,9 @@ class FailureDetector:
         self._trunk_delays_s = {
             (trunk.source_site, trunk.target_site): trunk.delay_ms / 1000 for trunk in topology.trunks
         }
+        self._neighbor_sites = [[] for _ in topology.sites]
+        for site, neighbor in sorted({*self._trunk_delays_s, *(trunk[::-1] for trunk in self._trunk_delays_s)}):
+            self._neighbor_sites[site].append(neighbor)
         self.set_lost(self.lost_nodes, self.lost_trunks)
 
     def set_lost(self, nodes: frozenset[int], trunks: frozenset[SitePair]) -> None:
@@ -91,7 +114,7 @@ class FailureDetector:
     def advance(self, now_s: float, may_declare_loss: bool) -> None:
         """Evaluate complete probes and start new ones. `may_declare_loss` is False if this replica may be cut off."""
         self._router.abandon_silent_frontends(now_s)
-        self._evaluate_return_probes()
+        self._evaluate_return_probes(now_s)
         for site in [site for site, investigation in self._investigations.items() if investigation.is_complete]:
             investigation = self._investigations.pop(site)
             if may_declare_loss:
@@ -139,46 +162,46 @@ class FailureDetector:
         ]
 
     def _start_investigation(self, site: int, suspects: list[tuple[int, int | None]], now_s: float) -> None:
-        data_probes = []
+        cases = []
         for suspect, reporter in self._random.sample(suspects, min(len(suspects), MAX_SUSPECTS_PER_INVESTIGATION)):
-            prober = self._choose_witness(site) if reporter is None else reporter
-            if prober is None:
-                continue
-            prober_site, second_probe = self._topology.nodes[prober].site, None
-            if prober_site != site and reporter is not None:
-                second_probe = self._start_second_probe(prober, suspect, now_s)
-            data_probes.append((self._start_data_probe(prober, suspect, now_s), second_probe))
-        if data_probes:
+            prober = self._choose_witness(site, excluded_site=None) if reporter is None else reporter
+            if prober is not None:
+                cases.append(self._start_case(prober, suspect, now_s))
+        if cases:
             pings = {
                 node: self._router.start_probe(node, None, PING_TIMEOUT_S, now_s)
                 for node in self._site_nodes[site]
                 if node not in self.lost_nodes
             }
-            self._investigations[site] = _Investigation(pings, data_probes)
+            self._investigations[site] = _Investigation(now_s, pings, cases)
 
-    def _start_second_probe(self, prober: int, suspect: int, now_s: float) -> ProbeState:
-        """Probe the trunk between two nodes with other nodes of their sites, as far as the sites have any."""
-        others = [self._choose_node(self._topology.nodes[node].site, node) for node in (prober, suspect)]
-        return self._start_data_probe(
-            prober if others[0] is None else others[0], suspect if others[1] is None else others[1], now_s
+    def _start_case(self, prober: int, suspect: int, now_s: float) -> _Case:
+        probe = self._start_data_probe(prober, suspect, now_s)
+        prober_site, site = self._topology.nodes[prober].site, self._topology.nodes[suspect].site
+        if prober_site == site:
+            return _Case(probe, None, None)
+        other_prober, other_peer = self._choose_node(prober_site, prober), self._choose_node(site, suspect)
+        trunk_probe = self._start_data_probe(
+            prober if other_prober is None else other_prober, suspect if other_peer is None else other_peer, now_s
         )
+        witness = self._choose_witness(site, excluded_site=prober_site)
+        return _Case(probe, trunk_probe, None if witness is None else self._start_data_probe(witness, suspect, now_s))
 
     def _evaluate_investigation(self, site: int, investigation: _Investigation) -> None:
         lost_nodes, lost_trunks = set(), set()
-        for probe, second_probe in investigation.data_probes:
-            if probe.outcome != ProbeOutcome.FAILURE or probe.peer not in investigation.pings:
+        reached_nodes = {probe.peer for probe in investigation.get_data_probes() if probe.outcome == _SUCCESS}
+        for probe, trunk_probe, _ in investigation.cases:
+            if probe.outcome != ProbeOutcome.FAILURE or probe.peer is None:
                 continue
-            ping, prober_site = investigation.pings[probe.peer], self._topology.nodes[probe.node].site
-            is_trunk_working = prober_site == site or (second_probe and second_probe.outcome == ProbeOutcome.SUCCESS)
-            if ping.outcome not in _ANSWERED_OUTCOMES:
-                lost_nodes.add(ping.node)
-            elif ping.outcome == ProbeOutcome.SUCCESS and not is_trunk_working:
-                lost_trunks |= {(site, prober_site), (prober_site, site)}
+            is_answering = investigation.pings[probe.peer].outcome in _ANSWERED_OUTCOMES
+            if not is_answering and probe.peer not in reached_nodes:
+                lost_nodes.add(probe.peer)
+            elif trunk_probe is not None and trunk_probe.outcome != _SUCCESS:
+                trunk = site, self._topology.nodes[probe.node].site
+                is_serving = investigation.pings[probe.peer].outcome == _SUCCESS or probe.peer in reached_nodes
+                if is_serving and self._trunk_return_times_s.get(trunk, -math.inf) < investigation.start_time_s:
+                    lost_trunks |= {trunk, trunk[::-1]}
         if lost_nodes:
-            reached_nodes = {
-                probe.peer for probes in investigation.data_probes for probe in probes
-                if probe is not None and probe.outcome == ProbeOutcome.SUCCESS
-            }  # fmt: skip
             lost_nodes.update(
                 node
                 for node, ping in investigation.pings.items()
@@ -198,7 +221,7 @@ class FailureDetector:
                 if prober is not None and peer is not None:
                     self._return_probes[source_site, target_site] = self._start_data_probe(prober, peer, now_s)
 
-    def _evaluate_return_probes(self) -> None:
+    def _evaluate_return_probes(self, now_s: float) -> None:
         returned_nodes = {
             node for node in [node for node, ping in self._return_pings.items() if ping.is_complete]
             if self._return_pings.pop(node).outcome in _ANSWERED_OUTCOMES
@@ -208,6 +231,7 @@ class FailureDetector:
         for trunk in [trunk for trunk, probe in self._return_probes.items() if probe.is_complete]:
             if self._return_probes.pop(trunk).outcome == ProbeOutcome.SUCCESS:
                 self.lost_trunks -= {trunk, trunk[::-1]}
+                self._trunk_return_times_s[trunk] = self._trunk_return_times_s[trunk[::-1]] = now_s + RETURN_HOLD_S
 
     def _start_data_probe(self, node: int, peer: int, now_s: float) -> ProbeState:
         sites = self._topology.nodes[peer].site, self._topology.nodes[node].site
@@ -215,13 +239,19 @@ class FailureDetector:
         timeout_s = DATA_PROBE_TIMEOUT_S + DATA_PROBE_ROUND_TRIP_COUNT * 2 * min(delay_s, 1.0)
         return self._router.start_probe(node, peer, timeout_s, now_s)
 
-    def _choose_witness(self, site: int) -> int | None:
-        """Return a node that can probe `site`: one of its own, or else one at the far end of a working trunk."""
-        witness = self._choose_node(site)
-        if witness is not None:
-            return witness
-        trunks = [trunk for trunk in self._trunk_delays_s if site in trunk and trunk not in self.lost_trunks]
-        return self._choose_node(sum(self._random.choice(trunks)) - site) if trunks else None
+    def _choose_witness(self, site: int, excluded_site: int | None) -> int | None:
+        """Return a node that can probe `site`, and is not in `excluded_site`.
+
+        A second opinion comes from a third site if possible, because the nodes of a lost site give none.
+        """
+        sites = [
+            neighbor
+            for neighbor in self._neighbor_sites[site]
+            if neighbor != excluded_site and self.lost_trunks.isdisjoint({(site, neighbor), (neighbor, site)})
+        ]
+        self._random.shuffle(sites)
+        sites.insert(0 if excluded_site is None else len(sites), site)
+        return next((node for node in map(self._choose_node, sites) if node is not None), None)
 
     def _choose_node(self, site: int, excluded_node: int | None = None) -> int | None:
         nodes = [node for node in self._site_nodes[site] if node != excluded_node and self._is_available(node)]

@@ -98,11 +98,12 @@ class PlannerReplica:
         if previous_plan is None or plan.topology is not previous_plan.topology:
             detector.set_topology(plan.topology, self._clock.get_time_s())
         if not self.planning.is_leader:
+            # A follower takes over the leader's changes, and keeps those of its own verdicts that are not saved yet.
             old_nodes = previous_plan.lost_nodes if previous_plan else frozenset()
             old_trunks = previous_plan.lost_trunks if previous_plan else frozenset()
             detector.set_lost(
-                (detector.lost_nodes - old_nodes) | plan.lost_nodes,
-                (detector.lost_trunks - old_trunks) | plan.lost_trunks,
+                (detector.lost_nodes - (old_nodes - plan.lost_nodes)) | (plan.lost_nodes - old_nodes),
+                (detector.lost_trunks - (old_trunks - plan.lost_trunks)) | (plan.lost_trunks - old_trunks),
             )
         self.planning.notify_saved_epoch()
         for frontend in self.frontends.values():

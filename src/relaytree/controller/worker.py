@@ -13,6 +13,7 @@ from multiprocessing.connection import Connection
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from relaytree.controller.report_table import collect_demand
 from relaytree.model.control_messages import SequencedReport
@@ -88,7 +89,8 @@ class WorkerState:
             engine.request_epoch()
         result = engine.compute_plan(self.get_time_s()) if self.get_time_s() >= engine.get_deadline_s() else None
         if result is not None:
-            delta, statistics = compute_delta(self.plan, result.plan), msgspec.to_builtins(result.statistics)
+            delta = compute_delta(self.plan, result.plan)
+            statistics = msgspec.to_builtins(result.statistics, enc_hook=np.generic.item)
             entry = encode_delta(msgspec.structs.replace(delta, time_s=time.time(), statistics=statistics))
             self.plan, self.latest_result = result.plan, result
         return StepResult(entry, max(0.0, engine.get_deadline_s() - self.get_time_s()))

@@ -25,13 +25,15 @@ from relaytree.model.control_messages import (
 from relaytree.model.node_plan import NodePlan, NodeUpdate
 from relaytree.model.reports import NodeReport
 from relaytree.node.control_sessions import Connect, Session, SessionPool
-from relaytree.runtime.config import ClusterConfig, Endpoint, ProcessOptions
+from relaytree.runtime.config import ClusterConfig, Endpoint, ProcessOptions, load_process_config
 from relaytree.runtime.control_protocols import NODE_PROTOCOL
 from relaytree.runtime.messages import MessageConnection, MessageError, connect, encode_message
 from relaytree.runtime.tls import Credentials, Identity, load_credentials
 
 MIN_URGENT_REPORT_INTERVAL_S = 0.025
 DELAY_REPORT_INTERVAL_S = 5.0
+# Every planner replica sends its own probes through both frontends. Those within this time share one attempt.
+PROBE_SHARING_DURATION_S = 0.05
 MAX_VIEWER_COUNT = (1 << 30) - 1
 
 _ENCODED_HEARTBEAT = encode_message(Heartbeat())
@@ -64,7 +66,8 @@ async def run_control_connection(
     """Run until cancelled."""
     credentials = load_credentials(options.config_directory, options.name)
     connect_frontend = partial(open_frontend_connection, credentials, options.source_host)
-    await ControlClient(data_plane, config.frontends, connect_frontend, take_delay_histogram).run()
+    site = load_process_config(options.config_directory, options.name).site
+    await ControlClient(data_plane, site, config.frontends, connect_frontend, take_delay_histogram).run()
 
 
 async def open_frontend_connection(
@@ -78,12 +81,13 @@ class ControlClient:
     def __init__(
         self,
         node: ControlledNode,
+        site: str,
         frontends: list[Endpoint],
         connect_frontend: Connect,
         take_delay_histogram: Callable[[], list[int]] = list,
     ) -> None:
         self._node, self._take_delay_histogram = node, take_delay_histogram
-        self._pool = SessionPool(node.plan.name, frontends, connect_frontend, self)
+        self._pool = SessionPool(node.plan.name, site, frontends, connect_frontend, self)
         self._loop = asyncio.get_running_loop()
         self._tasks = asyncio.TaskGroup()
         self._start_epoch = self._sequence = 0
@@ -185,13 +189,7 @@ class ControlClient:
         if peer is None:
             send_result(self._node.plan.epoch is not None)
         elif peer < self.get_node_count():
-            # Every planner replica sends its own probes through both frontends; they share one connection attempt.
             if peer not in self._peer_probes:
-                self._peer_probes[peer] = self._tasks.create_task(self._probe_peer(peer, probe.timeout_s))
+                self._peer_probes[peer] = self._tasks.create_task(self._node.probe_peer(peer, probe.timeout_s))
+                self._loop.call_later(PROBE_SHARING_DURATION_S, self._peer_probes.pop, peer)
             self._tasks.create_task(await_result(self._peer_probes[peer]))
-
-    async def _probe_peer(self, peer: int, timeout_s: float) -> bool:
-        try:
-            return await self._node.probe_peer(peer, timeout_s)
-        finally:
-            del self._peer_probes[peer]

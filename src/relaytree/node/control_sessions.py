@@ -1,10 +1,12 @@
 """A node's connections to frontends: which frontends it uses, and when it replaces a connection.
 
-A node keeps two connections, to frontends in different sites, and uses both at once. The loss of one therefore delays
-nothing, and needs no fast heartbeat. Timeouts are short only while neither connection reaches a leader.
+A node keeps two connections and uses both at once, so the loss of one delays nothing and needs no fast heartbeat.
+It prefers frontends in two different sites other than its own: its two paths to the leader then share no trunk.
+Timeouts are short only while neither connection reaches a leader. See journal/control-connections.md.
 """
 
 import asyncio
+import math
 import random
 from collections.abc import Awaitable, Callable, Iterator
 from typing import Protocol
@@ -25,6 +27,8 @@ RECONNECTIONS_PER_S = 1000
 # A node whose frontends all lack a leader tries another frontend at an interval that doubles between these values.
 MIN_ROTATION_INTERVAL_S = 1.0
 MAX_ROTATION_INTERVAL_S = 30.0
+# A node that fell back to a frontend in its own site tries the preferred ones again after this time.
+FALLBACK_DURATION_S = 5.0
 
 Connect = Callable[[Endpoint, float], Awaitable[MessageConnection[MessageToNode]]]
 
@@ -60,7 +64,10 @@ class SessionListener(Protocol):
 class SessionPool:
     """Two *slots*, each of which holds a session or tries to open one."""
 
-    def __init__(self, name: str, frontends: list[Endpoint], connect: Connect, listener: SessionListener) -> None:
+    def __init__(
+        self, name: str, site: str, frontends: list[Endpoint], connect: Connect, listener: SessionListener
+    ) -> None:
+        self._avoided_site = site if len({frontend.site for frontend in frontends} - {site}) >= 2 else None
         self._random = random.Random(name)
         self._frontends = self._random.sample(frontends, len(frontends))
         self._connect, self._listener = connect, listener
@@ -106,12 +113,16 @@ class SessionPool:
             await asyncio.sleep(self._random.uniform(0, delay_s))
 
     def _iterate_frontends(self, slot: int) -> Iterator[Endpoint]:
-        """Yield the frontends in rounds, without the other slot's, and those in the other slot's site last."""
+        """Yield the frontends in rounds, in the order of preference and without the other slot's."""
         previous = None
         while True:
             other = self._endpoints[1 - slot]
             ranks = {
-                endpoint: (endpoint == previous, other is not None and endpoint.site == other.site)
+                endpoint: (
+                    endpoint == previous,
+                    other is not None and endpoint.site == other.site,
+                    endpoint.site == self._avoided_site,
+                )
                 for endpoint in self._frontends
             }
             for endpoint in sorted(ranks, key=ranks.__getitem__):
@@ -122,9 +133,10 @@ class SessionPool:
     async def _run_session(self, slot: int, endpoint: Endpoint) -> None:
         timeout_s = SHORT_CONNECT_TIMEOUT_S if self._has_short_timeouts(slot) else LONG_TIMEOUT_S
         session = self._sessions[slot] = Session(await self._connect(endpoint, timeout_s))
+        end_time_s = self._loop.time() + FALLBACK_DURATION_S if endpoint.site == self._avoided_site else math.inf
         try:
             self._listener.handle_connection(session)
-            while True:
+            while self._loop.time() < end_time_s or not self._reaches_leader(1 - slot):
                 message = await session.connection.receive()
                 session.cancel_response_timer()
                 if isinstance(message, Acknowledgement):

@@ -65,6 +65,7 @@ class ProcessConfig(msgspec.Struct, frozen=True):
     address: str
     http_address: str
     link_secret: bytes = b""  # Nodes only: the key that authenticates data links.
+    site: str = ""  # Nodes only: it decides which frontends the node prefers.
 
 
 @dataclass(frozen=True)

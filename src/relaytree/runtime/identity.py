@@ -94,7 +94,7 @@ def create_node_directories(
         if node.name in names:
             default_http_address = f"{LOOPBACK_HOST}:{FIRST_NODE_HTTP_PORT + node_counts[host]}"
             http_address = (http_addresses or {}).get(node.name, default_http_address)
-            process = ProcessConfig(node.role, node.address, http_address, link_secret)
+            process = ProcessConfig(node.role, node.address, http_address, link_secret, topology.sites[node.site].name)
             _write_process_directory(directory, authority, node.name, process)
         node_counts[host] += 1
 
