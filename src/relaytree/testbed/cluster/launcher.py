@@ -18,7 +18,7 @@ from relaytree.testbed.cluster.provisioning import ClusterSettings
 from relaytree.testbed.cluster.supervisor_protocol import ClusterNotRunningError, send_request
 from relaytree.testbed.cluster_file import CLUSTER_FILE_NAME, read_cluster_file
 
-READINESS_TIMEOUT_S = 180
+READINESS_TIMEOUT_S = 60  # Since the last process became ready.
 READINESS_POLL_INTERVAL_S = 0.1
 SUPERVISOR_LOG_NAME = "_supervisor"
 
@@ -84,14 +84,18 @@ async def wait_until_ready(
         start_time_s = time.monotonic()
         reasons = await asyncio.gather(*map(cluster.fetch_unready_reason, names))
         unready_reasons = {name: reason for name, reason in zip(names, reasons, strict=True) if reason is not None}
+        if len(unready_reasons) < len(names):
+            deadline_s = time.monotonic() + timeout_s
         names = list(unready_reasons)
         if not names:
             return
         if exits := await cluster.describe_unexpected_exits():
             raise OperationError(exits[0])
         if time.monotonic() > deadline_s:
-            reason = unready_reasons[names[0]]
-            raise OperationError(f"{len(names)} processes are not ready after {timeout_s:g} s; {names[0]}: {reason}")
+            raise OperationError(
+                f"{len(names)} processes are not ready after {timeout_s:g} s, such as {names[0]}: "
+                f"{unready_reasons[names[0]]}; see the logs in {cluster.state.log_directory}"
+            )
         show_progress(f"Waiting for processes: {total_count - len(names)} of {total_count} are ready")
         # Polling a large cluster takes at most half of the time.
         await asyncio.sleep(max(READINESS_POLL_INTERVAL_S, time.monotonic() - start_time_s))
