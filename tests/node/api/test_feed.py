@@ -301,7 +301,7 @@ def test_stream_without_keyframes_is_refused() -> None:
     assert (sink.items, sink.refusal.reason) == ([], "no_keyframe")
 
 
-def test_resume_at_a_cold_edge_has_no_gap_while_the_replay_progresses() -> None:
+def test_resume_at_a_cold_edge_has_no_gap_if_the_replay_runs_in_real_time() -> None:
     edge = Edge()
     cached = edge.create_frames(70, is_delivered=False)
     sink = edge.add_viewer(after=cached[9])
@@ -321,11 +321,21 @@ def test_resume_older_than_the_buffer_begins_with_one_gap(is_limit_reported: boo
     edge.grant()
     if is_limit_reported:
         edge.feed.handle_replay_limit(cached[0])
-    live = edge.create_frames(2)
-    edge.deliver_frames(cached)
-    live += edge.create_frames(50)
-    assert sink.items == [Gap(BASE + 4, cached[0] - 1), *cached, *live]
+    edge.deliver_frames(cached[:3])
+    live = edge.create_frames(50)
+    assert sink.items == [Gap(BASE + 4, cached[-1]), *live]
     assert sink.times_s[0] - request_time_s < (0.1 if is_limit_reported else 1.8)
+
+
+def test_resume_within_the_buffer_is_refused_if_its_replay_is_too_slow() -> None:
+    edge = Edge()
+    cached = edge.create_frames(20, is_delivered=False)
+    sink = edge.add_viewer(after=BASE - 1)
+    edge.grant()
+    edge.deliver_frames(cached[:2])
+    edge.create_frames(50)
+    assert (sink.items, sink.refusal.reason) == ([], "capacity")
+    assert "20 frames required, 2 replayed" in sink.refusal.message
 
 
 def test_resume_ahead_of_the_edge_waits_or_is_refused() -> None:

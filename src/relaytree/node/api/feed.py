@@ -6,14 +6,15 @@ sequence number is chosen, and then *streaming*. A streaming viewer is *behind* 
 
 import math
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import Protocol
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.api.liveness import MAX_PATH_DELAY_S, LivenessEstimator
 from relaytree.node.api.ordering import Gap, ReorderBuffer
-from relaytree.node.interface import RECORD_OFFSET, DataPlane
+from relaytree.node.api.replay_progress import ReplayProgress, find_last_missing_sequence, measure_replay
+from relaytree.node.interface import RECORD_OFFSET, REPLAY_DURATION_S, DataPlane
 
 # These two count from the send time of the last live data, which precedes the fault.
 GAP_TIMEOUT_S = 1.55
@@ -21,8 +22,8 @@ STALL_TIMEOUT_S = 1.85
 # These count from the request.
 ADMISSION_TIMEOUT_S = 1.75
 NO_PUBLISHER_TIMEOUT_S = 0.5  # A publisher that connected just before the request is not yet known at the edge.
-PARTIAL_REPLAY_TIMEOUT_S = 0.8  # From then on, half of the frames since the keyframe suffice to start at it.
-MAX_CATCH_UP_DURATION_S = 10.0
+# From the start of a stream whose replay is incomplete.
+MAX_CATCH_UP_DURATION_S = 1.85
 
 _POLL_INTERVAL_S = 0.025
 _ORIGIN_TIME = struct.Struct("!Q")
@@ -62,6 +63,10 @@ class Viewer:
     request_time_s: float = field(default=0.0, init=False)
     is_catching_up: bool = field(default=False, init=False)  # It asked for cached frames and is not live yet.
     gap_deadline_s: float = field(default=math.inf, init=False)  # Finite exactly while the viewer is behind.
+
+    @property
+    def starts_at_keyframe(self) -> bool:
+        return self.after_sequence is None and self.keyframe_timeout_s is not None
 
 
 class ChannelFeed:
@@ -120,8 +125,7 @@ class ChannelFeed:
         # A grant is not progress: the parent may be cut off from the origin too.
         self._refusal = None
         self._last_sequence = max(self._last_sequence, live_sequence)
-        if any(viewer.after_sequence is None and viewer.keyframe_timeout_s for viewer in self._waiting):
-            self._find_keyframe()
+        self._request_keyframe(self._waiting)
 
     def handle_frame(self, sequence: int, frame: bytes) -> None:
         now_s = self._clock.get_time_s()
@@ -211,49 +215,56 @@ class ChannelFeed:
     def _start_viewers(self, viewers: list[Viewer], now_s: float, live_sequence: int | None) -> None:
         """Start those of the waiting `viewers` that can start. `live_sequence` is the next live frame, if known."""
         frames = self._data_plane.get_buffered_frames(self._channel)
-        keyframe: tuple[int, float] | None = None
+        progress_by_sequence: dict[int, ReplayProgress] = {}
+        keyframe = self._request_keyframe(viewers)
         for viewer in viewers:
-            waiting_time_s = now_s - viewer.request_time_s
-            is_last_attempt = waiting_time_s >= ADMISSION_TIMEOUT_S
             if viewer.after_sequence is not None:
-                sequence = viewer.after_sequence + 1
-                is_lost = sequence <= self._last_sequence and (sequence < self._replay_limit or is_last_attempt)
-                if sequence in frames or sequence == live_sequence or is_lost:
-                    self._start_viewer(viewer, sequence, now_s)
-            elif viewer.keyframe_timeout_s is not None:
-                # A viewer that starts before the replay is complete waits for the rest, and so receives live frames
-                # late. One that has not started can still take a newer keyframe.
-                sequence, buffered_fraction = keyframe = keyframe or self._find_keyframe()
-                required_fraction = 0.5 if waiting_time_s >= PARTIAL_REPLAY_TIMEOUT_S else 1.0
-                if buffered_fraction >= required_fraction or (is_last_attempt and buffered_fraction > 0):
-                    self._start_viewer(viewer, sequence, now_s)
-            elif live_sequence is not None:
-                self._start_viewer(viewer, live_sequence, now_s)
+                sequence: int | None = viewer.after_sequence + 1
+            else:
+                sequence = keyframe if viewer.starts_at_keyframe else live_sequence
+            if sequence is None:
+                continue
+            if sequence == live_sequence:
+                self._start_viewer(viewer, sequence, sequence, now_s)
+                continue
+            if sequence not in progress_by_sequence:
+                progress_by_sequence[sequence] = measure_replay(frames, sequence, self._last_sequence)
+            progress, waiting_time_s = progress_by_sequence[sequence], now_s - viewer.request_time_s
+            if progress.allows_start(waiting_time_s):
+                self._start_viewer(viewer, sequence, sequence, now_s)
+            elif viewer.after_sequence is not None and self._is_replay_lost(sequence, progress, waiting_time_s):
+                # One gap instead of a partial replay, which would delay the live frames and need a second gap.
+                self._start_viewer(viewer, sequence, find_last_missing_sequence(frames, self._last_sequence) + 1, now_s)
 
-    def _find_keyframe(self) -> tuple[int, float]:
-        """Return the latest keyframe and the fraction of the frames since then that is buffered; request the rest.
+    def _is_replay_lost(self, first_sequence: int, progress: ReplayProgress, waiting_time_s: float) -> bool:
+        if not progress.missing_count:
+            return False
+        age_s = (self._last_sequence - first_sequence) / self._data_plane.plan.directory.channels[self._channel].fps
+        is_expired = age_s >= REPLAY_DURATION_S and waiting_time_s >= ADMISSION_TIMEOUT_S
+        return is_expired or first_sequence + progress.leading_count < self._replay_limit
 
-        The fraction is 0 if the keyframe itself is not available.
-        """
+    def _request_keyframe(self, viewers: Iterable[Viewer]) -> int | None:
+        """If one of `viewers` needs it, return the latest keyframe of the current stream and request its replay."""
+        if not any(viewer.starts_at_keyframe for viewer in viewers):
+            return None
         keyframe = self._data_plane.get_keyframe_sequence(self._channel)
         if keyframe is None or not self._ended_sequence < keyframe <= self._last_sequence:
-            return 0, 0.0
-        frames = self._data_plane.get_buffered_frames(self._channel)
-        buffered_fraction = sum(sequence >= keyframe for sequence in frames) / (self._last_sequence - keyframe + 1)
-        if buffered_fraction < 1 and keyframe != self._requested_keyframe and keyframe >= self._replay_limit:
+            return None
+        if keyframe != self._requested_keyframe:
             self._requested_keyframe = keyframe
             self._data_plane.request_replay(self._channel, keyframe - 1)
-        return keyframe, buffered_fraction if keyframe in frames else 0.0
+        return keyframe
 
-    def _start_viewer(self, viewer: Viewer, first_sequence: int, now_s: float) -> None:
+    def _start_viewer(self, viewer: Viewer, first_sequence: int, first_frame_sequence: int, now_s: float) -> None:
+        """Begin the stream at `first_sequence`, with a gap up to `first_frame_sequence` if that is higher."""
         del self._waiting[viewer]
-        self._streaming[viewer] = buffer = ReorderBuffer(first_sequence)
+        self._streaming[viewer] = buffer = ReorderBuffer(first_frame_sequence)
+        if first_sequence < first_frame_sequence:
+            gap = Gap(first_sequence, first_frame_sequence - 1)
+            viewer.sink.write_gap(gap, _get_gap_reason(gap, "not_buffered"))
         for sequence, frame in self._data_plane.get_buffered_frames(self._channel).items():
             buffer.add_frame(sequence, frame)
-        viewer.is_catching_up = True
-        viewer.gap_deadline_s = viewer.request_time_s + ADMISSION_TIMEOUT_S
-        if first_sequence in buffer.pending_frames:
-            viewer.gap_deadline_s = now_s + GAP_TIMEOUT_S
+        viewer.is_catching_up, viewer.gap_deadline_s = True, now_s + MAX_CATCH_UP_DURATION_S
         self._write_output(viewer, buffer, now_s, now_s)
 
     def _write_output(self, viewer: Viewer, buffer: ReorderBuffer, now_s: float, live_send_time_s: float) -> None:
@@ -264,16 +275,16 @@ class ChannelFeed:
         last_frame = None
         for item in buffer.pop_output(self._last_sequence, replay_limit):
             if isinstance(item, Gap):
-                viewer.sink.write_gap(item, _get_gap_reason(item, viewer))
+                viewer.sink.write_gap(
+                    item, _get_gap_reason(item, "not_buffered" if viewer.is_catching_up else "upstream_failure")
+                )
             else:
                 viewer.sink.write_frame(item)
                 last_frame = item
         if buffer.next_sequence > self._last_sequence:
             viewer.is_catching_up, viewer.gap_deadline_s = False, math.inf
             return
-        if last_frame is not None and viewer.is_catching_up:
-            viewer.gap_deadline_s = min(now_s + GAP_TIMEOUT_S, viewer.request_time_s + MAX_CATCH_UP_DURATION_S)
-        elif last_frame is not None:
+        if last_frame is not None:
             # Frames that are reordered but on time keep the viewer live. A slow replay does not.
             send_time_s = self._liveness.estimate_send_time(*_ORIGIN_TIME.unpack_from(last_frame, _ORIGIN_TIME_OFFSET))
             if now_s - send_time_s < MAX_PATH_DELAY_S:
@@ -289,6 +300,12 @@ class ChannelFeed:
             return
         elif not self._is_live(now_s):
             self._close_viewer(viewer, self._describe_outage(ADMISSION_TIMEOUT_S))
+        elif viewer.after_sequence is not None and viewer.after_sequence < self._last_sequence:
+            frames = self._data_plane.get_buffered_frames(self._channel)
+            received_count, missing_count = measure_replay(frames, viewer.after_sequence + 1, self._last_sequence)
+            counts = f"{received_count + missing_count} frames required, {received_count} replayed"
+            message = f"spare link capacity for the replay of {self._get_name()}: {counts} in {ADMISSION_TIMEOUT_S:g} s"
+            self._close_viewer(viewer, Refusal("capacity", message))
         elif viewer.after_sequence is not None:
             message = f"after={viewer.after_sequence} is ahead of {self._get_name()}, which is at {self._last_sequence}"
             self._close_viewer(viewer, Refusal("sequence_ahead", message))
@@ -317,7 +334,7 @@ class ChannelFeed:
         return self._data_plane.plan.directory.channels[self._channel].name
 
 
-def _get_gap_reason(gap: Gap, viewer: Viewer) -> str:
+def _get_gap_reason(gap: Gap, default_reason: str) -> str:
     if gap.first_sequence >> 32 != (gap.last_sequence + 1) >> 32 and gap.first_sequence >> 32:
         return "origin_restart"
-    return "not_buffered" if viewer.is_catching_up else "upstream_failure"
+    return default_reason
