@@ -51,6 +51,7 @@ class ChannelStatus(msgspec.Struct):
     viewer_count: int
     last_sequence: int
     delay_ms: float  # Predicted, from the origin.
+    backup_parent: str | None = None  # In the adopted epoch.
 
 
 class LinkStatus(msgspec.Struct):

@@ -1,6 +1,7 @@
 """The node's state as the planner and the status API see it."""
 
 from relaytree.model.admission import compute_link_requirement_kbps
+from relaytree.model.node_plan import NO_NODE
 from relaytree.model.reports import NodeReport
 from relaytree.node.interface import ChannelStatus, LinkStatus, NodeStatus
 from relaytree.node.state import Channel, NodeState, OutgoingLink, Phase
@@ -45,6 +46,7 @@ def _create_channel_status(node: NodeState, channel: Channel) -> ChannelStatus:
         viewer_count=channel.viewer_count,
         last_sequence=channel.buffer.last_sequence,
         delay_ms=channel.delay_ms,
+        backup_parent=None if channel.parents[1] == NO_NODE else node.get_node_name(channel.parents[1]),
     )
 
 
