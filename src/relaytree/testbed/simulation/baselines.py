@@ -17,8 +17,9 @@ from relaytree.model.scenario import Scenario
 from relaytree.planning import steiner
 from relaytree.planning.bill import LinkPricing
 from relaytree.planning.demand_counts import count_by_site
-from relaytree.planning.settings import PlannerSettings, Strategy
+from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.steiner_graph import NO_ARC, Floats, Graph, Tree
+from relaytree.planning.strategy import Strategy
 
 _HUB_COUNTS = (1, 2, 3, 4, 6)
 _HASHED_RELAY_COUNTS = (4, 8, 16, 32)

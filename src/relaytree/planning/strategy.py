@@ -1,0 +1,15 @@
+"""Replaceable algorithms. They are apart from `settings`, which processes without numba import."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from relaytree.planning import steiner
+from relaytree.planning.steiner_graph import Floats, Tree
+
+
+@dataclass(frozen=True)
+class Strategy:
+    """The algorithms that a baseline of `compare` replaces. Sizing, headroom and transitions stay the same."""
+
+    solve_trees: Callable[..., tuple[Tree, Floats]] = steiner.solve_trees
+    is_relay_hashed: bool = False
