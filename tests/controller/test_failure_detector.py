@@ -1,7 +1,5 @@
 """The failure detector against a model of frontends, nodes and trunks, on a virtual clock."""
 
-import heapq
-import itertools
 import random
 
 import pytest
@@ -31,11 +29,9 @@ class Cluster:
         self.silent_frontends: set[str] = set()
         self.cut_trunks: set[frozenset[int]] = set()
         self.answer_delay_s = 0.02
-        self.may_declare_loss = True
         self.verdicts: list[tuple[frozenset, frozenset]] = [(frozenset(), frozenset())]
         self.probe_count = 0
-        self._results: list[tuple[float, int, str, ProbeResult]] = []
-        self._order = itertools.count()
+        self._probes: list[tuple[str, Probe, float]] = []
         for node in started_nodes:
             self.set_connected(node, True)
 
@@ -55,18 +51,18 @@ class Cluster:
         for _ in range(round(duration_s / STEP_S)):
             self.now_s += STEP_S
             results = {name: [] for name in FRONTENDS}
-            while self._results and self._results[0][0] <= self.now_s:
-                _, _, name, result = heapq.heappop(self._results)
-                results[name].append(result)
+            probes, self._probes = self._probes, []
+            for name, probe, start_time_s in probes:
+                if (outcome := self._get_outcome(probe, self.now_s - start_time_s)) is None:
+                    self._probes.append((name, probe, start_time_s))
+                else:
+                    results[name].append(ProbeResult(probe.probe_id, outcome))
             for name in set(FRONTENDS) - self.silent_frontends:
                 self.router.handle_frontend_state(name, FrontendState(1, probe_results=results[name]), self.now_s)
-            self.detector.advance(self.now_s, self.may_declare_loss)
+            self.detector.advance(self.now_s)
             for name, probes in self.router.take_unsent_probes().items():
-                for probe in probes:
-                    self.probe_count += 1
-                    delay_s, outcome = self._run_probe(probe)
-                    result = ProbeResult(probe.probe_id, outcome)
-                    heapq.heappush(self._results, (self.now_s + delay_s, next(self._order), name, result))
+                self.probe_count += len(probes)
+                self._probes += [(name, probe, self.now_s) for probe in probes]
             if (self.detector.lost_nodes, self.detector.lost_trunks) != self.verdicts[-1]:
                 self.verdicts.append((self.detector.lost_nodes, self.detector.lost_trunks))
 
@@ -74,14 +70,15 @@ class Cluster:
         """Compare every change of the verdict since the start, so that flapping fails."""
         assert self.verdicts[1:] == [(set(nodes), set(trunks)) for nodes, trunks in expected]
 
-    def _run_probe(self, probe: Probe) -> tuple[float, ProbeOutcome]:
+    def _get_outcome(self, probe: Probe, elapsed_s: float) -> ProbeOutcome | None:
         if probe.node in self.silent_nodes | self.unmanaged_nodes:
-            return probe.timeout_s + (0.02 if probe.peer is None else 0.32), ProbeOutcome.NO_ANSWER
+            is_expired = elapsed_s >= probe.timeout_s + (0.02 if probe.peer is None else 0.32)
+            return ProbeOutcome.NO_ANSWER if is_expired else None
         if probe.peer is not None:
             sites = frozenset(TOPOLOGY.nodes[node].site for node in (probe.node, probe.peer))
             if probe.peer in self.silent_nodes or sites in self.cut_trunks:
-                return probe.timeout_s + 0.02, ProbeOutcome.FAILURE
-        return self.answer_delay_s, ProbeOutcome.SUCCESS
+                return ProbeOutcome.FAILURE if elapsed_s >= probe.timeout_s + 0.02 else None
+        return ProbeOutcome.SUCCESS if elapsed_s >= self.answer_delay_s else None
 
 
 def test_idle_cluster_sends_no_probe():
@@ -194,13 +191,21 @@ def test_false_suspicions_of_slow_nodes_lose_nothing():
     cluster.assert_verdicts()
 
 
-def test_replica_that_may_be_cut_off_declares_nothing():
+def test_overloaded_machine_stops_causing_verdicts_and_detection_is_fast_again_afterwards():
     cluster = Cluster()
-    cluster.may_declare_loss = False
-    cluster.kill_node(SITE_1[0])
     cluster.detector.set_suspicions(SITE_1[1], [SITE_1[0]])
-    cluster.run_for(5)
-    cluster.assert_verdicts()
+    for _ in range(30):  # The suspect runs only once a second.
+        cluster.silent_nodes.add(SITE_1[0])
+        cluster.run_for(0.9)
+        cluster.silent_nodes.clear()
+        cluster.run_for(0.1)
+    assert sum(bool(nodes) for nodes, _ in cluster.verdicts) <= 8
+    cluster.detector.set_suspicions(SITE_1[1], [])
+    cluster.run_for(60)
+    cluster.silent_nodes.add(SITE_2[0])
+    cluster.detector.set_suspicions(SITE_2[1], [SITE_2[0]])
+    cluster.run_for(0.5)
+    assert cluster.detector.lost_nodes == {SITE_2[0]}
 
 
 def test_node_that_never_starts_is_lost_only_after_the_first_connection_timeout():
@@ -213,7 +218,7 @@ def test_node_that_never_starts_is_lost_only_after_the_first_connection_timeout(
 
 def test_saved_verdict_lasts_until_the_node_answers():
     cluster = Cluster(started_nodes=ALL_NODES[:-1])
-    cluster.detector.set_lost(frozenset({SITE_1[0], SINGLE_NODE}), frozenset({(1, 2), (2, 1)}))
+    cluster.detector.restart(frozenset({SITE_1[0], SINGLE_NODE}), frozenset({(1, 2), (2, 1)}))
     cluster.run_for(1)
     assert cluster.verdicts[-1] == ({SINGLE_NODE}, set())
 

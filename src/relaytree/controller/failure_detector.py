@@ -1,14 +1,16 @@
 """Decides which nodes and trunks are lost. Sans-I/O; see journal/failure-detection.md.
 
-A suspicion only starts an *investigation* of the suspect's site. It pings every node of the site through the frontends,
-and lets the reporter probe the suspect's data address. No single broken path makes a node lost:
+A suspicion only starts an *investigation* of the suspect's site. It pings the suspect through the frontends (and, if no
+answer comes at once, the whole site), and lets the reporter probe the suspect's data address.
+No single broken path makes a node lost:
 
     reporter's probe   ping, or a probe from a third site   verdict
     succeeds           any                                  nothing is lost
     fails              both fail                            the suspect is lost, with its site's other silent nodes
     fails              one succeeds                         the trunk is lost, unless a second pair of nodes can use it
 
-A node returns when it answers a ping, and a trunk when a data probe crosses it.
+A node returns when it answers a ping, and a trunk when a data probe crosses it. A quick return shows that the verdict
+came from an overloaded machine, and lengthens all timeouts for a while.
 """
 
 import math
@@ -24,13 +26,19 @@ PING_TIMEOUT_S = 0.3  # The frontend adds the connection's round-trip time.
 DATA_PROBE_TIMEOUT_S = 0.35
 DATA_PROBE_ROUND_TRIP_COUNT = 3  # TCP, TLS and the probe itself.
 INVESTIGATION_INTERVAL_S = 0.25  # Between the starts of two investigations of one site.
-MAX_SUSPECTS_PER_INVESTIGATION = 8
+MAX_SUSPECTS_PER_INVESTIGATION = 4
+SITE_PING_DELAY_S = 0.075  # The time for a suspect's answer before the rest of its site is pinged.
 RETURN_PROBE_INTERVAL_S = 0.1
 RETURN_HOLD_S = 0.2  # Probes that start this soon after a trunk's return cannot make it lost again.
 # A node without a control connection for this long is investigated even if no child suspects it.
 DISCONNECTION_TIMEOUT_S = 1.5
 # The same for a node that never connected. It is long so that a starting cluster is planned as a whole.
 FIRST_CONNECTION_TIMEOUT_S = 60.0
+# A return within this time of the verdict multiplies the timeout scale; its excess over 1 then decays.
+QUICK_RETURN_DURATION_S = 0.75
+TIMEOUT_SCALE_FACTOR = 1.4
+MAX_TIMEOUT_SCALE = 8.0
+TIMEOUT_SCALE_HALF_LIFE_S = 10.0
 
 SitePair = tuple[int, int]
 _SUCCESS = ProbeOutcome.SUCCESS
@@ -45,11 +53,18 @@ class _Case(NamedTuple):
     witness_probe: ProbeState | None  # To the suspect, along another trunk.
 
 
-@dataclass(frozen=True)
+@dataclass
 class _Investigation:
     start_time_s: float
     pings: dict[int, ProbeState]
     cases: list[_Case]
+    is_site_pinged: bool = False
+
+    def is_site_ping_due(self, now_s: float) -> bool:
+        is_late = now_s - self.start_time_s >= SITE_PING_DELAY_S
+        return not self.is_site_pinged and any(
+            ping.outcome not in _ANSWERED_OUTCOMES and (is_late or ping.is_complete) for ping in self.pings.values()
+        )
 
     @property
     def is_complete(self) -> bool:
@@ -69,6 +84,10 @@ class FailureDetector:
     def __init__(self, router: ProbeRouter, random_generator: random.Random) -> None:
         self.lost_nodes: frozenset[int] = frozenset()
         self.lost_trunks: frozenset[SitePair] = frozenset()
+        self.timeout_scale = 1.0
+        self._scale_time_s = 0.0
+        # Recent verdicts that rest on a timeout, each as its time and its nodes and trunks.
+        self._recent_verdicts: list[tuple[float, set[int | SitePair]]] = []
         self._router, self._random = router, random_generator
         self._topology = Topology((), (), (), ())
         self._site_nodes: list[list[int]] = []
@@ -97,10 +116,15 @@ class FailureDetector:
         self._neighbor_sites = [[] for _ in topology.sites]
         for site, neighbor in sorted({*self._trunk_delays_s, *(trunk[::-1] for trunk in self._trunk_delays_s)}):
             self._neighbor_sites[site].append(neighbor)
-        self.set_lost(self.lost_nodes, self.lost_trunks)
+        self._set_lost(self.lost_nodes, self.lost_trunks)
 
-    def set_lost(self, nodes: frozenset[int], trunks: frozenset[SitePair]) -> None:
-        """Replace the verdicts, for example by those of a saved epoch. Probes then decide when each returns."""
+    def restart(self, lost_nodes: frozenset[int], lost_trunks: frozenset[SitePair]) -> None:
+        """Continue from the verdicts of a saved epoch, and discard the evidence of an earlier leadership."""
+        for probes in (self._investigations, self._return_pings, self._return_probes):
+            probes.clear()
+        self._set_lost(lost_nodes, lost_trunks)
+
+    def _set_lost(self, nodes: frozenset[int], trunks: frozenset[SitePair]) -> None:
         self.lost_nodes = frozenset(node for node in nodes if not self._topology.nodes[node].is_removed)
         self.lost_trunks = frozenset(trunk for trunk in trunks if trunk in self._trunk_delays_s)
 
@@ -111,19 +135,26 @@ class FailureDetector:
         else:
             self._suspicions.pop(reporter, None)
 
-    def advance(self, now_s: float, may_declare_loss: bool) -> None:
-        """Evaluate complete probes and start new ones. `may_declare_loss` is False if this replica may be cut off."""
+    def advance(self, now_s: float) -> None:
+        """Evaluate complete probes and start new ones."""
         self._router.abandon_silent_frontends(now_s)
         self._evaluate_return_probes(now_s)
-        for site in [site for site, investigation in self._investigations.items() if investigation.is_complete]:
-            investigation = self._investigations.pop(site)
-            if may_declare_loss:
-                self._evaluate_investigation(site, investigation)
+        for site, investigation in list(self._investigations.items()):
+            if investigation.is_site_ping_due(now_s):
+                investigation.is_site_pinged = True
+                nodes = [node for node in self._site_nodes[site] if node not in investigation.pings]
+                investigation.pings |= {
+                    node: self._start_ping(node, now_s) for node in filter(self._is_in_service, nodes)
+                }
+            if investigation.is_complete:
+                self._evaluate_investigation(site, self._investigations.pop(site), now_s)
         is_scan_due = now_s >= self._next_scan_time_s
         if is_scan_due:
-            self._next_scan_time_s = now_s + RETURN_PROBE_INTERVAL_S
+            self._next_scan_time_s = now_s + RETURN_PROBE_INTERVAL_S * self.timeout_scale
+            decay = 0.5 ** ((now_s - self._scale_time_s) / TIMEOUT_SCALE_HALF_LIFE_S)
+            self.timeout_scale, self._scale_time_s = 1 + (self.timeout_scale - 1) * decay, now_s
             self._start_return_probes(now_s)
-        if may_declare_loss and (is_scan_due or self._has_new_suspicion):
+        if is_scan_due or self._has_new_suspicion:
             self._has_new_suspicion = False
             self._start_investigations(now_s)
 
@@ -146,7 +177,7 @@ class FailureDetector:
                 suspects.setdefault((node, nodes[node].site), None)
         for site, suspects in candidates.items():
             if site not in self._investigations and now_s >= self._next_investigation_times_s.get(site, 0.0):
-                self._next_investigation_times_s[site] = now_s + INVESTIGATION_INTERVAL_S
+                self._next_investigation_times_s[site] = now_s + INVESTIGATION_INTERVAL_S * self.timeout_scale
                 self._start_investigation(
                     site, [(source, reporter) for (source, _), reporter in suspects.items()], now_s
                 )
@@ -162,17 +193,13 @@ class FailureDetector:
         ]
 
     def _start_investigation(self, site: int, suspects: list[tuple[int, int | None]], now_s: float) -> None:
-        cases = []
+        cases, pings = [], {}
         for suspect, reporter in self._random.sample(suspects, min(len(suspects), MAX_SUSPECTS_PER_INVESTIGATION)):
             prober = self._choose_witness(site, excluded_site=None) if reporter is None else reporter
             if prober is not None:
                 cases.append(self._start_case(prober, suspect, now_s))
+                pings[suspect] = self._start_ping(suspect, now_s)
         if cases:
-            pings = {
-                node: self._router.start_probe(node, None, PING_TIMEOUT_S, now_s)
-                for node in self._site_nodes[site]
-                if node not in self.lost_nodes
-            }
             self._investigations[site] = _Investigation(now_s, pings, cases)
 
     def _start_case(self, prober: int, suspect: int, now_s: float) -> _Case:
@@ -187,8 +214,9 @@ class FailureDetector:
         witness = self._choose_witness(site, excluded_site=prober_site)
         return _Case(probe, trunk_probe, None if witness is None else self._start_data_probe(witness, suspect, now_s))
 
-    def _evaluate_investigation(self, site: int, investigation: _Investigation) -> None:
-        lost_nodes, lost_trunks = set(), set()
+    def _evaluate_investigation(self, site: int, investigation: _Investigation, now_s: float) -> None:
+        lost_nodes: set[int] = set()
+        lost_trunks: set[SitePair] = set()
         reached_nodes = {probe.peer for probe in investigation.get_data_probes() if probe.outcome == _SUCCESS}
         for probe, trunk_probe, _ in investigation.cases:
             if probe.outcome != ProbeOutcome.FAILURE or probe.peer is None:
@@ -209,12 +237,13 @@ class FailureDetector:
                 and (ping.outcome == ProbeOutcome.NO_ANSWER or node in self._router.closed_nodes)
             )
         if lost_nodes or lost_trunks:
-            self.set_lost(self.lost_nodes | lost_nodes, self.lost_trunks | lost_trunks)
+            self._recent_verdicts.append((now_s, {*lost_nodes - self._router.closed_nodes, *lost_trunks}))
+            self._set_lost(self.lost_nodes | lost_nodes, self.lost_trunks | lost_trunks)
 
     def _start_return_probes(self, now_s: float) -> None:
         for node in self.lost_nodes - self._return_pings.keys():
             if self._router.is_connected(node):
-                self._return_pings[node] = self._router.start_probe(node, None, PING_TIMEOUT_S, now_s)
+                self._return_pings[node] = self._start_ping(node, now_s)
         for source_site, target_site in self.lost_trunks:
             if not {(source_site, target_site), (target_site, source_site)} & self._return_probes.keys():
                 prober, peer = self._choose_node(target_site), self._choose_node(source_site)
@@ -222,21 +251,30 @@ class FailureDetector:
                     self._return_probes[source_site, target_site] = self._start_data_probe(prober, peer, now_s)
 
     def _evaluate_return_probes(self, now_s: float) -> None:
-        returned_nodes = {
-            node for node in [node for node, ping in self._return_pings.items() if ping.is_complete]
-            if self._return_pings.pop(node).outcome in _ANSWERED_OUTCOMES
-        }  # fmt: skip
-        if returned_nodes:
-            self.lost_nodes -= returned_nodes
+        for node in [node for node, ping in self._return_pings.items() if ping.is_complete]:
+            if self._return_pings.pop(node).outcome in _ANSWERED_OUTCOMES:
+                self.lost_nodes -= {node}
+                self._note_return(node, now_s)
         for trunk in [trunk for trunk, probe in self._return_probes.items() if probe.is_complete]:
-            if self._return_probes.pop(trunk).outcome == ProbeOutcome.SUCCESS:
+            if self._return_probes.pop(trunk).outcome == _SUCCESS:
                 self.lost_trunks -= {trunk, trunk[::-1]}
                 self._trunk_return_times_s[trunk] = self._trunk_return_times_s[trunk[::-1]] = now_s + RETURN_HOLD_S
+                self._note_return(trunk, now_s)
+
+    def _note_return(self, item: int | SitePair, now_s: float) -> None:
+        earliest_time_s = now_s - QUICK_RETURN_DURATION_S * self.timeout_scale
+        verdicts = [verdict for verdict in self._recent_verdicts if verdict[0] > earliest_time_s]
+        self._recent_verdicts = [verdict for verdict in verdicts if item not in verdict[1]]
+        if len(self._recent_verdicts) < len(verdicts):
+            self.timeout_scale = min(self.timeout_scale * TIMEOUT_SCALE_FACTOR, MAX_TIMEOUT_SCALE)
+
+    def _start_ping(self, node: int, now_s: float) -> ProbeState:
+        return self._router.start_probe(node, None, PING_TIMEOUT_S * self.timeout_scale, now_s)
 
     def _start_data_probe(self, node: int, peer: int, now_s: float) -> ProbeState:
         sites = self._topology.nodes[peer].site, self._topology.nodes[node].site
         delay_s = self._trunk_delays_s.get(sites) or self._trunk_delays_s.get(sites[::-1], 0.0)
-        timeout_s = DATA_PROBE_TIMEOUT_S + DATA_PROBE_ROUND_TRIP_COUNT * 2 * min(delay_s, 1.0)
+        timeout_s = DATA_PROBE_TIMEOUT_S * self.timeout_scale + DATA_PROBE_ROUND_TRIP_COUNT * 2 * min(delay_s, 1.0)
         return self._router.start_probe(node, peer, timeout_s, now_s)
 
     def _choose_witness(self, site: int, excluded_site: int | None) -> int | None:

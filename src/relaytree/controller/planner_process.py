@@ -40,7 +40,7 @@ async def serve_planner(
         stack.callback(event_log.close)
         event_log.record_event("process_started")
         topology = load_initial_topology(options.config_directory)
-        replica = PlannerReplica(topology, len(config.frontends), settings, event_log)
+        replica = PlannerReplica(topology, settings, event_log)
         service = ReplicaService(options, data_directory, is_first_start, replica, event_log)
 
         http_server = HttpServer(config.get_token_role, lambda: _get_unready_reason(replica, service))

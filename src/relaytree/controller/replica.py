@@ -1,6 +1,6 @@
 """A planner replica without its network listeners: the epoch log's application, and the peer of the frontends.
 
-Every replica receives all reports and runs the failure detector, so a new leader has nothing to collect.
+Every replica receives all reports and connection changes, so a new leader has nothing to collect.
 """
 
 import asyncio
@@ -25,6 +25,8 @@ from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime.logs import EventLog
 from relaytree.runtime.messages import MessageConnection
 
+MAX_LOGGED_ITEM_COUNT = 100
+
 _logger = structlog.get_logger()
 
 
@@ -34,16 +36,13 @@ class PlannerReplica:
     They act through `planning.call_worker` and `planning.submit_change`.
     """
 
-    def __init__(
-        self, initial_topology: Topology, frontend_count: int, settings: PlannerSettings, event_log: EventLog
-    ) -> None:
+    def __init__(self, initial_topology: Topology, settings: PlannerSettings, event_log: EventLog) -> None:
         self.saved = SavedEpochs(event_log)
         self.planning = PlanningLoop(self.saved, initial_topology, settings)
         self.router = ProbeRouter()
         self.frontends: dict[str, FrontendPeer] = {}
         self.delay_frame_counts: list[int] = []  # A delay_histogram of all edges, since the start of this process.
         self.received_report_count = 0
-        self._frontend_count = frontend_count
         self._clock = StallAwareClock()
         self._detector = FailureDetector(self.router, random.Random())
         self._published_lost = (self._detector.lost_nodes, self._detector.lost_trunks)
@@ -85,26 +84,17 @@ class PlannerReplica:
 
     async def handle_leadership(self, is_leader: bool) -> None:
         self.planning.set_leadership(is_leader)
-        if not is_leader and self.saved.plan is not None:
-            # A leader that was cut off has declared the rest of the cluster lost.
-            self._detector.set_lost(self.saved.plan.lost_nodes, self.saved.plan.lost_trunks)
+        if is_leader and self.saved.plan is not None:
+            self._detector.restart(self.saved.plan.lost_nodes, self.saved.plan.lost_trunks)
         self._advance_detector()
         for frontend in self.frontends.values():
             frontend.handle_leadership()
 
     def _handle_saved_epoch(self, previous_plan: Plan | None) -> None:
-        plan, detector = self.saved.plan, self._detector
+        plan = self.saved.plan
         assert plan is not None
         if previous_plan is None or plan.topology is not previous_plan.topology:
-            detector.set_topology(plan.topology, self._clock.get_time_s())
-        if not self.planning.is_leader:
-            # A follower takes over the leader's changes, and keeps those of its own verdicts that are not saved yet.
-            old_nodes = previous_plan.lost_nodes if previous_plan else frozenset()
-            old_trunks = previous_plan.lost_trunks if previous_plan else frozenset()
-            detector.set_lost(
-                (detector.lost_nodes - (old_nodes - plan.lost_nodes)) | (plan.lost_nodes - old_nodes),
-                (detector.lost_trunks - (old_trunks - plan.lost_trunks)) | (plan.lost_trunks - old_trunks),
-            )
+            self._detector.set_topology(plan.topology, self._clock.get_time_s())
         self.planning.notify_saved_epoch()
         for frontend in self.frontends.values():
             frontend.notify_saved_epoch()
@@ -140,13 +130,14 @@ class PlannerReplica:
 
     def _advance_detector(self) -> None:
         now_s, detector = self._clock.get_time_s(), self._detector
-        # A follower that hears only a minority of the frontends may itself be the one that is cut off.
-        has_frontend_majority = 2 * len(self.router.get_live_frontends(now_s)) > self._frontend_count
-        detector.advance(now_s, may_declare_loss=self.planning.is_leader or has_frontend_majority)
+        if not self.planning.is_leader:
+            return
+        detector.advance(now_s)
         for name, probes in self.router.take_unsent_probes().items():
             self.frontends[name].connection.send(ProbeBatch(probes))
         lost = detector.lost_nodes, detector.lost_trunks
         if lost != self._published_lost:
             self._published_lost = lost
-            _logger.info("lost_set_changed", nodes=sorted(lost[0])[:100], trunks=sorted(lost[1])[:100])
+            nodes, trunks = (sorted(items)[:MAX_LOGGED_ITEM_COUNT] for items in lost)
+            _logger.info("lost_set_changed", nodes=nodes, trunks=trunks, timeout_scale=round(detector.timeout_scale, 2))
             self.planning.set_lost(lost)

@@ -1,4 +1,8 @@
-"""The planning worker: a child process of each planner replica that runs the calls which `WorkerProcess` sends."""
+"""The planning worker: a child process of each planner replica that runs the calls which `WorkerProcess` sends.
+
+The parent imports this module too. Only the worker imports the engine, because loading numba takes seconds on a busy
+machine, and a restarted replica must vote before that.
+"""
 
 import os
 import pickle
@@ -10,7 +14,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from multiprocessing.connection import Connection
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 import numpy as np
@@ -21,9 +25,11 @@ from relaytree.model.errors import InputError
 from relaytree.model.plan import Plan, create_empty_plan
 from relaytree.model.plan_delta import apply_delta, compute_delta, decode_delta, encode_delta
 from relaytree.model.topology import Topology
-from relaytree.planning.engine import PlanningEngine, compile_kernels
 from relaytree.planning.result import PlanResult
 from relaytree.planning.settings import PlannerSettings
+
+if TYPE_CHECKING:
+    from relaytree.planning.engine import PlanningEngine
 
 
 @dataclass
@@ -56,6 +62,8 @@ class WorkerState:
         return time.monotonic() + self._clock_offset_s
 
     def initialize(self, settings: PlannerSettings) -> None:
+        from relaytree.planning.engine import compile_kernels
+
         self.settings = settings
         compile_kernels()
 
@@ -68,6 +76,8 @@ class WorkerState:
 
     def start_engine(self, reports: list[SequencedReport]) -> None:
         """Continue from `plan`, with the latest snapshot of each node."""
+        from relaytree.planning.engine import PlanningEngine
+
         assert self.plan is not None
         self.engine = PlanningEngine(self.plan, self.settings)
         for report in reports:
@@ -96,7 +106,7 @@ class WorkerState:
         return StepResult(entry, max(0.0, engine.get_deadline_s() - self.get_time_s()))
 
     @staticmethod
-    def _feed_reports(engine: PlanningEngine, reports: list[SequencedReport]) -> None:
+    def _feed_reports(engine: "PlanningEngine", reports: list[SequencedReport]) -> None:
         for report in reports:
             engine.handle_report(report.state)
         demand = collect_demand(reports)

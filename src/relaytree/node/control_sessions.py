@@ -17,9 +17,14 @@ from relaytree.model.control_messages import Acknowledgement, MessageToNode
 from relaytree.runtime.config import Endpoint
 from relaytree.runtime.messages import MessageConnection
 
-SHORT_RESPONSE_TIMEOUT_S = 0.6
-SHORT_CONNECT_TIMEOUT_S = 0.8
+SHORT_RESPONSE_TIMEOUT_S = 0.5
+SHORT_CONNECT_TIMEOUT_S = 0.7
 LONG_TIMEOUT_S = 5.0
+# Slow answers mean overload, which reconnections would worsen. Short timeouts therefore grow by this multiple of the
+# recent maximum of the response time, which decays with each answer.
+RESPONSE_TIME_MULTIPLE = 4
+RESPONSE_TIME_DECAY = 0.9
+RESPONSE_CHECK_INTERVAL_S = 0.1
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 0.4
 # While its other connection works, a node spreads its reconnection so that the cluster makes this many per second.
@@ -43,8 +48,8 @@ class Session:
         self.request_time_s: float | None = None  # Of the first request since the frontend's last message.
         self.response_timer: asyncio.TimerHandle | None = None
 
-    def is_responsive(self, now_s: float) -> bool:
-        return self.request_time_s is None or now_s - self.request_time_s < SHORT_RESPONSE_TIMEOUT_S / 2
+    def get_silence_s(self, now_s: float) -> float:
+        return 0.0 if self.request_time_s is None else now_s - self.request_time_s
 
     def cancel_response_timer(self) -> None:
         if self.response_timer is not None:
@@ -76,6 +81,7 @@ class SessionPool:
         self._endpoints: list[Endpoint | None] = [None, None]
         self._rotation_interval_s = MIN_ROTATION_INTERVAL_S
         self._rotation_time_s: float | None = None
+        self._response_time_s = 0.0
         self._has_epoch = asyncio.Event()
 
     def get_sessions(self) -> list[Session]:
@@ -94,7 +100,7 @@ class SessionPool:
         session.connection.send_encoded(encoded_message)
         if session.request_time_s is None:
             session.request_time_s = self._loop.time()
-            session.response_timer = self._loop.call_later(SHORT_RESPONSE_TIMEOUT_S, self._check_response, session)
+            self._start_response_timer(session, SHORT_RESPONSE_TIMEOUT_S)
 
     async def _run_slot(self, slot: int) -> None:
         retry_delay_s = MIN_RETRY_DELAY_S
@@ -131,14 +137,19 @@ class SessionPool:
                     yield endpoint
 
     async def _run_session(self, slot: int, endpoint: Endpoint) -> None:
-        timeout_s = SHORT_CONNECT_TIMEOUT_S if self._has_short_timeouts(slot) else LONG_TIMEOUT_S
+        timeout_s = self._extend_timeout(SHORT_CONNECT_TIMEOUT_S) if self._has_short_timeouts(slot) else LONG_TIMEOUT_S
         session = self._sessions[slot] = Session(await self._connect(endpoint, timeout_s))
         end_time_s = self._loop.time() + FALLBACK_DURATION_S if endpoint.site == self._avoided_site else math.inf
         try:
             self._listener.handle_connection(session)
             while self._loop.time() < end_time_s or not self._reaches_leader(1 - slot):
                 message = await session.connection.receive()
-                session.cancel_response_timer()
+                if session.request_time_s is not None:
+                    response_time_s = min(
+                        session.get_silence_s(self._loop.time()), LONG_TIMEOUT_S / RESPONSE_TIME_MULTIPLE
+                    )
+                    self._response_time_s = max(response_time_s, self._response_time_s * RESPONSE_TIME_DECAY)
+                    session.cancel_response_timer()
                 if isinstance(message, Acknowledgement):
                     session.has_leader = message.has_leader
                     self._rotate_if_leaderless(session)
@@ -151,24 +162,35 @@ class SessionPool:
             session.cancel_response_timer()
             session.connection.close()
 
-    def _check_response(self, session: Session) -> None:
-        assert session.request_time_s is not None
-        is_expired = self._loop.time() - session.request_time_s >= LONG_TIMEOUT_S
-        if is_expired or self._has_short_timeouts(self._sessions.index(session)):
+    def _start_response_timer(self, session: Session, delay_s: float) -> None:
+        due_time_s = self._loop.time() + delay_s
+        session.response_timer = self._loop.call_at(due_time_s, self._check_response, session, due_time_s)
+
+    def _check_response(self, session: Session, due_time_s: float) -> None:
+        now_s, is_short = self._loop.time(), self._has_short_timeouts(self._sessions.index(session))
+        timeout_s = self._extend_timeout(SHORT_RESPONSE_TIMEOUT_S) if is_short else LONG_TIMEOUT_S
+        # After a stall of this process, the answer may be waiting to be read.
+        if session.get_silence_s(now_s) >= timeout_s and now_s - due_time_s < RESPONSE_CHECK_INTERVAL_S:
             session.connection.close()
         else:
-            session.response_timer = self._loop.call_later(SHORT_RESPONSE_TIMEOUT_S / 2, self._check_response, session)
+            self._start_response_timer(session, RESPONSE_CHECK_INTERVAL_S)
+
+    def _extend_timeout(self, timeout_s: float) -> float:
+        return min(timeout_s + RESPONSE_TIME_MULTIPLE * self._response_time_s, LONG_TIMEOUT_S)
+
+    def _is_responsive(self, session: Session | None) -> bool:
+        timeout_s = self._extend_timeout(SHORT_RESPONSE_TIMEOUT_S) / 2
+        return session is not None and session.get_silence_s(self._loop.time()) < timeout_s
 
     def _has_short_timeouts(self, slot: int) -> bool:
         """While no frontend responds, slot 1 keeps long timeouts, so that overloaded frontends still make progress."""
         if len(self._frontends) == 1 or not self._has_epoch.is_set() or self._reaches_leader(1 - slot):
             return False
-        first_session = self._sessions[0]
-        return slot == 0 or (first_session is not None and first_session.is_responsive(self._loop.time()))
+        return slot == 0 or self._is_responsive(self._sessions[0])
 
     def _reaches_leader(self, slot: int) -> bool:
         session = self._sessions[slot]
-        return session is not None and session.has_leader and session.is_responsive(self._loop.time())
+        return session is not None and session.has_leader and self._is_responsive(session)
 
     def _rotate_if_leaderless(self, session: Session) -> None:
         now_s = self._loop.time()

@@ -1,0 +1,53 @@
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from relaytree.controller.worker import WorkerState
+from relaytree.controller.worker_process import WorkerError, start_worker
+from relaytree.model.errors import InputError
+from tests.support.cluster import wait_until
+from tests.support.worker_calls import raise_error
+
+BUSY_PARENT_SCRIPT = """
+import asyncio
+from relaytree.controller.worker_process import start_worker
+from tests.support.worker_calls import print_pid_and_spin
+
+async def main():
+    async with start_worker() as worker:
+        await worker.call(print_pid_and_spin)
+
+asyncio.run(main())
+"""
+
+
+def test_planner_process_loads_no_numba():
+    """It takes seconds to load on a busy machine, and a restarted replica must vote before that."""
+    script = "import sys, relaytree.cli.planner; print(sorted({'numba', 'scipy'} & set(sys.modules)))"
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "[]\n"
+
+
+async def test_input_error_reaches_the_caller_and_any_other_error_ends_the_worker():
+    async with start_worker() as worker:
+        with pytest.raises(InputError, match="invalid"):
+            await worker.call(raise_error, InputError("invalid"))
+        assert await worker.call(WorkerState.get_time_s) > 0
+        with pytest.raises(WorkerError, match="raise_error"):
+            await worker.call(raise_error, KeyError())
+
+
+async def test_busy_worker_ends_when_its_parent_is_killed(pytestconfig):
+    command = [sys.executable, "-c", BUSY_PARENT_SCRIPT]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, cwd=pytestconfig.rootpath) as parent:
+        worker = psutil.Process(int(parent.stdout.readline()))
+        parent.kill()
+
+    def has_ended() -> bool:
+        try:
+            return worker.status() == psutil.STATUS_ZOMBIE
+        except psutil.NoSuchProcess:
+            return True
+
+    await wait_until(has_ended)
