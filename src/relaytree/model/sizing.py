@@ -18,14 +18,14 @@ FRAME_OVERHEAD_BYTES = 48
 HEARTBEAT_KBPS = 8
 # Spare rate that drains a backlog after jitter, and covers an encoder's clock error.
 RATE_MARGIN = 1.005
+# The longest queue on one link if the keyframes of all its channels arrive at once.
+ALIGNED_QUEUE_DELAY_MS = 190.0
 
 _KBIT_PER_BYTE = 0.008
 _BURST_SIZE_KBIT = BURST_SIZE_BYTES * _KBIT_PER_BYTE
-_BURST_PERIOD_S = 2.0
-_LOG_OVERFLOW_PROBABILITY = math.log(20)
-_COINCIDENT_KEYFRAMES = 1.5
-_ALIGNED_DELAY_FACTOR = 20.0
-_MAX_ALIGNED_DELAY_MS = 160.0
+# A queue delay below this one belongs to a channel with little slack, so it gets up to this many more deviations.
+_STRICT_QUEUE_DELAY_MS = 8.0
+_STRICT_DEVIATION_COUNT = 0.3
 
 Load = tuple[float, float, float]  # Rate in kbit/s, burst in kbit, and the square of the burst.
 
@@ -53,24 +53,12 @@ def compute_channel_load(envelope: Envelope) -> Load:
 def compute_required_kbps(rate_kbps: float, burst_kbit: float, squared_burst: float, queue_delay_ms: float) -> float:
     """Return the reservation at which a link with this summed `Load` queues for about `queue_delay_ms` at most.
 
-    The limit is statistical for independent keyframe phases. If every keyframe arrives at once, the delay is at most
-    `_ALIGNED_DELAY_FACTOR` times the limit, and never above the larger of the limit and `_MAX_ALIGNED_DELAY_MS`.
-    journal/link-sizing.md has the calibration.
+    The limit is exact for one channel, and statistical for several whose keyframe phases are independent. The result
+    never falls when a channel is added or `queue_delay_ms` is lowered. journal/link-sizing.md has the calibration.
     """
-    excess_kbit = burst_kbit - _BURST_SIZE_KBIT
-    if excess_kbit <= 0:
-        return rate_kbps * RATE_MARGIN + HEARTBEAT_KBPS
-    window_s = BURST_DURATION_S + queue_delay_ms / 1000
-    aligned_delay_ms = max(queue_delay_ms, min(_ALIGNED_DELAY_FACTOR * queue_delay_ms, _MAX_ALIGNED_DELAY_MS))
-    aligned_kbps = excess_kbit / (BURST_DURATION_S + aligned_delay_ms / 1000)
-    # The backlog is that of the largest keyframes, plus a Brownian bridge for the other channels. The bridge exceeds
-    # x with probability exp(-2 x (x + (R - rate_kbps) * period) / variance), and x is linear in R.
-    keyframe_kbit = squared_burst / burst_kbit
-    variance = max(squared_burst - _COINCIDENT_KEYFRAMES * keyframe_kbit * keyframe_kbit, 0.0)
-    spare_kbit = _BURST_SIZE_KBIT - _COINCIDENT_KEYFRAMES * keyframe_kbit
-    slope = _BURST_PERIOD_S / window_s
-    offset_kbit = slope * spare_kbit + rate_kbps * _BURST_PERIOD_S
-    discriminant = offset_kbit * offset_kbit + 2 * (1 + slope) * _LOG_OVERFLOW_PROBABILITY * variance
-    bridge_kbit = (offset_kbit + math.sqrt(discriminant)) / (2 * (1 + slope))
-    independent_kbps = min(excess_kbit, bridge_kbit - spare_kbit) / window_s
-    return max(rate_kbps * RATE_MARGIN, aligned_kbps, independent_kbps) + HEARTBEAT_KBPS
+    # With independent phases, the largest backlog is about the root of the summed squares of the keyframe sizes.
+    deviation_count = 1 + _STRICT_DEVIATION_COUNT * max(1 - queue_delay_ms / _STRICT_QUEUE_DELAY_MS, 0.0)
+    backlog_kbit = min(burst_kbit, deviation_count * math.sqrt(max(squared_burst, 0.0)))
+    independent_kbps = (backlog_kbit - _BURST_SIZE_KBIT) / (BURST_DURATION_S + queue_delay_ms / 1000)
+    aligned_kbps = (burst_kbit - _BURST_SIZE_KBIT) / (BURST_DURATION_S + ALIGNED_QUEUE_DELAY_MS / 1000)
+    return max(rate_kbps * RATE_MARGIN, independent_kbps, aligned_kbps) + HEARTBEAT_KBPS

@@ -9,10 +9,9 @@ from relaytree.model.node_plan import NO_NODE
 from relaytree.planning.links import change_branch, get_or_create_link, set_requirement, size_link_with
 from relaytree.planning.state import ACTIVE, REQUESTED, STAMP, UNUSABLE, State, kernel, to_float, to_int
 
-MAX_QUEUE_DELAY_MS = 160.0
 # A link's queue delay is a statistical limit, so part of each path's slack stays unallocated.
-_UNALLOCATED_SLACK_FRACTION = 0.25
-_MAX_UNALLOCATED_SLACK_MS = 60.0
+_UNALLOCATED_SLACK_FRACTION = 0.4
+_MAX_UNALLOCATED_SLACK_MS = 120.0
 
 
 @kernel
@@ -86,7 +85,7 @@ def admit_channel(state: State, channel_index: int, mask: int) -> None:
             state.hops[item.hop],
             state.nodes[parent],
         )
-        allowance_ms = to_float(math.floor(min(item.scale * hop.queue_weight, MAX_QUEUE_DELAY_MS)))
+        allowance_ms = to_float(math.floor(min(item.scale * hop.queue_weight, hop.max_queue_delay_ms)))
         queue_ms = min(allowance_ms, link.queue_delay_ms) if link.branch_count > 0 else allowance_ms
         is_new = not flags[node] & ACTIVE
         if is_new or queue_ms < link.queue_delay_ms:

@@ -15,6 +15,8 @@ from relaytree.planning.state import LINK_COUNT, NO_INDEX, NO_LINK, OVERLAP_COUN
 
 # The shares of a path's slack that its hops may spend on queueing.
 _LOCAL_QUEUE_WEIGHT, _TRUNK_QUEUE_WEIGHT, _ORIGIN_QUEUE_WEIGHT = 1.5, 1.0, 2.0
+# A link with a long queue is useless to a later join whose path is longer.
+_MAX_LOCAL_QUEUE_DELAY_MS, _MAX_TRUNK_QUEUE_DELAY_MS = 60.0, 150.0
 _ORIGIN_COPY_UTILIZATION = 0.7
 
 
@@ -32,6 +34,7 @@ def _create_hops(topology: Topology, nodes: Records) -> Records:
     hops = np.zeros(trunk_count + site_count + 1, layout.HOP_DTYPE)
     trunks, local_hops = hops[:trunk_count], hops[trunk_count:-1]
     hops["capacity_kbps"], hops["queue_weight"] = np.inf, _LOCAL_QUEUE_WEIGHT
+    hops["max_queue_delay_ms"], trunks["max_queue_delay_ms"] = _MAX_LOCAL_QUEUE_DELAY_MS, _MAX_TRUNK_QUEUE_DELAY_MS
     for field in ("source_site", "target_site", "delay_ms"):
         trunks[field] = [getattr(trunk, field) for trunk in topology.trunks]
     trunks["price"] = [trunk.price_per_mbps for trunk in topology.trunks]

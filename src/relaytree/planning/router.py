@@ -12,18 +12,17 @@ from relaytree.planning.demand import Demand
 from relaytree.planning.network import Network
 from relaytree.planning.refusals import find_unserved_pairs
 from relaytree.planning.replanning import OPTIONS_DTYPE, ROWS_PER_NODE, describe_channels, update_channels
-from relaytree.planning.settings import PlannerSettings, Protection
+from relaytree.planning.settings import PlannerSettings, Protection, Strategy
 from relaytree.planning.site_graph import SiteGraph
 from relaytree.planning.state import REQUESTED, UNUSABLE, Indexes, Record
 from relaytree.planning.steiner_graph import NO_ARC, Floats, Graph, Tree
-from relaytree.planning.strategy import Strategy
 
 # Trees of one batch see the same utilization, so a batch is a small share of the channels.
 _MAX_BATCH_SIZE, _MIN_BATCH_COUNT = 512, 12
 # A channel whose sites grow by this share gets a new tree, and not only more branches.
 _SURGE_FRACTION = 0.3
 _SURGE_MINIMUM_GAIN = 0.02
-_COLD_START_COUNT = 1
+_COLD_START_COUNT = 3
 # A small network's share of moves would round to none.
 _MIN_MOVE_LIMIT = 8
 # The required gain of a move, as a share of the mean cost of a trunk branch. It adapts to the move limit.

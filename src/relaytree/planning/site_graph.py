@@ -18,9 +18,13 @@ _FULL_COST_FACTOR = 3.0
 # A relay's failure moves 1 / relay count of its site's traffic, which the standby plane must hold.
 _TRANSIT_WEIGHT = 1.0
 _HOP_COST = 0.0
-# Trees leave this much of the delay bound for queueing, or a share of the slack if that is less.
-_QUEUEING_ALLOWANCE_MS = 210.0
-_QUEUEING_SLACK_FRACTION = 0.65
+# Trees leave this much of the delay bound for queueing, which aligned keyframes require.
+_QUEUEING_ALLOWANCE_MS = 290.0
+# A smaller bound cannot leave that much. Its trees may take this time, if that is at most this share of the bound.
+_MIN_TREE_DELAY_MS = 110.0
+_MAX_TREE_DELAY_FRACTION = 0.8
+# A tree may always use this share of the time between the fastest path and the bound.
+_MIN_SLACK_FRACTION = 0.15
 
 
 class SiteGraph:
@@ -88,9 +92,11 @@ class SiteGraph:
         records = self._network.state.channels[channels]
         bounds_ms, fastest_ms = records["delay_bound_ms"], self.fastest_ms[records["origin_slot"]]
         required_ms = np.where(is_terminal & (fastest_ms <= bounds_ms[:, None]), fastest_ms, 0).max(axis=1, initial=0)
+        preferred_ms = np.minimum(_MAX_TREE_DELAY_FRACTION * bounds_ms, _MIN_TREE_DELAY_MS)
+        preferred_ms = np.maximum(preferred_ms, bounds_ms - _QUEUEING_ALLOWANCE_MS)
         slack_ms = (bounds_ms - self._local_delay_ms - required_ms).clip(0)
-        tree_bounds_ms: Floats = (
-            required_ms + slack_ms - np.minimum(_QUEUEING_SLACK_FRACTION * slack_ms, _QUEUEING_ALLOWANCE_MS)
+        tree_bounds_ms: Floats = required_ms + (preferred_ms - required_ms).clip(
+            _MIN_SLACK_FRACTION * slack_ms, slack_ms
         )
         return tree_bounds_ms
 

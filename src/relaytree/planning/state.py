@@ -65,6 +65,7 @@ HOP_DTYPE = _create_dtype(
     capacity_kbps="f8",
     used_kbps="f8",
     queue_weight="f8",  # The hop's share of a path's slack.
+    max_queue_delay_ms="f8",
     source_site="i4",
     target_site="i4",
     is_usable="?",
