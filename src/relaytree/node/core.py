@@ -31,8 +31,10 @@ from relaytree.node.wire import PathState
 
 # Each check expires the frames of a share of the channels, so that all are visited within this time.
 EXPIRY_INTERVAL_S = 0.25
+# A check runs up to this much early if the node is awake anyway, which saves a wake-up.
+CHECK_ADVANCE_S = 0.015
 # A check that is later than this means that the process was not running.
-STALL_THRESHOLD_S = 0.02
+STALL_THRESHOLD_S = 0.03
 
 
 class ForwardingCore:
@@ -63,7 +65,7 @@ class ForwardingCore:
     def process_events(self) -> float:
         """Act on everything since the last call, and write to the connections. Return the time of the next call."""
         node, now_s = self.state, self.observe_time()
-        if now_s >= self._check_time_s:
+        if now_s >= self._check_time_s - CHECK_ADVANCE_S:
             self._run_checks(now_s)
         if self.links.reconnect_times_s:
             self.links.reconnect_due_links(now_s)
@@ -76,6 +78,9 @@ class ForwardingCore:
         if self._check_time_s == math.inf and (node.channels or node.active_outgoing_links):
             self._check_time_s = self._running_time_s = now_s + CHECK_INTERVAL_S
         return min(now_s + flush_delay_s, self._check_time_s, *self.links.reconnect_times_s.values())
+
+    def is_awaiting_answer(self) -> bool:
+        return any(channel.candidate is not None for channel in self.state.channel_deadlines_s)
 
     def start_draining(self) -> None:
         self.state.is_draining = True

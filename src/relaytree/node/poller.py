@@ -18,9 +18,9 @@ import structlog
 from relaytree.node.connections import PlainConnection
 from relaytree.node.core import ForwardingCore
 from relaytree.node.parser import ReceiveBuffer
+from relaytree.node.tick import MIN_TICK_S, TickController, read_scheduler_times_ns
 from relaytree.node.wire import LinkProtocolError
 
-TICK_S = 0.005
 # This many polls may follow each other without a tick between them.
 POLL_BURST_COUNT = 4
 # Small enough to stay in the CPU's cache between the kernel's copy and the parser's.
@@ -47,6 +47,8 @@ class Poller:
         self._timer: asyncio.Handle | None = None
         self._timer_time_s = math.inf
         self._next_poll_time_s = 0.0  # The earliest that the rate limit allows.
+        self._ticks = TickController()
+        self._is_poll_requested = False
         self._is_watching = False
         self._is_closed = False
         self._set_watching(True)
@@ -68,6 +70,7 @@ class Poller:
         connection.epoll, connection.close_callback = self._epoll, unregister_connection
 
     def schedule_poll(self) -> None:
+        self._is_poll_requested = True
         if self._timer_time_s > self._next_poll_time_s and not self._is_closed:
             self._set_timer(self._next_poll_time_s)
 
@@ -85,7 +88,8 @@ class Poller:
 
     def _poll_connections(self) -> None:
         now_s = self._core.observe_time()
-        self._next_poll_time_s = max(self._next_poll_time_s, now_s - POLL_BURST_COUNT * TICK_S) + TICK_S
+        if now_s >= self._ticks.adjustment_time_s:
+            self._ticks.adjust_tick(now_s, *read_scheduler_times_ns())
         events = self._epoll.poll(0)
         for descriptor, event_mask in events:
             registration = self._registrations.get(descriptor)
@@ -94,13 +98,17 @@ class Poller:
                     registration.connection.handle_writable()
                 self._read_connection(registration, now_s)
         deadline_s = self._core.process_events()
-        # Polls that find events one tick apart stay on the timer, which saves two system calls for each.
-        is_ticking = self._next_poll_time_s > now_s + TIMER_RESOLUTION_S or (bool(events) and not self._is_watching)
+        tick_s = MIN_TICK_S if self._core.is_awaiting_answer() else self._ticks.tick_s
+        is_ticking = False
+        if events or self._is_poll_requested:
+            self._is_poll_requested = False
+            self._next_poll_time_s = max(self._next_poll_time_s, now_s - POLL_BURST_COUNT * tick_s) + tick_s
+            is_ticking = self._next_poll_time_s > now_s or not self._is_watching
         self._set_watching(not is_ticking)
         if is_ticking:
-            self._next_poll_time_s = now_s + TICK_S
+            self._next_poll_time_s = now_s + tick_s
             self._set_timer(self._next_poll_time_s)
-        elif (deadline_s := max(deadline_s, now_s + TIMER_RESOLUTION_S)) < self._timer_time_s:
+        elif (deadline_s := max(deadline_s, now_s + tick_s)) != self._timer_time_s:
             self._set_timer(deadline_s)
 
     def _read_connection(self, registration: _Registration, now_s: float) -> None:

@@ -59,9 +59,6 @@ class ReplayBuffer:
         sequence = 0
         while checkpoints[0][0] <= now_s - REPLAY_DURATION_S:
             sequence = checkpoints.popleft()[1]
-        self.drop_frames_through(sequence)
-
-    def drop_frames_through(self, sequence: int) -> None:
         if sequence > self.expired_sequence:
             self.expired_sequence = sequence
             frames = self.frames

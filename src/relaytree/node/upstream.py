@@ -33,8 +33,6 @@ PREPARE_TIMEOUT_S = 3.0
 OVERLAP_TIMEOUT_S = 1.5
 # Viewers wait for missing frames for about this long after a loss is detected. Until then, replay has repair priority.
 REPAIR_DURATION_S = 1.3
-# After a longer outage every stream has ended, so nothing is replayed.
-MAX_OUTAGE_DURATION_S = 2.0
 MIN_RETRY_DELAY_S = 0.1
 MAX_BLOCKED_RETRY_DELAY_S = 0.4
 MAX_MOVE_RETRY_DELAY_S = 10.0
@@ -149,9 +147,6 @@ class UpstreamManager:
         if grant.keyframe_sequence is not None:
             channel.buffer.note_keyframe(grant.keyframe_sequence)
         channel.buffer.require_frames_after(live_sequence)
-        if self._is_outage_stale(channel, now_s):
-            channel.buffer.drop_frames_through(live_sequence)
-            frames.forward_replay_limit(node, channel)
         channel.tried_parents.clear()
         channel.retry_time_s, channel.retry_count = now_s + RETURN_DELAY_S, 0
         if upstream.link.source == channel.parents[0]:
@@ -297,12 +292,9 @@ class UpstreamManager:
                 upstream.has_alternative = is_available
                 self._node.send_to_parent(upstream.link, SetAlternative(channel.index, is_available))
 
-    def _is_outage_stale(self, channel: Channel, now_s: float) -> bool:
-        return channel.loss_time_s is not None and now_s - channel.loss_time_s > MAX_OUTAGE_DURATION_S
-
     def _request_missing_frames(self, channel: Channel, now_s: float) -> None:
         sequence = channel.buffer.get_contiguous_sequence()
-        if sequence is None or self._is_outage_stale(channel, now_s):
+        if sequence is None:
             return
         upstream = channel.active if channel.is_healthy else channel.candidate
         if upstream is None or upstream.phase in (Phase.PREPARING, Phase.READY):

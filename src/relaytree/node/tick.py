@@ -1,0 +1,41 @@
+"""The length of the tick, which grows while the process waits for a CPU.
+
+A lightly loaded node spends most of its CPU time on waking up with cold caches. Where many nodes share a machine, a
+longer tick therefore costs less delay than the run queue that it avoids. See journal/tick-batching.md.
+"""
+
+MIN_TICK_S = 0.005
+MAX_TICK_S = 0.025
+ADJUSTMENT_INTERVAL_S = 0.5
+# Thresholds of the time in the run queue, divided by the time on a CPU.
+HIGH_WAIT_RATIO = 0.5
+LOW_WAIT_RATIO = 0.15
+GROWTH_FACTOR = 1.5
+DECAY_FACTOR = 0.9
+
+
+def read_scheduler_times_ns() -> tuple[int, int]:
+    """Return the total time that the main thread has run, and has waited to run."""
+    try:
+        with open("/proc/self/schedstat", "rb", buffering=0) as file:
+            run_time_ns, wait_time_ns, _ = file.read(100).split()
+    except OSError:  # The kernel has no scheduler statistics, or no descriptor is free. The tick stays as it is.
+        return 0, 0
+    return int(run_time_ns), int(wait_time_ns)
+
+
+class TickController:
+    def __init__(self) -> None:
+        self.tick_s = MIN_TICK_S
+        self.adjustment_time_s = 0.0
+        self._run_time_ns = self._wait_time_ns = 0
+
+    def adjust_tick(self, now_s: float, run_time_ns: int, wait_time_ns: int) -> None:
+        run_duration_ns = max(0, run_time_ns - self._run_time_ns)
+        wait_duration_ns = wait_time_ns - self._wait_time_ns
+        if wait_duration_ns > HIGH_WAIT_RATIO * run_duration_ns:
+            self.tick_s = min(MAX_TICK_S, self.tick_s * GROWTH_FACTOR)
+        elif wait_duration_ns < LOW_WAIT_RATIO * run_duration_ns:
+            self.tick_s = max(MIN_TICK_S, self.tick_s * DECAY_FACTOR)
+        self._run_time_ns, self._wait_time_ns = run_time_ns, wait_time_ns
+        self.adjustment_time_s = now_s + ADJUSTMENT_INTERVAL_S

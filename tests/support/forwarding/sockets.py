@@ -1,0 +1,63 @@
+"""Data planes on real loopback sockets, with a plan that the test supplies."""
+
+import socket
+from pathlib import Path
+
+from relaytree.model.node_plan import Link, OriginStart
+from relaytree.model.refusal import Refusal
+from relaytree.model.topology import Channel
+from relaytree.node.transport import NetworkNode
+from relaytree.runtime.config import ProcessOptions
+from relaytree.runtime.logs import EventLog
+from relaytree.runtime.tls import Credentials
+from tests.support.forwarding.overlay import Parents, create_directory, create_update, get_route_links
+
+LINK_SECRET = b"a link secret for tests"
+
+
+class RecordingListener:
+    def __init__(self) -> None:
+        self.is_granted = False
+        self.frames: dict[int, bytes] = {}
+        self.refusal: Refusal | None = None
+
+    def handle_grant(self, live_sequence: int, has_publisher: bool) -> None:
+        self.is_granted = True
+
+    def handle_frame(self, sequence: int, frame: bytes) -> None:
+        assert sequence not in self.frames
+        self.frames[sequence] = frame
+
+    def handle_keepalive(self, last_sequence: int, has_publisher: bool) -> None:
+        pass
+
+    def handle_replay_limit(self, first_sequence: int) -> None:
+        pass
+
+    def handle_refusal(self, refusal: Refusal) -> None:
+        self.refusal = refusal
+
+
+def allocate_addresses(count: int) -> list[str]:
+    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
+    addresses = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
+    for listener in listeners:
+        listener.close()
+    return addresses
+
+
+def create_node(
+    index: int, addresses: list[str], secret: bytes = LINK_SECRET, credentials: Credentials | None = None
+) -> NetworkNode:
+    options = ProcessOptions(Path(), f"node-{index}", addresses[index], "")
+    return NetworkNode(options, secret, credentials, EventLog(None, options.name))
+
+
+def apply_plan(
+    node: NetworkNode, addresses: list[str], channels: list[Channel], routes: list[Parents], limit_kbps: int
+) -> None:
+    """Adopt the next epoch, in which each link of `routes` has `limit_kbps`."""
+    links = [Link(*key, limit_kbps, limit_kbps, limit_kbps, 50.0, 20.0) for key in get_route_links(routes)]
+    index, epoch = int(node.plan.name.removeprefix("node-")), (node.plan.epoch or 0) + 1
+    directory = create_directory(len(addresses), channels, addresses)
+    node.apply_update(create_update(epoch, index, directory, routes, links, OriginStart(node.incarnation, 1)))
