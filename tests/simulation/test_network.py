@@ -1,5 +1,7 @@
 """The simulated nodes on hand-written plans. Node 0 is the origin, and each node is a site of its own."""
 
+import math
+
 import numpy as np
 import pytest
 
@@ -7,7 +9,14 @@ from relaytree.model.errors import OperationError
 from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.model.plan import LINK_DTYPE, REFUSAL_DTYPE, Plan
 from relaytree.model.scenario import DEMAND_DTYPE
-from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, FRAME_OVERHEAD_BYTES
+from relaytree.model.sizing import (
+    BURST_DURATION_S,
+    BURST_SIZE_BYTES,
+    FRAME_OVERHEAD_BYTES,
+    compute_channel_load,
+    compute_declared_envelope,
+    compute_required_kbps,
+)
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.planning.result import PlanResult
 from relaytree.testbed.simulation.billing import BillMeter
@@ -19,12 +28,15 @@ TOPOLOGY = Topology(
     sites=tuple(Site(f"site-{index}", 0.5, 0.01) for index in range(NODE_COUNT)),
     nodes=tuple(Node(f"node-{index}", index, "edge" if index else "origin", 100) for index in range(NODE_COUNT)),
     trunks=tuple(Trunk(a, b, 10, 1.0, 100) for a in range(NODE_COUNT) for b in range(1, NODE_COUNT) if a != b),
-    channels=tuple(Channel(f"channel-{index}", 0, 4000, 25, 2, 20, delay_bound_ms=3100) for index in range(2)),
+    channels=tuple(Channel(f"channel-{index}", 0, 4000, 25, 2, 20, delay_bound_ms=700) for index in range(2)),
 )
-ONE_CHANNEL_KBPS, TWO_CHANNELS_KBPS = 5000, 10_000
 
 
-QUEUE_DELAY_MS = 1000  # So long that admission depends on mean rates only.
+QUEUE_DELAY_MS = 200
+CHANNEL_LOAD = np.array(compute_channel_load(compute_declared_envelope(TOPOLOGY.channels[0])))
+ONE_CHANNEL_KBPS, TWO_CHANNELS_KBPS = (
+    math.ceil(compute_required_kbps(*count * CHANNEL_LOAD, QUEUE_DELAY_MS)) for count in (1, 2)
+)
 
 
 def create_plan(parents, limits_kbps, hop_delay_ms=10.0, join_share=1.0):
@@ -68,12 +80,14 @@ def test_full_primary_path_sends_edge_to_its_own_backup_parent():
 
 
 def test_relay_uses_its_backup_for_child_without_alternative():
-    network = Network(create_plan({1: (0, 3), 2: (1, 1), 3: (0, 0)}, dict.fromkeys([(0, 3), (3, 1), (1, 2)], 5000)))
+    network = Network(
+        create_plan({1: (0, 3), 2: (1, 1), 3: (0, 0)}, dict.fromkeys([(0, 3), (3, 1), (1, 2)], ONE_CHANNEL_KBPS))
+    )
     assert join_channel(network, 0, 2)
     assert get_busy_links(network) == {(0, 3), (3, 1), (1, 2)}
 
 
-@pytest.mark.parametrize("options", [{"hop_delay_ms": 551.0}, {"join_share": 0.5}])
+@pytest.mark.parametrize("options", [{"hop_delay_ms": 151.0}, {"join_share": 0.5}])
 def test_join_is_refused_by_delay_bound_and_join_limit(options):
     network = Network(create_plan({1: (0, 0), 2: (1, 1)}, dict.fromkeys([(0, 1), (1, 2)], ONE_CHANNEL_KBPS), **options))
     assert not join_channel(network, 0, 2)
@@ -102,7 +116,7 @@ def test_reversal_keeps_old_branches_until_move_finishes_and_reports_their_exces
 def test_blocked_request_is_refused_once_and_served_by_later_epoch():
     network = Network(create_plan({1: (0, 0)}, {(0, 1): ONE_CHANNEL_KBPS}))
     viewers = Viewers(network)
-    assert viewers.apply_demand(np.array([(0, 0, 1, 1), (0, 1, 1, 1)], DEMAND_DTYPE), 0.0)
+    viewers.apply_demand(np.array([(0, 0, 1, 1), (0, 1, 1, 1)], DEMAND_DTYPE), 0.0)
     for now_s, expected_count in ((1.0, 0), (2.0, 1), (4.0, 1)):
         viewers.retry_requests(now_s)
         assert viewers.refusal_count == expected_count
@@ -113,7 +127,7 @@ def test_blocked_request_is_refused_once_and_served_by_later_epoch():
 
 @pytest.mark.parametrize("channel_count", [1, 2])
 def test_aligned_keyframe_delay_matches_token_bucket_formula(channel_count):
-    rate_kbps = channel_count * ONE_CHANNEL_KBPS
+    rate_kbps = (ONE_CHANNEL_KBPS, TWO_CHANNELS_KBPS)[channel_count - 1]
     network = Network(create_plan({1: (0, 0)}, {(0, 1): rate_kbps}))
     channels, edges = np.arange(channel_count), np.ones(channel_count, int)
     assert network.join_channels(channels, edges).all()

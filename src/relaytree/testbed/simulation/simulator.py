@@ -18,6 +18,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.control_messages import REPORT_INTERVAL_S
+from relaytree.model.plan import find_refused_pairs
 from relaytree.model.scenario import Scenario
 from relaytree.node.upstream import RETURN_DELAY_S
 from relaytree.planning.demand_counts import count_by_site
@@ -28,12 +30,12 @@ from relaytree.testbed.simulation.billing import BillMeter
 from relaytree.testbed.simulation.frame_delay import summarize_delays
 from relaytree.testbed.simulation.network import Indexes, Network
 from relaytree.testbed.simulation.report import DelayCheck, FullPlan, Outage, PlanningTimes, Sample, SimulationReport
-from relaytree.testbed.simulation.snapshot import compute_first_plan, find_refused_pairs
+from relaytree.testbed.simulation.snapshot import compute_first_plan
 from relaytree.testbed.simulation.viewers import Viewers
 
 _TICK_S = 0.1
 _SAMPLE_INTERVAL_COUNT = 120
-_REPORT_INTERVAL_S = 0.5  # Of viewer counts, while no join is blocked.
+_TICKS_PER_REPORT = round(REPORT_INTERVAL_S / _TICK_S)
 _REPORT_LATENCY_S = 0.05
 _SAVE_LATENCY_S = 0.02
 _DISTRIBUTION_LATENCY_S = 0.05
@@ -61,8 +63,7 @@ class Simulator:
         self._now_s, self._start_wall_time_s = 0.0, time.perf_counter()
         self._scheduler = sched.scheduler(lambda: self._now_s, self._advance_time)
         self._row_times_s = np.ascontiguousarray(scenario.demand["time_s"])
-        self._played_row_count = self._reported_row_count = self._count_rows_until(0.0)
-        self._report_time_s = 0.0
+        self._played_row_count, self._unreported_rows = self._count_rows_until(0.0), scenario.demand[:0]
         self._lower_bound = LowerBound(scenario.topology)
         self._samples: list[Sample] = []
         self._delay_checks: list[DelayCheck] = []
@@ -70,7 +71,7 @@ class Simulator:
         self._epoch_count = self._moved_branch_count = self._overloaded_link_count = 0
         self._cause_counts: Counter[str] = Counter()
         self._planning_times_s: dict[bool, list[float]] = {True: [], False: []}  # By PlanStatistics.is_full.
-        self._is_planning, self._is_acknowledgement_due = False, True
+        self._is_planning = self._has_excess = False
         self._outage = Outage(settings.outage_start_s, settings.outage_duration_s)
         self._deferred_inputs: list[tuple[Callable[..., None], tuple[Any, ...]]] = []
 
@@ -114,27 +115,31 @@ class Simulator:
         viewers, row_count = self._viewers, self._count_rows_until(self._now_s)
         viewers.retry_requests(self._now_s)
         request_count, blocked_count = viewers.request_count, viewers.blocked_count
-        is_blocked = viewers.apply_demand(self._scenario.demand[self._played_row_count : row_count], self._now_s)
-        self._played_row_count = row_count
+        rows, self._played_row_count = self._scenario.demand[self._played_row_count : row_count], row_count
+        viewers.apply_demand(rows, self._now_s)
         if self._is_in_outage():
             join_count = viewers.request_count - request_count
             self._outage.join_count += join_count
             self._outage.served_join_count += join_count - (viewers.blocked_count - blocked_count)
-        if is_blocked or self._now_s >= self._report_time_s:
-            self._send_reports()
-        self._run_planner()
+        self._unreported_rows = np.concatenate([self._unreported_rows, rows])
+        self._send_demand_reports(tick)
+        if tick == 0 or (self._has_excess and tick % _TICKS_PER_REPORT == 0):
+            self._send_acknowledgements()
         self._schedule_call(round((tick + 1) * _TICK_S, 6) - self._now_s, self._handle_tick, tick + 1)
 
-    def _send_reports(self) -> None:
-        rows = self._scenario.demand[self._reported_row_count : self._played_row_count]
-        self._reported_row_count, self._report_time_s = self._played_row_count, self._now_s + _REPORT_INTERVAL_S - 1e-9
-        blocked_pairs = self._viewers.get_waiting_pairs()
-        self._schedule_call(_REPORT_LATENCY_S, self._receive_input, self._apply_report, rows, *blocked_pairs)
-        if self._is_acknowledgement_due:
-            excess_kbps = self._network.compute_excess_kbps()
-            self._is_acknowledgement_due = bool(excess_kbps)
-            arguments = self._engine.acknowledge_epoch, self._network.plan.epoch, excess_kbps
-            self._schedule_call(_REPORT_LATENCY_S, self._receive_input, *arguments)
+    def _send_demand_reports(self, tick: int) -> None:
+        """Edges report in turn, each once per REPORT_INTERVAL_S, and at once if they have a blocked join."""
+        rows, (blocked_channels, blocked_edges) = self._unreported_rows, self._viewers.get_waiting_pairs()
+        is_due = (rows["edge"] % _TICKS_PER_REPORT == tick % _TICKS_PER_REPORT) | np.isin(rows["edge"], blocked_edges)
+        self._unreported_rows = rows[~is_due]
+        arguments = self._apply_report, rows[is_due], blocked_channels, blocked_edges
+        self._schedule_call(_REPORT_LATENCY_S, self._receive_input, *arguments)
+
+    def _send_acknowledgements(self) -> None:
+        excess_kbps = self._network.compute_excess_kbps()
+        self._has_excess = bool(excess_kbps)
+        arguments = self._engine.acknowledge_epoch, self._network.plan.epoch, excess_kbps
+        self._schedule_call(_REPORT_LATENCY_S, self._receive_input, *arguments)
 
     def _adopt_epoch(self, result: PlanResult) -> None:
         network = self._network
@@ -144,11 +149,16 @@ class Simulator:
         )
         self._move_branches()
         self._viewers.retry_requests(self._now_s)
-        self._is_acknowledgement_due = True
-        self._send_reports()
+        self._send_acknowledgements()
 
     def _move_branches(self) -> None:
-        self._schedule_call(_OVERLAP_DURATION_S, self._network.finish_moves, self._network.start_moves())
+        if len(old_branches := self._network.start_moves()):
+            self._schedule_call(_OVERLAP_DURATION_S, self._finish_moves, old_branches)
+
+    def _finish_moves(self, old_branches: Indexes) -> None:
+        self._network.finish_moves(old_branches)
+        if self._has_excess:
+            self._send_acknowledgements()
 
     def _return_to_primary_parents(self) -> None:
         self._move_branches()

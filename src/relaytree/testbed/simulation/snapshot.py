@@ -1,7 +1,6 @@
 """The plan for the demand at time 0, as `relaytree plan` writes it."""
 
 import time
-from collections.abc import Iterator
 from typing import Any
 
 import msgspec
@@ -9,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
-from relaytree.model.plan import Plan, compute_parents, compute_table_keys, create_empty_plan
+from relaytree.model.plan import create_empty_plan, find_refused_pairs, iterate_used_parents
 from relaytree.model.refusal import describe_refusal
 from relaytree.model.scenario import Scenario
 from relaytree.planning.bill import Bill, compute_bill
@@ -17,8 +16,6 @@ from relaytree.planning.engine import PlanningEngine, compile_kernels
 from relaytree.planning.lower_bound import compute_lower_bound
 from relaytree.planning.result import PlanResult, PlanStatistics
 from relaytree.planning.settings import PlannerSettings
-
-_CHANNELS_PER_BATCH = 1000
 
 
 class PlannedLink(msgspec.Struct, gc=False):
@@ -49,11 +46,6 @@ def compute_first_plan(engine: PlanningEngine, demand: NDArray[Any]) -> PlanResu
     return result
 
 
-def find_refused_pairs(plan: Plan, channels: NDArray[Any], edges: NDArray[Any]) -> NDArray[np.bool_]:
-    """Return whether `plan` refuses each (channel, edge) pair."""
-    return np.isin(edges.astype(np.uint32) << 16 | channels.astype(np.uint32), compute_table_keys(plan.refusals))
-
-
 def create_plan_report(scenario: Scenario, settings: PlannerSettings) -> PlanReport:
     topology, demand = scenario.topology, scenario.get_demand_at(0.0)
     compile_kernels()
@@ -63,7 +55,8 @@ def create_plan_report(scenario: Scenario, settings: PlannerSettings) -> PlanRep
     plan, names = result.plan, np.array([node.name for node in topology.nodes], object)
     served = demand[~find_refused_pairs(plan, demand["channel"], demand["edge"])]
     channels = []
-    for parents in _iterate_trees(plan, served):
+    batches = iterate_used_parents(plan, served["channel"], served["edge"])
+    for parents in (row for _, batch in batches for row in batch):
         nodes = np.flatnonzero(parents != NO_NODE)
         channels.append(PlannedChannel(dict(zip(names[nodes], names[parents[nodes]], strict=True)), {}))
     for edge, channel, *cause in plan.refusals.tolist():
@@ -77,20 +70,3 @@ def create_plan_report(scenario: Scenario, settings: PlannerSettings) -> PlanRep
         links=[PlannedLink(names[source], names[target], rate_kbps / 1000) for source, target, rate_kbps in links],
         channels={channel.name: planned for channel, planned in zip(topology.channels, channels, strict=True)},
     )
-
-
-def _iterate_trees(plan: Plan, demand: NDArray[Any]) -> Iterator[NDArray[np.uint16]]:
-    """Yield each channel's primary parents by node, with NO_NODE off the paths to the edges in the sorted `demand`."""
-    channel_count = len(plan.topology.channels)
-    for start in range(0, channel_count, _CHANNELS_PER_BATCH):
-        stop = min(start + _CHANNELS_PER_BATCH, channel_count)
-        parents = compute_parents(plan, np.arange(start, stop))
-        pairs = demand[slice(*np.searchsorted(demand["channel"], (start, stop)))]
-        rows, nodes, is_used = pairs["channel"] - start, pairs["edge"], np.zeros(parents.shape, np.bool_)
-        while len(rows):
-            is_used[rows, nodes] = True
-            nodes = parents[rows, nodes]
-            rows, nodes = rows[nodes != NO_NODE], nodes[nodes != NO_NODE]
-            is_new = ~is_used[rows, nodes]
-            rows, nodes = rows[is_new], nodes[is_new]
-        yield from np.where(is_used, parents, NO_NODE)

@@ -5,9 +5,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.plan import find_refused_pairs
 from relaytree.node.api.feed import ADMISSION_TIMEOUT_S
 from relaytree.testbed.simulation.network import Indexes, Network
-from relaytree.testbed.simulation.snapshot import find_refused_pairs
 
 _IDLE, _WAITING, _SERVED = range(3)
 _REQUEST_DTYPE = np.dtype([("channel", "i8"), ("edge", "i8"), ("time_s", "f8"), ("is_refused", "?")])
@@ -31,8 +31,8 @@ class Viewers:
     def get_waiting_pairs(self) -> tuple[Indexes, Indexes]:
         return self._waiting["channel"].copy(), self._waiting["edge"].copy()
 
-    def apply_demand(self, rows: NDArray[Any], now_s: float) -> bool:
-        """Apply demand rows, of which the last of each pair counts. Return whether a new request is blocked."""
+    def apply_demand(self, rows: NDArray[Any], now_s: float) -> None:
+        """Apply demand rows, of which the last of each pair counts."""
         keys = rows["channel"][::-1].astype(np.int64) * self._states.shape[1] + rows["edge"][::-1]
         rows = rows[::-1][np.unique(keys, return_index=True)[1]]
         channels, edges = rows["channel"].astype(np.int64), rows["edge"].astype(np.int64)
@@ -48,7 +48,6 @@ class Viewers:
         self._waiting = np.concatenate([self._waiting, blocked_requests])
         self.request_count += len(requests)
         self.blocked_count += len(blocked_requests)
-        return len(blocked_requests) > 0
 
     def retry_requests(self, now_s: float) -> None:
         if not len(self._waiting):
