@@ -86,6 +86,8 @@ def find_report_error(report: SequencedReport, node: int, topology: Topology) ->
     channels = [*words[::2], *state.blocked_channels, *state.detoured_channels, *envelopes]
     nodes = [*state.excess_kbps, *state.closed_sources, *state.suspected_sources, *state.slow_sources_ms]
     integers = [state.epoch, state.child_subscription_count, *words[1::2], *state.excess_kbps.values()]
+    nodes += state.replay_kbps
+    integers += state.replay_kbps.values()
     for name, values, limit in (
         ("channel index", channels, len(topology.channels)),
         ("node index", nodes, len(topology.nodes)),

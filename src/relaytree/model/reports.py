@@ -22,6 +22,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True):
     # By target: the rate of each outgoing link whose admitted load requires more than its limit_kbps. The node
     # promises that, until a later epoch raises a limit, no link exceeds the larger of its limit and this value.
     excess_kbps: dict[int, int] = {}
+    # By target: the limit that each outgoing link should have while it carries replays. Granted after all headroom.
+    replay_kbps: dict[int, int] = {}
     # Sources of incoming links with reserved_kbps > limit_kbps to which the node has no connection.
     closed_sources: list[int] = []
     # Sources that the node requires and that are silent or refuse connections.

@@ -4,6 +4,7 @@ import msgspec
 
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.node.parser import ReceiveBuffer
+from relaytree.node.replay_demand import request_replay_rate
 from relaytree.node.state import Channel, Downstream, NodeState, Phase, Upstream
 from relaytree.node.wire import FRAME_HEADER_SIZE, FRAME_ROUTING_HEADER, Keepalive, ReplayLimit, replace_watermark
 
@@ -119,6 +120,7 @@ def forward_keepalive(node: NodeState, channel: Channel, keepalive: Keepalive) -
 def start_replay(node: NodeState, downstream: Downstream, after_sequence: int, last_sequence: int) -> None:
     """Queue the buffered frames above `after_sequence` through `last_sequence` for a granted child."""
     channel, buffer = downstream.channel, downstream.channel.buffer
+    request_replay_rate(node, downstream, last_sequence - max(after_sequence, buffer.expired_sequence))
     if after_sequence < buffer.expired_sequence:
         node.send_to_child(downstream.link, ReplayLimit(channel.index, buffer.expired_sequence + 1))
     for sequence in buffer.frames:

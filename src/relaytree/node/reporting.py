@@ -4,6 +4,7 @@ from relaytree.model.admission import compute_link_requirement_kbps
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.reports import NodeReport
 from relaytree.node.interface import ChannelStatus, LinkStatus, NodeStatus
+from relaytree.node.replay_demand import get_replay_rate_kbps
 from relaytree.node.state import Channel, NodeState, OutgoingLink, Phase
 
 
@@ -17,7 +18,10 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
             report.blocked_channels.append(index)
         elif channel.is_detoured and channel.active is not None:
             report.detoured_channels.append(index)
+    now_s = node.clock()
     for target, outgoing_link in node.outgoing_links.items():
+        if now_s < outgoing_link.replay_report_deadline_s:
+            report.replay_kbps[target] = get_replay_rate_kbps(outgoing_link, now_s)
         if outgoing_link.shaper.rate_kbps > outgoing_link.row.limit_kbps:
             report.excess_kbps[target] = outgoing_link.shaper.rate_kbps
     for source, link in node.incoming_links.items():

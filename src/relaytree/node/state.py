@@ -85,6 +85,8 @@ class OutgoingLink:
     checked_sent_bytes: int = 0  # `shaper.sent_bytes` at the last heartbeat check.
     downstreams: dict[int, "Downstream"] = field(default_factory=dict)  # By channel.
     deferred_prepares: dict[int, Prepare] = field(default_factory=dict)  # By channel; they name a later epoch.
+    replay_demands: list[tuple[float, float]] = field(default_factory=list)  # End time and rate in kbit/s.
+    replay_report_deadline_s: float = 0.0  # Until this time, reports ask for the rate of `replay_demands`.
     parser: MessageParser = field(default_factory=MessageParser)
 
     def reset_connection(self) -> None:

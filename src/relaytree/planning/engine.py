@@ -29,6 +29,7 @@ _CAUSE_DELAYS_S = {
     "availability": -math.inf,
     "origin": -math.inf,
     "blocked": 0.02,
+    "replay": 0.02,
     "envelope": 0.05,
     "capacity": 0.02,  # A release that a raise is waiting for.
     "headroom": 0.1,
@@ -63,6 +64,7 @@ class PlanningEngine:
         self._draining_nodes: set[int] = set()
         self._incarnations: dict[int, int] = {}
         self._requested_envelopes: dict[int, Envelope] = {}
+        self._replay_kbps: dict[int, dict[int, int]] = {}
         self._causes = {"availability"}
         self._full_plan_steps: Iterator[None] | None = None
         self._last_run_s = -math.inf
@@ -87,6 +89,7 @@ class PlanningEngine:
         closed_sources = [source for source in report.closed_sources if 0 <= source < node_count]
         if self._acknowledgements.record(node, report.epoch, excess_kbps, closed_sources):
             self._note_acknowledgement()
+        self._update_replay_rates(node, {t: rate for t, rate in report.replay_kbps.items() if 0 <= t < node_count})
         if report.is_draining != (node in self._draining_nodes):
             self._draining_nodes ^= {node}
             self._causes.add("availability")
@@ -197,6 +200,14 @@ class PlanningEngine:
             else math.inf
         )
 
+    def _update_replay_rates(self, node: int, rates_kbps: dict[int, int]) -> None:
+        old_rates_kbps = self._replay_kbps.pop(node, {})
+        if rates_kbps:
+            self._replay_kbps[node] = rates_kbps
+        if rates_kbps != old_rates_kbps:
+            is_raised = any(rate_kbps > old_rates_kbps.get(target, 0) for target, rate_kbps in rates_kbps.items())
+            self._causes.add("replay" if is_raised else "release")
+
     def _note_acknowledgement(self) -> None:
         if self._has_unreleased_links:
             self._causes.add("capacity" if self._is_raise_waiting else "release")
@@ -243,7 +254,7 @@ class PlanningEngine:
         is_unheard = state.nodes["rank"] < UNUSABLE
         is_unheard[list(self._acknowledgements.epochs)] = False
         links, components_kbps, self._is_raise_waiting = issue_reservations(
-            network, epoch, is_full and not is_unheard.any()
+            network, epoch, is_full and not is_unheard.any(), self._replay_kbps
         )
         self._has_unreleased_links = bool((links["reserved_kbps"] > links["limit_kbps"]).any())
         base = old_plan if topology is old_plan.topology else create_empty_plan(topology)

@@ -97,10 +97,13 @@ def release_reservations(network: Network, acknowledgements: Acknowledgements) -
     ledger["reserved_kbps"][rows] = promised_kbps.clip(ledger["limit_kbps"][rows], ledger["reserved_kbps"][rows])
 
 
-def issue_reservations(network: Network, epoch: int, is_renewing: bool) -> tuple[Table, NDArray[np.float32], bool]:
+def issue_reservations(
+    network: Network, epoch: int, is_renewing: bool, replay_kbps: dict[int, dict[int, int]]
+) -> tuple[Table, NDArray[np.float32], bool]:
     """Set the limits of `epoch`. Returns its links, their components, and whether a raise waits for a release.
 
     A limit falls only if `is_renewing`, if the overlap of a move ends, or if other links require the capacity.
+    `replay_kbps` has `NodeReport.replay_kbps` by source. It is never leased, so it ends when the report does.
     """
     state, links = network.state, network.links
     ledger, headrooms = state.ledger[: len(links)], state.headrooms[: len(links)]
@@ -122,6 +125,11 @@ def issue_reservations(network: Network, epoch: int, is_renewing: bool) -> tuple
     steady_kbps = np.floor(target_kbps - overlap_kbps).clip(0)
     ledger["lease_kbps"] = steady_kbps if is_renewing else np.maximum(ledger["lease_kbps"] * is_usable, steady_kbps)
     target_kbps += capacities.grant((ledger["lease_kbps"] - target_kbps).clip(0))
+    if replay_kbps:
+        requested_kbps = np.zeros(len(links))
+        for source, rates_kbps in replay_kbps.items():
+            requested_kbps[state.link_indexes[source, list(rates_kbps)]] = list(rates_kbps.values())
+        target_kbps += capacities.grant((requested_kbps * is_usable * (old_limits_kbps > 0) - target_kbps).clip(0))
 
     reserved_kbps = ledger["reserved_kbps"].copy()
     capacities = _Capacities(network, reserved_kbps)

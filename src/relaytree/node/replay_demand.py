@@ -1,0 +1,38 @@
+"""Rate for replays that a link's standing spare cannot carry in time. It is reserved on demand, for a few seconds.
+
+A planned link may have no spare at all, and permanent spare for the rare replay would be billed on every link.
+See journal/replay-rate-on-demand.md.
+"""
+
+import math
+
+from relaytree.node.interface import REPLAY_DURATION_S
+from relaytree.node.state import Downstream, NodeState, OutgoingLink
+
+TARGET_REPLAY_TIME_S = 0.35
+# Covers the epoch that raises the limit, the slowest hop upstream and the replay itself.
+DEMAND_DURATION_S = 1.5
+# Older frames are not buffered anywhere. The factor allows for streams above their declared frame rate.
+_MAX_REPLAY_AGE_S = 3 * REPLAY_DURATION_S
+
+
+def request_replay_rate(node: NodeState, downstream: Downstream, frame_count: int) -> None:
+    """Ask the planner for rate if the link's spare cannot replay `frame_count` frames in `TARGET_REPLAY_TIME_S`."""
+    link, channel, now_s = downstream.link, downstream.channel, node.clock()
+    duration_s = frame_count / node.plan.directory.channels[channel.index].fps
+    if not 0 < duration_s <= _MAX_REPLAY_AGE_S:
+        return
+    rate_kbps, burst_kbit, _ = downstream.load
+    size_kbit = rate_kbps * min(duration_s, REPLAY_DURATION_S)
+    if now_s >= channel.repair_deadline_s:  # A viewer's replay often begins with a keyframe.
+        size_kbit += burst_kbit
+    link.replay_demands = [demand for demand in link.replay_demands if demand[0] > now_s]
+    link.replay_demands.append((now_s + DEMAND_DURATION_S, size_kbit / TARGET_REPLAY_TIME_S))
+    if get_replay_rate_kbps(link, now_s) > link.row.limit_kbps:
+        link.replay_report_deadline_s = now_s + DEMAND_DURATION_S
+        node.report_callback()
+
+
+def get_replay_rate_kbps(link: OutgoingLink, now_s: float) -> int:
+    """Return the rate that carries the link's channels and its recent replays."""
+    return math.ceil(link.load[0] + sum(rate_kbps for end_s, rate_kbps in link.replay_demands if end_s > now_s))
