@@ -19,8 +19,9 @@ from relaytree.planning.refusals import create_refusals, find_unserved_pairs
 from relaytree.planning.reservations import Acknowledgements, issue_reservations, release_reservations
 from relaytree.planning.result import PlanResult, PlanStatistics
 from relaytree.planning.route_tables import encode_routes
-from relaytree.planning.settings import PlannerSettings, Strategy
+from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.state import ACTIVE, ADMITTED, UNUSABLE, WATCHED
+from relaytree.planning.strategy import Strategy
 
 # The causes of an epoch, each with the shortest time after the previous planning run at which it is served.
 _CAUSE_DELAYS_S = {

@@ -16,10 +16,11 @@ from relaytree.planning.links import relax_queue_delays
 from relaytree.planning.network import Network
 from relaytree.planning.reservations import find_short_links, restore_reservations
 from relaytree.planning.router import Router
-from relaytree.planning.settings import PlannerSettings, Protection, Strategy
+from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.site_graph import SiteGraph
 from relaytree.planning.standby import StandbyPlane
 from relaytree.planning.state import ACTIVE, REQUESTED, STANDBY, UNUSABLE
+from relaytree.planning.strategy import Strategy
 
 _NO_CHANNELS = np.empty(0, np.int32)
 # The first plan chooses every relay again this many times, unless that would exceed the number of pairs below.

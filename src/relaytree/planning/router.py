@@ -12,10 +12,11 @@ from relaytree.planning.demand import Demand
 from relaytree.planning.network import Network
 from relaytree.planning.refusals import find_unserved_pairs
 from relaytree.planning.replanning import OPTIONS_DTYPE, ROWS_PER_NODE, describe_channels, update_channels
-from relaytree.planning.settings import PlannerSettings, Protection, Strategy
+from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.site_graph import SiteGraph
 from relaytree.planning.state import REQUESTED, UNUSABLE, Indexes, Record
 from relaytree.planning.steiner_graph import NO_ARC, Floats, Graph, Tree
+from relaytree.planning.strategy import Strategy
 
 # Trees of one batch see the same utilization, so a batch is a small share of the channels.
 _MAX_BATCH_SIZE, _MIN_BATCH_COUNT = 512, 12

@@ -1,12 +1,9 @@
 """Parameters of the planner."""
 
-from collections.abc import Callable
 from dataclasses import dataclass
 from enum import StrEnum
 
-from relaytree.planning import steiner
 from relaytree.planning.forecast import ForecastMethod
-from relaytree.planning.steiner_graph import Floats, Tree
 
 
 class Protection(StrEnum):
@@ -25,11 +22,3 @@ class PlannerSettings:
     # Standing headroom admits the joins that are forecast for this time without a new epoch.
     join_horizon_s: float = 20.0
     forecast_method: ForecastMethod = ForecastMethod.SHRUNK
-
-
-@dataclass(frozen=True)
-class Strategy:
-    """The algorithms that a baseline of `compare` replaces. Sizing, headroom and transitions stay the same."""
-
-    solve_trees: Callable[..., tuple[Tree, Floats]] = steiner.solve_trees
-    is_relay_hashed: bool = False
