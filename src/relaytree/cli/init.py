@@ -1,6 +1,5 @@
 """`relaytree init`: create a cluster's identity and secrets."""
 
-from collections import Counter
 from pathlib import Path
 from typing import Annotated
 
@@ -9,12 +8,11 @@ import typer
 from relaytree.model.errors import InputError
 from relaytree.model.scenario_files import read_topology
 from relaytree.model.topology import Topology
-from relaytree.runtime.config import TOKENS_FILE, Endpoint, join_address, split_address
-from relaytree.runtime.identity import LOOPBACK_HOST, create_cluster_directory
+from relaytree.runtime.config import LOOPBACK_HOST, TOKENS_FILE, Endpoint, add_port_offset, assign_node_addresses
+from relaytree.runtime.identity import check_unique_addresses, create_cluster_directory, create_endpoint
 from relaytree.testbed.builtin_scenarios import load_scenario
 
 FIRST_PLANNER_PORT = 7000
-HTTP_PORT_OFFSET = 100
 FRONTEND_PORT_OFFSET = 200
 PLANNER_COUNTS = (3, 5)
 
@@ -43,11 +41,7 @@ def command(
         f"{replica.site}={add_port_offset(replica.address, FRONTEND_PORT_OFFSET)}" for replica in planners
     ]
     frontends = parse_endpoints("frontend", frontend_values, topology)
-    addresses = [address for item in (*planners, *frontends) for address in (item.address, item.http_address)]
-    for address, count in Counter([*addresses, *(node.address for node in topology.nodes if node.address)]).items():
-        split_address(address)
-        if count > 1:
-            raise InputError(f"address {address} is used by {count} listeners; expected one")
+    check_unique_addresses([*planners, *frontends], assign_node_addresses(topology).nodes)
     cluster = create_cluster_directory(
         config_directory, topology, planners, frontends, data_tls=data_tls, http_tls=http_tls
     )
@@ -64,10 +58,5 @@ def parse_endpoints(role: str, values: list[str], topology: Topology) -> list[En
         site, _, address = value.rpartition("=")
         if site and site not in site_names:
             raise InputError(f"--{role} {value!r} names site {site!r}, which is not in sites.csv")
-        endpoints.append(Endpoint(f"{role}-{number}", site, address, add_port_offset(address, HTTP_PORT_OFFSET)))
+        endpoints.append(create_endpoint(f"{role}-{number}", site, address))
     return endpoints
-
-
-def add_port_offset(address: str, offset: int) -> str:
-    host, port = split_address(address)
-    return join_address(host, port + offset)

@@ -12,6 +12,7 @@ COMMAND_NAMES = (
     *("demo", "run", "verify", "cluster", "load"),
     *("generate", "plan", "simulate", "compare"),
     *("init", "planner", "frontend", "node"),
+    *("status", "explain", "drain", "undrain", "apply", "event", "bill", "export", "backup", "restore", "replace"),
 )
 
 

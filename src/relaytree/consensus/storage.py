@@ -6,7 +6,6 @@ log that lost entries but kept its accepted ballot could win an election.
 """
 
 import hashlib
-import os
 import sqlite3
 from collections.abc import Sequence
 from pathlib import Path
@@ -18,6 +17,7 @@ from relaytree.consensus.log import Entry, Log, Snapshot, create_initial_snapsho
 from relaytree.consensus.protocol import Ballot, Write
 from relaytree.consensus.state import DurableState
 from relaytree.model.errors import InputError
+from relaytree.runtime.private_files import sync_path
 
 DATABASE_FILE = "epoch-log.sqlite"
 DAMAGED_SUFFIX = ".damaged"
@@ -67,7 +67,7 @@ class Storage:
     def open(self) -> DurableState:
         """Lock the file, which is created if necessary, and return its content."""
         self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        _sync_directory(self._path.parent.parent)
+        sync_path(self._path.parent.parent)
         try:
             self._connection = sqlite3.connect(self._path, timeout=1.0, check_same_thread=False)
             self._connection.executescript(SCHEMA)
@@ -149,11 +149,3 @@ def _store_log_changes(connection: sqlite3.Connection, write: Write) -> None:
         connection.execute("REPLACE INTO snapshot VALUES (1, ?)", (encode_with_checksum(write.snapshot),))
     connection.execute("DELETE FROM entries WHERE epoch > ?", (write.previous_epoch,))
     connection.executemany("INSERT INTO entries VALUES (?, ?, ?, ?)", map(msgspec.structs.astuple, write.entries))
-
-
-def _sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -12,7 +12,7 @@ import msgspec
 import structlog
 
 from relaytree.consensus.protocol import Append, InstallSnapshot, Message
-from relaytree.runtime.config import Endpoint, ProcessOptions
+from relaytree.runtime.config import Endpoint, ProcessOptions, load_planner_address
 from relaytree.runtime.messages import MessageConnection, MessageError, MessageProtocol, connect
 from relaytree.runtime.tls import Identity, load_credentials
 
@@ -59,7 +59,7 @@ class Transport:
         handle_disconnection: Callable[[int], None],
         handle_reconnection: Callable[[int], None],
     ) -> None:
-        self._replicas, self._source_host = replicas, options.source_host
+        self._replicas, self._options = replicas, options
         self._credentials = load_credentials(options.config_directory, options.name)
         self._handle_message = handle_message
         self._handle_disconnection, self._handle_reconnection = handle_disconnection, handle_reconnection
@@ -91,9 +91,10 @@ class Transport:
         replica = self._replicas[peer]
         identity = Identity("planner", replica.name)
         while True:
+            address = load_planner_address(self._options.config_directory, replica)
             try:
                 connection = await connect(
-                    replica.address, self._credentials, PROTOCOL, identity, self._source_host, CONNECT_TIMEOUT_S
+                    address, self._credentials, PROTOCOL, identity, self._options.source_host, CONNECT_TIMEOUT_S
                 )
             except OSError as error:
                 _logger.debug("replica_unreachable", replica=replica.name, error=str(error))

@@ -9,7 +9,7 @@ from relaytree.controller.lifecycle import run_until_terminated
 from relaytree.model.control_messages import PlannerMessage
 from relaytree.model.refusal import Refusal
 from relaytree.runtime import messages
-from relaytree.runtime.config import Endpoint, ProcessOptions, load_config
+from relaytree.runtime.config import Endpoint, ProcessOptions, load_config, load_planner_address
 from relaytree.runtime.control_protocols import FRONTEND_PROTOCOL, NODE_PROTOCOL
 from relaytree.runtime.http import HttpServer, create_json_response
 from relaytree.runtime.logs import configure_logging
@@ -30,9 +30,8 @@ async def serve_frontend(options: ProcessOptions) -> None:
 
     async def connect_planner(planner: Endpoint, timeout_s: float) -> messages.MessageConnection[PlannerMessage]:
         identity = Identity("planner", planner.name)
-        return await messages.connect(
-            planner.address, credentials, FRONTEND_PROTOCOL, identity, options.source_host, timeout_s
-        )
+        address = load_planner_address(options.config_directory, planner)
+        return await messages.connect(address, credentials, FRONTEND_PROTOCOL, identity, options.source_host, timeout_s)
 
     def get_unready_reason() -> Refusal | None:
         if frontend.distributor.builder is None:

@@ -8,6 +8,8 @@ import msgspec
 from aiohttp import web
 
 from relaytree.consensus.service import ReplicaService
+from relaytree.controller.admin.billed_log import BilledLog
+from relaytree.controller.admin.routes import AdminApi
 from relaytree.controller.lifecycle import run_until_terminated
 from relaytree.controller.replica import PlannerReplica
 from relaytree.model.refusal import Refusal
@@ -41,10 +43,12 @@ async def serve_planner(
         event_log.record_event("process_started")
         topology = load_initial_topology(options.config_directory)
         replica = PlannerReplica(topology, settings, event_log)
-        service = ReplicaService(options, data_directory, is_first_start, replica, event_log)
+        billed_log = BilledLog(replica)
+        service = ReplicaService(options, data_directory, is_first_start, billed_log, event_log)
 
         http_server = HttpServer(config.get_token_role, lambda: _get_unready_reason(replica, service))
         _add_routes(http_server, replica, service)
+        AdminApi(config, settings, replica, billed_log, service).add_routes(http_server)
         _add_metrics(http_server.metrics, replica, service)
         stack.push_async_callback(http_server.close)
         await http_server.start_for_process(config, options)
@@ -53,7 +57,7 @@ async def serve_planner(
         stack.callback((await messages.serve(options.listen_address, credentials, handlers)).close)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(service.run())
-            tasks.create_task(replica.run(service))
+            tasks.create_task(billed_log.run(service))
 
 
 def _get_unready_reason(replica: PlannerReplica, service: ReplicaService) -> Refusal | None:

@@ -1,5 +1,6 @@
 """The plan of a whole cluster. `node_plan` defines routes, local trees and links."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -24,6 +25,7 @@ REFUSAL_DTYPE = np.dtype(
         ("available", "<f4"),
     ]
 )
+_CHANNELS_PER_BATCH = 1000
 
 
 @dataclass(frozen=True, eq=False)
@@ -72,3 +74,26 @@ def compute_parents(plan: Plan, channels: NDArray[Any], is_backup: bool = False)
         entries = plan.local_trees[site][trees[rows]]
         parents[np.ix_(rows, np.array(nodes, np.intp))] = np.where(entries == INGRESS, sources[rows, None], entries)
     return parents
+
+
+def find_refused_pairs(plan: Plan, channels: NDArray[Any], edges: NDArray[Any]) -> NDArray[np.bool_]:
+    """Return whether `plan` refuses each (channel, edge) pair."""
+    return np.isin(edges.astype(np.uint32) << 16 | channels.astype(np.uint32), compute_table_keys(plan.refusals))
+
+
+def iterate_used_parents(
+    plan: Plan, channels: NDArray[Any], edges: NDArray[Any]
+) -> Iterator[tuple[int, NDArray[np.uint16]]]:
+    """Yield the first channel and the primary parents of each batch, with NO_NODE off the paths to the given pairs."""
+    channel_count = len(plan.topology.channels)
+    for start in range(0, channel_count, _CHANNELS_PER_BATCH):
+        stop = min(start + _CHANNELS_PER_BATCH, channel_count)
+        parents, is_in_batch = compute_parents(plan, np.arange(start, stop)), (channels >= start) & (channels < stop)
+        rows, nodes, is_used = channels[is_in_batch] - start, edges[is_in_batch], np.zeros(parents.shape, np.bool_)
+        while len(rows):
+            is_used[rows, nodes] = True
+            nodes = parents[rows, nodes]
+            rows, nodes = rows[nodes != NO_NODE], nodes[nodes != NO_NODE]
+            is_new = ~is_used[rows, nodes]
+            rows, nodes = rows[is_new], nodes[is_new]
+        yield start, np.where(is_used, parents, NO_NODE)

@@ -26,6 +26,8 @@ TOKENS_FILE = "operator/tokens.json"
 PROCESS_FILE = "process.json"
 IDENTITY_FILE = "identity.pem"
 MAX_FILE_NAME_LENGTH = 255
+LOOPBACK_HOST = "127.0.0.1"
+FIRST_NODE_PORT = 10_000
 
 ProcessRole = Literal["planner", "frontend", "origin", "edge"]
 TokenRole = Literal["admin", "publish", "view"]
@@ -96,6 +98,20 @@ def join_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
+def add_port_offset(address: str, offset: int) -> str:
+    host, port = split_address(address)
+    return join_address(host, port + offset)
+
+
+def assign_node_addresses(topology: Topology) -> Topology:
+    """Give each node without an address one on the loopback interface."""
+    nodes = tuple(
+        msgspec.structs.replace(node, address=node.address or f"{LOOPBACK_HOST}:{FIRST_NODE_PORT + index}")
+        for index, node in enumerate(topology.nodes)
+    )
+    return msgspec.structs.replace(topology, nodes=nodes)
+
+
 def get_process_directory(config_directory: Path, name: str) -> Path:
     # A leading dot is escaped too, so that a node called ".." stays inside the directory.
     file_name = re.sub(r"^\.", "%2E", quote(name, safe=""))
@@ -106,6 +122,15 @@ def get_process_directory(config_directory: Path, name: str) -> Path:
 
 def load_config(config_directory: Path) -> ClusterConfig:
     return read_json_file(config_directory / CONFIG_FILE, ClusterConfig)
+
+
+def load_planner_address(config_directory: Path, planner: Endpoint) -> str:
+    """Return the address that config.json has now, so that a replaced planner is found without a restart."""
+    try:
+        planners = load_config(config_directory).planners
+    except InputError:  # The file is being replaced.
+        planners = []
+    return next((current.address for current in planners if current.name == planner.name), planner.address)
 
 
 def load_process_config(config_directory: Path, name: str) -> ProcessConfig:

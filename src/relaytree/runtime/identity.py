@@ -3,13 +3,11 @@
 import collections
 import datetime
 import ipaddress
-import os
 import secrets
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
@@ -17,13 +15,13 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from relaytree.model.errors import InputError
-from relaytree.model.topology import Topology
+from relaytree.model.topology import Node, Topology
 from relaytree.runtime import config
-from relaytree.runtime.config import ClusterConfig, Endpoint, ProcessConfig, TokenRole, Tokens
+from relaytree.runtime.config import LOOPBACK_HOST, ClusterConfig, Endpoint, ProcessConfig, TokenRole, Tokens
+from relaytree.runtime.private_files import format_json, write_private_file
 from relaytree.runtime.tls import Identity, format_identity_uri
 
-LOOPBACK_HOST = "127.0.0.1"
-FIRST_NODE_PORT = 10_000
+HTTP_PORT_OFFSET = 100
 FIRST_NODE_HTTP_PORT = 8080
 CERTIFICATE_LIFETIME = datetime.timedelta(days=3650)
 CLOCK_SKEW_MARGIN = datetime.timedelta(days=1)
@@ -55,11 +53,11 @@ def create_cluster_directory(
     token_roles = {config.hash_token(token): role for token, role in roles.items()}
     cluster = ClusterConfig(secrets.token_hex(16), list(planners), list(frontends), token_roles, data_tls, http_tls)
     authority = _create_authority(cluster.cluster_id)
-    topology = assign_node_addresses(topology)
+    topology = config.assign_node_addresses(topology)
     write_private_file(directory / config.CA_KEY_FILE, _encode_key(authority.key))
     write_private_file(directory / config.CA_CERTIFICATE_FILE, _encode_certificate(authority.certificate))
-    write_json_file(directory / config.TOKENS_FILE, tokens)
-    write_json_file(directory / config.TOPOLOGY_FILE, topology)
+    _write_json_file(directory / config.TOKENS_FILE, tokens)
+    _write_json_file(directory / config.TOPOLOGY_FILE, topology)
     for planner in planners:
         create_process_directory(
             directory, planner.name, ProcessConfig("planner", planner.address, planner.http_address)
@@ -69,16 +67,20 @@ def create_cluster_directory(
         create_process_directory(directory, frontend.name, process)
     create_node_directories(directory, topology, {node.name for node in topology.nodes}, node_http_addresses)
     # Written last, so that an interrupted call can be repeated.
-    write_json_file(directory / config.CONFIG_FILE, cluster)
+    _write_json_file(directory / config.CONFIG_FILE, cluster)
     return cluster
 
 
-def assign_node_addresses(topology: Topology) -> Topology:
-    nodes = tuple(
-        msgspec.structs.replace(node, address=node.address or f"{LOOPBACK_HOST}:{FIRST_NODE_PORT + index}")
-        for index, node in enumerate(topology.nodes)
-    )
-    return msgspec.structs.replace(topology, nodes=nodes)
+def create_endpoint(name: str, site: str, address: str) -> Endpoint:
+    return Endpoint(name, site, address, config.add_port_offset(address, HTTP_PORT_OFFSET))
+
+
+def check_unique_addresses(endpoints: Sequence[Endpoint], nodes: Sequence[Node]) -> None:
+    addresses = [address for endpoint in endpoints for address in (endpoint.address, endpoint.http_address)]
+    for address, count in collections.Counter([*addresses, *(node.address for node in nodes if node.address)]).items():
+        config.split_address(address)
+        if count > 1:
+            raise InputError(f"address {address} is used by {count} listeners; expected one")
 
 
 def create_node_directories(
@@ -103,14 +105,8 @@ def create_process_directory(directory: Path, name: str, process: ProcessConfig)
     _write_process_directory(directory, _load_authority(directory), name, process)
 
 
-def write_json_file(path: Path, document: object) -> None:
-    write_private_file(path, msgspec.json.format(msgspec.json.encode(document)) + b"\n")
-
-
-def write_private_file(path: Path, content: bytes) -> None:
-    path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-        file.write(content)
+def _write_json_file(path: Path, document: object) -> None:
+    write_private_file(path, format_json(document))
 
 
 def _write_process_directory(directory: Path, authority: Authority, name: str, process: ProcessConfig) -> None:
@@ -131,7 +127,7 @@ def _write_process_directory(directory: Path, authority: Authority, name: str, p
     )
     process_directory = config.get_process_directory(directory, name)
     write_private_file(process_directory / config.IDENTITY_FILE, _encode_key(key) + _encode_certificate(certificate))
-    write_json_file(process_directory / config.PROCESS_FILE, process)
+    _write_json_file(process_directory / config.PROCESS_FILE, process)
 
 
 def _create_authority(cluster_id: str) -> Authority:

@@ -39,7 +39,13 @@ class FaultInjector:
     async def resolve_target(self, target: str) -> list[str]:
         return await resolve_target(self._cluster, target, self._get_affected_names(*KILL_ACTIONS, "pause", "isolate"))
 
-    async def apply_fault(self, action: FaultAction, target: str, names: list[str] | None = None) -> InjectedFault:
+    async def apply_fault(
+        self,
+        action: FaultAction,
+        target: str,
+        names: list[str] | None = None,
+        kill_signal: signal.Signals = signal.SIGKILL,
+    ) -> InjectedFault:
         """`names` is the result of an earlier `resolve_target(target)`, if that must not delay the fault."""
         names = await self.resolve_target(target) if names is None else names
         async with self._lock:
@@ -51,7 +57,7 @@ class FaultInjector:
                 return fault
             for name in names:
                 if name not in killed_names:
-                    self._cluster.signal_process(name, signal.SIGSTOP if action == "pause" else signal.SIGKILL)
+                    self._cluster.signal_process(name, signal.SIGSTOP if action == "pause" else kill_signal)
                 if action in ("kill_wipe", "kill_rollback") and name in self._planners:
                     self._disk_actions[name] = action
             return fault

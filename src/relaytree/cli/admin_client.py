@@ -1,0 +1,112 @@
+"""What the operator commands share: their options, and calls to whichever planner leads."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Annotated, Any
+from urllib.parse import quote
+
+import aiohttp
+import msgspec
+import typer
+from yarl import URL
+
+from relaytree.model.errors import InputError, OperationError
+from relaytree.model.refusal import Refusal
+from relaytree.runtime.config import load_config, load_tokens
+from relaytree.runtime.tls import create_http_client_context
+from relaytree.testbed.cluster.layout import StateDirectory
+
+STATUS_TIMEOUT_S = 2.0
+LEADER_TIMEOUT_S = 5.0  # Longer than an election.
+RETRY_DELAY_S = 0.1
+CALL_TIMEOUT_S = 600.0
+
+ConfigDirectory = Annotated[
+    Path | None,
+    typer.Option("--config-directory", envvar="RELAYTREE_CONFIG_DIRECTORY", help="The output of `relaytree init`."),
+]
+LocalStateDirectory = Annotated[
+    Path | None, typer.Option("--state-directory", help="Instead: the directory of `relaytree cluster up`.")
+]
+JsonFlag = Annotated[bool, typer.Option("--json", help="Print JSON instead of a table.")]
+DryRunFlag = Annotated[bool, typer.Option("--dry-run", help="Show the effect and save nothing.")]
+
+
+class NoLeaderError(OperationError):
+    pass
+
+
+class AdminClient:
+    def __init__(self, config_directory: Path | None, state_directory: Path | None) -> None:
+        if state_directory is not None:
+            config_directory = StateDirectory(state_directory).config_directory
+        if config_directory is None:
+            raise InputError("expected --config-directory or --state-directory")
+        self.config_directory, self.config = config_directory, load_config(config_directory)
+        scheme = "https" if self.config.http_tls else "http"
+        self._urls = {planner.name: f"{scheme}://{planner.http_address}" for planner in self.config.planners}
+        self._headers = {"Authorization": f"Bearer {load_tokens(config_directory).admin}"}
+        self._ssl_context = create_http_client_context(config_directory)
+
+    def call_leader(self, method: str, *segments: str, query: Mapping[str, str] = {}, body: object = None) -> bytes:
+        """Return the response body of the leader's /v1/SEGMENTS."""
+        path = "/".join(quote(segment, safe="") for segment in segments)
+        return asyncio.run(self._call_leader(method, path, query, body))
+
+    def fetch_json(self, method: str, *segments: str, query: Mapping[str, str] = {}, body: object = None) -> Any:
+        return msgspec.json.decode(self.call_leader(method, *segments, query=query, body=body))
+
+    async def _call_leader(self, method: str, path: str, query: Mapping[str, str], body: object) -> bytes:
+        deadline_s = time.monotonic() + LEADER_TIMEOUT_S
+        connector, timeout = aiohttp.TCPConnector(ssl=self._ssl_context), aiohttp.ClientTimeout(total=CALL_TIMEOUT_S)
+        async with aiohttp.ClientSession(connector=connector, headers=self._headers, timeout=timeout) as session:
+            while True:
+                try:
+                    leader = await self._find_leader(session)
+                    url = URL(f"{self._urls[leader]}/v1/{path}", encoded=True).with_query(query)
+                    return await _send_request(session, method, url, body)
+                except NoLeaderError:
+                    if time.monotonic() > deadline_s:
+                        raise
+                await asyncio.sleep(RETRY_DELAY_S)
+
+    async def _find_leader(self, session: aiohttp.ClientSession) -> str:
+        """Return the first planner that claims to lead, without waiting for silent ones."""
+
+        async def fetch_role(name: str) -> tuple[str, str]:
+            try:
+                async with asyncio.timeout(STATUS_TIMEOUT_S), session.get(f"{self._urls[name]}/v1/status") as response:
+                    return name, (await response.json())["role"] if response.ok else f"HTTP {response.status}"
+            except (aiohttp.ClientError, TimeoutError) as error:
+                return name, f"unreachable at {self._urls[name]} ({type(error).__name__})"
+
+        tasks, roles = [asyncio.create_task(fetch_role(name)) for name in self._urls], {}
+        with contextlib.ExitStack() as stack:
+            for task in tasks:
+                stack.callback(task.cancel)
+            for next_result in asyncio.as_completed(tasks):
+                name, roles[name] = await next_result
+                if roles[name] == "leader":
+                    return name
+        raise NoLeaderError("no planner leads: " + "; ".join(f"{name} is {roles[name]}" for name in self._urls))
+
+
+async def _send_request(session: aiohttp.ClientSession, method: str, url: URL, body: object) -> bytes:
+    try:
+        async with session.request(method, url, json=body) as response:
+            content = await response.read()
+    except (aiohttp.ClientError, TimeoutError) as error:
+        if method == "GET":
+            raise NoLeaderError(f"the leader did not answer: {error!r}") from error
+        raise OperationError(f"the leader did not answer, so the change may or may not be saved: {error!r}") from error
+    if response.ok:
+        return content
+    if response.content_type != "application/json":
+        raise OperationError(f"the leader answered {response.status} {response.reason}; see its log")
+    refusal = msgspec.json.decode(content, type=Refusal)
+    if refusal.reason in ("not_leader", "no_epoch"):
+        raise NoLeaderError(refusal.message)
+    raise (InputError if response.status in (400, 413) else OperationError)(refusal.message)

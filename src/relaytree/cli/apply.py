@@ -1,0 +1,57 @@
+"""`relaytree apply`."""
+
+import tempfile
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import numpy as np
+import typer
+
+from relaytree.cli.admin_client import AdminClient, ConfigDirectory, DryRunFlag, JsonFlag, LocalStateDirectory
+from relaytree.cli.admin_output import print_json, print_preview, print_records, print_saved_epoch
+from relaytree.model.scenario import DEMAND_DTYPE, Scenario
+from relaytree.model.scenario_files import read_topology, write_scenario
+from relaytree.model.topology import Topology
+from relaytree.runtime.config import get_process_directory
+from relaytree.runtime.identity import create_node_directories
+
+
+def command(
+    scenario_directory: Annotated[Path, typer.Argument(help="The whole new topology. Demand and faults are ignored.")],
+    is_dry_run: DryRunFlag = False,
+    config_directory: ConfigDirectory = None,
+    state_directory: LocalStateDirectory = None,
+    is_json: JsonFlag = False,
+) -> None:
+    """Change sites, nodes, trunks, prices and channels in one epoch, and issue the new nodes' certificates."""
+    client = AdminClient(config_directory, state_directory)
+    files = _encode_topology(read_topology(scenario_directory))
+    result = client.fetch_json("PUT", "topology", query={"dry_run": str(is_dry_run)}, body=files)
+    topology = msgspec.convert(result.pop("topology"), Topology)
+    directories = {
+        node.name: get_process_directory(client.config_directory, node.name)
+        for node in topology.nodes
+        if not node.is_removed
+    }
+    new_directories = {name: str(path) for name, path in directories.items() if not (is_dry_run or path.exists())}
+    if new_directories:
+        create_node_directories(client.config_directory, topology, new_directories)
+    if is_json:
+        print_json(result | {"issued_identities": new_directories})
+        return
+    if result["changes"]:
+        print_records(result["changes"])
+        print()
+        print_preview(result["preview"])
+        print_saved_epoch(result["epoch"])
+    else:
+        print("The cluster already has this topology.")
+    for name, path in new_directories.items():
+        print(f"Copy {path} to the machine of {name}, and start it.")
+
+
+def _encode_topology(topology: Topology) -> dict[str, str]:
+    with tempfile.TemporaryDirectory() as directory:
+        write_scenario(Scenario(topology, np.empty(0, DEMAND_DTYPE)), Path(directory))
+        return {path.name: path.read_bytes().decode() for path in Path(directory).glob("*.csv")}

@@ -1,0 +1,38 @@
+"""`relaytree status`."""
+
+from relaytree.cli.admin_client import AdminClient, ConfigDirectory, JsonFlag, LocalStateDirectory
+from relaytree.cli.admin_output import print_json, print_records, print_table
+
+
+def command(
+    config_directory: ConfigDirectory = None, state_directory: LocalStateDirectory = None, is_json: JsonFlag = False
+) -> None:
+    """Show the leader, quorum, epoch lag, bill, refusals and unprotected pairs. Exits 1 without a leader."""
+    status = AdminClient(config_directory, state_directory).fetch_json("GET", "cluster")
+    if is_json:
+        print_json(status)
+        return
+    replica_count, refusals = len(status["replicas"]), status["refused_pair_counts"]
+    rows = {
+        "leader": status["leader"],
+        "quorum": f"{status['healthy_replica_count']} of {replica_count} healthy, {status['quorum_count']} required",
+        "epoch": f"{status['saved_epoch']} ({status['epoch_hash']})",
+        "epoch lag": f"{status['max_epoch_lag']} {_format_counts(status['lagging_nodes'])}",
+        "frontends": ", ".join(status["frontends"]) or None,
+        "nodes": f"{status['connected_node_count']} of {status['node_count']} connected",
+        "lost": ", ".join(status["lost_nodes"] + status["lost_trunks"]) or None,
+        "drained": ", ".join(status["drained_nodes"] + status["drained_trunks"]) or None,
+        "bill per month": "{total:,.2f} (origin {origin:,.2f}, trunk {trunk:,.2f}, local {local:,.2f})".format(
+            **status["bill"]
+        ),
+        "watched pairs": status["pair_count"],
+        "refused pairs": f"{sum(refusals.values())} {_format_counts(refusals)}",
+        "unprotected pairs": status["unprotected_pair_count"],
+    }
+    print_table(("", ""), rows.items(), has_header=False)
+    print()
+    print_records(status["replicas"])
+
+
+def _format_counts(counts: dict[str, int]) -> str:
+    return f"({', '.join(f'{name}: {count}' for name, count in counts.items())})" if counts else ""

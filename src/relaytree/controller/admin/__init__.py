@@ -1,0 +1,1 @@
+"""The operator calls of a planner: status, explanations, drains, changes, the bill, export and backup."""

@@ -1,0 +1,130 @@
+"""The ledger as rows by link, trunk, channel or interval."""
+
+import csv
+import io
+from datetime import UTC, datetime
+from typing import Annotated, Any, Literal
+
+import msgspec
+import numpy as np
+
+from relaytree.controller.admin.ledger import INTERVAL_S, Ledger, Month
+from relaytree.model.csv_table import escape_cell
+from relaytree.model.errors import InputError
+from relaytree.model.plan import Plan
+from relaytree.model.topology import Topology
+from relaytree.planning.bill import LOCAL, ORIGIN, TRUNK, LinkPricing
+
+# The row of the links that carry no channel: failure protection and join headroom. No channel can have this name.
+STANDBY_ROW_NAME = ""
+_CATEGORY_NAMES = {ORIGIN: "origin", TRUNK: "trunk", LOCAL: "local"}
+_DECIMAL_COUNT = 6
+
+Rows = list[tuple[Any, ...]]
+
+
+class BillQuery(msgspec.Struct, frozen=True):
+    by: Literal["link", "trunk", "channel", "interval"] = "trunk"
+    month: str | None = None  # YYYY-MM in UTC; the default is the latest.
+    interval_s: Annotated[int, msgspec.Meta(gt=0, le=31 * 86_400, multiple_of=INTERVAL_S)] = 3600
+    format: Literal["json", "csv"] = "json"
+
+
+class BillReport(msgspec.Struct, frozen=True):
+    """Every cost is a time average, in currency per month."""
+
+    epoch: int  # The report covers the time up to this epoch.
+    month: str
+    duration_s: float
+    total: float
+    columns: tuple[str, ...]
+    rows: list[dict[str, Any]]
+
+
+def parse_bill_query(parameters: dict[str, Any]) -> BillQuery:
+    try:
+        return msgspec.convert(parameters, BillQuery, strict=False)
+    except msgspec.ValidationError as error:
+        raise InputError(f"invalid parameter of the bill: {error}") from error
+
+
+def create_bill_report(ledger: Ledger, plan: Plan, query: BillQuery) -> BillReport:
+    month_name = query.month or max(ledger.months, default="")
+    if query.month and month_name not in ledger.months:
+        raise InputError(f"month is {month_name!r}; expected one of {list(ledger.months)}")
+    month = ledger.months.get(month_name, Month())
+    columns: tuple[str, ...]
+    if query.by == "link":
+        columns, rows = ("source", "target", "category", "reserved_mbps", "cost"), _list_links(plan.topology, month)
+    elif query.by == "trunk":
+        columns, rows = ("source_site", "target_site", "reserved_mbps", "cost"), _list_trunks(plan.topology, month)
+    elif query.by == "channel":
+        columns, rows = ("channel", "cost"), _list_channels(plan.topology, month)
+    else:
+        columns = ("start_time", "duration_s", "first_epoch", "last_epoch", "origin", "trunk", "local", "cost")
+        rows = _list_intervals(ledger, month_name, query.interval_s)
+    total = float(month.links["cost_s"].sum()) / (month.duration_s or 1)
+    records = [dict(zip(columns, map(_round_number, row), strict=True)) for row in rows]
+    return BillReport(plan.epoch, month_name, _round_number(month.duration_s), _round_number(total), columns, records)
+
+
+def encode_bill_report(report: BillReport, query: BillQuery) -> bytes:
+    if query.format == "json":
+        return msgspec.json.encode(report)
+    output = io.StringIO()
+    writer = csv.writer(output, lineterminator="\n")
+    writer.writerows([report.columns, *(map(escape_cell, row.values()) for row in report.rows)])
+    return output.getvalue().encode()
+
+
+def _list_links(topology: Topology, month: Month) -> Rows:
+    nodes, links, duration_s = topology.nodes, month.links, month.duration_s
+    categories = LinkPricing(topology).get_categories(links["source"], links["target"]).tolist()
+    return [
+        (
+            nodes[source].name,
+            nodes[target].name,
+            _CATEGORY_NAMES[category],
+            kbps_s / 1000 / duration_s,
+            cost_s / duration_s,
+        )
+        for (source, target, kbps_s, cost_s), category in zip(links.tolist(), categories, strict=True)
+    ]
+
+
+def _list_trunks(topology: Topology, month: Month) -> Rows:
+    """A row whose two sites are equal holds that site's local links, so the rows add up to the total."""
+    links, site_count, node_sites = month.links, len(topology.sites), LinkPricing(topology).node_sites
+    pairs, rows = np.unique(node_sites[links["source"]] * site_count + node_sites[links["target"]], return_inverse=True)
+    rates_mbps = np.bincount(rows, links["kbps_s"] / 1000 / month.duration_s).tolist()
+    costs = np.bincount(rows, links["cost_s"] / month.duration_s).tolist()
+    return [
+        (topology.sites[pair // site_count].name, topology.sites[pair % site_count].name, rate_mbps, cost)
+        for pair, rate_mbps, cost in zip(pairs.tolist(), rates_mbps, costs, strict=True)
+    ]
+
+
+def _list_channels(topology: Topology, month: Month) -> Rows:
+    costs_s = month.channel_costs_s.tolist()
+    rows = [(channel.name, cost_s) for channel, cost_s in zip(topology.channels, costs_s, strict=False)]
+    rows.append((STANDBY_ROW_NAME, max(0.0, float(month.links["cost_s"].sum()) - sum(costs_s))))
+    return [(name, cost_s / (month.duration_s or 1)) for name, cost_s in rows]
+
+
+def _list_intervals(ledger: Ledger, month_name: str, interval_s: int) -> Rows:
+    months = ledger.intervals["start_s"].astype("datetime64[s]").astype("datetime64[M]")
+    intervals = ledger.intervals[months == np.datetime64(month_name, "M")]
+    numbers, offsets = np.unique(intervals["start_s"] // interval_s, return_index=True)
+    rows: Rows = []
+    for number, group in zip(numbers.tolist(), np.split(intervals, offsets)[1:], strict=True):
+        duration_s = float(group["duration_s"].sum())
+        costs = (group["costs_s"].sum(axis=0) / duration_s).tolist()
+        start_time = datetime.fromtimestamp(number * interval_s, UTC).isoformat()
+        rows.append(
+            (start_time, duration_s, int(group["first_epoch"][0]), int(group["last_epoch"][-1]), *costs, sum(costs))
+        )
+    return rows
+
+
+def _round_number(value: Any) -> Any:
+    return round(value, _DECIMAL_COUNT) if isinstance(value, float) else value

@@ -1,0 +1,141 @@
+"""The layer between the epoch log and the planner that keeps the ledger as part of the replicated state."""
+
+import asyncio
+import dataclasses
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.consensus.log import Entry, Log
+from relaytree.controller.admin.ledger import Ledger
+from relaytree.controller.planning_loop import EpochLog
+from relaytree.controller.replica import PlannerReplica
+from relaytree.controller.report_table import Demand
+from relaytree.model.node_plan import NO_NODE
+from relaytree.model.plan import Plan, compute_table_keys, find_refused_pairs, iterate_used_parents
+from relaytree.model.plan_delta import apply_delta, decode_delta
+from relaytree.model.sizing import compute_declared_envelope
+from relaytree.planning.bill import LinkPricing
+
+MIN_SHARE_INTERVAL_S = 2.0
+MAX_SHARE_CPU_FRACTION = 0.02
+
+Result = TypeVar("Result")
+
+
+class _Payload(msgspec.Struct, frozen=True, array_like=True):
+    delta: bytes
+    channel_shares: bytes | None  # float32 by channel; None: unchanged.
+
+
+class _SnapshotData(msgspec.Struct, frozen=True, array_like=True):
+    plan: bytes
+    ledger: bytes
+
+
+class BilledLog:
+    """The log's `Application`, and the `EpochLog` to which the planner proposes.
+
+    An epoch holds no demand, so the leader adds each channel's share of the bill to a proposal from time to time.
+    """
+
+    def __init__(self, replica: PlannerReplica) -> None:
+        self._replica = replica
+        self._ledger, self._ledger_lock = Ledger(), asyncio.Lock()
+        self._unsaved_shares: bytes | None = None
+
+    async def run(self, log: EpochLog) -> None:
+        self._log = log
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._replica.run(self))
+            tasks.create_task(self._update_channel_shares())
+
+    async def propose(self, epoch: int, payload: bytes) -> object | None:
+        shares, self._unsaved_shares = self._unsaved_shares, None
+        return await self._log.propose(epoch, msgspec.msgpack.encode(_Payload(payload, shares)))
+
+    async def read_ledger(self, function: Callable[[Ledger, Plan], Result]) -> Result:
+        """Call `function` in a thread, with a copy of the ledger and the plan of the same epoch."""
+        async with self._ledger_lock:
+            plan, encoded_ledger = self._replica.saved.plan, self._ledger.encode()
+        assert plan is not None
+        return await asyncio.to_thread(lambda: function(Ledger.decode(encoded_ledger), plan))
+
+    async def apply_entry(self, entry: Entry) -> None:
+        payload, previous_plan = msgspec.msgpack.decode(entry.payload, type=_Payload), self._replica.saved.plan
+        async with self._ledger_lock:
+            await self._replica.apply_entry(msgspec.structs.replace(entry, payload=payload.delta))
+            await asyncio.to_thread(_record_entry, self._ledger, entry.time_s, payload, previous_plan)
+
+    async def load_snapshot(self, epoch: int, epoch_hash: str, data: bytes) -> None:
+        snapshot = msgspec.msgpack.decode(data, type=_SnapshotData)
+        async with self._ledger_lock:
+            await self._replica.load_snapshot(epoch, epoch_hash, snapshot.plan)
+            self._ledger = Ledger.decode(snapshot.ledger)
+
+    async def create_snapshot(self) -> bytes:
+        return msgspec.msgpack.encode(_SnapshotData(await self._replica.create_snapshot(), self._ledger.encode()))
+
+    async def handle_leadership(self, is_leader: bool) -> None:
+        self._unsaved_shares = None
+        await self._replica.handle_leadership(is_leader)
+
+    async def _update_channel_shares(self) -> None:
+        while True:
+            start_time_s, plan = time.monotonic(), self._replica.saved.plan
+            if self._replica.planning.is_leader and plan is not None:
+                shares = await asyncio.to_thread(compute_channel_shares, plan, await self._replica.get_demand())
+                self._unsaved_shares = shares.tobytes()
+            await asyncio.sleep(max(MIN_SHARE_INTERVAL_S, (time.monotonic() - start_time_s) / MAX_SHARE_CPU_FRACTION))
+
+
+def replay_log(log: Log) -> tuple[Ledger, Plan | None]:
+    """Return the ledger and the plan that a replica has after applying `log`."""
+    ledger, plan = Ledger(), None
+    if log.snapshot.last.epoch:
+        snapshot = msgspec.msgpack.decode(log.snapshot.data, type=_SnapshotData)
+        delta = msgspec.structs.replace(decode_delta(snapshot.plan), epoch=log.snapshot.last.epoch)
+        ledger, plan = Ledger.decode(snapshot.ledger), apply_delta(None, delta)
+    for entry in log.entries:
+        if entry.payload:
+            payload = msgspec.msgpack.decode(entry.payload, type=_Payload)
+            _record_entry(ledger, entry.time_s, payload, plan)
+            plan = apply_delta(plan, decode_delta(payload.delta), overwrite_routes=True)
+        elif plan is not None:
+            plan = dataclasses.replace(plan, epoch=entry.epoch)
+    return ledger, plan
+
+
+def compute_channel_shares(plan: Plan, demand: Demand) -> NDArray[np.float32]:
+    """Divide each link's cost among its channels by their rates. Links that carry none belong to no channel."""
+    topology, link_count = plan.topology, len(plan.links)
+    rates_kbps = np.array(
+        [
+            (plan.envelopes.get(index) or compute_declared_envelope(channel)).rate_kbps
+            for index, channel in enumerate(topology.channels)
+        ]
+    )
+    is_served = (demand.channels < len(topology.channels)) & (demand.edges < len(topology.nodes))
+    is_served &= ~find_refused_pairs(plan, demand.channels, demand.edges)
+    link_keys, branches = compute_table_keys(plan.links), []
+    for first_channel, parents in iterate_used_parents(plan, demand.channels[is_served], demand.edges[is_served]):
+        rows, nodes = np.nonzero(parents != NO_NODE)
+        keys = parents[rows, nodes].astype(np.uint32) << 16 | nodes.astype(np.uint32)
+        links = np.searchsorted(link_keys, keys)
+        is_reserved = np.append(link_keys, -1)[links] == keys
+        branches.append(np.stack([first_channel + rows, links])[:, is_reserved])
+    channels, links = np.concatenate([np.empty((2, 0), np.intp), *branches], axis=1)
+    costs = LinkPricing(topology).compute_costs(plan.links["source"], plan.links["target"], plan.links["reserved_kbps"])
+    link_rates_kbps = np.bincount(links, rates_kbps[channels], link_count)
+    branch_costs = costs[links] * rates_kbps[channels] / link_rates_kbps[links]
+    return (np.bincount(channels, branch_costs, len(rates_kbps)) / (costs.sum() or 1)).astype(np.float32)
+
+
+def _record_entry(ledger: Ledger, time_s: float, payload: _Payload, previous_plan: Plan | None) -> None:
+    ledger.charge_until(time_s, previous_plan)
+    if payload.channel_shares is not None:
+        ledger.channel_shares = np.frombuffer(payload.channel_shares, np.float32)

@@ -1,0 +1,67 @@
+"""Audience events as operators write and read them."""
+
+from datetime import UTC, datetime
+from typing import Annotated
+
+import msgspec
+
+from relaytree.controller.admin import names
+from relaytree.model.directives import AudienceEvent, Directives
+from relaytree.model.errors import InputError
+from relaytree.model.topology import Topology
+
+MAX_EVENT_COUNT = 1000
+MAX_EVENT_NAME_LENGTH = 200
+
+ZonedTime = Annotated[datetime, msgspec.Meta(tz=True)]
+
+
+class EventRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    channel: str
+    viewer_count: Annotated[int, msgspec.Meta(ge=1, le=1_000_000_000)]
+    start_time: ZonedTime
+    end_time: ZonedTime
+    # The audience is on these edges and on every edge of these sites. With neither, it is on every edge.
+    edges: list[str] = []
+    sites: list[str] = []
+
+
+class EventSummary(msgspec.Struct, frozen=True):
+    name: str
+    channel: str
+    viewer_count: int
+    edge_count: int
+    start_time: datetime
+    end_time: datetime
+
+
+def create_event(topology: Topology, name: str, request: EventRequest, now_s: float) -> AudienceEvent:
+    start_time_s, end_time_s = request.start_time.timestamp(), request.end_time.timestamp()
+    if end_time_s <= max(start_time_s, now_s) or not 1970 < request.start_time.year <= request.end_time.year < 9999:
+        raise InputError(f"end_time is {request.end_time}; expected a future time after {request.start_time}")
+    if len(name) > MAX_EVENT_NAME_LENGTH:
+        raise InputError(f"the event's name has {len(name)} characters; the limit is {MAX_EVENT_NAME_LENGTH}")
+    edges = {names.find_edge(topology, edge) for edge in request.edges}
+    edges.update(edge for site in request.sites for edge in names.find_site_edges(topology, site))
+    channel, sorted_edges = names.find_channel(topology, request.channel), sorted(edges) or names.list_edges(topology)
+    return AudienceEvent(name, channel, tuple(sorted_edges), request.viewer_count, start_time_s, end_time_s)
+
+
+def add_event(directives: Directives, event: AudienceEvent, now_s: float) -> Directives:
+    """Replace the event of the same name, and drop those that have ended."""
+    events = [other for other in directives.events if other.name != event.name and other.end_time_s > now_s]
+    if len(events) >= MAX_EVENT_COUNT:
+        raise InputError(f"{len(events)} events are scheduled, which is the limit")
+    return msgspec.structs.replace(directives, events=(*events, event))
+
+
+def remove_event(directives: Directives, name: str) -> Directives:
+    events = tuple(event for event in directives.events if event.name != name)
+    if len(events) == len(directives.events):
+        raise InputError(f"no event is called {name!r}")
+    return msgspec.structs.replace(directives, events=events)
+
+
+def summarize_event(topology: Topology, event: AudienceEvent) -> EventSummary:
+    times = (datetime.fromtimestamp(time_s, UTC) for time_s in (event.start_time_s, event.end_time_s))
+    return EventSummary(event.name, topology.channels[event.channel].name, event.viewer_count, len(event.edges), *times)

@@ -1,0 +1,85 @@
+"""The path of one (channel, edge) pair, or the resource that refuses it."""
+
+import msgspec
+import numpy as np
+
+from relaytree.model.node_plan import NO_NODE, Link
+from relaytree.model.plan import Plan, compute_parents
+from relaytree.model.plan_delta import select_rows
+from relaytree.model.refusal import describe_refusal
+from relaytree.model.sizing import compute_declared_envelope
+from relaytree.planning.bill import LinkPricing
+
+
+class Hop(msgspec.Struct, frozen=True):
+    source: str
+    target: str
+    delay_ms: float  # Predicted propagation, scheduling and queueing delay.
+    price_per_mbps: float
+    cost: float  # Per month, of the channel's mean rate on this hop.
+    reserved_mbps: float  # Of the whole link.
+
+
+class PairRefusal(msgspec.Struct, frozen=True):
+    reason: str
+    message: str
+    required: float  # In ms for reason "delay", and in Mbit/s for "capacity".
+    available: float
+
+
+class Explanation(msgspec.Struct, frozen=True):
+    channel: str
+    edge: str
+    epoch: int
+    viewer_count: int
+    is_estimate: bool  # The saved epoch has no usable route, so this is the plan that a first viewer would cause.
+    delay_bound_ms: float
+    delay_ms: float | None
+    path: list[Hop]  # From the origin; empty if the pair is refused.
+    backup_path: list[Hop]
+    refusal: PairRefusal | None
+
+
+def explain_pair(plan: Plan, channel: int, edge: int, viewer_count: int, epoch: int) -> Explanation:
+    """`plan` is the saved `epoch`, or an estimate that started from it."""
+    topology, refusal = plan.topology, None
+    rows, is_refused = select_rows(plan.refusals, np.array([edge << 16 | channel], np.uint32))
+    if is_refused[0]:
+        _, _, resource, resource_index, required, available = rows[0].tolist()
+        description = describe_refusal(topology, edge, channel, resource, resource_index, required, available)
+        refusal = PairRefusal(description.reason, description.message, required, available)
+    path = [] if refusal else _trace_path(plan, channel, edge, is_backup=False)
+    return Explanation(
+        channel=topology.channels[channel].name,
+        edge=topology.nodes[edge].name,
+        epoch=epoch,
+        viewer_count=viewer_count,
+        is_estimate=plan.epoch != epoch,
+        delay_bound_ms=topology.channels[channel].delay_bound_ms,
+        delay_ms=round(sum(hop.delay_ms for hop in path), 2) if path else None,
+        path=path,
+        backup_path=[] if refusal else _trace_path(plan, channel, edge, is_backup=True),
+        refusal=refusal,
+    )
+
+
+def _trace_path(plan: Plan, channel: int, edge: int, is_backup: bool) -> list[Hop]:
+    """Return the hops from the origin, or nothing unless each of them has a reserved link."""
+    topology, pricing = plan.topology, LinkPricing(plan.topology)
+    parents = compute_parents(plan, np.array([channel]), is_backup)[0].tolist()
+    envelope = plan.envelopes.get(channel) or compute_declared_envelope(topology.channels[channel])
+    hops: list[Hop] = []
+    node = edge
+    while node != topology.channels[channel].origin:
+        if parents[node] == NO_NODE or len(hops) > len(parents):
+            return []
+        rows, is_reserved = select_rows(plan.links, np.array([parents[node] << 16 | node], np.uint32))
+        if not is_reserved[0]:
+            return []
+        link = Link(*rows[0].tolist())
+        price = float(pricing.compute_costs(rows["source"], rows["target"], np.array([1000]))[0])
+        names = topology.nodes[link.source].name, topology.nodes[node].name
+        cost = price * envelope.rate_kbps / 1000
+        hops.append(Hop(*names, round(link.hop_delay_ms, 2), price, cost, link.reserved_kbps / 1000))
+        node = link.source
+    return hops[::-1]

@@ -1,0 +1,125 @@
+"""The bill's history. It is a function of the saved epochs alone, so every replica and every backup has the same.
+
+An epoch's reservations are charged from its timestamp to the next epoch's. Amounts are integrals over time: a monthly
+cost times seconds. The history outlives the compacted entries, at a resolution that keeps its size bounded.
+"""
+
+from dataclasses import dataclass, field
+from datetime import UTC, datetime
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.plan import Plan, Table, compute_table_keys
+from relaytree.planning.bill import LOCAL, LinkPricing
+
+INTERVAL_S = 60
+MAX_INTERVAL_COUNT = 35 * 24 * 60
+MAX_MONTH_COUNT = 3
+
+LINK_USAGE_DTYPE = np.dtype([("source", "<u2"), ("target", "<u2"), ("kbps_s", "<f8"), ("cost_s", "<f8")])
+INTERVAL_DTYPE = np.dtype(
+    [
+        ("start_s", "<i8"),
+        ("first_epoch", "<u4"),
+        ("last_epoch", "<u4"),
+        ("duration_s", "<f8"),
+        ("costs_s", "<f8", LOCAL + 1),  # By planning.bill's categories.
+    ]
+)
+
+
+@dataclass
+class Month:
+    duration_s: float = 0.0
+    links: Table = field(default_factory=lambda: np.empty(0, LINK_USAGE_DTYPE))
+    channel_costs_s: NDArray[np.float64] = field(default_factory=lambda: np.empty(0))
+
+
+class _EncodedLedger(msgspec.Struct, frozen=True, array_like=True):
+    time_s: float | None
+    channel_shares: bytes
+    intervals: bytes
+    months: dict[str, tuple[float, bytes, bytes]]
+
+
+class Ledger:
+    def __init__(self) -> None:
+        self.time_s: float | None = None  # Everything before this Unix time is charged.
+        self.channel_shares: NDArray[np.float32] = np.empty(0, np.float32)  # Of the bill, by channel.
+        self.intervals: NDArray[Any] = np.empty(0, INTERVAL_DTYPE)
+        self.months: dict[str, Month] = {}  # By YYYY-MM in UTC, oldest first.
+        self._pricing: tuple[object, LinkPricing] | None = None
+
+    def charge_until(self, time_s: float, plan: Plan | None) -> None:
+        """Charge the reservations of `plan` up to `time_s`. If a leader's clock is behind, nothing is charged twice."""
+        if plan is None or self.time_s is None:
+            self.time_s = time_s
+            return
+        if self._pricing is None or self._pricing[0] is not plan.topology:
+            self._pricing = plan.topology, LinkPricing(plan.topology)
+        sources, targets, pricing = plan.links["source"], plan.links["target"], self._pricing[1]
+        costs = pricing.compute_costs(sources, targets, plan.links["reserved_kbps"])
+        if time_s > self.time_s:
+            category_costs = np.bincount(pricing.get_categories(sources, targets), costs, LOCAL + 1)
+            self._charge_intervals(self.time_s, time_s, plan.epoch, category_costs)
+        while self.time_s < time_s:
+            start = datetime.fromtimestamp(self.time_s, UTC)
+            next_month = datetime(start.year + start.month // 12, start.month % 12 + 1, 1, tzinfo=UTC)
+            end_s = min(time_s, next_month.timestamp())
+            self._charge_month(self.months.setdefault(f"{start:%Y-%m}", Month()), end_s - self.time_s, plan, costs)
+            self.time_s = end_s
+        self.months = dict(list(self.months.items())[-MAX_MONTH_COUNT:])
+
+    def encode(self) -> bytes:
+        months = {
+            name: (month.duration_s, month.links.tobytes(), month.channel_costs_s.tobytes())
+            for name, month in self.months.items()
+        }
+        encoded = _EncodedLedger(self.time_s, self.channel_shares.tobytes(), self.intervals.tobytes(), months)
+        return msgspec.msgpack.encode(encoded)
+
+    @classmethod
+    def decode(cls, data: bytes) -> "Ledger":
+        encoded, ledger = msgspec.msgpack.decode(data, type=_EncodedLedger), cls()
+        ledger.time_s, ledger.channel_shares = encoded.time_s, np.frombuffer(encoded.channel_shares, np.float32)
+        ledger.intervals = np.frombuffer(encoded.intervals, INTERVAL_DTYPE).copy()
+        ledger.months = {
+            name: Month(duration_s, np.frombuffer(links, LINK_USAGE_DTYPE).copy(), np.frombuffer(costs_s).copy())
+            for name, (duration_s, links, costs_s) in encoded.months.items()
+        }
+        return ledger
+
+    def _charge_intervals(self, start_s: float, end_s: float, epoch: int, category_costs: NDArray[Any]) -> None:
+        last_number = int(end_s // INTERVAL_S)
+        numbers = np.arange(max(int(start_s // INTERVAL_S), last_number - MAX_INTERVAL_COUNT), last_number + 1)
+        rows = np.zeros(len(numbers), INTERVAL_DTYPE)
+        rows["start_s"], rows["first_epoch"], rows["last_epoch"] = numbers * INTERVAL_S, epoch, epoch
+        rows["duration_s"] = np.minimum(rows["start_s"] + INTERVAL_S, end_s) - np.maximum(rows["start_s"], start_s)
+        rows["costs_s"] = rows["duration_s"][:, None] * category_costs
+        rows = rows[rows["duration_s"] > 0]
+        if len(self.intervals) and self.intervals["start_s"][-1] == rows["start_s"][0]:
+            self.intervals["last_epoch"][-1] = epoch
+            self.intervals["duration_s"][-1] += rows["duration_s"][0]
+            self.intervals["costs_s"][-1] += rows["costs_s"][0]
+            rows = rows[1:]
+        if len(rows):
+            self.intervals = np.concatenate([self.intervals, rows])[-MAX_INTERVAL_COUNT:]
+
+    def _charge_month(self, month: Month, duration_s: float, plan: Plan, costs: NDArray[np.float64]) -> None:
+        keys, known_keys = compute_table_keys(plan.links), compute_table_keys(month.links)
+        positions = np.searchsorted(known_keys, keys)
+        is_new = np.append(known_keys, -1)[positions] != keys
+        if is_new.any():
+            new_rows = np.zeros(is_new.sum(), LINK_USAGE_DTYPE)
+            new_rows["source"], new_rows["target"] = plan.links["source"][is_new], plan.links["target"][is_new]
+            month.links = np.insert(month.links, positions[is_new], new_rows)
+            positions += np.cumsum(is_new) - is_new
+        month.duration_s += duration_s
+        month.links["kbps_s"][positions] += plan.links["reserved_kbps"] * duration_s
+        month.links["cost_s"][positions] += costs * duration_s
+        added_channel_count = len(plan.topology.channels) - len(month.channel_costs_s)
+        month.channel_costs_s = np.pad(month.channel_costs_s, (0, added_channel_count))
+        month.channel_costs_s[: len(self.channel_shares)] += self.channel_shares * (costs.sum() * duration_s)

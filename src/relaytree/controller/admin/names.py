@@ -1,0 +1,54 @@
+"""Conversion between the names that operators use and the indexes of a topology."""
+
+from collections.abc import Sequence
+
+from relaytree.model.errors import InputError
+from relaytree.model.topology import Channel, Node, Topology
+
+
+def find_site(topology: Topology, name: str) -> int:
+    for index, site in enumerate(topology.sites):
+        if site.name == name:
+            return index
+    raise InputError(f"site {name!r} is not in the topology")
+
+
+def find_channel(topology: Topology, name: str) -> int:
+    return _find_present("channel", topology.channels, name)
+
+
+def find_edge(topology: Topology, name: str) -> int:
+    index = _find_present("node", topology.nodes, name)
+    if topology.nodes[index].role != "edge":
+        raise InputError(f"node {name!r} has role {topology.nodes[index].role!r}; expected an edge")
+    return index
+
+
+def find_site_edges(topology: Topology, name: str) -> list[int]:
+    site = find_site(topology, name)
+    if edges := [edge for edge in list_edges(topology) if topology.nodes[edge].site == site]:
+        return edges
+    raise InputError(f"site {name!r} has no edge")
+
+
+def find_trunks(topology: Topology, name: str) -> list[tuple[int, int]]:
+    """Return the existing directions of the trunk `SITE_A/SITE_B`. A site's name may itself contain a slash."""
+    pairs = {(trunk.source_site, trunk.target_site) for trunk in topology.trunks}
+    if trunks := [pair for pair in pairs if name in (format_trunk(topology, pair), format_trunk(topology, pair[::-1]))]:
+        return sorted(trunks)
+    raise InputError(f"trunk {name!r} is not in the topology; expected SITE_A/SITE_B")
+
+
+def list_edges(topology: Topology) -> list[int]:
+    return [index for index, node in enumerate(topology.nodes) if node.role == "edge" and not node.is_removed]
+
+
+def format_trunk(topology: Topology, sites: tuple[int, int]) -> str:
+    return "/".join(topology.sites[site].name for site in sites)
+
+
+def _find_present(kind: str, items: Sequence[Node | Channel], name: str) -> int:
+    for index, item in enumerate(items):
+        if item.name == name and not item.is_removed:
+            return index
+    raise InputError(f"{kind} {name!r} is not in the topology")

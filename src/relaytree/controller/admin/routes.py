@@ -1,0 +1,233 @@
+"""The operator's HTTP calls. Only the leader answers them; docs/operations.md is the reference."""
+
+import asyncio
+import time
+from collections.abc import Callable
+
+import msgspec
+import numpy as np
+from aiohttp import web
+
+from relaytree.consensus.backup import encode_backup
+from relaytree.consensus.service import ReplicaService
+from relaytree.controller.admin import drains, events, names, topology_changes
+from relaytree.controller.admin.bill_report import create_bill_report, encode_bill_report, parse_bill_query
+from relaytree.controller.admin.billed_log import BilledLog
+from relaytree.controller.admin.cluster_status import create_cluster_status
+from relaytree.controller.admin.estimates import Change, Preview, estimate_change
+from relaytree.controller.admin.explanation import explain_pair
+from relaytree.controller.admin.export import create_scenario_archive
+from relaytree.controller.replica import PlannerReplica
+from relaytree.controller.report_table import Demand
+from relaytree.controller.worker import WorkerState
+from relaytree.model.directives import Directives
+from relaytree.model.errors import InputError, OperationError
+from relaytree.model.plan import Plan
+from relaytree.model.refusal import describe_refusal
+from relaytree.model.topology import Topology
+from relaytree.planning.settings import PlannerSettings
+from relaytree.runtime.config import ClusterConfig
+from relaytree.runtime.http import HttpError, HttpServer, create_json_response, read_json_body
+
+MAX_TOPOLOGY_BODY_BYTES = 64 << 20
+
+
+class AdminApi:
+    def __init__(
+        self,
+        config: ClusterConfig,
+        settings: PlannerSettings,
+        replica: PlannerReplica,
+        billed_log: BilledLog,
+        service: ReplicaService,
+    ) -> None:
+        self._config, self._settings = config, settings
+        self._replica, self._billed_log, self._service = replica, billed_log, service
+        self._change_lock, self._estimate_lock = asyncio.Lock(), asyncio.Lock()
+        self._rerouted_epochs: dict[drains.DrainTarget, int] = {}  # An epoch since which no route uses the target.
+
+    def add_routes(self, server: HttpServer) -> None:
+        for method, path, handler in (
+            ("GET", "/v1/cluster", self._get_cluster_status),
+            ("GET", "/v1/explanation", self._get_explanation),
+            ("GET", "/v1/drains/{target:.+}", self._handle_drain),
+            ("PUT", "/v1/drains/{target:.+}", self._handle_drain),
+            ("DELETE", "/v1/drains/{target:.+}", self._handle_drain),
+            ("PUT", "/v1/topology", self._put_topology),
+            ("GET", "/v1/events", self._list_events),
+            ("PUT", "/v1/events/{name:.+}", self._put_event),
+            ("DELETE", "/v1/events/{name:.+}", self._delete_event),
+            ("GET", "/v1/bill", self._get_bill),
+            ("GET", "/v1/export", self._get_export),
+            ("GET", "/v1/backup", self._get_backup),
+        ):
+            server.add_route(method, path, "admin", handler)
+
+    async def _get_confirmed_plan(self) -> Plan:
+        """Return the saved plan, once a majority has confirmed that this replica still leads."""
+        if await self._service.confirm_epoch() is None:
+            leader_name = self._service.get_status().leader_name
+            location = f"the leader is {leader_name}" if leader_name else "it knows of no leader"
+            raise HttpError(503, "not_leader", f"this planner does not lead; {location}")
+        if self._replica.saved.plan is None:
+            raise HttpError(503, "no_epoch", "no epoch is saved yet")
+        return self._replica.saved.plan
+
+    async def _save_change(self, create_change: Callable[[Plan], tuple[Topology, Directives]]) -> int:
+        """Save what `create_change` derives from the latest plan as one epoch, and return its number."""
+
+        async def save_exclusively() -> int:
+            async with self._change_lock:
+                plan = await self._get_confirmed_plan()
+                topology, directives = create_change(plan)
+                new_topology = None if topology is plan.topology else topology
+                return await self._replica.planning.submit_change(_set_engine_inputs, new_topology, directives)
+
+        # If the client disconnects, the next change must still wait until this one is in the saved plan.
+        return await asyncio.shield(save_exclusively())
+
+    async def _estimate_change(self, plan: Plan, demand: Demand, change: Change) -> tuple[Preview, Plan]:
+        async with self._estimate_lock:
+            return await estimate_change(plan, demand, change, self._settings)
+
+    async def _get_cluster_status(self, _request: web.Request) -> web.Response:
+        plan = await self._get_confirmed_plan()
+        return create_json_response(create_cluster_status(plan, self._replica, self._service.get_status()))
+
+    async def _get_explanation(self, request: web.Request) -> web.Response:
+        plan, demand = await self._get_confirmed_plan(), await self._replica.get_demand()
+        channel = names.find_channel(plan.topology, request.query.get("channel", ""))
+        edge = names.find_edge(plan.topology, request.query.get("edge", ""))
+        viewer_count = int(demand.viewer_counts[(demand.channels == channel) & (demand.edges == edge)].sum())
+        explanation = explain_pair(plan, channel, edge, viewer_count, plan.epoch)
+        is_usable = explanation.delay_ms is not None and explanation.delay_ms <= explanation.delay_bound_ms
+        if explanation.refusal is None and not (explanation.path and (viewer_count or is_usable)):
+            change = Change(added_demand=_create_first_viewers(demand, channel, [edge]))
+            _, estimated_plan = await self._estimate_change(plan, demand, change)
+            explanation = explain_pair(estimated_plan, channel, edge, viewer_count, plan.epoch)
+        return create_json_response(explanation)
+
+    async def _handle_drain(self, request: web.Request) -> web.Response:
+        text = request.match_info["target"]
+        target = drains.parse_target((await self._get_confirmed_plan()).topology, text)
+        if request.method != "GET":
+            update_directives = target.add_to if request.method == "PUT" else target.remove_from
+            await self._save_change(lambda plan: (plan.topology, update_directives(plan.directives)))
+            self._rerouted_epochs.clear()
+        plan, demand = await self._get_confirmed_plan(), await self._replica.get_demand()
+        is_drained = target.add_to(plan.directives) == plan.directives
+        dependent_sites = await asyncio.to_thread(drains.find_dependent_sites, plan, target) if is_drained else []
+        if is_drained and not dependent_sites:
+            rerouted_epoch = self._rerouted_epochs.setdefault(target, plan.epoch)
+            reports = self._replica.get_reports()
+            obstacle = await asyncio.to_thread(drains.describe_remaining_traffic, plan, target, reports, rerouted_epoch)
+        else:
+            self._rerouted_epochs.pop(target, None)
+            site_names = ", ".join(plan.topology.sites[site].name for site in dependent_sites)
+            obstacle = f"routes into {site_names} have no alternative to it" if is_drained else "it is in service"
+        status = drains.DrainStatus(
+            target=text,
+            epoch=plan.epoch,
+            is_drained=is_drained,
+            is_safe_to_stop=obstacle is None,
+            has_no_alternative=bool(dependent_sites),
+            message=f"{text} is safe to stop" if obstacle is None else f"{text} is not safe to stop: {obstacle}",
+            viewer_count=int(demand.viewer_counts[np.isin(demand.edges, list(target.nodes))].sum()),
+        )
+        return create_json_response(status)
+
+    async def _put_topology(self, request: web.Request) -> web.Response:
+        is_dry_run = _parse_dry_run(request)
+        large_request = request.clone(client_max_size=MAX_TOPOLOGY_BODY_BYTES)
+        files = await read_json_body(large_request, dict[topology_changes.FileName, str])
+        base = await self._get_confirmed_plan()
+        requested = await asyncio.to_thread(topology_changes.parse_topology, files)
+        topology = await asyncio.to_thread(topology_changes.merge_topology, base.topology, requested)
+        reserved_names = {endpoint.name for endpoint in (*self._config.planners, *self._config.frontends)}
+        if conflicts := reserved_names & {node.name for node in topology.nodes}:
+            raise InputError(f"node name {min(conflicts)!r} belongs to a planner or frontend")
+        differences = await asyncio.to_thread(topology_changes.list_differences, base.topology, topology)
+        preview = epoch = None
+
+        def create_change(plan: Plan) -> tuple[Topology, Directives]:
+            if plan.topology != base.topology:
+                raise OperationError(f"another change of the topology was saved after epoch {base.epoch}; try again")
+            return topology, topology_changes.prune_directives(plan.directives, topology)
+
+        if differences:
+            preview, _ = await self._estimate_change(base, await self._replica.get_demand(), Change(topology))
+            epoch = None if is_dry_run else await self._save_change(create_change)
+        return create_json_response({"epoch": epoch, "changes": differences, "preview": preview, "topology": topology})
+
+    async def _list_events(self, _request: web.Request) -> web.Response:
+        plan = await self._get_confirmed_plan()
+        pending_events = [event for event in plan.directives.events if event.end_time_s > time.time()]
+        return create_json_response(
+            {"events": [events.summarize_event(plan.topology, item) for item in pending_events]}
+        )
+
+    async def _put_event(self, request: web.Request) -> web.Response:
+        is_dry_run, body = _parse_dry_run(request), await read_json_body(request, events.EventRequest)
+        base, demand = await self._get_confirmed_plan(), await self._replica.get_demand()
+        topology, epoch = base.topology, None
+        event = events.create_event(topology, request.match_info["name"], body, time.time())
+        change = Change(added_demand=_create_first_viewers(demand, event.channel, list(event.edges)))
+        preview, estimated_plan = await self._estimate_change(base, demand, change)
+        refusals = estimated_plan.refusals
+        refusals = refusals[(refusals["channel"] == event.channel) & np.isin(refusals["edge"], event.edges)]
+        if not is_dry_run:
+            epoch = await self._save_change(
+                lambda plan: (plan.topology, events.add_event(plan.directives, event, time.time()))
+            )
+        result = {
+            "epoch": epoch,
+            "event": events.summarize_event(topology, event),
+            "preview": preview,
+            "is_feasible": len(refusals) == 0,
+            "refusals": {topology.nodes[row[0]].name: describe_refusal(topology, *row) for row in refusals.tolist()},
+        }
+        return create_json_response(result)
+
+    async def _delete_event(self, request: web.Request) -> web.Response:
+        name = request.match_info["name"]
+        epoch = await self._save_change(lambda plan: (plan.topology, events.remove_event(plan.directives, name)))
+        return create_json_response({"epoch": epoch})
+
+    async def _get_bill(self, request: web.Request) -> web.Response:
+        query = parse_bill_query(dict(request.query))
+        await self._get_confirmed_plan()
+        body = await self._billed_log.read_ledger(
+            lambda ledger, plan: encode_bill_report(create_bill_report(ledger, plan, query), query)
+        )
+        return web.Response(body=body, content_type="text/csv" if query.format == "csv" else "application/json")
+
+    async def _get_export(self, _request: web.Request) -> web.Response:
+        plan = await self._get_confirmed_plan()
+        archive = await asyncio.to_thread(create_scenario_archive, plan.topology, await self._replica.get_demand())
+        return web.Response(body=archive, content_type="application/zip")
+
+    async def _get_backup(self, _request: web.Request) -> web.Response:
+        await self._get_confirmed_plan()
+        backup = await asyncio.to_thread(encode_backup, self._config.cluster_id, self._service.get_saved_log())
+        return web.Response(body=backup, content_type="application/octet-stream")
+
+
+def _set_engine_inputs(state: WorkerState, topology: Topology | None, directives: Directives) -> None:
+    if state.engine is None:
+        raise InputError("the planner stopped leading before the change; nothing was saved")
+    if topology is not None:
+        state.engine.set_topology(topology)
+    state.engine.set_directives(directives)
+
+
+def _create_first_viewers(demand: Demand, channel: int, edges: list[int]) -> Demand:
+    """Return one viewer for each of `edges` that has none; an edge pulls one copy, whatever its audience."""
+    new_edges = np.setdiff1d(edges, demand.edges[demand.channels == channel]).astype(np.int32)
+    return Demand(np.full_like(new_edges, channel), new_edges, np.ones_like(new_edges))
+
+
+def _parse_dry_run(request: web.Request) -> bool:
+    try:
+        return msgspec.convert(request.query.get("dry_run", "false"), bool, strict=False)
+    except msgspec.ValidationError as error:
+        raise InputError(f"dry_run={request.query['dry_run'][:40]!r}; expected true or false") from error
