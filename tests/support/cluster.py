@@ -59,8 +59,8 @@ async def run_scenario(
 
 
 def assert_passed(report: Report) -> None:
-    assert report.violations == []
-    assert report.verdict == "passed"
+    messages = [f"t={each.time_s} s {each.kind}: {each.message}" for each in report.violations[:20]]
+    assert report.verdict == "passed" and not report.violations, "\n".join([str(report.violation_counts), *messages])
     assert report.frame_count > 0
 
 

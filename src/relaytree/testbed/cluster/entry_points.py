@@ -4,7 +4,6 @@ Node code is imported before the fork, so that all nodes share its memory pages 
 roles load numpy, which a node must not inherit, so they are imported after the fork.
 """
 
-import os
 from pathlib import Path
 
 import msgspec
@@ -12,10 +11,6 @@ import msgspec
 from relaytree.node.process import run_node
 from relaytree.runtime.config import ProcessOptions
 from relaytree.testbed.cluster.layout import ProcessLayout, StateDirectory
-
-# An emulator or frontend serves dozens of nodes. With equal priority it gets one node's share of a busy machine, and
-# every link behind it falls silent at once. See journal/local-cluster.md.
-NODE_NICE_INCREMENT = 8
 
 
 def run_process(state: StateDirectory, process: ProcessLayout, is_first_start: bool) -> None:
@@ -38,5 +33,4 @@ def run_process(state: StateDirectory, process: ProcessLayout, is_first_start: b
 
         run_frontend(options)
     else:
-        os.nice(NODE_NICE_INCREMENT)
         run_node(options)

@@ -26,7 +26,8 @@ from relaytree.testbed.history.manifest import get_event_log_path
 # A cluster owns 127.BLOCK.0.0/16. Lower blocks are left to programs that choose loopback addresses by hand.
 ADDRESS_BLOCKS = range(32, 255)
 HOSTS_PER_SUBNET = 250
-NODES_PER_EMULATOR = 40
+# On a busy machine each process gets an equal share, and a starved emulator silences all its links at once.
+NODES_PER_EMULATOR = 20
 # Two sockets for each of a node's overlay links and management connections.
 EMULATOR_DESCRIPTORS_PER_NODE = 128
 MIN_DESCRIPTOR_LIMIT = 1024

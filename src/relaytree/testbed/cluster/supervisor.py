@@ -112,14 +112,18 @@ class Supervisor:
         pid = os.fork()
         if pid == 0:
             self._run_child(process, is_first_start, supervisor_pid)
-        # The child does the same. Whichever runs first, the group exists before the pid is published.
-        os.setpgid(pid, pid)
         self._pids[process.name], self._running_names[pid] = pid, process.name
 
     def _run_child(self, process: ProcessLayout, is_first_start: bool, supervisor_pid: int) -> NoReturn:
         exit_code = 1
         try:
-            os.setpgid(0, 0)
+            # Linux shares the CPU equally between sessions (autogroup). In one session, all nodes together would weigh
+            # as much as one load generator. A planner stays in this session, so that the supervisor's death orphans
+            # its group, and the kernel then ends even a stopped worker with SIGHUP and SIGCONT.
+            if process.role == "planner":
+                os.setpgid(0, 0)
+            else:
+                os.setsid()
             _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
             _prctl(_PR_SET_NAME, process.name.encode())
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
@@ -165,6 +169,10 @@ class Supervisor:
                 os.wait()
 
     def _write_cluster_file(self) -> None:
+        for pid in self._running_names:
+            # A published pid must lead a group. A child that was killed before it created one is a zombie.
+            while os.getpgid(pid) != pid and not os.waitid(os.P_PID, pid, os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                time.sleep(0.001)
         records = [
             ProcessRecord(
                 name=process.name,
