@@ -14,6 +14,10 @@ from relaytree.planning.state import ADMITTED, EXPECTED, WATCHED, Indexes, entry
 EVENT_LEAD_TIME_S = 60.0
 # A site that has had no viewer for this long loses its join headroom, so its first join waits for an epoch.
 SITE_IDLE_TIMEOUT_S = 3600.0
+# With short sessions, the join horizon shrinks so that its headroom stays below this share of the audience. It
+# always covers the time in which a join is reported, planned and moved to its primary parent.
+_MAX_TURNOVER = 0.025
+_MIN_HORIZON_S = 2.0
 _MAX_VIEWER_COUNT = np.iinfo(np.uint16).max
 
 
@@ -100,7 +104,9 @@ class Demand:
     def forecast_arrivals(self, horizon_s: float, now_s: float) -> NDArray[np.float32]:
         """Return the argument of `compute_join_headroom`, and write each node's `arrival_share`."""
         nodes = self._network.state.nodes
-        arrivals = (self._forecast.compute_arrival_rates(self.site_viewers, now_s) * horizon_s).astype(np.float32)
+        rates = self._forecast.compute_arrival_rates(self.site_viewers, now_s)
+        horizon_s = min(horizon_s, max(_MAX_TURNOVER * self._forecast.session_duration_s, _MIN_HORIZON_S))
+        arrivals = (rates * horizon_s).astype(np.float32)
         self.last_viewer_times_s[self.site_viewers.any(axis=0)] = now_s
         arrivals[:, self.last_viewer_times_s < now_s - SITE_IDLE_TIMEOUT_S] = -1
         arrivals[self._network.is_channel_removed] = -1

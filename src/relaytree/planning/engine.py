@@ -20,8 +20,9 @@ from relaytree.planning.reservations import Acknowledgements, issue_reservations
 from relaytree.planning.result import PlanResult, PlanStatistics
 from relaytree.planning.route_tables import encode_routes
 from relaytree.planning.settings import PlannerSettings
-from relaytree.planning.state import ACTIVE, ADMITTED, UNUSABLE, WATCHED
+from relaytree.planning.state import ACTIVE, ADMITTED, WATCHED
 from relaytree.planning.strategy import Strategy
+from relaytree.planning.stuck_pairs import StuckPairs
 
 # The causes of an epoch, each with the shortest time after the previous planning run at which it is served.
 _CAUSE_DELAYS_S = {
@@ -42,6 +43,10 @@ _URGENT_CAUSES = frozenset(cause for cause, delay_s in _CAUSE_DELAYS_S.items() i
 _LARGE_BRANCH_COUNT = 50_000
 # A large plan's headroom is sized again when this share of its pairs has changed.
 _MAX_DRIFT_FRACTION = 0.01
+# A surging channel's tree is solved again after this time, when its first viewers have been served.
+_SURGE_DELAY_S = 3.0
+# Then the limits are renewed too, if the number of pairs has grown by this share since they last were.
+_RENEWAL_GROWTH_FRACTION = 0.25
 
 
 class PlanningEngine:
@@ -69,7 +74,9 @@ class PlanningEngine:
         self._causes = {"availability"}
         self._full_plan_steps: Iterator[None] | None = None
         self._last_run_s = -math.inf
-        self._full_plan_s = self._event_s = math.inf
+        self._full_plan_s = self._event_s = self._surge_s = math.inf
+        self._renewed_pair_count = 0
+        self._stuck_pairs = StuckPairs()
         self._is_started = self._is_headroom_stale = self._is_raise_waiting = self._has_unreleased_links = False
 
     def handle_report(self, report: NodeReport) -> None:
@@ -86,6 +93,7 @@ class PlanningEngine:
             self.update_demand(channels, np.full(len(channels), node), counts)
         if report.blocked_channels:
             self.report_blocked(np.array(report.blocked_channels), np.full(len(report.blocked_channels), node))
+        self._stuck_pairs.record(node, report.blocked_channels, report.detoured_channels)
         excess_kbps = {target: rate for target, rate in report.excess_kbps.items() if 0 <= target < node_count}
         closed_sources = [source for source in report.closed_sources if 0 <= source < node_count]
         if self._acknowledgements.record(node, report.epoch, excess_kbps, closed_sources):
@@ -164,7 +172,8 @@ class PlanningEngine:
             return -math.inf
         expiry_s = self._planner.network.overlaps["expiry_s"].min(initial=math.inf)
         overlap_s = max(expiry_s, self._last_run_s + _CAUSE_DELAYS_S["headroom"])
-        return float(min(self._get_cause_deadline_s(self._causes), self._full_plan_s, self._event_s, overlap_s))
+        timers_s = (self._full_plan_s, self._event_s, self._surge_s, self._stuck_pairs.get_deadline_s(), overlap_s)
+        return float(min(self._get_cause_deadline_s(self._causes), *timers_s))
 
     def compute_plan(self, now_s: float) -> PlanResult | None:
         """Return the next epoch, or None if the deadline is in the future or nothing would change.
@@ -177,22 +186,29 @@ class PlanningEngine:
         planner = self._planner
         planner.router.now_s = now_s
         is_full = self.plan.epoch == 0
-        if now_s < self._get_cause_deadline_s(self._causes & _URGENT_CAUSES):
+        is_urgent = now_s >= self._get_cause_deadline_s(self._causes & _URGENT_CAUSES)
+        # A stream of blocked joins must not starve the full plan, so each of their epochs includes one step.
+        if not any(_CAUSE_DELAYS_S[cause] < 0 for cause in self._causes):
             if self._full_plan_steps is None and now_s >= self._full_plan_s:
                 self._full_plan_steps, self._full_plan_s = planner.optimize(), math.inf
             if self._full_plan_steps is not None:
                 planner.serve_changed_demand()
-                if next(self._full_plan_steps, True) is None:
+                if next(self._full_plan_steps, True):
+                    self._full_plan_steps, is_full = None, True
+                elif not is_urgent and now_s < self._last_run_s + _CAUSE_DELAYS_S["demand"]:
                     return None
-                self._full_plan_steps, is_full = None, True
         causes, self._causes, self._last_run_s = self._causes, set(), now_s
         self._update_routes(causes, now_s)
         if self.plan.epoch == 0:
             planner.refine_first_plan()
         if is_full or (self._full_plan_s == math.inf and self._full_plan_steps is None):
             self._full_plan_s = now_s + self._settings.full_plan_interval_s
-        self._update_headroom(causes, is_full, now_s)
-        return self._create_result(causes | {"interval"} if is_full else causes, is_full)
+        is_grown = planner.demand.pair_count > (1 + _RENEWAL_GROWTH_FRACTION) * self._renewed_pair_count
+        is_renewing = is_full or ("surge" in causes and is_grown)
+        if is_renewing:
+            self._renewed_pair_count = planner.demand.pair_count
+        self._update_headroom(causes, is_renewing, now_s)
+        return self._create_result(causes | {"interval"} if is_full else causes, is_full, is_renewing)
 
     def _get_cause_deadline_s(self, causes: set[str]) -> float:
         return (
@@ -224,10 +240,19 @@ class PlanningEngine:
         remove_overlaps(planner.network.state, 0, now_s)
         if len(planner.network.overlaps) < overlap_count:
             planner.demand.is_changed |= planner.network.state.channels["unserved_count"] > 0
+            causes.add("overlap")
+        planner.pin_relays(self._find_unheard_nodes())
         if "availability" in causes:
             drained_nodes = directives.drained_nodes | self._draining_nodes
             planner.update_availability(self._lost_nodes, drained_nodes, self._lost_trunks, directives.drained_trunks)
         planner.serve_changed_demand()
+        if now_s >= self._surge_s:
+            planner.router.settle_surges()
+            causes.add("surge")
+        self._surge_s = min(self._surge_s, now_s + _SURGE_DELAY_S) if planner.router.is_surging.any() else math.inf
+        if stuck_pairs := self._stuck_pairs.pop_expired(now_s, len(planner.network.state.channels)):
+            planner.router.widen_paths(stuck_pairs)
+            causes.add("stuck")
         if self._requested_envelopes:
             planner.grant_envelopes(self._requested_envelopes)
             self._requested_envelopes = {}
@@ -246,16 +271,20 @@ class PlanningEngine:
             planner.compute_headroom(now_s, is_full)
             self._is_headroom_stale = False
 
-    def _create_result(self, causes: set[str], is_full: bool) -> PlanResult | None:
+    def _find_unheard_nodes(self) -> NDArray[np.bool_]:
+        is_unheard = ~self._planner.network.is_node_removed
+        is_unheard[[*self._acknowledgements.epochs, *self._lost_nodes]] = False
+        return is_unheard
+
+    def _create_result(self, causes: set[str], is_full: bool, is_renewing: bool) -> PlanResult | None:
         planner, old_plan, epoch = self._planner, self.plan, self.plan.epoch + 1
         network, router = planner.network, planner.router
         state, topology = network.state, network.topology
         release_reservations(network, self._acknowledgements)
         # The demand of a node that has not reported is unknown, so no limit may fall.
-        is_unheard = state.nodes["rank"] < UNUSABLE
-        is_unheard[list(self._acknowledgements.epochs)] = False
+        is_renewing &= not self._find_unheard_nodes().any()
         links, components_kbps, self._is_raise_waiting = issue_reservations(
-            network, epoch, is_full and not is_unheard.any(), self._replay_kbps
+            network, epoch, is_renewing, self._replay_kbps
         )
         self._has_unreleased_links = bool((links["reserved_kbps"] > links["limit_kbps"]).any())
         base = old_plan if topology is old_plan.topology else create_empty_plan(topology)
@@ -324,3 +353,6 @@ def compile_kernels() -> None:
     engine = PlanningEngine(create_empty_plan(topology))
     engine.update_demand(np.array([0]), np.array([1]), np.array([1]))
     engine.compute_plan(0.0)
+    engine.handle_report(NodeReport(node=1, incarnation=0, epoch=1, blocked_channels=[0]))
+    for now_s in (1.0, 2.0):
+        engine.compute_plan(now_s)

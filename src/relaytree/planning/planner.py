@@ -19,7 +19,7 @@ from relaytree.planning.router import Router
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.site_graph import SiteGraph
 from relaytree.planning.standby import StandbyPlane
-from relaytree.planning.state import ACTIVE, REQUESTED, STANDBY, UNUSABLE
+from relaytree.planning.state import ACTIVE, PINNED, REQUESTED, STANDBY, UNUSABLE
 from relaytree.planning.strategy import Strategy
 
 _NO_CHANNELS = np.empty(0, np.int32)
@@ -42,14 +42,14 @@ class Planner:
         self.standby_plane = StandbyPlane(self.network, self.graph, settings, saved_plan.planner_state)
         self.unprotected_pair_count = 0
         self._all_channels = np.arange(len(topology.channels), dtype=np.int32)
-        self._is_lost = self._is_drained = np.zeros(len(topology.nodes), np.bool_)
+        self._is_lost = self._is_drained = self._is_pinned = np.zeros(len(topology.nodes), np.bool_)
         self._is_restoring = saved_plan.epoch > 0
         restore_reservations(self.network, saved_plan.links, saved_plan.epoch)
         if self._is_restoring:
             self._restore_routes(saved_plan)
 
     def _restore_routes(self, plan: Plan) -> None:
-        state, (site_count, channel_count, _) = self.network.state, plan.routes.shape
+        state, channel_count = self.network.state, len(plan.topology.channels)
         parents = compute_parents(plan, np.arange(channel_count))
         # A route that follows the standby plane is a default, which new demand must replace.
         is_default = (plan.routes[..., :BACKUP_TREE] == plan.routes[..., BACKUP_TREE:]).all(axis=2)
@@ -57,6 +57,25 @@ class Planner:
             if state.site_offsets[site + 1] - state.site_offsets[site] > 1:
                 parents[np.ix_(is_default[site], nodes)] = NO_NODE
         state.parents[:channel_count, : parents.shape[1]] = parents
+
+    def pin_relays(self, is_unheard: NDArray[np.bool_]) -> None:
+        """Keep the saved relays of each site that has an unheard node, and no others. Call before `update_availability`."""
+        state = self.network.state
+        sites = state.nodes["site"]
+        is_pinned = (self.network.sum_by_site(is_unheard & state.nodes["is_edge"]) > 0)[sites]
+        if self._is_restoring:
+            self._is_pinned = is_pinned
+            for node in np.flatnonzero(is_pinned):
+                parents = state.parents[:, node]
+                is_relay = (parents != NO_NODE) & (sites.take(parents, mode="clip") != sites[node])
+                if np.diff(state.site_offsets)[sites[node]] == 1:
+                    is_relay &= sites.take(parents, mode="clip") != self.standby_plane.get_parent_sites(sites[node])
+                state.flags[is_relay & ~self.network.is_channel_removed, node] |= PINNED
+            return
+        for node in np.flatnonzero(self._is_pinned & ~is_pinned):
+            self.demand.is_changed |= state.flags[:, node] & PINNED != 0
+            state.flags[:, node] &= ~np.uint8(PINNED)
+        self._is_pinned = self._is_pinned & is_pinned
 
     def update_availability(
         self,
@@ -201,7 +220,7 @@ class Planner:
         if is_short is not None:
             headrooms["is_short"][: len(is_short)] = is_short
         if self._settings.protection == Protection.EDGE:
-            self.unprotected_pair_count = compute_protection(network.state)
+            self.unprotected_pair_count = int(compute_protection(network.state))
         else:
             self.unprotected_pair_count = int(network.state.channels["served_count"].sum())
         return find_short_links(network)

@@ -49,6 +49,8 @@ OPTIONS_DTYPE = np.dtype(
 )
 # One channel can create or overlap at most this many links for each node.
 ROWS_PER_NODE = 3
+# A path is widened only where this many copies of the channel are free, so that no new viewer is refused for it.
+_WIDENING_RESERVE = 8
 
 
 @kernel
@@ -188,6 +190,18 @@ def describe_channels(
                     site_trees[position, site] = hop
                 if item.delay_ms < math.inf:
                     delays_ms[position] = max(delays_ms[position], item.delay_ms)
+
+
+@entry_kernel
+def widen_path(state: State, channel_index: int, node: int, expiry_s: float) -> None:
+    """Until `expiry_s`, give each link on the path to the active `node` room for one more copy of the channel."""
+    while state.flags[channel_index, node] & ACTIVE:
+        parent = to_int(state.parents[channel_index, node])
+        sender, hop = state.nodes[parent], state.hops[state.links[state.link_indexes[parent, node]].hop]
+        available_kbps = min(sender.egress_kbps - sender.used_kbps, hop.capacity_kbps - hop.used_kbps)
+        if available_kbps > _WIDENING_RESERVE * state.channels[channel_index].rate_kbps:
+            add_overlap(state, channel_index, parent, node, expiry_s)
+        node = parent
 
 
 @entry_kernel

@@ -1,7 +1,7 @@
 """Decides which channels get new trees, and applies them in batches: for new demand, for repairs and for a lower bill."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -11,7 +11,7 @@ from relaytree.model.sizing import RATE_MARGIN, compute_required_kbps
 from relaytree.planning.demand import Demand
 from relaytree.planning.network import Network
 from relaytree.planning.refusals import find_unserved_pairs
-from relaytree.planning.replanning import OPTIONS_DTYPE, ROWS_PER_NODE, describe_channels, update_channels
+from relaytree.planning.replanning import OPTIONS_DTYPE, ROWS_PER_NODE, describe_channels, update_channels, widen_path
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.site_graph import SiteGraph
 from relaytree.planning.state import REQUESTED, UNUSABLE, Indexes, Record
@@ -20,14 +20,15 @@ from relaytree.planning.strategy import Strategy
 
 # Trees of one batch see the same utilization, so a batch is a small share of the channels.
 _MAX_BATCH_SIZE, _MIN_BATCH_COUNT = 512, 12
-# A channel whose sites grow by this share gets a new tree, and not only more branches.
-_SURGE_FRACTION = 0.3
-_SURGE_MINIMUM_GAIN = 0.02
+# A channel whose sites have grown by this share and this number since its tree was solved gets a new tree.
+_SURGE_FRACTION, _MIN_SURGE_SITE_COUNT = 0.3, 2
+_MINIMUM_GAIN = 0.02
 _COLD_START_COUNT = 3
 # A small network's share of moves would round to none.
 _MIN_MOVE_LIMIT = 8
 # The required gain of a move, as a share of the mean cost of a trunk branch. It adapts to the move limit.
 _INITIAL_MOVE_THRESHOLD, _MIN_MOVE_THRESHOLD, _MAX_MOVE_THRESHOLD = 0.1, 0.01, 2.0
+_SURGE_MOVE_THRESHOLD = 0.03
 _MAX_RETRY_COUNT = 8
 OVERLAP_DURATION_S = 1.5
 
@@ -47,6 +48,8 @@ class Router:
         self._network, self._graph, self._settings, self._strategy = network, graph, settings, strategy
         self._demand = demand
         self._move_threshold = _INITIAL_MOVE_THRESHOLD
+        self._solved_site_counts = np.zeros(len(network.state.channels), np.int64)
+        self.is_surging = np.zeros(len(network.state.channels), np.bool_)
         self.now_s = 0.0
         self.moved_count = self.moved_trunk_count = 0
 
@@ -69,19 +72,42 @@ class Router:
         for batch in self._iterate_batches(self._sort_by_value(channels)):
             self._update(batch.channels, batch.trees, move_cost=0.0)
 
+    def settle_surges(self) -> None:
+        """Solve the trees that have grown branch by branch again. The move limit does not apply."""
+        move_cost = self._compute_move_cost(_SURGE_MOVE_THRESHOLD)
+        for batch in self._iterate_batches(self._sort_by_value(np.flatnonzero(self.is_surging))):
+            self._update(batch.channels, self._improve_trees(batch, move_cost, _COLD_START_COUNT), move_cost=move_cost)
+            self._solved_site_counts[batch.channels] = batch.is_terminal.sum(axis=1)
+        self.is_surging[:] = False
+
+    def widen_paths(self, pairs: Iterable[tuple[int, int]]) -> None:
+        """Make room on the paths of planned (channel, node) pairs that the nodes do not admit.
+
+        The cause is a subscription that the plan does not have, such as a join that is passing through.
+        """
+        for channel, node in pairs:
+            self._network.reserve_rows(len(self._network.state.nodes))
+            widen_path(self._network.state, channel, node, self.now_s + OVERLAP_DURATION_S)
+
+    def _compute_move_cost(self, threshold: float) -> float:
+        trunks, branch_count = self._network.trunks, self._network.state.channels["trunk_branch_count"].sum()
+        return threshold * float(trunks["price"] @ trunks["used_kbps"] / max(branch_count, 1))
+
     def optimize(self, channels: NDArray[Any]) -> Iterator[None]:
         """Move branches to lower the bill, within the move limit. Yields after each batch; admits every channel."""
-        records, trunks = self._network.state.channels, self._network.trunks
+        records = self._network.state.channels
         trunk_branch_count, fraction = int(records["trunk_branch_count"].sum()), self._settings.max_moved_fraction
         min_limit = _MIN_MOVE_LIMIT * (fraction > 0)
         limit = max(int(fraction * records["branch_count"].sum()), min_limit)
         trunk_limit = max(int(fraction * trunk_branch_count), min_limit)
-        move_cost = self._move_threshold * float(trunks["price"] @ trunks["used_kbps"]) / max(trunk_branch_count, 1)
+        move_cost = self._compute_move_cost(self._move_threshold)
         moved_count = moved_trunk_count = rejected_count = 0
         for batch in self._iterate_batches(channels):
             trees = batch.trees
             if moved_trunk_count < trunk_limit and moved_count < limit:
-                trees = self._improve_trees(batch, move_cost)
+                trees = self._improve_trees(batch, move_cost, 1)
+            # These moves are reported with the full plan, even if an urgent epoch carries them.
+            old_counts = self.moved_count, self.moved_trunk_count
             result = self._update(
                 batch.channels,
                 trees,
@@ -94,8 +120,11 @@ class Router:
                 moved_trunk_count + result["moved_trunk_count"],
             )
             rejected_count += result["rejected_count"]
+            self.moved_count, self.moved_trunk_count = old_counts
             self._retry_unserved(batch.channels)
             yield
+        self.moved_count += int(moved_count)
+        self.moved_trunk_count += int(moved_trunk_count)
         demand = max(moved_count / max(limit, 1), (moved_trunk_count + 2 * rejected_count) / max(trunk_limit, 1))
         threshold = self._move_threshold * min(max(math.sqrt(demand), 0.6), 2.0)
         self._move_threshold = min(max(threshold, _MIN_MOVE_THRESHOLD), _MAX_MOVE_THRESHOLD)
@@ -145,19 +174,27 @@ class Router:
         is_replanned = (missing_counts > 0) | is_damaged
         self.admit(batch.channels[~is_replanned])
         if is_replanned.any():
-            is_surge = (missing_counts >= _SURGE_FRACTION * has_arc.sum(axis=1)) & (not is_damaged)
+            # An existing tree is only extended or repaired, so that its new viewers do not wait for moves.
+            is_new, site_counts = ~has_arc.any(axis=1), batch.is_terminal.sum(axis=1)
+            solved_counts = np.minimum(self._solved_site_counts[batch.channels], site_counts)
+            solved_counts = np.where(
+                is_new | (solved_counts == 0), site_counts - missing_counts * ~is_new, solved_counts
+            )
+            self._solved_site_counts[batch.channels] = solved_counts
+            min_growth = np.maximum(_SURGE_FRACTION * solved_counts, _MIN_SURGE_SITE_COUNT)
+            self.is_surging[batch.channels] |= site_counts - solved_counts >= min_growth
             is_drained = np.append(self._graph.is_drained, False)[batch.trees].any(axis=1)
-            start_counts = np.where(is_surge | is_drained, _COLD_START_COUNT, 0)[is_replanned]
+            start_counts = np.where(is_new | is_drained, _COLD_START_COUNT, 0)[is_replanned]
             subset = _Batch(*(values[is_replanned] for values in batch))
             graph = self._graph.create_graph(self._graph.compute_costs())
-            self._update(subset.channels, self._solve(graph, subset, start_counts, _SURGE_MINIMUM_GAIN)[0])
+            self._update(subset.channels, self._solve(graph, subset, start_counts, _MINIMUM_GAIN)[0])
         self._retry_unserved(batch.channels)
 
-    def _improve_trees(self, batch: _Batch, move_cost: float) -> Tree:
+    def _improve_trees(self, batch: _Batch, move_cost: float, start_count: int) -> Tree:
         costs = self._graph.compute_costs()
         graph = self._graph.create_graph(costs)
         old_trees, old_costs = self._solve(graph, batch, 0, 0.0)
-        new_trees, new_costs = self._solve(graph, batch, 1, 0.0)
+        new_trees, new_costs = self._solve(graph, batch, start_count, 0.0)
         gains = (old_costs - new_costs) * self._network.state.channels["rate_kbps"][batch.channels]
         move_counts = ((old_trees != new_trees) & (old_trees != NO_ARC) & (new_trees != NO_ARC)).sum(axis=1)
         return np.where((gains > move_cost * move_counts)[:, None], new_trees, old_trees)

@@ -21,4 +21,4 @@ class PlannerSettings:
     max_relays_per_site: int = 32
     # Standing headroom admits the joins that are forecast for this time without a new epoch.
     join_horizon_s: float = 20.0
-    forecast_method: ForecastMethod = ForecastMethod.SHRUNK
+    forecast_method: ForecastMethod = ForecastMethod.LAST_VALUE

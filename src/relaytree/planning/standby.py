@@ -63,6 +63,12 @@ class StandbyPlane:
         }
         return zlib.compress(msgspec.msgpack.encode(_SavedPlane(_STATE_VERSION, self._standbys, trees)))
 
+    def get_parent_sites(self, site: int) -> NDArray[np.int32]:
+        """Return, by channel, the site from which the standby plane enters `site`."""
+        root_indexes = self._root_indexes[self._network.state.channels["origin_slot"]]
+        parent_sites: NDArray[np.int32] = np.append(self._graph.sources, NO_INDEX)[self._trees[root_indexes, site]]
+        return parent_sites
+
     def assign_roles(self, is_lost: NDArray[np.bool_], is_drained: NDArray[np.bool_]) -> None:
         """Write each node's `rank` and `local_backup`. A standby keeps its role while it is available."""
         state = self._network.state

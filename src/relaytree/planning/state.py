@@ -32,7 +32,8 @@ NO_LINK = 0  # Row 0 of the link table is unused, so a zeroed index matrix is em
 # The bits of State.flags.
 WATCHED = 1  # The edge has viewers.
 EXPECTED = 2  # An audience event lists the edge.
-REQUESTED = WATCHED | EXPECTED
+PINNED = 16  # The saved plan made the edge a relay, and the demand of its site is not known yet.
+REQUESTED = WATCHED | EXPECTED | PINNED
 ACTIVE = 4  # The branch into the node is part of its link's load.
 ADMITTED = 8  # The pair was served when its channel was last planned, so it precedes new pairs.
 
