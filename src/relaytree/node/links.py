@@ -4,7 +4,7 @@ import math
 import statistics
 
 from relaytree.model.refusal import Refusal
-from relaytree.node import frames
+from relaytree.node import backlog, frames
 from relaytree.node.downstream import DownstreamManager
 from relaytree.node.parser import ReceiveBuffer
 from relaytree.node.shaper import Connection, Shaper
@@ -13,6 +13,7 @@ from relaytree.node.upstream import UpstreamManager
 from relaytree.node.wire import (
     FRAME_ROUTING_HEADER,
     MAX_FRAME_MESSAGE_SIZE,
+    CatchUp,
     Heartbeat,
     LinkProtocolError,
     MessageKind,
@@ -105,7 +106,10 @@ class LinkManager:
     def _handle_parent_message(self, link: IncomingLink, data: bytes, now_s: float) -> None:
         if data[0] == MessageKind.CONTROL:
             message = decode_parent_message(data)
-            if not isinstance(message, Heartbeat):
+            if isinstance(message, CatchUp):
+                if message.channel in link.upstreams:
+                    backlog.handle_catch_up(self._node, link.upstreams[message.channel].channel, message)
+            elif not isinstance(message, Heartbeat):
                 self._upstreams.handle_message(link, message)
             elif message.ping_time_ms is not None:
                 self._record_round_trip(link, now_s * 1000 - message.ping_time_ms)
@@ -222,7 +226,7 @@ class LinkManager:
         link = self._node.outgoing_links[target]
         self.close_outgoing_link(link)
         link.shaper.set_connection(connection)
-        link.receive_time_s = self._node.clock()
+        link.receive_time_s = link.full_bucket_time_s = self._node.clock()
         return link
 
     def close_outgoing_link(self, link: OutgoingLink) -> None:
@@ -349,6 +353,8 @@ class LinkManager:
         ):
             self._node.counters.link_failure_count += 1
             self.close_outgoing_link(link)
-        elif is_drained and shaper.sent_bytes == link.checked_sent_bytes:
-            self._node.send_to_child(link, Heartbeat())
+        else:
+            backlog.check_backlog(self._node, link, now_s)
+            if is_drained and shaper.sent_bytes == link.checked_sent_bytes:
+                self._node.send_to_child(link, Heartbeat())
         link.checked_sent_bytes = shaper.sent_bytes

@@ -18,7 +18,7 @@ _MAX_REPLAY_AGE_S = 3 * REPLAY_DURATION_S
 
 def request_replay_rate(node: NodeState, downstream: Downstream, frame_count: int) -> None:
     """Ask the planner for rate if the link's spare cannot replay `frame_count` frames in `TARGET_REPLAY_TIME_S`."""
-    link, channel, now_s = downstream.link, downstream.channel, node.clock()
+    channel, now_s = downstream.channel, node.clock()
     duration_s = frame_count / node.plan.directory.channels[channel.index].fps
     if not 0 < duration_s <= _MAX_REPLAY_AGE_S:
         return
@@ -26,6 +26,12 @@ def request_replay_rate(node: NodeState, downstream: Downstream, frame_count: in
     size_kbit = rate_kbps * min(duration_s, REPLAY_DURATION_S)
     if now_s >= channel.repair_deadline_s:  # A viewer's replay often begins with a keyframe.
         size_kbit += burst_kbit
+    request_link_rate(node, downstream.link, size_kbit)
+
+
+def request_link_rate(node: NodeState, link: OutgoingLink, size_kbit: float) -> None:
+    """Ask the planner for rate if the link's spare cannot carry `size_kbit` in `TARGET_REPLAY_TIME_S`."""
+    now_s = node.clock()
     link.replay_demands = [demand for demand in link.replay_demands if demand[0] > now_s]
     link.replay_demands.append((now_s + DEMAND_DURATION_S, size_kbit / TARGET_REPLAY_TIME_S))
     if get_replay_rate_kbps(link, now_s) > link.row.limit_kbps:

@@ -16,6 +16,7 @@ from relaytree.node.wire import (
     FIRST_FRAGMENT_FLAG,
     FRAGMENT_HEADER,
     LAST_FRAGMENT_FLAG,
+    MessageKind,
     encode_fragment_header,
 )
 
@@ -67,7 +68,8 @@ class Shaper:
     def __init__(self, clock: Clock, is_new_link: bool) -> None:
         self._clock = clock
         # A link that is older than this process starts empty, because the previous process may have just sent a burst.
-        self.bucket = TokenBucket(clock(), BURST_SIZE_BYTES - BURST_MARGIN_BYTES if is_new_link else 0)
+        self.bucket = TokenBucket(clock())
+        self._max_capacity = 0.0 if is_new_link else None
         self.rate_kbps = 0
         self.sent_bytes = 0
         self.connection: Connection | None = None
@@ -86,7 +88,12 @@ class Shaper:
         if rate_kbps == self.rate_kbps:
             return
         self.rate_kbps, rate = rate_kbps, rate_kbps * 125.0
-        self.bucket.set_rate(self._clock(), rate, rate * BURST_DURATION_S + BURST_SIZE_BYTES - BURST_MARGIN_BYTES)
+        capacity = rate * BURST_DURATION_S + BURST_SIZE_BYTES - BURST_MARGIN_BYTES
+        self.bucket.set_rate(self._clock(), rate, capacity)
+        # An interval across a change may use the largest burst size, so capacity that is new to the link starts full.
+        max_capacity = capacity if self._max_capacity is None else self._max_capacity
+        self.bucket.tokens += max(0.0, capacity - max_capacity)
+        self._max_capacity = max(capacity, max_capacity)
         self._unsent_limit = MIN_UNSENT_BYTES + int(rate * UNSENT_DURATION_S)
         if self.connection is not None:
             self.connection.set_unsent_limit(self._unsent_limit)
@@ -120,6 +127,26 @@ class Shaper:
         self._spare_queues.pop(queue, None)
         if queue is self._fragmented_queue:
             self._fragmented_queue = None
+
+    def is_bucket_nearly_full(self, now_s: float) -> bool:
+        return self.bucket.refill_tokens(now_s) >= self._get_spare_threshold() - SPARE_BYTES
+
+    def send_first(self, message: bytes) -> None:
+        """Queue a control message behind only the first message of the backlog, which may be partly sent."""
+        if self._backlog:
+            self._backlog.insert(1, message)
+            self.backlog_bytes += len(message)
+        else:
+            self.queue.insert(0, message)
+
+    def remove_backlog_frames(self) -> list[Buffer]:
+        """Remove and return the live frames of the backlog, except for its first message."""
+        if not self._backlog:
+            return []
+        first_message, *messages = self._backlog
+        self._backlog = deque([first_message, *(message for message in messages if message[0] != MessageKind.FRAME)])
+        self.backlog_bytes = sum(map(len, self._backlog))
+        return [message for message in messages if message[0] == MessageKind.FRAME]
 
     def flush(self, now_s: float) -> float:
         """Send what the bucket allows. Return the delay until the next flush, which is infinite if nothing is left."""
@@ -218,7 +245,7 @@ class Shaper:
         self._fragment_offset += len(data)
         is_last = self._fragment_offset == len(frame)
         flags = (offset == 0) * FIRST_FRAGMENT_FLAG | is_last * LAST_FRAGMENT_FLAG
-        self._backlog += (encode_fragment_header(len(data), flags), data)
+        self._backlog.append(encode_fragment_header(len(data), flags) + data)
         self.backlog_bytes += FRAGMENT_HEADER.size + len(data)
         return is_last
 

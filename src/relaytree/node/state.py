@@ -85,6 +85,9 @@ class OutgoingLink:
     checked_sent_bytes: int = 0  # `shaper.sent_bytes` at the last heartbeat check.
     downstreams: dict[int, "Downstream"] = field(default_factory=dict)  # By channel.
     deferred_prepares: dict[int, Prepare] = field(default_factory=dict)  # By channel; they name a later epoch.
+    full_bucket_time_s: float = 0.0
+    short_backlog_time_s: float = 0.0
+    drain_request_time_s: float = 0.0  # The earliest time of the next request for rate to drain a backlog.
     replay_demands: list[tuple[float, float]] = field(default_factory=list)  # End time and rate in kbit/s.
     replay_report_deadline_s: float = 0.0  # Until this time, reports ask for the rate of `replay_demands`.
     parser: MessageParser = field(default_factory=MessageParser)
@@ -166,6 +169,8 @@ class Channel:
     notified_delay_ms: float | None = 0.0
     loss_time_s: float | None = None  # Set while a channel that the node received has no healthy upstream.
     repair_deadline_s: float = 0.0  # Until this time, its low-priority frames count as a repair.
+    catch_up_time_s: float = 0.0  # Until this time, only a much longer `CatchUp` is passed on.
+    catch_up_duration_ms: int = 0
     request_kind: RequestKind = RequestKind.MOVE  # That of the requests which filled `tried_parents`.
     tried_parents: set[int] = field(default_factory=set)
     retry_time_s: float = 0.0

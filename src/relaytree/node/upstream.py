@@ -142,7 +142,8 @@ class UpstreamManager:
         channel.active, channel.previous, channel.candidate = upstream, channel.active, None
         if channel.previous is not None:
             channel.previous.deadline_s = now_s + OVERLAP_TIMEOUT_S
-            upstream.requires_replay = not channel.buffer.is_complete_through(channel.buffer.last_sequence)
+            is_complete = channel.buffer.is_complete_through(channel.buffer.last_sequence)
+            upstream.requires_replay = upstream.kind is not RequestKind.MOVE or not is_complete
         frames.receive_channel_state(upstream, grant.state)
         if grant.keyframe_sequence is not None:
             channel.buffer.note_keyframe(grant.keyframe_sequence)
@@ -171,13 +172,14 @@ class UpstreamManager:
             self.close_upstream(active)
         elif (
             channel.buffer.is_complete_through(active.grant_sequence)
+            or (active.requires_replay and previous.is_healthy and active.grant_sequence in channel.buffer.frames)
             or now_s >= previous.deadline_s
             or not active.is_healthy
             # A suspected parent may still deliver the missing frames, but a relay must not stay frozen for them.
             or (not previous.is_healthy and channel.downstreams)
         ):
             self.close_upstream(previous)
-            if not channel.buffer.is_complete_through(active.grant_sequence) and active.kind is RequestKind.MOVE:
+            if not active.requires_replay and not channel.buffer.is_complete_through(active.grant_sequence):
                 channel.repair_deadline_s = now_s + REPAIR_DURATION_S
 
     def _has_crossed_request(self, candidate: Upstream) -> bool:

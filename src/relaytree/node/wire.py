@@ -29,6 +29,7 @@ _FRAME_PREFIX = struct.Struct("!BHQ")
 
 ChannelIndex = Annotated[int, msgspec.Meta(ge=0, le=0xFFFF)]
 Counter = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+ShortDuration = Annotated[int, msgspec.Meta(ge=0, le=10_000)]
 Delay = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 
 
@@ -86,7 +87,7 @@ class SetAlternative(Message, tag=2):
 class RequestReplay(Message, tag=3):
     channel: ChannelIndex
     after_sequence: Counter
-    repair_duration_ms: Annotated[int, msgspec.Meta(ge=0, le=10_000)]  # How long the frames have repair priority.
+    repair_duration_ms: ShortDuration  # How long the frames have repair priority.
 
 
 class Unsubscribe(Message, tag=4):
@@ -141,8 +142,15 @@ class Heartbeat(Message, tag=12):
     ping_time_ms: Counter | None = None  # Set in the answer to a `Ping`.
 
 
+class CatchUp(Message, tag=13):
+    """An ancestor has a backlog of `duration_ms`, which it will send faster than real time. Overtakes queued frames."""
+
+    channel: ChannelIndex
+    duration_ms: ShortDuration
+
+
 ChildMessage: TypeAlias = Prepare | Subscribe | SetAlternative | RequestReplay | Unsubscribe | Ping
-ParentMessage: TypeAlias = Ready | Keepalive | Grant | Refuse | PathNotice | ReplayLimit | Heartbeat
+ParentMessage: TypeAlias = Ready | Keepalive | Grant | Refuse | PathNotice | ReplayLimit | Heartbeat | CatchUp
 
 _encoder = msgspec.msgpack.Encoder()
 _child_decoder: msgspec.msgpack.Decoder[ChildMessage] = msgspec.msgpack.Decoder(ChildMessage)

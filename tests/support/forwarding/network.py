@@ -69,6 +69,12 @@ class Network:
         if (process := self.processes[node]) is not None:
             process.resume_time_s = max(process.resume_time_s, self.now_s + duration_s)
 
+    def reset_connections(self, node: int) -> None:
+        """Break each connection of `node`, as a firewall that loses its state does."""
+        if (process := self.processes[node]) is not None:
+            for socket in list(process.sockets):
+                socket.reset()
+
     def cut_path(self, sender: int, receiver: int, duration_s: float) -> None:
         """Hold what `sender` sends to `receiver` from now on, as TCP does by retransmission."""
         heal_time_s = max(self._heal_times_s.get((sender, receiver), 0.0), self.now_s + duration_s)
@@ -123,6 +129,10 @@ class Socket:
             self.is_closed = True
             del self.process.sockets[self]
             self._send_data(b"")
+
+    def reset(self) -> None:
+        self._send_data(b"")
+        self.peer._send_data(b"")
 
     def _send_data(self, data: bytes) -> None:
         network, peer = self.process.network, self.peer

@@ -11,7 +11,6 @@ from functools import partial
 import msgspec
 
 from relaytree.model.node_plan import NO_NODE
-from relaytree.node.api.feed import MAX_CATCH_UP_DURATION_S
 from tests.support.forwarding.checks import RecordingSink, require
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, Parents, get_route_links
 
@@ -20,6 +19,8 @@ TIGHT_LIMITS_KBPS = (0, 300, 830, 830, 1700, 1700, 5000)
 WARM_UP_DURATION_S = 0.7
 DELAY_BOUND_S = 0.4
 RECOVERY_BOUND_S = 2.0
+# A resume that the links cannot replay is refused and retried until its frames have left the replay buffer.
+RESUME_TIMEOUT_S = 8.0
 
 
 def draw_tree(generator: random.Random, node_count: int) -> Parents:
@@ -108,7 +109,7 @@ class Schedule:
         self._set_valid_plan()
         self.network.run_for(0.01)
         self._wait_until(self._are_edges_serving, RECOVERY_BOUND_S, "new viewers get no frame")
-        self._wait_until(self._are_viewers_live, MAX_CATCH_UP_DURATION_S + RECOVERY_BOUND_S, "viewers are not live")
+        self._wait_until(self._are_viewers_live, RESUME_TIMEOUT_S, "viewers are not live")
 
     def check_release(self) -> None:
         """After the last viewer, no node holds a subscription or a frame."""
@@ -136,7 +137,7 @@ class Schedule:
         node, peer = generator.sample(range(self.node_count), 2)
         duration_s = generator.choice((0.01, 0.3, 0.3, 1.0, 3.5)) * generator.random()
         self._fault_end_time_s = max(self._fault_end_time_s, network.now_s + duration_s)
-        action = generator.randrange(6)
+        action = generator.randrange(7)
         if action < 2:
             network.kill_process(node)
             network.schedule(network.now_s + duration_s, None, partial(self.overlay.restart_node, node))
@@ -146,6 +147,8 @@ class Schedule:
             network.isolate_node(node, duration_s)
         elif action == 4:
             network.cut_path(node, peer, duration_s)
+        elif action == 5:
+            network.reset_connections(node)
         elif (process := network.processes[node]) is not None:
             process.wall_clock_offset_s += generator.choice((-3600, 3600))
 

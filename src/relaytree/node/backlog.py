@@ -1,0 +1,70 @@
+"""Removing a standing backlog from an outgoing link. See journal/standing-backlog.md.
+
+A link is reserved for little more than its mean rate, so the backlog that one stall leaves would delay every later
+frame for minutes. The sender asks the planner for rate to drain it, and its descendants ask at the same time.
+"""
+
+from relaytree.node.replay_demand import request_link_rate
+from relaytree.node.state import Channel, NodeState, OutgoingLink, Phase
+from relaytree.node.upstream import REPAIR_DURATION_S
+from relaytree.node.wire import FRAME_ROUTING_HEADER, CatchUp, encode_message
+
+# A backlog is standing if it exceeds the link's planned queue delay by this much, for this long.
+BACKLOG_TOLERANCE_S = 0.02
+BACKLOG_DURATION_S = 0.08
+# A bucket that has not been nearly full for this long, which exceeds most keyframe intervals, delays each keyframe.
+DEFICIT_DURATION_S = 2.5
+# Frames that wait this much longer than planned are late anyway. They get low priority, so that new frames are live.
+STALE_BACKLOG_S = 0.4
+# The time that a request for rate takes to have its effect.
+REQUEST_INTERVAL_S = 0.6
+
+
+def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:
+    shaper, bucket = link.shaper, link.shaper.bucket
+    if shaper.is_bucket_nearly_full(now_s) or not bucket.rate:
+        link.full_bucket_time_s = link.short_backlog_time_s = now_s
+        return
+    excess_s = shaper.backlog_bytes / bucket.rate - link.row.queue_delay_ms / 1000
+    if excess_s < BACKLOG_TOLERANCE_S:
+        link.short_backlog_time_s = now_s
+    is_standing = now_s >= link.short_backlog_time_s + BACKLOG_DURATION_S
+    if (is_standing or now_s >= link.full_bucket_time_s + DEFICIT_DURATION_S) and now_s >= link.drain_request_time_s:
+        link.drain_request_time_s, link.full_bucket_time_s = now_s + REQUEST_INTERVAL_S, now_s
+        request_link_rate(node, link, (bucket.capacity - bucket.tokens + shaper.backlog_bytes) / 125)
+        if is_standing:
+            _announce_backlog(link, shaper.backlog_bytes / 125 / max(link.load[0], 1.0))
+    if is_standing and excess_s > STALE_BACKLOG_S:
+        _demote_backlog(link, now_s)
+
+
+def handle_catch_up(node: NodeState, channel: Channel, notice: CatchUp) -> None:
+    """Prepare the links to the children for the late frames that an ancestor is about to send."""
+    now_s = node.clock()
+    if now_s < channel.catch_up_time_s and notice.duration_ms < 2 * channel.catch_up_duration_ms:
+        return
+    channel.catch_up_time_s, channel.catch_up_duration_ms = now_s + REQUEST_INTERVAL_S, notice.duration_ms
+    for downstream in channel.get_granted_downstreams():
+        request_link_rate(node, downstream.link, downstream.load[0] * notice.duration_ms / 1000)
+        downstream.link.shaper.send_first(encode_message(notice))
+
+
+def _announce_backlog(link: OutgoingLink, duration_s: float) -> None:
+    duration_ms = min(int(duration_s * 1000), 3000)
+    notices = [
+        encode_message(CatchUp(index, duration_ms))
+        for index, downstream in link.downstreams.items()
+        if downstream.phase is Phase.GRANTED
+    ]
+    if notices:
+        link.shaper.send_first(b"".join(notices))
+
+
+def _demote_backlog(link: OutgoingLink, now_s: float) -> None:
+    for frame in link.shaper.remove_backlog_frames():
+        _, index, _, _, _, sequence = FRAME_ROUTING_HEADER.unpack_from(frame)
+        downstream = link.downstreams.get(index)
+        if downstream is not None and downstream.phase is Phase.GRANTED:
+            link.shaper.add_background_frame(
+                downstream.background, sequence, now_s + REPAIR_DURATION_S - STALE_BACKLOG_S
+            )

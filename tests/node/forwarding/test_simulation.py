@@ -1,0 +1,136 @@
+"""Random schedules keep every promise, and break one as soon as a safety rule is removed."""
+
+import pytest
+
+from relaytree.node import downstream, frames, links, origin, shaper, upstream
+from relaytree.node.downstream import DownstreamManager
+from relaytree.node.replay_buffer import ReplayBuffer
+from relaytree.node.state import Channel
+from relaytree.node.token_bucket import TokenBucket
+from relaytree.node.wire import LinkProtocolError
+from tests.support.forwarding.checks import ViolationError
+from tests.support.forwarding.schedules import run_schedule
+
+SCHEDULE_COUNT = 600
+
+
+def test_random_schedules_keep_every_promise():
+    for seed in range(SCHEDULE_COUNT):
+        run_schedule(seed)
+
+
+def remove_watermark_rule(monkeypatch):
+    monkeypatch.setattr(DownstreamManager, "is_feasible", lambda _self, _downstream: True)
+
+
+def grant_equal_watermark(monkeypatch):
+    monkeypatch.setattr(
+        DownstreamManager, "is_feasible", lambda _self, child: child.channel.watermark >= child.watermark
+    )
+
+
+def remove_freeze(monkeypatch):
+    monkeypatch.setattr(Channel, "is_frozen", property(lambda channel: channel.active is None))
+
+
+def forward_watermark_while_frozen(monkeypatch):
+    monkeypatch.setattr(frames, "replace_watermark", lambda frame, _channel, _watermark: frame)
+
+
+def remove_replay(monkeypatch):
+    monkeypatch.setattr(frames, "start_replay", lambda *_: None)
+
+
+def remove_backfill(monkeypatch):
+    monkeypatch.setattr(ReplayBuffer, "require_frames_after", require_only_first_floor)
+
+
+def require_only_first_floor(buffer, sequence, original=ReplayBuffer.require_frames_after):
+    if buffer.get_contiguous_sequence() is None and buffer.last_sequence:
+        original(buffer, sequence)
+
+
+def remove_shaping(monkeypatch):
+    monkeypatch.setattr(TokenBucket, "consume_tokens", lambda *_: None)
+
+
+def refill_bucket_on_connection(monkeypatch):
+    def set_connection(link_shaper, connection, original=shaper.Shaper.set_connection):
+        original(link_shaper, connection)
+        link_shaper.bucket.tokens = link_shaper.bucket.capacity
+
+    monkeypatch.setattr(shaper.Shaper, "set_connection", set_connection)
+
+
+def send_at_reserved_rate(monkeypatch):
+    """The sender ignores a lowered limit, and yet acknowledges it."""
+
+    def update_rate(_self, link):
+        link.shaper.set_rate(link.row.reserved_kbps)
+        link.shaper.rate_kbps = link.row.limit_kbps
+
+    monkeypatch.setattr(DownstreamManager, "_update_rate", update_rate)
+
+
+def ignore_epoch_in_handshake(monkeypatch):
+    original = links.LinkManager.can_accept_target
+    monkeypatch.setattr(links.LinkManager, "can_accept_target", lambda self, target, _epoch: original(self, target, 0))
+
+
+def drop_rate_to_limit(monkeypatch):
+    monkeypatch.setattr(downstream.admission, "compute_link_requirement_kbps", lambda _link, _load: 0)
+
+
+def reuse_sequence_numbers(monkeypatch):
+    def start_channel(self, channel, original=origin.Origin.start_channel):
+        plan = self._node.plan
+        start, plan.origin_start = plan.origin_start, type(plan.origin_start)(0, 1)
+        original(self, channel)
+        plan.origin_start = start
+
+    monkeypatch.setattr(origin.Origin, "start_channel", start_channel)
+
+
+def remove_failure_detection(monkeypatch):
+    monkeypatch.setattr(links, "SUSPICION_TIMEOUT_S", 1e9)
+
+
+def remove_unsubscribe(monkeypatch):
+    def close_upstream(self, subscription, is_known_to_parent=False, original=upstream.UpstreamManager.close_upstream):
+        original(self, subscription, is_known_to_parent or subscription.channel.watcher is None)
+
+    monkeypatch.setattr(upstream.UpstreamManager, "close_upstream", close_upstream)
+
+
+# Each first seed is near one that fails, which keeps the search short.
+@pytest.mark.parametrize(
+    ("remove_rule", "expected_kinds", "first_seed"),
+    [
+        (remove_watermark_rule, {"loop"}, 0),
+        (grant_equal_watermark, {"loop"}, 0),
+        (remove_freeze, {"loop"}, 0),
+        (forward_watermark_while_frozen, {"loop"}, 0),
+        (remove_replay, {"gap"}, 0),
+        (remove_backfill, {"gap"}, 0),
+        (remove_shaping, {"bytes"}, 0),
+        (refill_bucket_on_connection, {"bytes"}, 0),
+        (send_at_reserved_rate, {"bytes"}, 0),
+        (ignore_epoch_in_handshake, {"bytes"}, 0),
+        (drop_rate_to_limit, {"delay", "gap"}, 0),
+        (reuse_sequence_numbers, {"sequence"}, 0),
+        (remove_failure_detection, {"gap", "liveness"}, 0),
+        (remove_unsubscribe, {"liveness"}, 0),
+    ],
+)
+def test_simulation_fails_without_rule(monkeypatch, remove_rule, expected_kinds, first_seed):
+    remove_rule(monkeypatch)
+    for seed in range(first_seed, first_seed + 3000):
+        try:
+            run_schedule(seed)
+        except ViolationError as error:
+            if error.kind in expected_kinds:
+                print("first failing seed", seed)
+                return
+        except LinkProtocolError:  # A weakened node may also break the protocol.
+            continue
+    pytest.fail(f"no schedule shows a violation of kind {expected_kinds}")

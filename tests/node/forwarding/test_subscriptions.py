@@ -1,0 +1,355 @@
+"""Joins, repairs, moves and reservations in scripted situations, on the simulated network."""
+
+import msgspec
+import pytest
+
+from relaytree.model.node_plan import NO_NODE
+from relaytree.model.topology import Channel
+from relaytree.node import origin
+from relaytree.node.links import CHILD_TIMEOUT_S
+from tests.support.forwarding.overlay import DEFAULT_CHANNEL, HOP_DELAY_MS, Overlay, get_route_links
+
+AMPLE_KBPS = 10_000
+ONE_CHANNEL_KBPS = 830
+VIDEO_CHANNEL = Channel("video", 0, bitrate_kbps=2000, fps=30, keyframe_interval_s=2, keyframe_ratio=6)
+# Relays 1 and 2 form the primary plane, standbys 3 and 4 the backup plane, and 5 is an edge in the site of 2 and 4.
+TWO_PLANES = {1: (0, 3), 2: (1, 4), 3: (1, 0), 4: (2, 3), 5: (2, 4)}
+
+
+def create_overlay(parents, limits_kbps=AMPLE_KBPS, channels=(DEFAULT_CHANNEL,)) -> Overlay:
+    overlay = Overlay(max(parents) + 1, list(channels), max_delay_s=0.01)
+    overlay.set_plan([parents] * len(channels), limits_kbps)
+    overlay.start_publishers()
+    overlay.network.run_for(1.0)
+    return overlay
+
+
+def create_channels(count, template=DEFAULT_CHANNEL):
+    return [msgspec.structs.replace(template, name=f"channel-{index}") for index in range(count)]
+
+
+def add_viewers(overlay, pairs):
+    sinks = [overlay.add_viewer(*pair) for pair in pairs]
+    overlay.network.run_for(2.0)
+    return sinks
+
+
+def create_report(overlay, node):
+    return overlay.get_process(node).core.create_report(is_snapshot=True)
+
+
+def count_sent_bytes(overlay):
+    statuses = [process.core.get_status() for process in overlay.network.processes]
+    return sum(link.sent_bytes for status in statuses for link in status.links)
+
+
+def assert_uninterrupted(overlay, sinks):
+    assert [(sink.gaps, sink.refusal) for sink in sinks] == [([], None)] * len(sinks)
+    assert min(sink.frame_time_s for sink in sinks) > overlay.network.now_s - 0.3
+
+
+def test_cold_join_follows_primary_parents():
+    overlay = create_overlay(TWO_PLANES)
+    assert_uninterrupted(overlay, add_viewers(overlay, [(5, 0)]))
+    assert [overlay.get_parents(node) for node in range(1, 6)] == [[0], [1], [], [], [2]]
+
+
+def test_join_uses_backup_parent_if_primary_link_is_full():
+    limits_kbps = dict.fromkeys(get_route_links([TWO_PLANES]), AMPLE_KBPS) | {(2, 5): ONE_CHANNEL_KBPS}
+    overlay = create_overlay(TWO_PLANES, limits_kbps, create_channels(2))
+    assert_uninterrupted(overlay, add_viewers(overlay, [(5, 0)]) + add_viewers(overlay, [(5, 1)]))
+    assert (overlay.get_parents(5, 0), overlay.get_parents(5, 1), overlay.get_parents(4, 1)) == ([2], [4], [2])
+    assert create_report(overlay, 5).detoured_channels == [1]
+
+
+def test_refusal_names_the_link_and_displaces_no_viewer():
+    overlay = create_overlay(
+        {1: (0, NO_NODE), 2: (1, NO_NODE)}, {(0, 1): ONE_CHANNEL_KBPS, (1, 2): 5000}, create_channels(2)
+    )
+    admitted_sinks, refused_sink = add_viewers(overlay, [(2, 0)]), overlay.add_viewer(2, 1)
+    overlay.network.run_for(0.5)
+    assert create_report(overlay, 2).blocked_channels == [1]
+    overlay.network.run_for(1.5)
+    assert refused_sink.refusal.reason == "capacity"
+    assert refused_sink.refusal.message == "link node-0/node-1: 1.62 Mbit/s required, 0.83 Mbit/s available"
+    assert_uninterrupted(overlay, admitted_sinks)
+
+
+def test_blocked_join_succeeds_when_an_epoch_raises_the_limit():
+    overlay = create_overlay({1: (0, NO_NODE)}, 100)
+    sink = overlay.add_viewer(1)
+    overlay.network.run_for(1.0)
+    overlay.set_plan(overlay.routes, AMPLE_KBPS)
+    overlay.network.run_for(0.25)
+    assert_uninterrupted(overlay, [sink])
+
+
+def test_join_beyond_the_delay_bound_is_refused():
+    channel = msgspec.structs.replace(DEFAULT_CHANNEL, delay_bound_ms=2 * HOP_DELAY_MS)
+    overlay = create_overlay({node: (node - 1, NO_NODE) for node in (1, 2, 3)}, channels=[channel])
+    near_sink, far_sink = add_viewers(overlay, [(2, 0), (3, 0)])
+    assert_uninterrupted(overlay, [near_sink])
+    assert (far_sink.refusal.reason, far_sink.frame_count) == ("delay", 0)
+
+
+def test_crossed_joins_do_not_wait_for_each_other():
+    overlay = create_overlay({1: (2, 0), 2: (1, 0)})
+    sinks = [overlay.add_viewer(1), overlay.add_viewer(2)]
+    overlay.network.run_for(0.25)
+    assert_uninterrupted(overlay, sinks)
+
+
+@pytest.mark.parametrize("rejoin_delay_s", [0.0, 0.001, 0.005, 0.01, 0.02, 0.04])
+def test_viewer_rejoins_while_the_branch_is_released(rejoin_delay_s):
+    overlay = create_overlay(TWO_PLANES, ONE_CHANNEL_KBPS)
+    overlay.remove_viewer(add_viewers(overlay, [(5, 0)])[0])
+    overlay.network.run_for(rejoin_delay_s)
+    sink = overlay.add_viewer(5)
+    overlay.network.run_for(0.3)
+    assert_uninterrupted(overlay, [sink])
+
+
+def test_idle_overlay_sends_nothing_and_sets_no_timer():
+    overlay = create_overlay(TWO_PLANES)
+    overlay.remove_viewer(add_viewers(overlay, [(5, 0)])[0])
+    overlay.network.run_for(0.5)
+    sent_bytes = count_sent_bytes(overlay)
+    overlay.network.run_for(30.0)
+    assert count_sent_bytes(overlay) == sent_bytes
+    assert [process.timer_time_s for process in overlay.network.processes[1:]] == [float("inf")] * 5
+
+
+def test_repair_climbs_the_backup_plane_and_returns():
+    overlay = create_overlay(TWO_PLANES)
+    sinks = add_viewers(overlay, [(5, 0)])
+    overlay.network.kill_process(1)
+    overlay.network.run_for(0.4)
+    assert [overlay.get_parents(node) for node in range(2, 6)] == [[], [0], [3], [4]]
+    assert create_report(overlay, 2).suspected_sources == [1]
+    overlay.restart_node(1)
+    overlay.network.run_for(3.0)
+    assert [overlay.get_parents(node) for node in range(1, 6)] == [[0], [1], [], [], [2]]
+    assert create_report(overlay, 2).suspected_sources == []
+    assert_uninterrupted(overlay, sinks)
+
+
+@pytest.mark.parametrize(("fault", "max_stall_s"), [("kill", 0.3), ("pause", 0.5), ("isolate", 0.5)])
+def test_relay_with_200_children_fails_without_frame_loss(fault, max_stall_s):
+    parents = {1: (0, 0), 2: (1, 0)} | dict.fromkeys(range(3, 203), (1, 2))
+    overlay = create_overlay(parents, 3000, [VIDEO_CHANNEL])
+    sinks = [overlay.add_viewer(node) for node in range(3, 203)]
+    overlay.network.run_for(0.5)
+    network = overlay.network
+    {"kill": lambda *_: network.kill_process(1), "pause": network.pause_process, "isolate": network.isolate_node}[
+        fault
+    ](1, 9)
+    network.run_for(2.0)
+    assert_uninterrupted(overlay, sinks)
+    assert max(sink.max_stall_s for sink in sinks) <= max_stall_s
+
+
+def test_epoch_repairs_the_loss_of_a_relay_and_its_backup():
+    overlay = create_overlay(TWO_PLANES)
+    sinks = add_viewers(overlay, [(5, 0)])
+    overlay.network.isolate_node(1, 9.0)
+    overlay.network.isolate_node(3, 9.0)
+    overlay.network.run_for(0.8)
+    assert create_report(overlay, 5).blocked_channels == [0]
+    assert (create_report(overlay, 2).suspected_sources, create_report(overlay, 4).suspected_sources) == ([1], [3])
+    overlay.set_plan([{2: (0, 4), 4: (2, 0), 5: (2, 4)}], AMPLE_KBPS)
+    overlay.network.run_for(0.6)
+    assert_uninterrupted(overlay, sinks)
+
+
+def test_false_suspicion_loses_no_frame_without_spare_for_replay():
+    limits_kbps = {(0, 1): AMPLE_KBPS, (0, 2): AMPLE_KBPS, (1, 3): AMPLE_KBPS, (2, 3): 2030}
+    overlay = create_overlay({1: (0, 0), 2: (0, 0), 3: (1, 2)}, limits_kbps, [VIDEO_CHANNEL])
+    sinks = add_viewers(overlay, [(3, 0)])
+    overlay.network.pause_process(1, 0.9)
+    overlay.network.run_for(3.0)
+    assert overlay.get_process(3).core.get_status().counters.repair_count == 1
+    assert_uninterrupted(overlay, sinks)
+
+
+@pytest.mark.parametrize("duration_s", [0.3, 1.0, 10.0])
+def test_paused_node_does_not_suspect_its_parent(duration_s):
+    overlay = create_overlay(TWO_PLANES)
+    add_viewers(overlay, [(5, 0)])
+    overlay.network.pause_process(5, duration_s)
+    overlay.network.run_for(duration_s + 1.0)
+    assert overlay.get_process(5).core.get_status().counters.suspicion_count == 0
+    assert create_report(overlay, 5).suspected_sources == []
+
+
+def test_paused_child_delays_nobody_and_is_released():
+    overlay = create_overlay({1: (0, 0), 2: (1, 1), 3: (1, 1)}, channels=[VIDEO_CHANNEL])
+    _, sink = add_viewers(overlay, [(2, 0), (3, 0)])
+    delay_s = sink.max_delay_s
+    overlay.network.pause_process(2, 60.0)
+    overlay.network.run_for(CHILD_TIMEOUT_S + 0.2)
+    status = overlay.get_process(1).core.get_status()
+    assert status.channels["video"].children == ["node-3"]
+    assert [link.queued_bytes for link in status.links] == [0, 0]
+    assert sink.max_delay_s < delay_s + 0.01
+    assert_uninterrupted(overlay, [sink])
+
+
+def test_replay_for_many_orphans_does_not_delay_another_channel():
+    channels = create_channels(21, VIDEO_CHANNEL)
+    overlay = Overlay(4, channels, max_delay_s=0.005)
+    routes = [{2: (0, 0), 3: (2, 2)}] + [{1: (0, 0), 2: (0, 0), 3: (1, 2)}] * 20
+    overlay.set_plan(routes, 46_000)
+    overlay.start_publishers()
+    overlay.network.run_for(1.0)
+    sinks = add_viewers(overlay, [(3, channel) for channel in range(21)])
+    overlay.network.pause_process(1, 9.0)
+    overlay.network.run_for(3.0)
+    assert overlay.get_process(2).core.get_status().counters.replayed_frame_count + len(sinks[1].gaps) > 0
+    assert overlay.get_parents(3, 20) == [2]
+    assert sinks[0].max_delay_s < 0.15
+    assert_uninterrupted(overlay, sinks[:1])
+
+
+@pytest.mark.parametrize("has_planner", [True, False])
+def test_viewer_is_live_again_after_a_stall_on_links_without_spare(has_planner):
+    """With a planner the links drain their backlog. Without one they skip it."""
+    overlay = create_overlay(
+        {node: (node - 1, NO_NODE) for node in range(1, 6)}, 8120, create_channels(4, VIDEO_CHANNEL)
+    )
+    sinks = add_viewers(overlay, [(5, channel) for channel in range(4)])
+    overlay.network.pause_process(1, 0.8)
+    for _ in range(20):
+        overlay.network.run_for(0.1)
+        if has_planner:
+            reports = [create_report(overlay, node) for node in range(5) if node != 1 or overlay.network.now_s > 3.8]
+            requests = {
+                (report.node, report.node + 1): report.replay_kbps.get(report.node + 1, 0) for report in reports
+            }
+            overlay.set_plan(overlay.routes, {key: max(8120, requests.get(key, 0)) for key in overlay.links})
+    for sink in sinks:
+        sink.max_delay_s = 0.0
+    overlay.network.run_for(3.0)
+    assert [bool(sink.gaps) for sink in sinks] == [not has_planner] * 4
+    assert max(sink.max_delay_s for sink in sinks) < (0.2 if has_planner else 0.4)
+
+
+def test_channel_above_its_envelope_does_not_delay_another():
+    delays_s = []
+    for size_factor in (1.0, 7.0):
+        overlay = create_overlay({1: (0, 0), 2: (1, 1)}, 4500, create_channels(2, VIDEO_CHANNEL))
+        overlay.size_factors[1] = 0.0
+        sink, _ = add_viewers(overlay, [(2, 0), (2, 1)])
+        overlay.size_factors[1] = size_factor
+        overlay.network.run_for(6.0)
+        assert_uninterrupted(overlay, [sink])
+        delays_s.append(sink.max_delay_s)
+    assert overlay.get_process(0).core.get_status().counters.excess_frame_count > 100
+    assert delays_s[1] < delays_s[0] + 2 * (origin.PUBLISHER_JITTER_S / 2 + 0.02)
+
+
+def test_publisher_far_above_its_envelope_is_refused():
+    core = create_overlay({1: (0, 0)}).get_process(0).core
+    results = [core.publish_frame(0, bytes(4 << 20), 0, 0) for _ in range(5)]
+    assert isinstance(results[0], int)
+    assert results[-1].reason == "capacity"
+
+
+def test_refused_move_keeps_the_old_branch_and_its_rate():
+    overlay = create_overlay({1: (0, 0), 2: (0, 0), 3: (1, 1)})
+    sinks = add_viewers(overlay, [(3, 0)])
+    routes = [{1: (0, 0), 2: (0, 0), 3: (2, 2)}]
+    overlay.set_plan(routes, {(0, 1): AMPLE_KBPS, (0, 2): AMPLE_KBPS, (2, 3): 100})
+    overlay.network.run_for(0.5)
+    overlay.release_reservations()
+    assert create_report(overlay, 1).excess_kbps == {3: overlay.links[1, 3].reserved_kbps} == {3: 815}
+    overlay.set_plan(routes, AMPLE_KBPS)
+    overlay.network.run_for(1.0)
+    assert (create_report(overlay, 1).excess_kbps, create_report(overlay, 3).closed_sources) == ({}, [1])
+    assert overlay.get_parents(3) == [2]
+    assert_uninterrupted(overlay, sinks)
+
+
+def test_source_sends_nothing_until_it_has_the_epoch_of_the_target():
+    overlay = create_overlay({1: (0, 0), 2: (1, 1)})
+    overlay.draw_adoption_delay_s = lambda node: 1.0 if node == 1 else 0.0
+    overlay.save_epoch()
+    overlay.restart_node(2)
+    overlay.network.run_for(0.1)
+    sink = overlay.add_viewer(2)
+    overlay.network.run_for(0.8)
+    assert sink.frame_count == 0
+    overlay.network.run_for(0.8)
+    assert_uninterrupted(overlay, [sink])
+
+
+def test_draining_node_keeps_its_children_and_refuses_new_ones():
+    overlay = create_overlay({1: (0, 0), 2: (0, 0), 3: (1, 2), 4: (1, 2)})
+    sinks = add_viewers(overlay, [(3, 0)])
+    overlay.get_process(1).core.start_draining()
+    sinks += add_viewers(overlay, [(4, 0)])
+    report = create_report(overlay, 1)
+    assert (report.is_draining, report.child_subscription_count, overlay.get_parents(4)) == (True, 1, [2])
+    assert_uninterrupted(overlay, sinks)
+
+
+def test_origin_restart_is_one_gap():
+    overlay = create_overlay(TWO_PLANES)
+    (sink,) = add_viewers(overlay, [(5, 0)])
+    overlay.restart_node(0)
+    overlay.network.run_for(2.0)
+    assert [(gap.first_sequence >> 32, gap.last_sequence + 1) for gap in sink.gaps] == [(1, 2 << 32)]
+    assert sink.refusal is None
+
+
+@pytest.mark.parametrize("step_s", [-3600, 3600])
+def test_step_of_a_wall_clock_interrupts_nothing(step_s):
+    overlay = create_overlay(TWO_PLANES)
+    sinks = add_viewers(overlay, [(5, 0)])
+    for node in (0, 2, 5):
+        overlay.get_process(node).wall_clock_offset_s += step_s
+        overlay.network.run_for(2.5)
+    assert_uninterrupted(overlay, sinks)
+
+
+@pytest.mark.parametrize("has_later_epoch", [True, False])
+def test_counter_passes_32_bits_only_below_the_numbers_of_a_restart(has_later_epoch):
+    overlay = create_overlay(TWO_PLANES)
+    if has_later_epoch:
+        overlay.save_epoch()
+    channel = overlay.get_process(0).core.state.channels[0]
+    channel.watermark = channel.buffer.last_sequence = (2 << 32) - 10
+    (sink,) = add_viewers(overlay, [(5, 0)])
+    assert (max(overlay.published[0]) > 2 << 32) == has_later_epoch
+    assert sink.gaps == []
+    overlay.restart_node(0)  # The overlay checks that its sequence numbers are higher.
+    overlay.network.run_for(0.5)
+    assert max(overlay.published[0]) >> 32 == overlay.epoch
+
+
+def test_idle_channel_is_repaired_and_is_not_suspected():
+    overlay = create_overlay(TWO_PLANES)
+    sinks = add_viewers(overlay, [(5, 0)])
+    overlay.size_factors[0] = 0.0
+    overlay.network.run_for(5.0)
+    assert overlay.get_process(5).core.get_status().counters.suspicion_count == 0
+    overlay.network.pause_process(2, 60.0)
+    overlay.network.run_for(3.0)
+    overlay.size_factors[0] = 1.0
+    overlay.network.run_for(0.3)
+    assert_uninterrupted(overlay, sinks)
+
+
+def test_replay_buffer_holds_three_seconds():
+    overlay = create_overlay({1: (0, 0)})
+    add_viewers(overlay, [(1, 0)])
+    overlay.network.run_for(20.0)
+    assert 30 <= len(overlay.get_process(1).core.get_buffered_frames(0)) <= 36
+
+
+def test_link_slower_than_planned_is_reported():
+    overlay = create_overlay({1: (0, 0), 2: (0, 0)})
+    add_viewers(overlay, [(1, 0), (2, 0)])
+    overlay.network.delays_s[0, 1] = 0.06
+    overlay.network.run_for(6.0)
+    assert 50 < create_report(overlay, 1).slow_sources_ms[0] < 110
+    assert create_report(overlay, 2).slow_sources_ms == {}
