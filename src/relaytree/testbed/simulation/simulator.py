@@ -34,7 +34,8 @@ from relaytree.testbed.simulation.snapshot import compute_first_plan
 from relaytree.testbed.simulation.viewers import Viewers
 
 _TICK_S = 0.1
-_SAMPLE_INTERVAL_COUNT = 120
+# The lower bound of a sample takes time in proportion to channels times sites, so large scenarios get fewer samples.
+_SAMPLE_INTERVAL_COUNT_RANGE, _MAX_SAMPLED_CELL_COUNT = (3, 120), 20_000_000
 _TICKS_PER_REPORT = round(REPORT_INTERVAL_S / _TICK_S)
 _REPORT_LATENCY_S = 0.05
 _SAVE_LATENCY_S = 0.02
@@ -87,13 +88,14 @@ class Simulator:
         self._viewers.retry_requests(0.0)
 
     def run_scenario(self, report_progress: Callable[[float], None] = lambda time_s: None) -> SimulationReport:
-        """Play the demand, and call `report_progress` with the virtual time of each sample."""
+        """Play the demand, and call `report_progress` with the virtual time of each tick."""
         duration_s, scheduler = self._settings.duration_s, self._scheduler
-        self._schedule_call(0.0, self._handle_tick, 0)
+        self._schedule_call(0.0, self._handle_tick, 0, report_progress)
         self._schedule_call(RETURN_DELAY_S, self._return_to_primary_parents)
-        for time_s in np.linspace(0, duration_s, min(_SAMPLE_INTERVAL_COUNT, math.ceil(duration_s)) + 1).tolist():
+        cell_count = max(len(self._scenario.topology.channels) * len(self._scenario.topology.sites), 1)
+        interval_count = np.clip(_MAX_SAMPLED_CELL_COUNT // cell_count, *_SAMPLE_INTERVAL_COUNT_RANGE)
+        for time_s in np.linspace(0, duration_s, min(interval_count, math.ceil(duration_s)) + 1).tolist():
             scheduler.enterabs(time_s, 1, self._record_sample)
-            scheduler.enterabs(time_s, 1, report_progress, (time_s,))
         for time_s in np.unique(np.linspace(0, duration_s, self._settings.delay_check_count + 1)[1:]).tolist():
             scheduler.enterabs(time_s, 1, self._check_delays)
         scheduler.run()
@@ -111,7 +113,8 @@ class Simulator:
 
     # The nodes.
 
-    def _handle_tick(self, tick: int) -> None:
+    def _handle_tick(self, tick: int, report_progress: Callable[[float], None]) -> None:
+        report_progress(self._now_s)
         viewers, row_count = self._viewers, self._count_rows_until(self._now_s)
         viewers.retry_requests(self._now_s)
         request_count, blocked_count = viewers.request_count, viewers.blocked_count
@@ -125,7 +128,7 @@ class Simulator:
         self._send_demand_reports(tick)
         if tick == 0 or (self._has_excess and tick % _TICKS_PER_REPORT == 0):
             self._send_acknowledgements()
-        self._schedule_call(round((tick + 1) * _TICK_S, 6) - self._now_s, self._handle_tick, tick + 1)
+        self._schedule_call(round((tick + 1) * _TICK_S, 6) - self._now_s, self._handle_tick, tick + 1, report_progress)
 
     def _send_demand_reports(self, tick: int) -> None:
         """Edges report in turn, each once per REPORT_INTERVAL_S, and at once if they have a blocked join."""
