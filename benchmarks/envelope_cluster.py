@@ -2,8 +2,9 @@
 
     python benchmarks/envelope_cluster.py TRACE_DIRECTORY [--duration 120]
 
-The topology is that of curlew-24 with ten times its capacities. One more channel is periodic and exactly declared: its
-delay shows whether the others disturb it. See envelope_traces.py for the traces and their declarations.
+The topology is that of curlew-24 with ten times its capacities. Two more channels are periodic and exactly declared.
+The delay of one shows whether the others disturb it; the publisher of the other, at another origin, stalls regularly.
+See envelope_traces.py for the traces and their declarations.
 """
 
 import argparse
@@ -24,13 +25,16 @@ from relaytree.testbed.cluster.launcher import start_cluster
 
 CAPACITY_FACTOR = 10
 WATCHING_EDGE_COUNT = 6
+STALL_DURATION_S = 0.5
 
 
 async def run_benchmark(trace_directory: Path, duration_s: float, offset_s: float, directory: Path) -> None:
     topology = load_scenario("curlew-24").topology
     origin = topology.channels[0].origin
     periodic_channel = Channel("periodic", origin, 2000, FPS, 2, 8)
-    streams = {periodic_channel: create_periodic_frames(periodic_channel)}
+    other_origin = next(channel.origin for channel in topology.channels if channel.origin != origin)
+    stalling_channel = replace(periodic_channel, name="stalling", origin=other_origin)
+    streams = {channel: create_periodic_frames(channel) for channel in (periodic_channel, stalling_channel)}
     for trace in map(read_trace, sorted(trace_directory.glob("*.csv*"))):
         rows = list(zip(trace.sizes_bytes, trace.is_keyframe, strict=True))[round(offset_s * FPS) :]
         streams[replace(trace.channel, origin=origin)] = (Frame(bytes(int(size)), bool(flag)) for size, flag in rows)
@@ -45,11 +49,13 @@ async def run_benchmark(trace_directory: Path, duration_s: float, offset_s: floa
     async with start_cluster(topology, directory) as cluster, asyncio.TaskGroup() as group:
         tasks = []
         for channel, frames in streams.items():
-            tasks.append(group.create_task(publish_frames(cluster, channel, frames, generator.uniform(2, 4))))
+            delay_s, stall_s = generator.uniform(2, 4), STALL_DURATION_S if channel == stalling_channel else 0
+            tasks.append(group.create_task(publish_frames(cluster, channel, frames, delay_s, stall_s)))
             for probe, edge in zip(probes[channel], generator.permutation(edges), strict=False):
                 tasks.append(group.create_task(probe.watch_channel(cluster, edge, channel)))
         await asyncio.sleep(duration_s)
-        publishers = (await cluster.fetch_status(topology.nodes[origin].name))["publishers"]
+        statuses = await cluster.fetch_statuses(topology.nodes[node].name for node in (origin, other_origin))
+        publishers = {name: item for status in statuses.values() for name, item in status["publishers"].items()}
         for task in tasks:
             task.cancel()
     print(f"{'channel':28}{'p99 ms':>9}{'key p99':>9}{'max':>9}{'gaps':>6}{'final envelope rate / declared':>32}")

@@ -165,6 +165,18 @@ def test_slow_replay_does_not_postpone_the_gap() -> None:
     assert gap_time_s - fault_time_s < 1.6
 
 
+def test_second_interruption_of_one_outage_does_not_postpone_the_gap() -> None:
+    edge = Edge()
+    sink = edge.add_viewer()
+    edge.create_frames(5)
+    fault_time_s = edge.clock.now_s
+    edge.deliver_frames(edge.create_frames(7, is_delivered=False))
+    edge.create_frames(10)
+    lost = edge.create_frames(9, is_delivered=False)
+    edge.create_frames(50)
+    assert sink.times_s[sink.items.index(Gap(lost[0], lost[-1]))] - fault_time_s < 1.8
+
+
 def test_continuous_reordering_within_the_delay_bound_causes_no_gap() -> None:
     edge = Edge()
     sink = edge.add_viewer()
@@ -213,6 +225,28 @@ def test_late_replay_of_frames_from_before_the_fault_does_not_postpone_the_end()
     edge.deliver_frames(last_frames)
     edge.clock.advance(3)
     assert sink.close_time_s - fault_time_s < 1.9
+
+
+def test_stream_that_stays_late_after_a_fault_is_ended() -> None:
+    edge = Edge()
+    sink = edge.add_viewer()
+    edge.create_frames(5)
+    fault_time_s = edge.clock.now_s
+    for sequence in range(edge.create_frames(30, is_delivered=False)[0], edge.next_sequence + 100):
+        edge.create_frames(1, is_delivered=False)
+        edge.deliver_frames([sequence])
+    assert sink.close_time_s - fault_time_s == pytest.approx(1.8, abs=0.05)
+
+
+def test_clock_step_back_while_the_channel_is_not_watched_delays_the_start_only() -> None:
+    edge = Edge()
+    edge.add_viewer()
+    edge.create_frames(5)
+    edge.clock.advance(100)
+    edge.origin_offset_s -= 50
+    sink = edge.add_viewer()
+    frames = edge.create_frames(100)
+    assert (sink.items, sink.refusal) == (frames[13:], None)
 
 
 def test_backlog_after_own_pause_is_not_emitted_to_old_or_new_viewers() -> None:

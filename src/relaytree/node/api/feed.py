@@ -11,14 +11,17 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 from relaytree.model.refusal import Refusal
+from relaytree.model.topology import Channel
 from relaytree.node.api.liveness import MAX_PATH_DELAY_S, LivenessEstimator
 from relaytree.node.api.ordering import Gap, ReorderBuffer
 from relaytree.node.api.replay_progress import ReplayProgress, find_last_missing_sequence, measure_replay
-from relaytree.node.interface import RECORD_OFFSET, REPLAY_DURATION_S, DataPlane
+from relaytree.node.interface import KEEPALIVE_INTERVAL_S, RECORD_OFFSET, REPLAY_DURATION_S, DataPlane
 
 # These two count from the send time of the last live data, which precedes the fault.
 GAP_TIMEOUT_S = 1.55
 STALL_TIMEOUT_S = 1.85
+# From the start of an outage, also if some live frames arrived after it.
+OUTAGE_GAP_TIMEOUT_S = 1.75
 # These count from the request.
 ADMISSION_TIMEOUT_S = 1.75
 NO_PUBLISHER_TIMEOUT_S = 0.5  # A publisher that connected just before the request is not yet known at the edge.
@@ -82,7 +85,6 @@ class ChannelFeed:
         self._waiting: dict[Viewer, None] = {}
         self._streaming: dict[Viewer, ReorderBuffer] = {}
         self._viewer_count = 0
-        # Outlives the viewers, so that a backlog is stale also for a viewer that arrives after a pause.
         self._liveness = LivenessEstimator()
         self._timer_deadline_s = math.inf
         self._cancel_timer: Callable[[], None] | None = None
@@ -101,6 +103,9 @@ class ChannelFeed:
         viewer.request_time_s = now_s = self._clock.get_time_s()
         if not self._viewer_count:
             self._data_plane.watch_channel(self._channel, self)
+            definition = self._get_definition()
+            arrival_interval_s = min(1 / definition.fps, KEEPALIVE_INTERVAL_S)
+            self._liveness.start_subscription(definition.delay_bound_ms / 1000, arrival_interval_s)
         self._waiting[viewer] = None
         self._add_demand(viewer.viewer_count)
         if viewer.after_sequence is not None and not 0 <= self._last_sequence <= viewer.after_sequence:
@@ -129,7 +134,7 @@ class ChannelFeed:
 
     def handle_frame(self, sequence: int, frame: bytes) -> None:
         now_s = self._clock.get_time_s()
-        previous_send_time_s = self._liveness.send_time_s
+        previous_send_time_s = self._liveness.live_time_s
         if now_s >= previous_send_time_s + STALL_TIMEOUT_S and not self._end_stalled_viewers():
             return
         is_newest = sequence > self._last_sequence
@@ -152,7 +157,7 @@ class ChannelFeed:
 
     def handle_keepalive(self, last_sequence: int, has_publisher: bool) -> None:
         now_s = self._clock.get_time_s()
-        previous_send_time_s = self._liveness.send_time_s
+        previous_send_time_s = self._liveness.live_time_s
         if now_s >= previous_send_time_s + STALL_TIMEOUT_S and not self._end_stalled_viewers():
             return
         if last_sequence < self._last_sequence:
@@ -178,7 +183,7 @@ class ChannelFeed:
     def _handle_timer(self) -> None:
         self._timer_deadline_s, self._cancel_timer = math.inf, None
         now_s = self._clock.get_time_s()
-        send_time_s = self._liveness.send_time_s
+        send_time_s = self._liveness.live_time_s
         if now_s >= send_time_s + STALL_TIMEOUT_S:
             self._end_stalled_viewers()
         if self._is_live(now_s):
@@ -234,12 +239,14 @@ class ChannelFeed:
                 self._start_viewer(viewer, sequence, sequence, now_s)
             elif viewer.after_sequence is not None and self._is_replay_lost(sequence, progress, waiting_time_s):
                 # One gap instead of a partial replay, which would delay the live frames and need a second gap.
-                self._start_viewer(viewer, sequence, find_last_missing_sequence(frames, self._last_sequence) + 1, now_s)
+                first_frame_sequence = find_last_missing_sequence(frames, self._last_sequence) + 1
+                if first_frame_sequence in frames or first_frame_sequence == live_sequence:
+                    self._start_viewer(viewer, sequence, first_frame_sequence, now_s)
 
     def _is_replay_lost(self, first_sequence: int, progress: ReplayProgress, waiting_time_s: float) -> bool:
         if not progress.missing_count:
             return False
-        age_s = (self._last_sequence - first_sequence) / self._data_plane.plan.directory.channels[self._channel].fps
+        age_s = (self._last_sequence - first_sequence) / self._get_definition().fps
         is_expired = age_s >= REPLAY_DURATION_S and waiting_time_s >= ADMISSION_TIMEOUT_S
         return is_expired or first_sequence + progress.leading_count < self._replay_limit
 
@@ -270,7 +277,7 @@ class ChannelFeed:
     def _write_output(self, viewer: Viewer, buffer: ReorderBuffer, now_s: float, live_send_time_s: float) -> None:
         """Write what is in order or overdue. A viewer that was not behind was live until `live_send_time_s`."""
         if viewer.gap_deadline_s == math.inf:
-            viewer.gap_deadline_s = live_send_time_s + GAP_TIMEOUT_S
+            viewer.gap_deadline_s = self._compute_gap_deadline(live_send_time_s)
         replay_limit = self._last_sequence + 1 if now_s >= viewer.gap_deadline_s else self._replay_limit
         last_frame = None
         for item in buffer.pop_output(self._last_sequence, replay_limit):
@@ -288,8 +295,12 @@ class ChannelFeed:
             # Frames that are reordered but on time keep the viewer live. A slow replay does not.
             send_time_s = self._liveness.estimate_send_time(*_ORIGIN_TIME.unpack_from(last_frame, _ORIGIN_TIME_OFFSET))
             if now_s - send_time_s < MAX_PATH_DELAY_S:
-                viewer.gap_deadline_s = max(viewer.gap_deadline_s, send_time_s + GAP_TIMEOUT_S)
+                viewer.gap_deadline_s = max(viewer.gap_deadline_s, self._compute_gap_deadline(send_time_s))
         self._set_timer(viewer.gap_deadline_s)
+
+    def _compute_gap_deadline(self, live_send_time_s: float) -> float:
+        outage_start_s = self._liveness.find_outage_start(live_send_time_s)
+        return min(live_send_time_s + GAP_TIMEOUT_S, outage_start_s + OUTAGE_GAP_TIMEOUT_S)
 
     def _check_admission_deadline(self, viewer: Viewer, now_s: float) -> None:
         waiting_time_s = now_s - viewer.request_time_s
@@ -330,8 +341,11 @@ class ChannelFeed:
         message = f"{plan.name} has received no live data of {self._get_name()} from its origin for {timeout_s:g} s"
         return plan.refusals.get(self._channel) or self._refusal or Refusal("unreachable", message)
 
+    def _get_definition(self) -> Channel:
+        return self._data_plane.plan.directory.channels[self._channel]
+
     def _get_name(self) -> str:
-        return self._data_plane.plan.directory.channels[self._channel].name
+        return self._get_definition().name
 
 
 def _get_gap_reason(gap: Gap, default_reason: str) -> str:

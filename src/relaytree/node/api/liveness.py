@@ -7,48 +7,92 @@ The estimate needs no synchronized clocks, and a step of either wall clock shift
 
 import math
 
+from relaytree.node.interface import KEEPALIVE_INTERVAL_S
+
 MAX_PATH_DELAY_S = 0.4
 # The estimate may advance this much faster than the origin's clock, so that it recovers from drift and small steps.
 _CLOCK_RATE_TOLERANCE = 1.05
-# A backlog is read in much less than this time. Frames that stay stale for longer indicate a clock step instead.
+# A frame is late if its estimated delay exceeds the channel's bound by this much.
+_LATENESS_TOLERANCE_S = 0.2
+# A backlog from before a subscription is read in much less than this time. If all of a subscription's frames seem late
+# for longer, the origin's clock has stepped back while the channel was not watched.
 _MAX_BACKLOG_DURATION_S = 0.5
 _STALE_AGE_S = 1.0
+# Data that arrives this much later than the next frame or keepalive was due marks an outage.
+_OUTAGE_SILENCE_S = 0.15
+# A repair can be interrupted again by the same fault, so losses this soon after an outage's start belong to it.
+_OUTAGE_DURATION_S = 1.2
 
 
 class LivenessEstimator:
-    __slots__ = ("_origin_time_us", "_path_delay_s", "_stale_since_s", "send_time_s")
+    """`live_time_s` is the send time of the newest data that was not late."""
+
+    __slots__ = (
+        "_arrival_time_s",
+        "_late_delay_s",
+        "_max_silence_s",
+        "_outage_start_s",
+        "_origin_time_us",
+        "_path_delay_s",
+        "_resynchronization_time_s",
+        "_send_time_s",
+        "live_time_s",
+    )
 
     def __init__(self) -> None:
-        self.send_time_s = -math.inf
+        self.live_time_s = self._send_time_s = self._outage_start_s = -math.inf
+        self._arrival_time_s = self._max_silence_s = math.inf
         self._origin_time_us: int | None = None
-        self._path_delay_s = 0.0
-        self._stale_since_s = math.inf
+        self._path_delay_s = self._late_delay_s = 0.0
+        self._resynchronization_time_s: float | None = None  # None until the subscription's first frame.
+
+    def start_subscription(self, delay_bound_s: float, arrival_interval_s: float) -> None:
+        """The estimate is kept, so that a backlog is late also for a viewer that arrives after a pause."""
+        self._late_delay_s = max(delay_bound_s, MAX_PATH_DELAY_S) + _LATENESS_TOLERANCE_S
+        self._max_silence_s = arrival_interval_s + _OUTAGE_SILENCE_S
+        self._arrival_time_s, self._resynchronization_time_s = math.inf, None
 
     def is_fresh(self, now_s: float) -> bool:
-        return now_s - self.send_time_s < _STALE_AGE_S
+        return now_s - self.live_time_s < _STALE_AGE_S
 
     def record_frame(self, origin_time_us: int, wall_delay_s: float, now_s: float) -> None:
         """Account for the newest frame, whose delay is `wall_delay_s` according to the two wall clocks."""
+        if now_s - self._arrival_time_s > self._max_silence_s:
+            self._note_outage()
+        self._arrival_time_s = now_s
         self._path_delay_s = min(max(wall_delay_s, 0.0), MAX_PATH_DELAY_S)
         send_time_s = now_s - self._path_delay_s
+        if self._resynchronization_time_s is None:
+            self._resynchronization_time_s = now_s + _MAX_BACKLOG_DURATION_S
         previous_time_us = self._origin_time_us
-        if previous_time_us is not None and origin_time_us >= previous_time_us:
+        if (
+            previous_time_us is not None
+            and origin_time_us >= previous_time_us
+            and now_s < self._resynchronization_time_s
+        ):
             interval_s = (origin_time_us - previous_time_us) * (_CLOCK_RATE_TOLERANCE / 1e6)
-            if now_s - self.send_time_s - interval_s < _STALE_AGE_S:
-                self._stale_since_s = math.inf
-            elif self._stale_since_s > now_s:
-                self._stale_since_s = now_s
-            if now_s - self._stale_since_s < _MAX_BACKLOG_DURATION_S:
-                send_time_s = min(send_time_s, self.send_time_s + interval_s)
+            send_time_s = min(send_time_s, self._send_time_s + interval_s)
         self._origin_time_us = origin_time_us
-        self.send_time_s = max(self.send_time_s, send_time_s)
+        self._send_time_s = send_time_s = max(self._send_time_s, send_time_s)
+        if now_s - send_time_s < self._late_delay_s:
+            self.live_time_s, self._resynchronization_time_s = send_time_s, math.inf
 
     def record_keepalive(self, now_s: float) -> None:
-        self._origin_time_us = None
-        self.send_time_s = max(self.send_time_s, now_s - self._path_delay_s)
+        if now_s - self._arrival_time_s > KEEPALIVE_INTERVAL_S + _OUTAGE_SILENCE_S:
+            self._note_outage()
+        self._arrival_time_s, self._origin_time_us = now_s, None
+        self.live_time_s = self._send_time_s = max(self._send_time_s, now_s - self._path_delay_s)
+
+    def find_outage_start(self, send_time_s: float) -> float:
+        """Return the start of the outage to which a loss after `send_time_s` belongs, or infinity."""
+        return self._outage_start_s if send_time_s < self._outage_start_s + _OUTAGE_DURATION_S else math.inf
 
     def estimate_send_time(self, origin_time_us: int) -> float:
         """Return the send time of a frame that is not newer than the newest one, or -inf if it is unknown."""
         if self._origin_time_us is None:
             return -math.inf
-        return self.send_time_s - max(0, self._origin_time_us - origin_time_us) / 1e6
+        return self._send_time_s - max(0, self._origin_time_us - origin_time_us) / 1e6
+
+    def _note_outage(self) -> None:
+        if self.live_time_s >= self._outage_start_s + _OUTAGE_DURATION_S:
+            self._outage_start_s = self.live_time_s
