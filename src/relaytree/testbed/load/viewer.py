@@ -109,7 +109,9 @@ async def follow_demand(
     viewers: dict[tuple[int, int], tuple[Viewer, asyncio.Task[None]]] = {}
     async with asyncio.TaskGroup() as task_group:
         for change in job.demand:
-            await sleep_until(start_time_s + change.time_s)
+            # Yielding for a change that is due would limit a busy worker to one change per loop iteration.
+            if start_time_s + change.time_s > time.time():
+                await sleep_until(start_time_s + change.time_s)
             pair = change.channel, change.edge
             if pair not in viewers:
                 if change.viewer_count:
