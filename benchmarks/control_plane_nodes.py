@@ -66,7 +66,8 @@ class NodeHost:
         for node in nodes.values():
             options = ProcessOptions(self.config_directory, node.plan.name, "", "")
             tasks.append(asyncio.create_task(run_control_connection(node, config, options)))
-            await asyncio.sleep(0.002)
+            if len(tasks) % 20 == 0:
+                await asyncio.sleep(0.1)
         while any(node.plan.epoch is None for node in nodes.values()):
             await asyncio.sleep(0.1)
         connection.send("ready")

@@ -139,6 +139,8 @@ class FailureDetector:
         """Evaluate complete probes and start new ones."""
         self._router.abandon_silent_frontends(now_s)
         self._evaluate_return_probes(now_s)
+        for node in filter(self._router.is_connected, self.lost_nodes - self._return_pings.keys()):
+            self._return_pings[node] = self._start_ping(node, now_s)
         for site, investigation in list(self._investigations.items()):
             if investigation.is_site_ping_due(now_s):
                 investigation.is_site_pinged = True
@@ -241,9 +243,6 @@ class FailureDetector:
             self._set_lost(self.lost_nodes | lost_nodes, self.lost_trunks | lost_trunks)
 
     def _start_return_probes(self, now_s: float) -> None:
-        for node in self.lost_nodes - self._return_pings.keys():
-            if self._router.is_connected(node):
-                self._return_pings[node] = self._start_ping(node, now_s)
         for source_site, target_site in self.lost_trunks:
             if not {(source_site, target_site), (target_site, source_site)} & self._return_probes.keys():
                 prober, peer = self._choose_node(target_site), self._choose_node(source_site)

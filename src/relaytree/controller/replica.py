@@ -125,7 +125,7 @@ class PlannerReplica:
                 self._detector.set_suspicions(report.state.node, report.state.suspected_sources)
         if state.delay_frame_counts:
             self.delay_frame_counts = add_histograms(self.delay_frame_counts, state.delay_frame_counts)
-        if state.reports or state.probe_results:
+        if state.reports or state.probe_results or state.connections:
             self._advance_detector()
 
     def _advance_detector(self) -> None:

@@ -8,6 +8,7 @@ Timeouts are short only while neither connection reaches a leader. See journal/c
 import asyncio
 import math
 import random
+from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
 from typing import Protocol
 
@@ -15,7 +16,7 @@ import structlog
 
 from relaytree.model.control_messages import Acknowledgement, MessageToNode
 from relaytree.runtime.config import Endpoint
-from relaytree.runtime.messages import MessageConnection
+from relaytree.runtime.messages import MessageConnection, MessageError
 
 SHORT_RESPONSE_TIMEOUT_S = 0.5
 SHORT_CONNECT_TIMEOUT_S = 0.7
@@ -23,7 +24,8 @@ LONG_TIMEOUT_S = 5.0
 # Slow answers mean overload, which reconnections would worsen. Short timeouts therefore grow by this multiple of the
 # recent maximum of the response time, which decays with each answer.
 RESPONSE_TIME_MULTIPLE = 4
-RESPONSE_TIME_DECAY = 0.9
+RESPONSE_TIME_DECAY = 0.8
+MAX_RESPONSE_TIME_S = LONG_TIMEOUT_S / RESPONSE_TIME_MULTIPLE
 RESPONSE_CHECK_INTERVAL_S = 0.1
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 0.4
@@ -45,16 +47,16 @@ class Session:
         self.connection = connection
         self.has_leader = False
         self.is_reporting = False  # The frontend asked for reports.
-        self.request_time_s: float | None = None  # Of the first request since the frontend's last message.
+        self.request_times_s: deque[float] = deque()  # Of the unacknowledged requests.
         self.response_timer: asyncio.TimerHandle | None = None
 
-    def get_silence_s(self, now_s: float) -> float:
-        return 0.0 if self.request_time_s is None else now_s - self.request_time_s
+    def get_waiting_time_s(self, now_s: float) -> float:
+        return now_s - self.request_times_s[0] if self.request_times_s else 0.0
 
     def cancel_response_timer(self) -> None:
         if self.response_timer is not None:
             self.response_timer.cancel()
-        self.request_time_s = self.response_timer = None
+            self.response_timer = None
 
 
 class SessionListener(Protocol):
@@ -98,8 +100,8 @@ class SessionPool:
     def send_request(self, session: Session, encoded_message: bytes) -> None:
         """Send a message that the frontend acknowledges."""
         session.connection.send_encoded(encoded_message)
-        if session.request_time_s is None:
-            session.request_time_s = self._loop.time()
+        session.request_times_s.append(self._loop.time())
+        if session.response_timer is None:
             self._start_response_timer(session, SHORT_RESPONSE_TIMEOUT_S)
 
     async def _run_slot(self, slot: int) -> None:
@@ -144,15 +146,8 @@ class SessionPool:
             self._listener.handle_connection(session)
             while self._loop.time() < end_time_s or not self._reaches_leader(1 - slot):
                 message = await session.connection.receive()
-                if session.request_time_s is not None:
-                    response_time_s = min(
-                        session.get_silence_s(self._loop.time()), LONG_TIMEOUT_S / RESPONSE_TIME_MULTIPLE
-                    )
-                    self._response_time_s = max(response_time_s, self._response_time_s * RESPONSE_TIME_DECAY)
-                    session.cancel_response_timer()
                 if isinstance(message, Acknowledgement):
-                    session.has_leader = message.has_leader
-                    self._rotate_if_leaderless(session)
+                    self._handle_acknowledgement(session, message)
                 else:
                     self._listener.handle_message(session, message)
                     if self._listener.get_node_count():
@@ -162,6 +157,16 @@ class SessionPool:
             session.cancel_response_timer()
             session.connection.close()
 
+    def _handle_acknowledgement(self, session: Session, acknowledgement: Acknowledgement) -> None:
+        if not session.request_times_s:
+            raise MessageError("an acknowledgement answers no request")
+        response_time_s = min(self._loop.time() - session.request_times_s.popleft(), MAX_RESPONSE_TIME_S)
+        self._response_time_s = max(response_time_s, self._response_time_s * RESPONSE_TIME_DECAY)
+        if not session.request_times_s:
+            session.cancel_response_timer()
+        session.has_leader = acknowledgement.has_leader
+        self._rotate_if_leaderless(session)
+
     def _start_response_timer(self, session: Session, delay_s: float) -> None:
         due_time_s = self._loop.time() + delay_s
         session.response_timer = self._loop.call_at(due_time_s, self._check_response, session, due_time_s)
@@ -170,7 +175,7 @@ class SessionPool:
         now_s, is_short = self._loop.time(), self._has_short_timeouts(self._sessions.index(session))
         timeout_s = self._extend_timeout(SHORT_RESPONSE_TIMEOUT_S) if is_short else LONG_TIMEOUT_S
         # After a stall of this process, the answer may be waiting to be read.
-        if session.get_silence_s(now_s) >= timeout_s and now_s - due_time_s < RESPONSE_CHECK_INTERVAL_S:
+        if session.get_waiting_time_s(now_s) >= timeout_s and now_s - due_time_s < RESPONSE_CHECK_INTERVAL_S:
             session.connection.close()
         else:
             self._start_response_timer(session, RESPONSE_CHECK_INTERVAL_S)
@@ -180,7 +185,7 @@ class SessionPool:
 
     def _is_responsive(self, session: Session | None) -> bool:
         timeout_s = self._extend_timeout(SHORT_RESPONSE_TIMEOUT_S) / 2
-        return session is not None and session.get_silence_s(self._loop.time()) < timeout_s
+        return session is not None and session.get_waiting_time_s(self._loop.time()) < timeout_s
 
     def _has_short_timeouts(self, slot: int) -> bool:
         """While no frontend responds, slot 1 keeps long timeouts, so that overloaded frontends still make progress."""

@@ -23,6 +23,7 @@ HANDSHAKE_TIMEOUT_S = 10.0
 MAX_PROTOCOL_NAME_BYTES = 256
 LISTEN_BACKLOG = 4096
 SLICE_SIZE_BYTES = 1 << 20
+TLS_RECORD_SIZE_BYTES = 16 << 10
 
 Received = TypeVar("Received")
 ClientMessage = TypeVar("ClientMessage")
@@ -82,8 +83,12 @@ class MessageConnection(Generic[Received]):
         if self.backlog_bytes > self._max_backlog_bytes:
             _logger.warning("peer_too_slow", peer=self.peer.name, backlog_bytes=self.backlog_bytes)
             self.close()
-        if not self.is_closed:
+        if len(encoded_message) <= TLS_RECORD_SIZE_BYTES and not self.is_closed:
             self._writer.write(encoded_message)
+        elif not self.is_closed:
+            # OpenSSL's output buffer keeps the size of the largest write for the life of the connection.
+            for offset in range(0, len(encoded_message), TLS_RECORD_SIZE_BYTES):
+                self._writer.write(memoryview(encoded_message)[offset : offset + TLS_RECORD_SIZE_BYTES])
 
     async def send_in_slices(self, message: object) -> None:
         """Send a message of any size without stalling the event loop. Nothing else may be sent until this returns."""

@@ -1,0 +1,121 @@
+"""A node's choice of frontends, against connections that the test scripts."""
+
+import asyncio
+from collections import Counter
+from contextlib import asynccontextmanager
+
+from relaytree.model.control_messages import Acknowledgement, ReportRequest
+from relaytree.node import control_sessions
+from relaytree.node.control_sessions import SessionPool
+from relaytree.runtime.config import Endpoint
+from tests.support.cluster import wait_until
+
+SITES = ("home", "east", "west")
+
+
+class ScriptedConnection:
+    def __init__(self, network: "Network", site: str) -> None:
+        self.site, self._network = site, network
+        self._messages: asyncio.Queue = asyncio.Queue()
+        self._messages.put_nowait(ReportRequest())
+
+    def send_encoded(self, _message: bytes) -> None:
+        if self.site not in self._network.silent_sites:
+            answer = Acknowledgement(has_leader=self.site not in self._network.leaderless_sites)
+            asyncio.get_running_loop().call_later(self._network.delay_s, self._messages.put_nowait, answer)
+
+    async def receive(self):
+        if (message := await self._messages.get()) is None:
+            raise ConnectionResetError
+        return message
+
+    def close(self) -> None:
+        self._messages.put_nowait(None)
+
+
+class Network:
+    """Also the pool's listener, for a node in the site "home" that sends a request every 50 ms."""
+
+    def __init__(self, name: str) -> None:
+        self.silent_sites: set[str] = set()
+        self.leaderless_sites: set[str] = set()
+        self.delay_s = 0.0
+        self.attempt_counts: Counter[str] = Counter()
+        self.pool = SessionPool(name, "home", [Endpoint(site, site, "", "") for site in SITES], self.connect, self)
+
+    async def connect(self, endpoint: Endpoint, timeout_s: float) -> ScriptedConnection:
+        self.attempt_counts[endpoint.site] += 1
+        if endpoint.site in self.silent_sites:
+            await asyncio.sleep(timeout_s)
+            raise TimeoutError
+        return ScriptedConnection(self, endpoint.site)
+
+    def handle_connection(self, session) -> None:
+        self.pool.send_request(session, b"")
+
+    def handle_message(self, session, message) -> None:
+        pass
+
+    def get_node_count(self) -> int:
+        return 10
+
+    def get_sites_with_leader(self) -> set[str]:
+        sites = {session.connection.site for session in self.pool.get_sessions() if session.has_leader}
+        return sites - self.silent_sites - self.leaderless_sites
+
+    async def send_requests(self) -> None:
+        while True:
+            await asyncio.sleep(0.05)
+            for session in self.pool.get_sessions():
+                self.pool.send_request(session, b"")
+
+
+@asynccontextmanager
+async def run_network(name: str = "node"):
+    network = Network(name)
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(network.pool.run()), group.create_task(network.send_requests())]
+        await wait_until(lambda: len(network.get_sites_with_leader()) == 2)
+        yield network
+        for task in tasks:
+            task.cancel()
+
+
+async def test_node_prefers_two_sites_other_than_its_own():
+    for index in range(10):
+        async with run_network(f"node-{index}") as network:
+            assert network.attempt_counts == {"east": 1, "west": 1}
+
+
+async def test_silent_frontend_is_not_replaced_at_once_while_the_other_works():
+    async with run_network() as network:
+        network.silent_sites.add("east")
+        await asyncio.sleep(2 * control_sessions.SHORT_RESPONSE_TIMEOUT_S)
+        assert network.attempt_counts.total() == 2
+
+
+async def test_node_falls_back_to_its_own_site_and_returns(monkeypatch):
+    monkeypatch.setattr(control_sessions, "FALLBACK_DURATION_S", 0.3)
+    async with run_network() as network:
+        network.silent_sites.add("east")
+        network.leaderless_sites.add("west")
+        await wait_until(lambda: network.get_sites_with_leader() == {"home"}, control_sessions.LONG_TIMEOUT_S - 1)
+        network.silent_sites.clear()
+        network.leaderless_sites.clear()
+        await wait_until(lambda: network.get_sites_with_leader() == {"east", "west"})
+
+
+async def test_isolated_node_reconnects_before_the_long_timeout():
+    async with run_network() as network:
+        old_sessions = network.pool.get_sessions()
+        network.silent_sites.update(SITES)
+        await wait_until(lambda: network.attempt_counts.total() >= 4, control_sessions.LONG_TIMEOUT_S - 1)
+        network.silent_sites.clear()
+        await wait_until(lambda: set(network.pool.get_sessions()) - set(old_sessions), timeout_s=2)
+
+
+async def test_growing_response_times_cause_no_reconnection():
+    async with run_network() as network:
+        for network.delay_s in (0.3, 0.9, 1.8):
+            await asyncio.sleep(network.delay_s + 0.2)
+        assert network.attempt_counts.total() == 2
