@@ -14,6 +14,7 @@ import time
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -26,6 +27,7 @@ from relaytree.testbed.checker.promises.delay import compute_p99, select_delay_s
 from relaytree.testbed.checker.streams import read_pairs
 from relaytree.testbed.history.manifest import LoadSettings
 from relaytree.testbed.history.run import read_run_history
+from relaytree.testbed.load.jobs import compute_warm_up_s
 from relaytree.testbed.load.timing import sleep_until
 from relaytree.testbed.progress import Progress
 from relaytree.testbed.report import create_report
@@ -147,7 +149,6 @@ def run_variant(variant: Variant, directory: Path, arguments: argparse.Namespace
         frame_rate_scale=arguments.frame_rate_scale,
         frame_size_scale=arguments.frame_size_scale,
         channel_share=arguments.channel_share,
-        warm_up_s=arguments.warm_up,
         seed=arguments.seed,
     )
     channels = list(filter(load.is_channel_played, range(len(topology.channels))))[-variant.channel_count :]
@@ -160,6 +161,7 @@ def run_variant(variant: Variant, directory: Path, arguments: argparse.Namespace
     surges = [generate_surge(variant, channel, surge_edges, rng) for channel in channels]
     demand = np.concatenate([background[~np.isin(background["channel"], channels)], *surges])
     scenario = Scenario(topology, demand[np.argsort(demand["time_s"], kind="stable")], faults)
+    load = msgspec.structs.replace(load, warm_up_s=compute_warm_up_s(scenario, load))
     keyframe_delays_s: list[float] = []
 
     async def probe_edges(run: ActiveRun) -> None:
@@ -188,7 +190,6 @@ def main() -> None:
     parser.add_argument("--pair-share", type=float, default=1.0, help="share of the background pairs that is played")
     for name in ("--channel-share", "--frame-rate-scale", "--frame-size-scale"):
         parser.add_argument(name, type=float, default=1.0, help="as in `relaytree run`")
-    parser.add_argument("--warm-up", type=float, default=LoadSettings().warm_up_s, help="as in `relaytree run`")
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     results = []

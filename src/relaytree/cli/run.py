@@ -5,6 +5,7 @@ import dataclasses
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from relaytree.cli import load_options
@@ -12,7 +13,8 @@ from relaytree.model.errors import InputError
 from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.cluster.provisioning import ClusterSettings
 from relaytree.testbed.faults.random_schedule import DEFAULT_MEAN_INTERVAL_S, generate_faults
-from relaytree.testbed.history.manifest import DEFAULT_WARM_UP_S, LoadSettings
+from relaytree.testbed.history.manifest import LoadSettings
+from relaytree.testbed.load.jobs import compute_warm_up_s
 from relaytree.testbed.progress import Progress
 from relaytree.testbed.report import create_report
 from relaytree.testbed.report_summary import print_summary
@@ -37,7 +39,10 @@ def command(
     frame_rate_scale: load_options.FrameRateScale = 1.0,
     frame_size_scale: load_options.FrameSizeScale = 1.0,
     channel_share: load_options.ChannelShare = 1.0,
-    warm_up: load_options.WarmUp = DEFAULT_WARM_UP_S,
+    warm_up: Annotated[
+        float | None,
+        typer.Option(help="Seconds before time 0 in which the initial viewers join.", show_default="by their number"),
+    ] = None,
 ) -> None:
     """Play a scenario's demand and faults on a local cluster, and check every promise."""
     if random_faults is not None and not faults:
@@ -47,7 +52,6 @@ def command(
         frame_size_scale=frame_size_scale,
         channel_share=channel_share,
         has_aligned_keyframes=aligned_keyframes,
-        warm_up_s=warm_up,
         seed=seed,
     )
     cluster_settings = ClusterSettings(planner_count, data_tls=data_tls)
@@ -55,6 +59,8 @@ def command(
         progress.show_status("Loading the scenario")
         loaded_scenario = load_scenario(scenario, seed)
         duration_s = loaded_scenario.duration_s if duration is None else duration
+        warm_up_s = compute_warm_up_s(loaded_scenario, load_settings) if warm_up is None else warm_up
+        load_settings = LoadSettings(**msgspec.structs.asdict(load_settings) | {"warm_up_s": warm_up_s})
         settings = RunSettings(duration_s, load_settings, cluster_settings)
         if random_faults is not None:
             schedule = generate_faults(loaded_scenario.topology, duration_s, random_faults, fault_interval)

@@ -12,12 +12,14 @@ from numpy.typing import NDArray
 
 from relaytree.model.scenario import Scenario
 from relaytree.model.topology import Channel
-from relaytree.testbed.history.manifest import LoadSettings
+from relaytree.testbed.history.manifest import DEFAULT_WARM_UP_S, LoadSettings
 
 # Each keeps a worker near half of one core, so that its own queueing adds little to the measured delay.
 _PUBLISHED_FRAMES_PER_WORKER_S = 6_000
 _RECEIVED_FRAMES_PER_WORKER_S = 20_000
 _PEAK_SAMPLE_COUNT = 5
+# The mean rate of cold joins in a cluster of 1,200 edges. Four times as many overload the load workers themselves.
+_INITIAL_JOINS_PER_S = 500
 
 
 class PublisherJob(msgspec.Struct, frozen=True):
@@ -94,6 +96,12 @@ def create_jobs(
         )
         for index in range(viewer_worker_count)
     ]
+
+
+def compute_warm_up_s(scenario: Scenario, settings: LoadSettings) -> float:
+    """Return a warm-up whose first half is long enough for the joins of time 0."""
+    pair_count = len(Scenario(scenario.topology, settings.select_played_demand(scenario)).get_demand_at(0))
+    return max(DEFAULT_WARM_UP_S, math.ceil(2 * pair_count / _INITIAL_JOINS_PER_S))
 
 
 def _compute_worker_count(required_count: float) -> int:
