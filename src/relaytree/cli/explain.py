@@ -19,7 +19,7 @@ def command(
         return
     print(f"{channel} at {edge} in epoch {result['epoch']}: {result['viewer_count']} viewers")
     if result["is_estimate"]:
-        print("No usable route is reserved now. A first viewer would get this result:")
+        print("The pair is not served now. The planner would answer a first viewer like this:")
     if refusal := result["refusal"]:
         print(f"Refused ({refusal['reason']}): {refusal['message']}")
     if result["path"]:

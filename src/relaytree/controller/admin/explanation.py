@@ -32,7 +32,7 @@ class Explanation(msgspec.Struct, frozen=True):
     edge: str
     epoch: int
     viewer_count: int
-    is_estimate: bool  # The saved epoch has no usable route, so this is the plan that a first viewer would cause.
+    is_estimate: bool  # The saved epoch does not serve the pair, so this is the plan that a viewer would cause.
     delay_bound_ms: float
     delay_ms: float | None
     path: list[Hop]  # From the origin; empty if the pair is refused.

@@ -100,8 +100,8 @@ class AdminApi:
         edge = names.find_edge(plan.topology, request.query.get("edge", ""))
         viewer_count = int(demand.viewer_counts[(demand.channels == channel) & (demand.edges == edge)].sum())
         explanation = explain_pair(plan, channel, edge, viewer_count, plan.epoch)
-        is_usable = explanation.delay_ms is not None and explanation.delay_ms <= explanation.delay_bound_ms
-        if explanation.refusal is None and not (explanation.path and (viewer_count or is_usable)):
+        # The route of a pair without viewers says nothing about the capacity that a viewer would find on it.
+        if explanation.refusal is None and not (explanation.path and viewer_count):
             change = Change(added_demand=_create_first_viewers(demand, channel, [edge]))
             _, estimated_plan = await self._estimate_change(plan, demand, change)
             explanation = explain_pair(estimated_plan, channel, edge, viewer_count, plan.epoch)
