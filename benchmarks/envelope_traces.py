@@ -58,7 +58,7 @@ def measure_envelopes(trace: Trace, settings: MeterSettings) -> list[sizing.Enve
     envelopes = []
     for index, size_bytes in enumerate(trace.sizes_bytes.tolist()):
         granted = requests.popleft()
-        assert meter.record_frame(size_bytes, True, granted, index / FPS) is None
+        assert meter.record_frame(size_bytes, trace.is_keyframe[index], True, granted, index / FPS) is None
         requests.append(meter.requested_envelope)
         envelopes.append(granted)
     return envelopes

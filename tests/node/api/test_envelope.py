@@ -12,10 +12,10 @@ DECLARED = compute_declared_envelope(CHANNEL)
 
 
 class Stream:
-    """A periodic stream whose requests are granted at once, unless `is_granted` is False."""
+    """A periodic stream whose requests are granted at once, up to `available_kbps`."""
 
-    def __init__(self, channel: Channel = CHANNEL, fps: float | None = None, is_granted: bool = True) -> None:
-        self.channel, self.fps, self.is_granted = channel, fps or channel.fps, is_granted
+    def __init__(self, channel: Channel = CHANNEL, fps: float | None = None, available_kbps: float = 1e9) -> None:
+        self.channel, self.fps, self.available_kbps = channel, fps or channel.fps, available_kbps
         self.granted = compute_declared_envelope(channel)
         self.meter = EnvelopeMeter(channel, self.granted)
         self.frame_index, self.now_s = 0, 0.0
@@ -27,9 +27,11 @@ class Stream:
             size_bytes = self.channel.keyframe_size_bytes if is_keyframe else self.channel.frame_size_bytes
             self.now_s = max(self.now_s, self.frame_index / self.fps + get_lateness_s())
             self.frame_index += 1
-            if refusal := self.meter.record_frame(round(size_bytes * scale), True, self.granted, self.now_s):
+            if refusal := self.meter.record_frame(
+                round(size_bytes * scale), is_keyframe, True, self.granted, self.now_s
+            ):
                 return refusal
-            if self.is_granted:
+            if self.meter.requested_envelope.rate_kbps <= self.available_kbps:
                 self.granted = self.meter.requested_envelope
             self.envelopes.append(self.meter.requested_envelope)
         return None
@@ -71,15 +73,29 @@ def test_steady_stream_above_its_declaration_settles(scale: float, fps: float, m
 
 
 def test_sustained_excess_without_a_grant_is_refused_with_both_values() -> None:
-    stream = Stream(is_granted=False)
+    stream = Stream(available_kbps=0)
     refusal = stream.publish(10, scale=3)
     assert refusal.reason == "capacity"
-    assert f"{stream.meter.requested_envelope.rate_kbps} kbit/s" in refusal.message
+    assert f"{stream.meter.requested_envelope.rate_kbps:.0f} kbit/s" in refusal.message
     assert "only 4012 kbit/s" in refusal.message
-    assert stream.now_s < 2.5
+    assert stream.now_s < 3
+
+
+def test_stream_that_fits_only_without_headroom_is_not_refused() -> None:
+    stream = Stream(available_kbps=8400)
+    assert stream.publish(200, scale=2) is None
+    assert stream.granted.rate_kbps > 8000
+
+
+def test_variable_stream_gets_headroom_before_it_exceeds_its_envelope_and_returns_what_it_does_not_use() -> None:
+    stream = Stream()
+    for index in range(80 * 30):
+        stream.publish(1 / 30, scale=0.2 if index % 2 else 0.4)
+    assert stream.envelopes[5].burst_bytes == 2 * DECLARED.burst_bytes
+    assert stream.granted == DECLARED
 
 
 def test_short_excess_without_a_grant_is_not_refused() -> None:
-    stream = Stream(is_granted=False)
+    stream = Stream(available_kbps=0)
     assert stream.publish(0.5, scale=2) is None
     assert stream.publish(30, scale=0.9) is None

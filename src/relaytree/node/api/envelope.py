@@ -1,7 +1,7 @@
 """Measuring a published stream and choosing the envelope to request for it (sans-I/O).
 
-A stream that conforms to its declaration keeps the declared envelope. Any other gets one that is fitted to its recent
-history, with headroom in proportion to its variability. See journal/envelopes.md.
+A periodic stream that conforms to its declaration keeps the declared envelope. Any other gets one that is fitted to its
+recent history, with headroom in proportion to its variability. See journal/envelopes.md.
 """
 
 from collections import deque
@@ -16,6 +16,12 @@ _MAX_JITTER_S = 5.0
 _MAX_INITIAL_JITTER_S = 0.5
 _SAMPLE_INTERVAL_S = 0.01
 _MIN_REQUEST_INTERVAL_S = 0.1
+# A stream is variable once this many pictures other than keyframes differed from the previous one by this factor.
+_VARIABLE_PICTURE_COUNT = 3
+_VARIABLE_SIZE_RATIO = 1.5
+# A request that is not granted in this time is repeated with `_MIN_HEADROOM`, which the planner may have room for.
+_REDUCTION_TIMEOUT_S = 1.0
+_MIN_HEADROOM = 0.02
 
 
 @dataclass(frozen=True)
@@ -26,11 +32,14 @@ class MeterSettings:
     tolerance_s: float = 0.06
     max_rate_headroom: float = 0.25
     max_burst_headroom: float = 0.5
+    # Multiples of the declared envelope that a variable stream gets until it has a full history.
+    initial_rate_factor: float = 1.5
+    initial_burst_factor: float = 2.0
     # An envelope is lowered when its rate or burst can fall below this fraction.
     lowering_threshold: float = 0.8
     # A publisher is rejected when its excess would take `max_excess_s` to drain and the planner had `grant_timeout_s`.
     max_excess_s: float = 1.0
-    grant_timeout_s: float = 2.0
+    grant_timeout_s: float = 2.5
 
 
 class EnvelopeMeter:
@@ -47,17 +56,30 @@ class EnvelopeMeter:
         self._trigger_bytes = self._get_tolerated_backlog(granted_envelope)
         self._fit_time_s = self._review_time_s = float("-inf")
         self._excess_since_s: float | None = None
+        self._ungranted_since_s: float | None = None
+        self._has_headroom = True
+        self._picture_size_bytes = self._variable_picture_count = 0
 
     def record_frame(
-        self, payload_size_bytes: int, is_picture_start: bool, granted_envelope: Envelope, now_s: float
+        self,
+        payload_size_bytes: int,
+        is_keyframe: bool,
+        is_picture_start: bool,
+        granted_envelope: Envelope,
+        now_s: float,
     ) -> Refusal | None:
         """Measure a frame. Return a refusal if the stream stays above an envelope that the planner did not raise."""
         size_bytes = payload_size_bytes + FRAME_OVERHEAD_BYTES
         time_s, interval_s = self._advance_stream_time(is_picture_start, now_s)
         self._add_sample(time_s, size_bytes)
         self._backlog_bytes = _drain_backlog(self._backlog_bytes, self.requested_envelope, interval_s) + size_bytes
-        if self._backlog_bytes > self._trigger_bytes and now_s >= self._fit_time_s + _MIN_REQUEST_INTERVAL_S:
-            self._raise_envelope(now_s)
+        if is_picture_start and not is_keyframe and self._variable_picture_count < _VARIABLE_PICTURE_COUNT:
+            self._detect_variability(size_bytes, now_s)
+        if self._has_headroom and now_s - (self._ungranted_since_s or now_s) > _REDUCTION_TIMEOUT_S:
+            self._has_headroom, self._review_time_s = False, now_s + self._settings.history_duration_s
+            self._set_requested_envelope(self._fit_envelope(granted_envelope), now_s)
+        elif self._backlog_bytes > self._trigger_bytes and now_s >= self._fit_time_s + _MIN_REQUEST_INTERVAL_S:
+            self._set_requested_envelope(self._fit_envelope(self.requested_envelope), now_s)
         elif now_s >= self._review_time_s:
             self._lower_envelope(now_s)
         backlog_bytes = _drain_backlog(self._granted_backlog_bytes, granted_envelope, interval_s) + size_bytes
@@ -89,15 +111,25 @@ class EnvelopeMeter:
         while samples[0][0] < time_s - self._settings.history_duration_s:
             samples.popleft()
 
-    def _raise_envelope(self, now_s: float) -> None:
-        self._set_requested_envelope(self._fit_envelope(self.requested_envelope), now_s)
+    def _detect_variability(self, size_bytes: int, now_s: float) -> None:
+        """Ask for headroom within the first frames of real video, before its next keyframe can exceed the envelope."""
+        smaller_bytes, larger_bytes = sorted((self._picture_size_bytes or size_bytes, size_bytes))
+        self._picture_size_bytes = size_bytes
+        if larger_bytes > max(smaller_bytes * _VARIABLE_SIZE_RATIO, self._channel.frame_size_bytes / 10):
+            self._variable_picture_count += 1
+        if self._variable_picture_count == _VARIABLE_PICTURE_COUNT:
+            current, declared, settings = self.requested_envelope, self._declared_envelope, self._settings
+            rate_kbps = max(current.rate_kbps, declared.rate_kbps * settings.initial_rate_factor)
+            burst_bytes = max(current.burst_bytes, declared.burst_bytes * settings.initial_burst_factor)
+            self._set_requested_envelope(self._fit_envelope(Envelope(rate_kbps, burst_bytes)), now_s)
 
     def _lower_envelope(self, now_s: float) -> None:
         self._review_time_s = now_s + self._settings.review_interval_s
         current, declared = self.requested_envelope, self._declared_envelope
+        is_periodic, self._has_headroom = self._variable_picture_count < _VARIABLE_PICTURE_COUNT, True
         if current == declared:
             return
-        if self._measure_backlog(declared)[0] <= self._get_tolerated_backlog(declared):
+        if is_periodic and self._measure_backlog(declared)[0] <= self._get_tolerated_backlog(declared):
             self._set_requested_envelope(declared, now_s)
             return
         fitted, threshold = self._fit_envelope(declared), self._settings.lowering_threshold
@@ -107,7 +139,7 @@ class EnvelopeMeter:
     def _set_requested_envelope(self, envelope: Envelope, now_s: float) -> None:
         self.requested_envelope, self._fit_time_s = envelope, now_s
         peak_bytes, self._backlog_bytes = self._measure_backlog(envelope)
-        if envelope == self._declared_envelope:
+        if envelope == self._declared_envelope and self._variable_picture_count < _VARIABLE_PICTURE_COUNT:
             self._trigger_bytes = self._get_tolerated_backlog(envelope)
         else:
             self._trigger_bytes = max((peak_bytes + envelope.burst_bytes) / 2, peak_bytes * 1.05)
@@ -117,15 +149,17 @@ class EnvelopeMeter:
         window_s = max(self._channel.frames_per_keyframe / self._channel.fps, 1.0)
         peak_kbps = self._measure_peak_rate(window_s)
         duration_s = self._samples[-1][0] - self._samples[0][0] + 1 / self._channel.fps
-        if duration_s >= 2 * window_s:
+        if not self._has_headroom:
+            variability = _MIN_HEADROOM
+        elif duration_s >= 2 * window_s:
             mean_kbps = sum(size for _, size in self._samples) / duration_s / _BYTES_PER_KBIT
-            variability = max(peak_kbps / mean_kbps - 1, 0.02)
+            variability = max(peak_kbps / mean_kbps - 1, _MIN_HEADROOM)
         else:
             variability = 1.0
         rate_kbps = max(minimum.rate_kbps, peak_kbps * (1 + min(variability, self._settings.max_rate_headroom)))
         peak_bytes, _ = self._measure_backlog(Envelope(rate_kbps, 0.0))
         burst_bytes = peak_bytes * (1 + min(2 * variability, self._settings.max_burst_headroom))
-        return Envelope(round(rate_kbps + 0.5), round(max(minimum.burst_bytes, burst_bytes) + 0.5))
+        return Envelope(rate_kbps, max(minimum.burst_bytes, burst_bytes))
 
     def _measure_peak_rate(self, window_s: float) -> float:
         samples = list(self._samples)
@@ -155,8 +189,11 @@ class EnvelopeMeter:
         requested = self.requested_envelope
         excess_s = (self._granted_backlog_bytes - granted.burst_bytes) / (granted.rate_kbps * _BYTES_PER_KBIT)
         if granted.rate_kbps >= requested.rate_kbps and granted.burst_bytes >= requested.burst_bytes:
-            self._excess_since_s, self._granted_backlog_bytes = None, self._backlog_bytes
-        elif excess_s <= 0:
+            self._excess_since_s = self._ungranted_since_s = None
+            self._granted_backlog_bytes = self._backlog_bytes
+            return None
+        self._ungranted_since_s = self._ungranted_since_s or now_s
+        if excess_s <= 0:
             self._excess_since_s = None
         elif self._excess_since_s is None:
             self._excess_since_s = now_s

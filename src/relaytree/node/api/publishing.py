@@ -61,7 +61,8 @@ class Publication:
         self._frame_time_s = now_s = time.monotonic()
         if self._idle_timer is None:
             self.announce()
-        refusal = self._meter.record_frame(len(payload), is_picture_start, data_plane.plan.get_envelope(channel), now_s)
+        envelope, is_keyframe = data_plane.plan.get_envelope(channel), bool(flags & KEYFRAME_FLAG)
+        refusal = self._meter.record_frame(len(payload), is_keyframe, is_picture_start, envelope, now_s)
         if self._meter.requested_envelope is not self.requested_envelope:
             self.requested_envelope = self._meter.requested_envelope
             data_plane.request_envelope(channel, self.requested_envelope)
