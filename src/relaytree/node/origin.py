@@ -5,11 +5,11 @@ from dataclasses import dataclass
 from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import RATE_MARGIN, Envelope
-from relaytree.node import frames
-from relaytree.node.interface import KEEPALIVE_INTERVAL_S
+from relaytree.node import backlog, frames
+from relaytree.node.interface import KEEPALIVE_INTERVAL_S, REPLAY_DURATION_S
 from relaytree.node.state import Channel, NodeState
 from relaytree.node.token_bucket import TokenBucket
-from relaytree.node.wire import FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, encode_frame
+from relaytree.node.wire import FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, CatchUp, encode_frame
 
 EPOCH_SHIFT = 32
 # Frames that the publisher's network delays by up to this much still conform to the envelope.
@@ -27,6 +27,8 @@ class _Stream:
     committed_bucket: TokenBucket
     peak_bucket: TokenBucket
     keepalive_time_s: float = 0.0
+    excess_bytes: int = 0  # In the interval that ends at `excess_end_s`.
+    excess_end_s: float = 0.0
 
 
 class Origin:
@@ -81,6 +83,7 @@ class Origin:
             frames.forward_live_frame(channel, sequence, frame)
         else:
             self._node.counters.excess_frame_count += 1
+            self._announce_excess(stream, size, now_s)
             frames.forward_background_frame(channel, sequence, frame)
         return sequence
 
@@ -94,6 +97,16 @@ class Origin:
             channel.keepalive_watermark = channel.watermark
             self._streams[channel.index].keepalive_time_s = self._node.clock() + KEEPALIVE_INTERVAL_S
             frames.forward_keepalive(self._node, channel, frames.create_keepalive(channel))
+
+    def _announce_excess(self, stream: _Stream, size: int, now_s: float) -> None:
+        """Make every link of the tree ask for rate, because a link without spare would never send an excess frame."""
+        if now_s >= stream.excess_end_s:
+            stream.excess_bytes, stream.excess_end_s = 0, now_s + backlog.REQUEST_INTERVAL_S
+        stream.excess_bytes += size
+        # The burst before the excess has emptied the buckets of the links, and they must refill first.
+        size_bytes = 2 * stream.excess_bytes + stream.committed_bucket.capacity
+        duration_s = min(size_bytes / stream.committed_bucket.rate, REPLAY_DURATION_S)
+        backlog.handle_catch_up(self._node, stream.channel, CatchUp(stream.channel.index, int(duration_s * 1000)))
 
     def _advance_watermark(self, channel: Channel) -> bool:
         """Return whether the watermark, which bounds the sequence numbers, stays below those of a later process.
