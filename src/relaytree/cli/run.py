@@ -41,7 +41,9 @@ def command(
     channel_share: load_options.ChannelShare = 1.0,
     warm_up: Annotated[
         float | None,
-        typer.Option(help="Seconds before time 0 in which the initial viewers join.", show_default="by their number"),
+        typer.Option(
+            min=0, help="Seconds before time 0 in which the initial viewers join.", show_default="by their number"
+        ),
     ] = None,
 ) -> None:
     """Play a scenario's demand and faults on a local cluster, and check every promise."""
@@ -60,7 +62,7 @@ def command(
         loaded_scenario = load_scenario(scenario, seed)
         duration_s = loaded_scenario.duration_s if duration is None else duration
         warm_up_s = compute_warm_up_s(loaded_scenario, load_settings) if warm_up is None else warm_up
-        load_settings = LoadSettings(**msgspec.structs.asdict(load_settings) | {"warm_up_s": warm_up_s})
+        load_settings = msgspec.structs.replace(load_settings, warm_up_s=warm_up_s)
         settings = RunSettings(duration_s, load_settings, cluster_settings)
         if random_faults is not None:
             schedule = generate_faults(loaded_scenario.topology, duration_s, random_faults, fault_interval)
