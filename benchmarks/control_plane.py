@@ -2,12 +2,14 @@
 
     python benchmarks/control_plane.py curlew-10x --frontend-count 6 --node-process-count 8
 
-The nodes play the scenario's demand. After `--duration-s` the leader and one frontend get `--fault` together.
+The nodes play the scenario's demand, and report one blocked join after another. After
+ `--duration-s` the leader and one frontend get `--fault` together.
 Delays count from the leader's proposal of an epoch, which precedes its saving.
 """
 
 import json
 import multiprocessing
+import random
 import signal
 import subprocess
 import sys
@@ -32,6 +34,8 @@ from relaytree.testbed.builtin_scenarios import load_scenario
 
 MIB = 1 << 20
 START_TIMEOUT_S = 600
+BLOCKED_JOIN_TIMEOUT_S = 3
+BLOCKED_JOIN_PAUSE_S = 0.1
 
 
 class Fault(StrEnum):
@@ -106,8 +110,30 @@ def compute_adoption_times_s(node_adoptions: list[dict[int, float]], epochs: lis
     return np.array(columns).T
 
 
-def measure_steady_state(
-    control_plane: ControlPlane, leader: Endpoint, node_processes: list[psutil.Process], duration_s: float
+def report_blocked_joins(
+    control_plane: ControlPlane, leader: Endpoint, scenario: Scenario, connections: list, duration_s: float
+) -> list[tuple[float, int, int]]:
+    """Return the time, the edge and the answering epoch of each join for which the planner saved one."""
+    generator, topology, joins = random.Random(1), scenario.topology, []
+    edges = [index for index, node in enumerate(topology.nodes) if node.role == "edge"]
+    end_time_s = time.time() + duration_s
+    while time.time() < end_time_s:
+        previous_epoch = json.loads(control_plane.fetch_text(leader, "/v1/status"))["saved_epoch"]
+        edge, time_s = generator.choice(edges), time.time()
+        channel = generator.randrange(len(topology.channels) // 2, len(topology.channels))
+        connections[edge % len(connections)].send((edge, channel))
+        while time.time() < time_s + BLOCKED_JOIN_TIMEOUT_S:
+            status = json.loads(control_plane.fetch_text(leader, "/v1/status"))
+            if status["saved_epoch"] > previous_epoch and "blocked" in status["statistics"]["causes"]:
+                joins.append((time_s, edge, status["saved_epoch"]))
+                break
+            time.sleep(0.02)
+        time.sleep(BLOCKED_JOIN_PAUSE_S)
+    return joins
+
+
+def measure_resources(
+    control_plane: ControlPlane, leader: Endpoint, node_processes: list[psutil.Process], run_load: Callable[[], None]
 ) -> dict:
     leader_process = control_plane.processes[leader.name]
     groups = {
@@ -122,8 +148,9 @@ def measure_steady_state(
         cpu_times_s = [np.mean([sum(process.cpu_times()[:2]) for process in group]) for group in groups.values()]
         return np.array([*(control_plane.fetch_metric(leader, name) for name in names), *cpu_times_s])
 
-    first_counters = read_counters()
-    time.sleep(duration_s)
+    first_counters, start_time_s = read_counters(), time.time()
+    run_load()
+    duration_s = time.time() - start_time_s
     epoch_count, size_bytes, report_count, *cpu_times_s = read_counters() - first_counters
     return {
         "epochs_per_s": epoch_count / duration_s,
@@ -161,7 +188,6 @@ def run_benchmark(
     frontend_count: int = 3,
     node_process_count: int = 4,
     duration_s: float = 35,
-    blocked_fraction: float = typer.Option(0.01, help="The share of cold joins that ask the planner."),
     fault: Fault = Fault.PAUSE,
     host: str = typer.Option("127.77.0.1", help="A loopback address for the planners and frontends."),
 ) -> None:
@@ -172,7 +198,7 @@ def run_benchmark(
         control_plane.wait_for_leader(lambda status: status["saved_epoch"])
         start_time_s = time.time()
         index_ranges = [range(index, node_count, node_process_count) for index in range(node_process_count)]
-        hosts = [NodeHost(Path(directory), scenario, demand, indexes, blocked_fraction) for indexes in index_ranges]
+        hosts = [NodeHost(Path(directory), scenario, demand, indexes) for indexes in index_ranges]
         connections, node_processes = start_node_hosts(hosts, stack)
         for connection in connections:
             connection.recv()
@@ -182,7 +208,13 @@ def run_benchmark(
         leader, status = control_plane.wait_for_leader(bool)
         for connection in connections:
             connection.send("play")
-        results |= measure_steady_state(control_plane, leader, node_processes, duration_s)
+        joins = []
+        results |= measure_resources(
+            control_plane,
+            leader,
+            node_processes,
+            lambda: joins.extend(report_blocked_joins(control_plane, leader, scenario, connections, duration_s)),
+        )
         last_leader, last_status = control_plane.wait_for_leader(bool)
         epochs = list(range(status["saved_epoch"] + 1, last_status["saved_epoch"] + 1))
         records = [json.loads(control_plane.fetch_text(last_leader, f"/v1/epochs/{epoch}")) for epoch in epochs]
@@ -192,8 +224,11 @@ def run_benchmark(
         results["lost_node_count"] = len(control_plane.wait_for_leader(bool)[1]["lost_nodes"])
         for connection in connections:
             connection.send("stop")
-        node_adoptions = [adoptions for connection in connections for adoptions in connection.recv()]
-    times_s = compute_adoption_times_s(node_adoptions, [*epochs, failover_epoch])
+        adoptions = dict(item for connection in connections for item in connection.recv().items())
+    times_s = compute_adoption_times_s([adoptions[node] for node in range(node_count)], [*epochs, failover_epoch])
+    join_delays_s = [times_s[epochs.index(epoch), edge] - time_s for time_s, edge, epoch in joins]
+    results |= {"blocked_join_count": len(joins), "blocked_join_median_s": np.median(join_delays_s)}
+    results |= {"blocked_join_p90_s": np.percentile(join_delays_s, 90), "blocked_join_max_s": max(join_delays_s)}
     delays_s = np.percentile(times_s, 99, axis=1, method="higher") - [*(row["time_s"] for row in records), fault_time_s]
     results |= {"p99_delay_median_s": np.median(delays_s[:-1]), "p99_delay_max_s": delays_s[:-1].max()}
     results |= failover_results | {"failover_adopted_s": delays_s[-1], "leader_changes": int(leader != last_leader)}

@@ -2,7 +2,6 @@
 
 import asyncio
 import gc
-import random
 import time
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
@@ -42,13 +41,16 @@ class BlockingNode(SimulatedNode):
 
 @dataclass(frozen=True)
 class NodeHost:
-    """One process that runs the nodes in `indexes`. It says when they have an epoch, and then awaits two commands."""
+    """One process that runs the nodes in `indexes`.
+
+    It sends "ready" when all have an epoch. It then receives "play", any number of blocked (edge, channel) joins and
+    "stop", which it answers with the adoption times of its nodes.
+    """
 
     config_directory: Path
     scenario: Scenario
     initial_demand: np.ndarray
     indexes: range
-    blocked_fraction: float
 
     def run(self, connection: Connection) -> None:
         configure_logging("nodes")
@@ -73,11 +75,15 @@ class NodeHost:
         connection.send("ready")
         await asyncio.to_thread(connection.recv)
         tasks.append(asyncio.create_task(self._play_demand(nodes, rows)))
-        await asyncio.to_thread(connection.recv)
+        while (command := await asyncio.to_thread(connection.recv)) != "stop":
+            edge, channel = command
+            nodes[edge].set_viewer_count(channel, 1)
+            nodes[edge].blocked_channels = [channel]
+            nodes[edge].request_report()
         for task in tasks:
             if task.done():
                 task.result()
-        connection.send([node.adoption_times_s for node in nodes.values()])
+        connection.send({index: node.adoption_times_s for index, node in nodes.items()})
 
     def _select_rows(self, rows: np.ndarray) -> np.ndarray:
         return rows[rows["edge"] % self.indexes.step == self.indexes.start]
@@ -88,9 +94,5 @@ class NodeHost:
             await asyncio.sleep(DEMAND_INTERVAL_S)
             end = np.searchsorted(times_s, time.monotonic() - start_time_s)
             for _, channel, edge, viewer_count in rows[position:end].tolist():
-                node = nodes[edge]
-                if channel not in node.viewer_counts and random.random() < self.blocked_fraction:
-                    node.blocked_channels.append(channel)
-                    node.request_report()
-                node.set_viewer_count(channel, viewer_count)
+                nodes[edge].set_viewer_count(channel, viewer_count)
             position = end

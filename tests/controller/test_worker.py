@@ -1,13 +1,18 @@
 import subprocess
 import sys
+from array import array
 
 import psutil
 import pytest
 
-from relaytree.controller.worker import WorkerState
+from relaytree.controller.worker import PlanningInputs, WorkerState
 from relaytree.controller.worker_process import WorkerError, start_worker
+from relaytree.model.control_messages import SequencedReport
 from relaytree.model.errors import InputError
+from relaytree.model.plan_delta import decode_delta
+from relaytree.model.reports import NodeReport
 from tests.support.cluster import wait_until
+from tests.support.plans import create_topology
 from tests.support.worker_calls import raise_error
 
 BUSY_PARENT_SCRIPT = """
@@ -27,6 +32,16 @@ def test_planner_process_loads_no_numba():
     """It takes seconds to load on a busy machine, and a restarted replica must vote before that."""
     script = "import sys, relaytree.cli.planner; print(sorted({'numba', 'scipy'} & set(sys.modules)))"
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "[]\n"
+
+
+def test_blocked_join_in_the_report_of_its_demand_is_planned_at_once():
+    state = WorkerState()
+    state.create_first_plan(create_topology())
+    state.start_engine([])
+    assert state.run_step(PlanningInputs()).entry is not None
+    report = NodeReport(node=1, incarnation=1, epoch=1, blocked_channels=[2])
+    inputs = PlanningInputs([SequencedReport(1, 2, report, array("I", [2, 10]).tobytes())], is_epoch_required=True)
+    assert "blocked" in decode_delta(state.run_step(inputs).entry).statistics["causes"]
 
 
 async def test_input_error_reaches_the_caller_and_any_other_error_ends_the_worker():

@@ -45,6 +45,7 @@ async def serve_planner(
         replica = PlannerReplica(topology, settings, event_log)
         billed_log = BilledLog(replica)
         service = ReplicaService(options, data_directory, is_first_start, billed_log, event_log)
+        replica.handle_frontend_epoch = service.handle_witnessed_epoch
 
         http_server = HttpServer(config.get_token_role, lambda: _get_unready_reason(replica, service))
         _add_routes(http_server, replica, service)

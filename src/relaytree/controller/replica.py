@@ -5,6 +5,7 @@ Every replica receives all reports and connection changes, so a new leader has n
 
 import asyncio
 import random
+from collections.abc import Callable
 
 import structlog
 
@@ -43,6 +44,7 @@ class PlannerReplica:
         self.frontends: dict[str, FrontendPeer] = {}
         self.delay_frame_counts: list[int] = []  # A delay_histogram of all edges, since the start of this process.
         self.received_report_count = 0
+        self.handle_frontend_epoch: Callable[[int], None] = lambda _epoch: None
         self._clock = StallAwareClock()
         self._detector = FailureDetector(self.router, random.Random())
         self._published_lost = (self._detector.lost_nodes, self._detector.lost_trunks)
@@ -118,6 +120,7 @@ class PlannerReplica:
             self.router.remove_frontend(name, self._clock.get_time_s())
 
     def _handle_frontend_state(self, name: str, state: FrontendState) -> None:
+        self.handle_frontend_epoch(state.epoch)
         self.router.handle_frontend_state(name, state, self._clock.get_time_s())
         for report in state.reports:
             if self.planning.add_report(report):

@@ -107,11 +107,15 @@ class WorkerState:
 
     @staticmethod
     def _feed_reports(engine: "PlanningEngine", reports: list[SequencedReport]) -> None:
-        for report in reports:
-            engine.handle_report(report.state)
-        demand = collect_demand(reports)
+        """Demand goes first, because the engine judges a blocked channel by it."""
+        demand = collect_demand([report for report in reports if not report.state.is_snapshot])
         if len(demand.channels):
             engine.update_demand(*demand)
+        for report in reports:
+            if report.state.is_snapshot:
+                words = memoryview(report.viewer_counts).cast("I")
+                report.state.viewer_counts = dict(zip(words[::2], words[1::2], strict=True))
+            engine.handle_report(report.state)
 
 
 def serve_calls(connection: Connection) -> None:
