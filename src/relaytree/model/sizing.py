@@ -17,7 +17,9 @@ BURST_SIZE_BYTES = 65536
 FRAME_OVERHEAD_BYTES = 48
 HEARTBEAT_KBPS = 8
 # Spare rate that drains a backlog after jitter, and covers an encoder's clock error.
-RATE_MARGIN = 1.005
+RATE_MARGIN = 1.003
+# A further share at 1 Mbit/s. It falls with the root of the rate, because a fuller link has smoother input.
+_THIN_LINK_MARGIN = 0.03
 # The longest queue on one link if the keyframes of all its channels arrive at once.
 ALIGNED_QUEUE_DELAY_MS = 190.0
 
@@ -61,4 +63,5 @@ def compute_required_kbps(rate_kbps: float, burst_kbit: float, squared_burst: fl
     backlog_kbit = min(burst_kbit, deviation_count * math.sqrt(max(squared_burst, 0.0)))
     independent_kbps = (backlog_kbit - _BURST_SIZE_KBIT) / (BURST_DURATION_S + queue_delay_ms / 1000)
     aligned_kbps = (burst_kbit - _BURST_SIZE_KBIT) / (BURST_DURATION_S + ALIGNED_QUEUE_DELAY_MS / 1000)
-    return max(rate_kbps * RATE_MARGIN, independent_kbps, aligned_kbps) + HEARTBEAT_KBPS
+    steady_kbps = rate_kbps * RATE_MARGIN + _THIN_LINK_MARGIN * math.sqrt(1000 * max(rate_kbps, 0.0))
+    return max(steady_kbps, independent_kbps, aligned_kbps) + HEARTBEAT_KBPS

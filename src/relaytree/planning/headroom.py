@@ -10,12 +10,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import INGRESS, NO_NODE
-from relaytree.planning.admission import order_routes
 from relaytree.planning.links import get_or_create_link
 from relaytree.planning.state import (
     ACTIVE,
     LINK_COUNT,
-    REQUESTED,
     STAMP,
     UNUSABLE,
     Indexes,
@@ -39,44 +37,15 @@ _JOIN_DEVIATIONS = 2.0
 _SEPARATE_HORIZON_FRACTION = 0.125
 _MIN_EDGE_JOIN_COUNT = 2
 
-# The active branches of every channel, each tree in preorder.
-_BRANCH_DTYPE = np.dtype(
-    [("node", "u2"), ("channel", "u2"), ("size", "u2"), ("is_requested", "?"), ("is_unprotected", "?")]
-)
 
-
-def compute_protection(state: State) -> int:
+def compute_protection(state: State, branches: Records) -> int:
     """Write each link's worst failure load, and return the number of served pairs that some failure interrupts.
 
     A backup path over a link with `is_short` counts as an interruption.
     """
-    branches = np.zeros(state.channels["branch_count"].sum(), _BRANCH_DTYPE)
-    _list_branches(state, branches)
     relay_branches = np.flatnonzero(branches["size"] > 1).astype(np.int32)
     _replay_failures(state, branches, relay_branches[np.argsort(branches["node"][relay_branches], kind="stable")])
     return to_int(np.count_nonzero(branches["is_unprotected"]))
-
-
-@entry_kernel
-def _list_branches(state: State, branches: Records) -> None:
-    work, end = state.node_work, 0
-    for channel_index in range(len(state.channels)):
-        count, origin = order_routes(state, channel_index, 0), state.channels[channel_index].origin
-        for position in range(count):
-            work[work[position].order].slot_count = 1
-        for position in range(count - 1, -1, -1):
-            node = work[position].order
-            work[state.parents[channel_index, node]].slot_count += work[node].slot_count
-        # `slot_count` changes from the size of the subtree to the index of its next unwritten branch.
-        work[origin].slot_count, end = end, end + count
-        for position in range(count):
-            node = work[position].order
-            parent_item, size = work[state.parents[channel_index, node]], work[node].slot_count
-            branch = branches[parent_item.slot_count]
-            branch.node, branch.channel, branch.size = node, channel_index, size
-            branch.is_requested = state.flags[channel_index, node] & REQUESTED != 0
-            work[node].slot_count = parent_item.slot_count + 1
-            parent_item.slot_count += size
 
 
 @kernel

@@ -67,8 +67,8 @@ class Network:
         edges = np.flatnonzero(nodes["is_edge"]).astype(np.int32)
         site_edges = edges[np.argsort(nodes["site"][edges], kind="stable")]
         channels = np.zeros(channel_count, layout.CHANNEL_DTYPE)
-        channels["origin"] = [channel.origin for channel in topology.channels]
-        channels["delay_bound_ms"] = [channel.delay_bound_ms for channel in topology.channels]
+        for field in ("origin", "delay_bound_ms", "fps", "keyframe_interval_s"):
+            channels[field] = [getattr(channel, field) for channel in topology.channels]
         self.origins, channels["origin_slot"] = np.unique(channels["origin"], return_inverse=True)
         self.is_node_removed = np.array([node.is_removed for node in topology.nodes], np.bool_)
         self.is_channel_removed = np.array([channel.is_removed for channel in topology.channels], np.bool_)

@@ -10,6 +10,8 @@ from relaytree.model.node_plan import BACKUP_TREE, NO_NODE
 from relaytree.model.plan import Plan, compute_parents
 from relaytree.model.sizing import Envelope, compute_declared_envelope
 from relaytree.model.topology import Topology
+from relaytree.planning.aligned_keyframes import correct_aligned_delays
+from relaytree.planning.branches import list_branches
 from relaytree.planning.demand import Demand
 from relaytree.planning.headroom import compute_join_headroom, compute_protection
 from relaytree.planning.links import relax_queue_delays
@@ -19,7 +21,7 @@ from relaytree.planning.router import Router
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.site_graph import SiteGraph
 from relaytree.planning.standby import StandbyPlane
-from relaytree.planning.state import ACTIVE, PINNED, REQUESTED, STANDBY, UNUSABLE
+from relaytree.planning.state import ACTIVE, PINNED, REQUESTED, STANDBY, UNUSABLE, Records
 from relaytree.planning.strategy import Strategy
 
 _NO_CHANNELS = np.empty(0, np.int32)
@@ -27,6 +29,8 @@ _NO_CHANNELS = np.empty(0, np.int32)
 _MAX_REFINEMENT_COUNT = 2
 _MAX_REFINED_PAIR_COUNT = 1_500_000
 _MAX_SHORTAGE_ROUND_COUNT = 3
+# A full plan keeps this share of the links' extra rate for aligned keyframes, and raises it again where required.
+_ALIGNED_RETENTION = 0.8
 _SHUFFLE_SEED = 1
 
 
@@ -196,20 +200,26 @@ class Planner:
 
     def compute_headroom(self, now_s: float, is_full: bool) -> None:
         """Size the failure spare and join headroom. A full plan also moves the standby plane away from a shortage."""
-        is_short = self._compute_protection(None)
+        branches = list_branches(self.network.state)
+        if is_full:
+            self.network.links["aligned_factor"] = 1 + (self.network.links["aligned_factor"] - 1) * _ALIGNED_RETENTION
+        if len(branches) <= self._settings.max_aligned_branch_count:
+            correct_aligned_delays(self.network, branches)
+        is_short = self._compute_protection(branches, None)
         for _ in range(_MAX_SHORTAGE_ROUND_COUNT * is_full):
             if not (is_short.any() and self.standby_plane.relieve_shortage(is_short)):
                 break
             self._update_roles(np.zeros(len(self.network.trunks), np.bool_), is_optimizing=True)
-            is_short = self._compute_protection(None)
+            branches = list_branches(self.network.state)
+            is_short = self._compute_protection(branches, None)
         if is_short.any():
             headrooms = self.network.state.headrooms[: len(is_short)].copy()
-            self._compute_protection(is_short)
+            self._compute_protection(branches, is_short)
             self.network.state.headrooms[: len(is_short)] = headrooms
         compute_join_headroom(self.network.state, self.demand.forecast_arrivals(self._settings.join_horizon_s, now_s))
         self.demand.changed_pair_count = 0
 
-    def _compute_protection(self, is_short: NDArray[np.bool_] | None) -> NDArray[np.bool_]:
+    def _compute_protection(self, branches: Records, is_short: NDArray[np.bool_] | None) -> NDArray[np.bool_]:
         """Replay every failure, without the links in `is_short`, and return the links whose spare does not fit."""
         network = self.network
         site_count, node_count = len(network.topology.sites), len(network.topology.nodes)
@@ -220,7 +230,7 @@ class Planner:
         if is_short is not None:
             headrooms["is_short"][: len(is_short)] = is_short
         if self._settings.protection == Protection.EDGE:
-            self.unprotected_pair_count = int(compute_protection(network.state))
+            self.unprotected_pair_count = int(compute_protection(network.state, branches))
         else:
             self.unprotected_pair_count = int(network.state.channels["served_count"].sum())
         return find_short_links(network)

@@ -63,7 +63,9 @@ class _Capacities:
 def find_short_links(network: Network) -> NDArray[np.bool_]:
     """Return whether each link's failure spare exceeds what the capacities leave."""
     requests_kbps = network.state.headrooms["protection_kbps"][: network.link_count].astype(np.float64)
-    return _Capacities(network, network.links["required_kbps"]).grant(requests_kbps) < requests_kbps
+    links = network.links
+    used_kbps = np.maximum(links["required_kbps"], np.ceil(links["aligned_factor"] * links["rate_kbps"]))
+    return _Capacities(network, used_kbps).grant(requests_kbps) < requests_kbps
 
 
 def restore_reservations(network: Network, links: Table, epoch: int) -> None:
@@ -119,9 +121,12 @@ def issue_reservations(
         overlap_kbps,
     )
     capacities = _Capacities(network, required_kbps)
+    aligned_kbps = capacities.grant(
+        (np.ceil(links["aligned_factor"] * links["rate_kbps"]) * is_usable - required_kbps).clip(0)
+    )
     protection_kbps = capacities.grant(np.ceil(headrooms["protection_kbps"] * is_usable, dtype=np.float64))
     join_kbps = capacities.grant(np.ceil(headrooms["join_kbps"] * is_usable, dtype=np.float64))
-    target_kbps = required_kbps + protection_kbps + join_kbps
+    target_kbps = required_kbps + aligned_kbps + protection_kbps + join_kbps
     steady_kbps = np.floor(target_kbps - overlap_kbps).clip(0)
     ledger["lease_kbps"] = steady_kbps if is_renewing else np.maximum(ledger["lease_kbps"] * is_usable, steady_kbps)
     target_kbps += capacities.grant((ledger["lease_kbps"] - target_kbps).clip(0))
@@ -145,7 +150,7 @@ def issue_reservations(
     rows = np.flatnonzero(reserved_kbps)
     rows = rows[np.argsort((links["source"] << 16 | links["target"]).view(np.uint32)[rows])]
     traffic_kbps = (links["rate_kbps"] - overlap_kbps).clip(0)
-    steady_required_kbps = np.maximum(required_kbps - overlap_kbps, traffic_kbps)
+    steady_required_kbps = np.maximum(required_kbps + aligned_kbps - overlap_kbps, traffic_kbps)
     # A lease above the current requirement is room for joins. The remainder waits for a move or a release.
     levels = (traffic_kbps, steady_required_kbps, steady_required_kbps + protection_kbps, target_kbps - overlap_kbps)
     components_kbps = np.empty((len(rows), len(levels) + 1), np.float32)

@@ -21,4 +21,7 @@ class PlannerSettings:
     max_relays_per_site: int = 32
     # Standing headroom admits the joins that are forecast for this time without a new epoch.
     join_horizon_s: float = 20.0
+    # Plans up to this size are checked frame by frame with aligned keyframes, and their late paths get more rate.
+    # The check takes seconds for a larger plan and would delay its joins; see journal/aligned-keyframes.md.
+    max_aligned_branch_count: int = 20_000
     forecast_method: ForecastMethod = ForecastMethod.LAST_VALUE

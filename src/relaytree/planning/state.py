@@ -78,6 +78,7 @@ LINK_DTYPE = _create_dtype(
     required_kbps="f8",
     queue_delay_ms="f4",
     allowed_queue_ms="f4",  # The smallest allowance of the branches that the current full plan has visited.
+    aligned_factor="f4",  # The multiple of rate_kbps that aligned keyframes require, if it exceeds required_kbps.
     extra_delay_ms="f4",  # Measured delay above the model's.
     branch_count="i4",
     source="i4",
@@ -114,6 +115,8 @@ CHANNEL_DTYPE = _create_dtype(
     rate_kbps="f8",
     burst_kbit="f8",
     delay_bound_ms="f8",
+    fps="f8",
+    keyframe_interval_s="f8",
     origin="i4",
     origin_slot="i4",  # The origin's row in State.standby_sources.
     # The next four fields describe the channel's tree as of its last admission.
