@@ -4,6 +4,9 @@ A link is reserved for little more than its mean rate, so the backlog that one s
 frame for minutes. The sender asks the planner for rate to drain it, and its descendants ask at the same time.
 """
 
+import math
+
+from relaytree.node.interface import REPLAY_DURATION_S
 from relaytree.node.replay_demand import request_link_rate
 from relaytree.node.state import Channel, NodeState, OutgoingLink, Phase
 from relaytree.node.upstream import REPAIR_DURATION_S
@@ -38,6 +41,10 @@ def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:
         _demote_backlog(link, now_s)
 
 
+def create_notice(channel: int, duration_s: float) -> CatchUp:
+    return CatchUp(channel, math.ceil(min(duration_s, REPLAY_DURATION_S) * 1000))
+
+
 def handle_catch_up(node: NodeState, channel: Channel, notice: CatchUp) -> None:
     """Prepare the links to the children for the late frames that an ancestor is about to send."""
     now_s = node.clock()
@@ -50,9 +57,8 @@ def handle_catch_up(node: NodeState, channel: Channel, notice: CatchUp) -> None:
 
 
 def _announce_backlog(link: OutgoingLink, duration_s: float) -> None:
-    duration_ms = min(int(duration_s * 1000), 3000)
     notices = [
-        encode_message(CatchUp(index, duration_ms))
+        encode_message(create_notice(index, duration_s))
         for index, downstream in link.downstreams.items()
         if downstream.phase is Phase.GRANTED
     ]

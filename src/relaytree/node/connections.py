@@ -12,6 +12,7 @@ from mmap import mmap
 
 from relaytree.node.shaper import Buffer
 
+TCP_KEEPALIVE_IDLE_S = 60
 TLS_HEADER_SIZE = 5
 TLS_RECORD_SIZE = 16384
 TLS_RECORD_OVERHEAD = 22
@@ -26,6 +27,9 @@ class PlainConnection:
         self.epoll: select.epoll | None = None  # Set once the handshake is complete.
         tcp_socket.setblocking(False)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        # An idle standby link carries no heartbeat. The kernel's probes keep it in the tables of firewalls.
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, TCP_KEEPALIVE_IDLE_S)
 
     async def read_exactly(self, size: int) -> bytes:
         data = b""

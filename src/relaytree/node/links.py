@@ -65,8 +65,6 @@ class LinkManager:
             link.connecting_epoch = None
             if connection is None:
                 self.close_incoming_link(link)
-            elif epoch < link.min_epoch:
-                self._connect_link(link)
             else:
                 self._start_incoming_link(link, connection)
                 return link
@@ -141,7 +139,7 @@ class LinkManager:
         }
 
     def _update_incoming_links(self) -> None:
-        node, epoch = self._node, self._node.plan.epoch or 0
+        node = self._node
         rows, links = node.plan.incoming_links, node.incoming_links
         for source in [source for source in links if source not in rows]:
             link = links.pop(source)
@@ -149,11 +147,8 @@ class LinkManager:
             self.reconnect_times_s.pop(link, None)
         for source, row in rows.items():
             if source not in links:
-                links[source] = IncomingLink(source, row, epoch)
+                links[source] = IncomingLink(source, row)
             link = links[source]
-            # Even an unchanged limit may have been higher in a skipped epoch.
-            if row.limit_kbps < row.reserved_kbps or row.limit_kbps < link.row.limit_kbps:
-                link.min_epoch = epoch
             link.row = row
             self.close_if_unused(link)
             if link not in self.reconnect_times_s:
@@ -226,7 +221,7 @@ class LinkManager:
         link = self._node.outgoing_links[target]
         self.close_outgoing_link(link)
         link.shaper.set_connection(connection)
-        link.receive_time_s = link.full_bucket_time_s = self._node.clock()
+        link.receive_time_s = self._node.clock()
         return link
 
     def close_outgoing_link(self, link: OutgoingLink) -> None:
@@ -240,7 +235,9 @@ class LinkManager:
     def receive_from_target(self, link: OutgoingLink, data: ReceiveBuffer, end: int, now_s: float) -> None:
         """Handle the bytes `data[:end]`. Raises `LinkProtocolError`."""
         link.receive_time_s = now_s
-        self._node.active_outgoing_links[link] = None
+        if link not in self._node.active_outgoing_links:
+            self._node.active_outgoing_links[link] = None
+            backlog.check_backlog(self._node, link, now_s)
         offset = 0
         while offset < end:
             if not link.parser.missing_size and data[offset] != MessageKind.CONTROL:

@@ -6,14 +6,16 @@ from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import RATE_MARGIN, Envelope
 from relaytree.node import backlog, frames
-from relaytree.node.interface import KEEPALIVE_INTERVAL_S, REPLAY_DURATION_S
+from relaytree.node.interface import KEEPALIVE_INTERVAL_S
 from relaytree.node.state import Channel, NodeState
 from relaytree.node.token_bucket import TokenBucket
-from relaytree.node.wire import FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, CatchUp, encode_frame
+from relaytree.node.wire import FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, encode_frame
 
 EPOCH_SHIFT = 32
 # Frames that the publisher's network delays by up to this much still conform to the envelope.
 PUBLISHER_JITTER_S = 0.1
+# The longest time for which conforming frames stay demoted after an excess.
+MAX_RECOVERY_S = 0.5
 # Frames above this multiple of the envelope are refused, which bounds the replay buffer.
 PEAK_RATE_FACTOR = 8
 PEAK_BURST_BYTES = 4 * MAX_FRAME_MESSAGE_SIZE
@@ -27,6 +29,7 @@ class _Stream:
     committed_bucket: TokenBucket
     peak_bucket: TokenBucket
     keepalive_time_s: float = 0.0
+    required_tokens: float = 0.0  # Positive during an excess, which ends at this balance.
     excess_bytes: int = 0  # In the interval that ends at `excess_end_s`.
     excess_end_s: float = 0.0
 
@@ -77,12 +80,16 @@ class Origin:
         sequence = channel.buffer.last_sequence + 1
         frame = encode_frame(index, channel.watermark, flags, sequence, origin_time_us, payload)
         channel.buffer.add_frame(sequence, frame, bool(flags & KEYFRAME_FLAG))
-        if stream.committed_bucket.refill_tokens(now_s) >= size:
+        if stream.committed_bucket.refill_tokens(now_s) >= max(size, stream.required_tokens):
             stream.committed_bucket.tokens -= size
+            stream.required_tokens = 0.0
             stream.keepalive_time_s = now_s + KEEPALIVE_INTERVAL_S
             frames.forward_live_frame(channel, sequence, frame)
         else:
             self._node.counters.excess_frame_count += 1
+            # The excess ends only when a keyframe would conform. Otherwise the next keyframes would be demoted too.
+            burst_bytes = self._node.plan.get_envelope(index).burst_bytes
+            stream.required_tokens = min(burst_bytes, stream.committed_bucket.rate * MAX_RECOVERY_S)
             self._announce_excess(stream, size, now_s)
             frames.forward_background_frame(channel, sequence, frame)
         return sequence
@@ -105,8 +112,8 @@ class Origin:
         stream.excess_bytes += size
         # The burst before the excess has emptied the buckets of the links, and they must refill first.
         size_bytes = 2 * stream.excess_bytes + stream.committed_bucket.capacity
-        duration_s = min(size_bytes / stream.committed_bucket.rate, REPLAY_DURATION_S)
-        backlog.handle_catch_up(self._node, stream.channel, CatchUp(stream.channel.index, int(duration_s * 1000)))
+        notice = backlog.create_notice(stream.channel.index, size_bytes / stream.committed_bucket.rate)
+        backlog.handle_catch_up(self._node, stream.channel, notice)
 
     def _advance_watermark(self, channel: Channel) -> bool:
         """Return whether the watermark, which bounds the sequence numbers, stays below those of a later process.

@@ -14,6 +14,7 @@ TARGET_REPLAY_TIME_S = 0.35
 DEMAND_DURATION_S = 1.5
 # Older frames are not buffered anywhere. The factor allows for streams above their declared frame rate.
 _MAX_REPLAY_AGE_S = 3 * REPLAY_DURATION_S
+_MERGE_INTERVAL_S = 0.1  # Bounds the list of demands when many channels are repaired at once.
 
 
 def request_replay_rate(node: NodeState, downstream: Downstream, frame_count: int) -> None:
@@ -32,8 +33,12 @@ def request_replay_rate(node: NodeState, downstream: Downstream, frame_count: in
 def request_link_rate(node: NodeState, link: OutgoingLink, size_kbit: float) -> None:
     """Ask the planner for rate if the link's spare cannot carry `size_kbit` in `TARGET_REPLAY_TIME_S`."""
     now_s = node.clock()
-    link.replay_demands = [demand for demand in link.replay_demands if demand[0] > now_s]
-    link.replay_demands.append((now_s + DEMAND_DURATION_S, size_kbit / TARGET_REPLAY_TIME_S))
+    link.replay_demands = demands = [demand for demand in link.replay_demands if demand[0] > now_s]
+    end_s, rate_kbps = now_s + DEMAND_DURATION_S, size_kbit / TARGET_REPLAY_TIME_S
+    if demands and end_s - demands[-1][0] < _MERGE_INTERVAL_S:
+        demands[-1] = demands[-1][0], demands[-1][1] + rate_kbps
+    else:
+        demands.append((end_s, rate_kbps))
     if get_replay_rate_kbps(link, now_s) > link.row.limit_kbps:
         link.replay_report_deadline_s = now_s + DEMAND_DURATION_S
         node.report_callback()

@@ -25,7 +25,9 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
         if outgoing_link.shaper.rate_kbps > outgoing_link.row.limit_kbps:
             report.excess_kbps[target] = outgoing_link.shaper.rate_kbps
     for source, link in node.incoming_links.items():
-        if link.connection is None and link.row.reserved_kbps > link.row.limit_kbps:
+        # A handshake that names an earlier epoch could still reach a source that has the earlier limit.
+        is_closed = link.connection is None and link.connecting_epoch in (None, node.plan.epoch)
+        if is_closed and link.row.reserved_kbps > link.row.limit_kbps:
             report.closed_sources.append(source)
         if link.is_required and not link.is_reachable:
             report.suspected_sources.append(source)

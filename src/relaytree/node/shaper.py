@@ -67,9 +67,9 @@ class BackgroundQueue:
 class Shaper:
     def __init__(self, clock: Clock, is_new_link: bool) -> None:
         self._clock = clock
-        # A link that is older than this process starts empty, because the previous process may have just sent a burst.
+        # A link that is older than this process starts empty: a previous process may have sent a burst of any size.
         self.bucket = TokenBucket(clock())
-        self._max_capacity = 0.0 if is_new_link else None
+        self._max_capacity = 0.0 if is_new_link else math.inf
         self.rate_kbps = 0
         self.sent_bytes = 0
         self.connection: Connection | None = None
@@ -91,9 +91,8 @@ class Shaper:
         capacity = rate * BURST_DURATION_S + BURST_SIZE_BYTES - BURST_MARGIN_BYTES
         self.bucket.set_rate(self._clock(), rate, capacity)
         # An interval across a change may use the largest burst size, so capacity that is new to the link starts full.
-        max_capacity = capacity if self._max_capacity is None else self._max_capacity
-        self.bucket.tokens += max(0.0, capacity - max_capacity)
-        self._max_capacity = max(capacity, max_capacity)
+        self.bucket.tokens += max(0.0, capacity - self._max_capacity)
+        self._max_capacity = max(capacity, self._max_capacity)
         self._unsent_limit = MIN_UNSENT_BYTES + int(rate * UNSENT_DURATION_S)
         if self.connection is not None:
             self.connection.set_unsent_limit(self._unsent_limit)
@@ -113,6 +112,7 @@ class Shaper:
         self.sent_bytes += size
 
     def add_background_frame(self, queue: BackgroundQueue, sequence: int, repair_deadline_s: float) -> None:
+        queue.drop_expired_sequences()
         heapq.heappush(queue.sequences, sequence)
         queue.repair_deadline_s = repair_deadline_s
         if repair_deadline_s > self._clock():

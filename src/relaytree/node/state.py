@@ -43,7 +43,6 @@ class Phase(Enum):
 class IncomingLink:
     source: int
     row: Link
-    min_epoch: int  # A connection is valid only if its handshake required at least this epoch of the source.
     connection: Connection | None = None
     connecting_epoch: int | None = None  # The epoch in the handshake that is under way.
     failure_count: int = 0  # Since the last successful handshake.
@@ -85,7 +84,7 @@ class OutgoingLink:
     checked_sent_bytes: int = 0  # `shaper.sent_bytes` at the last heartbeat check.
     downstreams: dict[int, "Downstream"] = field(default_factory=dict)  # By channel.
     deferred_prepares: dict[int, Prepare] = field(default_factory=dict)  # By channel; they name a later epoch.
-    full_bucket_time_s: float = 0.0
+    full_bucket_time_s: float = -math.inf
     short_backlog_time_s: float = 0.0
     drain_request_time_s: float = 0.0  # The earliest time of the next request for rate to drain a backlog.
     replay_demands: list[tuple[float, float]] = field(default_factory=list)  # End time and rate in kbit/s.

@@ -56,6 +56,8 @@ class ByteAuditor:
 
     def set_reservation(self, source: int, target: int, reserved_kbps: int, now_s: float) -> None:
         self.record_bytes(source, target, 0, now_s)
+        if not reserved_kbps:  # The link is deleted; a later one between the same nodes is a new reservation.
+            del self._debts[source, target]
         self._rates[source, target] = rate = reserved_kbps * 125
         self._burst_sizes[source, target] = max(self._burst_sizes[source, target], rate * 0.05 + 65536)
 

@@ -12,6 +12,7 @@ from relaytree.node.api.feed import ChannelFeed
 from relaytree.node.core import ForwardingCore
 from relaytree.node.handshake import CHALLENGE_SIZE
 from relaytree.node.shaper import Buffer
+from relaytree.node.wire import LinkProtocolError
 from tests.support.forwarding.checks import ByteAuditor, LoopChecker
 
 SOCKET_BUFFER_BYTES = 200_000
@@ -25,6 +26,7 @@ class Network:
         self.now_s, self.generator = 0.0, generator
         self.processes: list[Process | None] = [None] * node_count
         self.loop_checker, self.byte_auditor = LoopChecker(), ByteAuditor()
+        self.closes_invalid_connections = False  # Otherwise a protocol error, which no correct node causes, is raised.
         self.delays_s = {}
         for first, second in itertools.combinations(range(node_count), 2):
             self.delays_s[first, second] = self.delays_s[second, first] = generator.uniform(0.0005, max_delay_s)
@@ -157,7 +159,13 @@ class Socket:
                 break
             split = int(self.process.network.generator.random() * 200)  # Some reads end inside a header.
             for part in (data[:split], data[split:]) if 0 < split < min(40, len(data)) else (data,):
-                self._handle_data(part, len(part), now_s)
+                try:
+                    self._handle_data(part, len(part), now_s)
+                except LinkProtocolError:
+                    if not self.process.network.closes_invalid_connections:
+                        raise
+                    self._handle_failure()
+                    break
         self.process.process_events()
 
 

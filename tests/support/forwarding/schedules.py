@@ -111,6 +111,20 @@ class Schedule:
         self._wait_until(self._are_edges_serving, RECOVERY_BOUND_S, "new viewers get no frame")
         self._wait_until(self._are_viewers_live, RESUME_TIMEOUT_S, "viewers are not live")
 
+    def run_reservation_changes(self) -> None:
+        """Limits rise and fall on saturated links, with late adopters, broken connections and restarts."""
+        generator, overlay, network = self.generator, self.overlay, self.network
+        overlay.size_factors[0] = 6.0
+        overlay.draw_adoption_delay_s = lambda _: generator.random() * (2.0 if generator.random() < 0.3 else 0.01)
+        for _ in range(generator.randint(1, 3)):
+            keys = get_route_links(overlay.routes)
+            overlay.set_plan(overlay.routes, {key: generator.choice(TIGHT_LIMITS_KBPS) for key in keys})
+            network.run_for(0.02)
+            generator.choice((network.reset_connections, overlay.restart_node))(generator.randrange(self.node_count))
+            network.run_for(0.03)
+            overlay.release_reservations()
+            network.run_for(generator.random())
+
     def check_release(self) -> None:
         """After the last viewer, no node holds a subscription or a frame."""
         for sink in list(self.overlay.viewers):
@@ -220,7 +234,7 @@ class Schedule:
             self.network.run_for(0.1)
 
 
-MODES = (Schedule.run_chaos, Schedule.run_moves, Schedule.run_chaos, Schedule.run_single_fault)
+MODES = (*[Schedule.run_chaos, Schedule.run_moves] * 2, Schedule.run_single_fault, Schedule.run_reservation_changes)
 
 
 def run_schedule(seed: int) -> None:

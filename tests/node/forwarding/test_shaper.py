@@ -1,0 +1,131 @@
+"""The shaper keeps a link within its reservation, and delivers live messages in order."""
+
+import math
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from relaytree.node import tick
+from relaytree.node.parser import FragmentAssembler, MessageParser
+from relaytree.node.shaper import BackgroundQueue, Shaper
+from relaytree.node.wire import MessageKind, encode_frame
+from tests.support.forwarding.checks import ByteAuditor
+
+
+class AuditedConnection:
+    """Also the clock. Each write takes `write_duration_s`, and accepts at most `max_write_size` bytes."""
+
+    def __init__(self, overhead_bytes: int = 0) -> None:
+        self.now_s = self.write_duration_s = 0.0
+        self.max_write_size, self.overhead_bytes = 1 << 30, overhead_bytes
+        self.data, self.auditor = bytearray(), ByteAuditor()
+
+    def send_buffers(self, buffers):
+        data = b"".join(buffers)[: self.max_write_size]
+        self.now_s += self.write_duration_s
+        self.auditor.record_bytes(0, 1, self.compute_wire_size(len(data)), self.now_s)
+        self.data += data
+        return len(data)
+
+    def compute_wire_size(self, size):
+        return size + math.ceil(size / 16384) * self.overhead_bytes
+
+    def set_unsent_limit(self, size):
+        pass
+
+    def get_frames(self):
+        """Return the live frames and the low-priority frames."""
+        parser, assembler, data, offset, frames = MessageParser(), FragmentAssembler(), bytes(self.data), 0, ([], [])
+        while offset < len(data):
+            message, offset = parser.read_message(data, offset, len(data))
+            if message[0] == MessageKind.FRAME:
+                frames[0].append(message)
+            elif (frame := assembler.add_fragment(message)) is not None:
+                frames[1].append(frame)
+        return frames
+
+
+def create_shaper(connection, rate_kbps, is_new_link=True):
+    shaper = Shaper(lambda: connection.now_s, is_new_link)
+    shaper.set_connection(connection)
+    set_rate(shaper, connection, rate_kbps)
+    return shaper
+
+
+def set_rate(shaper, connection, rate_kbps):
+    connection.auditor.set_reservation(0, 1, rate_kbps, connection.now_s)
+    shaper.set_rate(rate_kbps)
+
+
+STEPS = st.tuples(
+    st.sampled_from(["live", "repair", "replay", "rate", "wait", "block", "deschedule"]), st.integers(0, 300_000)
+)
+
+
+@settings(deadline=None)
+@given(st.lists(STEPS, max_size=40), st.sampled_from([0, 22]))
+def test_every_frame_arrives_within_the_byte_limit(steps, overhead_bytes):
+    connection = AuditedConnection(overhead_bytes)
+    shaper, live_frames, frames = create_shaper(connection, 4000), [], {}
+    queues = {"repair": BackgroundQueue(frames), "replay": BackgroundQueue(frames)}
+    for sequence, (action, value) in enumerate(steps):
+        frame = encode_frame(0, 0, 0, sequence, 0, bytes(value))
+        connection.max_write_size = value if action == "block" else 1 << 30
+        connection.write_duration_s = value / 1e6 if action == "deschedule" else 0.0
+        if action == "live":
+            shaper.queue.append(frame)
+            live_frames.append(frame)
+        elif action in queues:
+            frames[sequence] = frame
+            shaper.add_background_frame(queues[action], sequence, connection.now_s + 1 if action == "repair" else 0)
+        elif action == "rate":
+            set_rate(shaper, connection, 2000 + value)
+        elif action == "wait":
+            connection.now_s += value / 1e6
+        shaper.flush(connection.now_s)
+    connection.max_write_size, connection.write_duration_s = 1 << 30, 0.0
+    while (delay_s := shaper.flush(connection.now_s)) < math.inf:
+        connection.now_s += max(delay_s, 0.005)
+    received_live_frames, background_frames = connection.get_frames()
+    assert received_live_frames == live_frames
+    assert sorted(background_frames) == sorted(frames.values())
+
+
+def test_link_that_is_older_than_the_process_starts_without_a_burst():
+    connection = AuditedConnection()
+    shaper = create_shaper(connection, 4000, is_new_link=False)
+    shaper.queue.append(bytes(100_000))
+    connection.now_s = 0.01
+    shaper.flush(connection.now_s)
+    assert len(connection.data) == 5000
+
+
+def test_reconnection_gives_no_second_burst():
+    connection = AuditedConnection()
+    shaper = create_shaper(connection, 4000)
+    for _ in range(2):
+        shaper.set_connection(connection)
+        shaper.queue.append(bytes(100_000))
+        shaper.flush(connection.now_s)
+    assert 90_000 < len(connection.data) <= 4000 * 125 * 0.05 + 65536
+
+
+def test_large_replayed_frame_does_not_delay_a_live_frame():
+    connection = AuditedConnection()
+    shaper, live_frame = create_shaper(connection, 4000), encode_frame(0, 0, 0, 2, 0, bytes(60_000))
+    shaper.add_background_frame(BackgroundQueue({1: encode_frame(0, 0, 0, 1, 0, bytes(4 << 20))}), 1, 0.0)
+    for _ in range(100):
+        connection.now_s += shaper.flush(connection.now_s) + 0.001
+    assert len(connection.data) > 0.9 * 500_000 * connection.now_s
+    shaper.queue.append(live_frame)
+    shaper.flush(connection.now_s)
+    assert connection.get_frames() == ([live_frame], [])
+
+
+def test_tick_grows_only_while_the_process_waits_for_a_cpu():
+    controller, run_time_ns, wait_time_ns = tick.TickController(), 0, 0
+    for wait_duration_ns, expected_tick_s in ((10, tick.MIN_TICK_S), (2000, tick.MAX_TICK_S), (10, tick.MIN_TICK_S)):
+        for _ in range(30):
+            run_time_ns, wait_time_ns = run_time_ns + 1000, wait_time_ns + wait_duration_ns
+            controller.adjust_tick(0.0, run_time_ns, wait_time_ns)
+        assert controller.tick_s == expected_tick_s

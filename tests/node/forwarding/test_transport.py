@@ -1,0 +1,138 @@
+"""The data plane on real sockets: handshakes, TLS, invalid input and resource use."""
+
+import asyncio
+import contextlib
+import os
+import random
+
+import pytest
+
+from relaytree.model.node_plan import NO_NODE
+from relaytree.model.records import MAX_FRAME_SIZE_BYTES
+from relaytree.model.topology import Channel, Node, Site, Topology
+from relaytree.node import handshake, transport
+from relaytree.node.wire import FRAME_HEADER_SIZE
+from relaytree.runtime.config import Endpoint, split_address
+from relaytree.runtime.identity import create_cluster_directory
+from relaytree.runtime.tls import load_credentials
+from tests.support.cluster import wait_until
+from tests.support.forwarding.sockets import LINK_SECRET, RecordingListener, allocate_addresses, apply_plan, create_node
+
+CHANNEL = Channel("channel", 0, bitrate_kbps=400_000, fps=30, keyframe_interval_s=2, keyframe_ratio=2)
+CHAIN = {1: (0, NO_NODE), 2: (1, NO_NODE)}
+
+
+@pytest.fixture
+def addresses():
+    return allocate_addresses(3)
+
+
+@pytest.fixture
+def credentials(tmp_path):
+    nodes = tuple(Node(f"node-{index}", 0, "edge" if index else "origin", 1e6) for index in range(3))
+    endpoints = [Endpoint(f"process-{index}", "site", f"127.0.0.1:{index + 1}", "127.0.0.1:9") for index in range(4)]
+    create_cluster_directory(tmp_path, Topology((Site("site", 1, 1),), nodes, (), ()), endpoints[:3], endpoints[3:])
+    return [load_credentials(tmp_path, node.name) for node in nodes]
+
+
+@contextlib.asynccontextmanager
+async def serve_nodes(nodes, addresses):
+    async with contextlib.AsyncExitStack() as stack:
+        for node in nodes:
+            await stack.enter_async_context(node.serve_links())
+            apply_plan(node, addresses, [CHANNEL], [CHAIN], 1_000_000)
+        yield nodes
+
+
+async def watch_channel(node) -> RecordingListener:
+    listener = RecordingListener()
+    node.watch_channel(0, listener)
+    await wait_until(lambda: listener.is_granted or listener.refusal)
+    return listener
+
+
+async def assert_delivery(origin, listener, sizes=(100,)):
+    payloads = [random.randbytes(size) for size in sizes]
+    expected = {origin.publish_frame(0, payload, 0, 0): payload for payload in payloads}
+    await wait_until(lambda: expected.keys() <= listener.frames.keys())
+    assert {sequence: listener.frames[sequence][FRAME_HEADER_SIZE:] for sequence in expected} == expected
+
+
+async def read_until_closed(address, data):
+    reader, writer = await asyncio.open_connection(*split_address(address))
+    with contextlib.closing(writer), contextlib.suppress(ConnectionResetError):
+        writer.write(data)
+        return await asyncio.wait_for(reader.read(), 5)
+    return b""
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+async def test_frames_of_every_size_cross_a_relay(addresses, credentials, uses_tls):
+    nodes = [create_node(index, addresses, credentials=credentials[index] if uses_tls else None) for index in range(3)]
+    async with serve_nodes(nodes, addresses):
+        listener = await watch_channel(nodes[2])
+        await assert_delivery(nodes[0], listener, [0, 1, 16384, 300_000, MAX_FRAME_SIZE_BYTES] * 3 + [10] * 3000)
+        assert nodes[1].get_status().counters.link_failure_count == 0
+
+
+async def test_node_with_another_secret_gets_no_byte(addresses):
+    nodes = [create_node(0, addresses), create_node(1, addresses, secret=b"another cluster")]
+    async with serve_nodes(nodes, addresses):
+        assert (await watch_channel(nodes[1])).refusal.reason == "unreachable"
+        assert nodes[0].get_status().links[0].sent_bytes == 0
+        assert not await nodes[1].probe_peer(0, 1.0)
+
+
+async def test_certificate_of_another_node_is_rejected(addresses, credentials):
+    nodes = [
+        create_node(0, addresses, credentials=credentials[0]),
+        create_node(1, addresses, credentials=credentials[2]),
+    ]
+    async with serve_nodes(nodes, addresses):
+        assert (await watch_channel(nodes[1])).refusal.reason == "unreachable"
+
+
+async def test_invalid_connections_do_not_disturb_the_link(addresses, monkeypatch):
+    monkeypatch.setattr(transport, "ACCEPT_TIMEOUT_S", 0.5)
+    async with serve_nodes([create_node(index, addresses) for index in range(3)], addresses) as nodes:
+        listener = await watch_channel(nodes[2])
+        unplanned_hello, valid_hello = (
+            handshake.Handshake(LINK_SECRET, "node-1").create_hello(handshake.Hello(False, target, 1))
+            for target in (0, 2)
+        )
+        inputs = [b"", b"RLYT", b"GET / HTTP/1.1\r\n" * 9, random.randbytes(100_000), unplanned_hello]
+        assert await asyncio.gather(*(read_until_closed(addresses[1], data) for data in inputs)) == [b""] * 5
+        await read_until_closed(addresses[1], valid_hello + bytes(handshake.PROOF_SIZE))
+        await assert_delivery(nodes[0], listener)
+        assert nodes[2].get_status().counters.link_failure_count == 0
+
+
+async def test_invalid_message_closes_only_its_link(addresses):
+    async with serve_nodes([create_node(index, addresses) for index in range(3)], addresses) as nodes:
+        relay_listener, edge_listener = await watch_channel(nodes[1]), await watch_channel(nodes[2])
+        nodes[2].state.incoming_links[1].connection.send_buffers([b"\xff"])
+        await wait_until(lambda: nodes[2].get_status().counters.repair_count)
+        await assert_delivery(nodes[0], edge_listener)
+        await assert_delivery(nodes[0], relay_listener)
+        assert [node.get_status().counters.link_failure_count for node in nodes] == [0, 0, 1]
+
+
+async def test_probe_reaches_a_node_that_has_no_epoch(addresses):
+    async with (
+        serve_nodes([create_node(0, addresses)], addresses) as (origin,),
+        create_node(2, addresses).serve_links(),
+    ):
+        assert [await origin.probe_peer(node, 1.0) for node in (1, 2, 3)] == [False, True, False]
+
+
+async def test_restarts_of_a_child_leak_no_descriptor_or_task(addresses):
+    async def run_child():
+        async with serve_nodes([create_node(1, addresses)], addresses) as (child,):
+            await assert_delivery(origin, await watch_channel(child))
+        await wait_until(lambda: not origin.get_status().links[0].is_connected)
+        return len(os.listdir("/proc/self/fd")), len(asyncio.all_tasks())
+
+    async with serve_nodes([create_node(0, addresses)], addresses) as (origin,):
+        usages = [await run_child() for _ in range(10)]
+        assert origin.count_child_subscriptions() == 0
+    assert usages[-1] <= usages[0]
