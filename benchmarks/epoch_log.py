@@ -39,6 +39,9 @@ class ConstantState:
     async def create_snapshot(self) -> bytes:
         return self._state
 
+    def is_ready_to_lead(self) -> bool:
+        return True
+
     async def handle_leadership(self, is_leader: bool) -> None:
         pass
 

@@ -102,6 +102,20 @@ def test_next_epoch_is_saved_soon_after_the_leader_fails(replica_count: int, is_
     assert max(measure_failover_s(seed, replica_count, is_crash) for seed in SEEDS) < limit_s
 
 
+@pytest.mark.parametrize("is_crash", [True, False])
+def test_replica_that_is_ready_to_lead_wins_over_an_equal_one(is_crash: bool) -> None:
+    for seed in range(20):
+        timed = TimedSimulation(seed, 3)
+        leader = timed.leader
+        unready, ready = timed.simulation.generator.sample([index for index in range(3) if index != leader], 2)
+        timed.simulation.replicas[unready].is_ready_to_lead = False
+        timed.isolate_replica(leader)
+        if is_crash:
+            timed.close_connections(leader)
+        timed.measure_failover_s(leader)
+        assert timed.simulation.replicas[ready].is_leading
+
+
 def test_slow_disks_still_elect_a_leader() -> None:
     timed = TimedSimulation(0, 3)
     timed.sync_time_s = 1.0

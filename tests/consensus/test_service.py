@@ -118,6 +118,16 @@ async def test_epoch_numbers_are_skipped_after_a_majority_of_disks_is_lost(group
         assert group.applications[index].payloads == [b"first", b"next"]
 
 
+async def test_leader_skips_past_an_epoch_that_only_a_witness_holds(group: ReplicaGroup) -> None:
+    leader = await group.wait_for_leader()
+    group.services[leader].handle_witnessed_epoch(1)
+    assert (await group.save_payload(b"second")).epoch == 2
+    group.services[leader].handle_witnessed_epoch(50_000)
+    await wait_until(lambda: all(application.epoch > 50_000 for application in group.applications.values()))
+    assert (await group.save_payload(b"third")).epoch > 50_001
+    assert group.applications[leader].leadership_changes[-3:] == [True, False, True]
+
+
 async def test_first_start_is_refused_on_an_existing_log(group: ReplicaGroup) -> None:
     await group.stop_replicas(0)
     group.start_replicas(0, is_first_start=True)

@@ -15,6 +15,7 @@ from relaytree.model.scenario_files import read_scenario
 from relaytree.testbed.cluster.handle import LocalCluster
 from relaytree.testbed.cluster.launcher import wait_until_ready
 from relaytree.testbed.cluster.supervisor_protocol import send_request
+from relaytree.testbed.faults.injector import FaultInjector
 from relaytree.testbed.faults.targets import find_busiest_relay, find_planner
 from relaytree.testbed.history.run import read_run_history
 from relaytree.testbed.run import ActiveRun
@@ -180,6 +181,24 @@ def read_stop_time_s(cluster: LocalCluster, name: str) -> float:
 async def has_exited(cluster: LocalCluster, name: str) -> bool:
     reply = await asyncio.to_thread(send_request, cluster.file, "list_exits")
     return cluster.file.get_process(name).pid in {item.pid for item in reply.exits}
+
+
+async def test_no_epoch_number_is_reused_after_every_planner_returns_with_an_old_disk(cluster):
+    injector, operator = FaultInjector(cluster), create_operator(cluster)
+    await injector.copy_planner_disks()
+    for _ in range(3):
+        lost_epoch = (await operator.fetch_json("undrain", "node:chicago-001"))["epoch"]
+    await injector.undo_fault(await injector.apply_fault("kill_rollback", "planner:all"))
+    await wait_until_ready(cluster, [process.name for process in cluster.file.select_processes("planner")])
+    status = await operator.fetch_json("status")
+    for epoch in range(lost_epoch - 2, lost_epoch + 1):
+        async with cluster.session.get(f"{cluster.urls[status['leader']]}/v1/epochs/{epoch}") as response:
+            assert response.status == 404
+
+    async def has_adopted_new_epoch() -> bool:
+        return (await cluster.fetch_status("chicago-001"))["epoch"] >= status["saved_epoch"] > lost_epoch
+
+    await wait_until(has_adopted_new_epoch)
 
 
 async def test_only_the_leader_answers_and_only_to_the_admin_token(cluster):

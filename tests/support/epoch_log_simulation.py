@@ -200,7 +200,7 @@ class Simulation:
         index, sample = generator.choice(self.indexes), generator.random()
         if sample < 0.15:
             self.restart_replica(index, generator.choice([0, 1, 2, 3, 1000]))
-            self.tick_replica(index)
+            self.start_election(index)
             # A retransmission that was addressed to the previous incarnation can reach this one.
             old_messages = self.delivered_messages[index][-20:]
             self.messages += generator.sample(old_messages, generator.randint(0, len(old_messages) // 2))
@@ -251,7 +251,8 @@ class Simulation:
     def _create_replica(self, index: int, is_first_start: bool) -> Replica:
         disk = self._disks[index][-1]
         state = DurableState(Log(disk.snapshot, list(disk.entries)), disk.promised_ballot, disk.accepted_ballot)
-        return self._replica_class(index, len(self.indexes), state, is_first_start, self.generator, lambda: self.now_s)
+        clocks = lambda: self.now_s, self.now_s
+        return self._replica_class(index, len(self.indexes), state, is_first_start, self.generator, *clocks)
 
     def _collect_output(self, index: int) -> None:
         replica = self.replicas[index]

@@ -60,6 +60,9 @@ class RecordingApplication:
     async def create_snapshot(self) -> bytes:
         return msgspec.msgpack.encode(self.payloads)
 
+    def is_ready_to_lead(self) -> bool:
+        return True
+
     async def handle_leadership(self, is_leader: bool) -> None:
         self.leadership_changes.append(is_leader)
 

@@ -44,6 +44,7 @@ from relaytree.consensus.state import DurableState
 TICK_INTERVAL_S = 0.05
 ELECTION_TIMEOUT_S = 0.4
 MAX_ELECTION_JITTER_S = 0.075
+UNREADY_ELECTION_DELAY_S = 0.3
 QUORUM_TIMEOUT_S = 1.0  # A leader that hears from no majority for this long resigns.
 MAX_RETRY_DELAY_S = 0.25
 FIRST_PREPARE_TIMEOUT_S = 0.6
@@ -59,10 +60,12 @@ class Replica:
         is_first_start: bool,
         generator: random.Random,
         get_unix_time_s: Callable[[], float],
+        now_s: float,
     ) -> None:
         self.index, self.replica_count, self.state = index, replica_count, state
         self.incarnation = generator.getrandbits(63)
         self.is_recovering = True  # Rule 1.
+        self.is_ready_to_lead = True  # Set by the caller.
         self.saved_epoch = state.log.snapshot.last.epoch
         self.outbox: list[tuple[int, Message]] = []
         self.leader: Leader | None = None
@@ -73,7 +76,10 @@ class Replica:
         self._peers = [peer for peer in range(replica_count) if peer != index]
         self._incarnations = {index: self.incarnation}
         self._election: Probing | Preparing | None = None
-        self._now_s = self._election_time_s = self._leader_expiry_time_s = -math.inf
+        self._now_s, self._leader_expiry_time_s = now_s, -math.inf
+        # Meanwhile a leader can find this replica, and the witnesses can reconnect.
+        self._election_time_s = now_s + ELECTION_TIMEOUT_S
+        self._witnessed_epoch = 0
         self._prepare_timeout_s = FIRST_PREPARE_TIMEOUT_S
         self._has_yielded = False
         self._highest_seen_round = 0
@@ -126,19 +132,26 @@ class Replica:
             else:
                 self._prepare_timeout_s = min(2 * self._prepare_timeout_s, MAX_PREPARE_TIMEOUT_S)
                 self._abandon_ballot()
-        elif self._election is not None or (self.leader is None and now_s >= self._election_time_s):
+        elif self._election is not None or self._is_election_due():
             self.start_election(now_s)
 
     def handle_disconnection(self, peer: int, now_s: float) -> None:
         """The connection from `peer` was closed. If it led, it has probably crashed, so do not wait for the timeout."""
         if peer == self.leader_index:
-            self._leader_expiry_time_s = -math.inf
-            self.start_election(now_s)
+            self._now_s = self._election_time_s = self._leader_expiry_time_s = now_s
+            if self._is_election_due():
+                self.start_election(now_s)
 
     def handle_reconnection(self, peer: int) -> None:
         """The connection to `peer` was opened again, so a transfer that was in flight is lost."""
         if self.leader is not None:
             self.leader.progress[peer].end_transfer()
+
+    def handle_witnessed_epoch(self, epoch: int, now_s: float) -> None:
+        """A process outside the log holds the saved `epoch`. If a winner lacks it, more than f disks were old."""
+        self._witnessed_epoch = max(self._witnessed_epoch, epoch)
+        if self.leader is not None and self._election is None and epoch > self.state.log.last.epoch:
+            self.start_election(now_s)
 
     def start_election(self, now_s: float) -> None:
         """Start or repeat a probe. A leader continues to lead until it prepares the new ballot."""
@@ -197,6 +210,10 @@ class Replica:
         self.state.call_when_durable(lambda: self._send_message(receiver, message))
 
     # Election.
+
+    def _is_election_due(self) -> bool:
+        delay_s = 0.0 if self.is_ready_to_lead else UNREADY_ELECTION_DELAY_S
+        return self.leader is None and self._now_s >= self._election_time_s + delay_s
 
     def _handle_probe(self, sender: int, probe: Probe) -> None:
         has_other_leader = self._has_other_leader(sender)
@@ -262,9 +279,10 @@ class Replica:
 
     def _start_term(self, preparing: Preparing) -> None:
         log, skip_entries = self.state.log, []
-        if election.may_have_lost_epochs(preparing.votes.values(), self.replica_count):
+        is_behind_witness = self._witnessed_epoch > log.last.epoch
+        if is_behind_witness or election.may_have_lost_epochs(preparing.votes.values(), self.replica_count):
             time_s = self._get_unix_time_s()
-            epoch = election.compute_unused_epoch(log.last.epoch, time_s - log.last.time_s)
+            epoch = election.compute_unused_epoch(max(log.last.epoch, self._witnessed_epoch), time_s - log.last.time_s)
             skip_entries.append(log.create_entry(epoch, time_s, b""))
             self.resignation_count += 1
         start_epoch = skip_entries[0].epoch if skip_entries else log.last.epoch

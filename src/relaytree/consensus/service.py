@@ -42,6 +42,9 @@ class Application(Protocol):
 
     async def create_snapshot(self) -> bytes: ...
 
+    def is_ready_to_lead(self) -> bool:
+        """While this is False, the replica stands for election later than the others."""
+
     async def handle_leadership(self, is_leader: bool) -> None:
         """Leadership starts after every earlier epoch is applied. This call must not wait for a proposal."""
 
@@ -126,6 +129,12 @@ class ReplicaService:
         if self._next_read is None:
             self._next_read = asyncio.create_task(self._confirm_read())
         return await asyncio.shield(self._next_read)
+
+    def handle_witnessed_epoch(self, epoch: int) -> None:
+        """Record that another process holds the saved `epoch`, so its number is not reused even if all disks are old."""
+        if self._replica is not None:
+            self._replica.handle_witnessed_epoch(epoch, time.monotonic())
+            self._flush_output()
 
     def get_status(self) -> ReplicaStatus:
         replica = self._replica
@@ -212,6 +221,7 @@ class ReplicaService:
         while True:
             await asyncio.sleep(TICK_INTERVAL_S)
             if self._replica is not None:
+                self._replica.is_ready_to_lead = self._application.is_ready_to_lead()
                 self._replica.handle_tick(time.monotonic())
                 self._flush_output()
 
@@ -232,7 +242,7 @@ class ReplicaService:
                 state = await loop.run_in_executor(self._storage_thread, self._load_state)
                 generator = random.SystemRandom()
                 self._replica = Replica(
-                    self._index, len(self._names), state, self._is_first_start, generator, time.time
+                    self._index, len(self._names), state, self._is_first_start, generator, time.time, time.monotonic()
                 )
                 self._is_first_start = False
                 await self._store_writes(self._replica)

@@ -80,6 +80,9 @@ class BilledLog:
     async def create_snapshot(self) -> bytes:
         return msgspec.msgpack.encode(_SnapshotData(await self._replica.create_snapshot(), self._ledger.encode()))
 
+    def is_ready_to_lead(self) -> bool:
+        return self._replica.planning.is_worker_ready
+
     async def handle_leadership(self, is_leader: bool) -> None:
         self._unsaved_shares = None
         await self._replica.handle_leadership(is_leader)
