@@ -1,6 +1,7 @@
 """Real ffmpeg publishers and players on a cluster."""
 
 import asyncio
+import dataclasses
 import shutil
 import signal
 import socket
@@ -9,12 +10,14 @@ from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from relaytree.client import Client, RequestError
+from relaytree.model.scenario import Scenario
 from relaytree.model.sizing import compute_declared_envelope
 from relaytree.testbed.cluster.handle import LocalCluster
-from tests.support.cluster import wait_until
+from tests.support.cluster import create_scenario, wait_until
 
 pytestmark = pytest.mark.skipif(shutil.which("ffmpeg") is None, reason="ffmpeg is not installed")
 
@@ -22,6 +25,21 @@ FFMPEG = ("ffmpeg", "-nostdin", "-loglevel", "error")
 CHECKSUM_OUTPUT = ("-map", "0:v", "-map", "0:a", "-vsync", "passthrough", "-c:a", "copy", "-flush_packets", "1")
 CHECKSUM_OUTPUT += ("-f", "framecrc")
 FPS = 25
+PLAYER_SITE = "houston"
+
+
+@pytest.fixture
+def scenario() -> Scenario:
+    """No origin has a trunk to `PLAYER_SITE`, so the parent of a player's edge is always a relay."""
+    scenario = create_scenario()
+    topology = scenario.topology
+    origin_sites = {node.site for node in topology.nodes if node.role == "origin"}
+    trunks = tuple(
+        trunk
+        for trunk in topology.trunks
+        if trunk.source_site not in origin_sites or topology.sites[trunk.target_site].name != PLAYER_SITE
+    )
+    return dataclasses.replace(scenario, topology=msgspec.structs.replace(topology, trunks=trunks))
 
 
 @pytest.fixture(scope="module")
@@ -126,7 +144,7 @@ async def test_player_decodes_every_picture_through_a_switchover_and_a_relay_cra
         for edge in edges:
             await stack.enter_async_context(client.subscribe(cluster.urls[edge], channel.name))
         parents = {edge: await fetch_parent(cluster, edge) for edge in edges}
-        edge = next(edge for edge in edges if edge not in parents.values() and parents[edge] in edges)
+        edge = next(edge for edge in edges if edge.startswith(PLAYER_SITE) and edge not in parents.values())
         await stack.enter_async_context(player.play(cluster, edge))
         await player.wait_for_pictures(1)
 
@@ -134,10 +152,9 @@ async def test_player_decodes_every_picture_through_a_switchover_and_a_relay_cra
         await player.wait_for_pictures(3)
         assert (await cluster.fetch_status(edge))["counters"]["switchover_count"] > 0
 
-        relay = await fetch_parent(cluster, edge)
-        assert relay in edges
-        cluster.signal_process(relay, signal.SIGKILL)
+        cluster.signal_process(await fetch_parent(cluster, edge), signal.SIGKILL)
         await player.wait_for_pictures(3)
+        assert (await cluster.fetch_status(edge))["counters"]["repair_count"] > 0
         envelope = (await wait_for_frames(cluster, 1))["envelope"]
         assert envelope["rate_kbps"] > 1200 > compute_declared_envelope(channel).rate_kbps
         for checksums, source_checksums in zip(player.read_checksums(), clip_checksums, strict=True):
@@ -156,7 +173,7 @@ async def test_gateway_recipe_carries_a_source_and_its_end_is_not_replayed(
         "srt": (["-i", f"{address}?mode=listener"], ["-f", "mpegts", address]),
     }[protocol]
     gateway_arguments = "-analyzeduration", "500000", *gateway_input, *get_publisher_output(cluster)
-    player, edge = Player(tmp_path), cluster.topology.nodes[-1].name
+    player, edge = Player(tmp_path), f"{PLAYER_SITE}-001"
 
     async def run_source() -> None:
         while True:  # Until the gateway listens.
