@@ -1,0 +1,94 @@
+"""One relay on one CPU: the node beside nats-server, nginx with its RTMP module, and a roofline relay in C.
+
+    python benchmarks/relay [--profiles edge fan-out small] [--relays node nats nginx roofline] [--cpus 0 1 2 3]
+
+The relays run alternately, and every subscriber verifies every frame. `node=DIRECTORY` measures another source tree,
+and `nats=FILE` another executable. `node-tls` enables data_tls and http_tls, and requires more than four CPUs.
+Requires a C compiler and, for the peers, the Debian packages nats-server and libnginx-mod-rtmp.
+"""
+
+import argparse
+import asyncio
+import logging
+import os
+import resource
+import statistics
+import tempfile
+from collections import defaultdict
+from collections.abc import Callable
+from contextlib import AsyncExitStack
+from functools import partial
+from pathlib import Path
+
+import structlog
+from load import START_TIMEOUT_S, Result, Run, build_programs, generate_load
+from node import prepare_node
+from peers import prepare_nats, prepare_nginx, prepare_roofline
+from profiles import PROFILES, parse_profile
+
+RELAYS = {
+    "node": prepare_node,
+    "node-tls": partial(prepare_node, uses_tls=True),
+    "nats": prepare_nats,
+    "nginx": prepare_nginx,
+    "roofline": prepare_roofline,
+}
+# The title, the value, and the function that selects the worst run.
+COLUMNS: list[tuple[str, Callable[[Result], float], Callable[[list[float]], float]]] = [
+    ("Gbit/s per core", lambda result: result.output_bytes * 8e-9 / result.cpu_s, min),
+    ("CPU %", lambda result: 100 * result.cpu_s / result.duration_s, max),
+    ("us per input frame", lambda result: 1e6 * result.cpu_s / result.input_frame_count, max),
+    ("p99 ms", lambda result: result.p99_ms, max),
+    ("cold p99 ms", lambda result: result.cold_p99_ms, max),
+    ("RSS MiB", lambda result: result.rss_mib, max),
+    ("idle RSS MiB", lambda result: result.idle_rss_mib, max),
+]
+
+
+async def measure_relay(profile: str, relay: str, build_directory: Path, cpus: list[int], duration_s: int) -> Result:
+    name, *paths = relay.split("=", 1)
+    async with AsyncExitStack() as resources:
+        directory = Path(resources.enter_context(tempfile.TemporaryDirectory()))
+        run = Run(parse_profile(profile), directory, build_directory, cpus, resources)
+        async with asyncio.timeout(START_TIMEOUT_S):
+            await RELAYS[name](run, *paths)
+        return await generate_load(run, duration_s)
+
+
+def format_row(profile: str, relay: str, results: list[Result]) -> str:
+    cells = [profile, relay]
+    for _, get_value, select_worst in COLUMNS:
+        values = [get_value(result) for result in results]
+        cells.append(f"{statistics.median(values):.1f}" + (f" ({select_worst(values):.1f})" if values[1:] else ""))
+    return " | ".join(cells)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    profile_help = f"{', '.join(PROFILES)}, or CHANNELSxCHILDREN"
+    parser.add_argument("--profiles", nargs="+", default=["edge", "fan-out", "small"], help=profile_help)
+    parser.add_argument("--relays", nargs="+", default=["node", "nats", "nginx", "roofline"])
+    parser.add_argument("--cpus", nargs="+", type=int, default=sorted(os.sched_getaffinity(0))[-8:])
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--duration", type=int, default=4, help="measured seconds of each run")
+    options = parser.parse_args()
+    structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.WARNING))
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    os.sched_setaffinity(0, options.cpus[1:])
+    results: dict[tuple[str, str], list[Result]] = defaultdict(list)
+    print(" | ".join(["profile", "relay", *(title for title, _, _ in COLUMNS)]))
+    with tempfile.TemporaryDirectory() as directory:
+        build_programs(Path(directory))
+        for profile in options.profiles:
+            for relay in options.relays * options.repeats:
+                result = asyncio.run(measure_relay(profile, relay, Path(directory), options.cpus, options.duration))
+                results[profile, relay].append(result)
+                print(format_row(profile, relay, [result]), flush=True)
+    if options.repeats > 1:
+        print(f"\nMedian (worst) of {options.repeats} runs:")
+        for (profile, relay), runs in results.items():
+            print(format_row(profile, relay, runs))
+
+
+if __name__ == "__main__":
+    main()

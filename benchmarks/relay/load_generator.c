@@ -1,0 +1,276 @@
+/* Publishes periodic frames into a relay and verifies every frame that its subscribers receive.
+ *
+ * The connections are inherited descriptors whose handshakes are complete. `load.py` writes the parameters to standard
+ * input, and reads one JSON object from standard output. Delay counts from a frame's scheduled time, so backpressure
+ * is included. The subscribers poll without sleeping, so the relay pays for no wake-up that a remote peer would hide. */
+#define _GNU_SOURCE
+#include <endian.h>
+#include <err.h>
+#include <errno.h>
+#include <pthread.h>
+#include <stdatomic.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/epoll.h>
+#include <sys/uio.h>
+#include <time.h>
+#include <unistd.h>
+
+enum Protocol { LINK, NATS, RTMP, HTTP };
+enum Phase { WARM_UP, MEASUREMENT, PHASE_COUNT };
+enum { SINK_COUNT = 2, BUFFER_SIZE = 1 << 19, BIN_COUNT = 200000, BIN_NS = 10000 };
+enum { FRAMES_PER_S = 30, FRAMES_PER_KEYFRAME = 60, DRAIN_TIMEOUT_S = 3 };
+enum { LINK_FRAME = 0, LINK_FRAGMENT = 1, RECORD_FRAME = 0, RECORD_KEEPALIVE = 3, RTMP_VIDEO = 9 };
+#define NS_PER_S 1000000000ull
+#define FIRST_SEQUENCE (1ull << 32)
+#define FIRST_WATERMARK (2ull << 32)
+#define PACKED __attribute__((packed))
+
+typedef struct PACKED { uint8_t kind, flags; uint32_t length; uint64_t sequence, origin_time_us; } RecordHeader;
+typedef struct PACKED { uint8_t kind; uint16_t channel; uint64_t watermark; RecordHeader record; } LinkHeader;
+/* A payload begins and ends with the same stamp. */
+typedef struct PACKED { uint32_t channel, size; uint64_t number, scheduled_ns; } Stamp;
+
+typedef struct {
+    int descriptor, protocol;
+    char *buffer;
+    size_t size;
+    uint64_t *next_numbers; /* By channel; 0 if the channel is not subscribed. */
+    uint32_t rtmp_lengths[64];
+    uint8_t rtmp_types[64];
+} Subscriber;
+
+typedef struct {
+    int epoll_descriptor, cpu;
+    _Atomic uint64_t frame_count, payload_bytes;
+    uint32_t delay_counts[PHASE_COUNT][BIN_COUNT];
+} Sink;
+
+typedef struct { int descriptor, subscriber_count; } Channel;
+typedef struct { uint64_t time_ns, cpu_ns, input_count, output_count, output_bytes; } Sample;
+
+static Sink sinks[SINK_COUNT];
+static Channel *channels;
+static int channel_count, publisher_protocol, frame_size, keyframe_size;
+static _Atomic int phase;
+
+static uint64_t read_clock_ns(clockid_t clock) {
+    struct timespec time;
+    clock_gettime(clock, &time);
+    return time.tv_sec * NS_PER_S + time.tv_nsec;
+}
+
+static int read_parameter(void) {
+    int value;
+    if (scanf("%d", &value) != 1) errx(1, "expected an integer parameter");
+    return value;
+}
+
+static void pin_thread(int cpu) {
+    cpu_set_t set;
+    CPU_ZERO(&set);
+    CPU_SET(cpu, &set);
+    if (sched_setaffinity(0, sizeof set, &set)) err(1, "cannot use CPU %d", cpu);
+}
+
+static void verify_payload(Sink *sink, Subscriber *subscriber, const char *payload, size_t size, uint64_t now_ns) {
+    const Stamp *stamp = (const Stamp *)payload;
+    if (size < 2 * sizeof *stamp || stamp->size != size || stamp->channel >= (uint32_t)channel_count ||
+        memcmp(payload, payload + size - sizeof *stamp, sizeof *stamp))
+        errx(1, "a payload of %zu bytes is corrupt", size);
+    uint64_t expected_number = subscriber->next_numbers[stamp->channel]++;
+    if (stamp->number != expected_number)
+        errx(1, "channel %u delivered frame %lu; expected %lu", stamp->channel, stamp->number, expected_number);
+    uint64_t bin = (now_ns - stamp->scheduled_ns) / BIN_NS;
+    sink->delay_counts[phase][bin < BIN_COUNT ? bin : BIN_COUNT - 1]++;
+    sink->payload_bytes += size;
+    sink->frame_count++;
+}
+
+/* Each parser returns the size of the message at `data`, or 0 if its header is incomplete, and locates any payload. */
+typedef struct { size_t size, payload_offset, payload_size; } Message;
+
+static Message parse_link_message(const char *data, size_t size) {
+    const LinkHeader *header = (const LinkHeader *)data;
+    if (header->kind == LINK_FRAGMENT) errx(1, "the relay sent a fragment; expected live frames only");
+    if (header->kind != LINK_FRAME) return (Message){size < 5 ? 0 : 5 + be32toh(*(const uint32_t *)(data + 1)), 0, 0};
+    if (size < sizeof *header) return (Message){0};
+    size_t length = be32toh(header->record.length);
+    return (Message){sizeof *header + length, sizeof *header, length};
+}
+
+static Message parse_nats_message(const char *data, size_t size) {
+    const char *newline = memchr(data, '\n', size);
+    if (!newline) return (Message){0};
+    size_t line_size = newline + 1 - data;
+    if (*data != 'M') return (Message){line_size, 0, 0};
+    size_t length = atol(memrchr(data, ' ', line_size));
+    return (Message){line_size + length + 2, line_size, length};
+}
+
+/* The chunk size exceeds every message, so a message is one chunk. */
+static Message parse_rtmp_message(Subscriber *subscriber, const uint8_t *data, size_t size) {
+    int format = *data >> 6, stream = *data & 63;
+    size_t header_size = (size_t[]){12, 8, 4, 1}[format];
+    if (size < header_size) return (Message){0};
+    if (format < 2) {
+        subscriber->rtmp_lengths[stream] = data[4] << 16 | data[5] << 8 | data[6];
+        subscriber->rtmp_types[stream] = data[7];
+    }
+    size_t length = subscriber->rtmp_lengths[stream];
+    return (Message){header_size + length, header_size + 1, subscriber->rtmp_types[stream] == RTMP_VIDEO ? length - 1 : 0};
+}
+
+/* An HTTP/1.1 chunk, which must hold one record. */
+static Message parse_http_chunk(const char *data, size_t size) {
+    const char *newline = memchr(data, '\n', size);
+    if (!newline) return (Message){0};
+    size_t line_size = newline + 1 - data, length = strtoul(data, NULL, 16);
+    if (size < line_size + length + 2) return (Message){0};
+    const RecordHeader *header = (const RecordHeader *)(newline + 1);
+    if (!length || (header->kind != RECORD_FRAME && header->kind != RECORD_KEEPALIVE))
+        errx(1, "a viewer received a gap or the end of its stream");
+    return (Message){line_size + length + 2, line_size + sizeof *header, length - sizeof *header};
+}
+
+static void read_subscriber(Sink *sink, Subscriber *subscriber) {
+    ssize_t count = read(subscriber->descriptor, subscriber->buffer + subscriber->size, BUFFER_SIZE - subscriber->size);
+    if (count < 0 && errno == EAGAIN) return;
+    if (count <= 0) errx(1, "the relay closed a subscriber's connection");
+    uint64_t now_ns = read_clock_ns(CLOCK_MONOTONIC);
+    char *data = subscriber->buffer;
+    size_t size = subscriber->size + count;
+    while (size) {
+        Message message = subscriber->protocol == LINK   ? parse_link_message(data, size)
+                          : subscriber->protocol == NATS ? parse_nats_message(data, size)
+                          : subscriber->protocol == RTMP ? parse_rtmp_message(subscriber, (uint8_t *)data, size)
+                                                         : parse_http_chunk(data, size);
+        if (!message.size || message.size > size) break;
+        if (message.payload_size)
+            verify_payload(sink, subscriber, data + message.payload_offset, message.payload_size, now_ns);
+        data += message.size;
+        size -= message.size;
+    }
+    memmove(subscriber->buffer, data, size);
+    subscriber->size = size;
+}
+
+static void *run_sink(void *argument) {
+    Sink *sink = argument;
+    pin_thread(sink->cpu);
+    for (;;) {
+        struct epoll_event events[64];
+        int event_count = epoll_wait(sink->epoll_descriptor, events, 64, 0);
+        for (int index = 0; index < event_count; index++) read_subscriber(sink, events[index].data.ptr);
+    }
+    return NULL;
+}
+
+static size_t encode_header(char *output, const Stamp *stamp, int is_keyframe) {
+    if (publisher_protocol == NATS) return sprintf(output, "PUB c.%u %u\r\n", stamp->channel, stamp->size);
+    if (publisher_protocol == RTMP) {
+        uint32_t time_ms = stamp->number * 1000 / FRAMES_PER_S, length = stamp->size + 1;
+        uint8_t header[] = {6, time_ms >> 16, time_ms >> 8, time_ms, length >> 16, length >> 8, length, RTMP_VIDEO,
+                            1, 0, 0, 0, is_keyframe ? 0x12 : 0x22};
+        memcpy(output, header, sizeof header);
+        return sizeof header;
+    }
+    RecordHeader record = {RECORD_FRAME, is_keyframe, htobe32(stamp->size), htobe64(FIRST_SEQUENCE + stamp->number),
+                           htobe64(read_clock_ns(CLOCK_REALTIME) / 1000)};
+    *(LinkHeader *)output = (LinkHeader){LINK_FRAME, htobe16(stamp->channel), htobe64(FIRST_WATERMARK + stamp->number), record};
+    return sizeof(LinkHeader);
+}
+
+static void publish_frame(int channel, uint64_t number, uint64_t scheduled_ns) {
+    static char message[BUFFER_SIZE];
+    int is_keyframe = (number + (channel * 2654435761u >> 8)) % FRAMES_PER_KEYFRAME == 0;
+    Stamp stamp = {channel, is_keyframe ? keyframe_size : frame_size, number, scheduled_ns};
+    char *payload = message + encode_header(message, &stamp, is_keyframe), *end = payload + stamp.size;
+    memcpy(payload, &stamp, sizeof stamp);
+    memcpy(end - sizeof stamp, &stamp, sizeof stamp);
+    if (publisher_protocol == NATS) end = mempcpy(end, "\r\n", 2);
+    for (char *data = message; data < end;) {
+        ssize_t count = write(channels[channel].descriptor, data, end - data);
+        if (count < 0 && errno != EAGAIN) err(1, "cannot publish channel %d", channel);
+        if (count > 0) data += count;
+    }
+}
+
+static Sample take_sample(clockid_t relay_clock, uint64_t input_count) {
+    Sample sample = {read_clock_ns(CLOCK_MONOTONIC), read_clock_ns(relay_clock), input_count, 0, 0};
+    for (Sink *sink = sinks; sink < sinks + SINK_COUNT; sink++) {
+        sample.output_count += sink->frame_count;
+        sample.output_bytes += sink->payload_bytes;
+    }
+    return sample;
+}
+
+static double compute_percentile_ms(enum Phase measured_phase, double fraction) {
+    uint64_t total_count = 0, count = 0;
+    for (int bin = 0; bin < BIN_COUNT; bin++)
+        for (int sink = 0; sink < SINK_COUNT; sink++) total_count += sinks[sink].delay_counts[measured_phase][bin];
+    int bin = 0;
+    for (; count < total_count * fraction; bin++)
+        for (int sink = 0; sink < SINK_COUNT; sink++) count += sinks[sink].delay_counts[measured_phase][bin];
+    return bin * (BIN_NS / 1e6);
+}
+
+static void read_subscriber_parameters(Subscriber *subscriber) {
+    Sink *sink = &sinks[read_parameter()];
+    subscriber->descriptor = read_parameter();
+    subscriber->protocol = read_parameter();
+    subscriber->buffer = malloc(BUFFER_SIZE);
+    subscriber->next_numbers = calloc(channel_count, sizeof(uint64_t));
+    for (int count = read_parameter(); count; count--) {
+        int channel = read_parameter();
+        subscriber->next_numbers[channel] = 1;
+        channels[channel].subscriber_count++;
+    }
+    struct epoll_event event = {EPOLLIN, {.ptr = subscriber}};
+    if (epoll_ctl(sink->epoll_descriptor, EPOLL_CTL_ADD, subscriber->descriptor, &event)) err(1, "epoll_ctl");
+}
+
+int main(void) {
+    clockid_t relay_clock;
+    if (clock_getcpuclockid(read_parameter(), &relay_clock)) errx(1, "the relay is not running");
+    pin_thread(read_parameter());
+    for (Sink *sink = sinks; sink < sinks + SINK_COUNT; sink++) {
+        sink->cpu = read_parameter();
+        sink->epoll_descriptor = epoll_create1(0);
+    }
+    uint64_t warm_up_ns = read_parameter() * NS_PER_S, duration_ns = read_parameter() * NS_PER_S;
+    publisher_protocol = read_parameter();
+    frame_size = read_parameter();
+    keyframe_size = read_parameter();
+    channel_count = read_parameter();
+    channels = calloc(channel_count, sizeof *channels);
+    for (int channel = 0; channel < channel_count; channel++) channels[channel].descriptor = read_parameter();
+    for (int count = read_parameter(); count; count--) read_subscriber_parameters(calloc(1, sizeof(Subscriber)));
+    for (Sink *sink = sinks; sink < sinks + SINK_COUNT; sink++) pthread_create(&(pthread_t){0}, NULL, run_sink, sink);
+
+    uint64_t start_ns = read_clock_ns(CLOCK_MONOTONIC) + NS_PER_S / 100, input_count = 0, expected_count = 0;
+    Sample first = {0};
+    for (;; input_count++) {
+        uint64_t offset_ns = input_count * NS_PER_S / FRAMES_PER_S / channel_count;
+        while (read_clock_ns(CLOCK_MONOTONIC) < start_ns + offset_ns) continue;
+        if (offset_ns >= warm_up_ns + duration_ns) break;
+        if (phase == WARM_UP && offset_ns >= warm_up_ns) {
+            first = take_sample(relay_clock, input_count);
+            phase = MEASUREMENT;
+        }
+        publish_frame(input_count % channel_count, input_count / channel_count + 1, start_ns + offset_ns);
+        expected_count += channels[input_count % channel_count].subscriber_count;
+    }
+    Sample last = take_sample(relay_clock, input_count), sample = last;
+    for (; sample.output_count != expected_count; sample = take_sample(relay_clock, input_count))
+        if (sample.time_ns > last.time_ns + DRAIN_TIMEOUT_S * NS_PER_S)
+            errx(1, "%lu frames were delivered; expected %lu", sample.output_count, expected_count);
+    printf("{\"duration_s\": %f, \"cpu_s\": %f, \"input_frame_count\": %lu, \"output_bytes\": %lu, "
+           "\"p50_ms\": %.2f, \"p99_ms\": %.2f, \"cold_p99_ms\": %.2f}\n",
+           (last.time_ns - first.time_ns) / 1e9, (last.cpu_ns - first.cpu_ns) / 1e9, last.input_count - first.input_count,
+           last.output_bytes - first.output_bytes, compute_percentile_ms(MEASUREMENT, 0.5),
+           compute_percentile_ms(MEASUREMENT, 0.99), compute_percentile_ms(WARM_UP, 0.99));
+    return 0;
+}

@@ -1,0 +1,220 @@
+"""Starting `relaytree node`, and playing its frontend, parents, children and viewers over the real protocols.
+
+Node 0 is the origin, which is never contacted. Node 1 is measured. Its parents and then its children follow.
+"""
+
+import asyncio
+import itertools
+import math
+import os
+import socket
+import sys
+import time
+from array import array
+from collections.abc import Coroutine
+from typing import Any
+
+import tls_proxy
+from load import HOST, Protocol, Run, Subscriber, allocate_port, read_exactly, read_until, write_all
+
+from relaytree.model.admission import NO_LOAD, add_load
+from relaytree.model.control_messages import Acknowledgement, NodeMessage, ReportRequest
+from relaytree.model.node_plan import (
+    INGRESS,
+    LINK_FORMAT,
+    NO_NODE,
+    Directory,
+    NodeUpdate,
+    SiteUpdate,
+    encode_directory,
+)
+from relaytree.model.sizing import compute_channel_load, compute_declared_envelope, compute_required_kbps
+from relaytree.model.topology import Node, Site, Topology
+from relaytree.node import handshake, wire
+from relaytree.node.handshake import Handshake, Hello
+from relaytree.runtime import config, messages, tls
+from relaytree.runtime.control_protocols import NODE_PROTOCOL
+from relaytree.runtime.identity import create_cluster_directory, create_endpoint
+
+RELAY, FIRST_PARENT = 1, 2
+LAST_SEQUENCE = 1 << 32  # As in load_generator.c, whose watermarks exceed those of this module.
+EPOCH_INTERVAL_S = 1.0
+HOP_DELAY_MS = 50.0
+KEEPALIVE_INTERVAL_S = 0.1
+
+
+class NodeEnvironment:
+    def __init__(self, run: Run, uses_tls: bool) -> None:
+        self._run, self._profile, self._uses_tls = run, run.profile, uses_tls
+        self._first_child = FIRST_PARENT + run.profile.parent_count
+        node_count = self._first_child + len(run.profile.children)
+        self._listeners = [run.resources.enter_context(socket.create_server((HOST, 0))) for _ in range(node_count)]
+        self._link_port, self._http_port = self._listeners[RELAY].getsockname()[1], allocate_port()
+        nodes = tuple(
+            Node(f"node-{index}", index, "edge" if index else "origin", 1e6, f"{HOST}:{listener.getsockname()[1]}")
+            for index, listener in enumerate(self._listeners)
+        )
+        self._listeners[RELAY].close()
+        channels = tuple(map(run.profile.create_channel, range(run.profile.channel_count)))
+        self._topology = Topology(tuple(Site(node.name, 0, 0) for node in nodes), nodes, (), channels)
+        self._frontend = create_endpoint("frontend", "frontend", f"{HOST}:{allocate_port()}")
+        create_cluster_directory(
+            run.directory, self._topology, [], [self._frontend], data_tls=uses_tls, http_tls=uses_tls
+        )
+        self._secret = config.load_process_config(run.directory, nodes[RELAY].name).link_secret
+        self._watermarks = itertools.count(LAST_SEQUENCE + 1)
+
+    async def prepare(self, source_directory: str | None) -> None:
+        run, profile = self._run, self._profile
+        credentials = tls.load_credentials(run.directory, self._frontend.name)
+        server = await messages.serve(self._frontend.address, credentials, {NODE_PROTOCOL: self._serve_control})
+        run.resources.push_async_callback(asyncio.sleep, 0.05)  # Lets the handler see its closed connection.
+        run.resources.callback(server.close)
+        command = [sys.executable, "-m", "relaytree", "node", f"node-{RELAY}", "--config-directory", run.directory]
+        environment = os.environ | ({"PYTHONPATH": source_directory} if source_directory else {})
+        log_file = run.resources.enter_context((run.directory / "node.log").open("w"))
+        run.start_relay([*command, "--http-address", f"{HOST}:{self._http_port}"], env=environment, stderr=log_file)
+        parents = await asyncio.gather(*map(self._accept_parent_link, range(FIRST_PARENT, self._first_child)))
+        children = await asyncio.gather(*map(self._open_child_link, range(self._first_child, len(self._listeners))))
+        run.idle_rss_mib = run.get_rss_mib()
+        viewers = [await run.connect(self._http_port) for _ in range(profile.viewer_count)]
+        if self._uses_tls:
+            parents, children, viewers = self._terminate_tls(parents, children, viewers)
+        run.publishers = [parents[profile.get_parent(channel)] for channel in range(profile.channel_count)]
+        is_loaded = asyncio.Event()
+        for connection in parents:
+            self._start_task(self._serve_parent_link(connection, is_loaded))
+        run.subscribers = await asyncio.gather(
+            *map(self._subscribe_child, children, profile.children),
+            *map(self._request_frames, viewers, itertools.count()),
+        )
+        is_loaded.set()
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(coroutine)
+        self._run.resources.push_async_callback(asyncio.wait, [task])
+        self._run.resources.callback(task.cancel)
+
+    def _terminate_tls(self, *groups: list[socket.socket]) -> list[list[socket.socket]]:
+        directory, (parents, children, viewers) = self._run.directory, groups
+        credentials = [tls.load_credentials(directory, node.name) for node in self._topology.nodes]
+        contexts = [
+            *(credential.server_context for credential in credentials[FIRST_PARENT : self._first_child]),
+            *(credential.client_context for credential in credentials[self._first_child :]),
+            *[tls.create_http_client_context(directory)] * len(viewers),
+        ]
+        connections = iter(tls_proxy.start_proxies(self._run, [*parents, *children, *viewers], contexts))
+        return [[next(connections) for _ in group] for group in groups]
+
+    # The frontend.
+
+    def _encode_links(self, epoch: int) -> bytes:
+        """Every reservation changes in every epoch."""
+        profile, rows = self._profile, []
+        channel_load = compute_channel_load(compute_declared_envelope(profile.create_channel(0)))
+        parent_channel_count = math.ceil(profile.channel_count / profile.parent_count)
+        links = [(parent, RELAY, parent_channel_count) for parent in range(FIRST_PARENT, self._first_child)]
+        links += [(RELAY, child, len(channels)) for child, channels in enumerate(profile.children, self._first_child)]
+        for source, target, channel_count in links:
+            required_kbps = compute_required_kbps(*add_load(NO_LOAD, channel_load, channel_count), 0.0)
+            limit_kbps = math.ceil(required_kbps * profile.reservation_factor) + epoch
+            rows.append(LINK_FORMAT.pack(source, target, limit_kbps, limit_kbps, limit_kbps, 0.0, HOP_DELAY_MS))
+        return b"".join(rows)
+
+    async def _serve_control(self, connection: messages.MessageConnection[NodeMessage]) -> None:
+        await connection.receive()
+        routes = array("H")
+        for channel in range(self._profile.channel_count):
+            routes.extend((0, FIRST_PARENT + self._profile.get_parent(channel), NO_NODE, NO_NODE))
+        site = SiteUpdate(None, routes.tobytes(), array("H", [INGRESS]).tobytes())
+        directory = encode_directory(Directory(self._topology.nodes, self._topology.channels))
+        connection.send(NodeUpdate(1, "1", None, directory, site, self._encode_links(1)))
+        connection.send(ReportRequest())
+        self._start_task(self._send_epochs(connection))
+        while True:
+            await connection.receive()
+            connection.send(Acknowledgement(has_leader=True))
+
+    async def _send_epochs(self, connection: messages.MessageConnection[NodeMessage]) -> None:
+        for epoch in itertools.count(2):
+            await asyncio.sleep(EPOCH_INTERVAL_S)
+            connection.send(NodeUpdate(epoch, str(epoch), epoch - 1, links=self._encode_links(epoch)))
+
+    # Parents.
+
+    async def _accept_parent_link(self, parent: int) -> socket.socket:
+        self._listeners[parent].setblocking(False)
+        connection, _ = await asyncio.get_running_loop().sock_accept(self._listeners[parent])
+        exchange = Handshake(self._secret, f"node-{parent}")
+        exchange.verify_hello(await read_exactly(self._run.adopt_connection(connection), handshake.HELLO_SIZE))
+        await write_all(connection, exchange.create_challenge())
+        exchange.verify_proof(await read_exactly(connection, handshake.PROOF_SIZE))
+        return connection
+
+    async def _serve_parent_link(self, connection: socket.socket, is_loaded: asyncio.Event) -> None:
+        """Grant each request. Once `is_loaded` is set, only the load generator may write to `connection`."""
+        channels: list[int] = []
+
+        async def send_keepalives() -> None:
+            while not is_loaded.is_set():
+                await write_all(connection, b"".join(map(wire.encode_message, map(self._create_keepalive, channels))))
+                await asyncio.sleep(KEEPALIVE_INTERVAL_S)
+
+        self._start_task(send_keepalives())
+        while True:
+            message = wire.decode_child_message(await _read_control_message(connection))
+            if isinstance(message, wire.Subscribe) and not is_loaded.is_set():
+                channels.append(message.channel)
+                grant = wire.Grant(
+                    message.channel, message.subscription_id, self._create_keepalive(message.channel), None, 0
+                )
+                await write_all(connection, wire.encode_message(grant))
+
+    def _create_keepalive(self, channel: int) -> wire.Keepalive:
+        watermark = next(self._watermarks)
+        return wire.Keepalive(channel, watermark, watermark, LAST_SEQUENCE, True, LAST_SEQUENCE)
+
+    # Children and viewers.
+
+    async def _open_child_link(self, child: int) -> socket.socket:
+        connection, exchange = await self._run.connect(self._link_port), Handshake(self._secret, f"node-{RELAY}")
+        await write_all(connection, exchange.create_hello(Hello(False, child, 1)))
+        exchange.verify_proof(await read_exactly(connection, handshake.CHALLENGE_SIZE))
+        await write_all(connection, exchange.create_confirmation())
+        return connection
+
+    async def _subscribe_child(self, connection: socket.socket, channels: range) -> Subscriber:
+        requests = [wire.Subscribe(channel, channel, 0, wire.RequestKind.JOIN, False, 0) for channel in channels]
+        await write_all(connection, b"".join(map(wire.encode_message, requests)))
+        self._start_task(_send_pings(connection))
+        missing_count = len(channels)
+        while missing_count:
+            message = wire.decode_parent_message(await _read_control_message(connection))
+            if isinstance(message, wire.Refuse):
+                raise ConnectionRefusedError(message.refusal.message)
+            missing_count -= isinstance(message, wire.Grant)
+        return Subscriber(connection, Protocol.LINK, channels)
+
+    async def _request_frames(self, connection: socket.socket, channel: int) -> Subscriber:
+        token = config.load_tokens(self._run.directory).view
+        request = f"GET /v1/channels/channel-{channel}/frames HTTP/1.1\r\nHost: {HOST}\r\nAuthorization: Bearer {token}"
+        await write_all(connection, f"{request}\r\n\r\n".encode())
+        headers = await read_until(connection, b"\r\n\r\n")
+        if not headers.startswith(b"HTTP/1.1 200"):
+            raise ConnectionRefusedError(headers.decode())
+        return Subscriber(connection, Protocol.HTTP, [channel])
+
+
+async def _read_control_message(connection: socket.socket) -> bytes:
+    header = await read_exactly(connection, wire.MESSAGE_HEADER.size)
+    return header + await read_exactly(connection, wire.compute_message_size(header) - len(header))
+
+
+async def _send_pings(connection: socket.socket) -> None:
+    while True:
+        await write_all(connection, wire.encode_message(wire.Ping(int(time.monotonic() * 1000))))
+        await asyncio.sleep(1.0)
+
+
+async def prepare_node(run: Run, source_directory: str | None = None, uses_tls: bool = False) -> None:
+    await NodeEnvironment(run, uses_tls).prepare(source_directory)
