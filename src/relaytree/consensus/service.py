@@ -131,7 +131,7 @@ class ReplicaService:
         return await asyncio.shield(self._next_read)
 
     def handle_witnessed_epoch(self, epoch: int) -> None:
-        """Record that another process holds the saved `epoch`, so its number is not reused even if all disks are old."""
+        """Record that another process holds the saved `epoch`, whose number must never be reused."""
         if self._replica is not None:
             self._replica.handle_witnessed_epoch(epoch, time.monotonic())
             self._flush_output()

@@ -1,5 +1,6 @@
 """What-if planning. It runs in a process of its own, so that it never delays a repair."""
 
+import os
 import time
 from dataclasses import dataclass
 
@@ -16,6 +17,7 @@ from relaytree.planning.settings import PlannerSettings
 
 # After the second full plan, the overlap of the change's moves has expired and the unused reservations are released.
 _FULL_PLAN_COUNT = 2
+_NICENESS = 5
 
 
 @dataclass(frozen=True)
@@ -48,6 +50,7 @@ async def estimate_change(
 def _estimate_in_worker(
     _state: WorkerState, plan: Plan, demand: Demand, change: Change, settings: PlannerSettings
 ) -> tuple[Preview, Plan]:
+    os.nice(_NICENESS)
     start_time_s = time.time()
     before = _describe_outcome(_plan_until_settled(plan, demand, Change(), settings, start_time_s))
     after = _plan_until_settled(plan, demand, change, settings, start_time_s)
