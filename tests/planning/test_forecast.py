@@ -1,3 +1,5 @@
+import math
+
 import numpy as np
 import pytest
 
@@ -6,8 +8,11 @@ from relaytree.planning.forecast import Forecast
 SITE_COUNT = 10
 
 
-def play_demand(mean_audiences, session_duration_s, duration_s, get_extra_arrivals=lambda time_s: 0):
-    """Feed Poisson demand on one edge per site, and return the arrival rates [time, channel, site]."""
+def play_demand(mean_audiences, session_duration_s, duration_s, event_end_s=math.inf):
+    """Feed Poisson demand on one edge per site, and return the arrival rates [time, channel, site].
+
+    Channel 0 loses all of its viewers at `event_end_s`.
+    """
     rng, forecast = np.random.default_rng(1), Forecast(np.arange(SITE_COUNT), len(mean_audiences))
     means = np.repeat(np.array(mean_audiences, float)[:, None], SITE_COUNT, axis=1)
     channels, edges = np.indices(means.shape).reshape(2, -1)
@@ -17,7 +22,7 @@ def play_demand(mean_audiences, session_duration_s, duration_s, get_extra_arriva
         counts = new_counts
         rates.append(forecast.compute_arrival_rates(counts, time_s))
         new_counts = rng.binomial(counts, 1 - 1 / session_duration_s) + rng.poisson(means / session_duration_s)
-        new_counts[0, 0] += get_extra_arrivals(time_s)
+        new_counts[0] *= time_s < event_end_s
     return np.array(rates)
 
 
@@ -27,18 +32,10 @@ def test_stationary_arrival_rate_is_learned(session_duration_s):
     assert rates[-10:].mean() == pytest.approx(3 / session_duration_s, rel=0.15)
 
 
-def test_site_without_viewers_has_arrivals_in_proportion_to_popularity():
-    viewers = np.array([[0] + [5] * 9, [0] * 9 + [1], [0] * 10] + [[2] * 10] * 20)
-    rates = Forecast(np.arange(SITE_COUNT), len(viewers)).compute_arrival_rates(viewers, 0.0)
-    assert rates[0, 0] > rates[1, 0] > rates[2, 0] > 0
-
-
-def test_surge_raises_only_its_own_rate_and_only_while_it_lasts():
-    rates = play_demand([3] * 50, 900, 60, lambda time_s: 20 * (20 <= time_s < 30))
-    assert rates[:21, 0, 0].max() < 0.1
-    assert rates[28, 0, 0] == pytest.approx(20, rel=0.2)
-    assert rates[28, 1:].max() < 0.1
-    assert rates[59, 0, 0] < 1
+def test_end_of_one_large_event_does_not_dominate_session_duration():
+    rates = play_demand([100_000] + [3] * 200, 900, 120, event_end_s=100)
+    assert rates[-1, 0].max() == 0
+    assert rates[-1, 1:].mean() == pytest.approx(3 / 900, rel=0.5)
 
 
 def test_edge_shares_follow_channel_counts_and_exclude_origins():

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.directives import AudienceEvent
-from relaytree.planning.forecast import Forecast, ForecastMethod
+from relaytree.planning.forecast import Forecast
 from relaytree.planning.network import Network
 from relaytree.planning.state import ADMITTED, EXPECTED, WATCHED, Indexes, entry_kernel
 
@@ -49,11 +49,11 @@ def _set_viewer_counts(
 class Demand:
     """Writes the `WATCHED` and `EXPECTED` flags, and remembers which channels' requested edges changed."""
 
-    def __init__(self, network: Network, forecast_method: ForecastMethod) -> None:
+    def __init__(self, network: Network) -> None:
         self._network = network
         self._node_sites = network.state.nodes["site"].copy()
         channel_count, site_count = network.state.backup_sources.shape
-        self._forecast = Forecast(self._node_sites, channel_count, forecast_method)
+        self._forecast = Forecast(self._node_sites, channel_count)
         self._active_events: tuple[AudienceEvent, ...] = ()
         self.site_viewers = np.zeros((channel_count, site_count), np.int32)
         self.is_changed = np.zeros(channel_count, np.bool_)

@@ -40,7 +40,7 @@ class Planner:
         self._settings, self._rng = settings, np.random.default_rng(_SHUFFLE_SEED)
         self.envelopes = saved_plan.envelopes
         self.network = Network(topology, self.envelopes)
-        self.demand = Demand(self.network, settings.forecast_method)
+        self.demand = Demand(self.network)
         self.graph = SiteGraph(self.network, settings.protection == Protection.EDGE)
         self.router = Router(self.network, self.graph, self.demand, settings, strategy)
         self.standby_plane = StandbyPlane(self.network, self.graph, settings, saved_plan.planner_state)

@@ -3,8 +3,6 @@
 from dataclasses import dataclass
 from enum import StrEnum
 
-from relaytree.planning.forecast import ForecastMethod
-
 
 class Protection(StrEnum):
     EDGE = "edge"  # Reserve for the failure of any one edge.
@@ -24,4 +22,3 @@ class PlannerSettings:
     # Plans up to this size are checked frame by frame with aligned keyframes, and their late paths get more rate.
     # The check takes seconds for a larger plan and would delay its joins; see journal/aligned-keyframes.md.
     max_aligned_branch_count: int = 20_000
-    forecast_method: ForecastMethod = ForecastMethod.LAST_VALUE
