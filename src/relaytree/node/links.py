@@ -46,14 +46,14 @@ class LinkManager:
         self._node, self._upstreams, self._downstreams = node, upstreams, downstreams
         self.reconnect_times_s: dict[IncomingLink, float] = {}
         self._stall_s = 0.0
-        self._has_epoch = False
+        self._epoch: int | None = None  # Until `handle_epoch` returns, the previous one.
         # The bucket of a deleted link is kept, so that deleting and adding a link gives no second burst.
         self._shapers: dict[int, Shaper] = {}
 
     def handle_epoch(self, have_envelopes_changed: bool) -> None:
         self._update_incoming_links()
         self._update_outgoing_links(have_envelopes_changed)
-        self._has_epoch = True
+        self._epoch = self._node.plan.epoch
 
     # The target's side.
 
@@ -221,6 +221,10 @@ class LinkManager:
         link = self._node.outgoing_links[target]
         self.close_outgoing_link(link)
         link.shaper.set_connection(connection)
+        if link.is_balance_uncertain:
+            link.shaper.bucket.tokens = min(0.0, link.shaper.bucket.refill_tokens(self._node.clock()))
+            link.full_bucket_time_s = -math.inf
+        link.has_been_connected, link.is_balance_uncertain = True, False
         link.receive_time_s = self._node.clock()
         return link
 
@@ -249,6 +253,7 @@ class LinkManager:
     def _update_outgoing_links(self, have_envelopes_changed: bool) -> None:
         node = self._node
         rows, links = node.plan.outgoing_links, node.outgoing_links
+        has_skipped_epoch = node.plan.epoch != (self._epoch or 0) + 1
         for target in [target for target in links if target not in rows]:
             link = links.pop(target)
             self.close_outgoing_link(link)
@@ -256,10 +261,12 @@ class LinkManager:
         for target, row in rows.items():
             if target not in links:
                 if target not in self._shapers:
-                    self._shapers[target] = Shaper(node.clock, is_new_link=self._has_epoch)
+                    self._shapers[target] = Shaper(node.clock, is_new_link=self._epoch is not None)
                 links[target] = OutgoingLink(target, row, self._shapers[target])
                 links[target].shaper.set_rate(row.limit_kbps)
             link = links[target]
+            if link.has_been_connected and (has_skipped_epoch or row.limit_kbps < link.row.limit_kbps):
+                link.is_balance_uncertain = True
             if row is not link.row or have_envelopes_changed or link.deferred_prepares:
                 self._downstreams.apply_row(link, row, have_envelopes_changed)
 

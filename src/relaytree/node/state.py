@@ -84,6 +84,9 @@ class OutgoingLink:
     checked_sent_bytes: int = 0  # `shaper.sent_bytes` at the last heartbeat check.
     downstreams: dict[int, "Downstream"] = field(default_factory=dict)  # By channel.
     deferred_prepares: dict[int, Prepare] = field(default_factory=dict)  # By channel; they name a later epoch.
+    has_been_connected: bool = False
+    # The planner may have lowered the reservation on the target's word, while the bucket filled at the old rate.
+    is_balance_uncertain: bool = False
     full_bucket_time_s: float = -math.inf
     short_backlog_time_s: float = 0.0
     drain_request_time_s: float = 0.0  # The earliest time of the next request for rate to drain a backlog.
