@@ -98,7 +98,9 @@ class Poller:
                     registration.connection.handle_writable()
                 self._read_connection(registration, now_s)
         deadline_s = self._core.process_events()
-        tick_s = MIN_TICK_S if self._core.is_awaiting_answer() else self._ticks.tick_s
+        tick_s = self._ticks.tick_s
+        if tick_s > MIN_TICK_S and (self._core.is_awaiting_answer() or self._core.is_awaiting_tokens()):
+            tick_s = MIN_TICK_S
         is_ticking = False
         if events or self._is_poll_requested:
             self._is_poll_requested = False
