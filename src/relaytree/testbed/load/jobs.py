@@ -14,9 +14,9 @@ from relaytree.model.scenario import Scenario
 from relaytree.model.topology import Channel
 from relaytree.testbed.history.manifest import DEFAULT_WARM_UP_S, LoadSettings
 
-# Each keeps a worker near half of one core, so that its own queueing adds little to the measured delay.
-_PUBLISHED_FRAMES_PER_WORKER_S = 6_000
-_RECEIVED_FRAMES_PER_WORKER_S = 20_000
+# Each keeps a worker near a third of one core, so that its own queueing adds little to the measured delay.
+_PUBLISHED_FRAMES_PER_WORKER_S = 3_000
+_RECEIVED_FRAMES_PER_WORKER_S = 12_000
 _PEAK_SAMPLE_COUNT = 5
 # The mean rate of cold joins in a cluster of 1,200 edges. Four times as many overload the load workers themselves.
 _INITIAL_JOINS_PER_S = 500
