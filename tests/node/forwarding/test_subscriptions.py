@@ -7,10 +7,10 @@ from relaytree.model.node_plan import NO_NODE
 from relaytree.model.topology import Channel
 from relaytree.node import origin
 from relaytree.node.links import CHILD_TIMEOUT_S
-from tests.support.forwarding.overlay import DEFAULT_CHANNEL, HOP_DELAY_MS, Overlay, get_route_links
+from tests.support.forwarding.overlay import DEFAULT_CHANNEL, HOP_DELAY_MS, Overlay, compute_limit_kbps, get_route_links
 
 AMPLE_KBPS = 10_000
-ONE_CHANNEL_KBPS = 830
+ONE_CHANNEL_KBPS = compute_limit_kbps(DEFAULT_CHANNEL)
 VIDEO_CHANNEL = Channel("video", 0, bitrate_kbps=2000, fps=30, keyframe_interval_s=2, keyframe_ratio=6)
 # Relays 1 and 2 form the primary plane, standbys 3 and 4 the backup plane, and 5 is an edge in the site of 2 and 4.
 TWO_PLANES = {1: (0, 3), 2: (1, 4), 3: (1, 0), 4: (2, 3), 5: (2, 4)}
@@ -71,7 +71,9 @@ def test_refusal_names_the_link_and_displaces_no_viewer():
     assert create_report(overlay, 2).blocked_channels == [1]
     overlay.network.run_for(1.5)
     assert refused_sink.refusal.reason == "capacity"
-    assert refused_sink.refusal.message == "link node-0/node-1: 1.62 Mbit/s required, 0.83 Mbit/s available"
+    required_mbps, available_mbps = compute_limit_kbps(DEFAULT_CHANNEL, 2) / 1000, ONE_CHANNEL_KBPS / 1000
+    expected_values = f"{required_mbps:.2f} Mbit/s required, {available_mbps:.2f} Mbit/s available"
+    assert refused_sink.refusal.message == f"link node-0/node-1: {expected_values}"
     assert_uninterrupted(overlay, admitted_sinks)
 
 
@@ -162,7 +164,12 @@ def test_epoch_repairs_the_loss_of_a_relay_and_its_backup():
 
 
 def test_false_suspicion_loses_no_frame_without_spare_for_replay():
-    limits_kbps = {(0, 1): AMPLE_KBPS, (0, 2): AMPLE_KBPS, (1, 3): AMPLE_KBPS, (2, 3): 2030}
+    limits_kbps = {
+        (0, 1): AMPLE_KBPS,
+        (0, 2): AMPLE_KBPS,
+        (1, 3): AMPLE_KBPS,
+        (2, 3): compute_limit_kbps(VIDEO_CHANNEL),
+    }
     overlay = create_overlay({1: (0, 0), 2: (0, 0), 3: (1, 2)}, limits_kbps, [VIDEO_CHANNEL])
     sinks = add_viewers(overlay, [(3, 0)])
     overlay.network.pause_process(1, 0.9)
@@ -204,7 +211,7 @@ def test_replay_for_many_orphans_does_not_delay_another_channel():
     sinks = add_viewers(overlay, [(3, channel) for channel in range(21)])
     overlay.network.pause_process(1, 9.0)
     overlay.network.run_for(3.0)
-    assert overlay.get_process(2).core.get_status().counters.replayed_frame_count + len(sinks[1].gaps) > 0
+    assert overlay.get_process(0).core.get_status().counters.replayed_frame_count > 100
     assert overlay.get_parents(3, 20) == [2]
     assert sinks[0].max_delay_s < 0.15
     assert_uninterrupted(overlay, sinks[:1])
@@ -213,8 +220,9 @@ def test_replay_for_many_orphans_does_not_delay_another_channel():
 @pytest.mark.parametrize("has_planner", [True, False])
 def test_viewer_is_live_again_after_a_stall_on_links_without_spare(has_planner):
     """With a planner the links drain their backlog. Without one they skip it."""
+    limit_kbps = compute_limit_kbps(VIDEO_CHANNEL, 4)
     overlay = create_overlay(
-        {node: (node - 1, NO_NODE) for node in range(1, 6)}, 8120, create_channels(4, VIDEO_CHANNEL)
+        {node: (node - 1, NO_NODE) for node in range(1, 6)}, limit_kbps, create_channels(4, VIDEO_CHANNEL)
     )
     sinks = add_viewers(overlay, [(5, channel) for channel in range(4)])
     overlay.network.pause_process(1, 0.8)
@@ -225,7 +233,7 @@ def test_viewer_is_live_again_after_a_stall_on_links_without_spare(has_planner):
             requests = {
                 (report.node, report.node + 1): report.replay_kbps.get(report.node + 1, 0) for report in reports
             }
-            overlay.set_plan(overlay.routes, {key: max(8120, requests.get(key, 0)) for key in overlay.links})
+            overlay.set_plan(overlay.routes, {key: max(limit_kbps, requests.get(key, 0)) for key in overlay.links})
     for sink in sinks:
         sink.max_delay_s = 0.0
     overlay.network.run_for(3.0)
@@ -244,7 +252,7 @@ def test_channel_above_its_envelope_does_not_delay_another():
         assert_uninterrupted(overlay, [sink])
         delays_s.append(sink.max_delay_s)
     assert overlay.get_process(0).core.get_status().counters.excess_frame_count > 100
-    assert delays_s[1] < delays_s[0] + 2 * (origin.PUBLISHER_JITTER_S / 2 + 0.02)
+    assert delays_s[1] < delays_s[0] + origin.PUBLISHER_JITTER_S
 
 
 def test_publisher_far_above_its_envelope_is_refused():
@@ -261,7 +269,7 @@ def test_refused_move_keeps_the_old_branch_and_its_rate():
     overlay.set_plan(routes, {(0, 1): AMPLE_KBPS, (0, 2): AMPLE_KBPS, (2, 3): 100})
     overlay.network.run_for(0.5)
     overlay.release_reservations()
-    assert create_report(overlay, 1).excess_kbps == {3: overlay.links[1, 3].reserved_kbps} == {3: 815}
+    assert create_report(overlay, 1).excess_kbps == {3: overlay.links[1, 3].reserved_kbps} == {3: ONE_CHANNEL_KBPS}
     overlay.set_plan(routes, AMPLE_KBPS)
     overlay.network.run_for(1.0)
     assert (create_report(overlay, 1).excess_kbps, create_report(overlay, 3).closed_sources) == ({}, [1])

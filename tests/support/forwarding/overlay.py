@@ -5,6 +5,7 @@ from array import array
 from collections.abc import Callable
 from functools import partial
 
+from relaytree.model.admission import NO_LOAD, add_load, compute_link_requirement_kbps
 from relaytree.model.node_plan import (
     INGRESS,
     LINK_FORMAT,
@@ -16,6 +17,7 @@ from relaytree.model.node_plan import (
     SiteUpdate,
     encode_directory,
 )
+from relaytree.model.sizing import compute_channel_load, compute_declared_envelope
 from relaytree.model.topology import Channel, Node
 from relaytree.node.api.feed import Viewer
 from tests.support.forwarding.checks import RecordingSink, require
@@ -48,6 +50,12 @@ def create_update(
     site = SiteUpdate(None, fields.tobytes(), array("H", [INGRESS]).tobytes())
     rows = b"".join(LINK_FORMAT.pack(*link) for link in links if node in (link.source, link.target))
     return NodeUpdate(epoch, str(epoch), None, directory, site, rows, origin_start=start if node == 0 else None)
+
+
+def compute_limit_kbps(channel: Channel, channel_count: int = 1) -> int:
+    """Return the lowest limit that admits `channel_count` channels like `channel`."""
+    load = add_load(NO_LOAD, compute_channel_load(compute_declared_envelope(channel)), channel_count)
+    return compute_link_requirement_kbps(Link(0, 0, 0, 0, 0, QUEUE_DELAY_MS, HOP_DELAY_MS), load)
 
 
 def get_route_links(routes: list[Parents]) -> list[LinkKey]:

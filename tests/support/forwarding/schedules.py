@@ -12,10 +12,10 @@ import msgspec
 
 from relaytree.model.node_plan import NO_NODE
 from tests.support.forwarding.checks import RecordingSink, require
-from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, Parents, get_route_links
+from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, Parents, compute_limit_kbps, get_route_links
 
 CHANNEL_LIMIT_KBPS = 1700  # Twice the rate of one channel, so that replay is never the bottleneck.
-TIGHT_LIMITS_KBPS = (0, 300, 830, 830, 1700, 1700, 5000)
+TIGHT_LIMITS_KBPS = (0, 300, *[compute_limit_kbps(DEFAULT_CHANNEL)] * 2, 1700, 1700, 5000)
 WARM_UP_DURATION_S = 0.7
 DELAY_BOUND_S = 0.4
 RECOVERY_BOUND_S = 2.0
