@@ -61,6 +61,9 @@ class Deployment:
     def get_data_directory(self, name: str) -> Path:
         return self.directory / "data" / name
 
+    def get_pid(self, name: str) -> int:
+        return self._processes[name].pid
+
     def get_url(self, name: str) -> str:
         port = load_process_config(self.config_directory, name).http_address.rpartition(":")[2]
         return f"{'https' if self.config.http_tls else 'http'}://{self.host}:{port}"
