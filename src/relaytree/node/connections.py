@@ -114,7 +114,10 @@ class TlsConnection(PlainConnection):
         if self._unsent:
             return 0
         data = b"".join(buffers)
-        self.tls.write(data)
+        try:
+            self.tls.write(data)
+        except ssl.SSLError:
+            return 0
         self._unsent = memoryview(self._outgoing.read())
         self._unsent = self._unsent[super().send_buffers([self._unsent]) :]
         if self._unsent and self.epoll is not None:

@@ -63,6 +63,5 @@ async def _drain_node(node: NetworkNode, signal_received: asyncio.Event) -> None
 def _handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     """Stop the process if a callback raised an exception: the state is then unknown, and children repair a crash."""
     loop.default_exception_handler(context)
-    exception = context.get("exception")
-    if exception is not None and not isinstance(exception, OSError) and "transport" not in context:
+    if "handle" in context:
         os._exit(1)

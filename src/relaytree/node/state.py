@@ -177,6 +177,8 @@ class Channel:
     tried_parents: set[int] = field(default_factory=set)
     retry_time_s: float = 0.0
     retry_count: int = 0
+    move_parent: int = NO_NODE  # The parent and the time of the latest attempt to move.
+    move_time_s: float = 0.0
     refusal: Refusal | None = None  # Why the last request failed.
     is_blocked: bool = False  # Every parent was tried since the channel was last healthy.
     is_detoured: bool = False

@@ -36,6 +36,7 @@ REPAIR_DURATION_S = 1.3
 MIN_RETRY_DELAY_S = 0.1
 MAX_BLOCKED_RETRY_DELAY_S = 0.4
 MAX_MOVE_RETRY_DELAY_S = 10.0
+MIN_MOVE_INTERVAL_S = 0.2
 # From a grant by another parent to the first attempt to return to the primary one.
 RETURN_DELAY_S = 0.5
 
@@ -101,6 +102,8 @@ class UpstreamManager:
         """Let the channel ask every parent again, because an epoch or a connection has changed what is possible."""
         channel.tried_parents.clear()
         channel.retry_time_s, channel.retry_count = 0.0, 0
+        if channel.is_healthy and channel.move_parent == channel.parents[0]:  # Epochs may be a few ms apart.
+            channel.retry_time_s = channel.move_time_s + MIN_MOVE_INTERVAL_S
         self._node.mark_changed(channel)
 
     def update_upstreams(self, channel: Channel, now_s: float) -> PathState:
@@ -211,6 +214,7 @@ class UpstreamManager:
         if now_s < channel.repair_deadline_s and not channel.buffer.is_complete_through(channel.active.grant_sequence):
             channel.retry_time_s = now_s + MIN_RETRY_DELAY_S  # Only the current link has spare for the replay.
         elif (link := get_usable_link(node, channel, primary)) is not None:
+            channel.move_parent, channel.move_time_s = primary, now_s
             self._open_upstream(channel, link, Demand(RequestKind.MOVE, 0, False), now_s)
 
     def _advance_acquisition(self, channel: Channel, now_s: float) -> PathState:

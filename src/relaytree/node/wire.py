@@ -16,8 +16,9 @@ from relaytree.model.refusal import Refusal
 
 # kind, channel, watermark, record kind, flags, length, sequence, origin_time_us
 FRAME_HEADER = struct.Struct("!BHQBBIQQ")
-# The fields that a relay reads: kind, channel, watermark, flags, length, sequence
-FRAME_ROUTING_HEADER = struct.Struct("!BHQxBIQ8x")
+# The fields that a relay reads: kind, channel, watermark, flags, length, sequence. The counters are read as signed,
+# so that one above the range of `Counter` is negative, and its frame is discarded as old.
+FRAME_ROUTING_HEADER = struct.Struct("!BHqxBIq8x")
 FRAME_HEADER_SIZE = FRAME_HEADER.size
 MAX_FRAME_MESSAGE_SIZE = FRAME_HEADER_SIZE + MAX_FRAME_SIZE_BYTES
 MESSAGE_HEADER = struct.Struct("!BI")
