@@ -102,6 +102,19 @@ def test_paused_node_is_lost_and_returns(reporter):
     cluster.assert_verdicts(([SITE_1[0]], []), ([], []))
 
 
+def test_verdict_is_likely_only_while_probes_are_overdue():
+    cluster = Cluster()
+    cluster.detector.set_suspicions(SITE_1[1], [SITE_1[0]])
+    likely_times_s = []
+    while not cluster.detector.lost_nodes:
+        cluster.run_for(STEP_S)
+        likely_times_s += [cluster.now_s] * cluster.detector.is_verdict_likely(cluster.now_s)
+        if cluster.now_s > 2:
+            cluster.silent_nodes.add(SITE_1[0])
+    assert 2 < likely_times_s[0] < cluster.now_s - 0.2
+    assert not cluster.detector.is_verdict_likely(cluster.now_s)
+
+
 def test_killed_node_that_nobody_suspects_is_lost():
     cluster = Cluster()
     cluster.kill_node(SINGLE_NODE)

@@ -28,6 +28,7 @@ DATA_PROBE_ROUND_TRIP_COUNT = 3  # TCP, TLS and the probe itself.
 INVESTIGATION_INTERVAL_S = 0.25  # Between the starts of two investigations of one site.
 MAX_SUSPECTS_PER_INVESTIGATION = 4
 SITE_PING_DELAY_S = 0.075  # The time for a suspect's answer before the rest of its site is pinged.
+LIKELY_VERDICT_DELAY_S = 0.1
 RETURN_PROBE_INTERVAL_S = 0.1
 RETURN_HOLD_S = 0.2  # Probes that start this soon after a trunk's return cannot make it lost again.
 # A node without a control connection for this long is investigated even if no child suspects it.
@@ -134,6 +135,10 @@ class FailureDetector:
             self._suspicions[reporter] = sources
         else:
             self._suspicions.pop(reporter, None)
+
+    def is_verdict_likely(self, now_s: float) -> bool:
+        """Return whether an investigation is waiting for probes that a healthy path would have answered."""
+        return any(now_s - running.start_time_s >= LIKELY_VERDICT_DELAY_S for running in self._investigations.values())
 
     def advance(self, now_s: float) -> None:
         """Evaluate complete probes and start new ones."""

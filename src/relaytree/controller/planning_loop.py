@@ -20,6 +20,9 @@ from relaytree.planning.settings import PlannerSettings
 
 WORKER_RESTART_DELAY_S = 0.2
 MIN_STEP_INTERVAL_S = 0.005  # Lets the reports of one event, which arrive through several frontends, share a step.
+# A step cannot be interrupted and takes up to 0.3 s at 1,200 nodes, so none starts shortly before a likely repair.
+MAX_VERDICT_WAIT_S = 0.4
+MIN_VERDICT_WAIT_INTERVAL_S = 1.5  # Between the starts of two waits.
 
 Lost = tuple[frozenset[int], frozenset[tuple[int, int]]]
 _Result = TypeVar("_Result")
@@ -46,6 +49,8 @@ class PlanningLoop:
         self._lost: Lost = (frozenset(), frozenset())
         self._origin_incarnations: dict[int, int] = {}
         self._epoch_requests: list[asyncio.Future[int | None]] = []
+        self._is_verdict_likely = False
+        self._next_verdict_wait_time_s = 0.0
         self._has_input = asyncio.Event()
         self._leadership_started = asyncio.Event()
         self._may_start_engine = False  # The current leadership has saved its first epoch and has lost no proposal.
@@ -64,6 +69,11 @@ class PlanningLoop:
         if lost != self._lost:
             self._lost = lost
             self._has_input.set()
+
+    def set_verdict_likely(self, is_verdict_likely: bool) -> None:
+        if self._is_verdict_likely and not is_verdict_likely:
+            self._has_input.set()
+        self._is_verdict_likely = is_verdict_likely
 
     def set_leadership(self, is_leader: bool) -> None:
         self.is_leader = is_leader
@@ -166,6 +176,7 @@ class PlanningLoop:
             await worker.call(WorkerState.start_engine, list(self.reports.reports.values()))
             sent_lost = None
             while leadership_count == self._leadership_count:
+                await self._wait_for_verdict()
                 self._has_input.clear()
                 lost, sent_lost = None if self._lost == sent_lost else self._lost, self._lost
                 inputs = PlanningInputs(
@@ -187,6 +198,21 @@ class PlanningLoop:
         finally:
             self._is_engine_running = False
             _resolve_requests(included_requests, None)
+
+    async def _wait_for_verdict(self) -> None:
+        """Wait for a likely verdict, unless one is already waiting to be planned."""
+
+        def is_waiting() -> bool:
+            plan = self._saved.plan
+            return self._is_verdict_likely and plan is not None and self._lost == (plan.lost_nodes, plan.lost_trunks)
+
+        if is_waiting() and time.monotonic() >= self._next_verdict_wait_time_s:
+            self._next_verdict_wait_time_s = time.monotonic() + MIN_VERDICT_WAIT_INTERVAL_S
+            with suppress(TimeoutError):
+                async with asyncio.timeout(MAX_VERDICT_WAIT_S):
+                    while is_waiting():
+                        self._has_input.clear()
+                        await self._has_input.wait()
 
     async def _wait_for_input(self, timeout_s: float) -> None:
         if timeout_s > 0:

@@ -138,6 +138,7 @@ class PlannerReplica:
         detector.advance(now_s)
         for name, probes in self.router.take_unsent_probes().items():
             self.frontends[name].connection.send(ProbeBatch(probes))
+        self.planning.set_verdict_likely(detector.is_verdict_likely(now_s))
         lost = detector.lost_nodes, detector.lost_trunks
         if lost != self._published_lost:
             self._published_lost = lost
