@@ -103,7 +103,10 @@ async def run_benchmark(viewer_count: int, channel_count: int, duration_s: float
                 readers = [
                     pool.submit(read_streams, share, start_time_s, start_time_s + duration_s) for share in shares
                 ]
-                await asyncio.sleep(WARM_UP_S)
+                if count == channel_count:
+                    await asyncio.sleep(WARM_UP_S)
+                else:
+                    await measure_phase(f"{count} viewers connect", probes, process, WARM_UP_S)
                 await measure_phase(f"{count} viewers", probes, process, duration_s)
                 rates_mbps = (
                     np.concatenate(await asyncio.gather(*map(asyncio.wrap_future, readers))) * 8e-6 / duration_s

@@ -12,7 +12,7 @@ import pytest
 
 from relaytree.client import Client, Frame, RequestError, decode_end
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES, RECORD_HEADER, RecordKind, RecordParser, encode_record
-from relaytree.node.api import publishing
+from relaytree.node.api import output, publishing
 from tests.support.fake_data_plane import FIRST_SEQUENCE, FakeDataPlane, ServedNode, serve_fake_node, wait_until
 
 FRAMES_PATH = "/v1/channels/channel-1/frames"
@@ -219,6 +219,18 @@ async def test_stalled_viewer_gets_end_and_delays_nobody(origin, edge, viewer) -
     sequences = [record.sequence for record in records if record.kind == RecordKind.FRAME]
     assert sequences == list(range(FIRST_SEQUENCE, FIRST_SEQUENCE + len(sequences)))
     assert (end.kind, decode_end(end).reason) == (RecordKind.END, "slow_viewer")
+
+
+async def test_connection_of_a_viewer_that_never_reads_is_closed(origin, edge, monkeypatch) -> None:
+    monkeypatch.setattr(output, "STALLED_CONNECTION_TIMEOUT_S", 0.3)
+    origin.data_plane.has_publisher = True
+    with socket.create_connection(("127.0.0.1", edge.port)) as stalled_socket:
+        descriptor_count = len(os.listdir("/proc/self/fd"))
+        stalled_socket.sendall(f"GET {FRAMES_PATH}?token=view-token HTTP/1.0\r\n\r\n".encode())
+        await wait_until(lambda: edge.data_plane.viewer_count)
+        origin.data_plane.publish_frame(0, bytes(MAX_FRAME_SIZE_BYTES), 0, 0)
+        await wait_until(lambda: len(os.listdir("/proc/self/fd")) == descriptor_count)
+    await wait_until(lambda: edge.data_plane.listener is None)
 
 
 async def test_shutdown_ends_streams(origin, edge, viewer) -> None:

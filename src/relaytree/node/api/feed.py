@@ -269,8 +269,9 @@ class ChannelFeed:
         if first_sequence < first_frame_sequence:
             gap = Gap(first_sequence, first_frame_sequence - 1)
             viewer.sink.write_gap(gap, _get_gap_reason(gap, "not_buffered"))
-        for sequence, frame in self._data_plane.get_buffered_frames(self._channel).items():
-            buffer.add_frame(sequence, frame)
+        frames = self._data_plane.get_buffered_frames(self._channel)
+        for sequence in frames.keys() & range(first_frame_sequence, self._last_sequence + 1):
+            buffer.add_frame(sequence, frames[sequence])
         viewer.is_catching_up, viewer.gap_deadline_s = True, now_s + MAX_CATCH_UP_DURATION_S
         self._write_output(viewer, buffer, now_s, now_s)
 

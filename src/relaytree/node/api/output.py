@@ -17,6 +17,8 @@ from relaytree.node.interface import RECORD_OFFSET
 # A viewer is too slow if bytes that were queued this long ago are still in the process, or if this many bytes are.
 MAX_BACKLOG_AGE_S = 2.5
 MAX_BACKLOG_SIZE_BYTES = 32 << 20
+# The kernel closes a connection that accepts nothing for this long. Until then a stalled viewer can read `end`.
+STALLED_CONNECTION_TIMEOUT_S = 120.0
 
 # Keeps a stalled viewer's backlog in the process, where it is measured and shared, instead of in the kernel.
 _MAX_UNSENT_KERNEL_BYTES = 128 << 10
@@ -94,9 +96,9 @@ class RecordResponse:
 
     def attach(self, transport: asyncio.WriteTransport) -> None:
         """Start to write to `transport`, on which the response headers have been sent."""
-        transport.get_extra_info("socket").setsockopt(
-            socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_KERNEL_BYTES
-        )
+        connection = transport.get_extra_info("socket")
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_KERNEL_BYTES)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(STALLED_CONNECTION_TIMEOUT_S * 1000))
         self._transport = transport
         self._scheduler.schedule_flush(self)
 

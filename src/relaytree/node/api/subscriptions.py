@@ -22,8 +22,6 @@ from relaytree.runtime.http import HttpError, create_json_response, parse_intege
 MAX_VIEWER_COUNT = 100_000_000
 # A player cannot retry as a program does, so stream.ts waits out a keyframe interval above the replay duration.
 PLAYER_KEYFRAME_TIMEOUT_S = 15.0
-# An ended stream's connection stays open this long, so that a stalled viewer can still read the end record.
-END_DELIVERY_TIMEOUT_S = 120.0
 
 
 class _SubscriptionChange(msgspec.Struct):
@@ -99,8 +97,6 @@ class SubscriptionService:
             feed.remove_viewer(viewer)
             del self.subscriptions[subscription_id]
         sink.flush()
-        if transport.get_write_buffer_size():
-            asyncio.get_running_loop().call_later(END_DELIVERY_TIMEOUT_S, transport.abort)
         return response
 
     def _get_feed(self, channel: int) -> ChannelFeed:
