@@ -4,6 +4,7 @@ import asyncio
 import gc
 import os
 import socket
+import time
 from collections.abc import AsyncIterator
 from contextlib import aclosing, asynccontextmanager
 
@@ -208,7 +209,7 @@ async def test_stalled_viewer_gets_end_and_delays_nobody(origin, edge, viewer) -
         async with viewer.subscribe(edge.url, "channel-1") as subscription, asyncio.timeout(20):
             await wait_until(lambda: edge.data_plane.viewer_count == 2)
             while edge.data_plane.viewer_count == 2:
-                sequence = origin.data_plane.publish_frame(0, bytes(50_000), 0, 0)
+                sequence = origin.data_plane.publish_frame(0, bytes(50_000), 0, time.time_ns() // 1000)
                 while (await subscription.read_records())[-1].sequence != sequence:
                     pass
                 await asyncio.sleep(0.02)
@@ -228,7 +229,7 @@ async def test_connection_of_a_viewer_that_never_reads_is_closed(origin, edge, m
         descriptor_count = len(os.listdir("/proc/self/fd"))
         stalled_socket.sendall(f"GET {FRAMES_PATH}?token=view-token HTTP/1.0\r\n\r\n".encode())
         await wait_until(lambda: edge.data_plane.viewer_count)
-        origin.data_plane.publish_frame(0, bytes(MAX_FRAME_SIZE_BYTES), 0, 0)
+        origin.data_plane.publish_frame(0, bytes(MAX_FRAME_SIZE_BYTES), 0, time.time_ns() // 1000)
         await wait_until(lambda: len(os.listdir("/proc/self/fd")) == descriptor_count)
     await wait_until(lambda: edge.data_plane.listener is None)
 
@@ -242,7 +243,7 @@ async def test_shutdown_ends_streams(origin, edge, viewer) -> None:
 
 async def test_follow_resumes_after_an_end_without_loss_or_duplicates(origin, edge, viewer) -> None:
     origin.data_plane.has_publisher = True
-    origin.data_plane.publish_frame(0, b"", 1, 0)
+    origin.data_plane.publish_frame(0, b"", 1, time.time_ns() // 1000)
     sequences = []
     async with aclosing(viewer.follow([edge.url], "channel-1", start_at_keyframe=True)) as records:
         async for record in records:
@@ -250,5 +251,5 @@ async def test_follow_resumes_after_an_end_without_loss_or_duplicates(origin, ed
             if len(sequences) == 4:
                 break
             edge.api.close_streams()
-            origin.data_plane.publish_frame(0, b"", 0, 0)
+            origin.data_plane.publish_frame(0, b"", 0, time.time_ns() // 1000)
     assert sequences == [0, 1, 2, 3]
