@@ -124,6 +124,19 @@ async def test_connection_abandoned_during_a_partition_never_reaches_the_server(
     await assert_silent(link.accepted_streams.get())
 
 
+async def test_link_that_its_target_closes_during_a_partition_carries_nothing_more(link):
+    _child_reader, child_writer, parent_reader, parent_writer = await link.open_streams()
+    link.proxy.set_partitions(Partitions(cut_trunks=(("a", "b"),)))
+    child_writer.close()
+    await wait_until(lambda: link.proxy.count_sockets() == 1)
+    parent_writer.write(b"frame")
+    await assert_silent(parent_reader.read())
+    link.proxy.set_partitions(Partitions())
+    with pytest.raises(ConnectionResetError):
+        await parent_reader.read()
+    assert link.rows == []
+
+
 async def test_reset_is_propagated(link):
     child_reader, _child_writer, _parent_reader, parent_writer = await link.open_streams()
     parent_writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))

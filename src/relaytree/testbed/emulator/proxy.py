@@ -180,8 +180,9 @@ class DelayProxy:
             except OSError:
                 self._propagate_reset(side)
                 return
-            if byte_count == 0 and receiver.socket is None and receiver.is_partitioned:
-                # The client abandoned a connection attempt of which the server has seen nothing.
+            if byte_count == 0 and receiver.is_partitioned and (receiver.socket is None or receiver.link is not None):
+                # The client abandoned an attempt of which the server has seen nothing, or the target closed a link.
+                # Whatever the source still writes never crosses that link, and draws a reset after the heal.
                 self._propagate_reset(side)
                 return
             due_time_s = max(time.monotonic() + receiver.delay_s, receiver.open_time_s)
