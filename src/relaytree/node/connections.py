@@ -12,6 +12,7 @@ from mmap import mmap
 
 from relaytree.node.shaper import Buffer
 
+READ_EVENTS = select.EPOLLIN | select.EPOLLRDHUP
 TCP_KEEPALIVE_IDLE_S = 60
 TLS_HEADER_SIZE = 5
 TLS_RECORD_SIZE = 16384
@@ -121,13 +122,13 @@ class TlsConnection(PlainConnection):
         self._unsent = memoryview(self._outgoing.read())
         self._unsent = self._unsent[super().send_buffers([self._unsent]) :]
         if self._unsent and self.epoll is not None:
-            self.epoll.modify(self.socket, select.EPOLLIN | select.EPOLLOUT)
+            self.epoll.modify(self.socket, READ_EVENTS | select.EPOLLOUT)
         return len(data)
 
     def handle_writable(self) -> None:
         self._unsent = self._unsent[super().send_buffers([self._unsent]) :]
         if not self._unsent and self.epoll is not None:
-            self.epoll.modify(self.socket, select.EPOLLIN)
+            self.epoll.modify(self.socket, READ_EVENTS)
 
     def compute_wire_size(self, size: int) -> int:
         return size + (size + TLS_RECORD_SIZE - 1) // TLS_RECORD_SIZE * TLS_RECORD_OVERHEAD

@@ -15,8 +15,9 @@ from typing import NamedTuple
 
 import structlog
 
-from relaytree.node.connections import PlainConnection
+from relaytree.node.connections import READ_EVENTS, PlainConnection
 from relaytree.node.core import ForwardingCore
+from relaytree.node.links import SUSPICION_TIMEOUT_S
 from relaytree.node.parser import ReceiveBuffer
 from relaytree.node.tick import MIN_TICK_S, TickController, read_scheduler_times_ns
 from relaytree.node.wire import LinkProtocolError
@@ -66,7 +67,7 @@ class Poller:
             del self._registrations[descriptor]
 
         self._registrations[descriptor] = _Registration(connection, handle_data, handle_failure)
-        self._epoll.register(descriptor, select.EPOLLIN)
+        self._epoll.register(descriptor, READ_EVENTS)
         connection.epoll, connection.close_callback = self._epoll, unregister_connection
 
     def schedule_poll(self) -> None:
@@ -90,19 +91,15 @@ class Poller:
         now_s = self._core.observe_time()
         if now_s >= self._ticks.adjustment_time_s:
             self._ticks.adjust_tick(now_s, *read_scheduler_times_ns())
-        events = self._epoll.poll(0)
-        for descriptor, event_mask in events:
-            registration = self._registrations.get(descriptor)
-            if registration is not None:
-                if event_mask & select.EPOLLOUT:
-                    registration.connection.handle_writable()
-                self._read_connection(registration, now_s)
+        has_events = self._read_connections(now_s)
+        if time.monotonic() > now_s + SUSPICION_TIMEOUT_S:  # The process was paused, and children may have left.
+            self._read_connections(self._core.observe_time())
         deadline_s = self._core.process_events()
         tick_s = self._ticks.tick_s
         if tick_s > MIN_TICK_S and (self._core.is_awaiting_answer() or self._core.is_awaiting_tokens()):
             tick_s = MIN_TICK_S
         is_ticking = False
-        if events or self._is_poll_requested:
+        if has_events or self._is_poll_requested:
             self._is_poll_requested = False
             self._next_poll_time_s = max(self._next_poll_time_s, now_s - POLL_BURST_COUNT * tick_s) + tick_s
             is_ticking = self._next_poll_time_s > now_s or not self._is_watching
@@ -112,6 +109,20 @@ class Poller:
             self._set_timer(self._next_poll_time_s)
         elif (deadline_s := max(deadline_s, now_s + tick_s)) != self._timer_time_s:
             self._set_timer(deadline_s)
+
+    def _read_connections(self, now_s: float) -> bool:
+        """Return whether any connection had an event."""
+        events = self._epoll.poll(0)
+        for descriptor, event_mask in events:
+            registration = self._registrations.get(descriptor)
+            if registration is not None:
+                if event_mask & select.EPOLLOUT:
+                    registration.connection.handle_writable()
+                self._read_connection(registration, now_s)
+                # A short read leaves the end of the stream unread, and a closed link's reservation may be released.
+                if event_mask & select.EPOLLRDHUP and descriptor in self._registrations:
+                    self._read_connection(registration, now_s)
+        return bool(events)
 
     def _read_connection(self, registration: _Registration, now_s: float) -> None:
         connection, handle_data, handle_failure = registration
