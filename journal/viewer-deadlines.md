@@ -1,0 +1,51 @@
+# When a viewer gets a gap, an end or a refusal
+
+## Problem
+
+A viewer must have live frames, a gap or `end` within 2 s of a fault. The edge never sees the fault, only data that
+stops, and it has no synchronized clock. Waiting longer loses fewer frames, so the timeouts should be as long as the
+promise allows.
+
+## What the timers count from
+
+| version | rule | what broke it |
+| --- | --- | --- |
+| design | gap 1.5 s after the last in-order frame, `end` after 1.8 s without progress | On paper, before any run. Frames in flight keep arriving for up to 400 ms after the fault, so `end` comes at 2.2 s. A backup parent that is cut off too can deliver one more old frame 500 ms later, which restarts the timer. A backlog that is read after the edge's own pause looks like progress. |
+| 1 | count from the estimated *send* time of the newest frame; grants are not progress | The history checker, in random fault runs: two short origin isolations left streams 1.2 s behind for 4 to 5 s with neither gap nor `end`. I had treated lateness that lasted over 0.5 s as a clock step. |
+| 2 | a frame over 600 ms late is not progress; a clock step is assumed only for a subscription's first frames | The demo: a marker at 2.001 s after a trunk cut, and others at 2.25 to 2.4 s. The first repair worked for a moment, and the second interruption of the same fault started a new timer. |
+| 3, current | a loss within 1.2 s of the start of a silence also has the deadline 1.75 s from that start | |
+
+The send time is the arrival time minus the wall-clock delay, which is clamped to between 0 and 400 ms. It may advance
+at most 1.05 times as fast as the frames' own origin times. The clamp makes an unsynchronized or stepped clock cost at
+most 400 ms of timeout. The rate limit recognizes a backlog without any synchronization: after a 5 s pause, the first
+frame that is read is 33 ms newer than the last one, so it is 5 s old. That replaced a separate pause detector.
+
+Only silence starts an outage, not a reordered frame. Frames above a channel's envelope are overtaken all the time
+without a fault, and anchoring on them would turn a frame that is 0.5 s late into a gap.
+
+## Cached frames
+
+The first version started a stream as soon as its first cached frame was there, and extended the gap deadline while the
+replay progressed, for up to 10 s. On links with little spare, viewers then stayed seconds behind and got a gap anyway,
+when the rest expired upstream: 29 of 50 resumes without any fault, with live frames after 1.9 s at the median and
+4.6 s at worst. Now a stream starts only when the replay is complete or projected to complete. Otherwise it gets one
+gap up to the live frames, the next keyframe, or a refusal. That alone made the failures clean, not rare: 14 of 20
+resumes still got a gap. The cause was the links, see [replay-rate-on-demand.md](replay-rate-on-demand.md).
+
+## Other decisions
+
+- **The status line waits for the first record.** Answering 200 at the grant is faster by half a frame interval, but an
+  edge that was cut off a moment ago would accept the request and then end it, instead of refusing it.
+- **A refusal by a parent is not passed on at once.** The planner usually makes room within 250 ms, so the request
+  waits until 1.75 s and gets the last reason only then.
+- **`start=keyframe` without a keyframe is refused at 1.75 s, but `stream.ts` waits 15 s.** x264's default keyframe
+  interval is 10 s and the buffer holds 3 s, so half of all players would be refused, and a player does not retry.
+- **One reorder buffer per viewer**, not one per channel with catch-up groups. A viewer that is in order costs one
+  comparison per frame, against about 14 µs for its write.
+
+## Tests
+
+The feed runs in virtual time under random schedules of loss, replay, pauses, restarts and joins. The default 100
+schedules passed. A run of 30,000 found one bug: a replay limit above the newest frame started a resumed viewer with
+nothing to send, so its answer came after the deadline. 30,000 mutated inputs for the record parser and the MPEG-TS
+parser each found nothing.
