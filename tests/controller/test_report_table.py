@@ -87,4 +87,5 @@ def test_invalid_report_is_described(report, expected_error):
 
 def test_valid_report_has_no_error():
     report = create_report(counts={5: 9}, blocked_channels=[5], suspected_sources=[7], slow_sources_ms={0: 3.5})
+    report.state.epoch = 1 << 32
     assert find_report_error(report, EDGE, create_topology()) is None

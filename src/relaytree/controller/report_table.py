@@ -14,6 +14,7 @@ _PAIR_SIZE_BYTES = 8
 # Superseded viewer counts are removed whenever a node's counts grow past a multiple of this size.
 _COMPACTION_INTERVAL_BYTES = 2048
 _MAX_INTEGER = (1 << 31) - 1
+_MAX_EPOCH = 1 << 62
 
 
 class Demand(NamedTuple):
@@ -85,13 +86,14 @@ def find_report_error(report: SequencedReport, node: int, topology: Topology) ->
     words, envelopes = memoryview(counts).cast("I"), state.requested_envelopes
     channels = [*words[::2], *state.blocked_channels, *state.detoured_channels, *envelopes]
     nodes = [*state.excess_kbps, *state.closed_sources, *state.suspected_sources, *state.slow_sources_ms]
-    integers = [state.epoch, state.child_subscription_count, *words[1::2], *state.excess_kbps.values()]
+    integers = [state.child_subscription_count, *words[1::2], *state.excess_kbps.values()]
     nodes += state.replay_kbps
     integers += state.replay_kbps.values()
     for name, values, limit in (
         ("channel index", channels, len(topology.channels)),
         ("node index", nodes, len(topology.nodes)),
         ("count", integers, _MAX_INTEGER),
+        ("saved epoch", [state.epoch], _MAX_EPOCH),
     ):
         if values and (min(values) < 0 or max(values) >= limit):
             return f"a {name} is outside the range from 0 to {limit - 1}"
