@@ -271,8 +271,8 @@ class ForwardingCore:
             channel.listener.handle_grant(channel.buffer.last_sequence, channel.has_publisher)
         if channel.listener is not None and (after_sequence := channel.watcher_after_sequence) is not None:
             channel.watcher_after_sequence = None
-            if after_sequence < channel.buffer.expired_sequence:
-                channel.listener.handle_replay_limit(channel.buffer.expired_sequence + 1)
+            if after_sequence + 1 < channel.buffer.replay_limit:
+                channel.listener.handle_replay_limit(channel.buffer.replay_limit)
         if channel.watcher is not None and channel.is_blocked:
             refusal = self.plan.refusals.get(channel.index, channel.refusal)
             if refusal is not None and refusal != channel.notified_refusal:

@@ -5,7 +5,7 @@ import msgspec
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.node.parser import ReceiveBuffer
 from relaytree.node.replay_demand import request_replay_rate
-from relaytree.node.state import Channel, Downstream, NodeState, Phase, Upstream
+from relaytree.node.state import Channel, Downstream, NodeState, Upstream
 from relaytree.node.wire import FRAME_HEADER_SIZE, FRAME_ROUTING_HEADER, Keepalive, ReplayLimit, replace_watermark
 
 _unpack_header = FRAME_ROUTING_HEADER.unpack_from
@@ -120,20 +120,24 @@ def forward_keepalive(node: NodeState, channel: Channel, keepalive: Keepalive) -
 def start_replay(node: NodeState, downstream: Downstream, after_sequence: int, last_sequence: int) -> None:
     """Queue the buffered frames above `after_sequence` through `last_sequence` for a granted child."""
     channel, buffer = downstream.channel, downstream.channel.buffer
-    request_replay_rate(node, downstream, last_sequence - max(after_sequence, buffer.expired_sequence))
-    if after_sequence < buffer.expired_sequence:
-        node.send_to_child(downstream.link, ReplayLimit(channel.index, buffer.expired_sequence + 1))
+    request_replay_rate(node, downstream, last_sequence - max(after_sequence, buffer.replay_limit - 1))
     for sequence in buffer.frames:
         if after_sequence < sequence <= last_sequence:
             downstream.link.shaper.add_background_frame(downstream.background, sequence, channel.repair_deadline_s)
             node.counters.replayed_frame_count += 1
+    _send_replay_limit(node, downstream)
 
 
 def forward_replay_limit(node: NodeState, channel: Channel) -> None:
-    """Tell those who may wait for frames through `expired_sequence` that they will not arrive."""
-    first_sequence = channel.buffer.expired_sequence + 1
-    for downstream in channel.downstreams.values():
-        if downstream.phase is Phase.GRANTED and (downstream.after_sequence or 0) < first_sequence - 1:
-            node.send_to_child(downstream.link, ReplayLimit(channel.index, first_sequence))
+    """Tell those who may wait for frames below the buffer's `replay_limit` that they will not arrive."""
+    for downstream in channel.get_granted_downstreams():
+        _send_replay_limit(node, downstream)
     if channel.listener is not None:
-        channel.listener.handle_replay_limit(first_sequence)
+        channel.listener.handle_replay_limit(channel.buffer.replay_limit)
+
+
+def _send_replay_limit(node: NodeState, downstream: Downstream) -> None:
+    # The message overtakes the frames that wait at low priority, so it must not exclude them.
+    first_sequence = min([downstream.channel.buffer.replay_limit, *downstream.background.sequences[:1]])
+    if (downstream.after_sequence or 0) + 1 < first_sequence:
+        node.send_to_child(downstream.link, ReplayLimit(downstream.channel.index, first_sequence))

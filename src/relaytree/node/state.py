@@ -112,6 +112,7 @@ class Upstream:
     has_alternative: bool = True  # As last told to the parent.
     after_sequence: int | None = None  # The parent sends every frame above this one.
     grant_sequence: int = 0  # The parent sends the frames above this one as live frames.
+    overlap_sequence: int = 0  # The first frame that the previous parent had not sent at the grant.
     requires_replay: bool = True  # False while the previous parent is expected to send the frames before the grant.
     watermark: int = 0  # Not updated by the hot path, which raises the channel's watermark directly.
     delay_ms: float = 0.0

@@ -30,7 +30,9 @@ from relaytree.node.wire import (
 
 SUBSCRIBE_TIMEOUT_S = 1.0
 PREPARE_TIMEOUT_S = 3.0
-OVERLAP_TIMEOUT_S = 1.5
+# How long a node keeps its previous parent. A working path is not later than the delay bound; a suspected one may be.
+MOVE_OVERLAP_TIMEOUT_S = 0.5
+REPAIR_OVERLAP_TIMEOUT_S = 1.5
 # Viewers wait for missing frames for about this long after a loss is detected. Until then, replay has repair priority.
 REPAIR_DURATION_S = 1.3
 MIN_RETRY_DELAY_S = 0.1
@@ -144,9 +146,11 @@ class UpstreamManager:
         upstream.after_sequence = min(live_sequence, upstream.after_sequence or live_sequence)
         channel.active, channel.previous, channel.candidate = upstream, channel.active, None
         if channel.previous is not None:
-            channel.previous.deadline_s = now_s + OVERLAP_TIMEOUT_S
+            is_move = upstream.kind is RequestKind.MOVE
+            channel.previous.deadline_s = now_s + (MOVE_OVERLAP_TIMEOUT_S if is_move else REPAIR_OVERLAP_TIMEOUT_S)
+            upstream.overlap_sequence = channel.buffer.last_sequence + 1
             is_complete = channel.buffer.is_complete_through(channel.buffer.last_sequence)
-            upstream.requires_replay = upstream.kind is not RequestKind.MOVE or not is_complete
+            upstream.requires_replay = not (is_move and is_complete)
         frames.receive_channel_state(upstream, grant.state)
         if grant.keyframe_sequence is not None:
             channel.buffer.note_keyframe(grant.keyframe_sequence)
@@ -175,7 +179,7 @@ class UpstreamManager:
             self.close_upstream(active)
         elif (
             channel.buffer.is_complete_through(active.grant_sequence)
-            or (active.requires_replay and previous.is_healthy and active.grant_sequence in channel.buffer.frames)
+            or (previous.is_healthy and channel.buffer.has_frames(active.overlap_sequence, active.grant_sequence))
             or now_s >= previous.deadline_s
             or not active.is_healthy
             # A suspected parent may still deliver the missing frames, but a relay must not stay frozen for them.
