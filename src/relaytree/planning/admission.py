@@ -7,7 +7,18 @@ import math
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.planning.links import change_branch, get_or_create_link, set_requirement, size_link_with
-from relaytree.planning.state import ACTIVE, REQUESTED, STAMP, UNUSABLE, State, kernel, to_float, to_int
+from relaytree.planning.state import (
+    ACTIVE,
+    QUEUE_CHANGE_COUNT,
+    REQUESTED,
+    STAMP,
+    UNUSABLE,
+    Record,
+    State,
+    kernel,
+    to_float,
+    to_int,
+)
 
 # A link's queue delay is a statistical limit, so part of each path's slack stays unallocated.
 _UNALLOCATED_SLACK_FRACTION = 0.4
@@ -67,8 +78,25 @@ def _divide_slack(state: State, channel_index: int, mask: int, count: int) -> No
 
 
 @kernel
-def admit_channel(state: State, channel_index: int, mask: int) -> None:
-    """Activate the branches of every edge with a flag in `mask` that fits, and deactivate all others."""
+def _resize_link(
+    link: Record, sender: Record, hop: Record, rate_kbps: float, burst_kbit: float, queue_ms: float
+) -> bool:
+    """Size `link` for this queue delay and added load if the sender and the hop have room, and return whether so."""
+    required_kbps = size_link_with(link, rate_kbps, burst_kbit, queue_ms)
+    available_kbps = min(sender.egress_kbps - sender.used_kbps, hop.capacity_kbps - hop.used_kbps)
+    if required_kbps - link.required_kbps > max(available_kbps, 0.0):
+        return False
+    link.queue_delay_ms = queue_ms
+    set_requirement(link, sender, hop, required_kbps)
+    return True
+
+
+@kernel
+def admit_channel(state: State, channel_index: int, mask: int, is_restoring: bool) -> None:
+    """Activate the branches of every edge with a flag in `mask` that fits, and deactivate all others.
+
+    With `is_restoring`, the links of the saved plan keep their queue delays, so that what fitted then fits again.
+    """
     work, channel = state.node_work, state.channels[channel_index]
     parents, flags = state.parents[channel_index], state.flags[channel_index]
     count = order_routes(state, channel_index, mask)
@@ -80,28 +108,29 @@ def admit_channel(state: State, channel_index: int, mask: int) -> None:
         item.delay_ms = math.inf
         if item.scale == math.inf or work[parent].delay_ms == math.inf:
             continue
-        link, hop, sender = (
-            state.links[get_or_create_link(state, parent, node)],
-            state.hops[item.hop],
-            state.nodes[parent],
-        )
+        link, hop = state.links[get_or_create_link(state, parent, node)], state.hops[item.hop]
+        sender, is_new = state.nodes[parent], not flags[node] & ACTIVE
         allowance_ms = to_float(math.floor(min(item.scale * hop.queue_weight, hop.max_queue_delay_ms)))
-        queue_ms = min(allowance_ms, link.queue_delay_ms) if link.branch_count > 0 else allowance_ms
-        is_new = not flags[node] & ACTIVE
-        if is_new or queue_ms < link.queue_delay_ms:
-            required_kbps = size_link_with(link, is_new * channel.rate_kbps, is_new * channel.burst_kbit, queue_ms)
-            available_kbps = min(sender.egress_kbps - sender.used_kbps, hop.capacity_kbps - hop.used_kbps)
-            if required_kbps - link.required_kbps <= max(available_kbps, 0.0):
-                if link.branch_count == 0:
-                    link.allowed_queue_ms = allowance_ms
-                link.queue_delay_ms = queue_ms
-                set_requirement(link, sender, hop, required_kbps)
-                if is_new:
-                    flags[node] |= ACTIVE
-                    change_branch(state, channel_index, parent, node, 1)
-            elif is_new:
+        link.allowed_queue_ms = min(link.allowed_queue_ms, allowance_ms) if link.branch_count > 0 else allowance_ms
+        old_queue_ms, rate_kbps, burst_kbit = to_float(link.queue_delay_ms), channel.rate_kbps, channel.burst_kbit
+        queue_ms = min(allowance_ms, old_queue_ms) if link.branch_count > 0 else allowance_ms
+        if is_restoring and state.ledger[state.link_indexes[parent, node]].reserved_kbps > 0:
+            queue_ms = old_queue_ms
+        if is_new:
+            # Where capacity is short, the link keeps its longer queue, and the path's unallocated slack covers it.
+            if not (
+                _resize_link(link, sender, hop, rate_kbps, burst_kbit, queue_ms)
+                or _resize_link(link, sender, hop, rate_kbps, burst_kbit, old_queue_ms)
+            ):
                 continue
-        link.allowed_queue_ms = min(link.allowed_queue_ms, allowance_ms)
+            flags[node] |= ACTIVE
+            change_branch(state, channel_index, parent, node, 1)
+        elif queue_ms < old_queue_ms:
+            _resize_link(link, sender, hop, 0.0, 0.0, queue_ms)
+        if link.queue_delay_ms != old_queue_ms:
+            change = state.queue_changes[state.counters[QUEUE_CHANGE_COUNT]]
+            change.link, change.queue_delay_ms = state.link_indexes[parent, node], old_queue_ms
+            state.counters[QUEUE_CHANGE_COUNT] += 1
         hop_delay_ms = sender.scheduling_ms + hop.delay_ms + link.extra_delay_ms + link.queue_delay_ms
         item.delay_ms = work[parent].delay_ms + hop_delay_ms
     _prune_tree(state, channel_index, mask, count)

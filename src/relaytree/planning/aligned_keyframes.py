@@ -66,21 +66,23 @@ _RESULT_DTYPE = np.dtype(
 
 def correct_aligned_delays(network: Network, branches: Records) -> None:
     """Raise the links' `aligned_factor` until no edge is late."""
-    state, links = network.state, network.links
+    links, was_on_time = network.links, False
     streams, shapers = _create_streams(network), np.zeros(len(links), _SHAPER_DTYPE)
-    fixed_ms = state.hops["delay_ms"][links["hop"]] + state.nodes["scheduling_ms"][links["source"]]
-    shapers["fixed_s"] = (fixed_ms + links["extra_delay_ms"]) / 1000
+    shapers["fixed_s"] = (network.compute_hop_delays_ms(links) - links["queue_delay_ms"]) / 1000
     events = np.empty(int(streams["frame_count"] @ (streams["end_branch"] - streams["first_branch"] + 1)), _EVENT_DTYPE)
-    for _ in range(_MAX_ROUND_COUNT):
+    for round_index in range(_MAX_ROUND_COUNT):
         rates_kbps = np.maximum(links["required_kbps"], links["aligned_factor"] * links["rate_kbps"]).clip(1)
         shapers["rate_kbps"], shapers["full_time_s"] = rates_kbps, -np.inf
         shapers["burst_s"] = BURST_DURATION_S + BURST_SIZE_BYTES * 0.008 / rates_kbps
         results, factors = np.zeros(len(branches), _RESULT_DTYPE), np.ones(len(links), np.float32)
-        _play_frames(streams, branches, shapers, events, np.full(_TICK_COUNT, NO_INDEX, np.int32), results)
+        # The keyframe that leaves an origin last is the latest, so the rounds alternate between two orders.
+        ordered_streams = streams if round_index % 2 else streams[::-1].copy()
+        _play_frames(ordered_streams, branches, shapers, events, np.full(_TICK_COUNT, NO_INDEX, np.int32), results)
         _compute_rate_factors(streams, branches, shapers, results, factors)
         rows = np.flatnonzero(factors > 1)
-        if len(rows) == 0:
+        if len(rows) == 0 and was_on_time:
             return
+        was_on_time = len(rows) == 0
         new_factors = factors[rows] * rates_kbps[rows] / links["rate_kbps"][rows]
         links["aligned_factor"][rows] = new_factors.clip(max=_MAX_RATE_FACTOR)
 

@@ -75,6 +75,16 @@ class Demand:
         self.pair_count += int(np.count_nonzero(new_counts) - np.count_nonzero(old_counts))
         self._forecast.record_changes(channels, edges, old_counts, new_counts)
 
+    @property
+    def session_duration_s(self) -> float:
+        return self._forecast.session_duration_s
+
+    def sort_by_value(self, channels: NDArray[Any]) -> NDArray[Any]:
+        """Return `channels` in the order in which they get scarce capacity: most viewers per kbit/s first."""
+        values = self.site_viewers[channels].sum(axis=1) / self._network.state.channels["rate_kbps"][channels]
+        sorted_channels: NDArray[Any] = channels[np.argsort(-values, kind="stable")]
+        return sorted_channels
+
     def pop_changed_channels(self) -> Indexes:
         channels = np.flatnonzero(self.is_changed).astype(np.int32)
         self.is_changed[:] = False

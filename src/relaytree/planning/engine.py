@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 
 from relaytree.model.directives import Directives
 from relaytree.model.node_plan import OriginStart
-from relaytree.model.plan import Plan, compute_table_keys, create_empty_plan
+from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan
+from relaytree.model.refusal import Resource
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Envelope
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
@@ -37,6 +38,7 @@ _CAUSE_DELAYS_S = {
     "headroom": 0.1,
     "release": 0.5,
     "demand": 1.0,
+    "slow": 1.0,
 }
 _URGENT_CAUSES = frozenset(cause for cause, delay_s in _CAUSE_DELAYS_S.items() if delay_s < 0.1)
 # Above this size, sizing the headroom would delay an urgent epoch, so it follows in an epoch of its own.
@@ -47,6 +49,8 @@ _MAX_DRIFT_FRACTION = 0.01
 _SURGE_DELAY_S = 3.0
 # Then the limits are renewed too, if the number of pairs has grown by this share since they last were.
 _RENEWAL_GROWTH_FRACTION = 0.25
+# While other channels move to make room, a new capacity refusal is withheld for this long. Such moves have an interval.
+_RELIEF_DURATION_S, _RELIEF_INTERVAL_S = 1.2, 2.0
 
 
 class PlanningEngine:
@@ -75,6 +79,7 @@ class PlanningEngine:
         self._full_plan_steps: Iterator[None] | None = None
         self._last_run_s = -math.inf
         self._full_plan_s = self._event_s = self._surge_s = math.inf
+        self._relief_end_s, self._next_relief_s = math.inf, -math.inf
         self._renewed_pair_count = 0
         self._stuck_pairs = StuckPairs()
         self._is_started = self._is_headroom_stale = self._is_raise_waiting = self._has_unreleased_links = False
@@ -99,6 +104,8 @@ class PlanningEngine:
         if self._acknowledgements.record(node, report.epoch, excess_kbps, closed_sources):
             self._note_acknowledgement()
         self._update_replay_rates(node, {t: rate for t, rate in report.replay_kbps.items() if 0 <= t < node_count})
+        if self._planner.slow_links.record(node, report.slow_sources_ms):
+            self._causes.add("slow")
         if report.is_draining != (node in self._draining_nodes):
             self._draining_nodes ^= {node}
             self._causes.add("availability")
@@ -172,7 +179,8 @@ class PlanningEngine:
             return -math.inf
         expiry_s = self._planner.network.overlaps["expiry_s"].min(initial=math.inf)
         overlap_s = max(expiry_s, self._last_run_s + _CAUSE_DELAYS_S["headroom"])
-        timers_s = (self._full_plan_s, self._event_s, self._surge_s, self._stuck_pairs.get_deadline_s(), overlap_s)
+        timers_s = [self._full_plan_s, self._event_s, self._surge_s, self._relief_end_s, overlap_s]
+        timers_s += [self._stuck_pairs.get_deadline_s(), self._planner.slow_links.deadline_s]
         return float(min(self._get_cause_deadline_s(self._causes), *timers_s))
 
     def compute_plan(self, now_s: float) -> PlanResult | None:
@@ -184,7 +192,7 @@ class PlanningEngine:
         if now_s < self.get_deadline_s():
             return None
         planner = self._planner
-        planner.router.now_s = now_s
+        planner.editor.now_s = now_s
         is_full = self.plan.epoch == 0
         is_urgent = now_s >= self._get_cause_deadline_s(self._causes & _URGENT_CAUSES)
         # A stream of blocked joins must not starve the full plan, so each of their epochs includes one step.
@@ -201,6 +209,8 @@ class PlanningEngine:
         self._update_routes(causes, now_s)
         if self.plan.epoch == 0:
             planner.refine_first_plan()
+        else:
+            self._relieve_congestion(is_full, now_s)
         if is_full or (self._full_plan_s == math.inf and self._full_plan_steps is None):
             self._full_plan_s = now_s + self._settings.full_plan_interval_s
         is_grown = planner.demand.pair_count > (1 + _RENEWAL_GROWTH_FRACTION) * self._renewed_pair_count
@@ -239,23 +249,54 @@ class PlanningEngine:
         overlap_count = len(planner.network.overlaps)
         remove_overlaps(planner.network.state, 0, now_s)
         if len(planner.network.overlaps) < overlap_count:
-            planner.demand.is_changed |= planner.network.state.channels["unserved_count"] > 0
             causes.add("overlap")
         planner.pin_relays(self._find_unheard_nodes())
+        if (slowed_channels := planner.slow_links.update_delays(now_s)) is not None:
+            planner.demand.is_changed[slowed_channels] = True
+            causes |= {"slow", "availability"}
         if "availability" in causes:
-            drained_nodes = directives.drained_nodes | self._draining_nodes
-            planner.update_availability(self._lost_nodes, drained_nodes, self._lost_trunks, directives.drained_trunks)
+            drained_nodes = directives.drained_nodes | self._draining_nodes | planner.slow_links.slowness.nodes
+            drained_trunks = directives.drained_trunks | planner.slow_links.slowness.trunks
+            planner.update_availability(self._lost_nodes, drained_nodes, self._lost_trunks, drained_trunks)
         planner.serve_changed_demand()
+        if "overlap" in causes or ("demand" in causes and "blocked" not in causes):
+            planner.resolver.retry_congested_channels()
         if now_s >= self._surge_s:
             planner.router.settle_surges()
             causes.add("surge")
         self._surge_s = min(self._surge_s, now_s + _SURGE_DELAY_S) if planner.router.is_surging.any() else math.inf
-        if stuck_pairs := self._stuck_pairs.pop_expired(now_s, len(planner.network.state.channels)):
-            planner.router.widen_paths(stuck_pairs)
+        for channel, node in self._stuck_pairs.pop_expired(now_s, len(planner.network.state.channels)):
+            planner.editor.widen_path(channel, node)
             causes.add("stuck")
         if self._requested_envelopes:
             planner.grant_envelopes(self._requested_envelopes)
             self._requested_envelopes = {}
+
+    def _relieve_congestion(self, is_full: bool, now_s: float) -> None:
+        if now_s >= self._relief_end_s:
+            self._relief_end_s = math.inf
+        has_new_refusal = self._planner.network.state.channels["unserved_count"].sum() > len(self.plan.refusals)
+        if (
+            (is_full or has_new_refusal)
+            and now_s >= self._next_relief_s
+            and self._planner.resolver.relieve_congestion()
+        ):
+            self._relief_end_s, self._next_relief_s = now_s + _RELIEF_DURATION_S, now_s + _RELIEF_INTERVAL_S
+
+    def _create_refusals(self, is_full: bool) -> Table:
+        network, old_refusals = self._planner.network, self.plan.refusals
+        channels, edges = find_unserved_pairs(network, np.arange(len(network.state.channels)), WATCHED)
+        network.state.flags[channels, edges] &= ~np.uint8(ADMITTED)
+        refusals = create_refusals(network, self._planner.graph, channels, edges)
+        _, rows, old_rows = np.intersect1d(compute_table_keys(refusals), compute_table_keys(old_refusals), True, True)
+        if not is_full and self._planner.network.topology is self.plan.topology:
+            # The values of a refusal change with every join, which is not worth an epoch.
+            is_same = refusals["resource"][rows] == old_refusals["resource"][old_rows]
+            refusals[rows[is_same]] = old_refusals[old_rows[is_same]]
+        is_published = (refusals["resource"] < Resource.TRUNK) | (self._relief_end_s == math.inf)
+        is_published[rows] = True
+        published_refusals: Table = refusals[is_published]
+        return published_refusals
 
     def _update_headroom(self, causes: set[str], is_full: bool, now_s: float) -> None:
         planner = self._planner
@@ -278,7 +319,7 @@ class PlanningEngine:
 
     def _create_result(self, causes: set[str], is_full: bool, is_renewing: bool) -> PlanResult | None:
         planner, old_plan, epoch = self._planner, self.plan, self.plan.epoch + 1
-        network, router = planner.network, planner.router
+        network, editor = planner.network, planner.editor
         state, topology = network.state, network.topology
         release_reservations(network, self._acknowledgements)
         # The demand of a node that has not reported is unknown, so no limit may fall.
@@ -290,12 +331,7 @@ class PlanningEngine:
         base = old_plan if topology is old_plan.topology else create_empty_plan(topology)
         routes, local_trees = encode_routes(state, base, np.flatnonzero(state.channels["is_changed"]).astype(np.int32))
         state.channels["is_changed"], state.channels["is_live"] = False, True
-        channels, edges = find_unserved_pairs(network, np.arange(len(state.channels)), WATCHED)
-        state.flags[channels, edges] &= ~np.uint8(ADMITTED)
-        refusals = create_refusals(network, planner.graph, channels, edges)
-        if np.array_equal(compute_table_keys(refusals), compute_table_keys(old_plan.refusals)) and not is_full:
-            is_same_reason = np.array_equal(refusals["resource"], old_plan.refusals["resource"])
-            refusals = old_plan.refusals if is_same_reason else refusals
+        refusals = self._create_refusals(is_full)
         origin_starts = {node: OriginStart(incarnation, epoch) for node, incarnation in self._incarnations.items()}
         self._incarnations = {}
         plan = Plan(
@@ -323,10 +359,10 @@ class PlanningEngine:
             unprotected_pair_count=planner.unprotected_pair_count,
             branch_count=int(state.channels["branch_count"].sum()),
             trunk_branch_count=int(state.channels["trunk_branch_count"].sum()),
-            moved_branch_count=router.moved_count,
-            moved_trunk_branch_count=router.moved_trunk_count,
+            moved_branch_count=editor.moved_count,
+            moved_trunk_branch_count=editor.moved_trunk_count,
         )
-        router.moved_count = router.moved_trunk_count = 0
+        editor.moved_count = editor.moved_trunk_count = 0
         return PlanResult(plan, statistics, components_kbps)
 
 

@@ -7,11 +7,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
+from relaytree.model.plan import Table
 from relaytree.model.sizing import Envelope, compute_channel_load, compute_declared_envelope
 from relaytree.model.topology import Topology
 from relaytree.planning import state as layout
 from relaytree.planning.scheduling import IDLE_SCHEDULING_DELAY_MS, compute_scheduling_delays_ms
-from relaytree.planning.state import LINK_COUNT, NO_INDEX, NO_LINK, OVERLAP_COUNT, Records, State
+from relaytree.planning.state import ACTIVE, LINK_COUNT, NO_INDEX, NO_LINK, OVERLAP_COUNT, UNUSABLE, Records, State
 
 # The shares of a path's slack that its hops may spend on queueing.
 _LOCAL_QUEUE_WEIGHT, _TRUNK_QUEUE_WEIGHT, _ORIGIN_QUEUE_WEIGHT = 1.5, 1.0, 2.0
@@ -44,6 +45,7 @@ def _create_hops(topology: Topology, nodes: Records) -> Records:
     local_hops["source_site"] = local_hops["target_site"] = np.arange(site_count)
     local_hops["price"] = [site.local_price_per_mbps for site in topology.sites]
     local_hops["delay_ms"] = [site.local_delay_ms for site in topology.sites]
+    hops["cost"] = hops["price"]
     hops["is_usable"][:-1], hops["target_site"][-1] = True, NO_INDEX
     return hops
 
@@ -80,7 +82,8 @@ class Network:
             ledger=np.zeros(1, layout.LEDGER_DTYPE),
             channels=channels,
             overlaps=np.zeros(1, layout.OVERLAP_DTYPE),
-            counters=np.array([1, 0, 0], np.int64),
+            queue_changes=np.zeros((layout.ROWS_PER_NODE + 1) * node_count, layout.QUEUE_CHANGE_DTYPE),
+            counters=np.array([1, 0, 0, 0], np.int64),
             site_offsets=np.searchsorted(nodes["site"][site_edges], np.arange(site_count + 1)).astype(np.int32),
             site_edges=site_edges,
             hop_indexes=hop_indexes,
@@ -168,12 +171,47 @@ class Network:
         state.counters[LINK_COUNT] = count
 
     def update_scheduling_delays(self) -> None:
-        """Give each node the predicted delay of its site's slowest node, so that a path's delay depends on sites only."""
+        """Give each node the predicted delay of its site's slowest node, so that delays depend on sites only."""
         nodes, links = self.state.nodes, self.links
         child_counts = np.bincount(links["source"], links["branch_count"] > 0, len(nodes))
-        site_delays_ms = np.zeros(len(self.topology.sites))
-        np.maximum.at(site_delays_ms, nodes["site"], compute_scheduling_delays_ms(nodes["used_kbps"], child_counts))
-        nodes["scheduling_ms"] = site_delays_ms[nodes["site"]]
+        delays_ms = compute_scheduling_delays_ms(nodes["used_kbps"], child_counts)
+        nodes["scheduling_ms"] = self.find_max_by_site(delays_ms)[nodes["site"]]
+
+    def restore_scheduling_delays(self, saved_links: Table) -> None:
+        """Predict the delays from the saved plan's links, because the demand may not be known yet."""
+        nodes, sources = self.state.nodes, saved_links["source"]
+        output_kbps = np.bincount(sources, saved_links["limit_kbps"], len(nodes))
+        propagation_ms = self.state.hops["delay_ms"][self.links["hop"][1:]]
+        saved_ms = np.full(len(self.topology.sites), np.inf)
+        np.minimum.at(
+            saved_ms,
+            nodes["site"][sources],
+            saved_links["hop_delay_ms"] - saved_links["queue_delay_ms"] - propagation_ms,
+        )
+        # A changed or slow trunk makes the saved value wrong, so it must lie between the idle and the reserved load's.
+        max_ms = self.find_max_by_site(
+            compute_scheduling_delays_ms(output_kbps, np.bincount(sources, minlength=len(nodes)))
+        )
+        nodes["scheduling_ms"] = saved_ms.round().clip(IDLE_SCHEDULING_DELAY_MS, max_ms)[nodes["site"]]
+
+    def find_channels_on(self, nodes: NDArray[Any], trunks: NDArray[Any]) -> NDArray[np.intp]:
+        """Return the channels with a branch from one of `nodes`, into one that is unusable, or along one of `trunks`."""
+        state, links = self.state, self.links
+        is_selected = np.isin(links["source"], nodes) | np.isin(links["hop"], trunks)
+        is_selected |= np.isin(links["target"], nodes[state.nodes["rank"][nodes] == UNUSABLE])
+        links = links[is_selected & (links["branch_count"] > 0)]
+        is_affected = np.zeros(len(state.channels), np.bool_)
+        targets, columns = np.unique(links["target"], return_inverse=True)
+        is_source = np.zeros((len(targets), len(state.nodes) + 1), np.bool_)
+        is_source[columns, links["source"]] = True
+        rows, columns = np.nonzero(state.flags.take(targets, axis=1) & ACTIVE)
+        is_affected[rows[is_source[columns, state.parents[rows, targets[columns]]]]] = True
+        return np.flatnonzero(is_affected)
+
+    def compute_hop_delays_ms(self, links: Records) -> NDArray[np.float64]:
+        """Return the planned propagation, scheduling and queueing delay of these rows of the link table."""
+        propagation_ms = self.state.hops["delay_ms"][links["hop"]] + links["extra_delay_ms"]
+        return np.asarray(propagation_ms + self.state.nodes["scheduling_ms"][links["source"]] + links["queue_delay_ms"])
 
     def sum_by_site(self, node_values: NDArray[Any]) -> NDArray[np.float64]:
         return np.bincount(self.state.nodes["site"], node_values, len(self.topology.sites)).astype(np.float64)

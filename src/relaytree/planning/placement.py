@@ -32,8 +32,7 @@ _COMFORTABLE_UTILIZATION = 0.85
 _ESTIMATED_QUEUE_DELAY_MS = 15.0
 # A new link costs its endpoints CPU time, which is valued as this share of a local branch.
 _LINK_COST_FRACTION = 0.1
-# The probability that one viewer leaves before the relay can be chosen again.
-_DEPARTURE_PROBABILITY = 0.3
+_SLOW_LINK_COST_FACTOR = 10.0
 _EXPOSURE_WEIGHT = 1.0
 _LOCAL_WEIGHT = 1.0
 _MAX_LOCAL_FAN_OUT = 128
@@ -128,7 +127,7 @@ def _select_relay(
         return to_int(old_relay if old_relay != NO_NODE and nodes[old_relay].rank <= RESERVE_RELAY else preferred)
     if options.is_protected:
         _add_protection_costs(state, channel_index, site, candidate_count)
-    price = state.hops[state.hop_indexes[nodes[sender].site, site]].price
+    price = state.hops[state.hop_indexes[nodes[sender].site, site]].cost
     local_cost = state.hops[state.hop_indexes[site, site]].price * channel.rate_kbps
     move_cost = 0.0 if options.move_cost == math.inf else options.move_cost * (1 + state.site_work[site].child_count)
     best_relay, best_cost = NO_NODE, math.inf
@@ -136,11 +135,15 @@ def _select_relay(
         edge, cost = work[position].member, work[position].cost
         link = state.links[state.link_indexes[sender, edge]]
         queue_ms = to_float(link.queue_delay_ms) if link.branch_count > 0 else _ESTIMATED_QUEUE_DELAY_MS
-        cost += price * (size_link_with(link, channel.rate_kbps, channel.burst_kbit, queue_ms) - link.required_kbps)
+        required_kbps = size_link_with(link, channel.rate_kbps, channel.burst_kbit, queue_ms)
+        # Between two full plans, the room that a departed channel has left is paid for already.
+        leased_kbps = state.ledger[state.link_indexes[sender, edge]].lease_kbps * (options.move_cost == math.inf)
+        cost += price * max(required_kbps - max(link.required_kbps, leased_kbps * (edge != old_relay)), 0.0)
+        cost += price * channel.rate_kbps * (link.extra_delay_ms > 0) * _SLOW_LINK_COST_FACTOR
         cost += _LINK_COST_FRACTION * local_cost * (link.branch_count == 0) + move_cost * (edge != old_relay)
         if state.flags[channel_index, edge] & REQUESTED:
             cost -= local_cost * (
-                1 - _DEPARTURE_PROBABILITY ** to_float(max(state.viewer_counts[channel_index, edge], 1))
+                1 - options.departure_probability ** to_float(max(state.viewer_counts[channel_index, edge], 1))
             )
         if best_tier == _PARTIAL_TIER:
             cost = nodes[edge].used_kbps - nodes[edge].egress_kbps
@@ -246,9 +249,8 @@ def _can_keep_local_tree(state: State, site: int) -> bool:
     for offset in range(state.site_offsets[site], state.site_offsets[site + 1]):
         edge = state.site_edges[offset]
         if state.node_work[edge].was_active:
-            parent = state.node_work[edge].old_parent
-            is_slow = state.links[state.link_indexes[parent, edge]].extra_delay_ms > 0
-            if state.nodes[parent].site == site and (state.nodes[parent].rank >= DRAINED or is_slow):
+            parent = state.nodes[state.node_work[edge].old_parent]
+            if parent.site == site and parent.rank >= DRAINED:
                 return False
     return True
 

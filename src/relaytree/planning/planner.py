@@ -1,17 +1,17 @@
 """The planning stages for one topology. `engine` decides when each of them runs."""
 
 from collections.abc import Iterator, Mapping
-from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.node_plan import BACKUP_TREE, NO_NODE
+from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Plan, compute_parents
 from relaytree.model.sizing import Envelope, compute_declared_envelope
 from relaytree.model.topology import Topology
 from relaytree.planning.aligned_keyframes import correct_aligned_delays
 from relaytree.planning.branches import list_branches
+from relaytree.planning.congestion import CongestionResolver
 from relaytree.planning.demand import Demand
 from relaytree.planning.headroom import compute_join_headroom, compute_protection
 from relaytree.planning.links import relax_queue_delays
@@ -20,11 +20,12 @@ from relaytree.planning.reservations import find_short_links, restore_reservatio
 from relaytree.planning.router import Router
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.site_graph import SiteGraph
+from relaytree.planning.slow_links import SlowLinks
 from relaytree.planning.standby import StandbyPlane
-from relaytree.planning.state import ACTIVE, PINNED, REQUESTED, STANDBY, UNUSABLE, Records
+from relaytree.planning.state import DRAINED, PINNED, REQUESTED, STANDBY, UNUSABLE, Records
 from relaytree.planning.strategy import Strategy
+from relaytree.planning.tree_editor import TreeEditor
 
-_NO_CHANNELS = np.empty(0, np.int32)
 # The first plan chooses every relay again this many times, unless that would exceed the number of pairs below.
 _MAX_REFINEMENT_COUNT = 2
 _MAX_REFINED_PAIR_COUNT = 1_500_000
@@ -42,44 +43,40 @@ class Planner:
         self.network = Network(topology, self.envelopes)
         self.demand = Demand(self.network)
         self.graph = SiteGraph(self.network, settings.protection == Protection.EDGE)
-        self.router = Router(self.network, self.graph, self.demand, settings, strategy)
+        self.editor = TreeEditor(self.network, self.graph, settings, strategy)
+        self.resolver = CongestionResolver(self.network, self.graph, self.demand, self.editor)
+        self.router = Router(self.network, self.graph, self.demand, self.editor, self.resolver)
+        self.slow_links = SlowLinks(self.network)
         self.standby_plane = StandbyPlane(self.network, self.graph, settings, saved_plan.planner_state)
         self.unprotected_pair_count = 0
         self._all_channels = np.arange(len(topology.channels), dtype=np.int32)
         self._is_lost = self._is_drained = self._is_pinned = np.zeros(len(topology.nodes), np.bool_)
-        self._is_restoring = saved_plan.epoch > 0
+        self._saved_plan = saved_plan if saved_plan.epoch > 0 else None  # Until its routes are admitted.
         restore_reservations(self.network, saved_plan.links, saved_plan.epoch)
-        if self._is_restoring:
-            self._restore_routes(saved_plan)
-
-    def _restore_routes(self, plan: Plan) -> None:
-        state, channel_count = self.network.state, len(plan.topology.channels)
-        parents = compute_parents(plan, np.arange(channel_count))
-        # A route that follows the standby plane is a default, which new demand must replace.
-        is_default = (plan.routes[..., :BACKUP_TREE] == plan.routes[..., BACKUP_TREE:]).all(axis=2)
-        for site, nodes in enumerate(plan.topology.group_nodes_by_site()):
-            if state.site_offsets[site + 1] - state.site_offsets[site] > 1:
-                parents[np.ix_(is_default[site], nodes)] = NO_NODE
-        state.parents[:channel_count, : parents.shape[1]] = parents
+        if saved_plan.epoch > 0:
+            self.network.restore_scheduling_delays(saved_plan.links)
+            parents = compute_parents(saved_plan, np.arange(len(saved_plan.topology.channels)))
+            self.network.state.parents[: parents.shape[0], : parents.shape[1]] = parents
 
     def pin_relays(self, is_unheard: NDArray[np.bool_]) -> None:
-        """Keep the saved relays of each site that has an unheard node, and no others. Call before `update_availability`."""
-        state = self.network.state
+        """Keep the saved relays of each site with an unheard edge. Call this before the first `update_availability`."""
+        state, saved_plan = self.network.state, self._saved_plan
         sites = state.nodes["site"]
         is_pinned = (self.network.sum_by_site(is_unheard & state.nodes["is_edge"]) > 0)[sites]
-        if self._is_restoring:
-            self._is_pinned = is_pinned
-            for node in np.flatnonzero(is_pinned):
-                parents = state.parents[:, node]
-                is_relay = (parents != NO_NODE) & (sites.take(parents, mode="clip") != sites[node])
-                if np.diff(state.site_offsets)[sites[node]] == 1:
-                    is_relay &= sites.take(parents, mode="clip") != self.standby_plane.get_parent_sites(sites[node])
-                state.flags[is_relay & ~self.network.is_channel_removed, node] |= PINNED
+        if saved_plan is None:
+            for node in np.flatnonzero(self._is_pinned & ~is_pinned):
+                self.demand.is_changed |= state.flags[:, node] & PINNED != 0
+                state.flags[:, node] &= ~np.uint8(PINNED)
+            self._is_pinned = self._is_pinned & is_pinned
             return
-        for node in np.flatnonzero(self._is_pinned & ~is_pinned):
-            self.demand.is_changed |= state.flags[:, node] & PINNED != 0
-            state.flags[:, node] &= ~np.uint8(PINNED)
-        self._is_pinned = self._is_pinned & is_pinned
+        self._is_pinned = is_pinned
+        for node in np.flatnonzero(is_pinned):
+            parents = state.parents[:, node]
+            parent_sites = sites.take(parents, mode="clip")
+            is_relay = (parents != NO_NODE) & (parent_sites != sites[node]) & ~self.network.is_channel_removed
+            # A route along the standby plane is only a default.
+            is_relay &= ~self.standby_plane.check_default_routes(node, parent_sites)
+            state.flags[is_relay, node] |= PINNED
 
     def update_availability(
         self,
@@ -93,10 +90,10 @@ class Planner:
         nodes = np.arange(len(network.state.nodes))
         self._is_lost = np.isin(nodes, list(lost_nodes)) | network.is_node_removed
         self._is_drained = np.isin(nodes, list(drained_nodes))
-        was_usable = network.trunks["is_usable"] & ~graph.is_drained
+        was_usable = network.trunks["is_usable"] & ~graph.is_avoided
         network.trunks["is_usable"] = ~self._select_trunks(lost_trunks)
         graph.is_trunk_drained = self._select_trunks(drained_trunks)
-        is_first = not self._is_restoring and bool((network.state.standby_sources == NO_NODE).all())
+        is_first = self._saved_plan is None and bool((network.state.standby_sources == NO_NODE).all())
         self._update_roles(was_usable, is_optimizing=is_first)
 
     def _select_trunks(self, site_pairs: frozenset[tuple[int, int]]) -> NDArray[np.bool_]:
@@ -112,45 +109,40 @@ class Planner:
         graph.refresh()
         is_plane_changed = self.standby_plane.update_trees(is_optimizing)
         ranks, channels = network.state.nodes["rank"], network.state.channels
-        if self._is_restoring:
-            self._admit_saved_routes()
+        if self._saved_plan is not None:
+            self._admit_saved_routes(self._saved_plan)
+            self._saved_plan, is_plane_changed = None, False
         demoted_nodes = np.flatnonzero((ranks > old_ranks) & (ranks >= STANDBY))
-        closed_trunks = np.flatnonzero(was_trunk_usable & ~(network.trunks["is_usable"] & ~graph.is_drained))
-        damaged_channels = self._find_channels_on(demoted_nodes, closed_trunks)
+        closed_trunks = np.flatnonzero(was_trunk_usable & ~(network.trunks["is_usable"] & ~graph.is_avoided))
+        damaged_channels = network.find_channels_on(demoted_nodes, closed_trunks)
         returned_nodes = np.flatnonzero((old_ranks == UNUSABLE) & (ranks < UNUSABLE))
         self.demand.is_changed |= (network.state.flags[:, returned_nodes] & REQUESTED).any(axis=1)
         self.demand.is_changed |= channels["unserved_count"] > 0
-        self.router.serve(self.demand.pop_changed_channels(), damaged_channels)
+        self.router.serve_channels(damaged_channels, is_damaged=True)
+        self.demand.is_changed[damaged_channels] = False
+        self.serve_changed_demand()
         if is_plane_changed:
-            self.router.admit(np.flatnonzero(~channels["is_changed"]) if self._is_restoring else self._all_channels)
-        self._is_restoring = False
+            self.editor.admit_channels(self._all_channels)
 
-    def _admit_saved_routes(self) -> None:
-        """Activate the saved routes of the current demand, as if the nodes and trunks that are lost now were not."""
+    def _admit_saved_routes(self, saved_plan: Plan) -> None:
+        """Activate the saved routes of the current demand, with the nodes and trunks that were usable then."""
         state = self.network.state
         ranks, is_usable = state.nodes["rank"].copy(), self.network.trunks["is_usable"].copy()
-        state.nodes["rank"], self.network.trunks["is_usable"] = ranks.clip(max=STANDBY), True
-        self.router.admit(self._all_channels)
+        state.nodes["rank"] = ranks.clip(max=DRAINED)
+        state.nodes["rank"][list(saved_plan.lost_nodes)] = UNUSABLE
+        self.network.trunks["is_usable"] = ~self._select_trunks(saved_plan.lost_trunks)
+        refused_pairs = saved_plan.refusals["channel"], saved_plan.refusals["edge"]
+        refused_flags = state.flags[refused_pairs]
+        state.flags[refused_pairs] = 0
+        self.editor.admit_channels(self._all_channels, is_restoring=True)
+        state.flags[refused_pairs] |= refused_flags
         state.nodes["rank"], self.network.trunks["is_usable"] = ranks, is_usable
         state.channels["is_live"] = True
         self.demand.is_changed[:] = False
-
-    def _find_channels_on(self, nodes: NDArray[Any], trunks: NDArray[Any]) -> NDArray[np.intp]:
-        """Return the channels with a branch from one of `nodes`, into one that is unusable, or along one of `trunks`."""
-        state, links = self.network.state, self.network.links
-        is_selected = np.isin(links["source"], nodes) | np.isin(links["hop"], trunks)
-        is_selected |= np.isin(links["target"], nodes[state.nodes["rank"][nodes] == UNUSABLE])
-        links = links[is_selected & (links["branch_count"] > 0)]
-        is_affected = np.zeros(len(state.channels), np.bool_)
-        targets, columns = np.unique(links["target"], return_inverse=True)
-        is_source = np.zeros((len(targets), len(state.nodes) + 1), np.bool_)
-        is_source[columns, links["source"]] = True
-        rows, columns = np.nonzero(state.flags.take(targets, axis=1) & ACTIVE)
-        is_affected[rows[is_source[columns, state.parents[rows, targets[columns]]]]] = True
-        return np.flatnonzero(is_affected)
+        self.demand.is_changed[refused_pairs[0]] = True
 
     def serve_changed_demand(self) -> None:
-        self.router.serve(self.demand.pop_changed_channels(), _NO_CHANNELS)
+        self.router.serve_channels(self.demand.pop_changed_channels())
 
     def grant_envelopes(self, requests: Mapping[int, Envelope]) -> None:
         """Adopt each requested envelope with which all of the channel's served edges stay served."""
@@ -158,7 +150,7 @@ class Planner:
         records = self.network.state.channels
         old_routes, served_counts = self.network.state.parents[channels], records["served_count"][channels]
         self._resize_channels(requests, old_routes)
-        self.router.serve(channels[records["served_count"][channels] < served_counts], _NO_CHANNELS)
+        self.router.serve_channels(channels[records["served_count"][channels] < served_counts])
         is_refused = records["served_count"][channels] < served_counts
         declared = self.network.topology.channels
         old_envelopes = {
@@ -170,18 +162,17 @@ class Planner:
 
     def _resize_channels(self, envelopes: Mapping[int, Envelope], routes: NDArray[np.uint16]) -> None:
         channels = np.array(list(envelopes), np.int32)
-        self.router.admit(channels, mask=0)
+        self.editor.admit_channels(channels, mask=0)
         self.network.set_envelopes(envelopes)
-        for channel, route in zip(channels, routes, strict=True):
-            self.network.state.parents[channel] = route
-        self.router.admit(channels)
+        self.editor.restore_routes(channels, routes)
 
     def refine_first_plan(self) -> None:
         """Improve channels that no epoch has carried, so that moves are free."""
         records = self.network.state.channels
+        self.resolver.negotiate_capacity()
         for _ in range(min(_MAX_REFINEMENT_COUNT, _MAX_REFINED_PAIR_COUNT // max(records["served_count"].sum(), 1))):
             self._prepare_full_pass()
-            self.router.refine(self._all_channels)
+            self.router.refine_relays(self._all_channels)
             relax_queue_delays(self.network.state)
 
     def optimize(self) -> Iterator[None]:
@@ -190,7 +181,9 @@ class Planner:
         self._prepare_full_pass()
         self._update_roles(np.zeros(len(self.network.trunks), np.bool_), is_optimizing=True)
         yield
-        yield from self.router.optimize(self._rng.permutation(self._all_channels))
+        yield from self.router.optimize_trees(
+            self._rng.permutation(self._all_channels), self._settings.max_moved_fraction
+        )
         relax_queue_delays(self.network.state)
 
     def _prepare_full_pass(self) -> None:
@@ -217,7 +210,7 @@ class Planner:
             self._compute_protection(branches, is_short)
             self.network.state.headrooms[: len(is_short)] = headrooms
         compute_join_headroom(self.network.state, self.demand.forecast_arrivals(self._settings.join_horizon_s, now_s))
-        self.demand.changed_pair_count = 0
+        self.demand.changed_pair_count, self.editor.session_duration_s = 0, self.demand.session_duration_s
 
     def _compute_protection(self, branches: Records, is_short: NDArray[np.bool_] | None) -> NDArray[np.bool_]:
         """Replay every failure, without the links in `is_short`, and return the links whose spare does not fit."""

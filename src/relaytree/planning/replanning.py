@@ -8,14 +8,17 @@ from numpy.typing import NDArray
 from relaytree.model.node_plan import NO_NODE
 from relaytree.planning.admission import admit_channel, deactivate_channel, order_routes
 from relaytree.planning.backup_routes import write_backup_sources
-from relaytree.planning.links import add_overlap, change_exposure, remove_overlaps
+from relaytree.planning.links import add_overlap, change_branch, change_exposure, remove_overlaps, undo_queue_changes
 from relaytree.planning.placement import find_ingresses, place_channel, write_default_routes
+from relaytree.planning.site_graph import HOP_MARGIN_MS
 from relaytree.planning.state import (
     ACTIVE,
     ADMITTED,
     LINK_COUNT,
     OVERLAP_COUNT,
+    QUEUE_CHANGE_COUNT,
     REQUESTED,
+    ROWS_PER_NODE,
     STAMP,
     UNUSABLE,
     Indexes,
@@ -32,6 +35,7 @@ OPTIONS_DTYPE = np.dtype(
     [
         ("move_cost", "f8"),  # Of one moved trunk branch. Infinite: a usable relay is never replaced.
         ("burst_share", "f8"),  # The share of a lone channel's burst headroom that placement expects a branch to need.
+        ("departure_probability", "f8"),  # That one viewer leaves before its edge can be replaced as the relay.
         ("overlap_expiry_s", "f8"),
         ("max_moved_count", "i8"),
         ("max_moved_trunk_count", "i8"),
@@ -41,14 +45,13 @@ OPTIONS_DTYPE = np.dtype(
         ("is_placing", "?"),  # False: admit along the current routes, and ignore the site trees.
         ("is_rebuilding", "?"),  # Local trees are built anew, also where the relay stays.
         ("is_gain_required", "?"),  # A change must serve more edges.
+        ("is_restoring", "?"),
         ("is_protected", "?"),
         ("is_relay_hashed", "?"),
         ("mask", "i8"),  # The flags of the edges to admit.
     ],
     align=True,
 )
-# One channel can create or overlap at most this many links for each node.
-ROWS_PER_NODE = 3
 # A path is widened only where this many copies of the channel are free, so that no new viewer is refused for it.
 _WIDENING_RESERVE = 8
 
@@ -124,25 +127,29 @@ def _replan_channel(state: State, channel_index: int, site_tree: Indexes, option
     )
     options.rejected_count += not is_accepted
     if is_accepted:
-        admit_channel(state, channel_index, mask)
+        admit_channel(state, channel_index, mask, options.is_restoring)
         if channel.unserved_count > 0:
             # New edges may have taken the capacity that admitted ones require.
             deactivate_channel(state, channel_index)
-            admit_channel(state, channel_index, ADMITTED)
-            admit_channel(state, channel_index, mask)
+            undo_queue_changes(state)
+            admit_channel(state, channel_index, ADMITTED, options.is_restoring)
+            admit_channel(state, channel_index, mask, options.is_restoring)
             is_accepted = _count_admitted(state, channel_index, old_count, False) >= intact_count
             is_accepted &= not options.is_gain_required or channel.served_count > old_served_count
     if not is_accepted:
         deactivate_channel(state, channel_index)
+        undo_queue_changes(state)
         remove_overlaps(state, first_overlap, math.inf)
         options.moved_count, options.moved_trunk_count = moved_count, moved_trunk_count
         _clear_routes(state, channel_index)
         for position in range(old_count):
             node = work[position].old_node
             state.parents[channel_index, node] = work[node].old_parent
-        admit_channel(state, channel_index, ADMITTED)
+            state.flags[channel_index, node] |= ACTIVE
+            change_branch(state, channel_index, to_int(work[node].old_parent), to_int(node), 1)
+        admit_channel(state, channel_index, ADMITTED, options.is_restoring)
         write_default_routes(state, channel_index)
-        admit_channel(state, channel_index, mask)
+        admit_channel(state, channel_index, mask, options.is_restoring)
     for position in range(old_count):
         work[work[position].old_node].was_active = False
 
@@ -161,11 +168,11 @@ def update_channels(state: State, channels: Indexes, site_trees: Indexes, option
             return position
         if state.counters[OVERLAP_COUNT] + margin > len(state.overlaps):
             return position
-        channel_index = to_int(channels[position])
+        channel_index, state.counters[QUEUE_CHANGE_COUNT] = to_int(channels[position]), 0
         if options.is_placing:
             _replan_channel(state, channel_index, site_trees[position], options)
         else:
-            admit_channel(state, channel_index, options.mask)
+            admit_channel(state, channel_index, options.mask, options.is_restoring)
         write_default_routes(state, channel_index)
         write_backup_sources(state, channel_index, options.is_protected)
     return len(channels)
@@ -175,21 +182,29 @@ def update_channels(state: State, channels: Indexes, site_trees: Indexes, option
 def describe_channels(
     state: State, channels: Indexes, site_trees: Indexes, is_terminal: NDArray[np.bool_], delays_ms: NDArray[np.float64]
 ) -> None:
-    """Write each channel's current site tree, its sites with requested edges, and its largest delay without queueing."""
+    """Write each channel's site tree, its sites with requested edges, and the latest arrival at one of its relays.
+
+    The columns of `delays_ms` are that arrival without queueing, and the same with `HOP_MARGIN_MS` on each trunk.
+    """
+    work = state.node_work
     for position in range(len(channels)):
         channel_index = to_int(channels[position])
         flags = state.flags[channel_index]
+        work[state.channels[channel_index].origin].cost = 0.0
         for index in range(order_routes(state, channel_index, REQUESTED)):
-            node = state.node_work[index].order
-            item, site = state.node_work[node], state.nodes[node].site
+            node = work[index].order
+            item, site = work[node], state.nodes[node].site
             is_terminal[position, site] |= flags[node] & REQUESTED != 0 and state.nodes[node].rank != UNUSABLE
-            if flags[node] & ACTIVE:
-                source_site = state.nodes[state.parents[channel_index, node]].site
-                hop = state.hop_indexes[source_site, site]
-                if source_site != site and state.hops[hop].is_usable:
-                    site_trees[position, site] = hop
+            if not flags[node] & ACTIVE:
+                continue
+            parent = state.parents[channel_index, node]
+            hop, item.cost = state.hop_indexes[state.nodes[parent].site, site], work[parent].cost
+            if state.nodes[parent].site != site and state.hops[hop].is_usable:
+                site_trees[position, site] = hop
+                item.cost += HOP_MARGIN_MS
                 if item.delay_ms < math.inf:
-                    delays_ms[position] = max(delays_ms[position], item.delay_ms)
+                    delays_ms[position, 0] = max(delays_ms[position, 0], item.delay_ms)
+                    delays_ms[position, 1] = max(delays_ms[position, 1], item.delay_ms + item.cost)
 
 
 @entry_kernel

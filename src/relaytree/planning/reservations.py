@@ -139,12 +139,14 @@ def issue_reservations(
     reserved_kbps = ledger["reserved_kbps"].copy()
     capacities = _Capacities(network, reserved_kbps)
     reserved_kbps += capacities.grant((required_kbps - reserved_kbps).clip(0))
-    is_waiting = bool((reserved_kbps < required_kbps).any())
+    is_waiting = reserved_kbps < required_kbps
     reserved_kbps += capacities.grant((target_kbps - reserved_kbps).clip(0))
     limits_kbps = np.minimum(target_kbps, reserved_kbps)
     # A new queue delay changes the sender's requirement, so its earlier promise no longer holds either.
-    is_lowered = (limits_kbps < old_limits_kbps) | (links["queue_delay_ms"] != ledger["queue_delay_ms"])
-    ledger["lowered_epoch"][is_lowered], ledger["queue_delay_ms"] = epoch, links["queue_delay_ms"]
+    # A shorter one waits for the rate that it requires.
+    queue_delays_ms = np.maximum(links["queue_delay_ms"], ledger["queue_delay_ms"] * is_waiting)
+    is_lowered = (limits_kbps < old_limits_kbps) | (queue_delays_ms != ledger["queue_delay_ms"])
+    ledger["lowered_epoch"][is_lowered], ledger["queue_delay_ms"] = epoch, queue_delays_ms
     ledger["reserved_kbps"], ledger["limit_kbps"] = reserved_kbps, limits_kbps
 
     rows = np.flatnonzero(reserved_kbps)
@@ -158,12 +160,13 @@ def issue_reservations(
     for column, level_kbps in enumerate((*levels, reserved_kbps)):
         level_kbps = level_kbps[rows].clip(lower_kbps, upper_kbps)
         components_kbps[:, column], lower_kbps = level_kbps - lower_kbps, level_kbps
-    return _create_link_table(network, rows), components_kbps, is_waiting
+    return _create_link_table(network, rows), components_kbps, bool(is_waiting.any())
 
 
 def _create_link_table(network: Network, rows: NDArray[np.intp]) -> Table:
     state, table = network.state, np.empty(len(rows), LINK_DTYPE)
     links, ledger = state.links.take(rows), state.ledger.take(rows)
+    links["queue_delay_ms"] = ledger["queue_delay_ms"]
     table["source"], table["target"], table["queue_delay_ms"] = (
         links["source"],
         links["target"],
@@ -172,6 +175,5 @@ def _create_link_table(network: Network, rows: NDArray[np.intp]) -> Table:
     table["reserved_kbps"] = ledger["reserved_kbps"]
     # New viewers precede failure spare, so a join may use all of the limit.
     table["limit_kbps"] = table["join_limit_kbps"] = ledger["limit_kbps"]
-    propagation_ms = state.hops["delay_ms"][links["hop"]] + links["extra_delay_ms"]
-    table["hop_delay_ms"] = propagation_ms + state.nodes["scheduling_ms"][links["source"]] + links["queue_delay_ms"]
+    table["hop_delay_ms"] = network.compute_hop_delays_ms(links)
     return table

@@ -17,14 +17,15 @@ _CONGESTION_THRESHOLD = 0.75
 _FULL_COST_FACTOR = 3.0
 # A relay's failure moves 1 / relay count of its site's traffic, which the standby plane must hold.
 _TRANSIT_WEIGHT = 1.0
-_HOP_COST = 0.0
-# Trees leave this much of the delay bound for queueing, which aligned keyframes require.
-_QUEUEING_ALLOWANCE_MS = 290.0
-# A smaller bound cannot leave that much. Its trees may take this time, if that is at most this share of the bound.
-_MIN_TREE_DELAY_MS = 110.0
-_MAX_TREE_DELAY_FRACTION = 0.8
-# A tree may always use this share of the time between the fastest path and the bound.
-_MIN_SLACK_FRACTION = 0.15
+# On a busy host a hop takes up to this much longer than planned. A channel with enough slack gets a tree that has
+# that margin on every hop and still leaves an allowance for queueing. This limits its depth.
+HOP_MARGIN_MS = 20.0
+_MIN_SLACK_FOR_MARGIN_MS = 250.0
+_QUEUEING_ALLOWANCE_MS = 200.0
+# Any other tree leaves this share of its bound for queueing, or this share of the slack if that is less.
+_QUEUEING_BOUND_FRACTION, _QUEUEING_SLACK_FRACTION = 0.25, 0.6
+# Every tree may be this much slower than the fastest path, if its bound allows that.
+_MIN_DETOUR_MS = 15.0
 
 
 class SiteGraph:
@@ -49,26 +50,33 @@ class SiteGraph:
             has_edge & ~has_origin & (network.sum_by_site(nodes["is_edge"] & (nodes["rank"] < DRAINED)) == 0)
         )
         self.price_scale = float(trunks["price"].max(initial=0)) or 1.0
-        self.is_drained = self.is_trunk_drained | is_site_drained[self.sources]
-        prices = trunks["price"] + self.is_drained * _DRAINED_COST_FACTOR * self.price_scale
+        self.is_avoided = self.is_trunk_drained | is_site_drained[self.sources]
+        prices = trunks["price"] + self.is_avoided * _DRAINED_COST_FACTOR * self.price_scale
         self.prices = np.where(trunks["is_usable"] & has_edge[self.targets], prices, np.inf)
         self.scheduling_ms = network.find_max_by_site(nodes["scheduling_ms"])
         self.delays_ms = trunks["delay_ms"] + self.scheduling_ms[self.sources]
         local_delays_ms = self.scheduling_ms + network.state.hops["delay_ms"][len(trunks) : -1]
         self._local_delay_ms = float(local_delays_ms.max(initial=0))
         self.relay_counts = network.sum_by_site(nodes["is_edge"] & (nodes["rank"] == PREFERRED_RELAY))
-        graph = self.create_graph(self.prices)
+        self.fastest_ms = self._compute_fastest_ms(0.0, local_delays_ms)
+        self._fastest_with_margin_ms = self._compute_fastest_ms(HOP_MARGIN_MS, local_delays_ms)
+
+    def _compute_fastest_ms(self, hop_margin_ms: float, local_delays_ms: Floats) -> Floats:
+        """Return the earliest arrival at an edge, without queueing, by [origin slot, site]."""
+        graph, network = self.create_graph(self.prices, hop_margin_ms), self._network
         arrivals_ms = {root: compute_fastest_arrivals_ms(graph, root) for root in set(self.roots.tolist())}
-        # [origin slot, site]: the earliest arrival at an edge, without queueing.
-        self.fastest_ms = np.array([arrivals_ms[root] for root in self.roots]).reshape(len(self.roots), len(has_edge))
-        self.fastest_ms[np.arange(len(self.roots)), self.roots] = local_delays_ms[self.roots]
-        self.fastest_ms[nodes["rank"][network.origins] == UNUSABLE] = np.inf
+        fastest_ms = np.array([arrivals_ms[root] for root in self.roots]).reshape(len(self.roots), len(local_delays_ms))
+        fastest_ms[np.arange(len(self.roots)), self.roots] = local_delays_ms[self.roots]
+        fastest_ms[network.state.nodes["rank"][network.origins] == UNUSABLE] = np.inf
+        return fastest_ms
 
-    def create_graph(self, costs: Floats) -> Graph:
-        return create_graph(len(self.site_surcharges), self.sources, self.targets, costs, self.delays_ms)
+    def create_graph(self, costs: Floats, hop_margin_ms: float = 0.0) -> Graph:
+        return create_graph(
+            len(self.site_surcharges), self.sources, self.targets, costs, self.delays_ms + hop_margin_ms
+        )
 
-    def compute_costs(self) -> Floats:
-        """Return the cost of each trunk to a primary tree, at the current utilization."""
+    def update_costs(self) -> Floats:
+        """Return the cost of each trunk to a primary tree, at the current utilization, and give it to placement too."""
         network, nodes, trunks = self._network, self._network.state.nodes, self._network.trunks
         is_sender = nodes["rank"] < DRAINED
         egress_kbps = network.sum_by_site(nodes["egress_kbps"] * is_sender)
@@ -84,21 +92,24 @@ class SiteGraph:
         is_scarce = np.zeros(len(egress_kbps), np.bool_)
         is_scarce[self.roots[nodes["max_copy_count"][network.origins] < 2]] = True
         site_costs = self.site_surcharges + self.price_scale * (is_scarce & (self.relay_counts == 0))
-        costs: Floats = self.prices * factors + self.trunk_surcharges + site_costs[self.sources] + _HOP_COST
+        costs: Floats = self.prices * factors + self.trunk_surcharges + site_costs[self.sources]
+        trunks["cost"] = np.where(self.is_avoided | ~np.isfinite(costs), trunks["price"], costs)
         return costs
 
-    def compute_tree_bounds_ms(self, channels: Indexes, is_terminal: NDArray[np.bool_]) -> Floats:
-        """Return the delay, without queueing, by which each channel's tree should reach the relays of its sites."""
+    def compute_tree_bounds_ms(self, channels: Indexes, is_terminal: NDArray[np.bool_]) -> tuple[Floats, Floats]:
+        """Return each channel's margin per hop, and the time by which its tree should reach every relay with it."""
         records = self._network.state.channels[channels]
         bounds_ms, fastest_ms = records["delay_bound_ms"], self.fastest_ms[records["origin_slot"]]
-        required_ms = np.where(is_terminal & (fastest_ms <= bounds_ms[:, None]), fastest_ms, 0).max(axis=1, initial=0)
-        preferred_ms = np.minimum(_MAX_TREE_DELAY_FRACTION * bounds_ms, _MIN_TREE_DELAY_MS)
-        preferred_ms = np.maximum(preferred_ms, bounds_ms - _QUEUEING_ALLOWANCE_MS)
+        is_feasible = is_terminal & (fastest_ms <= bounds_ms[:, None])
+        required_ms = np.where(is_feasible, fastest_ms, 0).max(axis=1, initial=0)
         slack_ms = (bounds_ms - self._local_delay_ms - required_ms).clip(0)
-        tree_bounds_ms: Floats = required_ms + (preferred_ms - required_ms).clip(
-            _MIN_SLACK_FRACTION * slack_ms, slack_ms
+        queueing_ms = np.minimum(_QUEUEING_BOUND_FRACTION * bounds_ms, _QUEUEING_SLACK_FRACTION * slack_ms)
+        margin_ms = np.where(is_feasible, self._fastest_with_margin_ms[records["origin_slot"]], 0).max(
+            axis=1, initial=0
         )
-        return tree_bounds_ms
+        has_margin = (slack_ms >= _MIN_SLACK_FOR_MARGIN_MS) & (margin_ms + _MIN_DETOUR_MS <= bounds_ms)
+        margin_bounds_ms = np.maximum(bounds_ms - _QUEUEING_ALLOWANCE_MS, margin_ms + _MIN_DETOUR_MS)
+        return has_margin * HOP_MARGIN_MS, np.where(has_margin, margin_bounds_ms, required_ms + slack_ms - queueing_ms)
 
     def check_feasible(self, channels: NDArray[Any], sites: NDArray[Any]) -> NDArray[np.bool_]:
         """Return whether each (channel, site) pair has a path within its delay bound, whatever the capacities."""

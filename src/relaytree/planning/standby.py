@@ -5,6 +5,7 @@ Repairs and cold joins use it, so their headroom is pooled on few links. See jou
 
 import math
 import zlib
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -63,11 +64,13 @@ class StandbyPlane:
         }
         return zlib.compress(msgspec.msgpack.encode(_SavedPlane(_STATE_VERSION, self._standbys, trees)))
 
-    def get_parent_sites(self, site: int) -> NDArray[np.int32]:
-        """Return, by channel, the site from which the standby plane enters `site`."""
-        root_indexes = self._root_indexes[self._network.state.channels["origin_slot"]]
-        parent_sites: NDArray[np.int32] = np.append(self._graph.sources, NO_INDEX)[self._trees[root_indexes, site]]
-        return parent_sites
+    def check_default_routes(self, node: int, parent_sites: NDArray[Any]) -> NDArray[np.bool_]:
+        """Return, by channel, whether the branch into `node` from `parent_sites` is that of the saved standby plane."""
+        state = self._network.state
+        site = state.nodes["site"][node]
+        trunks = self._trees[self._root_indexes[state.channels["origin_slot"]], site]
+        is_standby = self._standbys[site][:1] in ([], [node])
+        return np.asarray(is_standby & (np.append(self._graph.sources, NO_INDEX)[trunks] == parent_sites))
 
     def assign_roles(self, is_lost: NDArray[np.bool_], is_drained: NDArray[np.bool_]) -> None:
         """Write each node's `rank` and `local_backup`. A standby keeps its role while it is available."""
@@ -114,7 +117,7 @@ class StandbyPlane:
         # The failure of a standby that also relays interrupts both planes.
         is_shared = (self._network.sum_by_site(state.nodes["rank"] == STANDBY) == 0) & (graph.relay_counts > 0)
         costs = graph.prices * self._cost_factors * (1 + is_shared[graph.sources])
-        start_count = _START_COUNT * (is_optimizing or graph.is_drained[self._trees[self._trees != NO_ARC]].any())
+        start_count = _START_COUNT * (is_optimizing or graph.is_avoided[self._trees[self._trees != NO_ARC]].any())
         for _ in range(1 + is_optimizing):
             is_used = np.bincount(self._trees[self._trees != NO_ARC], minlength=len(costs)) > 1
             arguments = (self._roots, is_terminal, bounds_ms, self._trees, start_count, _MINIMUM_GAIN)

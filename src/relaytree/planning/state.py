@@ -41,7 +41,9 @@ ADMITTED = 8  # The pair was served when its channel was last planned, so it pre
 PREFERRED_RELAY, RESERVE_RELAY, STANDBY, DRAINED, UNUSABLE = range(5)
 
 # The fields of State.counters.
-LINK_COUNT, OVERLAP_COUNT, STAMP = range(3)
+LINK_COUNT, OVERLAP_COUNT, QUEUE_CHANGE_COUNT, STAMP = range(4)
+# One channel's change adds at most this many links, overlaps or queue changes for each node.
+ROWS_PER_NODE = 3
 
 
 def _create_dtype(**fields: str) -> np.dtype[Any]:
@@ -62,6 +64,7 @@ NODE_DTYPE = _create_dtype(
 )
 HOP_DTYPE = _create_dtype(
     price="f8",
+    cost="f8",  # The price, raised by congestion.
     delay_ms="f8",
     capacity_kbps="f8",
     used_kbps="f8",
@@ -129,6 +132,8 @@ CHANNEL_DTYPE = _create_dtype(
 )
 # The old branch of a move, which stays in its link's load until the move is complete.
 OVERLAP_DTYPE = _create_dtype(expiry_s="f8", rate_kbps="f8", burst_kbit="f8", link="i4", channel="i4")
+# The undo log of one channel's change: the queue delay that a link had before.
+QUEUE_CHANGE_DTYPE = _create_dtype(link="i4", queue_delay_ms="f4")
 # Scratch space by node. `stamp` equals the STAMP counter if the current traversal has visited the node.
 NODE_WORK_DTYPE = _create_dtype(
     stamp="i8",
@@ -174,6 +179,7 @@ class State(NamedTuple):
     ledger: Records
     channels: Records
     overlaps: Records
+    queue_changes: Records
     counters: NDArray[np.int64]
     site_offsets: Indexes  # The edges of site s are site_edges[site_offsets[s] : site_offsets[s + 1]].
     site_edges: Indexes

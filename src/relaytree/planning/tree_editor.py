@@ -1,0 +1,118 @@
+"""Reads channels' site trees, solves new ones and applies them: the Python side of the `replanning` kernels."""
+
+import math
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.planning.network import Network
+from relaytree.planning.replanning import OPTIONS_DTYPE, describe_channels, update_channels, widen_path
+from relaytree.planning.settings import PlannerSettings, Protection
+from relaytree.planning.site_graph import SiteGraph
+from relaytree.planning.state import REQUESTED, ROWS_PER_NODE, UNUSABLE, Indexes, Record
+from relaytree.planning.steiner_graph import NO_ARC, Floats, Tree
+from relaytree.planning.strategy import Strategy
+
+# A moved branch keeps its old link's limit for this long. Its reservation stays until the sender has closed it.
+OVERLAP_DURATION_S = 1.5
+# Trees of one batch see the same utilization, so a batch is a small share of the channels.
+_MIN_BATCH_SIZE, _MAX_BATCH_SIZE, _MIN_BATCH_COUNT = 8, 512, 12
+# The move limit lets a relay stay for about this long.
+_RELAY_LIFETIME_S = 200.0
+_NO_LIMIT = np.iinfo(np.int64).max
+
+
+class Batch(NamedTuple):
+    channels: Indexes
+    roots: NDArray[Any]
+    trees: Tree
+    is_terminal: NDArray[np.bool_]
+    bounds_ms: Floats
+    hop_margins_ms: Floats
+
+    def select_rows(self, is_selected: NDArray[np.bool_]) -> "Batch":
+        return Batch._make(values[is_selected] for values in self)
+
+
+class TreeEditor:
+    def __init__(self, network: Network, graph: SiteGraph, settings: PlannerSettings, strategy: Strategy) -> None:
+        self._network, self._graph, self._strategy = network, graph, strategy
+        self._is_protected = settings.protection == Protection.EDGE
+        self.now_s, self.session_duration_s = 0.0, 600.0
+        self.moved_count = self.moved_trunk_count = 0  # Since the last epoch.
+
+    def iterate_batches(self, channels: NDArray[Any]) -> Iterator[Batch]:
+        size = min(max(len(self._network.state.channels) // _MIN_BATCH_COUNT, _MIN_BATCH_SIZE), _MAX_BATCH_SIZE)
+        for start in range(0, len(channels), size):
+            yield self.describe_channels(channels[start : start + size])
+
+    def describe_channels(self, channels: NDArray[Any]) -> Batch:
+        state, channels = self._network.state, channels.astype(np.int32)
+        trees = np.full((len(channels), len(state.main_standbys)), NO_ARC, np.int32)
+        is_terminal, delays_ms = np.zeros(trees.shape, np.bool_), np.zeros((len(channels), 2))
+        describe_channels(state, channels, trees, is_terminal, delays_ms)
+        records = state.channels[channels]
+        is_terminal[state.nodes["rank"][records["origin"]] == UNUSABLE] = False
+        margins_ms, bounds_ms = self._graph.compute_tree_bounds_ms(channels, is_terminal)
+        # A tree that required a slow path keeps it.
+        bounds_ms = np.maximum(bounds_ms, np.where(margins_ms > 0, delays_ms[:, 1], delays_ms[:, 0]))
+        bounds_ms = np.where(margins_ms > 0, bounds_ms, bounds_ms.clip(max=records["delay_bound_ms"]))
+        return Batch(channels, state.nodes["site"][records["origin"]], trees, is_terminal, bounds_ms, margins_ms)
+
+    def solve_trees(
+        self, costs: Floats, batch: Batch, start_counts: Any, minimum_gain: float = 0.0
+    ) -> tuple[Tree, Floats]:
+        """Return the trees of `batch` for these trunk costs, and the trees' costs."""
+        trees, tree_costs = np.empty_like(batch.trees), np.empty(len(batch.trees))
+        for margin_ms in np.unique(batch.hop_margins_ms):
+            rows = batch.hop_margins_ms == margin_ms
+            group, counts = batch.select_rows(rows), np.broadcast_to(start_counts, rows.shape)[rows]
+            arguments = (group.roots, group.is_terminal, group.bounds_ms, group.trees, counts, minimum_gain)
+            trees[rows], tree_costs[rows] = self._strategy.solve_trees(
+                self._graph.create_graph(costs, margin_ms), *arguments
+            )
+        return trees, tree_costs
+
+    def admit_channels(self, channels: NDArray[Any], mask: int = REQUESTED, is_restoring: bool = False) -> None:
+        """Admit the edges with a flag in `mask` along the current routes, and rewrite the default routes."""
+        self.apply_trees(channels, np.empty((0, 0), np.int32), is_placing=False, mask=mask, is_restoring=is_restoring)
+
+    def restore_routes(self, channels: NDArray[Any], parents: NDArray[np.uint16]) -> None:
+        """Admit `channels`, which are inactive, along rows that were copied from `State.parents`."""
+        self._network.state.parents[channels] = parents
+        self.admit_channels(channels)
+
+    def apply_trees(self, channels: NDArray[Any], trees: Tree, **changes: float) -> Record:
+        """Place and admit `channels` along `trees`. `changes` and the result have fields of `OPTIONS_DTYPE`."""
+        options = np.zeros(1, OPTIONS_DTYPE)
+        defaults = {
+            "move_cost": math.inf,
+            "burst_share": 1.0,
+            "departure_probability": -math.expm1(-_RELAY_LIFETIME_S / self.session_duration_s),
+            "overlap_expiry_s": self.now_s + OVERLAP_DURATION_S,
+            "max_moved_count": _NO_LIMIT,
+            "max_moved_trunk_count": _NO_LIMIT,
+            "is_placing": True,
+            "mask": REQUESTED,
+            "is_protected": self._is_protected,
+            "is_relay_hashed": self._strategy.is_relay_hashed,
+        }
+        for name, value in (defaults | changes).items():
+            options[name] = value
+        channels, trees, done_count = channels.astype(np.int32), np.ascontiguousarray(trees, np.int32), 0
+        while done_count < len(channels):
+            self._network.reserve_rows(ROWS_PER_NODE * len(self._network.state.nodes))
+            done_count += update_channels(self._network.state, channels[done_count:], trees[done_count:], options)
+        self.moved_count += int(options["moved_count"][0])
+        self.moved_trunk_count += int(options["moved_trunk_count"][0])
+        return options[0]
+
+    def widen_path(self, channel: int, node: int) -> None:
+        """Make room on the path of a planned pair that the nodes do not admit.
+
+        The cause is a subscription that the plan does not have, such as a join that is passing through.
+        """
+        self._network.reserve_rows(len(self._network.state.nodes))
+        widen_path(self._network.state, channel, node, self.now_s + OVERLAP_DURATION_S)
