@@ -1,0 +1,132 @@
+"""The plan for a snapshot of demand."""
+
+import pytest
+
+from relaytree.model.refusal import describe_refusal
+from relaytree.model.topology import Node, Topology
+from relaytree.planning.bill import compute_bill
+from relaytree.planning.lower_bound import compute_lower_bound
+from relaytree.planning.settings import PlannerSettings, Protection
+from relaytree.testbed.builtin_scenarios import load_scenario
+from tests.support.planning import ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
+
+UNPROTECTED = PlannerSettings(protection=Protection.NONE)
+
+
+@pytest.mark.parametrize("name", ["curlew-24", "curlew-300"])
+def test_builtin_scenario_is_served_protected_and_joinable(name: str) -> None:
+    scenario = load_scenario(name, seed=7)
+    demand, topology = scenario.get_demand_at(0), scenario.topology
+    driver = EngineDriver(topology, demand[["channel", "edge"]].tolist())
+    inspector = driver.settle(0)
+    assert not inspector.refused_pairs
+    assert not inspector.find_unprotected_pairs()
+    edges = [index for index, node in enumerate(topology.nodes) if node.role == "edge"]
+    assert all(inspector.can_join(channel, edge) for channel in range(0, len(topology.channels), 5) for edge in edges)
+    bound = compute_lower_bound(topology, demand["channel"], demand["edge"])
+    assert bound < compute_bill(topology, driver.plan.links).total < 1.7 * bound
+    components_kbps = driver.results[0].link_components_kbps
+    assert components_kbps.sum(axis=1) == pytest.approx(driver.plan.links["reserved_kbps"], rel=1e-5)
+
+
+def test_plan_without_demand_admits_any_first_join() -> None:
+    topology = load_scenario("curlew-24").topology
+    inspector = EngineDriver(topology).settle(0)
+    edges = [index for index, node in enumerate(topology.nodes) if node.role == "edge"]
+    assert all(inspector.can_join(channel, edge) for channel in range(len(topology.channels)) for edge in edges)
+
+
+def test_protection_none_reserves_no_failure_spare() -> None:
+    scenario = load_scenario("curlew-24")
+    (result,) = EngineDriver(
+        scenario.topology, scenario.get_demand_at(0)[["channel", "edge"]].tolist(), UNPROTECTED
+    ).run_for(0)
+    assert result.link_components_kbps[:, 2].sum() == 0
+    assert result.statistics.unprotected_pair_count == result.statistics.pair_count
+
+
+@pytest.mark.parametrize(("delay_bound_ms", "expected_path"), [(400.0, [2, 1, ORIGIN]), (60.0, [2, ORIGIN])])
+def test_dearer_path_is_taken_only_if_the_cheap_one_is_too_slow(
+    delay_bound_ms: float, expected_path: list[int]
+) -> None:
+    trunks = [create_trunk(0, 1, 0.1, 40), create_trunk(1, 2, 0.1, 40), create_trunk(0, 2, 1.0, 20)]
+    topology = create_topology([1, 1], trunks, [create_channel(delay_bound_ms=delay_bound_ms)])
+    assert EngineDriver(topology, [(0, 2)]).settle(0).paths[0, 2] == expected_path
+
+
+def test_bound_without_time_for_a_local_hop_gives_each_edge_a_trunk_branch() -> None:
+    topology = create_topology([4], [create_trunk(0, 1, delay_ms=20)], [create_channel(delay_bound_ms=30)])
+    inspector = EngineDriver(topology, [(0, 1), (0, 2), (0, 3)]).settle(0)
+    assert sorted(inspector.paths.values()) == [[1, ORIGIN], [2, ORIGIN], [3, ORIGIN]]
+
+
+def test_refusal_reason_is_the_first_that_applies() -> None:
+    trunks = [create_trunk(0, 2, delay_ms=500, capacity_mbps=0.1), create_trunk(0, 3, capacity_mbps=0.5)]
+    driver = EngineDriver(create_topology([1, 1, 1], trunks), [(0, 1), (0, 2), (0, 3)])
+    driver.settle(0)
+    assert driver.get_refusal_reasons() == {(0, 1): "unreachable", (0, 2): "delay", (0, 3): "capacity"}
+    message = describe_refusal(driver.plan.topology, *driver.plan.refusals[2].tolist()).message
+    assert message == "trunk site-0/site-3: 1.01 Mbit/s required, 0.50 Mbit/s available"
+
+
+def test_scarce_capacity_goes_to_the_most_viewers_and_not_to_protection() -> None:
+    channels = [create_channel(index) for index in range(3)]
+    driver = EngineDriver(create_topology([3], [create_trunk(0, 1, capacity_mbps=2.2)], channels))
+    for channel, viewer_count in enumerate([5, 1, 9]):
+        driver.set_viewers([(channel, 1), (channel, 2)], viewer_count)
+    inspector = driver.settle(0)
+    assert driver.get_refusal_reasons() == {(1, 1): "capacity", (1, 2): "capacity"}
+    assert driver.results[0].statistics.unprotected_pair_count == len(inspector.find_unprotected_pairs()) > 0
+
+
+def test_full_trunk_is_bypassed() -> None:
+    trunks = [create_trunk(0, 2, 0.1, capacity_mbps=3.5), create_trunk(0, 1, 0.5), create_trunk(1, 2, 0.5)]
+    topology = create_topology([1, 1], trunks, [create_channel(index) for index in range(8)])
+    inspector = EngineDriver(topology, [(channel, 2) for channel in range(8)], UNPROTECTED).settle(0)
+    assert sorted(map(len, inspector.paths.values())) == [2] * 3 + [3] * 5
+
+
+def test_channel_with_an_alternative_yields_a_trunk_to_one_without() -> None:
+    trunks = [create_trunk(0, 2, 0.1, capacity_mbps=1.5), create_trunk(0, 1, 1, 30), create_trunk(1, 2, 1, 30)]
+    driver = EngineDriver(create_topology([1, 1], trunks, [create_channel(0), create_channel(1, delay_bound_ms=40)]))
+    driver.set_viewers([(0, 2)], 100)
+    driver.set_viewers([(1, 2)], 1)
+    assert driver.settle(0).paths == {(0, 2): [2, 1, ORIGIN], (1, 2): [2, ORIGIN]}
+
+
+@pytest.mark.parametrize("edge_egress_mbps", [1.1, 2.2, 3.3])
+def test_small_egress_gives_a_deep_local_tree(edge_egress_mbps: float) -> None:
+    egress_mbps = {ORIGIN: 1.1} | dict.fromkeys(range(1, 13), edge_egress_mbps)
+    topology = create_topology([12], [create_trunk(0, 1)], egress_mbps=egress_mbps)
+    assert len(EngineDriver(topology, [(0, edge) for edge in range(1, 13)]).settle(0).served_pairs) == 12
+
+
+def test_edge_without_viewers_relays_for_edges_without_egress() -> None:
+    topology = create_topology([5], [create_trunk(0, 1)], egress_mbps={ORIGIN: 1.1, 1: 0, 2: 0, 3: 0, 4: 0})
+    inspector = EngineDriver(topology, [(0, edge) for edge in range(1, 5)]).settle(0)
+    assert inspector.paths == {(0, edge): [edge, 5, ORIGIN] for edge in range(1, 5)}
+
+
+def test_origin_serves_the_edges_of_its_own_site() -> None:
+    base = create_topology([2], [create_trunk(0, 1)])
+    topology = Topology(base.sites, (*base.nodes, Node("near", 0, "edge", 100.0)), base.trunks, base.channels)
+    inspector = EngineDriver(topology, [(0, 1), (0, 3)]).settle(0)
+    assert inspector.paths[0, 3] == [3, ORIGIN]
+    assert not inspector.find_unprotected_pairs()
+
+
+def test_ring_of_one_node_sites_is_protected() -> None:
+    trunks = [create_trunk(0, 1, 0.1), create_trunk(0, 6, 5.0)]
+    trunks += [create_trunk(*pair) for site in range(1, 6) for pair in ((site, site + 1), (site + 1, site))]
+    driver = EngineDriver(create_topology([1] * 6, trunks), [(0, edge) for edge in range(1, 7)])
+    inspector = driver.settle(0)
+    assert inspector.paths[0, 4] == [4, 3, 2, 1, ORIGIN]
+    assert not inspector.find_unprotected_pairs()
+    assert driver.results[0].statistics.unprotected_pair_count == 0
+
+
+def test_pairs_behind_a_cut_vertex_are_reported_as_unprotected() -> None:
+    trunks = [create_trunk(0, 1), create_trunk(1, 2), create_trunk(2, 3)]
+    driver = EngineDriver(create_topology([1, 1, 1], trunks), [(0, 1), (0, 2), (0, 3)])
+    assert driver.settle(0).find_unprotected_pairs() == {(0, 2), (0, 3)}
+    assert driver.results[0].statistics.unprotected_pair_count == 2
