@@ -1,0 +1,102 @@
+"""Faults of planner replicas under load, while epochs are saved back to back. None may affect a viewer."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+
+import aiohttp
+import numpy as np
+
+from relaytree.consensus.storage import DATABASE_FILE
+from relaytree.model.scenario import Fault, Scenario
+from relaytree.testbed.checker.observations import Observations
+from relaytree.testbed.cluster.handle import LocalCluster
+from relaytree.testbed.cluster.launcher import wait_until_ready
+from relaytree.testbed.faults.targets import find_planner
+from relaytree.testbed.history.run import read_run_history
+from relaytree.testbed.load.timing import sleep_until
+from relaytree.testbed.run import ActiveRun
+from tests.support.cluster import assert_passed, create_scenario, run_scenario
+
+PLANNERS = ["planner-1", "planner-2", "planner-3"]
+MAX_FAILOVER_S = 1.5
+
+
+def create_steady_scenario(*faults: Fault) -> Scenario:
+    scenario = create_scenario()
+    return Scenario(scenario.topology, scenario.get_demand_at(0), faults)
+
+
+@contextlib.asynccontextmanager
+async def request_epochs(cluster: LocalCluster) -> AsyncIterator[None]:
+    """Undrain a node that is in service, repeatedly and at every planner; the leader saves an epoch for each call."""
+
+    async def call_planner(name: str) -> None:
+        url = f"{cluster.urls[name]}/v1/drains/node:chicago-001"
+        while True:
+            with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+                async with asyncio.timeout(1), cluster.session.delete(url) as response:
+                    await response.read()
+            await asyncio.sleep(0.02)
+
+    async with asyncio.TaskGroup() as task_group:
+        tasks = [task_group.create_task(call_planner(name)) for name in PLANNERS]
+        yield
+        for task in tasks:
+            task.cancel()
+
+
+async def fetch_epoch_hashes(cluster: LocalCluster, planner: str, last_epoch: int) -> list[str]:
+    hashes = []
+    for epoch in range(1, last_epoch + 1):
+        async with cluster.session.get(f"{cluster.urls[planner]}/v1/epochs/{epoch}", raise_for_status=True) as response:
+            hashes.append((await response.json())["epoch_hash"])
+    return hashes
+
+
+async def test_leader_is_paused_isolated_and_killed_while_it_saves_epochs(tmp_path):
+    async def save_epochs(run: ActiveRun) -> None:
+        async with request_epochs(run.cluster):
+            await sleep_until(run.end_time_s)
+
+    actions = ("pause", "isolate", "kill")
+    faults = [Fault(1 + 4 * index, action, "planner:leader", 2) for index, action in enumerate(actions)]
+    report = await run_scenario(create_steady_scenario(*faults), tmp_path, 12, save_epochs)
+    assert_passed(report)
+    assert (report.gap_frame_count, report.retry_count) == (0, 0)
+    assert report.epoch_count > 50
+    observations = Observations(read_run_history(tmp_path))
+    save_times_s = np.append(observations.epochs.save_times_s, observations.manifest.end_time_s)
+    assert np.diff(save_times_s[save_times_s > observations.manifest.start_time_s]).max() < MAX_FAILOVER_S
+
+
+async def test_no_epoch_is_lost_after_an_empty_an_old_and_a_corrupt_disk_and_the_death_of_all_replicas(tmp_path):
+    async def inject_faults(run: ActiveRun) -> None:
+        cluster = run.cluster
+        await run.injector.copy_planner_disks()
+        for action, target, is_corrupted in (
+            ("kill_wipe", "planner:follower", False),
+            ("kill_rollback", "planner:leader", False),
+            ("kill", "planner:leader", True),
+            ("kill", "planner:all", False),
+        ):
+            async with request_epochs(cluster):
+                await asyncio.sleep(0.5)
+                leader = await find_planner(cluster, "leader")
+                last_epoch = (await cluster.fetch_status(leader))["saved_epoch"]
+                expected_hashes = await fetch_epoch_hashes(cluster, leader, last_epoch)
+                fault = await run.injector.apply_fault(action, target)
+            if is_corrupted:
+                for path in cluster.state.get_data_directory(fault.names[0]).glob(f"{DATABASE_FILE}*"):
+                    content = np.fromfile(path, np.uint8)
+                    content[::997] ^= 0xFF
+                    content.tofile(path)
+            await run.injector.undo_fault(fault)
+            await wait_until_ready(cluster, PLANNERS)
+            for planner in PLANNERS:
+                assert await fetch_epoch_hashes(cluster, planner, last_epoch) == expected_hashes
+
+    report = await run_scenario(create_steady_scenario(), tmp_path, 20, inject_faults)
+    assert_passed(report)
+    assert (len(report.faults), report.gap_frame_count, report.retry_count) == (4, 0, 0)
+    assert list((tmp_path / "cluster" / "data").glob("*/*.damaged"))
