@@ -232,6 +232,16 @@ static void read_subscriber_parameters(Subscriber *subscriber) {
     if (epoll_ctl(sink->epoll_descriptor, EPOLL_CTL_ADD, subscriber->descriptor, &event)) err(1, "epoll_ctl");
 }
 
+static int *create_permutation(int count) {
+    int *values = calloc(count, sizeof *values);
+    for (int index = 0; index < count; index++) {
+        int other_index = random() % (index + 1);
+        values[index] = values[other_index];
+        values[other_index] = index;
+    }
+    return values;
+}
+
 int main(void) {
     clockid_t relay_clock;
     if (clock_getcpuclockid(read_parameter(), &relay_clock)) errx(1, "the relay is not running");
@@ -250,6 +260,7 @@ int main(void) {
     for (int count = read_parameter(); count; count--) read_subscriber_parameters(calloc(1, sizeof(Subscriber)));
     for (Sink *sink = sinks; sink < sinks + SINK_COUNT; sink++) pthread_create(&(pthread_t){0}, NULL, run_sink, sink);
 
+    int *channel_order = create_permutation(channel_count);
     uint64_t start_ns = read_clock_ns(CLOCK_MONOTONIC) + NS_PER_S / 100, input_count = 0, expected_count = 0;
     Sample first = {0};
     for (;; input_count++) {
@@ -260,8 +271,9 @@ int main(void) {
             first = take_sample(relay_clock, input_count);
             phase = MEASUREMENT;
         }
-        publish_frame(input_count % channel_count, input_count / channel_count + 1, start_ns + offset_ns);
-        expected_count += channels[input_count % channel_count].subscriber_count;
+        int channel = channel_order[input_count % channel_count];
+        publish_frame(channel, input_count / channel_count + 1, start_ns + offset_ns);
+        expected_count += channels[channel].subscriber_count;
     }
     Sample last = take_sample(relay_clock, input_count), sample = last;
     for (; sample.output_count != expected_count; sample = take_sample(relay_clock, input_count))
