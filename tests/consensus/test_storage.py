@@ -8,6 +8,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from relaytree.consensus.election import compute_unused_epoch
 from relaytree.consensus.log import HISTORY_RETENTION_S, MIN_HISTORY_ROW_COUNT, Log, create_initial_snapshot
 from relaytree.consensus.protocol import Ballot
 from relaytree.consensus.state import DurableState
@@ -123,6 +124,13 @@ def test_disk_use_is_flat_under_compaction(tmp_path: Path) -> None:
             state.compact_log(state.log.last.epoch, bytes(1_000_000))
             sizes_bytes.append(sum(path.stat().st_size for path in tmp_path.iterdir()))
     assert sizes_bytes[-1] < 1.1 * sizes_bytes[9]
+
+
+def test_backup_restored_twice_never_reuses_a_number() -> None:
+    first_start = compute_unused_epoch(500, elapsed_s=3600)
+    assert first_start > 500 + 3600 * 20
+    assert compute_unused_epoch(500, elapsed_s=7200) > first_start + 3600 * 20
+    assert 500 < compute_unused_epoch(500, elapsed_s=-1e9) < compute_unused_epoch(500, elapsed_s=1e10) < 1 << 31
 
 
 def test_history_covers_a_day_and_is_bounded() -> None:

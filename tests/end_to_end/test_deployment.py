@@ -149,6 +149,8 @@ async def test_planner_is_replaced_and_the_log_is_restored_without_reusing_an_ep
         data_directory = deployment.get_data_directory("planner-2")
         restore = ("restore", tmp_path / "backup", "--data-directory", data_directory)
         assert "already holds" in await operator.run_command(*restore, expected_status=2)
+        restart = ("planner", "planner-2", "--data-directory", data_directory, "--first-start")
+        assert "without --first-start" in await operator.run_command(*restart, expected_status=2)
         shutil.rmtree(data_directory.parent)
         await operator.run_command(*restore)
         for name in deployment.planners:

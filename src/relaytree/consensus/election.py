@@ -3,6 +3,7 @@
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
+from relaytree.consensus.log import EPOCH_LIMIT
 from relaytree.consensus.protocol import RESTORED_BALLOT, Ballot, Prepare, Vote
 
 # An upper bound on the sustained rate of epochs, and on the offset between the replicas' wall clocks.
@@ -46,4 +47,6 @@ def may_have_lost_epochs(votes: Collection[Vote], replica_count: int) -> bool:
 
 def compute_unused_epoch(last_epoch: int, elapsed_s: float) -> int:
     """Return a number above every epoch that can have followed `last_epoch` within `elapsed_s`."""
-    return last_epoch + int(MAX_EPOCHS_PER_S * (max(elapsed_s, 0) + MAX_CLOCK_OFFSET_S))
+    skipped_count = int(MAX_EPOCHS_PER_S * (max(elapsed_s, 0) + MAX_CLOCK_OFFSET_S))
+    # A backup of many months ago, or a wrong clock, must not use up the numbers.
+    return last_epoch + min(skipped_count, (EPOCH_LIMIT - last_epoch) // 4)

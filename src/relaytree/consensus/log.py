@@ -13,7 +13,8 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 # An origin's sequence numbers start at epoch << 32 and have 64 bits.
-Epoch = Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]
+EPOCH_LIMIT = 1 << 32
+Epoch = Annotated[int, msgspec.Meta(ge=0, lt=EPOCH_LIMIT)]
 EpochHash = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{32}\Z")]
 HISTORY_ROW = struct.Struct("<Id16s")  # epoch, time_s, hash
 # A history row is deleted only when it is beyond both limits, so that a step of the wall clock cannot erase them all.
