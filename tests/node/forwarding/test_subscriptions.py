@@ -188,6 +188,16 @@ def test_paused_node_does_not_suspect_its_parent(duration_s):
     assert create_report(overlay, 5).suspected_sources == []
 
 
+def test_pause_of_the_whole_machine_causes_no_suspicion():
+    overlay = create_overlay(TWO_PLANES)
+    sinks = add_viewers(overlay, [(5, 0)])
+    for node in range(6):
+        overlay.network.pause_process(node, 0.8 - 0.02 * node)
+    overlay.network.run_for(2.0)
+    assert [process.core.get_status().counters.suspicion_count for process in overlay.network.processes] == [0] * 6
+    assert_uninterrupted(overlay, sinks)
+
+
 def test_paused_child_delays_nobody_and_is_released():
     overlay = create_overlay({1: (0, 0), 2: (1, 1), 3: (1, 1)}, channels=[VIDEO_CHANNEL])
     _, sink = add_viewers(overlay, [(2, 0), (3, 0)])
