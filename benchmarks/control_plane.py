@@ -87,6 +87,10 @@ class ControlPlane:
         self._stack.callback(subprocess.Popen.kill, process)
 
 
+def print_progress(message: str) -> None:
+    print(f"{time.strftime('%H:%M:%S')} {message}", file=sys.stderr, flush=True)
+
+
 def start_node_hosts(hosts: list[NodeHost], stack: ExitStack) -> tuple[list, list[psutil.Process]]:
     connections, processes = [], []
     for host in hosts:
@@ -196,6 +200,7 @@ def run_benchmark(
     with tempfile.TemporaryDirectory(prefix="control-plane-") as directory, ExitStack() as stack:
         control_plane = ControlPlane(Path(directory), scenario, frontend_count, host, stack)
         control_plane.wait_for_leader(lambda status: status["saved_epoch"])
+        print_progress(f"starting {node_count} nodes")
         start_time_s = time.time()
         index_ranges = [range(index, node_count, node_process_count) for index in range(node_process_count)]
         hosts = [NodeHost(Path(directory), scenario, demand, indexes) for indexes in index_ranges]
@@ -203,11 +208,13 @@ def run_benchmark(
         for connection in connections:
             connection.recv()
         results = {"node_count": node_count, "pair_count": len(demand), "start_s": time.time() - start_time_s}
+        print_progress(f"waiting for a plan of {len(demand)} pairs")
         control_plane.wait_for_leader(lambda status: status["statistics"]["pair_count"] >= len(demand))
         time.sleep(3)
         leader, status = control_plane.wait_for_leader(bool)
         for connection in connections:
             connection.send("play")
+        print_progress(f"playing the demand for {duration_s} s")
         joins = []
         results |= measure_resources(
             control_plane,
@@ -218,6 +225,7 @@ def run_benchmark(
         last_leader, last_status = control_plane.wait_for_leader(bool)
         epochs = list(range(status["saved_epoch"] + 1, last_status["saved_epoch"] + 1))
         records = [json.loads(control_plane.fetch_text(last_leader, f"/v1/epochs/{epoch}")) for epoch in epochs]
+        print_progress(f"injecting the fault: {fault}")
         time.sleep(1)
         failover_results, fault_time_s, failover_epoch = measure_failover(control_plane, last_leader, fault)
         time.sleep(6)

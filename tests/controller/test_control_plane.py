@@ -81,11 +81,35 @@ async def test_restarted_origin_waits_for_a_majority_and_gets_a_later_start_epoc
     assert origin.plan.origin_start.epoch > old_origin.plan.epoch
 
 
-async def test_killed_workers_are_replaced_and_end_with_their_planner(control_plane):
-    def find_workers() -> list[psutil.Process]:
-        children = [child for child in psutil.Process().children() if child.status() != psutil.STATUS_ZOMBIE]
-        return [child for child in children if "relaytree.controller.worker" in " ".join(child.cmdline())]
+def find_workers() -> list[psutil.Process]:
+    children = [child for child in psutil.Process().children() if child.status() != psutil.STATUS_ZOMBIE]
+    return [child for child in children if "relaytree.controller.worker" in " ".join(child.cmdline())]
 
+
+async def test_nodes_start_while_no_worker_is_ready(control_plane):
+    old_epoch, old_workers = control_plane.nodes[ORIGIN].plan.epoch, find_workers()
+    for worker in old_workers:
+        worker.kill()
+    workers = set()
+    async with asyncio.timeout(20):
+        while len(workers) < 3:
+            await asyncio.sleep(0.01)
+            for worker in set(find_workers()) - workers - set(old_workers):
+                worker.suspend()
+                workers.add(worker)
+    origin, _ = await restart_node(control_plane, ORIGIN), await restart_node(control_plane, EDGE)
+    await control_plane.wait_for_adoption(old_epoch + 1)
+    assert origin.plan.origin_start.incarnation == origin.incarnation
+    assert origin.plan.origin_start.epoch > old_epoch
+    assert not (await control_plane.wait_for_leader())[1]["is_worker_ready"]
+
+    for worker in workers:
+        worker.resume()
+    request_channel(control_plane, EDGE, channel=2)
+    await control_plane.wait_for_leader(has_pair_count(1), timeout_s=60)
+
+
+async def test_killed_workers_are_replaced_and_end_with_their_planner(control_plane):
     workers = find_workers()
     assert len(workers) == 3
     for worker in workers:

@@ -14,6 +14,8 @@ from relaytree.controller.worker import PlanningInputs, WorkerState
 from relaytree.controller.worker_process import WorkerError, WorkerProcess, start_worker
 from relaytree.model.control_messages import SequencedReport
 from relaytree.model.errors import OperationError
+from relaytree.model.node_plan import OriginStart
+from relaytree.model.plan import Plan
 from relaytree.model.plan_delta import PlanDelta, encode_delta
 from relaytree.model.topology import Topology
 from relaytree.planning.settings import PlannerSettings
@@ -45,6 +47,7 @@ class PlanningLoop:
         self._worker: WorkerProcess | None = None
         self._leadership_count = 0  # Distinguishes consecutive periods of leadership.
         self._is_engine_running = False
+        self._stopped_engine_count = 0
         self._new_reports = ReportTable()
         self._lost: Lost = (frozenset(), frozenset())
         self._origin_incarnations: dict[int, int] = {}
@@ -52,7 +55,8 @@ class PlanningLoop:
         self._is_verdict_likely = False
         self._next_verdict_wait_time_s = 0.0
         self._has_input = asyncio.Event()
-        self._leadership_started = asyncio.Event()
+        self._is_direct_epoch_due = asyncio.Event()
+        self._is_saving_direct_epoch = False
         self._may_start_engine = False  # The current leadership has saved its first epoch and has lost no proposal.
 
     def add_report(self, report: SequencedReport) -> bool:
@@ -80,7 +84,7 @@ class PlanningLoop:
         self._leadership_count += 1
         self._may_start_engine = False
         if is_leader:
-            self._leadership_started.set()
+            self._is_direct_epoch_due.set()
         else:
             _resolve_requests(self._epoch_requests, None)
             self._origin_incarnations.clear()
@@ -96,6 +100,7 @@ class PlanningLoop:
         request: asyncio.Future[int | None] = asyncio.get_running_loop().create_future()
         self._epoch_requests.append(request)
         self._origin_incarnations.update(origin_incarnations or {})
+        self._is_direct_epoch_due.set()
         self._has_input.set()
         return await request
 
@@ -113,16 +118,16 @@ class PlanningLoop:
 
     async def submit_change(self, function: Callable[..., object], *arguments: object) -> int:
         """Call `function` like `call_worker`, and return the first saved epoch that reflects its engine inputs."""
-        engine_identity = self._leadership_count, self.worker_start_count
+        engine_identity = self._leadership_count, self._stopped_engine_count
         await self.call_worker(function, *arguments)
         epoch = await self.request_epoch()
-        if epoch is None or engine_identity != (self._leadership_count, self.worker_start_count):
+        if epoch is None or engine_identity != (self._leadership_count, self._stopped_engine_count):
             raise OperationError("the leader or its worker changed; the change may or may not have been saved")
         return epoch
 
     async def run(self, log: EpochLog) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._save_first_epochs(log))
+            tasks.create_task(self._save_direct_epochs(log))
             while True:
                 self.worker_start_count += 1
                 async with start_worker() as self._worker:
@@ -135,19 +140,36 @@ class PlanningLoop:
                         _logger.error("worker_failed", error=str(error))
                     finally:
                         self._worker, self.is_worker_ready = None, False
+                        self._is_direct_epoch_due.set()
                 await asyncio.sleep(WORKER_RESTART_DELAY_S)
 
-    async def _save_first_epochs(self, log: EpochLog) -> None:
-        """Begin each leadership with an epoch that changes nothing. It does not wait for the worker."""
+    async def _save_direct_epochs(self, log: EpochLog) -> None:
+        """Save epochs without planning: when a leadership begins, and on request while no worker is ready."""
         while True:
-            await self._leadership_started.wait()
-            self._leadership_started.clear()
-            leadership_count, epoch = self._leadership_count, self._saved.epoch + 1
-            entry = encode_delta(PlanDelta(epoch, time_s=time.time()))
-            is_saved = self.is_leader and (epoch == 1 or await log.propose(epoch, entry) is not None)
-            if is_saved and leadership_count == self._leadership_count:
-                self._may_start_engine = True
-                self._has_input.set()
+            await self._is_direct_epoch_due.wait()
+            self._is_direct_epoch_due.clear()
+            is_requested = bool(self._epoch_requests) and not self.is_worker_ready
+            if not self.is_leader or (self._may_start_engine and not is_requested):
+                continue
+            leadership_count, plan = self._leadership_count, self._saved.plan
+            self._is_saving_direct_epoch = True
+            is_saved = plan is None or await self._save_direct_epoch(log, plan)
+            self._is_saving_direct_epoch = False
+            self._may_start_engine = is_saved and leadership_count == self._leadership_count
+            self._has_input.set()
+
+    async def _save_direct_epoch(self, log: EpochLog, plan: Plan) -> bool:
+        epoch, requests = plan.epoch + 1, self._epoch_requests
+        origin_starts = {
+            node: OriginStart(incarnation, epoch)
+            for node, incarnation in self._origin_incarnations.items()
+            if node not in plan.origin_starts or plan.origin_starts[node].incarnation != incarnation
+        }
+        self._origin_incarnations, self._epoch_requests = {}, []
+        entry = encode_delta(PlanDelta(epoch, origin_starts=origin_starts, time_s=time.time()))
+        is_saved = await log.propose(epoch, entry) is not None
+        _resolve_requests(requests, epoch if is_saved else None)
+        return is_saved
 
     async def _drive_worker(self, worker: WorkerProcess, log: EpochLog) -> None:
         await worker.call(WorkerState.initialize, self._settings)
@@ -158,7 +180,7 @@ class PlanningLoop:
             if entries := await self._saved.get_entries_after(worker_epoch):
                 await worker.call(WorkerState.apply_entries, [entry.data for entry in entries])
                 worker_epoch = entries[-1].epoch
-            elif self._may_start_engine and worker_epoch == self._saved.epoch:
+            elif self._may_start_engine and not self._is_saving_direct_epoch and worker_epoch == self._saved.epoch:
                 await self._lead(worker, log)
                 await worker.call(WorkerState.stop_engine)
                 worker_epoch = 0  # The worker's plan may be unsaved, so it is replaced by a snapshot.
@@ -197,6 +219,7 @@ class PlanningLoop:
                     return
         finally:
             self._is_engine_running = False
+            self._stopped_engine_count += 1
             _resolve_requests(included_requests, None)
 
     async def _wait_for_verdict(self) -> None:
