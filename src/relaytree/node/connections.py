@@ -8,9 +8,9 @@ import select
 import socket
 import ssl
 from collections.abc import Awaitable, Callable, Sequence
-from mmap import mmap
+from typing import cast
 
-from relaytree.node.shaper import Buffer
+from relaytree.node.interface import Buffer
 
 READ_EVENTS = select.EPOLLIN | select.EPOLLRDHUP
 TCP_KEEPALIVE_IDLE_S = 60
@@ -41,7 +41,7 @@ class PlainConnection:
     async def write_all(self, data: bytes) -> None:
         await asyncio.get_running_loop().sock_sendall(self.socket, data)
 
-    def receive_into(self, buffer: mmap) -> int:
+    def receive_into(self, buffer: memoryview) -> int:
         """Return the byte count, or 0 at the end of the stream. Raises `BlockingIOError` if nothing has arrived."""
         return self.socket.recv_into(buffer)
 
@@ -94,18 +94,16 @@ class TlsConnection(PlainConnection):
                 await write(self._outgoing.read())
                 return
 
-    def receive_into(self, buffer: mmap) -> int:
+    def receive_into(self, buffer: memoryview) -> int:
         # Half of the buffer leaves room for a record that earlier reads began, so no plaintext stays behind.
-        view = memoryview(buffer)
-        size = self.socket.recv_into(view, len(view) // 2)
+        size = self.socket.recv_into(buffer, len(buffer) // 2)
         if not size:
             return 0
-        self._incoming.write(view[:size])
+        self._incoming.write(buffer[:size])
         size = 0
         try:
-            while record := self.tls.read(TLS_RECORD_SIZE):
-                view[size : size + len(record)] = record
-                size += len(record)
+            while record_size := cast(int, self.tls.read(TLS_RECORD_SIZE, cast(bytearray, buffer[size:]))):
+                size += record_size
         except ssl.SSLWantReadError:
             if not size:
                 raise BlockingIOError from None

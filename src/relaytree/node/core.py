@@ -21,7 +21,7 @@ from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Envelope
 from relaytree.node import reporting
 from relaytree.node.downstream import DownstreamManager
-from relaytree.node.interface import ChannelListener, NodeStatus
+from relaytree.node.interface import Buffer, ChannelListener, NodeStatus
 from relaytree.node.links import CHECK_INTERVAL_S, LinkManager
 from relaytree.node.origin import Origin
 from relaytree.node.shaper import Clock
@@ -134,8 +134,8 @@ class ForwardingCore:
         if viewer_count != state.viewer_count:
             state.viewer_count = self._changed_viewer_counts[channel] = viewer_count
 
-    def get_buffered_frames(self, channel: int) -> Mapping[int, bytes]:
-        return self.state.channels[channel].buffer.frames
+    def get_buffered_frames(self, channel: int) -> Mapping[int, Buffer]:
+        return self.state.channels[channel].buffer
 
     def get_keyframe_sequence(self, channel: int) -> int | None:
         state = self.state.channels[channel]
@@ -256,7 +256,7 @@ class ForwardingCore:
         for upstream in channel.get_upstreams():
             self._upstreams.close_upstream(upstream)
         del self.state.channels[channel.index]
-        channel.buffer.frames.clear()
+        channel.buffer.clear()
 
     def _catch_up_watermark(self, channel: Channel) -> bool:
         """Return whether the watermark rose to one that arrived in a notice, or while the channel was frozen."""

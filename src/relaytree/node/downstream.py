@@ -151,7 +151,7 @@ class DownstreamManager:
         channel = node.get_or_create_channel(request.channel)
         if channel.is_origin:
             self._origin.start_channel(channel)
-        background = BackgroundQueue(channel.buffer.frames)
+        background = BackgroundQueue(channel.buffer)
         downstream = Downstream(
             channel, link, request.subscription_id, kind, Phase.PREPARING, request.hop_count, load, background
         )

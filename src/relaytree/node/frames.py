@@ -3,7 +3,7 @@
 import msgspec
 
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
-from relaytree.node.parser import ReceiveBuffer
+from relaytree.node.interface import Buffer
 from relaytree.node.replay_demand import request_replay_rate
 from relaytree.node.state import Channel, Downstream, NodeState, Upstream
 from relaytree.node.wire import FRAME_HEADER_SIZE, FRAME_ROUTING_HEADER, Keepalive, ReplayLimit, replace_watermark
@@ -11,8 +11,8 @@ from relaytree.node.wire import FRAME_HEADER_SIZE, FRAME_ROUTING_HEADER, Keepali
 _unpack_header = FRAME_ROUTING_HEADER.unpack_from
 
 
-def forward_steady_frames(channels: dict[int, Channel], data: ReceiveBuffer, offset: int, end: int) -> int:
-    """The hot path: forward complete, new, live frames of `channels`. Return the offset of the first other message.
+def forward_steady_frames(channels: dict[int, Channel], data: Buffer, offset: int, end: int) -> int:
+    """The hot path: forward the next live frames of `channels`. Return the offset of the first other message.
 
     A steady channel has one healthy upstream and no waiting request, so no state depends on its frames.
     """
@@ -25,9 +25,10 @@ def forward_steady_frames(channels: dict[int, Channel], data: ReceiveBuffer, off
         if kind or frame_end > end or channel is None or length > MAX_FRAME_SIZE_BYTES:
             break
         buffer = channel.buffer
-        if sequence <= buffer.last_sequence or watermark < channel.watermark:
+        if sequence != buffer.last_sequence + 1 or watermark < channel.watermark:
             break
-        buffer.frames[sequence] = frame = data[offset:frame_end]
+        frame = data[offset:frame_end]
+        buffer.tail.append(frame)
         buffer.last_sequence = sequence
         channel.watermark = watermark
         if flags & KEYFRAME_FLAG:
@@ -46,7 +47,7 @@ def receive_watermark(upstream: Upstream, watermark: int) -> None:
         upstream.channel.watermark = max(upstream.channel.watermark, watermark)
 
 
-def receive_live_frame(node: NodeState, upstream: Upstream, frame: bytes) -> None:
+def receive_live_frame(node: NodeState, upstream: Upstream, frame: Buffer) -> None:
     channel = upstream.channel
     _, _, watermark, flags, _, sequence = _unpack_header(frame)
     receive_watermark(upstream, watermark)
@@ -56,14 +57,14 @@ def receive_live_frame(node: NodeState, upstream: Upstream, frame: bytes) -> Non
         forward_live_frame(channel, sequence, frame)
 
 
-def receive_background_frame(node: NodeState, channel: Channel, frame: bytes) -> None:
+def receive_background_frame(node: NodeState, channel: Channel, frame: Buffer) -> None:
     """Take a frame that arrived as fragments. Its watermark is not the sender's, and is ignored."""
     _, _, _, flags, _, sequence = _unpack_header(frame)
     if _store_frame(node, channel, sequence, frame, flags):
         forward_background_frame(channel, sequence, frame)
 
 
-def _store_frame(node: NodeState, channel: Channel, sequence: int, frame: bytes, flags: int) -> bool:
+def _store_frame(node: NodeState, channel: Channel, sequence: int, frame: Buffer, flags: int) -> bool:
     if channel.steady_link is None:
         node.mark_changed(channel)
     is_new = channel.buffer.add_frame(sequence, frame, bool(flags & KEYFRAME_FLAG))
@@ -71,14 +72,14 @@ def _store_frame(node: NodeState, channel: Channel, sequence: int, frame: bytes,
     return is_new
 
 
-def forward_live_frame(channel: Channel, sequence: int, frame: bytes) -> None:
+def forward_live_frame(channel: Channel, sequence: int, frame: Buffer) -> None:
     for queue in channel.queues:
         queue.append(frame)
     if channel.listener is not None:
         channel.listener.handle_frame(sequence, frame)
 
 
-def forward_background_frame(channel: Channel, sequence: int, frame: bytes) -> None:
+def forward_background_frame(channel: Channel, sequence: int, frame: Buffer) -> None:
     for downstream in channel.get_granted_downstreams():
         if sequence > (downstream.after_sequence or 0):
             downstream.link.shaper.add_background_frame(downstream.background, sequence, channel.repair_deadline_s)
@@ -95,7 +96,7 @@ def receive_channel_state(upstream: Upstream, state: Keepalive) -> bool:
     """Adopt the content of a keepalive or a grant, and return whether it is newer than any before."""
     channel = upstream.channel
     receive_watermark(upstream, state.watermark)
-    channel.buffer.last_sequence = max(channel.buffer.last_sequence, state.last_sequence)
+    channel.buffer.note_sequence(state.last_sequence)
     if state.origin_watermark <= channel.keepalive_watermark:
         return False
     channel.keepalive_watermark, channel.has_publisher = state.origin_watermark, state.has_publisher
@@ -121,7 +122,7 @@ def start_replay(node: NodeState, downstream: Downstream, after_sequence: int, l
     """Queue the buffered frames above `after_sequence` through `last_sequence` for a granted child."""
     channel, buffer = downstream.channel, downstream.channel.buffer
     request_replay_rate(node, downstream, last_sequence - max(after_sequence, buffer.replay_limit - 1))
-    for sequence in buffer.frames:
+    for sequence in buffer:
         if after_sequence < sequence <= last_sequence:
             downstream.link.shaper.add_background_frame(downstream.background, sequence, channel.repair_deadline_s)
             node.counters.replayed_frame_count += 1

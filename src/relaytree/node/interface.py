@@ -14,8 +14,11 @@ from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Envelope
 
-# A *frame* is an immutable link message. From this offset it is a complete record of the frames API, so
-# `memoryview(frame)[RECORD_OFFSET:]` can be written to a viewer unchanged.
+Buffer = bytes | memoryview
+
+# A *frame* is a link message that never changes. If it is a view, it keeps a whole block of `receive_arena` in memory,
+# so nothing may hold it much longer than the replay buffer does. From this offset it is a complete record of the frames
+# API, so `memoryview(frame)[RECORD_OFFSET:]` can be written to a viewer unchanged.
 RECORD_OFFSET = 11
 # A frame stays in the replay buffer for at least this long, unless its channel far exceeds its envelope.
 REPLAY_DURATION_S = 3.0
@@ -32,7 +35,7 @@ class ChannelListener(Protocol):
         Called after `watch_channel`, before any frame or keepalive, and again after each repair.
         """
 
-    def handle_frame(self, sequence: int, frame: bytes) -> None:
+    def handle_frame(self, sequence: int, frame: Buffer) -> None:
         """Take a frame that is new to the node. Replayed frames arrive after frames with higher sequence numbers."""
 
     def handle_keepalive(self, last_sequence: int, has_publisher: bool) -> None:
@@ -116,7 +119,7 @@ class DataPlane(Protocol):
     def set_viewer_count(self, channel: int, viewer_count: int) -> None:
         """Set the demand that is reported for a watched channel, including viewers that wait for admission."""
 
-    def get_buffered_frames(self, channel: int) -> Mapping[int, bytes]:
+    def get_buffered_frames(self, channel: int) -> Mapping[int, Buffer]:
         """Return the replay buffer of a watched channel by sequence number: a live view, unordered and with holes."""
 
     def get_keyframe_sequence(self, channel: int) -> int | None:

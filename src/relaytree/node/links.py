@@ -6,7 +6,7 @@ import statistics
 from relaytree.model.refusal import Refusal
 from relaytree.node import backlog, frames
 from relaytree.node.downstream import DownstreamManager
-from relaytree.node.parser import ReceiveBuffer
+from relaytree.node.interface import Buffer
 from relaytree.node.shaper import Connection, Shaper
 from relaytree.node.state import IncomingLink, NodeState, OutgoingLink, Phase
 from relaytree.node.upstream import UpstreamManager
@@ -84,7 +84,7 @@ class LinkManager:
         link.failure_count += 1
         self.reconnect_times_s[link] = node.clock() + delay_s * node.generator.uniform(0.75, 1.25)
 
-    def receive_from_source(self, link: IncomingLink, data: ReceiveBuffer, end: int, now_s: float) -> None:
+    def receive_from_source(self, link: IncomingLink, data: Buffer, end: int, now_s: float) -> None:
         """Handle the bytes `data[:end]`. Raises `LinkProtocolError`."""
         link.receive_time_s = now_s
         self._node.counters.received_bytes += end
@@ -236,7 +236,7 @@ class LinkManager:
         link.reset_connection()
         self._node.active_outgoing_links.pop(link, None)
 
-    def receive_from_target(self, link: OutgoingLink, data: ReceiveBuffer, end: int, now_s: float) -> None:
+    def receive_from_target(self, link: OutgoingLink, data: Buffer, end: int, now_s: float) -> None:
         """Handle the bytes `data[:end]`. Raises `LinkProtocolError`."""
         link.receive_time_s = now_s
         if link not in self._node.active_outgoing_links:

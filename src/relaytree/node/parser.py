@@ -1,7 +1,6 @@
 """Splitting a link's byte stream into messages, and joining fragments into frames."""
 
-from mmap import mmap
-
+from relaytree.node.interface import Buffer
 from relaytree.node.wire import (
     FIRST_FRAGMENT_FLAG,
     FRAGMENT_HEADER,
@@ -13,29 +12,25 @@ from relaytree.node.wire import (
     compute_message_size,
 )
 
-# A slice of either type is a copy of type `bytes`, so one receive buffer serves every connection.
-ReceiveBuffer = bytes | mmap
-
 
 class MessageParser:
-    """Retains the incomplete message at the end of a read. It copies each byte at most twice."""
+    """Retains the incomplete message at the end of a read. It copies each byte outside a header once."""
 
     __slots__ = ("_chunks", "missing_size")
 
     def __init__(self) -> None:
-        self._chunks: list[bytes] = []
+        self._chunks: list[Buffer] = []
         self.missing_size = 0  # 0: the next byte starts a message.
 
-    def read_message(self, buffer: ReceiveBuffer, offset: int, end: int) -> tuple[bytes | None, int]:
+    def read_message(self, buffer: Buffer, offset: int, end: int) -> tuple[bytes | None, int]:
         """Return the next message, or None if it is incomplete, and the offset after the consumed bytes."""
         size = self.missing_size or compute_message_size(buffer[offset : min(end, offset + FRAME_HEADER_SIZE)])
         if offset + size > end:
             self._chunks.append(buffer[offset:end])
             self.missing_size = offset + size - end
             return None, end
-        message = buffer[offset : offset + size]
+        message = b"".join([*self._chunks, buffer[offset : offset + size]])
         if self.missing_size:
-            message = b"".join([*self._chunks, message])
             self.missing_size = compute_message_size(message) - len(message)
             if self.missing_size:  # Only the header is complete.
                 self._chunks = [message]

@@ -7,7 +7,6 @@ per link moves many frames. The event loop is never blocked, so HTTP and control
 
 import asyncio
 import math
-import mmap
 import select
 import time
 from collections.abc import Callable
@@ -18,15 +17,13 @@ import structlog
 from relaytree.node.connections import READ_EVENTS, PlainConnection
 from relaytree.node.core import ForwardingCore
 from relaytree.node.links import SUSPICION_TIMEOUT_S
-from relaytree.node.parser import ReceiveBuffer
+from relaytree.node.receive_arena import ReceiveArena
 from relaytree.node.tick import MIN_TICK_S, TickController, read_scheduler_times_ns
 from relaytree.node.wire import LinkProtocolError
 
 # This many polls may follow each other without a tick between them.
 POLL_BURST_COUNT = 4
-# Small enough to stay in the CPU's cache between the kernel's copy and the parser's.
-RECEIVE_BUFFER_SIZE = 256 << 10
-MAX_READ_COUNT = 32  # Per connection and poll.
+_READ_ATTEMPTS = range(8)  # Per connection and poll.
 TIMER_RESOLUTION_S = 0.001
 
 _logger = structlog.get_logger()
@@ -34,7 +31,7 @@ _logger = structlog.get_logger()
 
 class _Registration(NamedTuple):
     connection: PlainConnection
-    handle_data: Callable[[ReceiveBuffer, int, float], None]
+    handle_data: Callable[[memoryview, int, float], None]
     handle_failure: Callable[[], None]  # Must close the connection.
 
 
@@ -44,7 +41,7 @@ class Poller:
         self._loop = asyncio.get_running_loop()
         self._epoll = select.epoll()
         self._registrations: dict[int, _Registration] = {}
-        self._buffer = mmap.mmap(-1, RECEIVE_BUFFER_SIZE, mmap.MAP_PRIVATE)
+        self._arena = ReceiveArena()
         self._timer: asyncio.Handle | None = None
         self._timer_time_s = math.inf
         self._next_poll_time_s = 0.0  # The earliest that the rate limit allows.
@@ -57,7 +54,7 @@ class Poller:
     def register_connection(
         self,
         connection: PlainConnection,
-        handle_data: Callable[[ReceiveBuffer, int, float], None],
+        handle_data: Callable[[memoryview, int, float], None],
         handle_failure: Callable[[], None],
     ) -> None:
         descriptor = connection.socket.fileno()
@@ -91,9 +88,10 @@ class Poller:
         now_s = self._core.observe_time()
         if now_s >= self._ticks.adjustment_time_s:
             self._ticks.adjust_tick(now_s, *read_scheduler_times_ns())
-        has_events = self._read_connections(now_s)
+            self._arena.release_idle_blocks(now_s)
+        has_events = self._handle_events(now_s)
         if time.monotonic() > now_s + SUSPICION_TIMEOUT_S:  # The process was paused, and children may have left.
-            self._read_connections(self._core.observe_time())
+            self._handle_events(self._core.observe_time())
         deadline_s = self._core.process_events()
         tick_s = self._ticks.tick_s
         if tick_s > MIN_TICK_S and (self._core.is_awaiting_answer() or self._core.is_awaiting_tokens()):
@@ -110,42 +108,49 @@ class Poller:
         elif (deadline_s := max(deadline_s, now_s + tick_s)) != self._timer_time_s:
             self._set_timer(deadline_s)
 
-    def _read_connections(self, now_s: float) -> bool:
+    def _handle_events(self, now_s: float) -> bool:
         """Return whether any connection had an event."""
         events = self._epoll.poll(0)
-        for descriptor, event_mask in events:
+        # All reads come first, because each system call displaces the interpreter from the CPU's caches.
+        for descriptor, data in self._read_connections(events, now_s):
             registration = self._registrations.get(descriptor)
-            if registration is not None:
-                if event_mask & select.EPOLLOUT:
-                    registration.connection.handle_writable()
-                self._read_connection(registration, now_s)
-                # A short read leaves the end of the stream unread, and a closed link's reservation may be released.
-                if event_mask & select.EPOLLRDHUP and descriptor in self._registrations:
-                    self._read_connection(registration, now_s)
-        return bool(events)
-
-    def _read_connection(self, registration: _Registration, now_s: float) -> None:
-        connection, handle_data, handle_failure = registration
-        for _ in range(MAX_READ_COUNT):
+            if registration is None:  # Earlier data closed the connection.
+                continue
+            if data is None:
+                registration.handle_failure()
+                continue
             try:
-                size = connection.receive_into(self._buffer)
-            except BlockingIOError:
-                return
-            except OSError:
-                size = 0
-            if not size:
-                handle_failure()
-                return
-            try:
-                handle_data(self._buffer, size, now_s)
+                registration.handle_data(data, len(data), now_s)
             except LinkProtocolError as error:
                 _logger.warning("link_protocol_error", error=str(error))
-                handle_failure()
-                return
-            if (
-                size < RECEIVE_BUFFER_SIZE // 4
-            ):  # A short read has emptied the socket; a full TLS read yields under half.
-                return
+                registration.handle_failure()
+        return bool(events)
+
+    def _read_connections(self, events: list[tuple[int, int]], now_s: float) -> list[tuple[int, memoryview | None]]:
+        """Return the descriptor and the data of each read; None is the end of the stream, or an error."""
+        arena = self._arena
+        reads: list[tuple[int, memoryview | None]] = []
+        for descriptor, event_mask in events:
+            connection = self._registrations[descriptor].connection
+            if event_mask & select.EPOLLOUT:
+                connection.handle_writable()
+            for _ in _READ_ATTEMPTS:
+                buffer = arena.free_space
+                try:
+                    size = connection.receive_into(buffer)
+                except BlockingIOError:
+                    break
+                except OSError:
+                    size = 0
+                if not size:
+                    reads.append((descriptor, None))
+                    break
+                reads.append((descriptor, arena.take_data(size, now_s)))
+                # A short read has emptied the socket (a full TLS read yields under half), but leaves the end of the
+                # stream unread. That must be seen at once, because a closed link's reservation may be released.
+                if size < len(buffer) // 4 and not event_mask & select.EPOLLRDHUP:
+                    break
+        return reads
 
     def _set_watching(self, is_watching: bool) -> None:
         if is_watching and not self._is_watching:

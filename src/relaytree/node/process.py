@@ -17,6 +17,9 @@ from relaytree.runtime.config import ProcessOptions, load_config, load_process_c
 from relaytree.runtime.logs import EventLog, configure_logging
 from relaytree.runtime.tls import load_credentials
 
+# Net allocations between collections. Frames are tracked objects that expire in batches; below the size of a batch,
+# the collector would traverse the whole replay buffer every few seconds and find nothing.
+GC_THRESHOLD = 10_000
 DRAIN_TIMEOUT_S = 10.0
 DRAIN_POLL_INTERVAL_S = 0.05
 
@@ -42,6 +45,7 @@ async def _serve_until_signal(options: ProcessOptions, event_log: EventLog) -> N
     node = NetworkNode(options, process_config.link_secret, credentials, event_log)
     async with node.serve_links(), serve_api(node, config, options) as api, asyncio.TaskGroup() as tasks:
         control_task = tasks.create_task(run_control_connection(node, config, options, api.take_delay_histogram))
+        gc.set_threshold(GC_THRESHOLD)
         gc.freeze()  # Later collections skip the imported modules, which take 40 ms to traverse.
         _logger.info("node_started", listen_address=options.listen_address, http_address=options.http_address)
         await signal_received.wait()

@@ -11,6 +11,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Protocol
 
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES
+from relaytree.node.interface import Buffer
 from relaytree.node.token_bucket import TokenBucket
 from relaytree.node.wire import (
     FIRST_FRAGMENT_FLAG,
@@ -21,7 +22,6 @@ from relaytree.node.wire import (
 )
 
 Clock = Callable[[], float]
-Buffer = bytes | memoryview
 
 MAX_BUFFER_COUNT = 1024  # IOV_MAX
 # A link that waits for tokens sends at least this often, so that its receiver never takes it for silent.
@@ -54,7 +54,7 @@ class BackgroundQueue:
 
     __slots__ = ("frames", "repair_deadline_s", "sequences")
 
-    def __init__(self, frames: Mapping[int, bytes]) -> None:
+    def __init__(self, frames: Mapping[int, Buffer]) -> None:
         self.frames = frames
         self.sequences: list[int] = []  # A heap.
         self.repair_deadline_s = 0.0  # Until this time the frames may use the whole bucket.
@@ -73,7 +73,7 @@ class Shaper:
         self.rate_kbps = 0
         self.sent_bytes = 0
         self.connection: Connection | None = None
-        self.queue: list[bytes] = []  # Live messages since the last flush. The hot path appends to this list.
+        self.queue: list[Buffer] = []  # Live messages since the last flush. The hot path appends to this list.
         self.has_backlog = False  # A flush is required even if `queue` is empty.
         self.backlog_bytes = 0
         self._backlog: deque[Buffer] = deque()

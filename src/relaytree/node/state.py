@@ -11,7 +11,7 @@ from relaytree.model.admission import NO_LOAD
 from relaytree.model.node_plan import NO_NODE, Link, NodePlan
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Load
-from relaytree.node.interface import ChannelListener, NodeCounters
+from relaytree.node.interface import Buffer, ChannelListener, NodeCounters
 from relaytree.node.parser import FragmentAssembler, MessageParser
 from relaytree.node.replay_buffer import ReplayBuffer
 from relaytree.node.shaper import BackgroundQueue, Clock, Connection, Shaper
@@ -153,7 +153,7 @@ class Channel:
     is_origin: bool
     buffer: ReplayBuffer = field(default_factory=ReplayBuffer)
     watermark: int = 0
-    queues: list[list[bytes]] = field(default_factory=list)  # `Shaper.queue` of each granted downstream.
+    queues: list[list[Buffer]] = field(default_factory=list)  # `Shaper.queue` of each granted downstream.
     listener: ChannelListener | None = None  # `watcher`, from its first `handle_grant` on.
     watcher: ChannelListener | None = None
     viewer_count: int = 0

@@ -184,7 +184,7 @@ def encode_frame(
     return FRAME_HEADER.pack(MessageKind.FRAME, *fields) + payload
 
 
-def replace_watermark(frame: bytes, channel: int, watermark: int) -> bytes:
+def replace_watermark(frame: bytes | memoryview, channel: int, watermark: int) -> bytes:
     return _FRAME_PREFIX.pack(MessageKind.FRAME, channel, watermark) + memoryview(frame)[_FRAME_PREFIX.size :]
 
 
@@ -192,7 +192,7 @@ def encode_fragment_header(data_size: int, flags: int) -> bytes:
     return FRAGMENT_HEADER.pack(MessageKind.FRAGMENT, data_size + 1, flags)
 
 
-def compute_message_size(prefix: bytes) -> int:
+def compute_message_size(prefix: bytes | memoryview) -> int:
     """Return the size of the message that starts with `prefix`, or of its header if `prefix` is shorter than that."""
     kind = prefix[0]
     if kind == MessageKind.FRAME:

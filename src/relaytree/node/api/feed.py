@@ -15,7 +15,7 @@ from relaytree.model.topology import Channel
 from relaytree.node.api.liveness import MAX_PATH_DELAY_S, LivenessEstimator
 from relaytree.node.api.ordering import Gap, ReorderBuffer
 from relaytree.node.api.replay_progress import ReplayProgress, find_last_missing_sequence, measure_replay
-from relaytree.node.interface import KEEPALIVE_INTERVAL_S, RECORD_OFFSET, REPLAY_DURATION_S, DataPlane
+from relaytree.node.interface import KEEPALIVE_INTERVAL_S, RECORD_OFFSET, REPLAY_DURATION_S, Buffer, DataPlane
 
 # These two count from the send time of the last live data, which precedes the fault.
 GAP_TIMEOUT_S = 1.55
@@ -46,7 +46,7 @@ class Clock(Protocol):
 class Sink(Protocol):
     """A viewer's response. The first write accepts the request. No method calls back into the feed."""
 
-    def write_frame(self, frame: bytes) -> None: ...
+    def write_frame(self, frame: Buffer) -> None: ...
 
     def write_gap(self, gap: Gap, reason: str) -> None: ...
 
@@ -132,7 +132,7 @@ class ChannelFeed:
         self._last_sequence = max(self._last_sequence, live_sequence)
         self._request_keyframe(self._waiting)
 
-    def handle_frame(self, sequence: int, frame: bytes) -> None:
+    def handle_frame(self, sequence: int, frame: Buffer) -> None:
         now_s = self._clock.get_time_s()
         previous_send_time_s = self._liveness.live_time_s
         if now_s >= previous_send_time_s + STALL_TIMEOUT_S and not self._end_stalled_viewers():

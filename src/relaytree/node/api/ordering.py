@@ -6,6 +6,8 @@ Invariant: the frames and gaps that a `ReorderBuffer` has returned cover every s
 
 from typing import NamedTuple
 
+from relaytree.node.interface import Buffer
+
 
 class Gap(NamedTuple):
     first_sequence: int
@@ -17,20 +19,20 @@ class ReorderBuffer:
 
     def __init__(self, next_sequence: int) -> None:
         self.next_sequence = next_sequence
-        self.pending_frames: dict[int, bytes] = {}
+        self.pending_frames: dict[int, Buffer] = {}
 
-    def add_frame(self, sequence: int, frame: bytes) -> None:
+    def add_frame(self, sequence: int, frame: Buffer) -> None:
         """Hold `frame`, unless a frame or a gap has already covered `sequence`."""
         if sequence >= self.next_sequence:
             self.pending_frames[sequence] = frame
 
-    def pop_output(self, last_sequence: int, replay_limit: int) -> list[bytes | Gap]:
+    def pop_output(self, last_sequence: int, replay_limit: int) -> list[Buffer | Gap]:
         """Return what can be emitted, given that missing frames below `replay_limit` will never arrive.
 
         `last_sequence` is the highest sequence number that is known to exist. A gap is withheld until the frame after
         it is present or does not exist yet, so that one range of missing frames is one gap.
         """
-        output: list[bytes | Gap] = []
+        output: list[Buffer | Gap] = []
         while self.next_sequence <= last_sequence:
             frame = self.pending_frames.pop(self.next_sequence, None)
             if frame is not None:

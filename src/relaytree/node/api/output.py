@@ -12,7 +12,7 @@ from relaytree.model.records import KEYFRAME_FLAG, RECORD_HEADER, GapPayload, Re
 from relaytree.model.refusal import Refusal
 from relaytree.node.api.mpegts import NULL_PACKET
 from relaytree.node.api.ordering import Gap
-from relaytree.node.interface import RECORD_OFFSET
+from relaytree.node.interface import RECORD_OFFSET, Buffer
 
 # A viewer is too slow if bytes that were queued this long ago are still in the process, or if this many bytes are.
 MAX_BACKLOG_AGE_S = 2.5
@@ -35,14 +35,15 @@ class BodyEncoder:
 
     def __init__(self, offset: int, is_chunked: bool) -> None:
         self._offset, self._is_chunked = offset, is_chunked
-        self._frame = self._encoded_frame = b""
+        self._frame: Buffer = b""
+        self._encoded_frame = b""
 
-    def encode_frame(self, frame: bytes) -> bytes:
+    def encode_frame(self, frame: Buffer) -> bytes:
         if frame is not self._frame:
             self._frame, self._encoded_frame = frame, self.encode_data(memoryview(frame)[self._offset :])
         return self._encoded_frame
 
-    def encode_data(self, data: bytes | memoryview) -> bytes:
+    def encode_data(self, data: Buffer) -> bytes:
         return b"".join((b"%x\r\n" % len(data), data, b"\r\n")) if self._is_chunked else bytes(data)
 
 
@@ -102,7 +103,7 @@ class RecordResponse:
         self._transport = transport
         self._scheduler.schedule_flush(self)
 
-    def write_frame(self, frame: bytes) -> None:
+    def write_frame(self, frame: Buffer) -> None:
         self._add_part(self._encoder.encode_frame(frame))
 
     def write_gap(self, gap: Gap, reason: str) -> None:
@@ -178,7 +179,7 @@ class TransportStreamResponse(RecordResponse):
     _frame_offset = RECORD_OFFSET + RECORD_HEADER.size
     _requires_keyframe = False
 
-    def write_frame(self, frame: bytes) -> None:
+    def write_frame(self, frame: Buffer) -> None:
         if self._requires_keyframe and not frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG:
             return
         self._requires_keyframe = False

@@ -3,6 +3,8 @@
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from relaytree.node.interface import Buffer
+
 # A viewer that starts before its replay is complete receives live frames late until it is, and a gap if it never is.
 # So it starts early only after this time, and only if the rest should arrive within `MAX_REMAINING_DURATION_S`.
 MIN_WAITING_TIME_S = 0.8
@@ -20,7 +22,7 @@ class ReplayProgress(NamedTuple):
         return is_fast and waiting_time_s >= MIN_WAITING_TIME_S
 
 
-def measure_replay(frames: Mapping[int, bytes], first_sequence: int, last_sequence: int) -> ReplayProgress:
+def measure_replay(frames: Mapping[int, Buffer], first_sequence: int, last_sequence: int) -> ReplayProgress:
     leading_count = 0
     while first_sequence + leading_count in frames:
         leading_count += 1
@@ -28,7 +30,7 @@ def measure_replay(frames: Mapping[int, bytes], first_sequence: int, last_sequen
     return ReplayProgress(leading_count, max(0, last_sequence - first_sequence + 1 - present_count))
 
 
-def find_last_missing_sequence(frames: Mapping[int, bytes], last_sequence: int) -> int:
+def find_last_missing_sequence(frames: Mapping[int, Buffer], last_sequence: int) -> int:
     while last_sequence in frames:
         last_sequence -= 1
     return last_sequence
