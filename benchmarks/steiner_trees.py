@@ -86,6 +86,7 @@ def print_gaps(title: str, instances: list[Instance], optima: list[float]) -> No
     for start_count in START_COUNTS:
         start_time_s = time.process_time()
         gaps = 100 * (np.array([solve_instance(instance, start_count) for instance in instances]) / optima - 1)
+        assert gaps.min() > -1e-3, f"instance {gaps.argmin()} has a tree that is cheaper than its optimum"
         time_ms = 1000 * (time.process_time() - start_time_s) / len(instances)
         print(
             f"  {start_count:3} starts: mean {gaps.mean():.3f}% above the optimum, worst {gaps.max():.2f}%, "

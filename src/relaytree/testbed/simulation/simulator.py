@@ -12,7 +12,6 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import partial
 from typing import Any
 
 import numpy as np
@@ -100,6 +99,10 @@ class Simulator:
             scheduler.enterabs(time_s, 1, self._check_delays)
         scheduler.run()
         return self._create_report()
+
+    def compute_delays_ms(self, seed: int | None) -> NDArray[np.float64]:
+        """Return the frame-level delay of each served pair now, with these keyframe phases; None aligns them."""
+        return self._network.compute_delays_ms(*self._viewers.get_served_pairs(), seed)
 
     def _advance_time(self, elapsed_s: float) -> None:
         self._now_s += elapsed_s
@@ -246,11 +249,11 @@ class Simulator:
         self._samples.append(sample)
 
     def _check_delays(self) -> None:
-        channels, edges = self._viewers.get_served_pairs()
+        channels, _ = self._viewers.get_served_pairs()
         bounds_ms = np.array([channel.delay_bound_ms for channel in self._scenario.topology.channels])[channels]
         seeds = self._settings.seed + len(self._delay_checks), None
         with ThreadPoolExecutor() as executor:
-            delays_ms = executor.map(partial(self._network.compute_delays_ms, channels, edges), seeds)
+            delays_ms = executor.map(self.compute_delays_ms, seeds)
         summaries = [summarize_delays(each, bounds_ms) for each in delays_ms]
         self._delay_checks.append(DelayCheck(round(self._now_s, 6), *summaries))
 
