@@ -1,10 +1,12 @@
 """Real planners with their workers, real frontends and the nodes' real control client, without a data plane."""
 
 import asyncio
+import time
 
 import psutil
 import pytest
 
+from relaytree.controller.planning_loop import EPOCH_BURST_COUNT, MIN_MEAN_EPOCH_INTERVAL_S
 from relaytree.model.node_plan import NO_NODE
 from tests.support.cluster import wait_until
 from tests.support.control_plane import START_TIMEOUT_S, ControlPlane, create_control_plane
@@ -15,7 +17,7 @@ ORIGIN, RELAY, EDGE = 0, 1, 4
 
 @pytest.fixture
 async def control_plane(tmp_path):
-    async with create_control_plane(tmp_path, create_topology()) as control_plane:
+    async with create_control_plane(tmp_path, create_topology(channel_count=60)) as control_plane:
         for planner, frontend in zip(control_plane.planners, control_plane.frontends, strict=True):
             control_plane.start_planner(planner, is_first_start=True)
             control_plane.start_frontend(frontend)
@@ -79,6 +81,19 @@ async def test_restarted_origin_waits_for_a_majority_and_gets_a_later_start_epoc
     await control_plane.wait_for_adoption(old_origin.plan.epoch + 1, timeout_s=60)
     assert origin.plan.origin_start.incarnation == origin.incarnation
     assert origin.plan.origin_start.epoch > old_origin.plan.epoch
+
+
+async def test_stream_of_blocked_joins_is_served_at_a_bounded_epoch_rate(control_plane):
+    node, channel_count = control_plane.nodes[EDGE], len(control_plane.topology.channels)
+    first_epoch, start_time_s = (await control_plane.wait_for_leader())[1]["saved_epoch"], time.monotonic()
+    for channel in range(channel_count):
+        request_channel(control_plane, EDGE, channel)
+        await asyncio.sleep(0.03)
+    _, status = await control_plane.wait_for_leader(has_pair_count(channel_count))
+    max_epoch_count = EPOCH_BURST_COUNT + (time.monotonic() - start_time_s) / MIN_MEAN_EPOCH_INTERVAL_S + 1
+    assert status["saved_epoch"] - first_epoch <= max_epoch_count
+    await control_plane.wait_for_adoption(status["saved_epoch"])
+    assert all(node.plan.get_parents(channel)[0] != NO_NODE for channel in range(channel_count))
 
 
 def find_workers() -> list[psutil.Process]:

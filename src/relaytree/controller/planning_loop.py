@@ -25,6 +25,9 @@ MIN_STEP_INTERVAL_S = 0.005  # Lets the reports of one event, which arrive throu
 # A step cannot be interrupted and takes up to 0.3 s at 1,200 nodes, so none starts shortly before a likely repair.
 MAX_VERDICT_WAIT_S = 0.4
 MIN_VERDICT_WAIT_INTERVAL_S = 1.5  # Between the starts of two waits.
+# Every node processes every epoch, and most are requested when nodes are busiest. A new loss is exempt from this rate.
+MIN_MEAN_EPOCH_INTERVAL_S = 0.15
+EPOCH_BURST_COUNT = 4
 
 Lost = tuple[frozenset[int], frozenset[tuple[int, int]]]
 _Result = TypeVar("_Result")
@@ -54,6 +57,7 @@ class PlanningLoop:
         self._epoch_requests: list[asyncio.Future[int | None]] = []
         self._is_verdict_likely = False
         self._next_verdict_wait_time_s = 0.0
+        self._next_epoch_time_s = 0.0  # The earliest time that the epoch rate permits.
         self._has_input = asyncio.Event()
         self._is_direct_epoch_due = asyncio.Event()
         self._is_saving_direct_epoch = False
@@ -198,7 +202,7 @@ class PlanningLoop:
             await worker.call(WorkerState.start_engine, list(self.reports.reports.values()))
             sent_lost = None
             while leadership_count == self._leadership_count:
-                await self._wait_for_verdict()
+                await self._delay_step()
                 self._has_input.clear()
                 lost, sent_lost = None if self._lost == sent_lost else self._lost, self._lost
                 inputs = PlanningInputs(
@@ -213,6 +217,10 @@ class PlanningLoop:
                     await self._wait_for_input(delay_s)
                 elif leadership_count == self._leadership_count and await log.propose(epoch + 1, entry) is not None:
                     epoch += 1
+                    burst_start_time_s = time.monotonic() - (EPOCH_BURST_COUNT - 1) * MIN_MEAN_EPOCH_INTERVAL_S
+                    self._next_epoch_time_s = (
+                        max(self._next_epoch_time_s, burst_start_time_s) + MIN_MEAN_EPOCH_INTERVAL_S
+                    )
                     _resolve_requests(included_requests, epoch)
                 elif leadership_count == self._leadership_count:
                     self._may_start_engine = False
@@ -222,20 +230,27 @@ class PlanningLoop:
             self._stopped_engine_count += 1
             _resolve_requests(included_requests, None)
 
-    async def _wait_for_verdict(self) -> None:
-        """Wait for a likely verdict, unless one is already waiting to be planned."""
-
-        def is_waiting() -> bool:
-            plan = self._saved.plan
-            return self._is_verdict_likely and plan is not None and self._lost == (plan.lost_nodes, plan.lost_trunks)
-
-        if is_waiting() and time.monotonic() >= self._next_verdict_wait_time_s:
+    async def _delay_step(self) -> None:
+        """Wait for the epoch rate and for a likely verdict, unless a loss awaits its repair."""
+        await self._wait_until(
+            self._has_unrepaired_loss, min(self._next_epoch_time_s - time.monotonic(), MIN_MEAN_EPOCH_INTERVAL_S)
+        )
+        if self._is_verdict_likely and time.monotonic() >= self._next_verdict_wait_time_s:
             self._next_verdict_wait_time_s = time.monotonic() + MIN_VERDICT_WAIT_INTERVAL_S
-            with suppress(TimeoutError):
-                async with asyncio.timeout(MAX_VERDICT_WAIT_S):
-                    while is_waiting():
-                        self._has_input.clear()
-                        await self._has_input.wait()
+            await self._wait_until(
+                lambda: self._has_unrepaired_loss() or not self._is_verdict_likely, MAX_VERDICT_WAIT_S
+            )
+
+    def _has_unrepaired_loss(self) -> bool:
+        plan, (nodes, trunks) = self._saved.plan, self._lost
+        return plan is None or not (nodes <= plan.lost_nodes and trunks <= plan.lost_trunks)
+
+    async def _wait_until(self, predicate: Callable[[], bool], timeout_s: float) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while timeout_s > 0 and not predicate():
+                    self._has_input.clear()
+                    await self._has_input.wait()
 
     async def _wait_for_input(self, timeout_s: float) -> None:
         if timeout_s > 0:

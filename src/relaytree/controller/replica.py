@@ -26,8 +26,6 @@ from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime.logs import EventLog
 from relaytree.runtime.messages import MessageConnection
 
-MAX_LOGGED_ITEM_COUNT = 100
-
 _logger = structlog.get_logger()
 
 
@@ -141,7 +139,13 @@ class PlannerReplica:
         self.planning.set_verdict_likely(detector.is_verdict_likely(now_s))
         lost = detector.lost_nodes, detector.lost_trunks
         if lost != self._published_lost:
+            _logger.info(
+                "lost_set_changed",
+                node_count=len(lost[0]),
+                trunk_count=len(lost[1]),
+                changed_nodes=sorted(lost[0] ^ self._published_lost[0]),
+                changed_trunks=sorted(lost[1] ^ self._published_lost[1]),
+                timeout_scale=round(detector.timeout_scale, 2),
+            )
             self._published_lost = lost
-            nodes, trunks = (sorted(items)[:MAX_LOGGED_ITEM_COUNT] for items in lost)
-            _logger.info("lost_set_changed", nodes=nodes, trunks=trunks, timeout_scale=round(detector.timeout_scale, 2))
             self.planning.set_lost(lost)
