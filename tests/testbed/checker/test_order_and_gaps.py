@@ -213,6 +213,13 @@ def test_paused_edge_that_emits_stale_backlog_is_rejected(history):
     assert history.check() == {"stale_backlog"}
 
 
+@pytest.mark.parametrize(("kill_time_s", "expected"), [(5, set()), (8, {"stall"})])
+def test_silence_of_an_edge_that_died_with_its_machine_counts_until_its_death(history, kill_time_s, expected):
+    history.add_fault("kill", "node:east-2", kill_time_s, 1000)
+    history.east.frames = history.east.frames[: history.east.get_index(5)]
+    assert history.check() == expected
+
+
 def restart_origin(history, first_sequence):
     """Kill the origin from t=5 to t=6; return the resumed viewings, which begin at `first_sequence`."""
     history.add_fault("kill", "node:origin", 5, 1)

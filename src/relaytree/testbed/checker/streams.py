@@ -5,9 +5,11 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.errors import InputError
 from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.testbed.checker.observations import Observations
 from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S, Outage
@@ -65,7 +67,7 @@ class Stream:
     """One request and its frames. The arrays have one element for each frame, in the order of arrival."""
 
     def __init__(self, pair: Pair, request: ViewerRequest, frames: NDArray[Any]) -> None:
-        self.pair, self.request = pair, request
+        self.pair, self.request = pair, _end_at_death_of_edge(pair, request, frames)
         self.sequences: NDArray[np.uint64] = frames["sequence"].copy()
         self.frame_numbers: NDArray[np.int64] = frames["frame_number"].astype(np.int64)
         self.receive_times_s: NDArray[np.float64] = frames["receive_time_s"].copy()
@@ -119,6 +121,18 @@ class Stream:
         return Violation(kind, float(time_s), f"{self.pair.name}: {message}", evidence)
 
 
+def _end_at_death_of_edge(pair: Pair, request: ViewerRequest, frames: NDArray[Any]) -> ViewerRequest:
+    """An edge that dies with its machine sends no reset, so the viewer's request stays open although it has ended."""
+    if request.outcome in ("closed", "lost"):
+        last_time_s = max([request.start_time_s, *frames["receive_time_s"][-1:], *request.keepalive_times_s[-1:]])
+        for kill in pair.observations.faults.select_kills(pair.edge):
+            # A record that arrives later shows that the request reached the next process.
+            if kill.overlaps(last_time_s, request.end_time_s):
+                end_time_s = max(last_time_s, kill.start_time_s)
+                return msgspec.structs.replace(request, end_time_s=float(end_time_s), outcome="lost")
+    return request
+
+
 def read_pairs(observations: Observations) -> Iterator[Pair]:
     """Yield every pair that was requested. Only one worker's frames are in memory at a time."""
     for name, worker in observations.history.workers.items():
@@ -131,7 +145,10 @@ def read_pairs(observations: Observations) -> Iterator[Pair]:
         for (channel, edge), requests in requests_by_pair.items():
             pair = Pair(observations, name, channel, edge)
             for request in requests:
-                pair.streams.append(Stream(pair, request, frames_by_request.pop(request.number, _NO_FRAMES)))
+                frames = frames_by_request.pop(request.number, _NO_FRAMES)
+                if request.gaps and request.gaps[-1].frame_count > len(frames):
+                    raise InputError(f"{path} is missing or truncated: it lacks frames of request {request.number}")
+                pair.streams.append(Stream(pair, request, frames))
             yield pair
             # Breaks the reference cycle, so that the arrays are freed now and not by the garbage collector.
             pair.streams.clear()
