@@ -12,6 +12,7 @@ A driver passes received bytes to `links`, and then calls `process_events`, whic
 
 import math
 import random
+from array import array
 from collections import deque
 from collections.abc import Callable, Mapping
 
@@ -94,7 +95,7 @@ class ForwardingCore:
         self.state.report_callback()
 
     def count_child_subscriptions(self) -> int:
-        return sum(len(link.downstreams) for link in self.state.outgoing_links.values())
+        return sum(len(link.downstreams) for link in self.state.active_outgoing_links)
 
     # DataPlane.
 
@@ -171,9 +172,9 @@ class ForwardingCore:
         plan.apply_update(update)
         node.environment.record_event("epoch_adopted", epoch=update.epoch, epoch_hash=update.epoch_hash)
         have_envelopes_changed = bool(update.envelopes) or update.directory is not None or update.base_epoch is None
-        for channel in list(node.channels.values()):
+        for channel in self._select_affected_channels(update):
             self._apply_route(channel)
-        self.links.handle_epoch(have_envelopes_changed)
+        self.links.handle_epoch(bool(update.links), have_envelopes_changed)
         if have_envelopes_changed:
             self._origin.handle_epoch()
         if update.links:
@@ -186,7 +187,6 @@ class ForwardingCore:
             report.viewer_counts = self._changed_viewer_counts
         self._changed_viewer_counts = {}
         report.requested_envelopes = dict(self._requested_envelopes)
-        report.slow_sources_ms = self.links.get_slow_sources_ms()
         report.child_subscription_count = self.count_child_subscriptions()
         return report
 
@@ -198,6 +198,15 @@ class ForwardingCore:
     def _schedule_update(self, channel: Channel) -> None:
         self.state.mark_changed(channel)
         self.state.environment.schedule_processing()
+
+    def _select_affected_channels(self, update: NodeUpdate) -> list[Channel]:
+        node, site = self.state, update.site
+        if update.directory is not None or (
+            site is not None and (site.channels is None or site.local_trees is not None)
+        ):
+            return list(node.channels.values())
+        indexes = array("H", b"" if site is None else site.channels or b"")
+        return [*node.unsettled_channels, *(node.channels[index] for index in indexes if index in node.channels)]
 
     def _apply_route(self, channel: Channel) -> None:
         definition = self.plan.directory.channels[channel.index]
@@ -231,6 +240,7 @@ class ForwardingCore:
             channel.steady_link.steady_channels.pop(channel.index, None)
             channel.steady_link = None
         node.channel_deadlines_s.pop(channel, None)
+        node.unsettled_channels.pop(channel, None)
         if channel.is_origin:
             self._downstreams.notify_children(channel, PathState.HEALTHY, is_forced=False)
         elif channel.watcher is None and not channel.downstreams:
@@ -250,6 +260,8 @@ class ForwardingCore:
             channel.is_detoured = is_detoured
             if active.is_healthy and not channel.is_frozen and not channel.waiting_downstreams:
                 channel.steady_link, active.link.steady_channels[channel.index] = active.link, channel
+        if channel.is_detoured or not channel.is_healthy:
+            node.unsettled_channels[channel] = None
         self._notify_watcher(channel)
 
     def _release_channel(self, channel: Channel) -> None:

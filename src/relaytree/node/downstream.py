@@ -38,7 +38,7 @@ class DownstreamManager:
 
     def handle_message(self, link: OutgoingLink, message: ChildMessage) -> None:
         if isinstance(message, Ping):
-            self._node.send_to_child(link, Heartbeat(message.send_time_ms))
+            self._node.send_to_child(link, Heartbeat(link.heartbeats.is_sparse, message.send_time_ms))
             return
         downstream = link.downstreams.get(message.channel)
         if isinstance(message, Prepare | Subscribe):
@@ -66,6 +66,8 @@ class DownstreamManager:
                 downstream.load = compute_channel_load(self._node.plan.get_envelope(index))
                 link.load = admission.add_load(link.load, downstream.load)
         self._update_rate(link)
+
+    def resume_deferred_prepares(self, link: OutgoingLink) -> None:
         prepares, link.deferred_prepares = link.deferred_prepares, {}
         for prepare in prepares.values():
             self._handle_request(link, None, prepare)
@@ -118,6 +120,8 @@ class DownstreamManager:
         return downstream.channel.watermark > downstream.watermark
 
     def _handle_request(self, link: OutgoingLink, downstream: Downstream | None, request: Prepare | Subscribe) -> None:
+        if not link.downstreams:
+            link.heartbeats.reset_traffic_history()
         if downstream is None:
             if isinstance(request, Prepare) and request.epoch > (self._node.plan.epoch or 0):
                 link.deferred_prepares[request.channel] = request

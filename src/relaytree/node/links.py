@@ -6,6 +6,7 @@ import statistics
 from relaytree.model.refusal import Refusal
 from relaytree.node import backlog, frames
 from relaytree.node.downstream import DownstreamManager
+from relaytree.node.heartbeats import SPARSE_EXTRA_SILENCE_S
 from relaytree.node.interface import Buffer
 from relaytree.node.shaper import Connection, Shaper
 from relaytree.node.state import IncomingLink, NodeState, OutgoingLink, Phase
@@ -22,7 +23,6 @@ from relaytree.node.wire import (
     decode_parent_message,
 )
 
-# A link with subscriptions sends a heartbeat at each check that finds nothing sent since the previous one.
 CHECK_INTERVAL_S = 0.05
 # The silence after which a node suspects a parent and starts repairs. See journal/silent-failures.md.
 SUSPICION_TIMEOUT_S = 0.2
@@ -50,10 +50,18 @@ class LinkManager:
         # The bucket of a deleted link is kept, so that deleting and adding a link gives no second burst.
         self._shapers: dict[int, Shaper] = {}
 
-    def handle_epoch(self, have_envelopes_changed: bool) -> None:
-        self._update_incoming_links()
-        self._update_outgoing_links(have_envelopes_changed)
-        self._epoch = self._node.plan.epoch
+    def handle_epoch(self, have_rows_changed: bool, have_envelopes_changed: bool) -> None:
+        node = self._node
+        if node.plan.epoch != (self._epoch or 0) + 1:  # A skipped epoch may have lowered any limit.
+            for link in node.outgoing_links.values():
+                link.is_balance_uncertain = link.has_been_connected
+        if have_rows_changed or have_envelopes_changed:
+            self._update_incoming_links()
+            self._update_outgoing_links(have_envelopes_changed)
+        for link in node.active_outgoing_links:
+            if link.deferred_prepares:
+                self._downstreams.resume_deferred_prepares(link)
+        self._epoch = node.plan.epoch
 
     # The target's side.
 
@@ -109,8 +117,10 @@ class LinkManager:
                     backlog.handle_catch_up(self._node, link.upstreams[message.channel].channel, message)
             elif not isinstance(message, Heartbeat):
                 self._upstreams.handle_message(link, message)
-            elif message.ping_time_ms is not None:
-                self._record_round_trip(link, now_s * 1000 - message.ping_time_ms)
+            else:
+                link.extra_silence_s = SPARSE_EXTRA_SILENCE_S if message.is_sparse else 0.0
+                if message.ping_time_ms is not None:
+                    self._record_round_trip(link, now_s * 1000 - message.ping_time_ms)
             return
         frame = data if data[0] == MessageKind.FRAME else link.assembler.add_fragment(data)
         if frame is None:
@@ -128,15 +138,11 @@ class LinkManager:
         link.min_round_trip_ms = min(link.min_round_trip_ms, round_trip_ms)
         link.delay_samples_ms.append(round_trip_ms - link.min_round_trip_ms / 2)
         del link.delay_samples_ms[:-DELAY_SAMPLE_COUNT]
-
-    def get_slow_sources_ms(self) -> dict[int, float]:
-        return {
-            source: statistics.median(link.delay_samples_ms)
-            for source, link in self._node.incoming_links.items()
-            if link.upstreams
-            and len(link.delay_samples_ms) == DELAY_SAMPLE_COUNT
-            and statistics.median(link.delay_samples_ms) > link.row.hop_delay_ms
-        }
+        delay_ms = statistics.median(link.delay_samples_ms)
+        if len(link.delay_samples_ms) == DELAY_SAMPLE_COUNT and delay_ms > link.row.hop_delay_ms:
+            self._node.slow_links[link] = delay_ms
+        else:
+            self._node.slow_links.pop(link, None)
 
     def _update_incoming_links(self) -> None:
         node = self._node
@@ -148,6 +154,8 @@ class LinkManager:
         for source, row in rows.items():
             if source not in links:
                 links[source] = IncomingLink(source, row)
+            elif links[source].row is row:
+                continue
             link = links[source]
             link.row = row
             self.close_if_unused(link)
@@ -195,6 +203,7 @@ class LinkManager:
             link.connection.close()
         link.reset_connection()
         node.pending_outboxes.pop(link, None)
+        node.slow_links.pop(link, None)
 
     # The source's side.
 
@@ -253,7 +262,6 @@ class LinkManager:
     def _update_outgoing_links(self, have_envelopes_changed: bool) -> None:
         node = self._node
         rows, links = node.plan.outgoing_links, node.outgoing_links
-        has_skipped_epoch = node.plan.epoch != (self._epoch or 0) + 1
         for target in [target for target in links if target not in rows]:
             link = links.pop(target)
             self.close_outgoing_link(link)
@@ -265,9 +273,9 @@ class LinkManager:
                 links[target] = OutgoingLink(target, row, self._shapers[target])
                 links[target].shaper.set_rate(row.limit_kbps)
             link = links[target]
-            if link.has_been_connected and (has_skipped_epoch or row.limit_kbps < link.row.limit_kbps):
+            if link.has_been_connected and row.limit_kbps < link.row.limit_kbps:
                 link.is_balance_uncertain = True
-            if row is not link.row or have_envelopes_changed or link.deferred_prepares:
+            if row is not link.row or have_envelopes_changed:
                 self._downstreams.apply_row(link, row, have_envelopes_changed)
 
     # Both sides.
@@ -324,8 +332,9 @@ class LinkManager:
         for link in node.incoming_links.values():
             if link.upstreams or link.is_silent:
                 is_check_required = True
-                if link.receive_time_s < suspicion_time_s or link.ping_time_s <= now_s:
-                    self._check_incoming_link(link, now_s, link.receive_time_s < suspicion_time_s)
+                is_silent = link.receive_time_s + link.extra_silence_s < suspicion_time_s
+                if is_silent or link.ping_time_s <= now_s:
+                    self._check_incoming_link(link, now_s, is_silent)
         for outgoing_link in list(node.active_outgoing_links):
             self._check_outgoing_link(outgoing_link, now_s)
         return is_check_required or bool(node.active_outgoing_links)
@@ -359,6 +368,6 @@ class LinkManager:
             self.close_outgoing_link(link)
         else:
             backlog.check_backlog(self._node, link, now_s)
-            if is_drained and shaper.sent_bytes == link.checked_sent_bytes:
-                self._node.send_to_child(link, Heartbeat())
-        link.checked_sent_bytes = shaper.sent_bytes
+            if link.heartbeats.is_heartbeat_due(now_s, shaper.sent_bytes) and shaper.connection is not None:
+                self._node.send_to_child(link, Heartbeat(link.heartbeats.is_sparse))
+                link.heartbeats.ignore_bytes(shaper.connection.compute_wire_size(len(shaper.queue[-1])))

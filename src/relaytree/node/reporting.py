@@ -11,13 +11,14 @@ from relaytree.node.state import Channel, NodeState, OutgoingLink, Phase
 def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
     assert node.plan.epoch is not None
     report = NodeReport(node.plan.index, node.incarnation, node.plan.epoch, is_snapshot, is_draining=node.is_draining)
-    for index, channel in node.channels.items():
-        if is_snapshot and channel.viewer_count:
-            report.viewer_counts[index] = channel.viewer_count
+    if is_snapshot:
+        report.viewer_counts = {index: each.viewer_count for index, each in node.channels.items() if each.viewer_count}
+    report.slow_sources_ms = {link.source: delay_ms for link, delay_ms in node.slow_links.items() if link.upstreams}
+    for channel in node.unsettled_channels:
         if channel.is_blocked and channel.watcher is not None:
-            report.blocked_channels.append(index)
+            report.blocked_channels.append(channel.index)
         elif channel.is_detoured and channel.active is not None:
-            report.detoured_channels.append(index)
+            report.detoured_channels.append(channel.index)
     now_s = node.clock()
     for target, outgoing_link in node.outgoing_links.items():
         if now_s < outgoing_link.replay_report_deadline_s:

@@ -11,6 +11,7 @@ from relaytree.model.admission import NO_LOAD
 from relaytree.model.node_plan import NO_NODE, Link, NodePlan
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Load
+from relaytree.node.heartbeats import HeartbeatTimer
 from relaytree.node.interface import Buffer, ChannelListener, NodeCounters
 from relaytree.node.parser import FragmentAssembler, MessageParser
 from relaytree.node.replay_buffer import ReplayBuffer
@@ -47,6 +48,7 @@ class IncomingLink:
     connecting_epoch: int | None = None  # The epoch in the handshake that is under way.
     failure_count: int = 0  # Since the last successful handshake.
     is_silent: bool = False
+    extra_silence_s: float = 0.0  # Positive while the source announces sparse traffic.
     is_required: bool = False  # A channel lost or skipped this source because it is silent or disconnected.
     receive_time_s: float = 0.0  # Silence counts from here.
     ping_time_s: float = 0.0
@@ -81,7 +83,7 @@ class OutgoingLink:
     shaper: Shaper
     load: Load = NO_LOAD
     receive_time_s: float = 0.0
-    checked_sent_bytes: int = 0  # `shaper.sent_bytes` at the last heartbeat check.
+    heartbeats: HeartbeatTimer = field(default_factory=HeartbeatTimer)
     downstreams: dict[int, "Downstream"] = field(default_factory=dict)  # By channel.
     deferred_prepares: dict[int, Prepare] = field(default_factory=dict)  # By channel; they name a later epoch.
     has_been_connected: bool = False
@@ -222,6 +224,8 @@ class NodeState:
         self.changed_channels: dict[Channel, None] = {}
         self.channel_deadlines_s: dict[Channel, float] = {}
         self.pending_outboxes: dict[IncomingLink, None] = {}
+        self.unsettled_channels: dict[Channel, None] = {}  # Not healthy, or not on the primary parent.
+        self.slow_links: dict[IncomingLink, float] = {}  # The measured delay in ms, where it exceeds the plan's.
         self.active_outgoing_links: dict[OutgoingLink, None] = {}  # Those with subscriptions or queued messages.
 
     def get_node_name(self, node: int) -> str:

@@ -277,7 +277,7 @@ class UpstreamManager:
     def _open_upstream(self, channel: Channel, link: IncomingLink, demand: Demand, now_s: float) -> None:
         node = self._node
         if not link.upstreams:  # An idle link carries no heartbeats, so its silence counts from the expected answer.
-            link.receive_time_s = now_s + link.answer_delay_s
+            link.receive_time_s, link.extra_silence_s = now_s + link.answer_delay_s, 0.0
         self._subscription_id += 1
         deadline_s = now_s + PREPARE_TIMEOUT_S
         upstream = Upstream(channel, link, self._subscription_id, demand.kind, Phase.PREPARING, deadline_s)

@@ -140,6 +140,7 @@ class ReplayLimit(Message, tag=11):
 
 
 class Heartbeat(Message, tag=12):
+    is_sparse: bool  # Until the next heartbeat, the link may be silent for as long as an idle channel is.
     ping_time_ms: Counter | None = None  # Set in the answer to a `Ping`.
 
 

@@ -357,6 +357,24 @@ def test_idle_channel_is_repaired_and_is_not_suspected():
     assert_uninterrupted(overlay, sinks)
 
 
+def test_idle_channel_needs_no_heartbeats_and_frames_restore_fast_detection():
+    overlay = create_overlay({1: (0, 0), 2: (0, 0), 3: (1, 2)}, channels=[VIDEO_CHANNEL])
+    (sink,) = add_viewers(overlay, [(3, 0)])
+    overlay.size_factors[0] = 0.0
+    overlay.network.run_for(3.0)
+    sent_bytes = overlay.get_process(1).core.get_status().links[0].sent_bytes
+    overlay.network.run_for(10.0)
+    keepalive_size, ping_answer_size = 40, 12
+    idle_bytes = overlay.get_process(1).core.get_status().links[0].sent_bytes - sent_bytes
+    assert idle_bytes <= 40 * keepalive_size + 13 * ping_answer_size
+    overlay.size_factors[0] = 1.0
+    overlay.network.run_for(2.5)
+    sink.max_stall_s = 0.0
+    overlay.network.pause_process(1, 60.0)
+    overlay.network.run_for(1.0)
+    assert sink.max_stall_s < 0.35
+
+
 def test_replay_buffer_holds_three_seconds():
     overlay = create_overlay({1: (0, 0)})
     add_viewers(overlay, [(1, 0)])

@@ -43,7 +43,7 @@ def draw_message(generator: random.Random, is_from_parent: bool, identifier: int
         wire.Refuse(channel, draw_counter(), Refusal("capacity", "x" * generator.choice((1, 4000)))),
         wire.PathNotice(channel, generator.choice(list(wire.PathState)), draw_counter(), generator.choice((0, 1e9))),
         wire.ReplayLimit(channel, draw_counter()),
-        wire.Heartbeat(draw_counter()),
+        wire.Heartbeat(is_set, draw_counter()),
         wire.CatchUp(channel, generator.choice((0, 10_000))),
     ]
     message = generator.choice(parent_messages if is_from_parent != (generator.random() < 0.02) else child_messages)
