@@ -6,7 +6,13 @@ Placement only proposes routes. This module alone activates branches, so it is w
 import math
 
 from relaytree.model.node_plan import NO_NODE
-from relaytree.planning.links import change_branch, get_or_create_link, set_requirement, size_link_with
+from relaytree.planning.links import (
+    change_branch,
+    get_or_create_link,
+    list_flagged_nodes,
+    set_requirement,
+    size_link_with,
+)
 from relaytree.planning.state import (
     ACTIVE,
     QUEUE_CHANGE_COUNT,
@@ -15,6 +21,7 @@ from relaytree.planning.state import (
     UNUSABLE,
     Record,
     State,
+    inline_kernel,
     kernel,
     to_float,
     to_int,
@@ -32,16 +39,14 @@ def order_routes(state: State, channel_index: int, mask: int) -> int:
     Sets each listed node's `delay_ms`, without queueing, and `weight`. A broken route has infinite delay.
     """
     work, nodes = state.node_work, state.nodes
-    parents, flags = state.parents[channel_index], state.flags[channel_index]
+    parents = state.parents[channel_index]
     state.counters[STAMP] += 1
     stamp, origin = state.counters[STAMP], state.channels[channel_index].origin
     work[origin].stamp, work[origin].weight = stamp, 0.0
     work[origin].delay_ms = math.inf if nodes[origin].rank == UNUSABLE else 0.0
     count = 0
-    for start in range(len(flags)):
-        if not flags[start] & (mask | ACTIVE):
-            continue
-        node, depth = start, 0
+    for start in range(list_flagged_nodes(state, channel_index, mask | ACTIVE)):
+        node, depth = to_int(state.flagged_nodes[start]), 0
         while node != NO_NODE and work[node].stamp != stamp:
             work[node].stamp, work[node].delay_ms, work[depth].path = stamp, math.inf, node
             node, depth = to_int(parents[node]), depth + 1
@@ -55,8 +60,9 @@ def order_routes(state: State, channel_index: int, mask: int) -> int:
             item.hop = state.hop_indexes[nodes[parent].site, nodes[node].site]
             hop = state.hops[item.hop]
             if hop.is_usable:
-                extra_delay_ms = state.links[state.link_indexes[parent, node]].extra_delay_ms
-                item.delay_ms = work[parent].delay_ms + nodes[parent].scheduling_ms + hop.delay_ms + extra_delay_ms
+                item.delay_ms = work[parent].delay_ms + nodes[parent].scheduling_ms + hop.delay_ms
+                if nodes[parent].has_slow_link:
+                    item.delay_ms += state.links[state.link_indexes[parent, node]].extra_delay_ms
                 item.weight = work[parent].weight + hop.queue_weight
     return count
 
@@ -77,7 +83,7 @@ def _divide_slack(state: State, channel_index: int, mask: int, count: int) -> No
             parent_item.scale = min(parent_item.scale, item.scale)
 
 
-@kernel
+@inline_kernel
 def _resize_link(
     link: Record, sender: Record, hop: Record, rate_kbps: float, burst_kbit: float, queue_ms: float
 ) -> bool:
@@ -158,8 +164,7 @@ def _prune_tree(state: State, channel_index: int, mask: int, count: int) -> None
 
 @kernel
 def deactivate_channel(state: State, channel_index: int) -> None:
-    flags = state.flags[channel_index]
-    for node in range(len(flags)):
-        if flags[node] & ACTIVE:
-            flags[node] ^= ACTIVE
-            change_branch(state, channel_index, to_int(state.parents[channel_index, node]), node, -1)
+    for position in range(list_flagged_nodes(state, channel_index, ACTIVE)):
+        node = to_int(state.flagged_nodes[position])
+        state.flags[channel_index, node] ^= ACTIVE
+        change_branch(state, channel_index, to_int(state.parents[channel_index, node]), node, -1)

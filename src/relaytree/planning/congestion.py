@@ -82,7 +82,8 @@ class CongestionResolver:
             channels = np.concatenate([self._rng.permutation(np.setdiff1d(channels, victims)), victims])
             for channel in channels.tolist():
                 best_parents.setdefault(
-                    channel, np.where(state.flags[channel] & ACTIVE, state.parents[channel], NO_NODE)
+                    channel,
+                    np.where(state.flags[channel, : len(state.nodes)] & ACTIVE, state.parents[channel], NO_NODE),
                 )
             editor.admit_channels(channels, mask=0)
             state.channels["unserved_count"][channels] = 1

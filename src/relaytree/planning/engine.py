@@ -127,7 +127,12 @@ class PlanningEngine:
     def report_blocked(self, channels: NDArray[Any], edges: NDArray[Any]) -> None:
         """Record pairs with viewers that no parent admitted; the array form of `NodeReport.blocked_channels`."""
         flags = self._planner.network.state.flags
-        is_known = (channels >= 0) & (channels < flags.shape[0]) & (edges >= 0) & (edges < flags.shape[1])
+        is_known = (
+            (channels >= 0)
+            & (channels < flags.shape[0])
+            & (edges >= 0)
+            & (edges < len(self._planner.network.state.nodes))
+        )
         channels, edges = channels[is_known], edges[is_known]
         # The plan already serves or refuses the pairs of an unchanged channel.
         if (self._planner.demand.is_changed[channels] & (flags[channels, edges] & ACTIVE == 0)).any():
@@ -192,7 +197,7 @@ class PlanningEngine:
         if now_s < self.get_deadline_s():
             return None
         planner = self._planner
-        planner.editor.now_s = now_s
+        planner.editor.now_s = now_s = float(now_s)
         is_full = self.plan.epoch == 0
         is_urgent = now_s >= self._get_cause_deadline_s(self._causes & _URGENT_CAUSES)
         # A stream of blocked joins must not starve the full plan, so each of their epochs includes one step.

@@ -21,6 +21,7 @@ from relaytree.planning.state import (
     Records,
     State,
     entry_kernel,
+    inline_kernel,
     kernel,
     size_link,
     to_float,
@@ -48,7 +49,7 @@ def compute_protection(state: State, branches: Records) -> int:
     return to_int(np.count_nonzero(branches["is_unprotected"]))
 
 
-@kernel
+@inline_kernel
 def _prepare_link(state: State, source: int, target: int) -> int:
     index: int = get_or_create_link(state, source, target)
     link = state.links[index]
@@ -148,7 +149,7 @@ def _record_failure(state: State, touched_count: int) -> None:
         headroom.rate_kbps = headroom.burst_kbit = headroom.squared_burst = 0.0
 
 
-@kernel
+@inline_kernel
 def _add_join(headroom: Record, channel: Record, probability: float) -> None:
     headroom.join_mean_kbps += probability * channel.rate_kbps
     headroom.join_variance += probability * channel.rate_kbps * channel.rate_kbps

@@ -4,6 +4,7 @@ import math
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.planning.state import (
+    FLAGS_PER_WORD,
     LINK_COUNT,
     NO_INDEX,
     NO_LINK,
@@ -12,6 +13,7 @@ from relaytree.planning.state import (
     Record,
     State,
     entry_kernel,
+    inline_kernel,
     kernel,
     size_link,
     to_float,
@@ -19,9 +21,10 @@ from relaytree.planning.state import (
 
 # A maximum over failures is approximated by this norm, whose increments guide the placement of relays.
 NORM_POWER = 8
+_EVERY_BYTE = 0x0101010101010101
 
 
-@kernel
+@inline_kernel
 def raise_to_norm_power(value: float) -> float:
     square = value * value
     fourth_power = square * square
@@ -29,6 +32,18 @@ def raise_to_norm_power(value: float) -> float:
 
 
 @kernel
+def list_flagged_nodes(state: State, channel_index: int, mask: int) -> int:
+    """Write the nodes that have a flag in `mask` to `flagged_nodes`, and return their number."""
+    flags, words, count = state.flags[channel_index], state.flag_words[channel_index], 0
+    for word in range(len(words)):
+        if words[word] & mask * _EVERY_BYTE:
+            for node in range(FLAGS_PER_WORD * word, FLAGS_PER_WORD * (word + 1)):
+                state.flagged_nodes[count] = node
+                count += flags[node] & mask != 0
+    return count
+
+
+@inline_kernel
 def get_or_create_link(state: State, source: int, target: int) -> int:
     index: int = state.link_indexes[source, target]
     if index == NO_LINK:
@@ -41,21 +56,21 @@ def get_or_create_link(state: State, source: int, target: int) -> int:
     return index
 
 
-@kernel
+@inline_kernel
 def size_link_with(link: Record, rate_kbps: float, burst_kbit: float, queue_delay_ms: float) -> float:
     """Return the requirement of `link` with one more channel, in whole kbit/s."""
     squared_burst = link.squared_burst + burst_kbit * burst_kbit
     return math.ceil(size_link(link.rate_kbps + rate_kbps, link.burst_kbit + burst_kbit, squared_burst, queue_delay_ms))
 
 
-@kernel
+@inline_kernel
 def set_requirement(link: Record, source: Record, hop: Record, required_kbps: float) -> None:
     source.used_kbps += required_kbps - link.required_kbps
     hop.used_kbps += required_kbps - link.required_kbps
     link.required_kbps = required_kbps
 
 
-@kernel
+@inline_kernel
 def change_load(state: State, index: int, rate_kbps: float, burst_kbit: float, sign: int) -> None:
     """Add (`sign` = 1) or remove (-1) one channel's load on the link at `index`."""
     link = state.links[index]
@@ -71,10 +86,10 @@ def change_load(state: State, index: int, rate_kbps: float, burst_kbit: float, s
         required_kbps = size_link_with(link, 0.0, 0.0, to_float(link.queue_delay_ms))
     hop = state.hops[link.hop]
     set_requirement(link, state.nodes[link.source], hop, required_kbps)
-    if hop.source_site == hop.target_site:
-        state.nodes[link.target].ingress_norm += raise_to_norm_power(link.rate_kbps) - raise_to_norm_power(
-            old_rate_kbps
-        )
+    source, target = state.nodes[link.source], state.nodes[link.target]
+    if hop.source_site == hop.target_site and source.is_edge:
+        target.ingress_norm += raise_to_norm_power(link.rate_kbps) - raise_to_norm_power(old_rate_kbps)
+        state.local_rates_kbps[target.local_row + source.edge_offset - state.site_offsets[source.site]] = link.rate_kbps
 
 
 @kernel
@@ -85,9 +100,10 @@ def change_exposure(state: State, channel_index: int, source: int, target: int, 
     while state.exposure_rows[channel.origin_slot, site] != NO_INDEX:
         row = state.exposure_rows[channel.origin_slot, site]
         if state.nodes[node].is_edge:
-            old_kbps = to_float(state.exposures_kbps[row, node])
-            state.exposures_kbps[row, node] = max(old_kbps + sign * channel.rate_kbps, 0.0)
-            new_power = raise_to_norm_power(to_float(state.exposures_kbps[row, node]))
+            column = state.nodes[node].edge_offset
+            old_kbps = to_float(state.exposures_kbps[row, column])
+            state.exposures_kbps[row, column] = max(old_kbps + sign * channel.rate_kbps, 0.0)
+            new_power = raise_to_norm_power(to_float(state.exposures_kbps[row, column]))
             state.exposure_norms[row] += new_power - raise_to_norm_power(old_kbps)
         if node == source:
             # The sender exposes only the link into the site. The relay exposes every link back to the origin.
@@ -99,7 +115,7 @@ def change_exposure(state: State, channel_index: int, source: int, target: int, 
         site = state.nodes[standby_source].site
 
 
-@kernel
+@inline_kernel
 def change_branch(state: State, channel_index: int, source: int, target: int, sign: int) -> None:
     channel = state.channels[channel_index]
     change_load(state, state.link_indexes[source, target], channel.rate_kbps, channel.burst_kbit, sign)

@@ -68,6 +68,10 @@ class Network:
         hop_indexes[hops["source_site"][:-1], hops["target_site"][:-1]] = np.arange(len(hops) - 1)
         edges = np.flatnonzero(nodes["is_edge"]).astype(np.int32)
         site_edges = edges[np.argsort(nodes["site"][edges], kind="stable")]
+        row_lengths = np.bincount(nodes["site"][edges], minlength=site_count)[nodes["site"][site_edges]]
+        nodes["edge_offset"][site_edges] = np.arange(len(edges))
+        nodes["local_row"][site_edges] = np.cumsum(row_lengths) - row_lengths
+        flag_words = np.zeros((channel_count, node_count // layout.FLAGS_PER_WORD + 1), np.int64)
         channels = np.zeros(channel_count, layout.CHANNEL_DTYPE)
         for field in ("origin", "delay_bound_ms", "fps", "keyframe_interval_s"):
             channels[field] = [getattr(channel, field) for channel in topology.channels]
@@ -89,7 +93,8 @@ class Network:
             hop_indexes=hop_indexes,
             link_indexes=np.zeros((node_count, node_count), np.int32),
             parents=np.full((channel_count, node_count), NO_NODE, np.uint16),
-            flags=np.zeros((channel_count, node_count), np.uint8),
+            flags=flag_words.view(np.uint8),
+            flag_words=flag_words,
             viewer_counts=np.zeros((channel_count, node_count), np.uint16),
             standby_sources=np.full((len(self.origins), site_count), NO_NODE, np.uint16),
             backup_sources=np.full((channel_count, site_count), NO_NODE, np.uint16),
@@ -97,6 +102,9 @@ class Network:
             exposure_rows=np.full((len(self.origins), site_count), NO_INDEX, np.int32),
             exposures_kbps=np.zeros((0, node_count), np.float32),
             exposure_norms=np.zeros(0),
+            local_rates_kbps=np.zeros(row_lengths.sum(), np.float32),
+            edge_costs=np.zeros(len(edges), np.float32),
+            flagged_nodes=np.zeros(node_count + 1, np.int32),
             node_work=np.zeros(node_count + 1, layout.NODE_WORK_DTYPE),
             site_work=np.zeros(site_count, layout.SITE_WORK_DTYPE),
         )

@@ -6,8 +6,10 @@ the burst headroom of the trunk link, and the failure spare that the relay's loa
 
 import math
 
+import numpy as np
+
 from relaytree.model.node_plan import INGRESS, NO_NODE
-from relaytree.planning.links import NORM_POWER, raise_to_norm_power, size_link_with
+from relaytree.planning.links import NORM_POWER, list_flagged_nodes, raise_to_norm_power, size_link_with
 from relaytree.planning.state import (
     ACTIVE,
     DRAINED,
@@ -19,8 +21,10 @@ from relaytree.planning.state import (
     STANDBY,
     UNUSABLE,
     Indexes,
+    Rates,
     Record,
     State,
+    inline_kernel,
     kernel,
     to_float,
     to_int,
@@ -33,12 +37,11 @@ _ESTIMATED_QUEUE_DELAY_MS = 15.0
 # A new link costs its endpoints CPU time, which is valued as this share of a local branch.
 _LINK_COST_FRACTION = 0.1
 _SLOW_LINK_COST_FACTOR = 10.0
-_EXPOSURE_WEIGHT = 1.0
-_LOCAL_WEIGHT = 1.0
+_MAX_COUNTED_VIEWERS = 15
 _MAX_LOCAL_FAN_OUT = 128
 
 
-@kernel
+@inline_kernel
 def _get_tier(node: Record, rank: int, branch_kbps: float, child_count: int) -> int:
     """Return how well `node` can relay to `child_count` children; lower is better."""
     available_kbps = node.egress_kbps - node.used_kbps
@@ -54,47 +57,51 @@ def _get_tier(node: Record, rank: int, branch_kbps: float, child_count: int) -> 
 
 
 @kernel
-def _add_exposure_costs(state: State, channel: Record, site: int, candidate_count: int) -> None:
-    """Add to each candidate's cost the failure spare that it would add on the standby link into `site`."""
-    work, row = state.node_work, state.exposure_rows[channel.origin_slot, site]
-    if row == NO_INDEX:
-        return
-    source_site = state.nodes[state.standby_sources[channel.origin_slot, site]].site
-    price = state.hops[state.hop_indexes[source_site, site]].price * _EXPOSURE_WEIGHT
-    norm = max(state.exposure_norms[row], 0.0) + raise_to_norm_power(channel.rate_kbps)
-    gradient = math.sqrt(math.sqrt(math.sqrt(norm))) / (NORM_POWER * norm)
-    for position in range(candidate_count):
-        exposure_kbps = to_float(state.exposures_kbps[row, work[position].member])
-        increment = raise_to_norm_power(exposure_kbps + channel.rate_kbps) - raise_to_norm_power(exposure_kbps)
-        work[position].cost += price * min(gradient * increment, channel.rate_kbps)
+def _add_norm_increments(costs: Rates, loads_kbps: Rates, norm: float, rate_kbps: float, price: float) -> None:
+    """Add to each cost the price of what `rate_kbps` more of that load would add to the largest load.
+
+    `norm` is the summed `NORM_POWER`-th power of all loads. Scaling by its root lets the loop run in 32-bit vectors.
+    """
+    root_kbps = math.sqrt(math.sqrt(math.sqrt(max(norm, 0.0) + raise_to_norm_power(rate_kbps))))
+    scale, step = np.float32(1 / root_kbps), np.float32(rate_kbps / root_kbps)
+    factor, max_cost = np.float32(price * root_kbps / NORM_POWER), np.float32(price * rate_kbps)
+    for position in range(len(loads_kbps)):
+        load = loads_kbps[position] * scale
+        costs[position] += min(factor * (raise_to_norm_power(load + step) - raise_to_norm_power(load)), max_cost)
 
 
 @kernel
-def _add_protection_costs(state: State, channel_index: int, site: int, candidate_count: int) -> None:
-    work, channel, sites = state.node_work, state.channels[channel_index], state.site_work
-    child = sites[site].first_child
-    while child != NO_INDEX:
-        _add_exposure_costs(state, channel, child, candidate_count)
-        child = sites[child].next_sibling
-    ancestor, source = site, to_int(state.standby_sources[channel.origin_slot, site])
-    while source != NO_NODE:
-        _add_exposure_costs(state, channel, ancestor, candidate_count)
-        ancestor = state.nodes[source].site
-        source = NO_NODE if source == channel.origin else to_int(state.standby_sources[channel.origin_slot, ancestor])
+def _compute_protection_costs(state: State, channel_index: int, site: int) -> None:
+    """Write to `edge_costs` the failure spare that each edge of `site` would add as the relay."""
+    channel, sites, costs = state.channels[channel_index], state.site_work, state.edge_costs
+    first_offset, end_offset = state.site_offsets[site], state.site_offsets[site + 1]
+    # The relay's failure loads the standby links into the child sites, and those from the origin to this site.
+    child, ancestor = to_int(sites[site].first_child), site
+    while ancestor != NO_INDEX:
+        target_site = ancestor if child == NO_INDEX else child
+        row = state.exposure_rows[channel.origin_slot, target_site]
+        source, source_site = state.standby_sources[channel.origin_slot, target_site], NO_INDEX
+        if row != NO_INDEX:
+            source_site = to_int(state.nodes[source].site)
+            price = state.hops[state.hop_indexes[source_site, target_site]].price
+            exposures_kbps = state.exposures_kbps[row, first_offset:end_offset]
+            _add_norm_increments(costs, exposures_kbps, state.exposure_norms[row], channel.rate_kbps, price)
+        if child != NO_INDEX:
+            child = to_int(sites[child].next_sibling)
+        else:
+            ancestor = NO_INDEX if source == channel.origin else source_site
     # Each edge's standby link must hold the largest rate that the edge receives from one relay.
-    price, rate_kbps = state.hops[state.hop_indexes[site, site]].price, channel.rate_kbps
-    for offset in range(state.site_offsets[site], state.site_offsets[site + 1]):
-        edge = state.site_edges[offset]
-        if not state.flags[channel_index, edge] & REQUESTED:
-            continue
-        norm = max(state.nodes[edge].ingress_norm, 0.0) + raise_to_norm_power(rate_kbps)
-        gradient = math.sqrt(math.sqrt(math.sqrt(norm))) / (NORM_POWER * norm)
-        for position in range(candidate_count):
-            if work[position].member != edge:
-                link_kbps = state.links[state.link_indexes[work[position].member, edge]].rate_kbps
-                increment = raise_to_norm_power(link_kbps + rate_kbps) - raise_to_norm_power(link_kbps)
-                link_cost = _LINK_COST_FRACTION * rate_kbps * (link_kbps == 0)
-                work[position].cost += price * (_LOCAL_WEIGHT * min(gradient * increment, rate_kbps) + link_cost)
+    price = state.hops[state.hop_indexes[site, site]].price
+    link_cost = np.float32(_LINK_COST_FRACTION * price * channel.rate_kbps)
+    for position in range(end_offset - first_offset):
+        edge = state.site_edges[first_offset + position]
+        if state.flags[channel_index, edge] & REQUESTED:
+            node, own_cost = state.nodes[edge], costs[position]
+            rates_kbps = state.local_rates_kbps[node.local_row : node.local_row + end_offset - first_offset]
+            _add_norm_increments(costs, rates_kbps, node.ingress_norm, channel.rate_kbps, price)
+            for relay_position in range(len(rates_kbps)):
+                costs[relay_position] += link_cost if rates_kbps[relay_position] == 0 else np.float32(0)
+            costs[position] = own_cost
 
 
 @kernel
@@ -118,33 +125,36 @@ def _select_relay(
         if tier < best_tier:
             best_tier, candidate_count = tier, 0
         if tier == best_tier and tier != _NO_TIER:
-            work[candidate_count].member, work[candidate_count].cost = edge, 0.0
+            work[candidate_count].member = edge
             candidate_count += 1
     if candidate_count <= 1:
         return to_int(work[0].member) if candidate_count else NO_NODE
     if options.is_relay_hashed and best_tier <= _FULL_TIER:
         preferred = work[(channel_index * 2654435761 + site * 40503) // 256 % candidate_count].member
         return to_int(old_relay if old_relay != NO_NODE and nodes[old_relay].rank <= RESERVE_RELAY else preferred)
+    state.edge_costs[: state.site_offsets[site + 1] - state.site_offsets[site]] = 0
     if options.is_protected:
-        _add_protection_costs(state, channel_index, site, candidate_count)
+        _compute_protection_costs(state, channel_index, site)
     price = state.hops[state.hop_indexes[nodes[sender].site, site]].cost
     local_cost = state.hops[state.hop_indexes[site, site]].price * channel.rate_kbps
     move_cost = 0.0 if options.move_cost == math.inf else options.move_cost * (1 + state.site_work[site].child_count)
     best_relay, best_cost = NO_NODE, math.inf
     for position in range(candidate_count):
-        edge, cost = work[position].member, work[position].cost
-        link = state.links[state.link_indexes[sender, edge]]
-        queue_ms = to_float(link.queue_delay_ms) if link.branch_count > 0 else _ESTIMATED_QUEUE_DELAY_MS
-        required_kbps = size_link_with(link, channel.rate_kbps, channel.burst_kbit, queue_ms)
-        # Between two full plans, the room that a departed channel has left is paid for already.
-        leased_kbps = state.ledger[state.link_indexes[sender, edge]].lease_kbps * (options.move_cost == math.inf)
-        cost += price * max(required_kbps - max(link.required_kbps, leased_kbps * (edge != old_relay)), 0.0)
-        cost += price * channel.rate_kbps * (link.extra_delay_ms > 0) * _SLOW_LINK_COST_FACTOR
-        cost += _LINK_COST_FRACTION * local_cost * (link.branch_count == 0) + move_cost * (edge != old_relay)
+        edge = work[position].member
+        cost = state.edge_costs[nodes[edge].edge_offset - state.site_offsets[site]] + move_cost * (edge != old_relay)
         if state.flags[channel_index, edge] & REQUESTED:
-            cost -= local_cost * (
-                1 - options.departure_probability ** to_float(max(state.viewer_counts[channel_index, edge], 1))
-            )
+            viewer_count = min(max(to_int(state.viewer_counts[channel_index, edge]), 1), _MAX_COUNTED_VIEWERS)
+            cost -= local_cost * (1 - options.departure_probability**viewer_count)
+        link_index = state.link_indexes[sender, edge]
+        link = state.links[link_index]
+        queue_ms = to_float(link.queue_delay_ms) if link.branch_count > 0 else _ESTIMATED_QUEUE_DELAY_MS
+        paid_kbps = link.required_kbps
+        if options.move_cost == math.inf:
+            # Between two full plans, the room that a departed channel has left is paid for already.
+            paid_kbps = max(paid_kbps, state.ledger[link_index].lease_kbps)
+        cost += price * max(size_link_with(link, channel.rate_kbps, channel.burst_kbit, queue_ms) - paid_kbps, 0.0)
+        cost += price * channel.rate_kbps * (link.extra_delay_ms > 0) * _SLOW_LINK_COST_FACTOR
+        cost += _LINK_COST_FRACTION * local_cost * (link.branch_count == 0)
         if best_tier == _PARTIAL_TIER:
             cost = nodes[edge].used_kbps - nodes[edge].egress_kbps
         if cost < best_cost:
@@ -152,7 +162,7 @@ def _select_relay(
     return best_relay
 
 
-@kernel
+@inline_kernel
 def _count_slots(node: Record, branch_kbps: float) -> int:
     """Return the number of children that `node` can feed."""
     return to_int(min(max(node.egress_kbps - node.used_kbps, 0.0) / branch_kbps, _MAX_LOCAL_FAN_OUT))
@@ -264,7 +274,9 @@ def place_channel(state: State, channel_index: int, site_tree: Indexes, options:
     sites, channel, nodes = state.site_work, state.channels[channel_index], state.nodes
     root = nodes[channel.origin].site
     for site in range(len(sites)):
-        sites[site].first_child, sites[site].child_count = NO_INDEX, 0
+        sites[site].first_child, sites[site].child_count, sites[site].edge_count = NO_INDEX, 0, 0
+    for position in range(list_flagged_nodes(state, channel_index, REQUESTED)):
+        sites[nodes[state.flagged_nodes[position]].site].edge_count += 1
     for site in range(len(sites)):
         if site_tree[site] != NO_INDEX:
             parent_item = sites[state.hops[site_tree[site]].source_site]
@@ -277,10 +289,8 @@ def place_channel(state: State, channel_index: int, site_tree: Indexes, options:
         if position == site_count:
             break
         site = sites[position].order
-        item, edge_count = sites[site], 0
-        for offset in range(state.site_offsets[site], state.site_offsets[site + 1]):
-            edge_count += state.flags[channel_index, state.site_edges[offset]] & REQUESTED != 0
-        child_count = edge_count + item.child_count
+        item = sites[site]
+        child_count = item.edge_count + item.child_count
         relay = _select_relay(state, channel_index, site, item.sender, child_count, branch_kbps, options)
         relay = channel.origin if relay == NO_NODE else relay
         is_kept = relay == item.relay and not options.is_rebuilding and _can_keep_local_tree(state, site)
@@ -302,18 +312,18 @@ def place_channel(state: State, channel_index: int, site_tree: Indexes, options:
 @kernel
 def find_ingresses(state: State, channel_index: int) -> None:
     """Set `relay` and `sender` of each site from the channel's active branches; NO_NODE if it has none."""
-    sites, flags, origin = state.site_work, state.flags[channel_index], state.channels[channel_index].origin
+    sites, origin = state.site_work, state.channels[channel_index].origin
     for site in range(len(sites)):
         sites[site].relay = sites[site].sender = NO_NODE
     sites[state.nodes[origin].site].relay = origin
-    for node in range(len(flags)):
-        if flags[node] & ACTIVE:
-            parent, site = to_int(state.parents[channel_index, node]), state.nodes[node].site
-            if state.nodes[parent].site != site:
-                sites[site].relay, sites[site].sender = node, parent
-            elif parent == origin:
-                # An edge that is the origin's only local child is the relay.
-                sites[site].relay, sites[site].sender = node if sites[site].sender == NO_NODE else origin, origin
+    for position in range(list_flagged_nodes(state, channel_index, ACTIVE)):
+        node = state.flagged_nodes[position]
+        parent, site = to_int(state.parents[channel_index, node]), state.nodes[node].site
+        if state.nodes[parent].site != site:
+            sites[site].relay, sites[site].sender = node, parent
+        elif parent == origin:
+            # An edge that is the origin's only local child is the relay.
+            sites[site].relay, sites[site].sender = node if sites[site].sender == NO_NODE else origin, origin
 
 
 @kernel
@@ -324,13 +334,12 @@ def write_default_routes(state: State, channel_index: int) -> None:
     for site in range(len(state.site_work)):
         item, source = state.site_work[site], state.standby_sources[channel.origin_slot, site]
         feeder = item.sender if item.sender == NO_NODE or state.nodes[item.relay].rank >= DRAINED else item.relay
-        for offset in range(state.site_offsets[site], state.site_offsets[site + 1]):
-            edge = state.site_edges[offset]
-            if flags[edge] & ACTIVE:
-                continue
-            if feeder != NO_NODE or source == NO_NODE:
-                parents[edge] = feeder
-            else:
+        edges = state.site_edges[state.site_offsets[site] : state.site_offsets[site + 1]]
+        if feeder != NO_NODE or source == NO_NODE:
+            for edge in edges:
+                parents[edge] = to_int(parents[edge]) if flags[edge] & ACTIVE else feeder
+        else:
+            for edge in edges:
                 local_backup = state.nodes[edge].local_backup
                 parents[edge] = source if local_backup == INGRESS else local_backup
     channel.is_changed = True

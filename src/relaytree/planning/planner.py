@@ -120,9 +120,10 @@ class Planner:
         self.demand.is_changed |= channels["unserved_count"] > 0
         self.router.serve_channels(damaged_channels, is_damaged=True)
         self.demand.is_changed[damaged_channels] = False
+        other_channels = np.setdiff1d(np.flatnonzero(~self.demand.is_changed), damaged_channels)
         self.serve_changed_demand()
         if is_plane_changed:
-            self.editor.admit_channels(self._all_channels)
+            self.editor.admit_channels(other_channels)
 
     def _admit_saved_routes(self, saved_plan: Plan) -> None:
         """Activate the saved routes of the current demand, with the nodes and trunks that were usable then."""

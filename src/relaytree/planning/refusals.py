@@ -20,7 +20,7 @@ def find_unserved_pairs(network: Network, channels: NDArray[Any], mask: int) -> 
     """Return the pairs of `channels` that have a flag in `mask` and a usable edge, but no branch."""
     state = network.state
     channels = channels[state.channels["unserved_count"][channels] > 0]
-    flags = state.flags[channels]
+    flags = state.flags[channels, : len(state.nodes)]
     rows, edges = np.nonzero((flags & mask != 0) & (flags & ACTIVE == 0) & (state.nodes["rank"] < UNUSABLE))
     return channels[rows], edges
 

@@ -8,7 +8,14 @@ from numpy.typing import NDArray
 from relaytree.model.node_plan import NO_NODE
 from relaytree.planning.admission import admit_channel, deactivate_channel, order_routes
 from relaytree.planning.backup_routes import write_backup_sources
-from relaytree.planning.links import add_overlap, change_branch, change_exposure, remove_overlaps, undo_queue_changes
+from relaytree.planning.links import (
+    add_overlap,
+    change_branch,
+    change_exposure,
+    list_flagged_nodes,
+    remove_overlaps,
+    undo_queue_changes,
+)
 from relaytree.planning.placement import find_ingresses, place_channel, write_default_routes
 from relaytree.planning.site_graph import HOP_MARGIN_MS
 from relaytree.planning.state import (
@@ -59,13 +66,13 @@ _WIDENING_RESERVE = 8
 @kernel
 def _save_tree(state: State, channel_index: int) -> int:
     """Record the active branches in `old_node`, `old_parent` and `was_active`, and return their number."""
-    work, flags, count = state.node_work, state.flags[channel_index], 0
-    for node in range(len(flags)):
-        if flags[node] & ACTIVE:
-            work[count].old_node, work[node].was_active = node, True
-            work[node].old_parent = state.parents[channel_index, node]
-            flags[node] |= ADMITTED * (flags[node] & REQUESTED != 0)
-            count += 1
+    work, flags = state.node_work, state.flags[channel_index]
+    count: int = list_flagged_nodes(state, channel_index, ACTIVE)
+    for position in range(count):
+        node = state.flagged_nodes[position]
+        work[position].old_node, work[node].was_active = node, True
+        work[node].old_parent = state.parents[channel_index, node]
+        flags[node] |= ADMITTED * (flags[node] & REQUESTED != 0)
     return count
 
 
@@ -222,9 +229,8 @@ def widen_path(state: State, channel_index: int, node: int, expiry_s: float) -> 
 @entry_kernel
 def add_all_exposures(state: State) -> None:
     for channel_index in range(len(state.channels)):
-        flags = state.flags[channel_index]
-        for node in range(len(flags)):
-            if flags[node] & ACTIVE:
-                parent = to_int(state.parents[channel_index, node])
-                if state.nodes[parent].site != state.nodes[node].site:
-                    change_exposure(state, channel_index, parent, node, 1)
+        for position in range(list_flagged_nodes(state, channel_index, ACTIVE)):
+            node = to_int(state.flagged_nodes[position])
+            parent = to_int(state.parents[channel_index, node])
+            if state.nodes[parent].site != state.nodes[node].site:
+                change_exposure(state, channel_index, parent, node, 1)

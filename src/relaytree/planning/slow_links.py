@@ -108,6 +108,8 @@ class SlowLinks:
         for key, (delay_ms, _) in self._slow_links.items():
             links["extra_delay_ms"][network.state.link_indexes[key]] = delay_ms
         links["extra_delay_ms"][NO_LINK] = 0
+        network.state.nodes["has_slow_link"] = False
+        network.state.nodes["has_slow_link"][[source for source, _ in self._slow_links]] = True
         for trunk, (delay_ms, _) in self._slow_trunks.items():
             trunks["delay_ms"][trunk] += delay_ms
         site_pairs = trunks[list(self._slow_trunks)][["source_site", "target_site"]].tolist()

@@ -17,18 +17,22 @@ from relaytree.model.sizing import compute_required_kbps
 # Kernels allocate nothing, so they need no reference counting, which would double their run and compilation time.
 entry_kernel = njit(cache=True, nogil=True, _nrt=False, error_model="numpy", no_cfunc_wrapper=True)
 kernel = register_jitable(_nrt=False, error_model="numpy", no_cfunc_wrapper=True)
+# A call copies every array descriptor of `State`, which costs more than these small kernels' own work.
+inline_kernel = register_jitable(_nrt=False, error_model="numpy", no_cfunc_wrapper=True, forceinline=True)
 # In numba, int() and float() keep their argument's width. These widen it, so each kernel is compiled only once.
 to_int = cast(Callable[[Any], int], np.int64)
 to_float = cast(Callable[[Any], float], np.float64)
-size_link = kernel(compute_required_kbps)
+size_link = inline_kernel(compute_required_kbps)
 
 Records = NDArray[Any]
 Record = Any
 Indexes = NDArray[np.int32]
+Rates = NDArray[np.float32]
 
 NO_INDEX = -1
 NO_LINK = 0  # Row 0 of the link table is unused, so a zeroed index matrix is empty.
 
+FLAGS_PER_WORD = 8
 # The bits of State.flags.
 WATCHED = 1  # The edge has viewers.
 EXPECTED = 2  # An audience event lists the edge.
@@ -57,10 +61,13 @@ NODE_DTYPE = _create_dtype(
     ingress_norm="f8",  # The summed NORM_POWER-th power of the rates of incoming local links.
     arrival_share="f4",  # Of the site's new viewers.
     max_copy_count="i4",  # Origins: the children per channel that the egress allows if all have that many.
+    local_row="i8",  # The start of the edge's row in State.local_rates_kbps.
+    edge_offset="i4",  # The edge's index in State.site_edges.
     site="i4",
     local_backup="i4",  # The backup parent, INGRESS for a site's main standby, or NO_NODE.
     rank="i1",
     is_edge="?",
+    has_slow_link="?",
 )
 HOP_DTYPE = _create_dtype(
     price="f8",
@@ -160,6 +167,7 @@ SITE_WORK_DTYPE = _create_dtype(
     first_child="i4",
     next_sibling="i4",
     child_count="i4",
+    edge_count="i4",  # Requested edges.
     sender="i4",  # The node outside the site that feeds it.
     relay="i4",
     next_site="i4",
@@ -186,14 +194,18 @@ class State(NamedTuple):
     hop_indexes: Indexes  # [source site, target site]
     link_indexes: Indexes  # [source, target]
     parents: NDArray[np.uint16]  # [channel, node]: the primary parent, also of inactive nodes.
-    flags: NDArray[np.uint8]  # [channel, node]
+    flags: NDArray[np.uint8]  # [channel, node], with columns of zeros up to a whole word.
+    flag_words: NDArray[np.int64]  # The same memory, to skip nodes without flags quickly.
     viewer_counts: NDArray[np.uint16]  # [channel, node], saturating.
     standby_sources: NDArray[np.uint16]  # [origin slot, site]: the standby plane's source for the site.
     backup_sources: NDArray[np.uint16]  # [channel, site]: the same, with detours around standbys that relay.
     main_standbys: Indexes  # [site]
     # An exposure is the rate that the failure of one node would put on one trunk link of the standby plane.
     exposure_rows: Indexes  # [origin slot, site]: the row of the link that enters the site.
-    exposures_kbps: NDArray[np.float32]  # [row, node]
+    exposures_kbps: Rates  # [row, edge offset]
     exposure_norms: NDArray[np.float64]  # [row]: the summed NORM_POWER-th power of the row.
+    local_rates_kbps: Rates  # One row for each edge: its incoming rate from each edge of its site.
+    edge_costs: Rates  # Scratch space by position in a site.
+    flagged_nodes: Indexes  # Scratch space by position.
     node_work: Records
     site_work: Records
