@@ -47,6 +47,6 @@ PROFILES = {
     "edge-planned": Profile(750, 60, (range(750), *(range(index % 2, 750, 75) for index in range(75)))),
     "edge-unspared": replace(_EDGE, reservation_factor=1.0),
     "edge-viewers": Profile(750, 30, _SHARD_CHILDREN, viewer_count=750),
-    "viewers": Profile(250, 10, (), viewer_count=250),
+    "viewers": Profile(400, 16, (), viewer_count=400),
     "light": Profile(20, 5, (range(0, 20, 5),) * 4, viewer_count=20, bitrate_kbps=200),
 }
