@@ -5,6 +5,7 @@ from relaytree.model.node_plan import Link
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import compute_channel_load
 from relaytree.node import frames
+from relaytree.node.interface import REPLAY_DURATION_S
 from relaytree.node.origin import Origin
 from relaytree.node.shaper import BackgroundQueue
 from relaytree.node.state import Channel, Downstream, NodeState, OutgoingLink, Phase
@@ -133,7 +134,7 @@ class DownstreamManager:
             raise LinkProtocolError(f"second request for channel {request.channel}")
         if downstream is not None and isinstance(request, Subscribe):
             downstream.phase, downstream.watermark = Phase.PENDING, request.watermark
-            downstream.has_alternative = request.has_alternative
+            downstream.has_alternative, downstream.is_backup = request.has_alternative, request.is_backup
             self._node.mark_changed(downstream.channel)
 
     def _admit_request(self, link: OutgoingLink, request: Prepare | Subscribe) -> Downstream | None:
@@ -222,8 +223,11 @@ class DownstreamManager:
         if sent_sequence is not None and request.after_sequence >= sent_sequence:
             return
         downstream.after_sequence = request.after_sequence
-        repair_deadline_s = self._node.clock() + request.repair_duration_ms / 1000
-        channel.repair_deadline_s = max(channel.repair_deadline_s, repair_deadline_s)
+        now_s = self._node.clock()
+        if request.repair_duration_ms:
+            channel.repair_deadline_s = max(channel.repair_deadline_s, now_s + request.repair_duration_ms / 1000)
+        else:
+            channel.viewer_replay_deadline_s = now_s + REPLAY_DURATION_S
         if downstream.phase is Phase.GRANTED and sent_sequence is not None:
             frames.start_replay(self._node, downstream, request.after_sequence, sent_sequence)
         channel.buffer.require_frames_after(request.after_sequence)

@@ -49,7 +49,7 @@ def select_parent(node: NodeState, channel: Channel, demand: Demand) -> Incoming
     primary, backup = channel.parents
     if not demand.requires_backup:
         parents = [primary]
-    elif demand.kind is RequestKind.REPAIR and channel.last_parent in (primary, NO_NODE):
+    elif demand.kind is RequestKind.REPAIR and _has_failed_primary_path(channel):
         # The failure may be anywhere on the primary path, and only the backup plane has spare capacity for it.
         parents = [backup, primary]
     else:
@@ -74,6 +74,13 @@ def has_alternative(node: NodeState, channel: Channel, parent: int, demand: Dema
         for other in (primary, backup)
         if other != parent
     )
+
+
+def _has_failed_primary_path(channel: Channel) -> bool:
+    """A repair that arrives along the primary plane follows a new epoch, which has reserved that plane for it."""
+    if channel.last_parent != NO_NODE:
+        return channel.last_parent == channel.parents[0]
+    return any(each.kind is RequestKind.REPAIR and each.is_backup for each in channel.waiting_downstreams.values())
 
 
 def _depends_on_node(channel: Channel, peer: int) -> bool:

@@ -75,8 +75,12 @@ class ReplayBuffer(Mapping[int, Buffer]):
     def require_frames_after(self, sequence: int) -> None:
         self._floor = sequence if self._floor is None else min(self._floor, sequence)
 
+    def forget_missing_frames(self) -> None:
+        """Await no frame until the next `require_frames_after`. Unlike `abandon_frames_before`, this is not final."""
+        self._floor = None
+
     def get_contiguous_sequence(self) -> int | None:
-        """Return the sequence number before the first awaited frame, or None if no frame was ever required."""
+        """Return the sequence number before the first awaited frame, or None if no frame is required."""
         if self._floor is None:
             return None
         sequence = max(self._floor, self.replay_limit - 1)

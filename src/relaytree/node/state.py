@@ -142,6 +142,7 @@ class Downstream:
     load: Load
     background: BackgroundQueue
     has_alternative: bool = True
+    is_backup: bool = False
     watermark: int = 0
     after_sequence: int | None = None
     notified_delay_ms: float = 0.0
@@ -174,6 +175,8 @@ class Channel:
     notified_delay_ms: float | None = 0.0
     loss_time_s: float | None = None  # Set while a channel that the node received has no healthy upstream.
     repair_deadline_s: float = 0.0  # Until this time, its low-priority frames count as a repair.
+    viewer_replay_deadline_s: float = 0.0  # Until this time, a viewer here or below waits for older frames.
+    outage_deadline_s: float = 0.0  # Until this time, missing frames may be those of the latest loss.
     catch_up_time_s: float = 0.0  # Until this time, only a much longer `CatchUp` is passed on.
     catch_up_duration_ms: int = 0
     request_kind: RequestKind = RequestKind.MOVE  # That of the requests which filled `tried_parents`.

@@ -9,6 +9,7 @@ import math
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.refusal import Refusal
 from relaytree.node import frames
+from relaytree.node.interface import REPLAY_DURATION_S
 from relaytree.node.parent_selection import Demand, compute_demand, get_usable_link, has_alternative, select_parent
 from relaytree.node.state import Channel, IncomingLink, NodeState, Phase, Upstream
 from relaytree.node.wire import (
@@ -35,6 +36,8 @@ MOVE_OVERLAP_TIMEOUT_S = 0.5
 REPAIR_OVERLAP_TIMEOUT_S = 1.5
 # Viewers wait for missing frames for about this long after a loss is detected. Until then, replay has repair priority.
 REPAIR_DURATION_S = 1.3
+# With less of that time left, a replay would not finish, and would only take rate from those that can.
+MIN_REPLAY_DURATION_S = 0.55
 MIN_RETRY_DELAY_S = 0.1
 MAX_BLOCKED_RETRY_DELAY_S = 0.4
 MAX_MOVE_RETRY_DELAY_S = 10.0
@@ -112,12 +115,14 @@ class UpstreamManager:
         """Open and close subscriptions for a channel that has viewers or children; return the state of its path."""
         self._close_obsolete_upstreams(channel, now_s)
         if channel.is_healthy:
-            self._note_recovery(channel)
+            self._note_recovery(channel, now_s)
             self._advance_move(channel, now_s)
             self._update_alternatives(channel, compute_demand(channel))
             state = PathState.HEALTHY
         else:
             state = self._advance_acquisition(channel, now_s)
+        if channel.outage_deadline_s:
+            self._give_up_late_repair(channel, now_s)
         self._request_missing_frames(channel, now_s)
         return state
 
@@ -194,8 +199,11 @@ class UpstreamManager:
         downstream = candidate.channel.waiting_downstreams.get(candidate.link.source)
         return downstream is not None and downstream.kind is not RequestKind.MOVE and not candidate.channel.is_healthy
 
-    def _note_recovery(self, channel: Channel) -> None:
+    def _note_recovery(self, channel: Channel, now_s: float) -> None:
         assert channel.active is not None
+        if channel.loss_time_s is not None:
+            channel.outage_deadline_s = now_s + REPLAY_DURATION_S
+            channel.buffer.require_frames_after(channel.buffer.last_sequence)
         channel.last_parent = channel.active.link.source
         channel.loss_time_s = channel.refusal = channel.notified_refusal = None
         channel.is_blocked = False
@@ -224,6 +232,7 @@ class UpstreamManager:
     def _advance_acquisition(self, channel: Channel, now_s: float) -> PathState:
         node, active = self._node, channel.active
         demand = compute_demand(channel)
+        channel.outage_deadline_s = math.inf if channel.last_parent != NO_NODE else 0.0
         if channel.loss_time_s is None and channel.last_parent != NO_NODE:
             channel.loss_time_s, channel.repair_deadline_s = now_s, now_s + REPAIR_DURATION_S
             self.allow_retry(channel)
@@ -292,8 +301,9 @@ class UpstreamManager:
     def _send_subscribe(self, upstream: Upstream, hop_count: int, now_s: float) -> None:
         channel = upstream.channel
         upstream.phase, upstream.deadline_s = Phase.PENDING, now_s + SUBSCRIBE_TIMEOUT_S
-        fields = upstream.subscription_id, hop_count, upstream.kind, upstream.has_alternative, channel.watermark
-        self._node.send_to_parent(upstream.link, Subscribe(channel.index, *fields))
+        is_backup = upstream.link.source == channel.parents[1]
+        fields = upstream.subscription_id, hop_count, upstream.kind, is_backup, upstream.has_alternative
+        self._node.send_to_parent(upstream.link, Subscribe(channel.index, *fields, channel.watermark))
 
     def _update_alternatives(self, channel: Channel, demand: Demand) -> None:
         for upstream in channel.get_upstreams():
@@ -301,6 +311,20 @@ class UpstreamManager:
             if is_available != upstream.has_alternative and upstream.phase in (Phase.PENDING, Phase.GRANTED):
                 upstream.has_alternative = is_available
                 self._node.send_to_parent(upstream.link, SetAlternative(channel.index, is_available))
+
+    def _give_up_late_repair(self, channel: Channel, now_s: float) -> None:
+        """Stop asking for the frames of an outage once no viewer can still use them."""
+        if now_s < channel.viewer_replay_deadline_s:
+            return
+        if not channel.is_healthy:
+            has_request = channel.candidate is not None and channel.candidate.after_sequence is not None
+            if now_s > channel.repair_deadline_s - MIN_REPLAY_DURATION_S and not has_request:
+                channel.buffer.forget_missing_frames()
+        elif now_s > channel.repair_deadline_s and channel.previous is None:
+            if now_s < channel.outage_deadline_s:
+                channel.buffer.forget_missing_frames()
+                channel.buffer.require_frames_after(channel.buffer.last_sequence)
+            channel.outage_deadline_s = 0.0
 
     def _request_missing_frames(self, channel: Channel, now_s: float) -> None:
         sequence = channel.buffer.get_contiguous_sequence()

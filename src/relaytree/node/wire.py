@@ -76,6 +76,7 @@ class Subscribe(Message, tag=1):
     subscription_id: Counter
     hop_count: Counter  # The number of nodes that passed this request on without receiving the channel.
     kind: RequestKind
+    is_backup: bool  # The parent is the child's backup parent.
     has_alternative: bool
     watermark: Counter
 

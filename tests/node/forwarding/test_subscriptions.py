@@ -163,6 +163,30 @@ def test_epoch_repairs_the_loss_of_a_relay_and_its_backup():
     assert_uninterrupted(overlay, sinks)
 
 
+def test_repair_after_an_epoch_follows_the_new_primary_path():
+    overlay = create_overlay({1: (0, 0), 2: (0, 0), 3: (0, 0), 4: (0, 0), 5: (1, 1)})
+    sinks = add_viewers(overlay, [(5, 0)])
+    overlay.network.kill_process(1)
+    overlay.network.run_for(0.3)
+    overlay.set_plan([{2: (0, 0), 3: (0, 0), 4: (2, 3), 5: (4, 3)}], AMPLE_KBPS)
+    overlay.network.run_for(0.3)
+    assert [overlay.get_parents(node) for node in range(2, 6)] == [[0], [], [2], [4]]
+    assert_uninterrupted(overlay, sinks)
+
+
+def test_repair_that_is_too_late_for_a_replay_is_live_with_one_gap():
+    overlay = create_overlay({1: (0, 0), 2: (0, 0), 3: (1, 1)})
+    (sink,) = add_viewers(overlay, [(3, 0)])
+    overlay.network.isolate_node(1, 9.0)
+    overlay.network.run_for(1.2)
+    overlay.set_plan([{2: (0, 0), 3: (2, 2)}], ONE_CHANNEL_KBPS)
+    overlay.network.run_for(0.7)
+    assert (len(sink.gaps), sink.refusal) == (1, None)
+    assert sink.frame_time_s > overlay.network.now_s - 0.15
+    assert create_report(overlay, 2).replay_kbps == {}
+    assert overlay.get_process(0).core.get_status().counters.replayed_frame_count == 0
+
+
 def test_false_suspicion_loses_no_frame_without_spare_for_replay():
     limits_kbps = {
         (0, 1): AMPLE_KBPS,

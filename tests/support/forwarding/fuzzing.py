@@ -26,9 +26,10 @@ def draw_message(generator: random.Random, is_from_parent: bool, identifier: int
     channel, is_set = generator.choice((0, 0, 0, 2, 0xFFFF)), generator.random() < 0.5
     state = wire.Keepalive(channel, draw_counter(), draw_counter(), draw_counter(), is_set, draw_counter())
     frame = wire.encode_frame(channel, draw_counter() * 2, 1, draw_counter() * generator.choice((1, 2)), 0, b"data")
+    kind = generator.choice(list(wire.RequestKind))
     child_messages = [
         wire.Prepare(channel, draw_counter(), draw_counter(), draw_counter()),
-        wire.Subscribe(channel, draw_counter(), draw_counter(), generator.choice(list(wire.RequestKind)), is_set, 0),
+        wire.Subscribe(channel, draw_counter(), draw_counter(), kind, is_set, generator.random() < 0.5, 0),
         wire.SetAlternative(channel, is_set),
         wire.RequestReplay(channel, draw_counter(), 10_000),
         wire.Unsubscribe(channel),
