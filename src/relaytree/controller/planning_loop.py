@@ -19,6 +19,7 @@ from relaytree.model.plan import Plan
 from relaytree.model.plan_delta import PlanDelta, encode_delta
 from relaytree.model.topology import Topology
 from relaytree.planning.settings import PlannerSettings
+from relaytree.runtime.logs import EventLog
 
 WORKER_RESTART_DELAY_S = 0.2
 MIN_STEP_INTERVAL_S = 0.005  # Lets the reports of one event, which arrive through several frontends, share a step.
@@ -40,7 +41,10 @@ class EpochLog(Protocol):
 
 
 class PlanningLoop:
-    def __init__(self, saved: SavedEpochs, initial_topology: Topology, settings: PlannerSettings) -> None:
+    def __init__(
+        self, saved: SavedEpochs, initial_topology: Topology, settings: PlannerSettings, event_log: EventLog
+    ) -> None:
+        self._event_log = event_log
         self.reports = ReportTable()  # The whole state of every node that this replica has heard from.
         self.is_leader = False
         self.is_worker_ready = False
@@ -178,6 +182,7 @@ class PlanningLoop:
     async def _drive_worker(self, worker: WorkerProcess, log: EpochLog) -> None:
         await worker.call(WorkerState.initialize, self._settings)
         self.is_worker_ready = True
+        self._event_log.record_event("worker_ready")
         worker_epoch = 0
         while worker.process.returncode is None:
             self._has_input.clear()

@@ -37,7 +37,7 @@ class PlannerReplica:
 
     def __init__(self, initial_topology: Topology, settings: PlannerSettings, event_log: EventLog) -> None:
         self.saved = SavedEpochs(event_log)
-        self.planning = PlanningLoop(self.saved, initial_topology, settings)
+        self.planning = PlanningLoop(self.saved, initial_topology, settings, event_log)
         self.router = ProbeRouter()
         self.frontends: dict[str, FrontendPeer] = {}
         self.delay_frame_counts: list[int] = []  # A delay_histogram of all edges, since the start of this process.
