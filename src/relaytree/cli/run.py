@@ -14,6 +14,7 @@ from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.cluster.provisioning import ClusterSettings
 from relaytree.testbed.faults.random_schedule import DEFAULT_MEAN_INTERVAL_S, generate_faults
 from relaytree.testbed.history.manifest import LoadSettings
+from relaytree.testbed.html_reports import write_run_report
 from relaytree.testbed.load.jobs import compute_warm_up_s
 from relaytree.testbed.progress import Progress
 from relaytree.testbed.report import create_report
@@ -73,7 +74,8 @@ def command(
         )
         progress.show_status("Checking the histories")
         report = create_report(output_directory)
+    write_run_report(report, output_directory)
     print_summary(report)
-    print(f"The report and the histories are in {output_directory}")
+    print(f"report.html, report.json and the histories are in {output_directory}")
     if report.verdict != "passed":
         raise typer.Exit(1)

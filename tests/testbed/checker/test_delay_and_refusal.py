@@ -110,3 +110,23 @@ def test_cut_between_last_two_replicas_is_outage_of_majority(history, is_leader_
         history.add_fault("pause", "planner:leader", 5, 10)
     history.refuse("east-1", 10, "unreachable")
     assert history.check() == expected
+
+
+@pytest.mark.parametrize(
+    ("target", "ready_time_s", "refusal_time_s", "expected"),
+    [
+        ("planner:all", 6, 7.5, set()),
+        ("planner:all", 6, 8.5, {"feasible_refusal"}),
+        ("planner:all", 18, 15, {"feasible_refusal"}),
+        ("planner:leader", 6, 7.5, {"feasible_refusal"}),
+    ],
+    ids=["starting", "ready for 2 s", "starting for too long", "the others are a majority"],
+)
+def test_restarted_replica_counts_once_it_can_plan(history, target, ready_time_s, refusal_time_s, expected):
+    history.add_fault("kill", target, 1, 1)
+    history.save_epoch(2, 3)
+    for planner in history.faults[-1].planners:
+        history.log("epoch_saved", 3.5, planner, epoch=2, epoch_hash="hash-2")
+        history.log("worker_ready", ready_time_s, planner)
+    history.refuse("east-1", refusal_time_s, "unreachable")
+    assert history.check() == expected

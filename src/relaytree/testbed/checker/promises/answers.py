@@ -71,6 +71,8 @@ def check_heal(stream: Stream) -> Iterator[Violation]:
     outages = faults.select_outages(request.start_time_s - RECOVERY_LIMIT_S, stream.first_frame_time_s)
     if not faults.is_cut_off(pair.channel, pair.edge, outages):
         return
+    if faults.is_majority_recovering(request.start_time_s - RECOVERY_LIMIT_S, stream.first_frame_time_s):
+        return
     # The viewer's own wait before the retry is not the edge's time.
     limit_s = RECOVERY_LIMIT_S + request.start_time_s - stream.previous_stream.request.end_time_s
     limit_s += pair.observations.clock_offset_s

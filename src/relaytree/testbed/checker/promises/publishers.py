@@ -17,7 +17,9 @@ def check_connections(observations: Observations) -> Iterator[Violation]:
                 continue
             outages = faults.select_outages(time_s - RECOVERY_LIMIT_S, time_s + observations.clock_offset_s)
             # A restarted origin rejects publishers for as long as faults keep it from a planner majority.
-            is_recovering = any(is_recovering or channel.origin in outage.nodes for outage in outages)
+            is_recovering = any(is_recovering or channel.origin in outage.nodes for outage in outages) or (
+                is_recovering and faults.is_majority_recovering(time_s - RECOVERY_LIMIT_S, time_s)
+            )
             if not is_recovering:
                 message = f"{channel.name}: the publisher was disconnected without a fault ({connection.error})"
                 yield Violation(Kind.INTERRUPTION, time_s, message, f"load/*.json, the channel's connection {index}")

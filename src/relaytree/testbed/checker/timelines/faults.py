@@ -9,6 +9,8 @@ from relaytree.testbed.history.run import RunHistory
 
 # The time that every promise allows after a fault, a heal or a request.
 RECOVERY_LIMIT_S = 2.0
+# A restarted replica has caught up and loaded its planning worker this long after the last fault that hindered it.
+REPLICA_RECOVERY_LIMIT_S = 10.0
 
 
 @dataclass(frozen=True, eq=False)
@@ -38,6 +40,12 @@ class FaultTimeline:
     def __init__(self, history: RunHistory) -> None:
         self._history, self._topology = history, history.scenario.topology
         self.outages = [self._resolve_fault(fault) for fault in history.faults]
+        self._replica_recoveries = [
+            self._find_replica_recovery(name, outage)
+            for outage in self.outages
+            for name in outage.fault.planners
+            if outage.is_kill
+        ]
         self.site_edges = [
             [node for node in nodes if self._topology.nodes[node].role == "edge"]
             for nodes in self._topology.group_nodes_by_site()
@@ -68,6 +76,17 @@ class FaultTimeline:
         cuts = {frozenset(outage.fault.trunk) for outage in outages if outage.fault.trunk}
         sites = [site for name, site in planners.items() if name not in failed_names]
         return any(sum({site, other} not in cuts for other in sites) > len(planners) / 2 for site in sites)
+
+    def is_majority_recovering(self, first_time_s: float, last_time_s: float) -> bool:
+        """Return whether, at some time in the interval, a majority depended on a replica that was still starting."""
+        outages = (*self.select_outages(first_time_s, last_time_s), *self._replica_recoveries)
+        start_times_s = (outage.start_time_s for outage in outages)
+        for time_s in (first_time_s, *(each for each in start_times_s if first_time_s < each <= last_time_s)):
+            if self.has_planner_majority(self.select_outages(time_s, time_s)) and not self.has_planner_majority(
+                tuple(outage for outage in outages if outage.overlaps(time_s, time_s))
+            ):
+                return True
+        return False
 
     def is_cut_off(self, channel: int, edge: int, outages: tuple[Outage, ...]) -> bool:
         """Return whether no path leads from the channel's origin to `edge` while all of `outages` are in effect."""
@@ -108,6 +127,20 @@ class FaultTimeline:
             unavailable_nodes=frozenset() if is_site_isolated else nodes,
             trunks=frozenset(site_pairs) | {(second, first) for first, second in site_pairs},
         )
+
+    def _find_replica_recovery(self, planner: str, kill: Outage) -> Outage:
+        """Return the period from the end of `kill` until the replica has caught up and can plan."""
+        events = [event for event in self._history.events.get(planner, []) if event.time_s > kill.start_time_s]
+        ready_time_s = max(
+            next((event.time_s for event in events if event.event == kind), math.inf)
+            for kind in ("epoch_saved", "worker_ready")
+        )
+        limit_s = kill.end_time_s + REPLICA_RECOVERY_LIMIT_S
+        for outage in sorted(self.outages, key=lambda outage: outage.start_time_s):
+            if (outage.fault.planners or outage.fault.trunk) and outage.overlaps(kill.end_time_s, limit_s):
+                limit_s = max(limit_s, outage.end_time_s + REPLICA_RECOVERY_LIMIT_S)
+        fault = AppliedFault("kill", kill.fault.target, kill.end_time_s, None, planners=(planner,))
+        return Outage(fault, kill.end_time_s, min(ready_time_s, limit_s), frozenset(), frozenset(), frozenset())
 
     def _find_restart_time_s(self, process: str, fault: AppliedFault) -> float:
         """Return 0 if the end of `fault` did not restart `process`, because it failed or another kill lasted."""
