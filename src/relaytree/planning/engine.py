@@ -42,13 +42,14 @@ _CAUSE_DELAYS_S = {
 }
 _URGENT_CAUSES = frozenset(cause for cause, delay_s in _CAUSE_DELAYS_S.items() if delay_s < 0.1)
 # Above this size, sizing the headroom would delay an urgent epoch, so it follows in an epoch of its own.
-_LARGE_BRANCH_COUNT = 50_000
+_LARGE_BRANCH_COUNT, _LARGE_ROUTE_COUNT = 50_000, 1_000_000
 # A large plan's headroom is sized again when this share of its pairs has changed.
 _MAX_DRIFT_FRACTION = 0.01
 # A surging channel's tree is solved again after this time, when its first viewers have been served.
 _SURGE_DELAY_S = 3.0
 # Then the limits are renewed too, if the number of pairs has grown by this share since they last were.
 _RENEWAL_GROWTH_FRACTION = 0.25
+_REPLAY_GRANT_FACTOR = 1.25
 # While other channels move to make room, a new capacity refusal is withheld for this long. Such moves have an interval.
 _RELIEF_DURATION_S, _RELIEF_INTERVAL_S = 1.2, 2.0
 
@@ -234,6 +235,13 @@ class PlanningEngine:
 
     def _update_replay_rates(self, node: int, rates_kbps: dict[int, int]) -> None:
         old_rates_kbps = self._replay_kbps.pop(node, {})
+        # A grant exceeds the request, so that a backlog that grows slowly does not cause an epoch for each report.
+        rates_kbps = {
+            target: old_kbps
+            if rate <= (old_kbps := old_rates_kbps.get(target, 0))
+            else int(_REPLAY_GRANT_FACTOR * rate)
+            for target, rate in rates_kbps.items()
+        }
         if rates_kbps:
             self._replay_kbps[node] = rates_kbps
         if rates_kbps != old_rates_kbps:
@@ -306,7 +314,7 @@ class PlanningEngine:
     def _update_headroom(self, causes: set[str], is_full: bool, now_s: float) -> None:
         planner = self._planner
         branch_count = planner.network.state.channels["branch_count"].sum()
-        is_large = branch_count > _LARGE_BRANCH_COUNT
+        is_large = branch_count > _LARGE_BRANCH_COUNT or planner.network.state.parents.size > _LARGE_ROUTE_COUNT
         self._is_headroom_stale |= planner.demand.changed_pair_count > is_large * _MAX_DRIFT_FRACTION * branch_count
         self._is_headroom_stale |= is_full or bool(causes & {"availability", "envelope"})
         if not self._is_headroom_stale:

@@ -124,6 +124,7 @@ class Planner:
         self.serve_changed_demand()
         if is_plane_changed:
             self.editor.admit_channels(other_channels)
+        self.editor.widen_interrupted_paths(damaged_channels)
 
     def _admit_saved_routes(self, saved_plan: Plan) -> None:
         """Activate the saved routes of the current demand, with the nodes and trunks that were usable then."""

@@ -21,6 +21,7 @@ from relaytree.planning.site_graph import HOP_MARGIN_MS
 from relaytree.planning.state import (
     ACTIVE,
     ADMITTED,
+    INTERRUPTED,
     LINK_COUNT,
     OVERLAP_COUNT,
     QUEUE_CHANGE_COUNT,
@@ -59,8 +60,8 @@ OPTIONS_DTYPE = np.dtype(
     ],
     align=True,
 )
-# A path is widened only where this many copies of the channel are free, so that no new viewer is refused for it.
-_WIDENING_RESERVE = 8
+# A path is widened only up to this utilization, less this many copies of the channel, so that new viewers still fit.
+_MAX_WIDENED_UTILIZATION, _WIDENING_RESERVE = 0.85, 4
 
 
 @kernel
@@ -120,6 +121,8 @@ def _replan_channel(state: State, channel_index: int, site_tree: Indexes, option
     for position in range(old_count):
         item = work[work[position].old_node]
         item.old_delay_ms = item.delay_ms
+        if item.delay_ms == math.inf:
+            state.flags[channel_index, work[position].old_node] |= INTERRUPTED
     find_ingresses(state, channel_index)
     deactivate_channel(state, channel_index)
     first_overlap = state.counters[OVERLAP_COUNT]
@@ -215,15 +218,22 @@ def describe_channels(
 
 
 @entry_kernel
-def widen_path(state: State, channel_index: int, node: int, expiry_s: float) -> None:
-    """Until `expiry_s`, give each link on the path to the active `node` room for one more copy of the channel."""
-    while state.flags[channel_index, node] & ACTIVE:
-        parent = to_int(state.parents[channel_index, node])
-        sender, hop = state.nodes[parent], state.hops[state.links[state.link_indexes[parent, node]].hop]
-        available_kbps = min(sender.egress_kbps - sender.used_kbps, hop.capacity_kbps - hop.used_kbps)
-        if available_kbps > _WIDENING_RESERVE * state.channels[channel_index].rate_kbps:
-            add_overlap(state, channel_index, parent, node, expiry_s)
-        node = parent
+def widen_paths(state: State, channels: Indexes, expiry_s: float) -> None:
+    """Until `expiry_s`, give each branch above an `INTERRUPTED` node room for a second copy. Clears the flag."""
+    for channel_index in channels:
+        flags, rate_kbps = state.flags[channel_index], state.channels[channel_index].rate_kbps
+        state.counters[STAMP] += 1
+        for position in range(list_flagged_nodes(state, to_int(channel_index), INTERRUPTED)):
+            node = to_int(state.flagged_nodes[position])
+            flags[node] ^= INTERRUPTED
+            while flags[node] & ACTIVE and state.node_work[node].stamp != state.counters[STAMP]:
+                state.node_work[node].stamp, parent = state.counters[STAMP], to_int(state.parents[channel_index, node])
+                sender, hop = state.nodes[parent], state.hops[state.links[state.link_indexes[parent, node]].hop]
+                available_kbps = _MAX_WIDENED_UTILIZATION * sender.egress_kbps - sender.used_kbps
+                available_kbps = min(available_kbps, _MAX_WIDENED_UTILIZATION * hop.capacity_kbps - hop.used_kbps)
+                if available_kbps > _WIDENING_RESERVE * rate_kbps:
+                    add_overlap(state, to_int(channel_index), parent, node, expiry_s)
+                node = parent
 
 
 @entry_kernel

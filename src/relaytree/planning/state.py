@@ -37,6 +37,7 @@ FLAGS_PER_WORD = 8
 WATCHED = 1  # The edge has viewers.
 EXPECTED = 2  # An audience event lists the edge.
 PINNED = 16  # The saved plan made the edge a relay, and the demand of its site is not known yet.
+INTERRUPTED = 32  # A failure broke the pair's route, and its new path has no room to catch up yet.
 REQUESTED = WATCHED | EXPECTED | PINNED
 ACTIVE = 4  # The branch into the node is part of its link's load.
 ADMITTED = 8  # The pair was served when its channel was last planned, so it precedes new pairs.

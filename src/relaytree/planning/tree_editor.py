@@ -8,15 +8,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.planning.network import Network
-from relaytree.planning.replanning import OPTIONS_DTYPE, describe_channels, update_channels, widen_path
+from relaytree.planning.replanning import OPTIONS_DTYPE, describe_channels, update_channels, widen_paths
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.site_graph import SiteGraph
-from relaytree.planning.state import REQUESTED, ROWS_PER_NODE, UNUSABLE, Indexes, Record
+from relaytree.planning.state import INTERRUPTED, REQUESTED, ROWS_PER_NODE, UNUSABLE, Indexes, Record
 from relaytree.planning.steiner_graph import NO_ARC, Floats, Tree
 from relaytree.planning.strategy import Strategy
 
 # A moved branch keeps its old link's limit for this long. Its reservation stays until the sender has closed it.
 OVERLAP_DURATION_S = 1.5
+# After a repair, the new paths carry replayed frames and the detours that the nodes found on their own.
+_CATCH_UP_DURATION_S = 4.0
 # Trees of one batch see the same utilization, so a batch is a small share of the channels.
 _MIN_BATCH_SIZE, _MAX_BATCH_SIZE, _MIN_BATCH_COUNT = 8, 512, 12
 # The move limit lets a relay stay for about this long.
@@ -114,5 +116,10 @@ class TreeEditor:
 
         The cause is a subscription that the plan does not have, such as a join that is passing through.
         """
-        self._network.reserve_rows(len(self._network.state.nodes))
-        widen_path(self._network.state, channel, node, self.now_s + OVERLAP_DURATION_S)
+        self._network.state.flags[channel, node] |= INTERRUPTED
+        self.widen_interrupted_paths(np.array([channel]), OVERLAP_DURATION_S)
+
+    def widen_interrupted_paths(self, channels: NDArray[Any], duration_s: float = _CATCH_UP_DURATION_S) -> None:
+        """Give each branch above an `INTERRUPTED` pair twice its rate for `duration_s`, where capacity allows."""
+        self._network.reserve_rows(int(self._network.state.channels["branch_count"][channels].sum()))
+        widen_paths(self._network.state, channels.astype(np.int32), self.now_s + duration_s)
