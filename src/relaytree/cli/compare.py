@@ -21,6 +21,7 @@ from relaytree.cli.scenario_options import (
 from relaytree.planning.result import RESERVATION_COMPONENTS
 from relaytree.planning.settings import Protection
 from relaytree.testbed.builtin_scenarios import load_scenario
+from relaytree.testbed.html_reports import render_comparison_report
 from relaytree.testbed.progress import Progress
 from relaytree.testbed.simulation.baselines import POLICY_NAMES
 from relaytree.testbed.simulation.billing import PEAK_WINDOW_S
@@ -54,7 +55,7 @@ def command(
             jobs or len(os.sched_getaffinity(0)),
             lambda count: progress.show_status(f"Simulating: {count} of {len(POLICY_NAMES)} policies done"),
         )
-    write_output(output, comparison)
+    write_output(output, comparison, render_comparison_report(comparison))
     _print_tables(comparison)
 
 

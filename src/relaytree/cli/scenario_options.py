@@ -38,11 +38,16 @@ def prepare_output(path: Path | None) -> None:
         raise InputError(f"--output {path}: {error.strerror}") from error
 
 
-def write_output(path: Path | None, result: msgspec.Struct) -> None:
+def write_output(path: Path | None, result: msgspec.Struct, html_report: str | None = None) -> None:
+    """Write `result` as JSON, and `html_report` beside it unless `path` is a device or a pipe."""
     if path is None:
         return
     try:
         path.write_bytes(msgspec.json.encode(result, enc_hook=np.generic.item) + b"\n")
+        if html_report is not None and path.is_file() and not path.is_symlink():
+            html_path = path.with_name(f"{path.name.removesuffix('.json')}.html")
+            html_path.write_text(html_report, encoding="utf-8")
+            print(f"The HTML report is {html_path}")
     except OSError as error:
         raise OperationError(f"--output {path}: {error.strerror}") from error
 

@@ -21,6 +21,7 @@ from relaytree.model.plan import create_empty_plan
 from relaytree.planning.engine import PlanningEngine, compile_kernels
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.testbed.builtin_scenarios import load_scenario
+from relaytree.testbed.html_reports import render_simulation_report
 from relaytree.testbed.progress import Progress
 from relaytree.testbed.simulation.billing import PEAK_WINDOW_S
 from relaytree.testbed.simulation.report import SimulationReport
@@ -51,7 +52,7 @@ def command(
         report = Simulator(loaded_scenario, engine, settings).run_scenario(
             lambda time_s: progress.show_status(f"Simulating: {time_s:.0f} of {duration_s:.0f} s")
         )
-    write_output(output, report)
+    write_output(output, report, render_simulation_report(report))
     _print_summary(report)
     if loaded_scenario.faults:
         print(f"the scenario's {len(loaded_scenario.faults)} faults are not simulated; `relaytree run` plays them")

@@ -18,10 +18,10 @@ from relaytree.planning.bill import LinkPricing
 from relaytree.planning.demand_counts import count_by_site, iterate_watching_edge_counts
 from relaytree.planning.steiner import map_channel_batches
 from relaytree.planning.steiner_graph import Floats, Graph, create_graph
+from relaytree.planning.steiner_heap import HEAP_DTYPE, NOT_QUEUED, Heap, pop_item, push_item
 
-_SATURATED_COST = 1e-12
-# A cut is raised if it is at most this much larger than the smallest known cut.
-_CUT_SIZE_TOLERANCE = 1.1
+# One phase multiplies the size of a component by at most this. A smaller factor is slower and slightly tighter.
+_COMPONENT_GROWTH = 1.2
 _AVERAGE_SAMPLE_COUNT = 60
 
 
@@ -29,47 +29,48 @@ _AVERAGE_SAMPLE_COUNT = 60
 def _ascend_dual(
     offsets: NDArray[np.int32], sources: NDArray[np.int32], costs: Floats, root: int, is_terminal: NDArray[np.bool_]
 ) -> float:
-    """Wong's dual ascent, smallest cut first. The arcs into site v are offsets[v]:offsets[v + 1]."""
+    """Wong's dual ascent, smallest component first. The arcs into site v are offsets[v]:offsets[v + 1].
+
+    A terminal's component is the set of sites that reach it at no reduced cost. Successive steps on one component are
+    Dijkstra's algorithm, backward from the terminal, so each phase runs that until the component has grown enough.
+    """
     site_count = len(is_terminal)
     reduced_costs, is_active = costs.copy(), is_terminal.copy()
-    is_active[root] = True  # A component that contains the root or another active terminal is not raised.
-    # The sources of the saturated arcs into site v are saturated_sources[offsets[v]:saturated_ends[v]].
-    saturated_sources, saturated_ends = np.empty(len(costs), np.int32), offsets[:-1].copy()
-    marks, component = np.zeros(site_count, np.int64), np.empty(site_count, np.int32)
-    cut_arcs, cut_targets = np.empty(len(costs), np.int32), np.empty(len(costs), np.int32)
-    heap = [(0, site) for site in range(site_count) if is_terminal[site] and site != root]
-    total, mark = 0.0, 0
-    while len(heap) > 0:
-        _, terminal = heapq.heappop(heap)
-        mark += 1
-        component[0], marks[terminal], head, size = terminal, mark, 0, 1
-        while head < size and is_active[terminal]:
-            for offset in range(offsets[component[head]], saturated_ends[component[head]]):
-                source = saturated_sources[offset]
-                if marks[source] != mark:
-                    component[size], marks[source] = source, mark
-                    size += 1
-                    is_active[terminal] &= not is_active[source]
-            head += 1
-        if not is_active[terminal]:
-            continue
-        cut_size, step = 0, np.inf
-        for site in component[:size]:
+    is_active[root] = True  # A component is finished once it contains the root or another active terminal.
+    distances, component = np.full(site_count, np.inf), np.empty(site_count, np.int64)
+    heap: Heap = np.empty(site_count, HEAP_DTYPE)
+    for site in range(site_count):
+        heap[site].position = NOT_QUEUED
+    terminals = [(1, site) for site in range(site_count) if is_terminal[site] and site != root]
+    total = 0.0
+    while len(terminals) > 0:
+        previous_size, terminal = heapq.heappop(terminals)
+        max_size = _COMPONENT_GROWTH * previous_size if len(terminals) > 0 else site_count
+        distances[terminal], size, heap_size = 0.0, 0, push_item(heap, 0, terminal, 0.0)
+        while True:
+            if heap_size == 0:
+                return np.inf
+            site, heap_size = pop_item(heap, heap_size)
+            component[size], size, step = site, size + 1, distances[site]
+            is_active[terminal] = site == terminal or not is_active[site]
+            if not is_active[terminal] or size > max_size:
+                break
             for arc in range(offsets[site], offsets[site + 1]):
-                if marks[sources[arc]] != mark:
-                    cut_arcs[cut_size], cut_targets[cut_size], step = arc, site, min(step, reduced_costs[arc])
-                    cut_size += 1
-        if len(heap) == 0 or cut_size <= _CUT_SIZE_TOLERANCE * heap[0][0]:
-            total += step
-            for index in range(cut_size):
-                arc = cut_arcs[index]
-                reduced_costs[arc] -= step
-                if reduced_costs[arc] <= _SATURATED_COST:
-                    saturated_sources[saturated_ends[cut_targets[index]]] = sources[arc]
-                    saturated_ends[cut_targets[index]] += 1
-        heapq.heappush(heap, (cut_size, terminal))
-        if cut_size == 0:
-            return np.inf
+                if step + reduced_costs[arc] < distances[sources[arc]]:
+                    distances[sources[arc]] = step + reduced_costs[arc]
+                    heap_size = push_item(heap, heap_size, sources[arc], distances[sources[arc]])
+        total += step
+        for site in component[:size]:
+            if distances[site] < step:
+                for arc in range(offsets[site], offsets[site + 1]):
+                    decrease = max(min(distances[sources[arc]], step) - distances[site], 0.0)
+                    reduced_costs[arc] = max(reduced_costs[arc] - decrease, 0.0)
+        for site in component[:size]:
+            distances[site] = np.inf
+        for position in range(heap_size):
+            distances[heap[position].item], heap[heap[position].item].position = np.inf, NOT_QUEUED
+        if is_active[terminal]:
+            heapq.heappush(terminals, (size, terminal))
     return total
 
 
