@@ -18,7 +18,8 @@ BACKLOG_DURATION_S = 0.08
 # A bucket that has not been nearly full for this long, which exceeds most keyframe intervals, delays each keyframe.
 DEFICIT_DURATION_S = 2.5
 # Frames that wait this much longer than planned are late anyway. They get low priority, so that new frames are live.
-STALE_BACKLOG_S = 0.4
+# Twice this much is more than any burst of keyframes, and counts as standing at once.
+STALE_BACKLOG_S = 0.2
 # The time that a request for rate takes to have its effect.
 REQUEST_INTERVAL_S = 0.6
 
@@ -27,17 +28,20 @@ def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:
     shaper, bucket = link.shaper, link.shaper.bucket
     if shaper.is_bucket_nearly_full(now_s) or not bucket.rate:
         link.full_bucket_time_s = link.short_backlog_time_s = now_s
+        link.demoted_bytes = 0
         return
     excess_s = shaper.backlog_bytes / bucket.rate - link.row.queue_delay_ms / 1000
     if excess_s < BACKLOG_TOLERANCE_S:
         link.short_backlog_time_s = now_s
-    is_standing = now_s >= link.short_backlog_time_s + BACKLOG_DURATION_S
-    if (is_standing or now_s >= link.full_bucket_time_s + DEFICIT_DURATION_S) and now_s >= link.drain_request_time_s:
+    is_standing = now_s >= link.short_backlog_time_s + BACKLOG_DURATION_S or excess_s > 2 * STALE_BACKLOG_S
+    is_stale = is_standing and excess_s > STALE_BACKLOG_S
+    is_request_due = is_standing or now_s >= link.full_bucket_time_s + DEFICIT_DURATION_S
+    if is_stale or (is_request_due and now_s >= link.drain_request_time_s):
         link.drain_request_time_s, link.full_bucket_time_s = now_s + REQUEST_INTERVAL_S, now_s
         request_link_rate(node, link, (bucket.capacity - bucket.tokens + shaper.backlog_bytes) / 125)
         if is_standing:
-            _announce_backlog(link, shaper.backlog_bytes / 125 / max(link.load[0], 1.0))
-    if is_standing and excess_s > STALE_BACKLOG_S:
+            _announce_backlog(link, (link.demoted_bytes + shaper.backlog_bytes) / 125 / max(link.load[0], 1.0))
+    if is_stale:
         _demote_backlog(link, now_s)
 
 
@@ -69,6 +73,7 @@ def _announce_backlog(link: OutgoingLink, duration_s: float) -> None:
 def _demote_backlog(link: OutgoingLink, now_s: float) -> None:
     for frame in link.shaper.remove_backlog_frames():
         _, index, _, _, _, sequence = FRAME_ROUTING_HEADER.unpack_from(frame)
+        link.demoted_bytes += len(frame)
         downstream = link.downstreams.get(index)
         if downstream is not None and downstream.phase is Phase.GRANTED:
             link.shaper.add_background_frame(

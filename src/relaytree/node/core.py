@@ -60,6 +60,7 @@ class ForwardingCore:
         now_s = self.state.clock()
         if now_s > self._running_time_s + STALL_THRESHOLD_S:
             self.links.handle_own_stall(now_s - self._running_time_s)
+            self._origin.handle_own_stall(now_s - self._running_time_s + CHECK_INTERVAL_S)
             self._running_time_s = now_s
         return now_s
 

@@ -26,7 +26,8 @@ from relaytree.node.wire import (
 CHECK_INTERVAL_S = 0.05
 # The silence after which a node suspects a parent and starts repairs. See journal/silent-failures.md.
 SUSPICION_TIMEOUT_S = 0.2
-# The timeout grows by the node's own recent scheduling delay, because its peers may share the overloaded machine.
+# The timeout grows by the longest recent stall of the node itself, or of a parent that it suspected falsely. Such
+# stalls mean an overloaded machine, to which repairs would only add load.
 MAX_SUSPICION_EXTENSION_S = 0.5
 STALL_HALF_LIFE_S = 5.0
 # The silence after which a connection is closed.
@@ -94,6 +95,11 @@ class LinkManager:
 
     def receive_from_source(self, link: IncomingLink, data: Buffer, end: int, now_s: float) -> None:
         """Handle the bytes `data[:end]`. Raises `LinkProtocolError`."""
+        if (
+            link.is_silent
+            and (silence_s := now_s - link.receive_time_s) < SUSPICION_TIMEOUT_S + MAX_SUSPICION_EXTENSION_S
+        ):
+            self._stall_s = max(self._stall_s, min(silence_s, MAX_SUSPICION_EXTENSION_S))
         link.receive_time_s = now_s
         self._node.counters.received_bytes += end
         if link.is_silent:

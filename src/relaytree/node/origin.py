@@ -6,7 +6,7 @@ from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import RATE_MARGIN, Envelope
 from relaytree.node import backlog, frames
-from relaytree.node.interface import KEEPALIVE_INTERVAL_S
+from relaytree.node.interface import KEEPALIVE_INTERVAL_S, REPLAY_DURATION_S
 from relaytree.node.state import Channel, NodeState
 from relaytree.node.token_bucket import TokenBucket
 from relaytree.node.wire import FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, encode_frame
@@ -14,6 +14,7 @@ from relaytree.node.wire import FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, encod
 EPOCH_SHIFT = 32
 # Frames that the publisher's network delays by up to this much still conform to the envelope.
 PUBLISHER_JITTER_S = 0.1
+CREDIT_DURATION_S = 0.5
 # The longest time for which conforming frames stay demoted after an excess.
 MAX_RECOVERY_S = 0.5
 # Frames above this multiple of the envelope are refused, which bounds the replay buffer.
@@ -30,8 +31,21 @@ class _Stream:
     peak_bucket: TokenBucket
     keepalive_time_s: float = 0.0
     required_tokens: float = 0.0  # Positive during an excess, which ends at this balance.
+    credit_bytes: float = 0.0  # May be sent in addition until `credit_end_s`.
+    credit_end_s: float = 0.0
     excess_bytes: int = 0  # In the interval that ends at `excess_end_s`.
     excess_end_s: float = 0.0
+
+
+def _consume_committed_tokens(stream: _Stream, size: int, now_s: float) -> bool:
+    """Return whether a frame of `size` bytes conforms to the envelope."""
+    credit_bytes = min(size, stream.credit_bytes) if now_s < stream.credit_end_s else 0.0
+    if stream.committed_bucket.refill_tokens(now_s) + credit_bytes < max(size, stream.required_tokens):
+        return False
+    stream.committed_bucket.tokens -= size - credit_bytes
+    stream.credit_bytes -= credit_bytes
+    stream.required_tokens = 0.0
+    return True
 
 
 class Origin:
@@ -61,6 +75,14 @@ class Origin:
         for index, stream in self._streams.items():
             self._set_envelope(stream, self._node.plan.get_envelope(index))
 
+    def handle_own_stall(self, stall_s: float) -> None:
+        """What the publishers sent meanwhile arrives as one burst, which is no excess of theirs."""
+        now_s = self._node.clock()
+        for stream in self._streams.values():
+            unused_bytes = stream.credit_bytes if now_s < stream.credit_end_s else 0.0
+            stream.credit_bytes = unused_bytes + stream.committed_bucket.rate * min(stall_s, REPLAY_DURATION_S)
+            stream.credit_end_s = now_s + CREDIT_DURATION_S
+
     def set_publisher_state(self, index: int, has_publisher: bool) -> None:
         channel = self._get_stream(index).channel
         channel.has_publisher, channel.ended_sequence = has_publisher, channel.buffer.last_sequence
@@ -80,9 +102,7 @@ class Origin:
         sequence = channel.buffer.last_sequence + 1
         frame = encode_frame(index, channel.watermark, flags, sequence, origin_time_us, payload)
         channel.buffer.add_frame(sequence, frame, bool(flags & KEYFRAME_FLAG))
-        if stream.committed_bucket.refill_tokens(now_s) >= max(size, stream.required_tokens):
-            stream.committed_bucket.tokens -= size
-            stream.required_tokens = 0.0
+        if _consume_committed_tokens(stream, size, now_s):
             stream.keepalive_time_s = now_s + KEEPALIVE_INTERVAL_S
             frames.forward_live_frame(channel, sequence, frame)
         else:

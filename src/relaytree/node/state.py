@@ -91,6 +91,7 @@ class OutgoingLink:
     is_balance_uncertain: bool = False
     full_bucket_time_s: float = -math.inf
     short_backlog_time_s: float = 0.0
+    demoted_bytes: int = 0  # Of backlogs since the bucket was last nearly full.
     drain_request_time_s: float = 0.0  # The earliest time of the next request for rate to drain a backlog.
     replay_demands: list[tuple[float, float]] = field(default_factory=list)  # End time and rate in kbit/s.
     replay_report_deadline_s: float = 0.0  # Until this time, reports ask for the rate of `replay_demands`.

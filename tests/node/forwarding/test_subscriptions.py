@@ -212,6 +212,31 @@ def test_paused_node_does_not_suspect_its_parent(duration_s):
     assert create_report(overlay, 5).suspected_sources == []
 
 
+def test_false_suspicion_lengthens_the_timeout_for_a_while():
+    overlay = create_overlay({1: (0, 0), 2: (1, 1)}, channels=[VIDEO_CHANNEL])
+    add_viewers(overlay, [(2, 0)])
+    suspicion_counts = []
+    for interval_s in (1.0, 30.0, 1.0):
+        overlay.network.pause_process(1, 0.35)
+        overlay.network.run_for(interval_s)
+        suspicion_counts.append(overlay.get_process(2).core.get_status().counters.suspicion_count)
+    assert suspicion_counts == [1, 1, 2]
+
+
+def test_burst_after_a_pause_of_the_origin_is_no_excess():
+    overlay = create_overlay({1: (0, 0)}, channels=[VIDEO_CHANNEL])
+    core = overlay.get_process(0).core
+    overlay.network.pause_process(0, 1.0)
+    overlay.size_factors[0] = 0.0
+    overlay.network.run_for(1.0)
+    excess_counts = []
+    for _ in range(2):
+        for _ in range(VIDEO_CHANNEL.fps):
+            core.publish_frame(0, bytes(int(VIDEO_CHANNEL.frame_size_bytes)), 0, 0)
+        excess_counts.append(core.get_status().counters.excess_frame_count)
+    assert excess_counts[0] == 0 < excess_counts[1]
+
+
 def test_pause_of_the_whole_machine_causes_no_suspicion():
     overlay = create_overlay(TWO_PLANES)
     sinks = add_viewers(overlay, [(5, 0)])
