@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 from rich.console import Console
 
+from relaytree.testbed.html_reports import write_run_report
 from relaytree.testbed.report import create_report
 from relaytree.testbed.report_summary import print_summary
 
@@ -14,6 +15,7 @@ def command(directory: Annotated[Path, typer.Argument(help="The output directory
     """Check a recorded run against every promise again, and rewrite its report.json."""
     with Console(stderr=True).status("Checking the history"):
         report = create_report(directory)
+    write_run_report(report, directory)
     print_summary(report)
     if report.verdict != "passed":
         raise typer.Exit(1)

@@ -10,6 +10,7 @@ from aiohttp import web
 from relaytree.consensus.service import ReplicaService
 from relaytree.controller.admin.billed_log import BilledLog
 from relaytree.controller.admin.routes import AdminApi
+from relaytree.controller.dashboard.routes import Dashboard
 from relaytree.controller.lifecycle import run_until_terminated
 from relaytree.controller.replica import PlannerReplica
 from relaytree.model.refusal import Refusal
@@ -50,6 +51,8 @@ async def serve_planner(
         http_server = HttpServer(config.get_token_role, lambda: _get_unready_reason(replica, service))
         _add_routes(http_server, replica, service)
         AdminApi(config, settings, replica, billed_log, service).add_routes(http_server)
+        dashboard = Dashboard(replica, service)
+        dashboard.add_routes(http_server)
         _add_metrics(http_server.metrics, replica, service)
         stack.push_async_callback(http_server.close)
         await http_server.start_for_process(config, options)
@@ -58,6 +61,7 @@ async def serve_planner(
         stack.callback((await messages.serve(options.listen_address, credentials, handlers)).close)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(service.run())
+            tasks.create_task(dashboard.run())
             tasks.create_task(billed_log.run(service))
 
 

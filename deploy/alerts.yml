@@ -1,0 +1,44 @@
+# Example Prometheus alert rules. Scrape /metrics of every planner, frontend and node under job="relaytree".
+groups:
+  - name: relaytree
+    rules:
+      - alert: RelaytreeProcessDown
+        expr: up{job="relaytree"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: RelaytreeNoLeader
+        expr: (max(relaytree_planner_is_leader) or vector(0)) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations: {summary: "No planner leads. Running nodes keep serving, but a lost site or trunk is not repaired."}
+      - alert: RelaytreeReplicaDown
+        expr: count(relaytree_planner_is_leader) < max_over_time(count(relaytree_planner_is_leader)[1d:5m])
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "A planner is down. Restart no other planner until it is back."}
+      - alert: RelaytreeRefusedPairs
+        expr: max(relaytree_planner_pairs{state="refused"}) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} (channel, edge) pairs are refused; see relaytree explain."}
+      - alert: RelaytreeUnprotectedPairs
+        expr: max(relaytree_planner_pairs{state="unprotected"}) > 0.01 * max(relaytree_planner_pairs{state="watched"})
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Over 1% of pairs would lose frames if one edge failed."}
+      - alert: RelaytreeLostNodesOrTrunks
+        expr: max(relaytree_planner_lost_nodes + relaytree_planner_lost_trunks) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "The plan avoids lost nodes or trunks; see relaytree status."}
+      - alert: RelaytreeDelayAboveBound
+        expr: histogram_quantile(0.99, rate(relaytree_frame_delay_seconds_bucket[1m])) > 0.4
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The p99 delay at {{ $labels.instance }} exceeds 400 ms, or its clock is wrong."}
+      - alert: RelaytreeViewerGaps
+        expr: sum(rate(relaytree_viewer_gaps_total[1m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Viewers keep receiving gap markers."}

@@ -1,0 +1,131 @@
+"""The dashboard's HTTP routes and its background work."""
+
+import asyncio
+import contextlib
+import math
+import os
+import secrets
+import time
+
+import numpy as np
+from aiohttp import web
+
+from relaytree.consensus.service import ReplicaService
+from relaytree.controller.admin.names import find_channel
+from relaytree.controller.dashboard import view
+from relaytree.controller.dashboard.history import SAMPLE_INTERVAL_S, History
+from relaytree.controller.replica import PlannerReplica
+from relaytree.controller.report_table import Demand
+from relaytree.controller.worker import WorkerState
+from relaytree.controller.worker_process import WorkerError, start_worker
+from relaytree.model.plan import Plan
+from relaytree.model.topology import Topology
+from relaytree.pages.panels import Panel
+from relaytree.pages.rendering import render_template
+from relaytree.runtime.http import HttpError, HttpServer
+
+_LOWER_BOUND_INTERVAL_S = 5.0
+# The lower bound needs a process of its own, which ends this long after the last request.
+_IDLE_TIMEOUT_S = 60.0
+# Traffic is recomputed for at most this share of the time, however large the cluster and however many the browsers.
+_MAX_BUSY_FRACTION = 0.05
+_CONTENT_SECURITY_POLICY = "default-src 'none'; connect-src 'self'; img-src data:; style-src 'unsafe-inline'"
+
+
+class Dashboard:
+    def __init__(self, replica: PlannerReplica, service: ReplicaService) -> None:
+        self._replica, self._service = replica, service
+        self._history = History()
+        self._lower_bound: float | None = None
+        self._request_time_s = -math.inf
+        self._traffic: view.SiteTraffic | None = None
+        self._traffic_expiry_time_s = -math.inf
+        self._traffic_lock = asyncio.Lock()
+
+    def add_routes(self, server: HttpServer) -> None:
+        server.add_route("GET", "/dashboard", "admin", self._get_page)
+        server.add_route("GET", "/dashboard/panels", "admin", self._get_panels)
+
+    async def run(self) -> None:
+        await asyncio.gather(self._record_history(), self._update_lower_bound())
+
+    async def _record_history(self) -> None:
+        while True:
+            self._record_sample()
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+
+    def _record_sample(self) -> None:
+        saved = self._replica.saved
+        if saved.plan is not None:
+            leader_name, counts = self._service.get_status().leader_name, self._replica.delay_frame_counts
+            self._history.record_sample(saved.plan, saved.statistics, leader_name, counts, self._lower_bound)
+
+    async def _update_lower_bound(self) -> None:
+        while True:
+            await asyncio.sleep(SAMPLE_INTERVAL_S)
+            if self._is_viewed():
+                with contextlib.suppress(WorkerError):
+                    await self._compute_lower_bounds()
+                self._lower_bound = self._traffic = None
+
+    async def _compute_lower_bounds(self) -> None:
+        async with start_worker() as worker:
+            while self._is_viewed() and (plan := self._replica.saved.plan) is not None:
+                demand = await self._replica.get_demand()
+                self._lower_bound = await worker.call(_compute_lower_bound, plan.topology, demand)
+                await asyncio.sleep(_LOWER_BOUND_INTERVAL_S)
+
+    def _is_viewed(self) -> bool:
+        return time.monotonic() - self._request_time_s < _IDLE_TIMEOUT_S
+
+    def _get_plan(self) -> Plan:
+        plan = self._replica.saved.plan
+        if plan is None or self._service.get_status().role == "recovering":
+            raise HttpError(503, "recovering", "the replica has not caught up with a majority since its start")
+        return plan
+
+    async def _get_traffic(self) -> view.SiteTraffic:
+        async with self._traffic_lock:
+            plan, start_time_s = self._get_plan(), time.monotonic()
+            if self._traffic is None or start_time_s >= self._traffic_expiry_time_s:
+                self._traffic = await asyncio.to_thread(view.SiteTraffic, plan, await self._replica.get_demand())
+                self._traffic_expiry_time_s = start_time_s + (time.monotonic() - start_time_s) / _MAX_BUSY_FRACTION
+            return self._traffic
+
+    async def _get_page(self, request: web.Request) -> web.Response:
+        nonce = secrets.token_urlsafe()
+        page = render_template(
+            "dashboard.html",
+            title="relaytree",
+            panels=[],
+            nonce=nonce,
+            channel_name=request.query.get("channel", ""),
+            channel_names=[channel.name for channel in self._get_plan().topology.channels if not channel.is_removed],
+        )
+        policy = f"{_CONTENT_SECURITY_POLICY}; script-src 'nonce-{nonce}'"
+        # The page's URL contains the token.
+        headers = {"Content-Security-Policy": policy, "Referrer-Policy": "no-referrer", "Cache-Control": "no-store"}
+        return web.Response(text=page, content_type="text/html", headers=headers)
+
+    async def _get_panels(self, request: web.Request) -> web.Response:
+        traffic, statistics = await self._get_traffic(), self._replica.saved.statistics
+        self._request_time_s = time.monotonic()
+        if not self._history.samples:
+            self._record_sample()
+        topology, leader_name = traffic.plan.topology, self._service.get_status().leader_name
+        unprotected_pair_count = statistics.unprotected_pair_count if statistics else 0
+        panels: list[Panel] = [view.create_status_panel(traffic, self._history, leader_name, unprotected_pair_count)]
+        if channel_name := request.query.get("channel"):
+            panels.append(view.create_map(traffic, find_channel(topology, channel_name)))
+        elif topology.channels:
+            panels.append(view.create_map(traffic, int(np.argmax(traffic.viewer_counts.sum(axis=0)))))
+        panels += view.create_trend_panels(self._history)
+        panels += [view.create_trunk_panel(traffic), *view.create_log_panels(traffic.plan, self._history)]
+        return web.Response(text=render_template("panels.html", panels=panels), content_type="text/html")
+
+
+def _compute_lower_bound(_state: WorkerState, topology: Topology, demand: Demand) -> float:
+    os.setpriority(os.PRIO_PROCESS, 0, 19)
+    from relaytree.planning.lower_bound import compute_lower_bound  # It loads numba, which only workers may.
+
+    return compute_lower_bound(topology, demand.channels, demand.edges)

@@ -1,0 +1,151 @@
+"""The dashboard's panels."""
+
+import time
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.controller.admin.names import format_trunk
+from relaytree.controller.dashboard.history import History
+from relaytree.controller.report_table import Demand
+from relaytree.model.node_plan import NO_NODE, PRIMARY_SOURCE
+from relaytree.model.plan import Plan
+from relaytree.model.refusal import describe_refusal
+from relaytree.model.sizing import compute_declared_envelope
+from relaytree.pages.panels import (
+    BarChart,
+    Figure,
+    Figures,
+    LineChart,
+    MapSite,
+    Panel,
+    SiteMap,
+    Table,
+    format_number,
+    project_coordinates,
+)
+
+_LISTED_ROW_COUNT = 12
+
+
+class SiteTraffic:
+    """What the primary routes of `plan` carry between sites for `demand`."""
+
+    def __init__(self, plan: Plan, demand: Demand) -> None:
+        topology, (site_count, channel_count) = plan.topology, plan.routes.shape[:2]
+        self.plan = plan
+        self.node_sites = np.array([node.site for node in topology.nodes])
+        pair_keys = self.node_sites[demand.edges] * channel_count + demand.channels
+        viewer_counts = np.bincount(pair_keys, demand.viewer_counts, site_count * channel_count)
+        self.viewer_counts = viewer_counts.reshape(site_count, channel_count)
+        self.branches = self._find_branches()
+        rates_kbps = [
+            (plan.envelopes.get(index) or compute_declared_envelope(channel)).rate_kbps
+            for index, channel in enumerate(topology.channels)
+        ]
+        channels, source_sites, target_sites = self.branches.T
+        self.traffic_mbps = self._sum_by_trunk(source_sites, target_sites, np.array(rates_kbps)[channels])
+        link_sites = self.node_sites[plan.links["source"]], self.node_sites[plan.links["target"]]
+        self.reserved_mbps = self._sum_by_trunk(*link_sites, plan.links["reserved_kbps"])
+
+    def _find_branches(self) -> NDArray[np.intp]:
+        """Return (channel, source site, target site) rows, by climbing from the sites that have viewers."""
+        is_reached = self.viewer_counts > 0
+        sites, channels = np.nonzero(is_reached)
+        branches = [np.empty((0, 3), np.intp)]
+        while len(sites):
+            sources = self.plan.routes[sites, channels, PRIMARY_SOURCE]
+            sites, channels, sources = (column[sources != NO_NODE] for column in (sites, channels, sources))
+            branches.append(np.column_stack([channels, self.node_sites[sources], sites]))
+            keys = np.unique(self.node_sites[sources] * is_reached.shape[1] + channels)
+            sites, channels = np.divmod(keys[~is_reached.flat[keys]], is_reached.shape[1])
+            is_reached[sites, channels] = True
+        rows: NDArray[np.intp] = np.concatenate(branches)
+        return np.compress(rows[:, 1] != rows[:, 2], rows, axis=0)
+
+    def _sum_by_trunk(self, sources: NDArray[Any], targets: NDArray[Any], rates_kbps: NDArray[Any]) -> NDArray[Any]:
+        site_count = len(self.viewer_counts)
+        sums_kbps = np.bincount(sources * site_count + targets, rates_kbps * (sources != targets), site_count**2)
+        return sums_kbps.reshape(site_count, site_count) / 1000
+
+
+def create_status_panel(
+    traffic: SiteTraffic, history: History, leader_name: str | None, unprotected_pair_count: int
+) -> Figures:
+    plan, sample = traffic.plan, history.samples[-1]
+    return Figures(
+        [
+            Figure("Leader", leader_name or "none", leader_name is None),
+            Figure("Epoch", f"{plan.epoch:,}"),
+            Figure("Viewers", format_number(traffic.viewer_counts.sum())),
+            Figure("Bill per month", format_number(sample.bill)),
+            Figure("Bill / lower bound", f"{sample.bill / sample.lower_bound:.3f}" if sample.lower_bound else "-"),
+            Figure("p99 delay, ms", format_number(sample.p99_delay_ms)),
+            Figure("Refused pairs", f"{len(plan.refusals):,}", len(plan.refusals) > 0),
+            Figure("Unprotected pairs", f"{unprotected_pair_count:,}"),
+            Figure("Lost nodes", f"{len(plan.lost_nodes):,}", bool(plan.lost_nodes)),
+            Figure("Lost trunks", f"{len(plan.lost_trunks):,}", bool(plan.lost_trunks)),
+        ]
+    )
+
+
+def create_map(traffic: SiteTraffic, channel: int) -> SiteMap:
+    plan, topology = traffic.plan, traffic.plan.topology
+    positions = project_coordinates([(site.latitude, site.longitude) for site in topology.sites])
+    origin_site = traffic.node_sites[topology.channels[channel].origin]
+    lost_counts = np.bincount(traffic.node_sites[list(plan.lost_nodes)], minlength=len(positions)).tolist()
+    viewer_counts = traffic.viewer_counts[:, channel].astype(int).tolist()
+    return SiteMap(
+        title=f"Tree of {topology.channels[channel].name} ({sum(viewer_counts):,} viewers)",
+        sites=[
+            MapSite(site.name, positions[index], viewer_counts[index], index == origin_site, lost_counts[index])
+            for index, site in enumerate(topology.sites)
+        ],
+        reserved_trunks=np.argwhere(np.triu(traffic.reserved_mbps + traffic.reserved_mbps.T)).tolist(),
+        tree_trunks=traffic.branches[traffic.branches[:, 0] == channel, 1:].tolist(),
+        lost_trunks=sorted(plan.lost_trunks),
+    )
+
+
+def create_trend_panels(history: History) -> list[Panel]:
+    now_s = time.time()
+    times_s, bills, lower_bounds, p50_delays_ms, p99_delays_ms = zip(*history.samples, strict=True)
+    offsets_s = [time_s - now_s for time_s in times_s]
+    markers = [(time_s - now_s, text) for time_s, text in history.faults if time_s >= times_s[0]]
+    return [
+        LineChart("Bill per month", offsets_s, {"bill": bills, "lower bound": lower_bounds}, markers),
+        LineChart("Origin-to-edge delay, ms", offsets_s, {"p50": p50_delays_ms, "p99": p99_delays_ms}, markers),
+    ]
+
+
+def create_trunk_panel(traffic: SiteTraffic) -> BarChart:
+    topology, rows = traffic.plan.topology, []
+    trunks = {(trunk.source_site, trunk.target_site): trunk for trunk in topology.trunks}
+    for key in sorted(trunks, key=lambda key: -traffic.reserved_mbps[key])[:_LISTED_ROW_COUNT]:
+        traffic_mbps, reserved_mbps = traffic.traffic_mbps[key], traffic.reserved_mbps[key]
+        note = " / ".join(map(format_number, (traffic_mbps, reserved_mbps, trunks[key].capacity_mbps)))
+        rows.append((format_trunk(topology, key), [traffic_mbps, max(0, reserved_mbps - traffic_mbps)], note))
+    return BarChart("Largest trunks: traffic / reserved / capacity, Mbit/s", ["traffic", "reserved headroom"], rows)
+
+
+def create_log_panels(plan: Plan, history: History) -> list[Panel]:
+    topology = plan.topology
+    epochs = [
+        (_format_time(time_s), epoch, ", ".join(statistics.causes), statistics.moved_branch_count)
+        for time_s, epoch, statistics in reversed(history.epochs)
+    ]
+    faults = [(_format_time(time_s), text) for time_s, text in reversed(history.faults)]
+    refusals = [
+        (topology.channels[row[1]].name, topology.nodes[row[0]].name, describe_refusal(topology, *row).message)
+        for row in plan.refusals[:_LISTED_ROW_COUNT].tolist()
+    ]
+    return [
+        Table("Epochs, sampled each second", ["UTC", "epoch", "causes", "moved branches"], epochs),
+        Table("Faults", ["UTC", "change"], faults),
+        Table("Refusals", ["channel", "edge", "cause"], refusals),
+    ]
+
+
+def _format_time(time_s: float) -> str:
+    return time.strftime("%H:%M:%S", time.gmtime(time_s))

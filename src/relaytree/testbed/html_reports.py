@@ -1,0 +1,137 @@
+"""The HTML reports of `run`, `simulate` and `compare`."""
+
+from pathlib import Path
+
+import msgspec
+
+from relaytree.pages.panels import BarChart, Figure, Figures, LineChart, Panel, Table, format_number
+from relaytree.pages.rendering import render_report
+from relaytree.planning.bill import Bill
+from relaytree.planning.result import RESERVATION_COMPONENTS
+from relaytree.testbed.report import Report
+from relaytree.testbed.simulation.billing import PEAK_WINDOW_S
+from relaytree.testbed.simulation.comparison import Comparison
+from relaytree.testbed.simulation.report import SimulationReport
+
+_LINK_CATEGORIES = ("origin", "trunk", "local")
+_PEAK_BILL_LABEL = f"Bill at {PEAK_WINDOW_S:.0f} s maxima"
+
+
+def write_run_report(report: Report, directory: Path) -> None:
+    series, times_s = report.time_series, range(len(report.time_series.bill))
+    markers = [(fault.time_s, f"{fault.action} {fault.target}") for fault in report.faults]
+    figures = [
+        Figure("Verdict", report.verdict, report.verdict != "passed"),
+        *_create_bill_figures(report.bill, report.lower_bound),
+        Figure("Frames", f"{report.frame_count:,}"),
+        Figure("Frames in gaps", f"{report.gap_frame_count:,}"),
+        Figure("Refused / requests", f"{report.refusal_count:,} / {report.request_count:,}"),
+        Figure("Worst p99 delay, ms", format_number(report.worst_p99_delay_ms)),
+        Figure("p99 first frame, ms", format_number(report.p99_first_frame_ms)),
+    ]
+    faults = [
+        (
+            *(fault.time_s, fault.action, fault.target, fault.cut_off_pair_count, fault.downstream_pair_count),
+            *(fault.max_stall_ms, fault.lost_frame_count, fault.next_epoch_ms),
+        )
+        for fault in report.faults
+    ]
+    fault_headers = ["time, s", "action", "target", "pairs cut off", "pairs below", "stall, ms", "lost frames"]
+    violations = [(each.time_s, each.kind, each.message, each.evidence) for each in report.violations]
+    mean_lower_bounds = [report.lower_bound] * len(times_s)
+    panels: list[Panel] = [
+        Figures(figures),
+        LineChart("Bill per month", times_s, {"bill": series.bill, "mean lower bound": mean_lower_bounds}, markers),
+        LineChart("Delay, ms", times_s, {"p50": series.p50_delay_ms, "p99": series.p99_delay_ms}, markers),
+        LineChart(
+            "Frames per second", times_s, {"delivered": series.frame_count, "in gaps": series.gap_frame_count}, markers
+        ),
+        # The first second's counts include the warm-up.
+        LineChart(
+            "Requests and epochs per second",
+            times_s[1:],
+            {
+                "requests": series.request_count[1:],
+                "refusals": series.refusal_count[1:],
+                "epochs": series.epoch_count[1:],
+            },
+            markers,
+        ),
+        Table("Faults (dashed lines above)", [*fault_headers, "next epoch, ms"], faults, is_wide=True),
+        Table("Violations", ["time, s", "kind", "message", "evidence"], violations, is_wide=True),
+    ]
+    page = render_report(f"relaytree run: {report.duration_s:g} s", panels)
+    (directory / "report.html").write_text(page, encoding="utf-8")
+
+
+def render_simulation_report(report: SimulationReport) -> str:
+    times_s = [sample.time_s for sample in report.samples]
+
+    def create_chart(title: str, **fields: str) -> LineChart:
+        series = {name: [getattr(sample, field) for sample in report.samples] for field, name in fields.items()}
+        return LineChart(title, times_s, dict(series))
+
+    figures = [
+        *_create_bill_figures(report.bill, report.lower_bound),
+        Figure(_PEAK_BILL_LABEL, format_number(report.peak_bill)),
+        Figure("Refused / requests", f"{report.refusal_count:,} / {report.request_count:,}", report.refusal_count > 0),
+        Figure("Epochs", f"{report.epoch_count:,}"),
+        Figure("Late pairs", f"{report.late_pair_count:,}", report.late_pair_count > 0),
+    ]
+    delays = [
+        (check.time_s, name, *msgspec.structs.astuple(summary))
+        for check in report.delay_checks
+        for name, summary in (("random", check.random_keyframes), ("aligned", check.aligned_keyframes))
+    ]
+    panels: list[Panel] = [
+        Figures(figures),
+        create_chart("Bill per month", bill="bill", lower_bound="lower bound"),
+        create_chart(
+            "Pairs", served_pair_count="served", unprotected_pair_count="unprotected", detour_count="on backup"
+        ),
+        *_create_split_charts({"relaytree": report}),
+        create_chart(
+            "Totals since time 0", moved_branch_count="moved branches", blocked_join_count="joins that needed an epoch"
+        ),
+        Table("p99 delay of pairs, ms", ["time, s", "keyframes", "worst", "p99", "median", "late pairs"], delays),
+    ]
+    return render_report(f"relaytree simulate: {report.duration_s:g} s", panels)
+
+
+def render_comparison_report(comparison: Comparison) -> str:
+    reports = {policy.name: policy.simulation for policy in comparison.policies}
+    product = comparison.policies[0].simulation
+    rows = [
+        (
+            *(policy.name, policy.settings, report.bill.total, f"{report.bill_ratio:.3f}", report.peak_bill),
+            *(report.refusal_count, max(sample.unprotected_pair_count for sample in report.samples)),
+            report.late_pair_count,
+        )
+        for policy, report in zip(comparison.policies, reports.values(), strict=True)
+    ]
+    headers = ["policy", "settings", "bill", "/ bound", _PEAK_BILL_LABEL.lower(), "refused", "unprotected", "late"]
+    panels: list[Panel] = [
+        Figures(_create_bill_figures(product.bill, product.lower_bound)),
+        *_create_split_charts(reports),
+        Table("Policies", headers, rows, is_wide=True),
+    ]
+    return render_report(f"relaytree compare: {product.duration_s:g} s", panels)
+
+
+def _create_bill_figures(bill: Bill, lower_bound: float) -> list[Figure]:
+    return [
+        Figure("Bill per month", format_number(bill.total)),
+        Figure("Bill / lower bound", f"{bill.total / lower_bound:.3f}" if lower_bound else "-"),
+    ]
+
+
+def _create_split_charts(reports: dict[str, SimulationReport]) -> list[Panel]:
+    link_rows, component_rows = [], []
+    for name, report in reports.items():
+        total = format_number(report.bill.total)
+        link_rows.append((name, [getattr(report.bill, category) for category in _LINK_CATEGORIES], total))
+        component_rows.append((name, [report.bill_components[key] for key in RESERVATION_COMPONENTS], total))
+    return [
+        BarChart("Bill by kind of link", _LINK_CATEGORIES, link_rows),
+        BarChart("Bill by purpose", RESERVATION_COMPONENTS, component_rows),
+    ]
