@@ -33,12 +33,14 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     drained_nodes: list[str]
     drained_trunks: list[str]
     bill: Bill
-    pair_count: int
+    pair_count: int  # With viewers, as of the latest reports; a join on standing headroom causes no epoch.
     refused_pair_counts: dict[str, int]  # By reason.
     unprotected_pair_count: int
 
 
-def create_cluster_status(plan: Plan, replica: PlannerReplica, log_status: ReplicaStatus) -> ClusterStatus:
+def create_cluster_status(
+    plan: Plan, replica: PlannerReplica, log_status: ReplicaStatus, pair_count: int
+) -> ClusterStatus:
     topology, statistics, reports = plan.topology, replica.saved.statistics, replica.get_reports()
     nodes = [index for index, node in enumerate(topology.nodes) if not node.is_removed]
     connected_nodes = [node for node in nodes if replica.router.is_connected(node)]
@@ -68,7 +70,7 @@ def create_cluster_status(plan: Plan, replica: PlannerReplica, log_status: Repli
         drained_nodes=sorted(topology.nodes[node].name for node in plan.directives.drained_nodes),
         drained_trunks=sorted(format_trunk(topology, trunk) for trunk in plan.directives.drained_trunks),
         bill=compute_bill(topology, plan.links),
-        pair_count=statistics.pair_count if statistics else 0,
+        pair_count=pair_count,
         refused_pair_counts=dict(refused_pair_counts),
         unprotected_pair_count=statistics.unprotected_pair_count if statistics else 0,
     )

@@ -91,8 +91,9 @@ class AdminApi:
             return await estimate_change(plan, demand, change, self._settings)
 
     async def _get_cluster_status(self, _request: web.Request) -> web.Response:
+        pair_count = len((await self._replica.get_demand()).channels)
         plan = await self._get_confirmed_plan()
-        return create_json_response(create_cluster_status(plan, self._replica, self._service.get_status()))
+        return create_json_response(create_cluster_status(plan, self._replica, self._service.get_status(), pair_count))
 
     async def _get_explanation(self, request: web.Request) -> web.Response:
         plan, demand = await self._get_confirmed_plan(), await self._replica.get_demand()
