@@ -159,6 +159,7 @@ class ForwardingCore:
     def publish_frame(
         self, channel: int, payload: bytes | memoryview, flags: int, origin_time_us: int
     ) -> int | Refusal:
+        self.observe_time()
         self.state.environment.schedule_processing()
         return self._origin.publish_frame(channel, payload, flags, origin_time_us)
 

@@ -1,5 +1,6 @@
 """The origin's side of a channel: sequence numbers, watermarks, keepalives and policing."""
 
+import math
 from dataclasses import dataclass
 
 from relaytree.model.records import KEYFRAME_FLAG
@@ -14,7 +15,11 @@ from relaytree.node.wire import FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, encod
 EPOCH_SHIFT = 32
 # Frames that the publisher's network delays by up to this much still conform to the envelope.
 PUBLISHER_JITTER_S = 0.1
+# After a stall of the origin: how long the publishers' queued frames may take to be read.
 CREDIT_DURATION_S = 0.5
+BACKDATING_DURATION_S = 0.25
+MIN_BACKDATED_STALL_S = 0.25
+INTERVAL_SMOOTHING_FACTOR = 0.05
 # The longest time for which conforming frames stay demoted after an excess.
 MAX_RECOVERY_S = 0.5
 # Frames above this multiple of the envelope are refused, which bounds the replay buffer.
@@ -33,6 +38,9 @@ class _Stream:
     required_tokens: float = 0.0  # Positive during an excess, which ends at this balance.
     credit_bytes: float = 0.0  # May be sent in addition until `credit_end_s`.
     credit_end_s: float = 0.0
+    frame_time_s: float = -math.inf  # When the latest frame reached the machine.
+    frame_interval_s: float = 0.0  # A moving average.
+    backdating_end_s: float = 0.0
     excess_bytes: int = 0  # In the interval that ends at `excess_end_s`.
     excess_end_s: float = 0.0
 
@@ -46,6 +54,18 @@ def _consume_committed_tokens(stream: _Stream, size: int, now_s: float) -> bool:
     stream.credit_bytes -= credit_bytes
     stream.required_tokens = 0.0
     return True
+
+
+def _estimate_socket_wait_s(stream: _Stream, now_s: float) -> float:
+    """Return how long a frame waited for a stalled origin. Without this, edges would take a stale backlog for live."""
+    if now_s < stream.backdating_end_s:
+        stream.frame_time_s = min(now_s, stream.frame_time_s + stream.frame_interval_s)
+        return max(0.0, now_s - stream.frame_time_s - PUBLISHER_JITTER_S / 2)
+    interval_s = now_s - stream.frame_time_s
+    if interval_s < REPLAY_DURATION_S:
+        stream.frame_interval_s += INTERVAL_SMOOTHING_FACTOR * (interval_s - stream.frame_interval_s)
+    stream.frame_time_s = now_s
+    return 0.0
 
 
 class Origin:
@@ -69,6 +89,7 @@ class Origin:
         now_s = self._node.clock()
         buckets = TokenBucket(now_s, PEAK_BURST_BYTES), TokenBucket(now_s, PEAK_BURST_BYTES)
         stream = self._streams[channel.index] = _Stream(channel, *buckets)
+        stream.frame_interval_s = 1 / self._node.plan.directory.channels[channel.index].fps
         self._set_envelope(stream, self._node.plan.get_envelope(channel.index))
 
     def handle_epoch(self) -> None:
@@ -82,6 +103,9 @@ class Origin:
             unused_bytes = stream.credit_bytes if now_s < stream.credit_end_s else 0.0
             stream.credit_bytes = unused_bytes + stream.committed_bucket.rate * min(stall_s, REPLAY_DURATION_S)
             stream.credit_end_s = now_s + CREDIT_DURATION_S
+            was_flowing = stream.frame_time_s > now_s - stall_s - 2 * stream.frame_interval_s - PUBLISHER_JITTER_S
+            if was_flowing and stall_s >= MIN_BACKDATED_STALL_S:
+                stream.backdating_end_s = now_s + BACKDATING_DURATION_S
 
     def set_publisher_state(self, index: int, has_publisher: bool) -> None:
         channel = self._get_stream(index).channel
@@ -100,6 +124,7 @@ class Origin:
             return Refusal("unreachable", f"the sequence numbers of epoch {self._node.plan.epoch} are exhausted")
         stream.peak_bucket.tokens -= size
         sequence = channel.buffer.last_sequence + 1
+        origin_time_us = max(0, origin_time_us - int(_estimate_socket_wait_s(stream, now_s) * 1e6))
         frame = encode_frame(index, channel.watermark, flags, sequence, origin_time_us, payload)
         channel.buffer.add_frame(sequence, frame, bool(flags & KEYFRAME_FLAG))
         if _consume_committed_tokens(stream, size, now_s):

@@ -7,6 +7,7 @@ from relaytree.model.node_plan import NO_NODE
 from relaytree.model.topology import Channel
 from relaytree.node import origin
 from relaytree.node.links import CHILD_TIMEOUT_S
+from relaytree.node.wire import FRAME_HEADER
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, HOP_DELAY_MS, Overlay, compute_limit_kbps, get_route_links
 
 AMPLE_KBPS = 10_000
@@ -235,6 +236,18 @@ def test_burst_after_a_pause_of_the_origin_is_no_excess():
             core.publish_frame(0, bytes(int(VIDEO_CHANNEL.frame_size_bytes)), 0, 0)
         excess_counts.append(core.get_status().counters.excess_frame_count)
     assert excess_counts[0] == 0 < excess_counts[1]
+
+
+def test_frames_that_waited_for_a_paused_origin_have_their_arrival_time():
+    overlay = create_overlay({1: (0, 0)}, channels=[VIDEO_CHANNEL])
+    core = overlay.get_process(0).core
+    overlay.network.pause_process(0, 1.0)
+    overlay.size_factors[0] = 0.0
+    overlay.network.run_for(0.999)
+    sequences = [core.publish_frame(0, b"", 0, 10_000_000) for _ in range(31)]
+    frames = core.state.channels[0].buffer
+    times_s = [FRAME_HEADER.unpack_from(frames[sequence])[-1] / 1e6 for sequence in sequences]
+    assert times_s == pytest.approx([min(10.0, 9.05 + index / 30) for index in range(31)], abs=0.04)
 
 
 def test_pause_of_the_whole_machine_causes_no_suspicion():
