@@ -107,6 +107,7 @@ def admit_channel(state: State, channel_index: int, mask: int, is_restoring: boo
     parents, flags = state.parents[channel_index], state.flags[channel_index]
     count = order_routes(state, channel_index, mask)
     _divide_slack(state, channel_index, mask, count)
+    is_allowance_exceeded = False
     # From here on `delay_ms` includes queueing, and is infinite for a node that does not receive the channel.
     for position in range(count):
         node = work[position].order
@@ -137,9 +138,16 @@ def admit_channel(state: State, channel_index: int, mask: int, is_restoring: boo
             change = state.queue_changes[state.counters[QUEUE_CHANGE_COUNT]]
             change.link, change.queue_delay_ms = state.link_indexes[parent, node], old_queue_ms
             state.counters[QUEUE_CHANGE_COUNT] += 1
+        is_allowance_exceeded |= link.queue_delay_ms > allowance_ms
         hop_delay_ms = sender.scheduling_ms + hop.delay_ms + link.extra_delay_ms + link.queue_delay_ms
         item.delay_ms = work[parent].delay_ms + hop_delay_ms
     _prune_tree(state, channel_index, mask, count)
+    # A link above its allowance has used the slack of the others, so their queues must not grow.
+    for position in range(count * is_allowance_exceeded):
+        node = work[position].order
+        if flags[node] & ACTIVE:
+            link = state.links[state.link_indexes[parents[node], node]]
+            link.allowed_queue_ms = min(link.allowed_queue_ms, link.queue_delay_ms)
 
 
 @kernel

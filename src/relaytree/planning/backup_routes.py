@@ -119,6 +119,6 @@ def write_backup_sources(state: State, channel_index: int, is_protected: bool) -
             item.is_affected = sites[state.nodes[item.sender].site].is_affected
         for index in range(position + 1, count):
             site = sites[index].order
-            if sites[site].is_affected and sites[site].status == _UNKNOWN:
-                if not _check_escape(state, channel_index, site, root):
-                    _add_detour(state, channel_index, site, root)
+            is_unchecked = sites[site].is_affected and sites[site].status == _UNKNOWN
+            if is_unchecked and not _check_escape(state, channel_index, site, root):
+                _add_detour(state, channel_index, site, root)

@@ -108,9 +108,9 @@ def _replay_failures(state: State, branches: Records, relay_branches: Indexes) -
                     break
                 work[depth].path, work[depth].member, depth = node, 0 if is_carried else link_index, depth + 1
                 node = backup
-                if work[node].visit_stamp < stamp and work[node].stamp != stamp:
-                    if node == channel.origin or flags[node] & ACTIVE:
-                        work[node].visit_stamp = stamp + 1
+                is_unaffected = work[node].visit_stamp < stamp and work[node].stamp != stamp
+                if is_unaffected and (node == channel.origin or flags[node] & ACTIVE):
+                    work[node].visit_stamp = stamp + 1
             if work[node].visit_stamp == stamp:
                 branches[index].is_unprotected = True
                 continue

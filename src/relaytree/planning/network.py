@@ -203,7 +203,7 @@ class Network:
         nodes["scheduling_ms"] = saved_ms.round().clip(IDLE_SCHEDULING_DELAY_MS, max_ms)[nodes["site"]]
 
     def find_channels_on(self, nodes: NDArray[Any], trunks: NDArray[Any]) -> NDArray[np.intp]:
-        """Return the channels with a branch from one of `nodes`, into one that is unusable, or along one of `trunks`."""
+        """Return the channels with a branch from one of `nodes`, into an unusable one, or along one of `trunks`."""
         state, links = self.state, self.links
         is_selected = np.isin(links["source"], nodes) | np.isin(links["hop"], trunks)
         is_selected |= np.isin(links["target"], nodes[state.nodes["rank"][nodes] == UNUSABLE])

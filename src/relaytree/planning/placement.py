@@ -111,10 +111,9 @@ def _select_relay(
     """Return the relay of `site`, which has `child_count` requested edges and child sites, or NO_NODE."""
     work, channel, nodes = state.node_work, state.channels[channel_index], state.nodes
     old_relay, best_tier, candidate_count = state.site_work[site].relay, _NO_TIER, 0
-    if sender == channel.origin and nodes[sender].site == site:
-        # The origin is a relay that cannot fail separately, and costs no extra branch.
-        if child_count <= nodes[sender].max_copy_count and not options.is_rebuilding:
-            return sender
+    # In its own site, the origin is a relay that cannot fail separately and costs no extra branch.
+    if nodes[sender].site == site and child_count <= nodes[sender].max_copy_count and not options.is_rebuilding:
+        return sender
     for offset in range(state.site_offsets[site], state.site_offsets[site + 1]):
         edge = state.site_edges[offset]
         rank, is_requested = nodes[edge].rank, state.flags[channel_index, edge] & REQUESTED != 0

@@ -64,13 +64,13 @@ class Planner:
         sites = state.nodes["site"]
         is_pinned = (self.network.sum_by_site(is_unheard & state.nodes["is_edge"]) > 0)[sites]
         if saved_plan is None:
-            for node in np.flatnonzero(self._is_pinned & ~is_pinned):
+            for node in np.flatnonzero(self._is_pinned & ~is_pinned).tolist():
                 self.demand.is_changed |= state.flags[:, node] & PINNED != 0
                 state.flags[:, node] &= ~np.uint8(PINNED)
             self._is_pinned = self._is_pinned & is_pinned
             return
         self._is_pinned = is_pinned
-        for node in np.flatnonzero(is_pinned):
+        for node in np.flatnonzero(is_pinned).tolist():
             parents = state.parents[:, node]
             parent_sites = sites.take(parents, mode="clip")
             is_relay = (parents != NO_NODE) & (parent_sites != sites[node]) & ~self.network.is_channel_removed

@@ -89,8 +89,8 @@ def release_reservations(network: Network, acknowledgements: Acknowledgements) -
     excess_kbps, is_closed = np.zeros(len(links)), np.zeros(len(links), np.bool_)
     for source, rates_kbps in acknowledgements.excess_kbps.items():
         excess_kbps[state.link_indexes[source, list(rates_kbps)]] = list(rates_kbps.values())
-    for target, sources in acknowledgements.closed_sources.items():
-        is_closed[state.link_indexes[sources, target]] = True
+    for target, closed_sources in acknowledgements.closed_sources.items():
+        is_closed[state.link_indexes[closed_sources, target]] = True
     sources, targets, lowered_epochs = links["source"][rows], links["target"][rows], ledger["lowered_epoch"][rows]
     promised_kbps = np.where(epochs[sources] >= lowered_epochs, excess_kbps[rows], np.inf)
     promised_kbps[is_closed[rows] & (epochs[targets] >= lowered_epochs)] = 0

@@ -50,7 +50,7 @@ def _find_local_trees(
 
 
 def encode_routes(state: State, base: Plan, channels: Indexes) -> tuple[Matrix, tuple[Matrix, ...]]:
-    """Return the routes and local trees of `base`, which has the topology of `state`, with those of `channels` replaced."""
+    """Return the routes and local trees of `base`, which has the same topology, with those of `channels` replaced."""
     if len(channels) == 0:
         return base.routes, base.local_trees
     routes, local_trees = base.routes.copy(), []

@@ -15,7 +15,7 @@ MIN_EXCESS_MS = 50.0
 CONFIRMATION_TIME_S = 3.0
 # A link that the plan allows for is no longer reported, so its delay is forgotten after this time and measured again.
 RETENTION_TIME_S = 120.0
-# If more links than this share, and more than this number, are slow, then the hosts are overloaded and moves cannot help.
+# If more than this share and this number of links are slow, the hosts are overloaded and moves cannot help.
 _MAX_SLOW_FRACTION, _MIN_OVERLOAD_COUNT = 0.25, 8
 # A relay or a trunk is slow if this share of its busy links is.
 _MAJORITY = 0.5
@@ -89,7 +89,7 @@ class SlowLinks:
 
         def has_majority(field: str, count: int) -> NDArray[np.bool_]:
             slow_counts, busy_counts = (np.bincount(rows[field], minlength=count) for rows in (slow_links, busy_links))
-            return np.asarray(slow_counts >= _MAJORITY * busy_counts)[slow_links[field]]
+            return np.asarray((slow_counts >= _MAJORITY * busy_counts)[slow_links[field]])
 
         is_sender_slow = has_majority("source", len(state.nodes))
         is_sender_slow &= np.bincount(slow_links["source"])[slow_links["source"]] > 1

@@ -147,9 +147,9 @@ class StandbyPlane:
         short_trunks = np.unique(links["hop"][is_short & is_hop_full[links["hop"]]])
         self._cost_factors[short_trunks] = (self._cost_factors[short_trunks] * _SHORT_TRUNK_COST_FACTOR).clip(max=100)
         senders = np.unique(links["source"][is_short & ~is_hop_full[links["hop"]]])
-        sites = np.unique(state.nodes["site"][senders[state.nodes["rank"][senders] == STANDBY]])
+        short_sites = set(state.nodes["site"][senders[state.nodes["rank"][senders] == STANDBY]].tolist())
         # Each further standby is one relay less.
-        sites = [site for site in sites.tolist() if 4 * len(self._standbys[site]) < np.diff(state.site_offsets)[site]]
+        sites = [site for site in short_sites if 4 * len(self._standbys[site]) < np.diff(state.site_offsets)[site]]
         for site in sites:
             self._min_standby_counts[site] = len(self._standbys[site]) + 1
         return bool(len(short_trunks) or sites)

@@ -5,7 +5,7 @@ link. A *hop* is what a link runs along: a trunk, or the local network of a site
 """
 
 from collections.abc import Callable
-from typing import Any, NamedTuple, cast
+from typing import Any, NamedTuple, Protocol, TypeVar, cast
 
 import numpy as np
 from numba import njit
@@ -14,11 +14,20 @@ from numpy.typing import NDArray
 
 from relaytree.model.sizing import compute_required_kbps
 
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+
+
+class _Decorator(Protocol):
+    def __call__(self, function: _Function, /) -> _Function: ...
+
+
 # Kernels allocate nothing, so they need no reference counting, which would double their run and compilation time.
-entry_kernel = njit(cache=True, nogil=True, _nrt=False, error_model="numpy", no_cfunc_wrapper=True)
-kernel = register_jitable(_nrt=False, error_model="numpy", no_cfunc_wrapper=True)
+_OPTIONS: dict[str, Any] = {"_nrt": False, "error_model": "numpy", "no_cfunc_wrapper": True}
+# Python calls an entry kernel. The others are compiled into it, so its cache is stale after an edit to their files.
+entry_kernel: _Decorator = njit(cache=True, nogil=True, **_OPTIONS)
+kernel: _Decorator = register_jitable(**_OPTIONS)
 # A call copies every array descriptor of `State`, which costs more than these small kernels' own work.
-inline_kernel = register_jitable(_nrt=False, error_model="numpy", no_cfunc_wrapper=True, forceinline=True)
+inline_kernel: _Decorator = register_jitable(forceinline=True, **_OPTIONS)
 # In numba, int() and float() keep their argument's width. These widen it, so each kernel is compiled only once.
 to_int = cast(Callable[[Any], int], np.int64)
 to_float = cast(Callable[[Any], float], np.float64)
