@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import pairwise
 
 import numpy as np
 
@@ -32,7 +33,7 @@ class PlanInspector:
         self.link_channels: dict[tuple[int, int], set[int]] = defaultdict(set)
         self.active_pairs: set[Pair] = set()
         for (channel, _), path in self.paths.items():
-            for target, source in zip(path, path[1:], strict=False):
+            for target, source in pairwise(path):
                 self.link_channels[source, target].add(channel)
                 self.active_pairs.add((channel, target))
 
