@@ -20,6 +20,7 @@ from relaytree.model.sizing import (
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.planning.result import PlanResult
 from relaytree.testbed.simulation.billing import BillMeter
+from relaytree.testbed.simulation.frame_delay import DelayConditions
 from relaytree.testbed.simulation.network import Network
 from relaytree.testbed.simulation.viewers import Viewers
 
@@ -133,8 +134,11 @@ def test_aligned_keyframe_delay_matches_token_bucket_formula(channel_count):
     assert network.join_channels(channels, edges).all()
     excess_bytes = channel_count * (TOPOLOGY.channels[0].keyframe_size_bytes + FRAME_OVERHEAD_BYTES) - BURST_SIZE_BYTES
     expected_ms = 10 + 1000 * (excess_bytes / (125 * rate_kbps) - BURST_DURATION_S)
-    assert network.compute_delays_ms(channels, edges, None).max() == pytest.approx(expected_ms)
-    assert 10 <= network.compute_delays_ms(channels, edges, 1).max() <= expected_ms + 1e-6
+    assert network.compute_delays_ms(channels, edges, DelayConditions(None)).max() == pytest.approx(expected_ms)
+    assert network.compute_delays_ms(channels, edges, DelayConditions(None, 0.02)).max() == pytest.approx(
+        expected_ms + 40
+    )
+    assert 10 <= network.compute_delays_ms(channels, edges, DelayConditions(1)).max() <= expected_ms + 1e-6
 
 
 def test_peak_bill_charges_each_link_at_its_maximum_in_window():

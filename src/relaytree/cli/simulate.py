@@ -75,9 +75,11 @@ def _print_summary(report: SimulationReport) -> None:
     if report.outage is not None:
         print(f"planner outage: {report.outage.served_join_count:,} of {report.outage.join_count:,} joins served")
     for check in report.delay_checks:
-        random, aligned = check.random_keyframes, check.aligned_keyframes
-        print(
-            f"worst p99 delay at {check.time_s:.0f} s: {random.worst_ms:.0f} ms ({random.late_pair_count:,} pairs "
-            f"late); with aligned keyframes {aligned.worst_ms:.0f} ms ({aligned.late_pair_count:,} late)"
-        )
+        summaries = {
+            "random keyframes": check.random_keyframes,
+            "aligned keyframes": check.aligned_keyframes,
+            "busy machine": check.busy_machine,
+        }
+        values = (f"{name} {each.worst_ms:.0f} ms ({each.late_pair_count:,} late)" for name, each in summaries.items())
+        print(f"worst p99 delay at {check.time_s:.0f} s: {', '.join(values)}")
     print(f"simulated {report.duration_s:.0f} s in {report.wall_time_s:.0f} s")

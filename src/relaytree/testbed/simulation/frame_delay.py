@@ -25,6 +25,11 @@ _STREAM_DTYPE = np.dtype(
 _SHAPER_DTYPE = np.dtype([("seconds_per_byte", "f8"), ("burst_s", "f8"), ("fixed_s", "f8"), ("full_time_s", "f8")])
 
 
+class DelayConditions(msgspec.Struct, frozen=True):
+    seed: int | None  # Of the channels' keyframe phases; None aligns them all.
+    node_delay_s: float = 0.0  # Added to the planned scheduling delay at every node, origin and edge included.
+
+
 class DelaySummary(msgspec.Struct, frozen=True):
     """Statistics over (channel, edge) pairs of their 99th-percentile delay."""
 
@@ -35,12 +40,11 @@ class DelaySummary(msgspec.Struct, frozen=True):
 
 
 def compute_branch_delays_ms(
-    plan: Plan, rates_kbps: NDArray[Any], branches: NDArray[np.int64], seed: int | None
+    plan: Plan, rates_kbps: NDArray[Any], branches: NDArray[np.int64], conditions: DelayConditions
 ) -> NDArray[np.float64]:
     """Return the largest delay from the origin to the child of each (channel, parent, child) row of `branches`.
 
-    `seed` selects the channels' keyframe phases; None aligns them all. `rates_kbps` has the rate of each link of
-    `plan`, which also adds its planned propagation and scheduling delay.
+    `rates_kbps` has the rate of each link of `plan`, which also adds its planned propagation and scheduling delay.
     """
     node_count, links = len(plan.topology.nodes), plan.links
     channels, parents, children = branches.T
@@ -57,13 +61,14 @@ def compute_branch_delays_ms(
     shapers = np.zeros(len(links), _SHAPER_DTYPE)
     shapers["seconds_per_byte"] = 1 / (125.0 * np.maximum(rates_kbps, 1))
     shapers["burst_s"] = BURST_DURATION_S + BURST_SIZE_BYTES * shapers["seconds_per_byte"]
-    shapers["fixed_s"] = (links["hop_delay_ms"] - links["queue_delay_ms"]) / 1000
-    streams = _create_streams(plan.topology.channels, seed)
+    shapers["fixed_s"] = (links["hop_delay_ms"] - links["queue_delay_ms"]) / 1000 + conditions.node_delay_s
+    streams = _create_streams(plan.topology.channels, conditions.seed)
     period_s = float((streams["interval_s"] * streams["period"]).max(initial=0))
     duration_s = min(_PERIOD_COUNT * period_s + _MARGIN_S, _MAX_DURATION_S)
     branch_links = np.searchsorted(compute_table_keys(links), link_keys)
     delays_ms = np.empty(len(order))
     delays_ms[order] = 1000 * _play_frames(streams, shapers, branch_ranges, branch_links, duration_s)
+    delays_ms += 1000 * conditions.node_delay_s
     return delays_ms
 
 

@@ -10,7 +10,7 @@ from relaytree.model.node_plan import PRIMARY_TREE
 from relaytree.model.plan import Plan, compute_table_keys
 from relaytree.model.sizing import compute_channel_load, compute_declared_envelope
 from relaytree.testbed.simulation import subscriptions
-from relaytree.testbed.simulation.frame_delay import compute_branch_delays_ms
+from relaytree.testbed.simulation.frame_delay import DelayConditions, compute_branch_delays_ms
 
 Indexes = NDArray[np.int64]
 
@@ -81,15 +81,15 @@ class Network:
         rows = np.flatnonzero(requirements_kbps > links["limit_kbps"])
         return dict(zip(links[["source", "target"]][rows].tolist(), requirements_kbps[rows].tolist(), strict=True))
 
-    def compute_delays_ms(self, channels: Indexes, edges: Indexes, seed: int | None) -> NDArray[np.float64]:
-        """Return the frame-level delay of these served pairs; `seed` is that of `compute_branch_delays_ms`."""
+    def compute_delays_ms(self, channels: Indexes, edges: Indexes, conditions: DelayConditions) -> NDArray[np.float64]:
+        """Return the frame-level delay of these served pairs."""
         has_parent = self._subscriptions["user_count"] > 0
         has_parent[np.arange(len(self._channels)), self._channels["origin"]] = False
         keys, node_count = np.flatnonzero(has_parent), has_parent.shape[1]
         branches = np.stack([keys // node_count, self._subscriptions.ravel()["parent"][keys], keys % node_count], 1)
         links = self.plan.links
         rates_kbps = self.compute_requirements_kbps().clip(links["limit_kbps"], links["reserved_kbps"])
-        delays_ms = compute_branch_delays_ms(self.plan, rates_kbps, branches, seed)
+        delays_ms = compute_branch_delays_ms(self.plan, rates_kbps, branches, conditions)
         rows: Indexes = np.searchsorted(keys, channels * node_count + edges)
         return delays_ms[rows]
 

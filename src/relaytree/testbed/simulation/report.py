@@ -34,6 +34,7 @@ class DelayCheck(msgspec.Struct):
     time_s: float
     random_keyframes: DelaySummary
     aligned_keyframes: DelaySummary
+    busy_machine: DelaySummary  # Random phases, and every node waits for its longest tick, as in a large local cluster.
 
 
 class Outage(msgspec.Struct):

@@ -20,13 +20,14 @@ from numpy.typing import NDArray
 from relaytree.model.control_messages import REPORT_INTERVAL_S
 from relaytree.model.plan import find_refused_pairs
 from relaytree.model.scenario import Scenario
+from relaytree.node.tick import MAX_TICK_S
 from relaytree.node.upstream import RETURN_DELAY_S
 from relaytree.planning.demand_counts import count_by_site
 from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.lower_bound import LowerBound
 from relaytree.planning.result import PlanResult
 from relaytree.testbed.simulation.billing import BillMeter
-from relaytree.testbed.simulation.frame_delay import summarize_delays
+from relaytree.testbed.simulation.frame_delay import DelayConditions, summarize_delays
 from relaytree.testbed.simulation.network import Indexes, Network
 from relaytree.testbed.simulation.report import DelayCheck, FullPlan, Outage, PlanningTimes, Sample, SimulationReport
 from relaytree.testbed.simulation.snapshot import compute_first_plan
@@ -100,9 +101,9 @@ class Simulator:
         scheduler.run()
         return self._create_report()
 
-    def compute_delays_ms(self, seed: int | None) -> NDArray[np.float64]:
-        """Return the frame-level delay of each served pair now, with these keyframe phases; None aligns them."""
-        return self._network.compute_delays_ms(*self._viewers.get_served_pairs(), seed)
+    def compute_delays_ms(self, conditions: DelayConditions) -> NDArray[np.float64]:
+        """Return the frame-level delay of each served pair now."""
+        return self._network.compute_delays_ms(*self._viewers.get_served_pairs(), conditions)
 
     def _advance_time(self, elapsed_s: float) -> None:
         self._now_s += elapsed_s
@@ -251,9 +252,10 @@ class Simulator:
     def _check_delays(self) -> None:
         channels, _ = self._viewers.get_served_pairs()
         bounds_ms = np.array([channel.delay_bound_ms for channel in self._scenario.topology.channels])[channels]
-        seeds = self._settings.seed + len(self._delay_checks), None
+        seed = self._settings.seed + len(self._delay_checks)
+        conditions = DelayConditions(seed), DelayConditions(None), DelayConditions(seed, MAX_TICK_S)
         with ThreadPoolExecutor() as executor:
-            delays_ms = executor.map(self.compute_delays_ms, seeds)
+            delays_ms = executor.map(self.compute_delays_ms, conditions)
         summaries = [summarize_delays(each, bounds_ms) for each in delays_ms]
         self._delay_checks.append(DelayCheck(round(self._now_s, 6), *summaries))
 
