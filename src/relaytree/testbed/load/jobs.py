@@ -17,6 +17,7 @@ from relaytree.testbed.history.manifest import DEFAULT_WARM_UP_S, LoadSettings
 # Each keeps a worker near a third of one core, so that its own queueing adds little to the measured delay.
 _PUBLISHED_FRAMES_PER_WORKER_S = 3_000
 _RECEIVED_FRAMES_PER_WORKER_S = 12_000
+_DEMAND_ROWS_PER_WORKER_S = 800  # Each is an HTTP request.
 _PEAK_SAMPLE_COUNT = 5
 # The mean rate of cold joins in a cluster of 1,200 edges. Four times as many overload the load workers themselves.
 _INITIAL_JOINS_PER_S = 500
@@ -72,7 +73,9 @@ def create_jobs(
         frame_rates[played_scenario.get_demand_at(time_s)["channel"]].sum()
         for time_s in np.linspace(0, base_job.duration_s, _PEAK_SAMPLE_COUNT)
     )
-    viewer_worker_count = _compute_worker_count(peak_rate / _RECEIVED_FRAMES_PER_WORKER_S) or min(1, len(rows))
+    peak_row_rate = np.bincount(rows["time_s"][rows["time_s"] > 0].astype(np.intp)).max(initial=0)
+    required_count = max(peak_rate / _RECEIVED_FRAMES_PER_WORKER_S, peak_row_rate / _DEMAND_ROWS_PER_WORKER_S)
+    viewer_worker_count = _compute_worker_count(required_count) or min(1, len(rows))
     # One worker has all of an edge's viewers, so that it reads all that the edge wrote in a tick on one wake-up.
     edge_ranks = np.unique(rows["edge"], return_inverse=True)[1]
 
