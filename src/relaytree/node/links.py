@@ -30,8 +30,9 @@ SUSPICION_TIMEOUT_S = 0.2
 # stalls mean an overloaded machine, to which repairs would only add load.
 MAX_SUSPICION_EXTENSION_S = 0.5
 STALL_HALF_LIFE_S = 5.0
-# The silence after which a connection is closed.
-PARENT_TIMEOUT_S = 2.0
+# The silence after which a connection is closed. A longer backlog could not reach viewers in time, and would only
+# delay the live frames behind it.
+PARENT_TIMEOUT_S = 1.0
 CHILD_TIMEOUT_S = 3.0
 PING_INTERVAL_S = 1.0
 DELAY_SAMPLE_COUNT = 5
@@ -356,7 +357,8 @@ class LinkManager:
                 node.mark_changed(upstream.channel)
         if link.connection is None:
             return
-        if link.receive_time_s < now_s - PARENT_TIMEOUT_S or len(link.outbox) > MAX_OUTBOX_BYTES:
+        silence_s = now_s - link.receive_time_s - link.extra_silence_s
+        if silence_s > PARENT_TIMEOUT_S or len(link.outbox) > MAX_OUTBOX_BYTES:
             self.close_incoming_link(link)
         elif link.ping_time_s <= now_s:
             link.ping_time_s = now_s + PING_INTERVAL_S * node.generator.uniform(0.8, 1.0)
