@@ -75,8 +75,8 @@ async def test_dashboard_follows_viewers_and_faults(browser, cluster, scenario):
             browser.find_element(By.ID, "channel").send_keys("channel-00002\n")
             await wait_for_text("Tree of channel-00002 (0 viewers)")
 
-        cluster.signal_process("chicago-005", signal.SIGKILL)
-        await wait_for_text("lost: chicago-005")
+        cluster.signal_process("chicago-003", signal.SIGKILL)
+        await wait_for_text("lost: chicago-003")
         publishing.cancel()
     resource_urls = await evaluate("performance.getEntriesByType('resource').map(entry => entry.name)")
     assert resource_urls and all(each.startswith(url) for each in resource_urls)
