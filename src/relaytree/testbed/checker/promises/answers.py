@@ -76,9 +76,7 @@ def check_heal(stream: Stream) -> Iterator[Violation]:
     # The viewer's own wait before the retry is not the edge's time.
     limit_s = RECOVERY_LIMIT_S + request.start_time_s - stream.previous_stream.request.end_time_s
     limit_s += pair.observations.clock_offset_s
-    times_s = [time_s for outage in outages for time_s in (outage.start_time_s, outage.end_time_s)]
-    # The nodes of a killed site run again before its planner has logged its start, which ends the outage.
-    times_s += [outage.fault.end_time_s for outage in outages if outage.fault.end_time_s is not None]
+    times_s = [time_s for outage in outages for time_s in (outage.start_time_s, *outage.heal_times_s)]
     times_s += [connection.start_time_s for connection in pair.publication.connections]
     change_time_s = max(time_s for time_s in times_s if time_s <= stream.first_frame_time_s) if outages else None
     if change_time_s is not None and stream.first_frame_time_s > change_time_s + limit_s:

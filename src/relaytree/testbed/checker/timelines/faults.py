@@ -23,6 +23,8 @@ class Outage:
     nodes: frozenset[int]
     unavailable_nodes: frozenset[int]  # Excludes the nodes of an isolated site, which still reach each other.
     trunks: frozenset[tuple[int, int]]  # (source_site, target_site)
+    # The processes of a killed site start one after another, so its heal has several steps.
+    heal_times_s: tuple[float, ...] = ()
 
     @property
     def is_kill(self) -> bool:
@@ -60,7 +62,7 @@ class FaultTimeline:
         return tuple(
             outage
             for outage in self.outages
-            if outage.start_time_s < first_time_s and last_time_s < (outage.fault.end_time_s or math.inf)
+            if outage.start_time_s < first_time_s and last_time_s < min(outage.heal_times_s)
         )
 
     def select_pauses(self, node: int) -> list[Outage]:
@@ -115,17 +117,18 @@ class FaultTimeline:
         is_site_isolated = fault.action == "isolate" and fault.target.startswith("site:")
         if is_site_isolated:
             site_pairs = [(site_indexes[fault.target.removeprefix("site:")], site) for site in site_indexes.values()]
-        end_time_s = math.inf if fault.end_time_s is None else fault.end_time_s
+        heal_times_s = [math.inf if fault.end_time_s is None else fault.end_time_s]
         if fault.action.startswith("kill"):
             restart_times_s = (self._find_restart_time_s(name, fault) for name in (*fault.nodes, *fault.planners))
-            end_time_s = max([end_time_s, *restart_times_s])
+            heal_times_s += filter(None, restart_times_s)
         return Outage(
             fault=fault,
             start_time_s=fault.start_time_s,
-            end_time_s=end_time_s,
+            end_time_s=max(heal_times_s),
             nodes=nodes,
             unavailable_nodes=frozenset() if is_site_isolated else nodes,
             trunks=frozenset(site_pairs) | {(second, first) for first, second in site_pairs},
+            heal_times_s=tuple(heal_times_s),
         )
 
     def _find_replica_recovery(self, planner: str, kill: Outage) -> Outage:
