@@ -22,7 +22,7 @@ from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Envelope
 from relaytree.node import reporting
 from relaytree.node.downstream import DownstreamManager
-from relaytree.node.interface import REPLAY_DURATION_S, Buffer, ChannelListener, NodeStatus
+from relaytree.node.interface import Buffer, ChannelListener, NodeStatus
 from relaytree.node.links import CHECK_INTERVAL_S, LinkManager
 from relaytree.node.origin import Origin
 from relaytree.node.shaper import Clock
@@ -147,8 +147,7 @@ class ForwardingCore:
     def request_replay(self, channel: int, after_sequence: int) -> None:
         state = self.state.channels[channel]
         after_sequence = min(max(after_sequence, 1), 2**63 - 1)
-        state.buffer.require_frames_after(after_sequence)
-        state.viewer_replay_deadline_s = self.state.clock() + REPLAY_DURATION_S
+        state.note_viewer_replay(after_sequence, self.state.clock())
         state.watcher_after_sequence = min(after_sequence, state.watcher_after_sequence or after_sequence)
         self._schedule_update(state)
 

@@ -5,8 +5,8 @@ from relaytree.model.node_plan import Link
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import compute_channel_load
 from relaytree.node import frames
-from relaytree.node.interface import REPLAY_DURATION_S
 from relaytree.node.origin import Origin
+from relaytree.node.replay_demand import request_replay_rate
 from relaytree.node.shaper import BackgroundQueue
 from relaytree.node.state import Channel, Downstream, NodeState, OutgoingLink, Phase
 from relaytree.node.wire import (
@@ -101,7 +101,8 @@ class DownstreamManager:
             change_ms = delay_ms - downstream.notified_delay_ms
             if is_forced or not -DELAY_DECREASE_THRESHOLD_MS < change_ms < DELAY_INCREASE_THRESHOLD_MS:
                 downstream.notified_delay_ms = delay_ms
-                self._node.send_to_child(downstream.link, PathNotice(channel.index, state, channel.watermark, delay_ms))
+                notice = PathNotice(channel.index, state, channel.watermark, channel.buffer.last_sequence, delay_ms)
+                self._node.send_to_child(downstream.link, notice)
 
     def answer_requests(self, channel: Channel) -> None:
         for downstream in list(channel.waiting_downstreams.values()):
@@ -219,18 +220,19 @@ class DownstreamManager:
         frames.start_replay(node, downstream, downstream.after_sequence, state.last_sequence)
 
     def _handle_replay_request(self, downstream: Downstream, request: RequestReplay) -> None:
-        channel, sent_sequence = downstream.channel, downstream.after_sequence
-        if sent_sequence is not None and request.after_sequence >= sent_sequence:
-            return
-        downstream.after_sequence = request.after_sequence
-        now_s = self._node.clock()
+        """A request may repeat an earlier one, because this node may have given up those frames since."""
+        channel, sent_sequence, now_s = downstream.channel, downstream.after_sequence, self._node.clock()
         if request.repair_duration_ms:
             channel.repair_deadline_s = max(channel.repair_deadline_s, now_s + request.repair_duration_ms / 1000)
+            channel.buffer.require_frames_after(request.after_sequence)
         else:
-            channel.viewer_replay_deadline_s = now_s + REPLAY_DURATION_S
+            channel.note_viewer_replay(request.after_sequence, now_s)
+        if sent_sequence is None or request.after_sequence < sent_sequence:
+            downstream.after_sequence = request.after_sequence
         if downstream.phase is Phase.GRANTED and sent_sequence is not None:
             frames.start_replay(self._node, downstream, request.after_sequence, sent_sequence)
-        channel.buffer.require_frames_after(request.after_sequence)
+            if request.after_sequence >= sent_sequence:
+                request_replay_rate(self._node, downstream, channel.buffer.last_sequence - request.after_sequence)
         self._node.mark_changed(channel)
 
     def _update_rate(self, link: OutgoingLink) -> None:

@@ -75,6 +75,9 @@ class ReplayBuffer(Mapping[int, Buffer]):
     def require_frames_after(self, sequence: int) -> None:
         self._floor = sequence if self._floor is None else min(self._floor, sequence)
 
+    def skip_frames_through(self, sequence: int) -> None:
+        self._floor = max(self._floor or 0, sequence)
+
     def forget_missing_frames(self) -> None:
         """Await no frame until the next `require_frames_after`. Unlike `abandon_frames_before`, this is not final."""
         self._floor = None

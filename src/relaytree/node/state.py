@@ -12,11 +12,13 @@ from relaytree.model.node_plan import NO_NODE, Link, NodePlan
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Load
 from relaytree.node.heartbeats import HeartbeatTimer
-from relaytree.node.interface import Buffer, ChannelListener, NodeCounters
+from relaytree.node.interface import REPLAY_DURATION_S, Buffer, ChannelListener, NodeCounters
 from relaytree.node.parser import FragmentAssembler, MessageParser
 from relaytree.node.replay_buffer import ReplayBuffer
 from relaytree.node.shaper import BackgroundQueue, Clock, Connection, Shaper
 from relaytree.node.wire import ChildMessage, ParentMessage, PathState, Prepare, RequestKind, encode_message
+
+MIN_REPLAY_REPEAT_INTERVAL_S = 0.3
 
 
 class Environment(Protocol):
@@ -177,7 +179,8 @@ class Channel:
     loss_time_s: float | None = None  # Set while a channel that the node received has no healthy upstream.
     repair_deadline_s: float = 0.0  # Until this time, its low-priority frames count as a repair.
     viewer_replay_deadline_s: float = 0.0  # Until this time, a viewer here or below waits for older frames.
-    outage_deadline_s: float = 0.0  # Until this time, missing frames may be those of the latest loss.
+    is_replay_repeat_due: bool = False
+    outage_sequence: int = 0  # The last frame of the latest outage.
     catch_up_time_s: float = 0.0  # Until this time, only a much longer `CatchUp` is passed on.
     catch_up_duration_ms: int = 0
     request_kind: RequestKind = RequestKind.MOVE  # That of the requests which filled `tried_parents`.
@@ -205,6 +208,12 @@ class Channel:
     @property
     def delay_ms(self) -> float:
         return 0.0 if self.active is None else self.active.delay_ms
+
+    def note_viewer_replay(self, after_sequence: int, now_s: float) -> None:
+        """Require the frames above `after_sequence`, even those that an ancestor gave up after an outage."""
+        self.buffer.require_frames_after(after_sequence)
+        if now_s + REPLAY_DURATION_S >= self.viewer_replay_deadline_s + MIN_REPLAY_REPEAT_INTERVAL_S:
+            self.viewer_replay_deadline_s, self.is_replay_repeat_due = now_s + REPLAY_DURATION_S, True
 
     def get_upstreams(self) -> list[Upstream]:
         return [upstream for upstream in (self.active, self.previous, self.candidate) if upstream is not None]

@@ -9,7 +9,6 @@ import math
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.refusal import Refusal
 from relaytree.node import frames
-from relaytree.node.interface import REPLAY_DURATION_S
 from relaytree.node.parent_selection import Demand, compute_demand, get_usable_link, has_alternative, select_parent
 from relaytree.node.state import Channel, IncomingLink, NodeState, Phase, Upstream
 from relaytree.node.wire import (
@@ -70,6 +69,7 @@ class UpstreamManager:
         elif isinstance(message, PathNotice):
             upstream.notified_state, upstream.delay_ms = message.state, message.delay_ms
             upstream.watermark = max(upstream.watermark, message.watermark)
+            channel.buffer.note_sequence(message.last_sequence)
             self._node.mark_changed(channel)
         elif upstream is channel.active:
             channel.buffer.abandon_frames_before(message.first_sequence)
@@ -115,14 +115,13 @@ class UpstreamManager:
         """Open and close subscriptions for a channel that has viewers or children; return the state of its path."""
         self._close_obsolete_upstreams(channel, now_s)
         if channel.is_healthy:
-            self._note_recovery(channel, now_s)
+            self._note_recovery(channel)
             self._advance_move(channel, now_s)
             self._update_alternatives(channel, compute_demand(channel))
             state = PathState.HEALTHY
         else:
             state = self._advance_acquisition(channel, now_s)
-        if channel.outage_deadline_s:
-            self._give_up_late_repair(channel, now_s)
+        self._give_up_late_repair(channel, now_s)
         self._request_missing_frames(channel, now_s)
         return state
 
@@ -199,10 +198,10 @@ class UpstreamManager:
         downstream = candidate.channel.waiting_downstreams.get(candidate.link.source)
         return downstream is not None and downstream.kind is not RequestKind.MOVE and not candidate.channel.is_healthy
 
-    def _note_recovery(self, channel: Channel, now_s: float) -> None:
+    def _note_recovery(self, channel: Channel) -> None:
         assert channel.active is not None
         if channel.loss_time_s is not None:
-            channel.outage_deadline_s = now_s + REPLAY_DURATION_S
+            channel.outage_sequence = channel.buffer.last_sequence
             channel.buffer.require_frames_after(channel.buffer.last_sequence)
         channel.last_parent = channel.active.link.source
         channel.loss_time_s = channel.refusal = channel.notified_refusal = None
@@ -232,7 +231,6 @@ class UpstreamManager:
     def _advance_acquisition(self, channel: Channel, now_s: float) -> PathState:
         node, active = self._node, channel.active
         demand = compute_demand(channel)
-        channel.outage_deadline_s = math.inf if channel.last_parent != NO_NODE else 0.0
         if channel.loss_time_s is None and channel.last_parent != NO_NODE:
             channel.loss_time_s, channel.repair_deadline_s = now_s, now_s + REPAIR_DURATION_S
             self.allow_retry(channel)
@@ -316,15 +314,13 @@ class UpstreamManager:
         """Stop asking for the frames of an outage once no viewer can still use them."""
         if now_s < channel.viewer_replay_deadline_s:
             return
-        if not channel.is_healthy:
+        if channel.loss_time_s is not None:
             has_request = channel.candidate is not None and channel.candidate.after_sequence is not None
             if now_s > channel.repair_deadline_s - MIN_REPLAY_DURATION_S and not has_request:
                 channel.buffer.forget_missing_frames()
-        elif now_s > channel.repair_deadline_s and channel.previous is None:
-            if now_s < channel.outage_deadline_s:
-                channel.buffer.forget_missing_frames()
-                channel.buffer.require_frames_after(channel.buffer.last_sequence)
-            channel.outage_deadline_s = 0.0
+        elif channel.outage_sequence and now_s > channel.repair_deadline_s:
+            channel.buffer.skip_frames_through(channel.outage_sequence)
+            channel.outage_sequence = 0
 
     def _request_missing_frames(self, channel: Channel, now_s: float) -> None:
         sequence = channel.buffer.get_contiguous_sequence()
@@ -335,7 +331,9 @@ class UpstreamManager:
             return
         if not upstream.requires_replay and channel.previous is not None and channel.previous.is_healthy:
             return
-        if upstream.after_sequence is None or sequence < upstream.after_sequence:
-            upstream.after_sequence = sequence
+        is_repeat = channel.is_replay_repeat_due and sequence < channel.buffer.last_sequence
+        channel.is_replay_repeat_due = False
+        if upstream.after_sequence is None or sequence < upstream.after_sequence or is_repeat:
+            upstream.after_sequence = min(sequence, upstream.after_sequence or sequence)
             duration_ms = max(0, int((channel.repair_deadline_s - now_s) * 1000))
             self._node.send_to_parent(upstream.link, RequestReplay(channel.index, sequence, duration_ms))

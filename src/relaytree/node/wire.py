@@ -132,6 +132,7 @@ class PathNotice(Message, tag=10):
     channel: ChannelIndex
     state: PathState
     watermark: Counter
+    last_sequence: Counter
     delay_ms: Delay
 
 

@@ -188,6 +188,18 @@ def test_repair_that_is_too_late_for_a_replay_is_live_with_one_gap():
     assert overlay.get_process(0).core.get_status().counters.replayed_frame_count == 0
 
 
+def test_viewer_resumes_with_frames_that_a_late_repair_gave_up():
+    overlay = create_overlay({1: (0, 0), 2: (0, 0), 3: (1, 1), 4: (3, 3)})
+    (sink,) = add_viewers(overlay, [(4, 0)])
+    overlay.network.isolate_node(1, 9.0)
+    overlay.network.run_for(1.2)
+    overlay.set_plan([{2: (0, 0), 3: (2, 2), 4: (3, 3)}], AMPLE_KBPS)
+    overlay.network.run_for(0.7)
+    resumed_sink = overlay.add_viewer(4, after_sequence=sink.gaps[0].first_sequence - 1)
+    overlay.network.run_for(0.5)
+    assert_uninterrupted(overlay, [resumed_sink])
+
+
 def test_false_suspicion_loses_no_frame_without_spare_for_replay():
     limits_kbps = {
         (0, 1): AMPLE_KBPS,

@@ -42,7 +42,9 @@ def draw_message(generator: random.Random, is_from_parent: bool, identifier: int
         wire.Ready(channel, draw_counter()),
         wire.Grant(channel, draw_counter(), state, draw_counter(), 1e9),
         wire.Refuse(channel, draw_counter(), Refusal("capacity", "x" * generator.choice((1, 4000)))),
-        wire.PathNotice(channel, generator.choice(list(wire.PathState)), draw_counter(), generator.choice((0, 1e9))),
+        wire.PathNotice(
+            channel, generator.choice(list(wire.PathState)), draw_counter(), draw_counter(), generator.choice((0, 1e9))
+        ),
         wire.ReplayLimit(channel, draw_counter()),
         wire.Heartbeat(is_set, draw_counter()),
         wire.CatchUp(channel, generator.choice((0, 10_000))),
