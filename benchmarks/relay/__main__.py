@@ -13,6 +13,8 @@ import logging
 import os
 import resource
 import statistics
+import subprocess
+import sys
 import tempfile
 from collections import defaultdict
 from collections.abc import Callable
@@ -76,18 +78,26 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     os.sched_setaffinity(0, options.cpus[1:])
     results: dict[tuple[str, str], list[Result]] = defaultdict(list)
+    failure_count = 0
     print(" | ".join(["profile", "relay", *(title for title, _, _ in COLUMNS)]))
     with tempfile.TemporaryDirectory() as directory:
         build_programs(Path(directory))
         for profile in options.profiles:
             for relay in options.relays * options.repeats:
-                result = asyncio.run(measure_relay(profile, relay, Path(directory), options.cpus, options.duration))
+                try:
+                    result = asyncio.run(measure_relay(profile, relay, Path(directory), options.cpus, options.duration))
+                except subprocess.CalledProcessError:  # The load generator has printed the reason.
+                    failure_count += 1
+                    print(f"{profile} | {relay} | failed", flush=True)
+                    continue
                 results[profile, relay].append(result)
                 print(format_row(profile, relay, [result]), flush=True)
     if options.repeats > 1:
         print(f"\nMedian (worst) of {options.repeats} runs:")
         for (profile, relay), runs in results.items():
             print(format_row(profile, relay, runs))
+    if failure_count:
+        sys.exit(f"{failure_count} runs failed")
 
 
 if __name__ == "__main__":

@@ -184,7 +184,8 @@ class NodeEnvironment:
         return connection
 
     async def _subscribe_child(self, connection: socket.socket, channels: range) -> Subscriber:
-        requests = [wire.Subscribe(channel, channel, 0, wire.RequestKind.JOIN, False, 0) for channel in channels]
+        fields = {"hop_count": 0, "is_backup": False, "has_alternative": False, "watermark": 0}
+        requests = [wire.Subscribe(channel, channel, kind=wire.RequestKind.JOIN, **fields) for channel in channels]
         await write_all(connection, b"".join(map(wire.encode_message, requests)))
         self._start_task(_send_pings(connection))
         missing_count = len(channels)
