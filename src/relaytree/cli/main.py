@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from relaytree.model.errors import InputError, OperationError
+from relaytree.model.errors import exit_on_error
 
 # Module relaytree.cli.NAME defines `command`: a function, or a typer.Typer for a group of subcommands.
 COMMAND_NAMES = (
@@ -30,8 +30,5 @@ def create_application(command_names: tuple[str, ...]) -> typer.Typer:
 
 def main() -> None:
     invoked_names = tuple(name for name in sys.argv[1:2] if name in COMMAND_NAMES)
-    try:
+    with exit_on_error():
         create_application(invoked_names or COMMAND_NAMES)(prog_name="relaytree")
-    except (InputError, OperationError) as error:
-        print(f"error: {error}", file=sys.stderr)
-        sys.exit(2 if isinstance(error, InputError) else 1)

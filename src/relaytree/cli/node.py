@@ -1,7 +1,11 @@
 """`relaytree node`."""
 
+import os
+import sys
+
+import msgspec
+
 from relaytree.cli import process_options as options
-from relaytree.node.process import run_node
 
 
 def command(
@@ -13,8 +17,9 @@ def command(
     event_log_path: options.EventLogPath = None,
 ) -> None:
     """Run one origin or edge. SIGTERM moves its children to other relays, and then stops it."""
-    run_node(
-        options.resolve_process_options(
-            ("origin", "edge"), name, config_directory, listen_address, http_address, source_host, event_log_path
-        )
+    process_options = options.resolve_process_options(
+        ("origin", "edge"), name, config_directory, listen_address, http_address, source_host, event_log_path
     )
+    # A new interpreter in the same process releases the 10 MiB that parsing the command line has imported.
+    argument = msgspec.json.encode(process_options, enc_hook=os.fspath)
+    os.execl(sys.executable, sys.executable, "-P", "-m", "relaytree.node", argument)

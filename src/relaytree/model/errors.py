@@ -1,5 +1,9 @@
 """Exceptions that are reported to the user without a traceback."""
 
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 
 class InputError(Exception):
     """A file, option or request is invalid. Commands exit with status 2."""
@@ -7,3 +11,12 @@ class InputError(Exception):
 
 class OperationError(Exception):
     """A valid command could not be completed. Commands exit with status 1."""
+
+
+@contextmanager
+def exit_on_error() -> Iterator[None]:
+    try:
+        yield
+    except (InputError, OperationError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(2 if isinstance(error, InputError) else 1)
