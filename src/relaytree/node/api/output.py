@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import os
 import socket
 import time
 from collections import Counter, deque
@@ -44,7 +45,10 @@ class BodyEncoder:
         return self._encoded_frame
 
     def encode_data(self, data: Buffer) -> bytes:
-        return b"".join((b"%x\r\n" % len(data), data, b"\r\n")) if self._is_chunked else bytes(data)
+        return b"".join(self.wrap_data(data))
+
+    def wrap_data(self, data: Buffer) -> tuple[Buffer, ...]:
+        return (b"%x\r\n" % len(data), data, b"\r\n") if self._is_chunked else (data,)
 
 
 class OutputScheduler:
@@ -90,7 +94,9 @@ class RecordResponse:
         self._transport: asyncio.WriteTransport | None = None
         self._encoder = scheduler.get_encoder(self._frame_offset, is_chunked)
         self._is_closed = False
-        self._parts: list[bytes] = []
+        self._descriptor: int | None = None  # Of the socket, unless the transport encrypts.
+        self._is_direct = False  # Frames go to `_descriptor` without a copy, because the transport has no backlog.
+        self._parts: list[Buffer] = []
         self._written_bytes = 0
         self._checkpoint_bytes = 0  # The value of `_written_bytes` at `_checkpoint_time_s`.
         self._checkpoint_time_s = 0.0
@@ -101,10 +107,15 @@ class RecordResponse:
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_KERNEL_BYTES)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(STALLED_CONNECTION_TIMEOUT_S * 1000))
         self._transport = transport
+        if transport.get_extra_info("sslcontext") is None:
+            self._descriptor = connection.fileno()
         self._scheduler.schedule_flush(self)
 
     def write_frame(self, frame: Buffer) -> None:
-        self._add_part(self._encoder.encode_frame(frame))
+        if self._is_direct:
+            self._add_parts(self._encoder.wrap_data(frame[self._frame_offset :]))
+        else:
+            self._add_parts((self._encoder.encode_frame(frame),))
 
     def write_gap(self, gap: Gap, reason: str) -> None:
         self._scheduler.gap_count += 1
@@ -132,10 +143,12 @@ class RecordResponse:
         if not parts or transport is None or transport.is_closing():
             return 0
         backlog_bytes = transport.get_write_buffer_size()
-        size_bytes = 0
-        for part in parts:
-            size_bytes += len(part)
-        transport.writelines(parts)
+        size_bytes = sum(map(len, parts))
+        sent_bytes = 0 if backlog_bytes or self._descriptor is None else _write_parts(self._descriptor, parts)
+        if sent_bytes < size_bytes:
+            # A backlog must hold no view of a received frame. From here on it holds copies that viewers share.
+            transport.writelines([b"".join(parts)[sent_bytes:]] if self._is_direct or sent_bytes else parts)
+        self._is_direct = sent_bytes == size_bytes
         parts.clear()
         if backlog_bytes:
             self._check_backlog(backlog_bytes)
@@ -159,9 +172,9 @@ class RecordResponse:
         self._write_data(encode_record(RecordKind.END, msgspec.json.encode(refusal)))
 
     def _write_data(self, data: bytes) -> None:
-        self._add_part(self._encoder.encode_data(data))
+        self._add_parts((self._encoder.encode_data(data),))
 
-    def _add_part(self, part: bytes) -> None:
+    def _add_parts(self, parts: tuple[Buffer, ...]) -> None:
         if self._is_closed:
             return
         if not self._parts:
@@ -169,7 +182,15 @@ class RecordResponse:
                 self.decided.set()
             else:
                 self._scheduler.schedule_flush(self)
-        self._parts.append(part)
+        self._parts += parts
+
+
+def _write_parts(descriptor: int, parts: list[Buffer]) -> int:
+    """Return the number of bytes that the kernel accepted. The transport meets any error again, and handles it."""
+    try:
+        return os.writev(descriptor, parts)
+    except OSError:
+        return 0
 
 
 class TransportStreamResponse(RecordResponse):
