@@ -5,8 +5,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-IDLE_SCHEDULING_DELAY_MS = 6.0
-_DELAY_MS_PER_GBPS = 0.3
+# An upper bound of the values that benchmarks/relay measures; see docs/performance.md.
+IDLE_SCHEDULING_DELAY_MS = 8.0
+_DELAY_MS_PER_GBPS = 0.35
 _DELAY_MS_PER_CHILD = 0.015
 
 
