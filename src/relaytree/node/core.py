@@ -86,10 +86,7 @@ class ForwardingCore:
 
     def is_awaiting_tokens(self) -> bool:
         """Return whether a frame waits for a token bucket, here or at a parent. A long tick would delay it twice."""
-        node = self.state
-        return any(link.shaper.backlog_bytes for link in node.active_outgoing_links) or any(
-            link.assembler.has_partial_frame for link in node.incoming_links.values()
-        )
+        return self.state.clock() < self.links.token_wait_end_s
 
     def start_draining(self) -> None:
         self.state.is_draining = True

@@ -8,7 +8,7 @@ from relaytree.node import backlog, frames
 from relaytree.node.downstream import DownstreamManager
 from relaytree.node.heartbeats import SPARSE_EXTRA_SILENCE_S
 from relaytree.node.interface import Buffer
-from relaytree.node.shaper import Connection, Shaper
+from relaytree.node.shaper import MAX_TOKEN_WAIT_S, Connection, Shaper
 from relaytree.node.state import IncomingLink, NodeState, OutgoingLink, Phase
 from relaytree.node.upstream import UpstreamManager
 from relaytree.node.wire import (
@@ -40,6 +40,7 @@ MIN_RECONNECT_DELAY_S = 0.05
 MAX_RECONNECT_DELAY_S = 0.4
 # A child whose backlog takes longer than this to send is disconnected.
 MAX_BACKLOG_DURATION_S = 3.0
+TOKEN_WAIT_DURATION_S = 1.25 * MAX_TOKEN_WAIT_S  # Outlasts the pause between two fragments.
 MAX_OUTBOX_BYTES = 4 << 20
 
 
@@ -47,6 +48,7 @@ class LinkManager:
     def __init__(self, node: NodeState, upstreams: UpstreamManager, downstreams: DownstreamManager) -> None:
         self._node, self._upstreams, self._downstreams = node, upstreams, downstreams
         self.reconnect_times_s: dict[IncomingLink, float] = {}
+        self.token_wait_end_s = 0.0  # Until this time, a frame probably waits for tokens here or at a parent.
         self._stall_s = 0.0
         self._epoch: int | None = None  # Until `handle_epoch` returns, the previous one.
         # The bucket of a deleted link is kept, so that deleting and adding a link gives no second burst.
@@ -131,6 +133,7 @@ class LinkManager:
             return
         frame = data if data[0] == MessageKind.FRAME else link.assembler.add_fragment(data)
         if frame is None:
+            self.token_wait_end_s = now_s + TOKEN_WAIT_DURATION_S
             return
         upstream = link.upstreams.get(FRAME_ROUTING_HEADER.unpack_from(frame)[1])
         if upstream is None or upstream.phase is not Phase.GRANTED:
@@ -294,6 +297,8 @@ class LinkManager:
             shaper = link.shaper
             if shaper.queue or shaper.has_backlog:
                 link_delay_s = shaper.flush(now_s)
+                if shaper.backlog_bytes:
+                    self.token_wait_end_s = now_s + TOKEN_WAIT_DURATION_S
                 if link_delay_s < delay_s:
                     delay_s = link_delay_s
         if self._node.pending_outboxes and not self._flush_outboxes():

@@ -47,10 +47,6 @@ class FragmentAssembler:
     def __init__(self) -> None:
         self._data: bytearray | None = None
 
-    @property
-    def has_partial_frame(self) -> bool:
-        return self._data is not None
-
     def add_fragment(self, message: bytes) -> bytes | None:
         """Return the frame that `message` completes, if any."""
         flags = message[FRAGMENT_HEADER.size - 1]
