@@ -150,6 +150,25 @@ def test_audience_event_is_reserved_before_it_starts_and_released_after_it_ends(
             assert len(validate_plan(driver.plan, event_pairs).served_pairs) == 3
 
 
+def test_envelope_that_cannot_leave_the_origin_is_not_granted_without_viewers() -> None:
+    driver = EngineDriver(create_topology([1], [create_trunk(0, 1, capacity_mbps=3)]), [])
+    driver.settle()
+    for rate_kbps in (2000.0, 4000.0):
+        send_report(driver, ORIGIN, requested_envelopes={0: Envelope(rate_kbps, 30_000.0)})
+        driver.settle()
+        assert driver.plan.envelopes == {0: Envelope(2000.0, 30_000.0)}
+
+
+def test_replay_rate_is_reserved_with_a_margin_only_while_it_is_reported() -> None:
+    driver = EngineDriver(create_topology([1], [create_trunk(0, 1, capacity_mbps=30)]), [(0, 1)])
+    driver.settle()
+    steady_kbps = driver.plan.links["reserved_kbps"].tolist()
+    for replay_kbps, expected_kbps in (({1: 20_000}, [25_000]), ({1: 90_000}, [30_000]), ({}, steady_kbps)):
+        send_report(driver, ORIGIN, replay_kbps=replay_kbps)
+        driver.settle()
+        assert driver.plan.links["reserved_kbps"].tolist() == pytest.approx(expected_kbps, abs=1)
+
+
 def test_envelope_is_granted_only_if_every_viewer_keeps_its_branch() -> None:
     driver = EngineDriver(create_topology([1], [create_trunk(0, 1, capacity_mbps=3)]), [(0, 1)])
     driver.settle()

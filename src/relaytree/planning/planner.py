@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Plan, compute_parents
-from relaytree.model.sizing import Envelope, compute_declared_envelope
+from relaytree.model.sizing import Envelope, compute_channel_load, compute_declared_envelope, compute_required_kbps
 from relaytree.model.topology import Topology
 from relaytree.planning.aligned_keyframes import correct_aligned_delays
 from relaytree.planning.branches import list_branches
@@ -148,6 +148,11 @@ class Planner:
 
     def grant_envelopes(self, requests: Mapping[int, Envelope]) -> None:
         """Adopt each requested envelope with which all of the channel's served edges stay served."""
+        requests = {
+            channel: envelope for channel, envelope in requests.items() if self._can_leave_origin(channel, envelope)
+        }
+        if not requests:
+            return
         channels = np.array(list(requests), np.int32)
         records = self.network.state.channels
         old_routes, served_counts = self.network.state.parents[channels], records["served_count"][channels]
@@ -161,6 +166,18 @@ class Planner:
         }
         self._resize_channels(old_envelopes, old_routes[is_refused])
         self.envelopes = self.envelopes | {key: value for key, value in requests.items() if key not in old_envelopes}
+
+    def _can_leave_origin(self, channel: int, envelope: Envelope) -> bool:
+        """Return whether one copy fits. This also limits a channel whose first viewers are not yet reported."""
+        topology = self.network.topology
+        definition = topology.channels[channel]
+        origin = topology.nodes[definition.origin]
+        capacity_mbps = origin.egress_mbps
+        if not any(node.site == origin.site and node.role == "edge" for node in topology.nodes):
+            trunks = (trunk for trunk in topology.trunks if trunk.source_site == origin.site)
+            capacity_mbps = min(capacity_mbps, max((trunk.capacity_mbps for trunk in trunks), default=0.0))
+        required_kbps = compute_required_kbps(*compute_channel_load(envelope), definition.delay_bound_ms / 2)
+        return required_kbps <= capacity_mbps * 1000 or envelope == compute_declared_envelope(definition)
 
     def _resize_channels(self, envelopes: Mapping[int, Envelope], routes: NDArray[np.uint16]) -> None:
         channels = np.array(list(envelopes), np.int32)

@@ -58,6 +58,7 @@ class EnvelopeMeter:
         self._excess_since_s: float | None = None
         self._ungranted_since_s: float | None = None
         self._has_headroom = True
+        self._min_burst_bytes = granted_envelope.burst_bytes
         self._picture_size_bytes = self._variable_picture_count = 0
 
     def record_frame(
@@ -76,10 +77,13 @@ class EnvelopeMeter:
         if is_picture_start and not is_keyframe and self._variable_picture_count < _VARIABLE_PICTURE_COUNT:
             self._detect_variability(size_bytes, now_s)
         if self._has_headroom and now_s - (self._ungranted_since_s or now_s) > _REDUCTION_TIMEOUT_S:
+            self._min_burst_bytes = granted_envelope.burst_bytes
             self._has_headroom, self._review_time_s = False, now_s + self._settings.history_duration_s
             self._set_requested_envelope(self._fit_envelope(granted_envelope), now_s)
         elif self._backlog_bytes > self._trigger_bytes and now_s >= self._fit_time_s + _MIN_REQUEST_INTERVAL_S:
-            self._set_requested_envelope(self._fit_envelope(self.requested_envelope), now_s)
+            # The burst may fall, because a higher rate leaves a smaller backlog.
+            minimum = Envelope(self.requested_envelope.rate_kbps, self._min_burst_bytes)
+            self._set_requested_envelope(self._fit_envelope(minimum), now_s)
         elif now_s >= self._review_time_s:
             self._lower_envelope(now_s)
         backlog_bytes = _drain_backlog(self._granted_backlog_bytes, granted_envelope, interval_s) + size_bytes
@@ -120,13 +124,14 @@ class EnvelopeMeter:
         if self._variable_picture_count == _VARIABLE_PICTURE_COUNT:
             current, declared, settings = self.requested_envelope, self._declared_envelope, self._settings
             rate_kbps = max(current.rate_kbps, declared.rate_kbps * settings.initial_rate_factor)
-            burst_bytes = max(current.burst_bytes, declared.burst_bytes * settings.initial_burst_factor)
-            self._set_requested_envelope(self._fit_envelope(Envelope(rate_kbps, burst_bytes)), now_s)
+            self._min_burst_bytes = max(self._min_burst_bytes, declared.burst_bytes * settings.initial_burst_factor)
+            self._set_requested_envelope(self._fit_envelope(Envelope(rate_kbps, self._min_burst_bytes)), now_s)
 
     def _lower_envelope(self, now_s: float) -> None:
         self._review_time_s = now_s + self._settings.review_interval_s
         current, declared = self.requested_envelope, self._declared_envelope
         is_periodic, self._has_headroom = self._variable_picture_count < _VARIABLE_PICTURE_COUNT, True
+        self._min_burst_bytes = declared.burst_bytes
         if current == declared:
             return
         if is_periodic and self._measure_backlog(declared)[0] <= self._get_tolerated_backlog(declared):
