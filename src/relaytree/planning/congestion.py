@@ -22,10 +22,12 @@ _MAX_RETRY_COUNT = 12
 _TYPICAL_QUEUE_DELAY_MS = 30.0
 # Each round adds this share of the dearest trunk's price to the resources that an unserved channel would require.
 _SURCHARGE_FRACTION = 0.15
-_MAX_ROUND_COUNT, _MAX_IDLE_ROUND_COUNT = 60, 20
+_MAX_ROUND_COUNT, _MAX_IDLE_ROUND_COUNT = 300, 80
 _MAX_VICTIM_COUNT = 2  # Per resource and round.
 # Channels that are routed one by one, in all rounds of one negotiation and in one relief.
-_MAX_NEGOTIATED_CHANNEL_COUNT, _MAX_RELIEVED_CHANNEL_COUNT = 1500, 40
+_MAX_NEGOTIATED_CHANNEL_COUNT, _MAX_RELIEVED_CHANNEL_COUNT = 4000, 40
+# The time for one channel grows with the number of trunks, so their product has a limit too.
+_MAX_NEGOTIATED_TRUNK_COUNT = 1_000_000
 # The moves that make room for a waiting viewer must end well before the viewer's timeout.
 _RELIEF_OVERLAP_DURATION_S = 0.4
 _SEED = 1
@@ -65,7 +67,8 @@ class CongestionResolver:
     def negotiate_capacity(self) -> None:
         """Rip up and reroute channels that are not live yet, and keep the routes that serve the most viewers."""
         state, editor = self._network.state, self._editor
-        best_count, best_round, remaining_count = 0, 0, _MAX_NEGOTIATED_CHANNEL_COUNT
+        best_count = best_round = 0
+        remaining_count = min(_MAX_NEGOTIATED_CHANNEL_COUNT, _MAX_NEGOTIATED_TRUNK_COUNT // len(state.hops))
         best_parents: dict[int, NDArray[np.uint16]] = {}  # Of the channels that changed since the best round.
         touched_channels: set[int] = set()
         for round_index in range(_MAX_ROUND_COUNT + 1):

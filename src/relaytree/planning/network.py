@@ -15,7 +15,7 @@ from relaytree.planning.scheduling import IDLE_SCHEDULING_DELAY_MS, compute_sche
 from relaytree.planning.state import ACTIVE, LINK_COUNT, NO_INDEX, NO_LINK, OVERLAP_COUNT, UNUSABLE, Records, State
 
 # The shares of a path's slack that its hops may spend on queueing.
-_LOCAL_QUEUE_WEIGHT, _TRUNK_QUEUE_WEIGHT, _ORIGIN_QUEUE_WEIGHT = 1.5, 1.0, 2.0
+_LOCAL_QUEUE_WEIGHT, _TRUNK_QUEUE_WEIGHT, _ORIGIN_QUEUE_WEIGHT = 1.0, 1.0, 2.0
 # A link with a long queue is useless to a later join whose path is longer.
 _MAX_LOCAL_QUEUE_DELAY_MS, _MAX_TRUNK_QUEUE_DELAY_MS = 60.0, 150.0
 _ORIGIN_COPY_UTILIZATION = 0.7

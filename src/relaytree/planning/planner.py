@@ -26,9 +26,8 @@ from relaytree.planning.state import DRAINED, PINNED, REQUESTED, STANDBY, UNUSAB
 from relaytree.planning.strategy import Strategy
 from relaytree.planning.tree_editor import TreeEditor
 
-# The first plan chooses every relay again this many times, unless that would exceed the number of pairs below.
-_MAX_REFINEMENT_COUNT = 2
-_MAX_REFINED_PAIR_COUNT = 1_500_000
+# A small first plan chooses every relay again. In a large one, the loads balance in a single pass.
+_REFINEMENT_COUNT, _MAX_REFINED_PAIR_COUNT = 2, 100_000
 _MAX_SHORTAGE_ROUND_COUNT = 3
 # A full plan keeps this share of the links' extra rate for aligned keyframes, and raises it again where required.
 _ALIGNED_RETENTION = 0.8
@@ -187,12 +186,15 @@ class Planner:
 
     def refine_first_plan(self) -> None:
         """Improve channels that no epoch has carried, so that moves are free."""
-        records = self.network.state.channels
         self.resolver.negotiate_capacity()
-        for _ in range(min(_MAX_REFINEMENT_COUNT, _MAX_REFINED_PAIR_COUNT // max(records["served_count"].sum(), 1))):
-            self._prepare_full_pass()
+        is_small = self.network.state.channels["served_count"].sum() <= _MAX_REFINED_PAIR_COUNT
+        for _ in range(_REFINEMENT_COUNT * is_small):
             self.router.refine_relays(self._all_channels)
-            relax_queue_delays(self.network.state)
+        # The scheduling delays follow from the load, which is known only now.
+        self._prepare_full_pass()
+        self.editor.admit_channels(self._all_channels)
+        relax_queue_delays(self.network.state)
+        self.resolver.retry_congested_channels()
 
     def optimize(self) -> Iterator[None]:
         """Run a full plan's routing in steps. Other stages may run between two steps."""
@@ -228,6 +230,11 @@ class Planner:
             headrooms = self.network.state.headrooms[: len(is_short)].copy()
             self._compute_protection(branches, is_short)
             self.network.state.headrooms[: len(is_short)] = headrooms
+        links = self.network.links
+        spare_kbps = np.bincount(
+            links["hop"], self.network.state.headrooms["protection_kbps"][: len(links)], len(self.network.state.hops)
+        )
+        self.graph.trunk_spare_kbps = spare_kbps[: len(self.network.trunks)].astype(np.float64)
         compute_join_headroom(self.network.state, self.demand.forecast_arrivals(self._settings.join_horizon_s, now_s))
         self.demand.changed_pair_count, self.editor.session_duration_s = 0, self.demand.session_duration_s
 

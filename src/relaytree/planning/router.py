@@ -17,8 +17,6 @@ from relaytree.planning.tree_editor import Batch, TreeEditor
 # A channel whose sites have grown by this share and this number since its tree was solved gets a new tree.
 _SURGE_FRACTION, _MIN_SURGE_SITE_COUNT = 0.3, 2
 _MINIMUM_GAIN = 0.02
-# A new tree gets as many starts as this budget, in channels times trunks, allows for all channels.
-_MAX_START_COUNT, _START_BUDGET = 16, 18e6
 # A small network's share of moves would round to none.
 _MIN_MOVE_LIMIT = 8
 # The required gain of a move, as a share of the mean cost of a trunk branch. It adapts to the move limit.
@@ -33,7 +31,6 @@ class Router:
         self._network, self._graph, self._demand, self._editor = network, graph, demand, editor
         self._resolver, self._move_threshold = resolver, _INITIAL_MOVE_THRESHOLD
         channel_count = len(network.state.channels)
-        self._start_count = min(int(_START_BUDGET / max(channel_count * len(network.trunks), 1)), _MAX_START_COUNT)
         self._solved_site_counts = np.zeros(channel_count, np.int64)
         self.is_surging = np.zeros(channel_count, np.bool_)
 
@@ -57,7 +54,7 @@ class Router:
         """Solve the trees that have grown branch by branch again. The move limit does not apply."""
         move_cost = self._compute_move_cost(_SURGE_MOVE_THRESHOLD)
         for batch in self._editor.iterate_batches(self._demand.sort_by_value(np.flatnonzero(self.is_surging))):
-            trees = self._improve_trees(batch, move_cost, max(self._start_count, 1))
+            trees = self._improve_trees(batch, move_cost, max(self._graph.start_count, 1))
             self._editor.apply_trees(batch.channels, trees, move_cost=move_cost)
             self._solved_site_counts[batch.channels] = batch.is_terminal.sum(axis=1)
         self.is_surging[:] = False
@@ -73,7 +70,7 @@ class Router:
         for batch in editor.iterate_batches(channels):
             limit, trunk_limit = limits - moved_counts
             if min(limit, trunk_limit) > 0:
-                trees = self._improve_trees(batch, move_cost, min(max(self._start_count // 3, 1), 4))
+                trees = self._improve_trees(batch, move_cost, min(max(self._graph.start_count // 3, 1), 4))
                 # These moves are reported with the full plan, even if an urgent epoch carries them.
                 old_counts = editor.moved_count, editor.moved_trunk_count
                 result = editor.apply_trees(
@@ -102,7 +99,7 @@ class Router:
         min_growth = np.maximum(_SURGE_FRACTION * solved_counts, _MIN_SURGE_SITE_COUNT)
         self.is_surging[batch.channels] |= site_counts - solved_counts >= min_growth
         is_drained = np.append(self._graph.is_avoided, False)[batch.trees].any(axis=1)
-        start_counts = np.maximum((is_new | is_drained) * self._start_count, is_drained)
+        start_counts = np.maximum((is_new | is_drained) * self._graph.start_count, is_drained)
         costs = self._graph.update_costs()
         self._editor.apply_trees(batch.channels, self._editor.solve_trees(costs, batch, start_counts, _MINIMUM_GAIN)[0])
 

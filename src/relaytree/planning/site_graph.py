@@ -24,6 +24,9 @@ _MIN_SLACK_FOR_MARGIN_MS = 250.0
 _QUEUEING_ALLOWANCE_MS = 200.0
 # Any other tree leaves this share of its bound for queueing, or this share of the slack if that is less.
 _QUEUEING_BOUND_FRACTION, _QUEUEING_SLACK_FRACTION = 0.25, 0.6
+# A new tree gets as many starts as this budget, in channels times trunks, allows for all channels. With fewer than
+# the minimum, the search handles a binding bound badly, so such a network's trees get no margin.
+_START_BUDGET, _MIN_START_COUNT_FOR_MARGIN, _MAX_START_COUNT = 24e6, 2, 16
 # Every tree may be this much slower than the fastest path, if its bound allows that.
 _MIN_DETOUR_MS = 15.0
 
@@ -35,7 +38,11 @@ class SiteGraph:
         self._network, self._is_protected = network, is_protected
         self.sources, self.targets = network.trunks["source_site"].copy(), network.trunks["target_site"].copy()
         self.roots = network.state.nodes["site"][network.origins]
+        self.start_count = min(
+            int(_START_BUDGET / max(len(network.state.channels) * len(self.sources), 1)), _MAX_START_COUNT
+        )
         self.is_trunk_drained = np.zeros(len(self.sources), np.bool_)
+        self.trunk_spare_kbps = np.zeros(len(self.sources))  # The failure spare, which trees should leave free.
         # Added to the costs of resources for which refused channels compete.
         self.trunk_surcharges = np.zeros(len(self.sources))
         self.site_surcharges = np.zeros(len(network.topology.sites))
@@ -82,7 +89,7 @@ class SiteGraph:
         egress_kbps = network.sum_by_site(nodes["egress_kbps"] * is_sender)
         site_utilization = network.sum_by_site(nodes["used_kbps"] * is_sender) / egress_kbps.clip(1)
         site_utilization[egress_kbps == 0] = 1
-        utilization = np.where(trunks["capacity_kbps"] > 0, trunks["used_kbps"] / trunks["capacity_kbps"].clip(1), 1)
+        utilization = (trunks["used_kbps"] + self.trunk_spare_kbps + 1) / (trunks["capacity_kbps"] + 1)
         congestion = (np.maximum(utilization, site_utilization[self.sources]) - _CONGESTION_THRESHOLD).clip(0)
         factors = 1 + (_FULL_COST_FACTOR - 1) * (congestion / (1 - _CONGESTION_THRESHOLD)) ** 2
         if self._is_protected:
@@ -108,6 +115,7 @@ class SiteGraph:
             axis=1, initial=0
         )
         has_margin = (slack_ms >= _MIN_SLACK_FOR_MARGIN_MS) & (margin_ms + _MIN_DETOUR_MS <= bounds_ms)
+        has_margin &= self.start_count >= _MIN_START_COUNT_FOR_MARGIN
         margin_bounds_ms = np.maximum(bounds_ms - _QUEUEING_ALLOWANCE_MS, margin_ms + _MIN_DETOUR_MS)
         return has_margin * HOP_MARGIN_MS, np.where(has_margin, margin_bounds_ms, required_ms + slack_ms - queueing_ms)
 

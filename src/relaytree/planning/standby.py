@@ -21,7 +21,7 @@ from relaytree.planning.steiner import solve_trees
 from relaytree.planning.steiner_graph import NO_ARC
 
 _STATE_VERSION = 1
-_MAX_GROUP_SIZE = 32
+_MAX_GROUP_SIZE = 48
 # A repair's request and its first frames each cross the tree once, which limits the tree's delay.
 _MAX_TREE_DELAY_MS = 90.0
 _MIN_TREE_SLACK_MS = 20.0
