@@ -82,8 +82,12 @@ class FaultTimeline:
     def is_majority_recovering(self, first_time_s: float, last_time_s: float) -> bool:
         """Return whether, at some time in the interval, a majority depended on a replica that was still starting."""
         outages = (*self.select_outages(first_time_s, last_time_s), *self._replica_recoveries)
-        start_times_s = (outage.start_time_s for outage in outages)
-        for time_s in (first_time_s, *(each for each in start_times_s if first_time_s < each <= last_time_s)):
+        change_times_s = (
+            time_s
+            for outage in outages
+            for time_s in (outage.start_time_s, math.nextafter(outage.end_time_s, math.inf))
+        )
+        for time_s in (first_time_s, *(each for each in change_times_s if first_time_s < each <= last_time_s)):
             if self.has_planner_majority(self.select_outages(time_s, time_s)) and not self.has_planner_majority(
                 tuple(outage for outage in outages if outage.overlaps(time_s, time_s))
             ):
