@@ -52,5 +52,14 @@ measures each request.
 engine ignores a blocked channel without demand, so the join waited for the next demand epoch, up to 1 s. No promise
 broke, which is why no test failed; the benchmark found it by counting no epoch with the cause `blocked`.
 
+**A starting node had one connection**, to save a second snapshot. In 2 of 30 random fault schedules that frontend was
+paused or cut off, and the node waited 5 s although a majority was reachable. It now opens the second after 0.4 s. A node
+that restarted together with all planners also waited 2.5 s for the leader's worker; the main process now saves start
+epochs itself until a worker is ready.
+
+**Epoch storms.** After the loss of a 114-edge site on many machines, requests for replay rate caused 25 epochs a second
+for 4 s, while the nodes were busiest. The leader now saves one per 0.15 s after a burst of four, except to repair a new
+loss. The effect on that run was not measured again.
+
 **The planner's main process imported numba**, through the worker's module. On 2 busy cores a restarted replica needed
 2.7 s before it could vote, and a trunk cut in that time left no majority. Only the worker imports it now.

@@ -26,6 +26,7 @@ from relaytree.model.node_plan import NodeUpdate, OriginStart
 from relaytree.model.plan import create_empty_plan
 from relaytree.model.plan_delta import compute_delta, compute_snapshot, encode_delta
 from relaytree.model.reports import NodeReport
+from relaytree.node import control_sessions
 from relaytree.node.control import open_frontend_connection
 from relaytree.runtime.control_protocols import FRONTEND_PROTOCOL
 from relaytree.runtime.messages import LENGTH_PREFIX, encode_message, serve
@@ -101,7 +102,7 @@ async def leader(tmp_path):
         server.close()
 
 
-async def test_starting_origin_gets_nothing_before_a_granted_epoch_names_it(leader):
+async def test_starting_origin_gets_nothing_before_a_granted_epoch_names_it(leader, monkeypatch):
     async def wait_for_request(after_request_id: int):
         return await wait_until(
             lambda: [
@@ -111,6 +112,7 @@ async def test_starting_origin_gets_nothing_before_a_granted_epoch_names_it(lead
             ]
         )
 
+    monkeypatch.setattr(control_sessions, "SECOND_CONNECTION_DELAY_S", 60)
     leader.is_granting = False
     origin = leader.control_plane.start_node(ORIGIN)
     [(connection, request)] = await wait_for_request(0)
@@ -129,6 +131,22 @@ async def test_starting_origin_gets_nothing_before_a_granted_epoch_names_it(lead
     leader.publish_epoch(origin_starts={ORIGIN: OriginStart(origin.incarnation + 1, 5)})
     await leader.control_plane.wait_for_adoption(5)
     assert origin.plan.origin_start == OriginStart(origin.incarnation, 3)
+
+
+async def test_starting_node_does_not_wait_for_a_frontend_without_a_grant(leader):
+    leader.is_granting = False
+    node = leader.control_plane.start_node(EDGE)
+    [first_frontend] = await wait_until(lambda: leader.get_frontends(EDGE))
+    await wait_until(lambda: leader.start_requests[first_frontend].node_count)
+    leader.is_granting = True
+    await leader.control_plane.wait_for_adoption(1, timeout_s=3)
+
+    leader.connections[first_frontend].send(StartGrant(leader.start_requests[first_frontend].request_id, 1))
+    [second_frontend] = set(leader.get_frontends(EDGE)) - {first_frontend}
+    await leader.control_plane.stop_process(second_frontend)
+    node.set_viewer_count(1, 10)
+    await wait_until(lambda: leader.get_viewer_count() == 10)
+    assert list(node.adoption_times_s) == [1]
 
 
 async def test_node_keeps_its_epochs_and_reports_through_the_loss_of_both_frontends(leader):

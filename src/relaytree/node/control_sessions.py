@@ -10,6 +10,7 @@ import math
 import random
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
+from contextlib import suppress
 from typing import Protocol
 
 import structlog
@@ -36,6 +37,8 @@ MIN_ROTATION_INTERVAL_S = 1.0
 MAX_ROTATION_INTERVAL_S = 30.0
 # A node that fell back to a frontend in its own site tries the preferred ones again after this time.
 FALLBACK_DURATION_S = 5.0
+# A starting node waits this long for its first epoch, because a second connection would fetch a second snapshot.
+SECOND_CONNECTION_DELAY_S = 0.4
 
 Connect = Callable[[Endpoint, float], Awaitable[MessageConnection[MessageToNode]]]
 
@@ -93,8 +96,8 @@ class SessionPool:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._run_slot(0))
             if len(self._frontends) > 1:
-                # Opened earlier, the second connection would fetch a second snapshot.
-                await self._has_epoch.wait()
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self._has_epoch.wait(), SECOND_CONNECTION_DELAY_S)
                 tasks.create_task(self._run_slot(1))
 
     def send_request(self, session: Session, encoded_message: bytes) -> None:
