@@ -152,8 +152,9 @@ class UpstreamManager:
         if channel.previous is not None:
             is_move = upstream.kind is RequestKind.MOVE
             channel.previous.deadline_s = now_s + (MOVE_OVERLAP_TIMEOUT_S if is_move else REPAIR_OVERLAP_TIMEOUT_S)
-            upstream.overlap_sequence = channel.buffer.last_sequence + 1
-            is_complete = channel.buffer.is_complete_through(channel.buffer.last_sequence)
+            received_sequence = max(channel.buffer, default=channel.previous.grant_sequence)
+            upstream.overlap_sequence = received_sequence + 1
+            is_complete = channel.buffer.is_complete_through(received_sequence)
             upstream.requires_replay = not (is_move and is_complete)
         frames.receive_channel_state(upstream, grant.state)
         if grant.keyframe_sequence is not None:

@@ -1,0 +1,39 @@
+# A backlog on a link without spare
+
+## Problem
+
+The first 300-node run had no fault, and yet a median delay of 359 ms and a p99 of 1.4 s. 15 s later the p99 was still
+1,067 ms. One 300 ms CPU stall during the first joins had left a backlog on many links. A link reserved at 1.005 times its
+mean rate needs 200 s to drain 1 s, and its bucket forgets all but 50 ms + 64 KiB of an idle period. The same happened after
+a short isolation of an origin: a channel stayed 1.2 s late. The cheaper the plan, the worse this gets.
+
+## Options
+
+| option | cost | result |
+| --- | --- | --- |
+| Standing margin | 10% on the whole bill drains 300 ms in 3 s | Too slow for the price. Not built. |
+| Drop the backlog | a gap without a fault | Breaks promise 1. Not built. |
+| Rate on demand, each link for itself | an epoch per hop | The drained backlog forms again on the next hop, so six hops take six rounds of detection and planning. Not built. |
+| **Rate on demand, announced down the tree** | one `CatchUp` message per subscription below the link | All hops ask in the same epoch. |
+| **Demote a backlog that is over 200 ms late** | a gap if no rate arrives | New frames are live at once, also without a planner. The old frames are late in any case. |
+
+The request is the one that [replays use](replay-rate-on-demand.md). `CatchUp` has to overtake the backlog that it announces,
+so it is the only message that leaves the link's FIFO order.
+
+An empty bucket without a backlog is the same problem in a form that is harder to see: each keyframe is late by the missing
+burst allowance. A bucket that has not been nearly full for 2.5 s therefore asks for rate too.
+
+The threshold for demotion was first 400 ms. A viewer waits for frames in order, so demotion does not change its delay while
+rate arrives, and without rate a smaller backlog still breaks the bound on a long path. Lowering it exposed an error:
+a backlog that is demoted in several small steps was announced only by its latest step, the descendants asked for too little,
+and frames were lost although a planner was running. The announcement is now cumulative.
+
+## Result
+
+In simulation, five hops without spare and a 0.8 s pause of the first relay: with a planner no frame is lost and the delay
+is under 200 ms within 2 s; without one there is one gap, and the delay is under 400 ms
+(`test_viewer_is_live_again_after_a_stall_on_links_without_spare`). Over pauses of 0.15 to 1.2 s and links of 1, 4 and
+20 channels, all 30 cases are live within 1.8 s. One had a second gap at 3.7 s, from an emptied bucket, until
+[silent connections were closed after 1 s](silent-failures.md). On 300 real nodes the next run had no gap and no
+standing delay; 18 pairs still had a late keyframe, for [another reason](tick-batching.md). That run also had full buckets on
+new links, so the two gains were not measured separately there.
