@@ -54,7 +54,15 @@ times the declared rate and twice the declared keyframe until it has a minute of
 frame: the very first keyframe of one trace, 1.5 times the declared size, sent to viewers that were already waiting.
 Nothing can be measured before it.
 
+On quiet cores the same benchmark gives a keyframe p99 of at most 207 ms, also from 300 s into the traces, a part that I
+had not looked at.
+
 ## When the planner cannot grant
+
+The first end-to-end test of an oversized publisher failed: twice the origin's egress was granted, and another channel
+got gaps. The planner checked only that known viewers stay served, and these had joined on headroom 100 ms earlier and
+were not yet reported. It now also requires that one copy can leave the origin. A smaller raise in that first second can
+still exceed a link further down; only the rate on demand covers that.
 
 The planner grants a request whole or not at all. Headroom could therefore get a stream refused that fits, so a request
 that is not granted in 1 s is repeated with 2% headroom. The publisher gets an error when its excess exceeds 1 s of the

@@ -13,7 +13,8 @@ promise allows.
 | design | gap 1.5 s after the last in-order frame, `end` after 1.8 s without progress | On paper, before any run. Frames in flight keep arriving for up to 400 ms after the fault, so `end` comes at 2.2 s. A backup parent that is cut off too can deliver one more old frame 500 ms later, which restarts the timer. A backlog that is read after the edge's own pause looks like progress. |
 | 1 | count from the estimated *send* time of the newest frame; grants are not progress | The history checker, in random fault runs: two short origin isolations left streams 1.2 s behind for 4 to 5 s with neither gap nor `end`. I had treated lateness that lasted over 0.5 s as a clock step. |
 | 2 | a frame over 600 ms late is not progress; a clock step is assumed only for a subscription's first frames | The demo: a marker at 2.001 s after a trunk cut, and others at 2.25 to 2.4 s. The first repair worked for a moment, and the second interruption of the same fault started a new timer. |
-| 3, current | a loss within 1.2 s of the start of a silence also has the deadline 1.75 s from that start | |
+| 3 | a loss within 1.2 s of the start of a silence also has the deadline 1.75 s from that start | 3 of 20 random fault runs: the backlog of a 0.8 to 1 s outage left a hole 1.2 to 1.6 s after the fault, with a marker at 2.8 to 3.1 s. |
+| 4, current | 1.65 s instead of 1.2 s after a silence of over 0.6 s, which jitter does not explain | |
 
 The send time is the arrival time minus the wall-clock delay, which is clamped to between 0 and 400 ms. It may advance
 at most 1.05 times as fast as the frames' own origin times. The clamp makes an unsynchronized or stepped clock cost at
@@ -31,6 +32,9 @@ when the rest expired upstream: 29 of 50 resumes without any fault, with live fr
 4.6 s at worst. Now a stream starts only when the replay is complete or projected to complete. Otherwise it gets one
 gap up to the live frames, the next keyframe, or a refusal. That alone made the failures clean, not rare: 14 of 20
 resumes still got a gap. The cause was the links, see [replay-rate-on-demand.md](replay-rate-on-demand.md).
+
+The catch-up of a stream that started early first had 1.85 s from its start, which put one marker 2.6 s after a fault.
+It now has 1.8 s from the request, extended to at most 2.8 s only while replayed frames keep arriving.
 
 ## Other decisions
 

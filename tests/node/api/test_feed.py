@@ -165,14 +165,15 @@ def test_slow_replay_does_not_postpone_the_gap() -> None:
     assert gap_time_s - fault_time_s < 1.6
 
 
-def test_second_interruption_of_one_outage_does_not_postpone_the_gap() -> None:
+@pytest.mark.parametrize(("late_count", "live_count"), [(7, 10), (20, 18)])
+def test_second_interruption_of_one_outage_does_not_postpone_the_gap(late_count: int, live_count: int) -> None:
     edge = Edge()
     sink = edge.add_viewer()
     edge.create_frames(5)
     fault_time_s = edge.clock.now_s
-    edge.deliver_frames(edge.create_frames(7, is_delivered=False))
-    edge.create_frames(10)
-    lost = edge.create_frames(9, is_delivered=False)
+    edge.deliver_frames(edge.create_frames(late_count, is_delivered=False))
+    edge.create_frames(live_count)
+    lost = edge.create_frames(2, is_delivered=False)
     edge.create_frames(50)
     assert sink.times_s[sink.items.index(Gap(lost[0], lost[-1]))] - fault_time_s < 1.8
 
@@ -359,6 +360,17 @@ def test_resume_older_than_the_buffer_begins_with_one_gap(is_limit_reported: boo
     live = edge.create_frames(50)
     assert sink.items == [Gap(BASE + 4, cached[-1]), *live]
     assert sink.times_s[0] - request_time_s < (0.1 if is_limit_reported else 1.8)
+
+
+def test_replay_that_stops_after_the_start_is_a_gap_within_two_seconds_of_the_request() -> None:
+    edge = Edge()
+    cached = edge.create_frames(40, is_delivered=False)
+    sink, request_time_s = edge.add_viewer(after=BASE - 1), edge.clock.now_s
+    edge.grant()
+    edge.deliver_frames(cached[:30])
+    live = edge.create_frames(60)
+    assert sink.items == [*cached[:30], Gap(cached[30], cached[-1]), *live]
+    assert sink.times_s[30] - request_time_s < 1.9
 
 
 def test_resume_within_the_buffer_is_refused_if_its_replay_is_too_slow() -> None:

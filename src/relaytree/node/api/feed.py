@@ -25,8 +25,11 @@ OUTAGE_GAP_TIMEOUT_S = 1.75
 # These count from the request.
 ADMISSION_TIMEOUT_S = 1.75
 NO_PUBLISHER_TIMEOUT_S = 0.5  # A publisher that connected just before the request is not yet known at the edge.
-# From the start of a stream whose replay is incomplete.
-MAX_CATCH_UP_DURATION_S = 1.85
+# A stream that started with an incomplete replay gets a gap at the first of these times, unless a replayed frame
+# arrived within `_REPLAY_SILENCE_S`, and at the second in any case.
+CATCH_UP_TIMEOUT_S = 1.8
+MAX_CATCH_UP_DURATION_S = 2.8
+_REPLAY_SILENCE_S = 0.25
 
 _POLL_INTERVAL_S = 0.025
 _ORIGIN_TIME = struct.Struct("!Q")
@@ -272,7 +275,8 @@ class ChannelFeed:
         frames = self._data_plane.get_buffered_frames(self._channel)
         for sequence in frames.keys() & range(first_frame_sequence, self._last_sequence + 1):
             buffer.add_frame(sequence, frames[sequence])
-        viewer.is_catching_up, viewer.gap_deadline_s = True, now_s + MAX_CATCH_UP_DURATION_S
+        viewer.is_catching_up = True
+        viewer.gap_deadline_s = max(viewer.request_time_s + CATCH_UP_TIMEOUT_S, now_s + _REPLAY_SILENCE_S)
         self._write_output(viewer, buffer, now_s, now_s)
 
     def _write_output(self, viewer: Viewer, buffer: ReorderBuffer, now_s: float, live_send_time_s: float) -> None:
@@ -292,6 +296,9 @@ class ChannelFeed:
         if buffer.next_sequence > self._last_sequence:
             viewer.is_catching_up, viewer.gap_deadline_s = False, math.inf
             return
+        if last_frame is not None and viewer.is_catching_up:
+            deadline_s = min(now_s + _REPLAY_SILENCE_S, viewer.request_time_s + MAX_CATCH_UP_DURATION_S)
+            viewer.gap_deadline_s = max(viewer.gap_deadline_s, deadline_s)
         if last_frame is not None:
             # Frames that are reordered but on time keep the viewer live. A slow replay does not.
             send_time_s = self._liveness.estimate_send_time(*_ORIGIN_TIME.unpack_from(last_frame, _ORIGIN_TIME_OFFSET))

@@ -22,6 +22,9 @@ _STALE_AGE_S = 1.0
 _OUTAGE_SILENCE_S = 0.15
 # A repair can be interrupted again by the same fault, so losses this soon after an outage's start belong to it.
 _OUTAGE_DURATION_S = 1.2
+# A longer silence is certainly a fault and not jitter, and its backlog causes losses for longer.
+_LONG_SILENCE_S = 0.6
+_LONG_OUTAGE_DURATION_S = 1.65
 
 
 class LivenessEstimator:
@@ -32,6 +35,7 @@ class LivenessEstimator:
         "_late_delay_s",
         "_max_silence_s",
         "_origin_time_us",
+        "_outage_end_s",
         "_outage_start_s",
         "_path_delay_s",
         "_resynchronization_time_s",
@@ -40,7 +44,7 @@ class LivenessEstimator:
     )
 
     def __init__(self) -> None:
-        self.live_time_s = self._send_time_s = self._outage_start_s = -math.inf
+        self.live_time_s = self._send_time_s = self._outage_start_s = self._outage_end_s = -math.inf
         self._arrival_time_s = self._max_silence_s = math.inf
         self._origin_time_us: int | None = None
         self._path_delay_s = self._late_delay_s = 0.0
@@ -58,7 +62,7 @@ class LivenessEstimator:
     def record_frame(self, origin_time_us: int, wall_delay_s: float, now_s: float) -> None:
         """Account for the newest frame, whose delay is `wall_delay_s` according to the two wall clocks."""
         if now_s - self._arrival_time_s > self._max_silence_s:
-            self._note_outage()
+            self._note_outage(now_s - self._arrival_time_s)
         self._arrival_time_s = now_s
         self._path_delay_s = min(max(wall_delay_s, 0.0), MAX_PATH_DELAY_S)
         send_time_s = now_s - self._path_delay_s
@@ -79,13 +83,13 @@ class LivenessEstimator:
 
     def record_keepalive(self, now_s: float) -> None:
         if now_s - self._arrival_time_s > KEEPALIVE_INTERVAL_S + _OUTAGE_SILENCE_S:
-            self._note_outage()
+            self._note_outage(now_s - self._arrival_time_s)
         self._arrival_time_s, self._origin_time_us = now_s, None
         self.live_time_s = self._send_time_s = max(self._send_time_s, now_s - self._path_delay_s)
 
     def find_outage_start(self, send_time_s: float) -> float:
         """Return the start of the outage to which a loss after `send_time_s` belongs, or infinity."""
-        return self._outage_start_s if send_time_s < self._outage_start_s + _OUTAGE_DURATION_S else math.inf
+        return self._outage_start_s if send_time_s < self._outage_end_s else math.inf
 
     def estimate_send_time(self, origin_time_us: int) -> float:
         """Return the send time of a frame that is not newer than the newest one, or -inf if it is unknown."""
@@ -93,6 +97,8 @@ class LivenessEstimator:
             return -math.inf
         return self._send_time_s - max(0, self._origin_time_us - origin_time_us) / 1e6
 
-    def _note_outage(self) -> None:
-        if self.live_time_s >= self._outage_start_s + _OUTAGE_DURATION_S:
+    def _note_outage(self, silence_s: float) -> None:
+        if self.live_time_s >= self._outage_end_s:
             self._outage_start_s = self.live_time_s
+        duration_s = _LONG_OUTAGE_DURATION_S if silence_s > _LONG_SILENCE_S else _OUTAGE_DURATION_S
+        self._outage_end_s = max(self._outage_end_s, self._outage_start_s + duration_s)

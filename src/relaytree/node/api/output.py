@@ -32,10 +32,12 @@ _KEEPALIVE_RECORD = encode_record(RecordKind.KEEPALIVE)
 class BodyEncoder:
     """Encodes output for one response format. The viewers of a channel share the encoding of its latest frame."""
 
-    __slots__ = ("_encoded_frame", "_frame", "_is_chunked", "_offset")
+    __slots__ = ("_encoded_frame", "_frame", "_is_chunked", "_offset", "_wrapped_frame", "_wrapped_parts")
 
     def __init__(self, offset: int, is_chunked: bool) -> None:
         self._offset, self._is_chunked = offset, is_chunked
+        self._wrapped_frame: Buffer = b""
+        self._wrapped_parts: tuple[Buffer, ...] = ()
         self._frame: Buffer = b""
         self._encoded_frame = b""
 
@@ -43,6 +45,12 @@ class BodyEncoder:
         if frame is not self._frame:
             self._frame, self._encoded_frame = frame, self.encode_data(memoryview(frame)[self._offset :])
         return self._encoded_frame
+
+    def wrap_frame(self, frame: Buffer) -> tuple[Buffer, ...]:
+        """Return the encoding without a copy. A view per viewer would cause garbage collections of about 100 ms."""
+        if frame is not self._wrapped_frame:
+            self._wrapped_frame, self._wrapped_parts = frame, self.wrap_data(frame[self._offset :])
+        return self._wrapped_parts
 
     def encode_data(self, data: Buffer) -> bytes:
         return b"".join(self.wrap_data(data))
@@ -113,7 +121,7 @@ class RecordResponse:
 
     def write_frame(self, frame: Buffer) -> None:
         if self._is_direct:
-            self._add_parts(self._encoder.wrap_data(frame[self._frame_offset :]))
+            self._add_parts(self._encoder.wrap_frame(frame))
         else:
             self._add_parts((self._encoder.encode_frame(frame),))
 
