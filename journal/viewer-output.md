@@ -39,5 +39,9 @@ real cluster the child's p99 rose from 24 ms to 22 to 35 ms with 20 channels, fr
 The edge is then at 0.95 cores, so this is its limit: it cannot also relay a full 6 Gbit/s. While all 2,100 connect at
 once the child's p99 is 49 to 56 ms, because request handling is not sliced.
 
+These runs precede the direct `writev` path. That path again made a view per viewer and frame, so viewers now share
+one. I could repeat the benchmark only on cores that a 300-node cluster was using too. In three runs every viewer still
+got its rate without a gap, and the child's p99 rose from 64 to 72 ms to 83 to 105 ms.
+
 Responses use chunked encoding although a close-delimited body would need no copy, because some clients read a body
 without chunks or a length to its end before they return anything.
