@@ -23,18 +23,24 @@ def launch_cluster(
     planner_count: Annotated[int, typer.Option(help="3 or 5 planner replicas, each with a frontend.")] = 3,
     data_tls: Annotated[bool, typer.Option("--data-tls", help="Encrypt the overlay links.")] = False,
     seed: Annotated[int, typer.Option(min=0, help="Seed of a built-in scenario.")] = 1,
+    history_directory: Annotated[
+        Path | None, typer.Option(file_okay=False, help="Record event logs and link bytes in this directory.")
+    ] = None,
 ) -> None:
     """Start every process, write cluster.json, and return when all are ready."""
     # These load numpy and numba, which would delay `start` and `down` by a second.
     from relaytree.testbed.builtin_scenarios import load_scenario
     from relaytree.testbed.cluster.launcher import start_cluster
     from relaytree.testbed.cluster.provisioning import ClusterSettings
+    from relaytree.testbed.history.manifest import create_run_directory
     from relaytree.testbed.progress import Progress
 
     async def start_detached_cluster(progress: Progress) -> int:
-        settings = ClusterSettings(planner_count, data_tls=data_tls)
+        settings = ClusterSettings(planner_count, data_tls=data_tls, history_directory=history_directory)
         progress.show_status("Loading the scenario")
         topology = load_scenario(scenario, seed).topology
+        if history_directory is not None:
+            create_run_directory(history_directory)
         async with start_cluster(
             topology, state_directory, settings, progress.show_status, is_detached=True
         ) as cluster:
