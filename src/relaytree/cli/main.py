@@ -2,33 +2,67 @@
 
 import importlib
 import sys
+from collections.abc import Collection
 
 import typer
 
+from relaytree.cli.kernel_cache import select_kernel_cache
 from relaytree.model.errors import exit_on_error
 
-# Module relaytree.cli.NAME defines `command`: a function, or a typer.Typer for a group of subcommands.
-COMMAND_NAMES = (
-    *("demo", "run", "verify", "cluster", "load"),
-    *("generate", "plan", "simulate", "compare"),
-    *("init", "planner", "frontend", "node"),
-    *("status", "explain", "drain", "undrain", "apply", "event", "bill", "export", "backup", "restore", "replace"),
-)
+# The list of `relaytree --help`, by heading. Module relaytree.cli.NAME defines `command`: a function, or a typer.Typer
+# for a group of subcommands.
+COMMAND_SUMMARIES = {
+    "Test on one machine": {
+        "demo": "Run a small cluster through a flash crowd and three faults.",
+        "run": "Play a scenario on a local cluster and check every promise.",
+        "verify": "Check a recorded run again.",
+        "cluster": "Start or stop a local cluster without load.",
+        "load": "Play and record publishers and viewers on a running cluster.",
+    },
+    "Plan without a cluster": {
+        "generate": "Write a built-in scenario as CSV files.",
+        "plan": "Compute the trees, links and bill for the demand at time 0.",
+        "simulate": "Play all the demand in virtual time.",
+        "compare": "Show the bill beside five other policies.",
+    },
+    "Deploy": {
+        "init": "Create a cluster's identity, tokens and certificates.",
+        "planner": "Run one planner replica.",
+        "frontend": "Run one frontend, which connects nodes to the planners.",
+        "node": "Run one origin or edge.",
+    },
+    "Operate": {
+        "status": "Show the leader, quorum, bill and refusals.",
+        "explain": "Show a channel's path to an edge, or why it is refused.",
+        "drain": "Move all transit traffic off a node, site or trunk.",
+        "undrain": "End a drain.",
+        "apply": "Change sites, nodes, trunks, prices and channels.",
+        "event": "Reserve capacity for an expected audience.",
+        "bill": "Show a month's bill by link, trunk, channel or interval.",
+        "export": "Write the live topology and demand as a scenario.",
+        "backup": "Copy the saved epochs to a file.",
+        "restore": "Write a backup to a planner's disk.",
+        "replace": "Move a planner replica to a new address.",
+    },
+}
 
 
-def create_application(command_names: tuple[str, ...]) -> typer.Typer:
+def create_application(loaded_names: Collection[str]) -> typer.Typer:
+    """Return an application that lists every command, and can run those of `loaded_names`."""
     application = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
     application.callback(help="Carry live channels over cheap, delay-bounded relay trees.")(lambda: None)
-    for name in command_names:
-        command = importlib.import_module(f"relaytree.cli.{name}").command
-        if isinstance(command, typer.Typer):
-            application.add_typer(command, name=name)
-        else:
-            application.command(name)(command)
+    for heading, summaries in COMMAND_SUMMARIES.items():
+        for name, summary in summaries.items():
+            command = importlib.import_module(f"relaytree.cli.{name}").command if name in loaded_names else lambda: None
+            if isinstance(command, typer.Typer):
+                application.add_typer(command, name=name, short_help=summary, rich_help_panel=heading)
+            else:
+                application.command(name, short_help=summary, rich_help_panel=heading)(command)
     return application
 
 
 def main() -> None:
-    invoked_names = tuple(name for name in sys.argv[1:2] if name in COMMAND_NAMES)
+    select_kernel_cache()
+    positional_arguments = [argument for argument in sys.argv[1:] if not argument.startswith("-")]
     with exit_on_error():
-        create_application(invoked_names or COMMAND_NAMES)(prog_name="relaytree")
+        create_application(positional_arguments[:1])(prog_name="relaytree")
