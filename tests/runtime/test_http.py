@@ -69,6 +69,15 @@ async def test_connection_above_the_limit_gets_503() -> None:
         writer.close()
 
 
+@pytest.mark.parametrize("sent_bytes", [b"", b"GET /healthz HTTP/1.1\r\n"])
+async def test_connection_without_a_complete_first_request_is_closed(sent_bytes: bytes) -> None:
+    async with serve(HttpLimits(idle_timeout_s=0.1)) as (_, port):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        writer.write(sent_bytes)
+        assert await asyncio.wait_for(reader.read(), 5) == b""
+        writer.close()
+
+
 async def test_address_in_use_is_an_operation_error() -> None:
     async with serve() as (_, port):
         server = HttpServer(TOKEN_ROLES.get, lambda: None)
