@@ -18,8 +18,9 @@ BACKLOG_DURATION_S = 0.08
 # A bucket that has not been nearly full for this long, which exceeds most keyframe intervals, delays each keyframe.
 DEFICIT_DURATION_S = 2.5
 # Frames that wait this much longer than planned are late anyway. They get low priority, so that new frames are live.
-# Twice this much is more than any burst of keyframes, and counts as standing at once.
+# Twice this much counts as standing at once.
 STALE_BACKLOG_S = 0.2
+KEYFRAME_MARGIN = 1.25
 # The time that a request for rate takes to have its effect.
 REQUEST_INTERVAL_S = 0.6
 
@@ -31,10 +32,12 @@ def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:
         link.demoted_bytes = 0
         return
     excess_s = shaper.backlog_bytes / bucket.rate - link.row.queue_delay_ms / 1000
+    # Behind an empty bucket a keyframe is a backlog too, but one that drains before the next keyframe.
+    stale_s = max(STALE_BACKLOG_S, KEYFRAME_MARGIN * math.sqrt(max(link.load[2], 0.0)) * 125 / bucket.rate)
     if excess_s < BACKLOG_TOLERANCE_S:
         link.short_backlog_time_s = now_s
-    is_standing = now_s >= link.short_backlog_time_s + BACKLOG_DURATION_S or excess_s > 2 * STALE_BACKLOG_S
-    is_stale = is_standing and excess_s > STALE_BACKLOG_S
+    is_standing = now_s >= link.short_backlog_time_s + BACKLOG_DURATION_S or excess_s > 2 * stale_s
+    is_stale = is_standing and excess_s > stale_s
     is_request_due = is_standing or now_s >= link.full_bucket_time_s + DEFICIT_DURATION_S
     if is_stale or (is_request_due and now_s >= link.drain_request_time_s):
         link.drain_request_time_s, link.full_bucket_time_s = now_s + REQUEST_INTERVAL_S, now_s

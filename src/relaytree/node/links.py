@@ -127,6 +127,7 @@ class LinkManager:
             elif not isinstance(message, Heartbeat):
                 self._upstreams.handle_message(link, message)
             else:
+                link.is_probed = False
                 link.extra_silence_s = SPARSE_EXTRA_SILENCE_S if message.is_sparse else 0.0
                 if message.ping_time_ms is not None:
                     self._record_round_trip(link, now_s * 1000 - message.ping_time_ms)
@@ -342,7 +343,7 @@ class LinkManager:
         suspicion_time_s = now_s - SUSPICION_TIMEOUT_S - self._stall_s
         is_check_required = False
         for link in node.incoming_links.values():
-            if link.upstreams or link.is_silent:
+            if link.upstreams or link.is_silent or link.is_probed:
                 is_check_required = True
                 is_silent = link.receive_time_s + link.extra_silence_s < suspicion_time_s
                 if is_silent or link.ping_time_s <= now_s:

@@ -50,6 +50,7 @@ class IncomingLink:
     connecting_epoch: int | None = None  # The epoch in the handshake that is under way.
     failure_count: int = 0  # Since the last successful handshake.
     is_silent: bool = False
+    is_probed: bool = False  # The link is idle, and a ping is unanswered.
     extra_silence_s: float = 0.0  # Positive while the source announces sparse traffic.
     is_required: bool = False  # A channel lost or skipped this source because it is silent or disconnected.
     receive_time_s: float = 0.0  # Silence counts from here.
@@ -74,6 +75,7 @@ class IncomingLink:
 
     def reset_connection(self) -> None:
         self.connection, self.is_silent, self.min_round_trip_ms = None, False, math.inf
+        self.is_probed = False
         self.outbox, self.delay_samples_ms = bytearray(), []
         self.parser, self.assembler = MessageParser(), FragmentAssembler()
 

@@ -17,6 +17,7 @@ from relaytree.node.wire import (
     LinkProtocolError,
     PathNotice,
     PathState,
+    Ping,
     Prepare,
     Ready,
     Refuse,
@@ -223,8 +224,10 @@ class UpstreamManager:
             self._schedule_retry(channel, now_s, MAX_MOVE_RETRY_DELAY_S)
         if channel.active.link.source == primary or channel.previous is not None or now_s < channel.retry_time_s:
             return
-        if now_s < channel.repair_deadline_s and not channel.buffer.is_complete_through(channel.active.grant_sequence):
-            channel.retry_time_s = now_s + MIN_RETRY_DELAY_S  # Only the current link has spare for the replay.
+        is_on_backup = channel.active.link.source == channel.parents[1]
+        is_replaying = not channel.buffer.is_complete_through(channel.active.grant_sequence)
+        if is_on_backup and is_replaying and now_s < channel.repair_deadline_s:
+            channel.retry_time_s = now_s + MIN_RETRY_DELAY_S  # Only the backup link has spare for the replay.
         elif (link := get_usable_link(node, channel, primary)) is not None:
             channel.move_parent, channel.move_time_s = primary, now_s
             self._open_upstream(channel, link, Demand(RequestKind.MOVE, 0, False), now_s)
@@ -235,6 +238,8 @@ class UpstreamManager:
         if channel.loss_time_s is None and channel.last_parent != NO_NODE:
             channel.loss_time_s, channel.repair_deadline_s = now_s, now_s + REPAIR_DURATION_S
             self.allow_retry(channel)
+            if not demand.requires_backup:
+                self._probe_link(node.incoming_links.get(channel.parents[1]), now_s)
         if demand.kind > channel.request_kind or (channel.is_blocked and 0 < channel.retry_time_s <= now_s):
             channel.tried_parents.clear()
             channel.retry_time_s = 0.0
@@ -261,6 +266,16 @@ class UpstreamManager:
         is_failed = demand.requires_backup and (active is None or active.path_state is PathState.FAILED)
         return PathState.FAILED if is_failed else PathState.LOST
 
+    def _probe_link(self, link: IncomingLink | None, now_s: float) -> None:
+        """Test the backup link while the children try theirs, so that silent backups are found at the same time."""
+        if (
+            link is not None
+            and link.connection is not None
+            and not (link.upstreams or link.is_probed or link.is_silent)
+        ):
+            link.is_probed, link.receive_time_s, link.extra_silence_s = True, now_s + link.answer_delay_s, 0.0
+            self._node.send_to_parent(link, Ping(int(now_s * 1000)))
+
     def _is_candidate_obsolete(self, candidate: Upstream, demand: Demand) -> bool:
         if candidate.kind is RequestKind.MOVE and demand.kind is not RequestKind.MOVE:
             return True
@@ -284,7 +299,8 @@ class UpstreamManager:
 
     def _open_upstream(self, channel: Channel, link: IncomingLink, demand: Demand, now_s: float) -> None:
         node = self._node
-        if not link.upstreams:  # An idle link carries no heartbeats, so its silence counts from the expected answer.
+        # An idle link carries no heartbeats, so its silence counts from the expected answer.
+        if not link.upstreams and not link.is_probed:
             link.receive_time_s, link.extra_silence_s = now_s + link.answer_delay_s, 0.0
         self._subscription_id += 1
         deadline_s = now_s + PREPARE_TIMEOUT_S

@@ -164,6 +164,25 @@ def test_epoch_repairs_the_loss_of_a_relay_and_its_backup():
     assert_uninterrupted(overlay, sinks)
 
 
+def test_silent_node_that_is_the_backup_of_a_whole_chain_costs_two_timeouts():
+    overlay = create_overlay({1: (0, 0), 2: (1, 0)} | {node: (node - 1, 1) for node in range(3, 8)})
+    sinks = add_viewers(overlay, [(7, 0)])
+    overlay.network.pause_process(1, 9.0)
+    overlay.network.run_for(2.0)
+    assert_uninterrupted(overlay, sinks)
+    assert sinks[0].max_stall_s < 0.8
+
+
+def test_keyframe_behind_an_empty_bucket_is_not_demoted():
+    channel = msgspec.structs.replace(VIDEO_CHANNEL, bitrate_kbps=500, keyframe_ratio=20)
+    overlay = create_overlay({1: (0, 0)}, compute_limit_kbps(channel), [channel])
+    sinks = add_viewers(overlay, [(1, 0)])
+    for _ in range(8):
+        overlay.get_process(0).core.state.outgoing_links[1].shaper.bucket.tokens = 0.0
+        overlay.network.run_for(1.0)
+    assert (sinks[0].gaps, sinks[0].refusal) == ([], None)
+
+
 def test_repair_after_an_epoch_follows_the_new_primary_path():
     overlay = create_overlay({1: (0, 0), 2: (0, 0), 3: (0, 0), 4: (0, 0), 5: (1, 1)})
     sinks = add_viewers(overlay, [(5, 0)])

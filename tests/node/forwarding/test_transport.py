@@ -16,9 +16,11 @@ from relaytree.runtime.config import Endpoint, split_address
 from relaytree.runtime.identity import create_cluster_directory
 from relaytree.runtime.tls import load_credentials
 from tests.support.cluster import wait_until
+from tests.support.forwarding.schedules import draw_tree
 from tests.support.forwarding.sockets import LINK_SECRET, RecordingListener, allocate_addresses, apply_plan, create_node
 
 CHANNEL = Channel("channel", 0, bitrate_kbps=400_000, fps=30, keyframe_interval_s=2, keyframe_ratio=2)
+LIMIT_KBPS = 1_000_000
 CHAIN = {1: (0, NO_NODE), 2: (1, NO_NODE)}
 
 
@@ -36,11 +38,11 @@ def credentials(tmp_path):
 
 
 @contextlib.asynccontextmanager
-async def serve_nodes(nodes, addresses):
+async def serve_nodes(nodes, addresses, parents=CHAIN):
     async with contextlib.AsyncExitStack() as stack:
         for node in nodes:
             await stack.enter_async_context(node.serve_links())
-            apply_plan(node, addresses, [CHANNEL], [CHAIN], 1_000_000)
+            apply_plan(node, addresses, [CHANNEL], [parents], LIMIT_KBPS)
         yield nodes
 
 
@@ -73,6 +75,25 @@ async def test_frames_of_every_size_cross_a_relay(addresses, credentials, uses_t
         listener = await watch_channel(nodes[2])
         await assert_delivery(nodes[0], listener, [0, 1, 16384, 300_000, MAX_FRAME_SIZE_BYTES] * 3 + [10] * 3000)
         assert nodes[1].get_status().counters.link_failure_count == 0
+
+
+async def test_every_tree_changes_in_every_epoch_without_a_lost_frame():
+    addresses, generator = allocate_addresses(6), random.Random(1)
+    nodes = [create_node(index, addresses) for index in range(6)]
+    async with serve_nodes(nodes, addresses, draw_tree(generator, 6)):
+        listeners, sequences = [await watch_channel(node) for node in nodes[1:]], set()
+        for _ in range(20):
+            routes = [draw_tree(generator, 6)]
+            for node in generator.sample(nodes, len(nodes)):
+                apply_plan(node, addresses, [CHANNEL], routes, LIMIT_KBPS)
+                sequences.add(nodes[0].publish_frame(0, bytes(20_000), 0, 0))
+                await asyncio.sleep(0.02)
+        with contextlib.suppress(AssertionError):
+            await wait_until(lambda: all(listener.frames.keys() == sequences for listener in listeners))
+        counters = [node.get_status().counters for node in nodes]
+        assert [sorted(sequences - listener.frames.keys()) for listener in listeners] == [[]] * 5, counters
+        assert sum(each.switchover_count for each in counters) > 20
+        assert sum(each.link_failure_count for each in counters) == 0
 
 
 async def test_node_with_another_secret_gets_no_byte(addresses):
