@@ -38,11 +38,11 @@ def launch_cluster(
     async def start_detached_cluster(progress: Progress) -> int:
         settings = ClusterSettings(planner_count, data_tls=data_tls, history_directory=history_directory)
         progress.show_status("Loading the scenario")
-        topology = load_scenario(scenario, seed).topology
+        loaded_scenario = load_scenario(scenario, seed)
         if history_directory is not None:
-            create_run_directory(history_directory)
+            create_run_directory(history_directory, loaded_scenario)
         async with start_cluster(
-            topology, state_directory, settings, progress.show_status, is_detached=True
+            loaded_scenario.topology, state_directory, settings, progress.show_status, is_detached=True
         ) as cluster:
             return len(cluster.file.processes)
 
