@@ -6,10 +6,10 @@ from dataclasses import dataclass
 from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import RATE_MARGIN, Envelope
+from relaytree.model.token_bucket import TokenBucket
 from relaytree.node import backlog, frames
 from relaytree.node.interface import KEEPALIVE_INTERVAL_S, REPLAY_DURATION_S
 from relaytree.node.state import Channel, NodeState
-from relaytree.node.token_bucket import TokenBucket
 from relaytree.node.wire import FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, encode_frame
 
 EPOCH_SHIFT = 32

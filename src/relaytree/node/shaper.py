@@ -11,8 +11,8 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Protocol
 
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES
+from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.interface import Buffer
-from relaytree.node.token_bucket import TokenBucket
 from relaytree.node.wire import (
     FIRST_FRAGMENT_FLAG,
     FRAGMENT_HEADER,

@@ -16,6 +16,7 @@ from aiohttp.http_exceptions import HttpProcessingError
 
 from relaytree.model.errors import InputError, OperationError
 from relaytree.model.refusal import Refusal
+from relaytree.model.token_bucket import TokenBucket
 from relaytree.runtime.config import ClusterConfig, ProcessOptions, TokenRole, split_address
 from relaytree.runtime.metrics import Metrics
 from relaytree.runtime.tls import create_http_server_context
@@ -87,8 +88,8 @@ class HttpServer:
         self._get_token_role = get_token_role
         self._get_unready_reason = get_unready_reason
         self._limits = limits
-        self._rate_limiters = {
-            name: _RateLimiter(limits) for name in (*get_args(TokenRole), "unauthenticated", "public")
+        self._request_buckets = {
+            name: _create_request_bucket(limits) for name in (*get_args(TokenRole), "unauthenticated", "public")
         }
         self._error_counts: Counter[str] = Counter()
         self._application = web.Application(
@@ -159,14 +160,21 @@ class HttpServer:
 
     def _authorize(self, request: web.Request, required_role: TokenRole | None) -> None:
         if required_role is None:
-            self._rate_limiters["public"].count_request()
+            self._count_request("public")
             return
         role = self._find_role(request)
-        self._rate_limiters[role or "unauthenticated"].count_request()
+        self._count_request(role or "unauthenticated")
         if role is None:
             raise HttpError(401, "unauthorized", f"the token is missing or unknown; expected the {required_role} token")
         if role != required_role:
             raise HttpError(403, "forbidden", f"the token has the role {role}; expected the {required_role} token")
+
+    def _count_request(self, client_class: str) -> None:
+        bucket = self._request_buckets[client_class]
+        if bucket.refill_tokens(time.monotonic()) < 1:
+            limit = f"{self._limits.requests_per_s:g} requests per second after a burst of {bucket.capacity}"
+            raise HttpError(429, "rate_limit", f"the request rate exceeds {limit}")
+        bucket.tokens -= 1
 
     def _find_role(self, request: web.Request) -> str | None:
         scheme, _, credentials = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
@@ -210,20 +218,10 @@ class HttpServer:
         return web.Response(body=self.metrics.render_text(), headers=headers)
 
 
-class _RateLimiter:
-    def __init__(self, limits: HttpLimits) -> None:
-        self._rate, self._capacity = limits.requests_per_s, limits.request_burst_count
-        self._available_count = float(self._capacity)
-        self._update_time_s = time.monotonic()
-
-    def count_request(self) -> None:
-        now_s = time.monotonic()
-        self._available_count = min(self._capacity, self._available_count + (now_s - self._update_time_s) * self._rate)
-        self._update_time_s = now_s
-        if self._available_count < 1:
-            limit = f"{self._rate:g} requests per second after a burst of {self._capacity}"
-            raise HttpError(429, "rate_limit", f"the request rate exceeds {limit}")
-        self._available_count -= 1
+def _create_request_bucket(limits: HttpLimits) -> TokenBucket:
+    bucket = TokenBucket(time.monotonic(), limits.request_burst_count)
+    bucket.rate = limits.requests_per_s
+    return bucket
 
 
 class _RejectedConnection(asyncio.Protocol):

@@ -2,11 +2,11 @@
 
 import pytest
 
+from relaytree.model.token_bucket import TokenBucket
 from relaytree.node import downstream, frames, links, origin, shaper, upstream
 from relaytree.node.downstream import DownstreamManager
 from relaytree.node.replay_buffer import ReplayBuffer
 from relaytree.node.state import Channel
-from relaytree.node.token_bucket import TokenBucket
 from relaytree.node.wire import LinkProtocolError
 from tests.support.forwarding.checks import ViolationError
 from tests.support.forwarding.schedules import run_schedule

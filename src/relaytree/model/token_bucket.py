@@ -1,10 +1,10 @@
-"""The token bucket that shapes links and polices publishers."""
+"""The token bucket that shapes links, polices publishers and limits HTTP requests."""
 
 import math
 
 
 class TokenBucket:
-    """One token is one byte. The balance may be negative after `consume_tokens`."""
+    """The balance may be negative after `consume_tokens`."""
 
     __slots__ = ("_refill_time_s", "capacity", "rate", "tokens")
 
