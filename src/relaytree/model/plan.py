@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.directives import Directives
 from relaytree.model.node_plan import INGRESS, NO_NODE, ROUTE_FIELD_COUNT, Link, OriginStart
-from relaytree.model.sizing import Envelope
+from relaytree.model.sizing import Envelope, compute_declared_envelope
 from relaytree.model.topology import Topology
 
 # A table is a structured array that is sorted by its first two fields, which are its key.
@@ -46,6 +46,9 @@ class Plan:
     # Opaque to all but the planning package: what a new leader requires to continue from this plan without churn.
     planner_state: bytes = b""
 
+    def get_envelope(self, channel: int) -> Envelope:
+        return self.envelopes.get(channel) or compute_declared_envelope(self.topology.channels[channel])
+
 
 def create_empty_plan(topology: Topology) -> Plan:
     """Return epoch 0, which has no route and no link and is never saved."""
@@ -61,8 +64,21 @@ def create_empty_plan(topology: Topology) -> Plan:
 
 def compute_table_keys(table: Table) -> NDArray[np.uint32]:
     first_field, second_field = (table.dtype.names or ())[:2]
-    keys: NDArray[np.uint32] = table[first_field].astype(np.uint32) << 16 | table[second_field]
+    return compute_pair_keys(table[first_field], table[second_field])
+
+
+def compute_pair_keys(first_indexes: NDArray[Any], second_indexes: NDArray[Any]) -> NDArray[np.uint32]:
+    """Return the keys of the table rows whose first two fields have these values."""
+    keys: NDArray[np.uint32] = first_indexes.astype(np.uint32) << 16 | second_indexes.astype(np.uint32, copy=False)
     return keys
+
+
+def find_keys(sorted_keys: NDArray[np.uint32], keys: NDArray[np.uint32]) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
+    """Return the insertion position of each of `keys`, and whether `sorted_keys` has the key there."""
+    positions = np.searchsorted(sorted_keys, keys)
+    is_present = positions < len(sorted_keys)
+    is_present[is_present] = sorted_keys[positions[is_present]] == keys[is_present]
+    return positions, is_present
 
 
 def compute_parents(plan: Plan, channels: NDArray[Any], is_backup: bool = False) -> NDArray[np.uint16]:
@@ -78,7 +94,7 @@ def compute_parents(plan: Plan, channels: NDArray[Any], is_backup: bool = False)
 
 def find_refused_pairs(plan: Plan, channels: NDArray[Any], edges: NDArray[Any]) -> NDArray[np.bool_]:
     """Return whether `plan` refuses each (channel, edge) pair."""
-    return np.isin(edges.astype(np.uint32) << 16 | channels.astype(np.uint32), compute_table_keys(plan.refusals))
+    return np.isin(compute_pair_keys(edges, channels), compute_table_keys(plan.refusals))
 
 
 def iterate_used_parents(

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.directives import Directives
 from relaytree.model.node_plan import ROUTE_FIELD_COUNT, OriginStart, SiteUpdate
-from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan
+from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan, find_keys
 from relaytree.model.sizing import Envelope
 from relaytree.model.topology import Topology
 
@@ -124,7 +124,7 @@ def get_changed_keys(table: Table, delta: TableDelta) -> NDArray[np.uint32]:
 
 def select_rows(table: Table, keys: NDArray[np.uint32]) -> tuple[Table, NDArray[np.bool_]]:
     """Return one row for each of `keys`, and whether `table` has it. A missing row is zero apart from its key."""
-    positions, is_present = _find_keys(compute_table_keys(table), keys)
+    positions, is_present = find_keys(compute_table_keys(table), keys)
     rows = np.zeros(len(keys), table.dtype)
     first_field, second_field = (table.dtype.names or ())[:2]
     rows[first_field], rows[second_field] = keys >> 16, keys & 0xFFFF
@@ -201,20 +201,12 @@ def _view_opaque_rows(table: Table) -> NDArray[np.void]:
     return np.ascontiguousarray(table).view(np.dtype((np.void, table.dtype.itemsize)))
 
 
-def _find_keys(sorted_keys: NDArray[np.uint32], keys: NDArray[np.uint32]) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
-    """Return the insertion position of each of `keys`, and whether `sorted_keys` has the key there."""
-    positions = np.searchsorted(sorted_keys, keys)
-    is_present = positions < len(sorted_keys)
-    is_present[is_present] = sorted_keys[positions[is_present]] == keys[is_present]
-    return positions, is_present
-
-
 def _compute_table_delta(old_table: Table, new_table: Table) -> TableDelta:
     if new_table is old_table:
         return TableDelta()
     old_keys, new_keys = compute_table_keys(old_table), compute_table_keys(new_table)
     old_rows, new_rows = _view_opaque_rows(old_table), _view_opaque_rows(new_table)
-    positions, is_unchanged = _find_keys(old_keys, new_keys)
+    positions, is_unchanged = find_keys(old_keys, new_keys)
     kept_positions = positions[is_unchanged]
     is_unchanged[is_unchanged] = old_rows[kept_positions] == new_rows[is_unchanged]
     return TableDelta(new_rows[~is_unchanged].tobytes(), np.delete(old_keys, kept_positions).tobytes())
@@ -227,7 +219,7 @@ def _apply_table_delta(table: Table, delta: TableDelta) -> Table:
     keys, row_keys = compute_table_keys(table), compute_table_keys(rows)
     if np.any(row_keys[1:] <= row_keys[:-1]):
         raise ValueError("the rows are not sorted by key")
-    positions, is_present = _find_keys(keys, get_changed_keys(table, delta))
+    positions, is_present = find_keys(keys, get_changed_keys(table, delta))
     removed_positions = positions[is_present]
     insert_positions = np.searchsorted(np.delete(keys, removed_positions), row_keys)
     kept_rows = np.delete(_view_opaque_rows(table), removed_positions)

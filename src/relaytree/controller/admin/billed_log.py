@@ -16,9 +16,15 @@ from relaytree.controller.planning_loop import EpochLog
 from relaytree.controller.replica import PlannerReplica
 from relaytree.controller.report_table import Demand
 from relaytree.model.node_plan import NO_NODE
-from relaytree.model.plan import Plan, compute_table_keys, find_refused_pairs, iterate_used_parents
+from relaytree.model.plan import (
+    Plan,
+    compute_pair_keys,
+    compute_table_keys,
+    find_keys,
+    find_refused_pairs,
+    iterate_used_parents,
+)
 from relaytree.model.plan_delta import apply_delta, decode_delta
-from relaytree.model.sizing import compute_declared_envelope
 from relaytree.planning.bill import LinkPricing
 
 MIN_SHARE_INTERVAL_S = 2.0
@@ -116,20 +122,13 @@ def replay_log(log: Log) -> tuple[Ledger, Plan | None]:
 def compute_channel_shares(plan: Plan, demand: Demand) -> NDArray[np.float32]:
     """Divide each link's cost among its channels by their rates. Links that carry none belong to no channel."""
     topology, link_count = plan.topology, len(plan.links)
-    rates_kbps = np.array(
-        [
-            (plan.envelopes.get(index) or compute_declared_envelope(channel)).rate_kbps
-            for index, channel in enumerate(topology.channels)
-        ]
-    )
+    rates_kbps = np.array([plan.get_envelope(channel).rate_kbps for channel in range(len(topology.channels))])
     is_served = (demand.channels < len(topology.channels)) & (demand.edges < len(topology.nodes))
     is_served &= ~find_refused_pairs(plan, demand.channels, demand.edges)
     link_keys, branches = compute_table_keys(plan.links), []
     for first_channel, parents in iterate_used_parents(plan, demand.channels[is_served], demand.edges[is_served]):
         rows, nodes = np.nonzero(parents != NO_NODE)
-        keys = parents[rows, nodes].astype(np.uint32) << 16 | nodes.astype(np.uint32)
-        links = np.searchsorted(link_keys, keys)
-        is_reserved = np.append(link_keys, -1)[links] == keys
+        links, is_reserved = find_keys(link_keys, compute_pair_keys(parents[rows, nodes], nodes))
         branches.append(np.stack([first_channel + rows, links])[:, is_reserved])
     channels, links = np.concatenate([np.empty((2, 0), np.intp), *branches], axis=1)
     costs = LinkPricing(topology).compute_costs(plan.links["source"], plan.links["target"], plan.links["reserved_kbps"])

@@ -7,7 +7,6 @@ from relaytree.model.node_plan import NO_NODE, Link
 from relaytree.model.plan import Plan, compute_parents
 from relaytree.model.plan_delta import select_rows
 from relaytree.model.refusal import describe_refusal
-from relaytree.model.sizing import compute_declared_envelope
 from relaytree.planning.bill import LinkPricing
 
 
@@ -67,7 +66,7 @@ def _trace_path(plan: Plan, channel: int, edge: int, is_backup: bool) -> list[Ho
     """Return the hops from the origin, or nothing unless each of them has a reserved link."""
     topology, pricing = plan.topology, LinkPricing(plan.topology)
     parents = compute_parents(plan, np.array([channel]), is_backup)[0].tolist()
-    envelope = plan.envelopes.get(channel) or compute_declared_envelope(topology.channels[channel])
+    envelope = plan.get_envelope(channel)
     hops: list[Hop] = []
     node = edge
     while node != topology.channels[channel].origin:

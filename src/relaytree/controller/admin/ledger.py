@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.plan import Plan, Table, compute_table_keys
+from relaytree.model.plan import Plan, Table, compute_table_keys, find_keys
 from relaytree.planning.bill import LOCAL, LinkPricing
 
 INTERVAL_S = 60
@@ -109,9 +109,8 @@ class Ledger:
             self.intervals = np.concatenate([self.intervals, rows])[-MAX_INTERVAL_COUNT:]
 
     def _charge_month(self, month: Month, duration_s: float, plan: Plan, costs: NDArray[np.float64]) -> None:
-        keys, known_keys = compute_table_keys(plan.links), compute_table_keys(month.links)
-        positions = np.searchsorted(known_keys, keys)
-        is_new = np.append(known_keys, -1)[positions] != keys
+        positions, is_known = find_keys(compute_table_keys(month.links), compute_table_keys(plan.links))
+        is_new = ~is_known
         if is_new.any():
             new_rows = np.zeros(is_new.sum(), LINK_USAGE_DTYPE)
             new_rows["source"], new_rows["target"] = plan.links["source"][is_new], plan.links["target"][is_new]

@@ -12,7 +12,6 @@ from relaytree.controller.report_table import Demand
 from relaytree.model.node_plan import NO_NODE, PRIMARY_SOURCE
 from relaytree.model.plan import Plan
 from relaytree.model.refusal import describe_refusal
-from relaytree.model.sizing import compute_declared_envelope
 from relaytree.pages.panels import (
     BarChart,
     Figure,
@@ -40,10 +39,7 @@ class SiteTraffic:
         viewer_counts = np.bincount(pair_keys, demand.viewer_counts, site_count * channel_count)
         self.viewer_counts = viewer_counts.reshape(site_count, channel_count)
         self.branches = self._find_branches()
-        rates_kbps = [
-            (plan.envelopes.get(index) or compute_declared_envelope(channel)).rate_kbps
-            for index, channel in enumerate(topology.channels)
-        ]
+        rates_kbps = [plan.get_envelope(channel).rate_kbps for channel in range(channel_count)]
         channels, source_sites, target_sites = self.branches.T
         self.traffic_mbps = self._sum_by_trunk(source_sites, target_sites, np.array(rates_kbps)[channels])
         link_sites = self.node_sites[plan.links["source"]], self.node_sites[plan.links["target"]]

@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.plan import compute_table_keys
+from relaytree.model.plan import compute_table_keys, find_keys
 from relaytree.planning.bill import LOCAL, Bill, LinkPricing, create_bill
 from relaytree.planning.result import RESERVATION_COMPONENTS, PlanResult
 
@@ -35,8 +35,7 @@ class BillMeter:
         self._costs: NDArray[np.float64] = np.concatenate(
             [category_costs, costs_per_kbps @ result.link_components_kbps]
         )
-        rows = np.searchsorted(self._peak_keys, self._keys)
-        is_known = np.append(self._peak_keys, -1)[rows] == self._keys
+        rows, is_known = find_keys(self._peak_keys, self._keys)
         np.maximum.at(self._peak_costs, rows[is_known], self._link_costs[is_known])
         self._peak_keys = np.insert(self._peak_keys, rows[~is_known], self._keys[~is_known])
         self._peak_costs = np.insert(self._peak_costs, rows[~is_known], self._link_costs[~is_known])

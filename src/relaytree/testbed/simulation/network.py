@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.errors import OperationError
 from relaytree.model.node_plan import PRIMARY_TREE
-from relaytree.model.plan import Plan, compute_table_keys
+from relaytree.model.plan import Plan, compute_table_keys, find_keys
 from relaytree.model.sizing import compute_channel_load, compute_declared_envelope
 from relaytree.testbed.simulation import subscriptions
 from relaytree.testbed.simulation.frame_delay import DelayConditions, compute_branch_delays_ms
@@ -34,8 +34,8 @@ class Network:
         old_plan, old_loads = self.plan, self._overlay.loads
         busy_links = np.flatnonzero(old_loads["channel_count"])
         busy_keys, keys = compute_table_keys(old_plan.links)[busy_links], compute_table_keys(plan.links)
-        rows = np.searchsorted(keys, busy_keys)
-        for link in old_plan.links[busy_links[np.append(keys, -1)[rows] != busy_keys]]:
+        rows, is_kept = find_keys(keys, busy_keys)
+        for link in old_plan.links[busy_links[~is_kept]]:
             source, target = plan.topology.nodes[link["source"]].name, plan.topology.nodes[link["target"]].name
             raise OperationError(f"epoch {plan.epoch} deletes the link {source}/{target}, which has a subscription")
         loads = np.zeros(len(keys), subscriptions.LOAD_DTYPE)
