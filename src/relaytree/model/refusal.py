@@ -34,8 +34,7 @@ def describe_refusal(
         path = f"the fastest available path from {origin_name} to {edge_name}"
         return Refusal("delay", f"{path} takes {required:.1f} ms; delay_bound_ms is {available:g}")
     if resource == Resource.TRUNK:
-        trunk = topology.trunks[resource_index]
-        name = f"trunk {topology.sites[trunk.source_site].name}/{topology.sites[trunk.target_site].name}"
+        name = f"trunk {topology.format_trunk(topology.trunks[resource_index].sites)}"
     else:
         name = f"egress of {topology.nodes[resource_index].name}"
     return Refusal("capacity", f"{name}: {required:.2f} Mbit/s required, {available:.2f} Mbit/s available")

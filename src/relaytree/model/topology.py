@@ -41,6 +41,10 @@ class Trunk(msgspec.Struct, frozen=True, gc=False):
     price_per_mbps: float
     capacity_mbps: float
 
+    @property
+    def sites(self) -> tuple[int, int]:
+        return self.source_site, self.target_site
+
 
 class Channel(msgspec.Struct, frozen=True, gc=False):
     name: str
@@ -72,6 +76,10 @@ class Topology(msgspec.Struct, frozen=True):
     nodes: tuple[Node, ...]
     trunks: tuple[Trunk, ...]
     channels: tuple[Channel, ...]
+
+    def format_trunk(self, sites: tuple[int, int]) -> str:
+        """Return `SOURCE_SITE/TARGET_SITE`, as commands, faults.csv and refusals name a trunk."""
+        return "/".join(self.sites[site].name for site in sites)
 
     def group_nodes_by_site(self) -> list[list[int]]:
         """Return each site's node indexes in ascending order, which is the column order of its local trees."""

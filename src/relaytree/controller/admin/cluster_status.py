@@ -7,7 +7,6 @@ import numpy as np
 
 from relaytree.consensus.replica import QUORUM_TIMEOUT_S
 from relaytree.consensus.service import PeerStatus, ReplicaStatus
-from relaytree.controller.admin.names import format_trunk
 from relaytree.controller.replica import PlannerReplica
 from relaytree.model.plan import Plan
 from relaytree.model.refusal import describe_refusal
@@ -66,9 +65,9 @@ def create_cluster_status(
         max_epoch_lag=max([0, *lags.values()]),
         lagging_nodes=dict((+lags).most_common(_MAX_LAGGING_NODE_COUNT)),
         lost_nodes=sorted(topology.nodes[node].name for node in plan.lost_nodes.intersection(nodes)),
-        lost_trunks=sorted(format_trunk(topology, trunk) for trunk in plan.lost_trunks),
+        lost_trunks=sorted(topology.format_trunk(trunk) for trunk in plan.lost_trunks),
         drained_nodes=sorted(topology.nodes[node].name for node in plan.directives.drained_nodes),
-        drained_trunks=sorted(format_trunk(topology, trunk) for trunk in plan.directives.drained_trunks),
+        drained_trunks=sorted(topology.format_trunk(trunk) for trunk in plan.directives.drained_trunks),
         bill=compute_bill(topology, plan.links),
         pair_count=pair_count,
         refused_pair_counts=dict(refused_pair_counts),

@@ -14,8 +14,6 @@ from relaytree.model.plan import Plan
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Topology
 
-_MAX_LISTED_NAME_COUNT = 5
-
 
 class DrainTarget(NamedTuple):
     nodes: frozenset[int] = frozenset()
@@ -97,8 +95,4 @@ def describe_remaining_traffic(
 
 
 def _format_nodes(topology: Topology, nodes: list[int]) -> str:
-    node_names = sorted({topology.nodes[node].name for node in nodes})
-    remainder = (
-        f" and {len(node_names) - _MAX_LISTED_NAME_COUNT} more" if len(node_names) > _MAX_LISTED_NAME_COUNT else ""
-    )
-    return ", ".join(node_names[:_MAX_LISTED_NAME_COUNT]) + remainder
+    return names.format_name_list(topology.nodes[node].name for node in nodes)

@@ -1,9 +1,11 @@
 """Conversion between the names that operators use and the indexes of a topology."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from relaytree.model.errors import InputError
 from relaytree.model.topology import Channel, Node, Topology
+
+_MAX_LISTED_NAME_COUNT = 5
 
 
 def find_site(topology: Topology, name: str) -> int:
@@ -33,8 +35,8 @@ def find_site_edges(topology: Topology, name: str) -> list[int]:
 
 def find_trunks(topology: Topology, name: str) -> list[tuple[int, int]]:
     """Return the existing directions of the trunk `SITE_A/SITE_B`. A site's name may itself contain a slash."""
-    pairs = {(trunk.source_site, trunk.target_site) for trunk in topology.trunks}
-    if trunks := [pair for pair in pairs if name in (format_trunk(topology, pair), format_trunk(topology, pair[::-1]))]:
+    pairs = {trunk.sites for trunk in topology.trunks}
+    if trunks := [pair for pair in pairs if name in (topology.format_trunk(pair), topology.format_trunk(pair[::-1]))]:
         return sorted(trunks)
     raise InputError(f"trunk {name!r} is not in the topology; expected SITE_A/SITE_B")
 
@@ -43,8 +45,13 @@ def list_edges(topology: Topology) -> list[int]:
     return [index for index, node in enumerate(topology.nodes) if node.role == "edge" and not node.is_removed]
 
 
-def format_trunk(topology: Topology, sites: tuple[int, int]) -> str:
-    return "/".join(topology.sites[site].name for site in sites)
+def format_name_list(names: Iterable[str]) -> str:
+    """Return the first distinct names in sorted order, and the number of the others."""
+    sorted_names = sorted(set(names))
+    omitted_count = len(sorted_names) - _MAX_LISTED_NAME_COUNT
+    return ", ".join(sorted_names[:_MAX_LISTED_NAME_COUNT]) + (
+        f" and {omitted_count} more" if omitted_count > 0 else ""
+    )
 
 
 def _find_present(kind: str, items: Sequence[Node | Channel], name: str) -> int:

@@ -8,7 +8,6 @@ from typing import Literal, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from relaytree.controller.admin.names import format_trunk
 from relaytree.model.directives import Directives
 from relaytree.model.errors import InputError
 from relaytree.model.scenario_files import read_topology
@@ -55,8 +54,8 @@ def merge_topology(current: Topology, requested: Topology) -> Topology:
         replace(trunk, source_site=site_indexes[trunk.source_site], target_site=site_indexes[trunk.target_site])
         for trunk in requested.trunks
     ]
-    positions = {(trunk.source_site, trunk.target_site): index for index, trunk in enumerate(current.trunks)}
-    trunks.sort(key=lambda trunk: positions.get((trunk.source_site, trunk.target_site), len(positions)))
+    positions = {trunk.sites: index for index, trunk in enumerate(current.trunks)}
+    trunks.sort(key=lambda trunk: positions.get(trunk.sites, len(positions)))
     merged = assign_node_addresses(Topology(sites, nodes, tuple(trunks), channels))
     _check_immutable_fields(current, merged)
     return merged
@@ -80,7 +79,7 @@ def prune_directives(directives: Directives, topology: Topology) -> Directives:
     """Drop the drains and events of what `topology` no longer has."""
     return Directives(
         frozenset(node for node in directives.drained_nodes if not topology.nodes[node].is_removed),
-        directives.drained_trunks & {(trunk.source_site, trunk.target_site) for trunk in topology.trunks},
+        directives.drained_trunks & {trunk.sites for trunk in topology.trunks},
         tuple(event for event in directives.events if not topology.channels[event.channel].is_removed),
     )
 
@@ -117,6 +116,6 @@ def _index_items(topology: Topology) -> dict[tuple[Literal["site", "node", "trun
     return {
         **{("site", site.name): site for site in topology.sites},
         **{("node", node.name): node for node in topology.nodes if not node.is_removed},
-        **{("trunk", format_trunk(topology, (item.source_site, item.target_site))): item for item in topology.trunks},
+        **{("trunk", topology.format_trunk(item.sites)): item for item in topology.trunks},
         **{("channel", channel.name): channel for channel in topology.channels if not channel.is_removed},
     }

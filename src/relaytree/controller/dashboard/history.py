@@ -6,7 +6,7 @@ from collections.abc import Callable, Set
 from itertools import zip_longest
 from typing import NamedTuple, TypeVar
 
-from relaytree.controller.admin.names import format_trunk
+from relaytree.controller.admin.names import format_name_list
 from relaytree.model.delay_histogram import compute_percentile_ms
 from relaytree.model.plan import Plan
 from relaytree.planning.bill import compute_bill
@@ -15,7 +15,6 @@ from relaytree.planning.result import PlanStatistics
 SAMPLE_INTERVAL_S = 1.0
 _SAMPLE_COUNT = 300
 _LISTED_ROW_COUNT = 10
-_LISTED_NAME_COUNT = 5
 _Key = TypeVar("_Key")
 
 
@@ -51,7 +50,7 @@ class History:
         if self.samples and leader_name != self._leader_name:
             self.faults.append((now_s, f"{leader_name or 'no planner'} leads"))
         self._record_losses(now_s, self._lost_nodes, plan.lost_nodes, lambda node: topology.nodes[node].name)
-        self._record_losses(now_s, self._lost_trunks, plan.lost_trunks, lambda trunk: format_trunk(topology, trunk))
+        self._record_losses(now_s, self._lost_trunks, plan.lost_trunks, topology.format_trunk)
         if plan.epoch != self._epoch:
             self._epoch, self._bill = plan.epoch, compute_bill(topology, plan.links).total
             if statistics is not None:
@@ -64,6 +63,5 @@ class History:
 
     def _record_losses(self, now_s: float, old: Set[_Key], new: Set[_Key], get_name: Callable[[_Key], str]) -> None:
         for label, keys in (("lost", new - old), ("back", old - new)):
-            if names := sorted(map(get_name, keys)):
-                suffix = f" and {len(names) - _LISTED_NAME_COUNT} more" if len(names) > _LISTED_NAME_COUNT else ""
-                self.faults.append((now_s, f"{label}: {', '.join(names[:_LISTED_NAME_COUNT])}{suffix}"))
+            if keys:
+                self.faults.append((now_s, f"{label}: {format_name_list(map(get_name, keys))}"))

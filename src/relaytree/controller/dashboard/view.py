@@ -6,7 +6,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.controller.admin.names import format_trunk
 from relaytree.controller.dashboard.history import History
 from relaytree.controller.report_table import Demand
 from relaytree.model.node_plan import NO_NODE, PRIMARY_SOURCE
@@ -117,11 +116,11 @@ def create_trend_panels(history: History) -> list[Panel]:
 
 def create_trunk_panel(traffic: SiteTraffic) -> BarChart:
     topology, rows = traffic.plan.topology, []
-    trunks = {(trunk.source_site, trunk.target_site): trunk for trunk in topology.trunks}
+    trunks = {trunk.sites: trunk for trunk in topology.trunks}
     for key in sorted(trunks, key=lambda key: -traffic.reserved_mbps[key])[:_LISTED_ROW_COUNT]:
         traffic_mbps, reserved_mbps = traffic.traffic_mbps[key], traffic.reserved_mbps[key]
         note = " / ".join(map(format_number, (traffic_mbps, reserved_mbps, trunks[key].capacity_mbps)))
-        rows.append((format_trunk(topology, key), [traffic_mbps, max(0, reserved_mbps - traffic_mbps)], note))
+        rows.append((topology.format_trunk(key), [traffic_mbps, max(0, reserved_mbps - traffic_mbps)], note))
     return BarChart("Largest trunks: traffic / reserved / capacity, Mbit/s", ["traffic", "reserved headroom"], rows)
 
 
