@@ -212,7 +212,7 @@ class PlanningEngine:
                 elif not is_urgent and now_s < self._last_run_s + _CAUSE_DELAYS_S["demand"]:
                     return None
         causes, self._causes, self._last_run_s = self._causes, set(), now_s
-        self._update_routes(causes, now_s)
+        self._update_routes(causes, is_full, now_s)
         if self.plan.epoch == 0:
             planner.refine_first_plan()
         else:
@@ -252,7 +252,7 @@ class PlanningEngine:
         if self._has_unreleased_links:
             self._causes.add("capacity" if self._is_raise_waiting else "release")
 
-    def _update_routes(self, causes: set[str], now_s: float) -> None:
+    def _update_routes(self, causes: set[str], is_full: bool, now_s: float) -> None:
         planner, directives = self._planner, self._directives
         if not self._is_started and (self.plan.epoch > 0 or not planner.demand.site_viewers.any()):
             # Nothing is known about which sites have been idle.
@@ -274,7 +274,9 @@ class PlanningEngine:
         planner.serve_changed_demand()
         if "overlap" in causes or ("demand" in causes and "blocked" not in causes):
             planner.resolver.retry_congested_channels()
-        if now_s >= self._surge_s:
+        if now_s >= self._surge_s and is_full:
+            self._surge_s = now_s + _CAUSE_DELAYS_S["demand"]  # These moves have no limit, so they get their own epoch.
+        elif now_s >= self._surge_s:
             planner.router.settle_surges()
             causes.add("surge")
         self._surge_s = min(self._surge_s, now_s + _SURGE_DELAY_S) if planner.router.is_surging.any() else math.inf

@@ -27,6 +27,7 @@ from relaytree.planning.state import (
     to_float,
     to_int,
 )
+from relaytree.planning.steiner import map_channel_batches
 
 # Spare rate for replay, as a share of the rate that a failure moves to the link.
 REPLAY_FRACTION = 0.15
@@ -44,9 +45,27 @@ def compute_protection(state: State, branches: Records) -> int:
 
     A backup path over a link with `is_short` counts as an interruption.
     """
+    _prepare_backup_links(state)
     relay_branches = np.flatnonzero(branches["size"] > 1).astype(np.int32)
-    _replay_failures(state, branches, relay_branches[np.argsort(branches["node"][relay_branches], kind="stable")])
-    return to_int(np.count_nonzero(branches["is_unprotected"]))
+    relay_branches = relay_branches[np.argsort(branches["node"][relay_branches], kind="stable")]
+    relays, headrooms = branches["node"][relay_branches], state.headrooms[: state.counters[LINK_COUNT]]
+    results: list[tuple[int, NDArray[np.intp], Records]] = []
+
+    def replay_failures(failed_nodes: NDArray[np.int64]) -> None:
+        private_state = state._replace(
+            headrooms=headrooms.view(np.uint8).copy().view(headrooms.dtype),
+            node_work=state.node_work.copy(),
+            counters=state.counters.copy(),
+        )
+        _replay_failures(private_state, branches, relay_branches[np.isin(relays, failed_nodes)])
+        rows = np.flatnonzero(private_state.headrooms["protection_kbps"])
+        results.append((failed_nodes.min(initial=len(state.nodes)), rows, private_state.headrooms[rows]))
+
+    map_channel_batches(replay_failures, len(state.nodes))
+    for _, rows, worst_cases in sorted(results, key=lambda result: result[0]):
+        is_worse = worst_cases["protection_kbps"] > headrooms["protection_kbps"][rows]
+        headrooms[rows[is_worse]] = worst_cases[is_worse]
+    return int(np.count_nonzero(branches["is_unprotected"]))
 
 
 @inline_kernel
@@ -69,12 +88,22 @@ def _size_with(link: Record, rate_kbps: float, burst_kbit: float, squared_burst:
 
 
 @entry_kernel
+def _prepare_backup_links(state: State) -> None:
+    """Create every link of the backup plane, and write each edge's local one to `hop` of its scratch space."""
+    for node in range(len(state.nodes)):
+        if state.nodes[node].local_backup < INGRESS:
+            state.node_work[node].hop = _prepare_link(state, to_int(state.nodes[node].local_backup), node)
+    for channel_index in range(len(state.channels)):
+        for site in range(len(state.main_standbys)):
+            source, standby = to_int(state.backup_sources[channel_index, site]), to_int(state.main_standbys[site])
+            if source != NO_NODE and standby != NO_NODE:
+                _prepare_link(state, source, standby)
+
+
+@entry_kernel
 def _replay_failures(state: State, branches: Records, relay_branches: Indexes) -> None:
     """Replay each failure in turn. `relay_branches` has the indexes of the branches with children, sorted by node."""
     work, nodes, headrooms = state.node_work, state.nodes, state.headrooms
-    for node in range(len(nodes)):
-        if nodes[node].local_backup < INGRESS:
-            work[node].hop = _prepare_link(state, to_int(nodes[node].local_backup), node)
     touched_count = 0
     for position in range(len(relay_branches)):
         first = relay_branches[position]
@@ -99,7 +128,7 @@ def _replay_failures(state: State, branches: Records, relay_branches: Indexes) -
                 link_index = work[node].hop
                 if backup == INGRESS:
                     backup = to_int(state.backup_sources[channel_index, nodes[node].site])
-                    link_index = 0 if backup == NO_NODE else _prepare_link(state, backup, node)
+                    link_index = 0 if backup == NO_NODE else state.link_indexes[backup, node]
                 if backup == NO_NODE:
                     break
                 # The link to a backup that is also the primary parent carries the channel already.

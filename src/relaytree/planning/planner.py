@@ -194,7 +194,7 @@ class Planner:
         self._prepare_full_pass()
         self.editor.admit_channels(self._all_channels)
         relax_queue_delays(self.network.state)
-        self.resolver.retry_congested_channels()
+        self.router.serve_channels(self.resolver.find_congested_channels())
 
     def optimize(self) -> Iterator[None]:
         """Run a full plan's routing in steps. Other stages may run between two steps."""

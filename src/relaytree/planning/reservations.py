@@ -10,9 +10,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.plan import LINK_DTYPE, Table
+from relaytree.model.sizing import BURST_DURATION_S
 from relaytree.planning.network import Network
 from relaytree.planning.state import UNUSABLE
 from relaytree.planning.steiner_graph import Floats
+
+_BURST_DURATION_MS = 1000 * BURST_DURATION_S
 
 
 @dataclass
@@ -145,6 +148,13 @@ def issue_reservations(
     # A new queue delay changes the sender's requirement, so its earlier promise no longer holds either.
     # A shorter one waits for the rate that it requires.
     queue_delays_ms = np.maximum(links["queue_delay_ms"], ledger["queue_delay_ms"] * is_waiting)
+    # Joins and detours that the plan does not know may fill the old limit, and a shorter queue raises their requirement.
+    # The reservation allows for that until the sender reports what it needs.
+    rows = np.flatnonzero((queue_delays_ms < ledger["queue_delay_ms"]) & (old_limits_kbps > 0))
+    growth = (_BURST_DURATION_MS + ledger["queue_delay_ms"][rows]) / (_BURST_DURATION_MS + queue_delays_ms[rows])
+    requests_kbps = np.zeros(len(links))
+    requests_kbps[rows] = np.ceil(growth * old_limits_kbps[rows] - reserved_kbps[rows]).clip(0)
+    reserved_kbps += capacities.grant(requests_kbps)
     is_lowered = (limits_kbps < old_limits_kbps) | (queue_delays_ms != ledger["queue_delay_ms"])
     ledger["lowered_epoch"][is_lowered], ledger["queue_delay_ms"] = epoch, queue_delays_ms
     ledger["reserved_kbps"], ledger["limit_kbps"] = reserved_kbps, limits_kbps

@@ -1,6 +1,5 @@
 """Decides which channels get new trees: for new demand, for repairs, after a surge and for a lower bill."""
 
-import math
 from collections.abc import Iterator
 from typing import Any
 
@@ -19,8 +18,11 @@ _SURGE_FRACTION, _MIN_SURGE_SITE_COUNT = 0.3, 2
 _MINIMUM_GAIN = 0.02
 # A small network's share of moves would round to none.
 _MIN_MOVE_LIMIT = 8
+# The rest of the limit is for the joins of the same epoch, and for a branch count that falls meanwhile.
+_MOVE_LIMIT_SHARE = 0.95
 # The required gain of a move, as a share of the mean cost of a trunk branch. It adapts to the move limit.
 _INITIAL_MOVE_THRESHOLD, _MIN_MOVE_THRESHOLD, _MAX_MOVE_THRESHOLD = 0.1, 0.01, 2.0
+_THRESHOLD_GAIN = 0.3  # The exponent of the correction; at 0.5 the threshold oscillates.
 _SURGE_MOVE_THRESHOLD = 0.03
 
 
@@ -64,7 +66,8 @@ class Router:
         editor, records = self._editor, self._network.state.channels
         # Each of these arrays has a value for all branches and one for trunk branches.
         branch_counts = np.array([records["branch_count"].sum(), records["trunk_branch_count"].sum()])
-        limits = (max_moved_fraction * branch_counts).astype(np.int64).clip(_MIN_MOVE_LIMIT * (max_moved_fraction > 0))
+        limits = (_MOVE_LIMIT_SHARE * max_moved_fraction * branch_counts).astype(np.int64)
+        limits = limits.clip(_MIN_MOVE_LIMIT * (max_moved_fraction > 0))
         moved_counts, visited_count = np.zeros(2, np.int64), 0
         move_cost = self._compute_move_cost(self._move_threshold)
         for batch in editor.iterate_batches(channels):
@@ -87,7 +90,7 @@ class Router:
         editor.moved_trunk_count += int(moved_counts[1])
         # The threshold is right if the limit is reached at the last channel.
         pressure = (moved_counts / limits.clip(1)).max() * len(channels) / max(visited_count, 1)
-        threshold = self._move_threshold * min(max(math.sqrt(pressure), 0.6), 1.6)
+        threshold = self._move_threshold * min(max(pressure**_THRESHOLD_GAIN, 0.6), 1.6)
         self._move_threshold = min(max(threshold, _MIN_MOVE_THRESHOLD), _MAX_MOVE_THRESHOLD)
 
     def _extend_trees(self, batch: Batch, missing_counts: NDArray[Any]) -> None:

@@ -24,9 +24,10 @@ _MIN_SLACK_FOR_MARGIN_MS = 250.0
 _QUEUEING_ALLOWANCE_MS = 200.0
 # Any other tree leaves this share of its bound for queueing, or this share of the slack if that is less.
 _QUEUEING_BOUND_FRACTION, _QUEUEING_SLACK_FRACTION = 0.25, 0.6
-# A new tree gets as many starts as this budget, in channels times trunks, allows for all channels. With fewer than
-# the minimum, the search handles a binding bound badly, so such a network's trees get no margin.
-_START_BUDGET, _MIN_START_COUNT_FOR_MARGIN, _MAX_START_COUNT = 24e6, 2, 16
+# A new tree gets as many starts as this budget, in channels times trunks, allows for all channels. A network too large
+# for one start has many sites and only greedy trees, which a tight bound makes dear, so its trees may be deeper.
+_START_BUDGET, _MAX_START_COUNT = 24e6, 16
+_UNSEARCHED_QUEUEING_ALLOWANCE_MS = 80.0
 # Every tree may be this much slower than the fastest path, if its bound allows that.
 _MIN_DETOUR_MS = 15.0
 
@@ -115,8 +116,8 @@ class SiteGraph:
             axis=1, initial=0
         )
         has_margin = (slack_ms >= _MIN_SLACK_FOR_MARGIN_MS) & (margin_ms + _MIN_DETOUR_MS <= bounds_ms)
-        has_margin &= self.start_count >= _MIN_START_COUNT_FOR_MARGIN
-        margin_bounds_ms = np.maximum(bounds_ms - _QUEUEING_ALLOWANCE_MS, margin_ms + _MIN_DETOUR_MS)
+        allowance_ms = _QUEUEING_ALLOWANCE_MS if self.start_count else _UNSEARCHED_QUEUEING_ALLOWANCE_MS
+        margin_bounds_ms = np.maximum(bounds_ms - allowance_ms, margin_ms + _MIN_DETOUR_MS)
         return has_margin * HOP_MARGIN_MS, np.where(has_margin, margin_bounds_ms, required_ms + slack_ms - queueing_ms)
 
     def check_feasible(self, channels: NDArray[Any], sites: NDArray[Any]) -> NDArray[np.bool_]:

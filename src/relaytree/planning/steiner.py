@@ -29,6 +29,9 @@ _MAX_THREAD_COUNT = 8
 _MIN_CHANNELS_PER_THREAD = 32
 # A perturbed start multiplies the cost of entering each site by a random factor of 1 to 1 + this value.
 _MAX_COST_PERTURBATION = 1.0
+# A cold start whose tree uses this share of the bound is repeated, with the bound worth this many terminals' cost.
+_BINDING_FRACTION = 0.8
+_COLD_DELAY_WEIGHT = 2.0
 
 
 @njit(cache=True, nogil=True)
@@ -180,6 +183,17 @@ def solve_tree(
         has_warm_start |= tree[site] != NO_ARC
     cost_factors = np.ones(site_count)
     cost: float = _attach_terminals(graph, tree, root, workspace, fastest_tree, cost_factors, 0.0)
+    latest_ms, terminal_count = 0.0, 0
+    for state in workspace.states:
+        latest_ms = max(latest_ms, state.arrival_ms if state.is_terminal else 0.0)
+        terminal_count += state.is_terminal
+    if not has_warm_start and _BINDING_FRACTION * delay_bound_ms < latest_ms:
+        # A greedy tree uses up the bound early and then needs dear paths. One that also weighs delay avoids that.
+        delay_weight = _COLD_DELAY_WEIGHT * cost / max(terminal_count * delay_bound_ms, TOLERANCE)
+        trial_cost = _attach_terminals(graph, trial, root, workspace, fastest_tree, cost_factors, delay_weight)
+        if trial_cost < cost:
+            copy_tree(trial, tree)
+            cost = trial_cost
     cost_limit = cost * (1 - minimum_gain) if has_warm_start else cost
     np.random.seed(root)
     for start in range(start_count):
