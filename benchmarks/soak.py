@@ -5,6 +5,7 @@
 The scenario is curlew-24 with sessions of one minute, so that viewers join and leave throughout. Two of its sites
 are never killed by name, because a restart would hide a leak.
 Each value is the median of one sixth of the run, so that the processes that a fault has just killed do not count.
+Disk use is the maximum instead, because it falls at each compaction and each wiped disk.
 """
 
 import argparse
@@ -43,11 +44,12 @@ def print_resource_use(directory: Path) -> bool:
     for role in samples[0].roles:
         for field, (label, unit) in QUANTITIES.items():
             values = np.array([getattr(sample.roles[role], field) for sample in samples]) / unit
-            medians = [np.median(period) for period in np.array_split(values, PERIOD_COUNT)]
-            if medians[1]:
-                growth_factor = medians[-1] / medians[1]
+            summarize = np.max if field == "disk_bytes" else np.median
+            levels = [summarize(period) for period in np.array_split(values, PERIOD_COUNT)]
+            if levels[1]:
+                growth_factor = levels[-1] / levels[1]
                 is_growing |= growth_factor > MAX_GROWTH_FACTOR
-                print(f"{role:9}{label:21}{''.join(f'{median:9.1f}' for median in medians)}   x{growth_factor:.2f}")
+                print(f"{role:9}{label:21}{''.join(f'{level:9.1f}' for level in levels)}   x{growth_factor:.2f}")
     return is_growing
 
 

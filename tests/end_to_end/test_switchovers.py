@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import signal
 import tempfile
+import time
 from pathlib import Path
 
 import numpy as np
@@ -18,7 +19,9 @@ from relaytree.testbed.history.run import read_run_history
 from relaytree.testbed.run import ActiveRun
 from tests.support.cluster import assert_passed, run_scenario, wait_until
 
-EDGE_COUNT, CHANNEL_COUNT, REVERSAL_COUNT = 5, 4, 8
+EDGE_COUNT, CHANNEL_COUNT = 5, 4
+# The number of reversals depends on the machine, because the planner previews each price change.
+DURATION_S, REVERSAL_TIMEOUT_S, MIN_REVERSAL_COUNT = 28, 8, 4
 EDGES = range(1, EDGE_COUNT + 1)  # Node and site indexes; 0 is the origin.
 FRONTEND_PAUSE_S = 0.4
 
@@ -48,6 +51,7 @@ def encode_topology(topology: Topology) -> dict[str, str]:
 async def test_every_tree_is_reversed_repeatedly_with_late_adopters(tmp_path):
     chains = [list(EDGES), list(reversed(EDGES))]
     topology = create_topology(chains[0])
+    reversal_times_s = []
 
     async def reverse_trees(run: ActiveRun) -> None:
         cluster = run.cluster
@@ -60,7 +64,8 @@ async def test_every_tree_is_reversed_repeatedly_with_late_adopters(tmp_path):
                 for parent, child in itertools.pairwise(names)
             )
 
-        for index in range(1, REVERSAL_COUNT + 1):
+        while time.time() < run.end_time_s - REVERSAL_TIMEOUT_S:
+            index = len(reversal_times_s) + 1
             url = f"{cluster.urls[await find_planner(cluster, 'leader')]}/v1/topology"
             request = cluster.session.put(url, json=encode_topology(create_topology(chains[index % 2])))
             async with request as response:
@@ -72,13 +77,15 @@ async def test_every_tree_is_reversed_repeatedly_with_late_adopters(tmp_path):
                     cluster.signal_process(name, signal_number)
                 await asyncio.sleep(FRONTEND_PAUSE_S * (signal_number == signal.SIGSTOP))
             await wait_until(lambda index=index: is_chain_in_use(chains[index % 2]))
+            reversal_times_s.append(time.time())
 
     demand = np.array([(0, channel, edge, 1) for channel in range(CHANNEL_COUNT) for edge in EDGES], DEMAND_DTYPE)
     settings = ClusterSettings(planner=PlannerSettings(full_plan_interval_s=0.3, max_moved_fraction=1))
-    report = await run_scenario(Scenario(topology, demand), tmp_path, 20, reverse_trees, cluster=settings)
+    report = await run_scenario(Scenario(topology, demand), tmp_path, DURATION_S, reverse_trees, cluster=settings)
     assert_passed(report)
     assert (report.gap_frame_count, report.retry_count) == (0, 0)
-    assert report.moved_branch_count >= REVERSAL_COUNT * CHANNEL_COUNT * (EDGE_COUNT - 1)
+    assert len(reversal_times_s) >= MIN_REVERSAL_COUNT
+    assert report.moved_branch_count >= len(reversal_times_s) * CHANNEL_COUNT * (EDGE_COUNT - 1)
     adoption_times_s = {}
     for event in read_run_history(tmp_path).select_events("epoch_adopted"):
         adoption_times_s.setdefault(event.epoch, []).append(event.time_s)

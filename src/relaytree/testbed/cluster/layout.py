@@ -1,10 +1,10 @@
 """The processes, addresses and files of a local cluster. The supervisor loads this module, so it imports no numpy."""
 
 from pathlib import Path
-from urllib.parse import quote
 
 import msgspec
 
+from relaytree.model.file_names import encode_file_name
 from relaytree.runtime.config import read_json_file
 from relaytree.testbed.cluster_file import ProcessRole
 
@@ -57,7 +57,7 @@ class StateDirectory:
         return self.data_root / planner_name
 
     def get_log_path(self, process_name: str) -> Path:
-        return self.log_directory / f"{quote(process_name, safe='')}.log"
+        return self.log_directory / f"{encode_file_name(process_name)}.log"
 
     def read_layout(self) -> ClusterLayout:
         return read_json_file(self.layout_path, ClusterLayout)

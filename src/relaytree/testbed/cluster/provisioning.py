@@ -30,7 +30,8 @@ HOSTS_PER_SUBNET = 250
 NODES_PER_EMULATOR = 20
 # Two sockets for each of a node's overlay links and management connections.
 EMULATOR_DESCRIPTORS_PER_NODE = 128
-MIN_DESCRIPTOR_LIMIT = 1024
+# An HTTP server leaves 512 descriptors to other uses. The common limit of 1,024 must admit a small cluster.
+MIN_DESCRIPTOR_LIMIT = 768
 
 
 @dataclass(frozen=True)
