@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.control_messages import SequencedReport
+from relaytree.model.scenario import find_last_rows
 from relaytree.model.topology import Topology
 
 _PAIR_SIZE_BYTES = 8
@@ -69,7 +70,7 @@ def collect_demand(reports: Collection[SequencedReport]) -> Demand:
 def compute_current_demand(reports: Collection[SequencedReport]) -> Demand:
     """Return one row for each pair that has viewers; `reports` are the snapshots of a `ReportTable`."""
     demand = collect_demand(reports)
-    rows = _find_last_rows(demand.edges.astype(np.int64) << 16 | demand.channels)
+    rows = find_last_rows(demand.edges.astype(np.int64) << 16 | demand.channels)
     rows = rows[demand.viewer_counts[rows] > 0]
     return Demand(*(column[rows] for column in demand))
 
@@ -107,11 +108,7 @@ def find_report_error(report: SequencedReport, node: int, topology: Topology) ->
     return None
 
 
-def _find_last_rows(keys: NDArray[np.integer]) -> NDArray[np.intp]:
-    return len(keys) - 1 - np.unique(keys[::-1], return_index=True)[1]
-
-
 def _compact_counts(counts: bytes, is_snapshot: bool) -> bytes:
     pairs = np.frombuffer(counts, np.int32).reshape(-1, 2)
-    pairs = pairs[_find_last_rows(pairs[:, 0])]
+    pairs = pairs[find_last_rows(pairs[:, 0])]
     return (pairs[pairs[:, 1] > 0] if is_snapshot else pairs).tobytes()

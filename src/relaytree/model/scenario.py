@@ -35,7 +35,12 @@ class Scenario:
 
     def get_demand_at(self, time_s: float) -> NDArray[Any]:
         """Return the latest row of each (channel, edge) pair that has viewers at `time_s`, sorted by pair."""
-        rows = self.demand[: np.searchsorted(self.demand["time_s"], time_s, side="right")][::-1]
+        rows = self.demand[: np.searchsorted(self.demand["time_s"], time_s, side="right")]
         keys = rows["channel"].astype(np.int64) * len(self.topology.nodes) + rows["edge"]
-        latest_rows: NDArray[Any] = rows[np.unique(keys, return_index=True)[1]]
+        latest_rows: NDArray[Any] = rows[find_last_rows(keys)]
         return latest_rows[latest_rows["viewers"] > 0]
+
+
+def find_last_rows(keys: NDArray[Any]) -> NDArray[np.intp]:
+    """Return the index of the last occurrence of each distinct key, in the order of the keys."""
+    return len(keys) - 1 - np.unique(keys[::-1], return_index=True)[1]

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.plan import find_refused_pairs
+from relaytree.model.scenario import find_last_rows
 from relaytree.node.api.feed import ADMISSION_TIMEOUT_S
 from relaytree.testbed.simulation.network import Indexes, Network
 
@@ -33,8 +34,7 @@ class Viewers:
 
     def apply_demand(self, rows: NDArray[Any], now_s: float) -> None:
         """Apply demand rows, of which the last of each pair counts."""
-        keys = rows["channel"][::-1].astype(np.int64) * self._states.shape[1] + rows["edge"][::-1]
-        rows = rows[::-1][np.unique(keys, return_index=True)[1]]
+        rows = rows[find_last_rows(rows["channel"].astype(np.int64) * self._states.shape[1] + rows["edge"])]
         channels, edges = rows["channel"].astype(np.int64), rows["edge"].astype(np.int64)
         states, has_viewers = self._states[channels, edges], rows["viewers"] > 0
         is_leaving = (states == _SERVED) & ~has_viewers
