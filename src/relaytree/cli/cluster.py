@@ -6,6 +6,7 @@ from typing import Annotated
 
 import typer
 
+from relaytree.cli.testbed_options import DataTls, PlannerCount, ScenarioArgument
 from relaytree.testbed.cluster.supervisor_protocol import ClusterNotRunningError, send_request
 from relaytree.testbed.cluster_file import CLUSTER_FILE_NAME, read_cluster_file
 
@@ -18,10 +19,10 @@ StateDirectoryOption = Annotated[
 
 @command.command("up")
 def launch_cluster(
-    scenario: Annotated[str, typer.Argument(help="A scenario directory or a built-in name.")],
+    scenario: ScenarioArgument,
     state_directory: StateDirectoryOption,
-    planner_count: Annotated[int, typer.Option(help="3 or 5 planner replicas, each with a frontend.")] = 3,
-    data_tls: Annotated[bool, typer.Option("--data-tls", help="Encrypt the overlay links.")] = False,
+    planner_count: PlannerCount = 3,
+    data_tls: DataTls = False,
     seed: Annotated[int, typer.Option(min=0, help="Seed of a built-in scenario.")] = 1,
     history_directory: Annotated[
         Path | None, typer.Option(file_okay=False, help="Record event logs and link bytes in this directory.")

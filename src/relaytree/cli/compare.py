@@ -9,15 +9,13 @@ from rich.console import Console
 from rich.table import Column, Table
 
 from relaytree.cli.scenario_options import (
-    DurationOption,
     OutputOption,
     ProtectionOption,
-    ScenarioArgument,
-    SeedOption,
     prepare_output,
     resolve_duration_s,
     write_output,
 )
+from relaytree.cli.testbed_options import Duration, ScenarioArgument, Seed
 from relaytree.planning.result import RESERVATION_COMPONENTS
 from relaytree.planning.settings import Protection
 from relaytree.testbed.builtin_scenarios import load_scenario
@@ -34,12 +32,12 @@ _TABLE_WIDTH = 120
 def command(
     scenario: ScenarioArgument,
     output: OutputOption = None,
-    duration: DurationOption = None,
+    duration: Duration = None,
     protection: ProtectionOption = Protection.EDGE,
     jobs: Annotated[
         int | None, typer.Option(min=1, help="Policies to simulate at once.", show_default="one per CPU")
     ] = None,
-    seed: SeedOption = 1,
+    seed: Seed = 1,
 ) -> None:
     """Simulate the planner and five baselines under the same headroom rules, and print their bills."""
     with Progress() as progress:

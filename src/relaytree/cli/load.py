@@ -6,8 +6,18 @@ from typing import Annotated
 
 import typer
 
-from relaytree.cli.load_options import AlignedKeyframes, ChannelShare, FrameRateScale, FrameSizeScale, Seed, WarmUp
 from relaytree.cli.process_options import ConfigDirectory
+from relaytree.cli.scenario_options import resolve_duration_s
+from relaytree.cli.testbed_options import (
+    AlignedKeyframes,
+    ChannelShare,
+    Duration,
+    FrameRateScale,
+    FrameSizeScale,
+    ScenarioArgument,
+    Seed,
+    WarmUp,
+)
 from relaytree.model.errors import InputError
 from relaytree.runtime.config import load_config, load_tokens
 from relaytree.testbed.builtin_scenarios import load_scenario
@@ -23,14 +33,14 @@ from relaytree.testbed.progress import Progress
 
 
 def command(
-    scenario: Annotated[str, typer.Argument(help="A scenario directory or a built-in name.")],
+    scenario: ScenarioArgument,
     config_directory: ConfigDirectory,
     output_directory: Annotated[Path, typer.Option(file_okay=False, help="Receives this machine's histories.")],
     nodes: Annotated[
         list[str], typer.Option("--node", metavar="NAME=URL", help="An origin or edge to load. Repeat for each.")
     ],
     start_time: Annotated[float, typer.Option(help="The Unix time of scenario time 0; the same on all machines.")],
-    duration: Annotated[float | None, typer.Option(help="Seconds to play.", show_default="the whole scenario")] = None,
+    duration: Duration = None,
     clock_offset_ms: Annotated[
         float, typer.Option(min=0, help="The largest difference between two machines' clocks.")
     ] = 0.0,
@@ -44,7 +54,7 @@ def command(
     """Play the publishers and viewers of some nodes of a running cluster, and record them for `verify`."""
     settings = LoadSettings(frame_rate_scale, frame_size_scale, channel_share, aligned_keyframes, warm_up, seed)
     loaded_scenario = load_scenario(scenario, seed)
-    duration_s = loaded_scenario.duration_s if duration is None else duration
+    duration_s = resolve_duration_s(loaded_scenario, duration)
     if not duration_s > 0:
         raise InputError(f"the duration is {duration_s:g} s; give a positive --duration")
     node_urls = _parse_node_urls(nodes, {node.name for node in loaded_scenario.topology.nodes})

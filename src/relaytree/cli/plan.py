@@ -2,15 +2,8 @@
 
 from collections import Counter
 
-from relaytree.cli.scenario_options import (
-    OutputOption,
-    ProtectionOption,
-    ScenarioArgument,
-    SeedOption,
-    format_bill,
-    prepare_output,
-    write_output,
-)
+from relaytree.cli.scenario_options import OutputOption, ProtectionOption, format_bill, prepare_output, write_output
+from relaytree.cli.testbed_options import ScenarioArgument, Seed
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.progress import Progress
@@ -21,7 +14,7 @@ def command(
     scenario: ScenarioArgument,
     output: OutputOption = None,
     protection: ProtectionOption = Protection.EDGE,
-    seed: SeedOption = 1,
+    seed: Seed = 1,
 ) -> None:
     """Plan the demand at time 0 with the live planner's code and defaults."""
     with Progress() as progress:

@@ -8,24 +8,34 @@ from typing import Annotated
 import msgspec
 import typer
 
-from relaytree.cli import load_options
+from relaytree.cli.scenario_options import resolve_duration_s
+from relaytree.cli.testbed_options import (
+    AlignedKeyframes,
+    ChannelShare,
+    DataTls,
+    Duration,
+    FrameRateScale,
+    FrameSizeScale,
+    PlannerCount,
+    ScenarioArgument,
+    Seed,
+)
+from relaytree.cli.verify import conclude_run
 from relaytree.model.errors import InputError
 from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.cluster.provisioning import ClusterSettings
 from relaytree.testbed.faults.random_schedule import DEFAULT_MEAN_INTERVAL_S, generate_faults
 from relaytree.testbed.history.manifest import LoadSettings
-from relaytree.testbed.html_reports import write_run_report
 from relaytree.testbed.load.jobs import compute_warm_up_s
 from relaytree.testbed.progress import Progress
 from relaytree.testbed.report import create_report
-from relaytree.testbed.report_summary import print_summary
 from relaytree.testbed.run import RunSettings, record_run
 
 
 def command(
-    scenario: Annotated[str, typer.Argument(help="A scenario directory or a built-in name.")],
+    scenario: ScenarioArgument,
     output_directory: Annotated[Path, typer.Option(file_okay=False, help="Receives report.json and the histories.")],
-    duration: Annotated[float | None, typer.Option(help="Seconds to play.", show_default="the whole scenario")] = None,
+    duration: Duration = None,
     faults: Annotated[bool, typer.Option(help="Play the scenario's faults.csv.")] = True,
     random_faults: Annotated[
         int | None, typer.Option(metavar="SEED", min=0, help="Play random, overlapping faults instead of faults.csv.")
@@ -33,13 +43,13 @@ def command(
     fault_interval: Annotated[
         float, typer.Option(min=0.1, help="Mean seconds between random faults.")
     ] = DEFAULT_MEAN_INTERVAL_S,
-    seed: load_options.Seed = 1,
-    planner_count: Annotated[int, typer.Option(help="3 or 5 planner replicas, each with a frontend.")] = 3,
-    data_tls: Annotated[bool, typer.Option("--data-tls", help="Encrypt the overlay links.")] = False,
-    aligned_keyframes: load_options.AlignedKeyframes = False,
-    frame_rate_scale: load_options.FrameRateScale = 1.0,
-    frame_size_scale: load_options.FrameSizeScale = 1.0,
-    channel_share: load_options.ChannelShare = 1.0,
+    seed: Seed = 1,
+    planner_count: PlannerCount = 3,
+    data_tls: DataTls = False,
+    aligned_keyframes: AlignedKeyframes = False,
+    frame_rate_scale: FrameRateScale = 1.0,
+    frame_size_scale: FrameSizeScale = 1.0,
+    channel_share: ChannelShare = 1.0,
     warm_up: Annotated[
         float | None,
         typer.Option(
@@ -61,7 +71,7 @@ def command(
     with Progress() as progress:
         progress.show_status("Loading the scenario")
         loaded_scenario = load_scenario(scenario, seed)
-        duration_s = loaded_scenario.duration_s if duration is None else duration
+        duration_s = resolve_duration_s(loaded_scenario, duration)
         warm_up_s = compute_warm_up_s(loaded_scenario, load_settings) if warm_up is None else warm_up
         load_settings = msgspec.structs.replace(load_settings, warm_up_s=warm_up_s)
         settings = RunSettings(duration_s, load_settings, cluster_settings)
@@ -74,8 +84,4 @@ def command(
         )
         progress.show_status("Checking the histories")
         report = create_report(output_directory)
-    write_run_report(report, output_directory)
-    print_summary(report)
-    print(f"report.html, report.json and the histories are in {output_directory}")
-    if report.verdict != "passed":
-        raise typer.Exit(1)
+    conclude_run(report, output_directory)

@@ -13,13 +13,8 @@ from relaytree.model.scenario import Scenario
 from relaytree.planning.bill import Bill
 from relaytree.planning.settings import Protection
 
-ScenarioArgument = Annotated[str, typer.Argument(help="A scenario directory or a built-in name.")]
 OutputOption = Annotated[Path | None, typer.Option(dir_okay=False, help="Receives the result as JSON.")]
 ProtectionOption = Annotated[Protection, typer.Option(help="`none` omits the spare for the failure of one edge.")]
-SeedOption = Annotated[int, typer.Option(min=0, help="Seed of a built-in scenario and of the keyframe phases.")]
-DurationOption = Annotated[
-    float | None, typer.Option(min=0, help="Seconds of demand to play.", show_default="the whole scenario")
-]
 
 
 def resolve_duration_s(scenario: Scenario, duration_s: float | None) -> float:

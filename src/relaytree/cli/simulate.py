@@ -6,16 +6,14 @@ from typing import Annotated
 import typer
 
 from relaytree.cli.scenario_options import (
-    DurationOption,
     OutputOption,
     ProtectionOption,
-    ScenarioArgument,
-    SeedOption,
     format_bill,
     prepare_output,
     resolve_duration_s,
     write_output,
 )
+from relaytree.cli.testbed_options import Duration, ScenarioArgument, Seed
 from relaytree.model.errors import OperationError
 from relaytree.model.plan import create_empty_plan
 from relaytree.planning.engine import PlanningEngine, compile_kernels
@@ -31,12 +29,12 @@ from relaytree.testbed.simulation.simulator import SimulationSettings, Simulator
 def command(
     scenario: ScenarioArgument,
     output: OutputOption = None,
-    duration: DurationOption = None,
+    duration: Duration = None,
     protection: ProtectionOption = Protection.EDGE,
     outage_start: Annotated[float | None, typer.Option(min=0, help="Stop the planner at this time.")] = None,
     outage_duration: Annotated[float, typer.Option(min=0, help="Seconds until the planner resumes.")] = 30.0,
     delay_checks: Annotated[int, typer.Option(min=0, help="Number of frame-level delay checks.")] = 2,
-    seed: SeedOption = 1,
+    seed: Seed = 1,
 ) -> None:
     """Play the demand in virtual time through the real forecast, planner and admission code."""
     with Progress() as progress:
