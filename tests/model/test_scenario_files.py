@@ -99,6 +99,7 @@ def test_demand_may_have_no_rows(tmp_path):
         ("nodes", "origin,400", "origin", "nodes.csv:2: has 3 fields; expected 4"),
         ("trunks", "München", "cloud", "trunks.csv:2: column 'target_site' has value 'cloud': expected a site other"),
         ("channels", "news,origin", "news,edge-1", "channels.csv:2: column 'origin' has value 'edge-1': expected a"),
+        ("channels", "news,", "..,", "channels.csv:2: column 'channel' has value '..': cannot be part of a URL"),
         ("channels", "1500", "900000", "channels.csv:2: column 'bitrate_kbps' has value '900000': gives keyframes"),
         ("demand", "2,news", "1,news", "demand.csv:4: column 'time_s' has value '1': earlier than the previous row"),
         ("demand", "edge-2,1", "origin,1", "demand.csv:3: column 'edge' has value 'origin': expected a node with role"),

@@ -187,6 +187,8 @@ def _read_channels(table: CsvTable, nodes: Sequence[Node]) -> tuple[Channel, ...
             table.get_numbers("delay_bound_ms", 0.001, _MAX_DELAY_MS, DEFAULT_DELAY_BOUND_MS).tolist(),
         )
     )
+    # HTTP clients remove these segments from a URL's path, also if they are percent-encoded.
+    table.require("channel", [channel.name not in (".", "..") for channel in channels], "cannot be part of a URL")
     is_within_limit = [math.ceil(channel.keyframe_size_bytes) <= MAX_FRAME_SIZE_BYTES for channel in channels]
     table.require("bitrate_kbps", is_within_limit, f"gives keyframes above the limit of {MAX_FRAME_SIZE_BYTES} bytes")
     return channels

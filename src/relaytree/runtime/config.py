@@ -7,15 +7,14 @@ operator/              the tokens and the key of the certificate authority; on t
 """
 
 import hashlib
-import re
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, TypeVar
-from urllib.parse import quote
 
 import msgspec
 
 from relaytree.model.errors import InputError
+from relaytree.model.file_names import encode_file_name
 from relaytree.model.topology import Topology
 
 CONFIG_FILE = "config.json"
@@ -25,7 +24,6 @@ CA_KEY_FILE = "operator/ca.key"
 TOKENS_FILE = "operator/tokens.json"
 PROCESS_FILE = "process.json"
 IDENTITY_FILE = "identity.pem"
-MAX_FILE_NAME_LENGTH = 255
 LOOPBACK_HOST = "127.0.0.1"
 FIRST_NODE_PORT = 10_000
 
@@ -113,11 +111,7 @@ def assign_node_addresses(topology: Topology) -> Topology:
 
 
 def get_process_directory(config_directory: Path, name: str) -> Path:
-    # A leading dot is escaped too, so that a node called ".." stays inside the directory.
-    file_name = re.sub(r"^\.", "%2E", quote(name, safe=""))
-    if len(file_name) > MAX_FILE_NAME_LENGTH:
-        file_name = hashlib.sha256(name.encode()).hexdigest()
-    return config_directory / "processes" / file_name
+    return config_directory / "processes" / encode_file_name(name)
 
 
 def load_config(config_directory: Path) -> ClusterConfig:

@@ -33,7 +33,8 @@ def read_event_logs(directory: Path) -> dict[str, list[Event]]:
     events_by_process = {}
     for path in sorted((directory / "events").glob("*.jsonl")):
         try:
-            events_by_process[path.stem] = decoder.decode_lines(path.read_bytes())
+            events = decoder.decode_lines(path.read_bytes())
         except msgspec.DecodeError as error:
             raise InputError(f"{path}: {error}") from error
+        events_by_process[events[0].process if events else path.stem] = events  # The stem is an encoded name.
     return events_by_process

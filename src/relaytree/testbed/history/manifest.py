@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.errors import InputError
+from relaytree.model.file_names import encode_file_name
 from relaytree.model.scenario import FaultAction, Scenario
 from relaytree.model.scenario_files import write_scenario
 from relaytree.model.topology import Channel
@@ -91,7 +92,7 @@ def create_run_directory(directory: Path, scenario: Scenario) -> None:
 
 def get_event_log_path(directory: Path, process_name: str) -> Path:
     """Return the file to which all incarnations of the process append."""
-    return directory / "events" / f"{process_name}.jsonl"
+    return directory / "events" / f"{encode_file_name(process_name)}.jsonl"
 
 
 def write_manifest(directory: Path, manifest: RunManifest) -> None:
