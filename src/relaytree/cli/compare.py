@@ -70,11 +70,13 @@ def _print_tables(comparison: Comparison) -> None:
     splits = _create_table("origin", "trunk", "local", *RESERVATION_COMPONENTS)
     for policy in comparison.policies:
         report, bill = policy.simulation, policy.simulation.bill
-        unprotected_count = max(sample.unprotected_pair_count for sample in report.samples)
         totals.add_row(
             *(policy.name, policy.settings, format(bill.total, cost_format), f"{report.bill_ratio:.3f}"),
             format(report.peak_bill, cost_format),
-            *(f"{count:,}" for count in (report.refusal_count, unprotected_count, report.late_pair_count)),
+            *(
+                f"{count:,}"
+                for count in (report.refusal_count, report.max_unprotected_pair_count, report.late_pair_count)
+            ),
         )
         costs = bill.origin, bill.trunk, bill.local, *report.bill_components.values()
         splits.add_row(policy.name, *(format(cost, cost_format) for cost in costs))

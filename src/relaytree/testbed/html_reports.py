@@ -104,7 +104,7 @@ def render_comparison_report(comparison: Comparison) -> str:
     rows = [
         (
             *(policy.name, policy.settings, report.bill.total, f"{report.bill_ratio:.3f}", report.peak_bill),
-            *(report.refusal_count, max(sample.unprotected_pair_count for sample in report.samples)),
+            *(report.refusal_count, report.max_unprotected_pair_count),
             report.late_pair_count,
         )
         for policy, report in zip(comparison.policies, reports.values(), strict=True)

@@ -81,3 +81,7 @@ class SimulationReport(msgspec.Struct):
     @property
     def late_pair_count(self) -> int:
         return max((check.random_keyframes.late_pair_count for check in self.delay_checks), default=0)
+
+    @property
+    def max_unprotected_pair_count(self) -> int:
+        return max(sample.unprotected_pair_count for sample in self.samples)
