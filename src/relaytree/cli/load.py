@@ -55,8 +55,8 @@ def command(
     settings = LoadSettings(frame_rate_scale, frame_size_scale, channel_share, aligned_keyframes, warm_up, seed)
     loaded_scenario = load_scenario(scenario, seed)
     duration_s = resolve_duration_s(loaded_scenario, duration)
-    if not duration_s > 0:
-        raise InputError(f"the duration is {duration_s:g} s; give a positive --duration")
+    if not 0 < duration_s < float("inf"):
+        raise InputError(f"the duration is {duration_s:g} s; give a positive, finite --duration")
     node_urls = _parse_node_urls(nodes, {node.name for node in loaded_scenario.topology.nodes})
     tokens, planners = load_tokens(config_directory), load_config(config_directory).planners
     manifest = RunManifest(
