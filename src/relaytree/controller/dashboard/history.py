@@ -14,6 +14,8 @@ from relaytree.planning.result import PlanStatistics
 
 SAMPLE_INTERVAL_S = 1.0
 _SAMPLE_COUNT = 300
+# Nodes report their delays every 5 s, so a shorter window is often empty or covers only some of them.
+_DELAY_WINDOW_SAMPLE_COUNT = 6
 _LISTED_ROW_COUNT = 10
 _Key = TypeVar("_Key")
 
@@ -35,7 +37,7 @@ class History:
         self._leader_name: str | None = None
         self._lost_nodes: Set[int] = frozenset()
         self._lost_trunks: Set[tuple[int, int]] = frozenset()
-        self._delay_frame_counts: list[int] = []
+        self._delay_histograms: deque[list[int]] = deque([[]], maxlen=_DELAY_WINDOW_SAMPLE_COUNT)
 
     def record_sample(
         self,
@@ -45,7 +47,7 @@ class History:
         delay_frame_counts: list[int],
         lower_bound: float | None,
     ) -> None:
-        """`delay_frame_counts` is cumulative; the sample's percentiles cover the frames since the previous call."""
+        """`delay_frame_counts` is cumulative; the sample's percentiles cover the frames of the last few calls."""
         now_s, topology = time.time(), plan.topology
         if self.samples and leader_name != self._leader_name:
             self.faults.append((now_s, f"{leader_name or 'no planner'} leads"))
@@ -55,10 +57,11 @@ class History:
             self._epoch, self._bill = plan.epoch, compute_bill(topology, plan.links).total
             if statistics is not None:
                 self.epochs.append((now_s, plan.epoch, statistics))
-        counts = [new - old for new, old in zip_longest(delay_frame_counts, self._delay_frame_counts, fillvalue=0)]
+        counts = [new - old for new, old in zip_longest(delay_frame_counts, self._delay_histograms[0], fillvalue=0)]
         delays_ms = compute_percentile_ms(counts, 50), compute_percentile_ms(counts, 99)
         self.samples.append(Sample(now_s, self._bill, lower_bound, *delays_ms))
-        self._leader_name, self._delay_frame_counts = leader_name, delay_frame_counts
+        self._leader_name = leader_name
+        self._delay_histograms.append(delay_frame_counts)
         self._lost_nodes, self._lost_trunks = plan.lost_nodes, plan.lost_trunks
 
     def _record_losses(self, now_s: float, old: Set[_Key], new: Set[_Key], get_name: Callable[[_Key], str]) -> None:
