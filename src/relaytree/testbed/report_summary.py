@@ -26,6 +26,8 @@ def print_summary(report: Report) -> None:
             console.print(f"  t={violation.time_s:.3f} s {violation.message} [{violation.evidence}]", soft_wrap=True)
     if not report.has_link_records:
         console.print("The byte limit was not checked: this run has no link records.")
+    if report.verdict == "passed" and report.faults and (report.refusal_count or report.gap_frame_count):
+        console.print("The promises allow these refusals and gaps, such as those of a killed edge's own viewers.")
     text, style = _VERDICTS[report.verdict]
     console.print(text, style=style)
 
