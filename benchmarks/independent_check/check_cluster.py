@@ -1,0 +1,191 @@
+"""Promises 3 and 4: epochs, reservations and loops, from polled statuses, event logs and link records."""
+
+import graphlib
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+
+from .record import Record, Violation
+from .timeline import INFINITY, Timeline
+
+FAILOVER_DEADLINE_S = 1.5
+BURST_DURATION_S = 0.05
+BURST_BYTES = 65536
+
+
+def check_epochs(record: Record, timeline: Timeline) -> Iterator[Violation]:
+    observations = record.observations
+    logged = [
+        (event["time_s"], event["process"], event["epoch"], event["epoch_hash"])
+        for event in record.events
+        if event["event"] in ("epoch_adopted", "epoch_saved")
+    ]
+    store_times_s: dict[tuple[int, str], dict[str, float]] = defaultdict(dict)
+    for event in timeline.events["epoch_stored"]:
+        store_times_s[event["epoch"], event["epoch_hash"]].setdefault(event["process"], event["time_s"])
+    hashes: dict[int, str] = {}
+    for source, rows in (("event log", logged), ("status", observations.polled_epochs)):
+        latest_epochs: dict[str, int] = {}
+        for time_s, name, epoch, epoch_hash in rows:
+            subject = f"epoch {epoch} in the {source} of {name}"
+            if hashes.setdefault(epoch, epoch_hash) != epoch_hash:
+                yield Violation("epoch_conflict", time_s, f"{subject} has hash {epoch_hash}, not {hashes[epoch]}")
+            if 2 * sum(t <= time_s for t in store_times_s[epoch, epoch_hash].values()) <= len(timeline.planners):
+                yield Violation("unsaved_epoch", time_s, f"{subject} was not stored by a majority")
+            # A restarted replica logs its old epochs again, but its status must not go back.
+            if epoch < latest_epochs.get(name, 0) and (source == "status" or name not in timeline.planners):
+                yield Violation("epoch_order", time_s, f"{subject} follows epoch {latest_epochs[name]}")
+            latest_epochs[name] = epoch
+    for epoch, epoch_hash in observations.final_hashes.items():
+        if epoch_hash != hashes[epoch]:
+            yield Violation(
+                "lost_epoch", observations.end_time_s, f"the leader has hash {epoch_hash} for epoch {epoch}"
+            )
+
+
+def compute_save_times(timeline: Timeline) -> dict[int, float]:
+    return {event["epoch"]: event["time_s"] for event in reversed(timeline.events["epoch_saved"])}
+
+
+def check_recovery(record: Record, timeline: Timeline) -> Iterator[Violation]:
+    observations, save_times_s = record.observations, compute_save_times(timeline).values()
+    for fault in timeline.faults:
+        if fault.target.endswith(":leader"):
+            # A save in the first 50 ms may have been acknowledged before the fault.
+            time_s = min((t for t in save_times_s if t > fault.start_time_s + 0.05), default=INFINITY)
+            is_brief = fault.action in ("pause", "isolate") and fault.end_time_s - fault.start_time_s < 0.6
+            has_kill_save = fault.action.startswith("kill") and any(
+                0 < t - fault.start_time_s < 0.05 for t in save_times_s
+            )
+            if time_s > fault.start_time_s + FAILOVER_DEADLINE_S and not is_brief and not has_kill_save:
+                yield Violation(
+                    "failover", fault.start_time_s, f"the next save took {time_s - fault.start_time_s:.2f} s"
+                )
+        if fault.target == "planner:all":
+            restarted_nodes = {
+                event["process"]
+                for event in timeline.events["process_started"]
+                if fault.start_time_s < event["time_s"] < fault.end_time_s
+            }
+            start_times_s = {
+                event["process"]: event["time_s"]
+                for event in timeline.events["process_started"]
+                if event["time_s"] < fault.end_time_s
+            }
+            for request in observations.requests:
+                if request.edge in restarted_nodes and len(request.rows):
+                    time_s = request.rows["time_s"][0]
+                    if start_times_s[request.edge] < time_s < fault.end_time_s - 1:
+                        yield Violation(
+                            "unconfirmed_start", time_s, f"{request.edge} served without a planner majority"
+                        )
+    kill_counts = Counter(name for fault in timeline.faults if "kill" in fault.action for name in fault.processes)
+    start_counts = Counter(event["process"] for event in timeline.events["process_started"])
+    for name in [*record.network.node_sites, *timeline.planners]:
+        if start_counts[name] != kill_counts[name] + 1:
+            message = f"{name} logged {start_counts[name]} starts after {kill_counts[name]} kills"
+            yield Violation("process", observations.end_time_s, message)
+    for name in observations.unready_processes:
+        yield Violation("process", observations.end_time_s, f"{name} is not ready at the end of the run")
+
+
+def check_loops(timeline: Timeline) -> Iterator[Violation]:
+    """Only a grant can close a loop, so search the ancestors of the parent at each grant."""
+    for (channel, child), subscriptions in timeline.subscriptions.items():
+        for parent, time_s, close_time_s in subscriptions:
+            graph, pending = {child: [parent]}, [parent] if close_time_s > time_s else []
+            while pending:
+                if (node := pending.pop()) not in graph:
+                    others = timeline.subscriptions.get((channel, node), [])
+                    graph[node] = [other for other, start_s, end_s in others if start_s <= time_s < end_s]
+                    pending += graph[node]
+            try:
+                graphlib.TopologicalSorter(graph).prepare()
+            except graphlib.CycleError as error:
+                yield Violation("loop", time_s, f"{channel}: {error.args[1]}")
+
+
+def replay_reservations(timeline: Timeline) -> Iterator[tuple[dict, dict[tuple[str, str], int]]]:
+    """Yield each epoch's first `epoch_saved` event, and the links whose reserved kbit/s it changed."""
+    first_events = {event["epoch"]: event for event in reversed(timeline.events["epoch_saved"])}
+    links: set[tuple[str, str]] = set()
+    for _, event in sorted(first_events.items()):
+        changes = dict.fromkeys(links, 0) if event["is_snapshot"] else {}
+        changes |= {(source, target): rate_kbps for source, target, rate_kbps in event["links"]}
+        links.update(changes)
+        yield event, changes
+
+
+def check_capacity(record: Record, timeline: Timeline) -> Iterator[Violation]:
+    network, rates_kbps, totals_kbps = record.network, Counter(), Counter()
+    limits_mbps = network.egress_mbps | network.trunk_capacities_mbps
+    for event, changes in replay_reservations(timeline):
+        for link, rate_kbps in changes.items():
+            sites = tuple(network.node_sites[name] for name in link)
+            for resource in [link[0], sites][: len(set(sites))]:
+                totals_kbps[resource] += rate_kbps - rates_kbps[link]
+            rates_kbps[link] = rate_kbps
+        for resource, total_kbps in totals_kbps.items():
+            if total_kbps > limits_mbps.get(resource, 0) * 1000:
+                yield Violation(
+                    "capacity", event["time_s"], f"epoch {event['epoch']}: {total_kbps} kbit/s on {resource}"
+                )
+
+
+def find_excess_bytes(rows: np.ndarray, change_times_s: np.ndarray, rates: np.ndarray) -> tuple[float, float] | None:
+    """Return the end and the excess of an interval over the byte limit. rates[i], in bytes/s, begins at change i."""
+    integrals = np.r_[0, np.cumsum(np.diff(change_times_s) * rates[:-1])]
+
+    def integrate_rate(times_s: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
+        indexes = np.searchsorted(change_times_s, times_s, "right") - 1
+        return integrals[indexes] + (times_s - change_times_s[indexes]) * rates[indexes], indexes
+
+    # Reads of two connections can overlap, so an interval starts at the earliest send time of all its reads.
+    begin_integrals, begin_indexes = integrate_rate(np.minimum.accumulate(rows["earliest_time_s"][::-1])[::-1])
+    end_integrals, end_indexes = integrate_rate(rows["latest_time_s"])
+    totals = np.cumsum(rows["byte_count"], dtype=np.int64)
+    begin_levels, end_levels = totals - rows["byte_count"] - begin_integrals, totals - end_integrals
+    # For intervals that end in one period, the burst size depends only on the period in which they begin.
+    overruns = end_levels - np.minimum.accumulate(begin_levels) - rates[end_indexes] * BURST_DURATION_S - BURST_BYTES
+    for period in np.unique(end_indexes[overruns > 0]):
+        first, last = np.searchsorted(end_indexes, [period, period + 1])
+        bursts = np.maximum.accumulate(rates[period::-1])[::-1][begin_indexes[:last]] * BURST_DURATION_S + BURST_BYTES
+        excesses = (end_levels[:last] - np.minimum.accumulate(begin_levels[:last] + bursts))[first:]
+        if excesses.max() > 0:
+            return rows["latest_time_s"][first + excesses.argmax()], excesses.max()
+    return None
+
+
+def check_byte_limits(record: Record, timeline: Timeline) -> Iterator[Violation]:
+    changes_by_link = defaultdict(lambda: [(0, 0)])
+    for event, changes in replay_reservations(timeline):
+        for link, rate_kbps in changes.items():
+            changes_by_link[link].append((event["epoch"], rate_kbps * 125))
+    saves = sorted(compute_save_times(timeline).items())
+    adoptions = defaultdict(list)
+    for event in timeline.events["epoch_adopted"]:
+        adoptions[event["process"]].append((event["epoch"], event["time_s"]))
+    names, rows = list(record.network.node_sites), record.link_rows
+    order = np.argsort(rows["link"], kind="stable")
+    for indexes in np.split(order, np.flatnonzero(np.diff(rows["link"][order])) + 1):
+        link_rows = rows[indexes]
+        link_rows = link_rows[np.argsort(link_rows["latest_time_s"], kind="stable")]
+        link = names[link_rows["link"][0] & 0xFFFF], names[link_rows["link"][0] >> 16]
+        change_epochs, rates = np.array(changes_by_link[link]).T
+        for view, history in (("the latest saved", saves), ("the sender's", adoptions[link[0]])):
+            epochs, times_s = np.array([(0, 0.0), *history]).T
+            epoch_rates = rates[np.searchsorted(change_epochs, epochs, "right") - 1]
+            is_change = np.r_[True, np.diff(epoch_rates) != 0]
+            if excess := find_excess_bytes(link_rows, times_s[is_change], epoch_rates[is_change]):
+                yield Violation(
+                    "byte_limit", excess[0], f"{link}: {excess[1]:.0f} bytes over the limit of {view} epoch"
+                )
+
+
+def check_cluster(record: Record, timeline: Timeline) -> Iterator[Violation]:
+    yield from check_epochs(record, timeline)
+    yield from check_recovery(record, timeline)
+    yield from check_loops(timeline)
+    yield from check_capacity(record, timeline)
+    yield from check_byte_limits(record, timeline)

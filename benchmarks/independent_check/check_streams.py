@@ -1,0 +1,226 @@
+"""Promises 1 and 2: order, gaps, stalls, delay and refusals, as publishers and viewers saw them."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+
+from .record import END, FRAME, GAP, KEEPALIVE, Record, Request, Violation
+from .timeline import DEADLINE_S, Timeline
+from .workload import SLOW_READER_PAUSE_S
+
+REPLAY_BUFFER_S = 3.0
+RESUME_DEADLINE_S = 0.5
+PUBLISHER_SILENCE_S = 0.2
+
+
+def create_violation(kind: str, time_s: float, request: Request, message: str) -> Violation:
+    start = f"after={request.after}" if request.after else "keyframe" if request.is_keyframe_start else "live"
+    age_s = time_s - request.start_time_s
+    return Violation(kind, time_s, f"{request.channel} at {request.edge} ({start}, open {age_s:.2f} s): {message}")
+
+
+def check_order(request: Request, timeline: Timeline) -> Iterator[Violation]:
+    rows = request.rows[request.rows["kind"] <= GAP]
+    if not len(rows):
+        return
+    last_sequences = np.where(rows["kind"] == GAP, rows["number"], rows["sequence"])
+    expected = np.r_[rows["sequence"][0] if request.after is None else request.after + 1, last_sequences[:-1] + 1]
+    for index in np.flatnonzero((rows["sequence"] != expected) | (last_sequences < rows["sequence"]))[:1]:
+        message = f"sequence {rows['sequence'][index]}, expected {expected[index]}"
+        yield create_violation("order", rows["time_s"][index], request, message)
+    frames = rows[rows["kind"] == FRAME]
+    sent = timeline.publications[request.channel].rows[frames["number"]]
+    for frame in frames[(frames["checksum"] != sent["checksum"]) | (frames["flags"] != sent["flags"])][:1]:
+        yield create_violation("payload", frame["time_s"], request, f"frame {frame['number']} was changed")
+    if request.is_keyframe_start and not (rows[0]["kind"] == FRAME and rows[0]["flags"] & 1):
+        yield create_violation("keyframe_start", rows[0]["time_s"], request, "the first record is not a keyframe")
+
+
+def check_gaps(request: Request, timeline: Timeline) -> Iterator[Violation]:
+    channel, rows = request.channel, request.rows[request.rows["kind"] <= GAP]
+    origin_kills = timeline.list_faults(timeline.network.channels[channel].origin, "kill")
+    for index in np.flatnonzero(rows["kind"] == GAP):
+        time_s, first, last = rows[index][["time_s", "sequence", "number"]].item()
+        previous_time_s = timeline.get_send_time_s(channel, first, "before")
+        next_time_s = timeline.get_send_time_s(channel, last + 1, "after")
+        starts_s = [fault.start_time_s for fault in timeline.get_upstream_faults(channel, request.edge)]
+        starts_s += [fault.end_time_s - 0.1 for fault in timeline.list_faults(request.edge, "pause")]
+        is_exempt = (
+            any(0 <= time_s - start_s <= DEADLINE_S for start_s in starts_s)
+            or any(previous_time_s < fault.end_time_s and fault.start_time_s < next_time_s for fault in origin_kills)
+            or (index == 0 and request.after is not None and time_s - previous_time_s > REPLAY_BUFFER_S)
+        )
+        if not is_exempt:
+            message = f"gap of {last - first + 1} frames, the first sent {time_s - previous_time_s:.2f} s ago"
+            yield create_violation("gap", time_s, request, message)
+
+
+def compute_delays(request: Request, timeline: Timeline) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Return the frames, their delays, and which of them were cached when a requested replay began."""
+    frames = request.rows[request.rows["kind"] == FRAME]
+    send_times_s = timeline.publications[request.channel].rows["time_s"][frames["number"]]
+    is_replay = request.after is not None or request.is_keyframe_start
+    return frames, frames["time_s"] - send_times_s, is_replay & (send_times_s < request.rows["time_s"][0])
+
+
+def check_stalls(request: Request, timeline: Timeline) -> Iterator[Violation]:
+    channel, rows = request.channel, request.rows
+    frames, delays_s, is_cached = compute_delays(request, timeline)
+    live_times_s = frames["time_s"][is_cached | (delays_s <= timeline.network.channels[channel].delay_bound_s)]
+    idle_times_s = [
+        time_s
+        for time_s in rows["time_s"][rows["kind"] == KEEPALIVE]
+        if timeline.get_longest_silence_s(channel, time_s - 0.6, time_s) > PUBLISHER_SILENCE_S
+    ]
+    times_s = np.sort(np.r_[rows["time_s"][0], live_times_s, idle_times_s, request.close_time_s])
+    starts_s = [fault.start_time_s for fault in timeline.get_upstream_faults(channel, request.edge)]
+    pauses = timeline.list_faults(request.edge, "pause")
+    for index in np.flatnonzero(np.diff(times_s) > 1.0):
+        begin_s, end_s = times_s[index], times_s[index + 1]
+        # A fault counts if the stall began in its first second, or if it began before the deadline had passed.
+        deadline_s = min([begin_s, *[s for s in starts_s if begin_s - 1 < s <= begin_s][-1:]]) + DEADLINE_S
+        for start_s in starts_s:
+            if begin_s < start_s <= deadline_s:
+                deadline_s = start_s + DEADLINE_S
+                deadline_s = max(
+                    [deadline_s] + [p.end_time_s + RESUME_DEADLINE_S for p in pauses if p.start_time_s == start_s]
+                )
+        for pause in pauses:
+            if pause.start_time_s <= begin_s <= pause.end_time_s:
+                deadline_s = max(deadline_s, pause.end_time_s + RESUME_DEADLINE_S)
+        if end_s > deadline_s:
+            message = f"no live frame or end for {end_s - begin_s:.3f} s, {end_s - deadline_s:.3f} s past the deadline"
+            yield create_violation("stall", deadline_s, request, message)
+    for pause in pauses:
+        is_stale = ~is_cached & (delays_s > DEADLINE_S) & (np.abs(frames["time_s"] - pause.end_time_s) < DEADLINE_S)
+        for index in np.flatnonzero(is_stale)[:1]:
+            message = f"a frame was {delays_s[index]:.2f} s old after the pause"
+            yield create_violation("stale_backlog", frames["time_s"][index], request, message)
+
+
+def check_outcome(request: Request, timeline: Timeline) -> Iterator[Violation]:
+    """Check the time to the first frame, and that a fault explains an `end` record or a broken connection."""
+    channel, time_s = request.channel, request.close_time_s
+    answers = request.rows[np.isin(request.rows["kind"], (FRAME, END, KEEPALIVE))]
+    answer_time_s = answers["time_s"][0] if len(answers) else time_s
+    start_time_s = request.start_time_s
+    for pause in timeline.list_faults(request.edge, "pause"):
+        if pause.start_time_s <= start_time_s + DEADLINE_S:
+            start_time_s = max(start_time_s, pause.end_time_s)
+    if answer_time_s > start_time_s + DEADLINE_S:
+        yield create_violation("slow_answer", answer_time_s, request, f"status {request.status}, {request.error}")
+    if request.outcome == "broken":
+        kills = timeline.list_faults(request.edge, "kill")
+        if not any(kill.start_time_s <= time_s <= kill.end_time_s + DEADLINE_S for kill in kills):
+            yield create_violation("interruption", time_s, request, f"broken connection: {request.error}")
+    if request.outcome == "ended" and not any(
+        fault.start_time_s <= time_s <= fault.end_time_s + DEADLINE_S
+        for fault in timeline.get_upstream_faults(channel, request.edge)
+    ):
+        yield create_violation("interruption", time_s, request, f"end without an upstream fault: {request.error}")
+    if len(request.rows):
+        times_s = np.linspace(request.start_time_s - DEADLINE_S, answer_time_s + 0.1, 20)
+        if all(timeline.is_cut_off(channel, request.edge, time_s) for time_s in times_s):
+            yield create_violation("wrong_answer", answer_time_s, request, "status 200 from an edge that is cut off")
+        if timeline.get_longest_silence_s(channel, request.start_time_s - 0.5, answer_time_s) > 0.5 and not any(
+            connection.start_time_s <= answer_time_s and request.start_time_s - 0.5 <= connection.close_time_s
+            for connection in timeline.publications[channel].connections
+        ):
+            yield create_violation("wrong_answer", answer_time_s, request, "status 200 without a publisher")
+
+
+def classify_refusal(request: Request, timeline: Timeline) -> str | None:
+    """Return what excuses the refusal. Every request of the workload is assumed to be feasible."""
+    channel, start_time_s, time_s = request.channel, request.start_time_s, request.close_time_s
+    reason = request.error.get("reason")
+    if timeline.is_cut_off(channel, request.edge, start_time_s) or timeline.is_cut_off(channel, request.edge, time_s):
+        return "cut_off"
+    history_s = {"no_publisher": 0.4, "no_keyframe": REPLAY_BUFFER_S}.get(reason)
+    if history_s and timeline.get_longest_silence_s(channel, start_time_s - history_s, time_s) > PUBLISHER_SILENCE_S:
+        return "no_publisher"
+    # A request that was sent 2 s after a fault or a heal, or earlier, may be refused.
+    for fault in timeline.faults:
+        for change_s in (fault.start_time_s, fault.end_time_s):
+            if change_s <= time_s and start_time_s <= change_s + DEADLINE_S:
+                return "within_2_s_of_fault_or_heal"
+    for begin_s, end_s in timeline.outages:
+        has_data_fault = any(
+            fault.start_time_s < end_s and fault.end_time_s > begin_s for fault in timeline.data_faults
+        )
+        if begin_s <= time_s and start_time_s <= end_s + DEADLINE_S and (reason == "capacity" or has_data_fault):
+            return "no_planner_majority"
+    return None
+
+
+def check_refusal(request: Request, timeline: Timeline) -> Iterator[Violation]:
+    reason, message = request.error.get("reason"), request.error.get("message", "")
+    has_values = reason not in ("capacity", "delay") or any(word[0].isdigit() for word in message.split())
+    if request.status != 503 or not reason or not message or not has_values:
+        yield create_violation("wrong_answer", request.close_time_s, request, f"{request.status} {request.error}")
+    elif classify_refusal(request, timeline) is None:
+        yield create_violation("feasible_refusal", request.close_time_s, request, f"{reason}: {message}")
+
+
+def check_slow_reader(request: Request, timeline: Timeline) -> Iterator[Violation]:
+    has_resumed = request.close_time_s - request.start_time_s > SLOW_READER_PAUSE_S + DEADLINE_S
+    is_killed = any(kill.start_time_s < request.close_time_s for kill in timeline.list_faults(request.edge, "kill"))
+    if request.outcome != "ended" and (has_resumed or request.outcome == "broken") and not is_killed:
+        message = f"no end record after {SLOW_READER_PAUSE_S} s without reading: {request.outcome} {request.error}"
+        yield create_violation("slow_reader", request.close_time_s, request, message)
+
+
+def compute_pair_delays(record: Record, timeline: Timeline) -> Iterator[tuple[str, Request, float, float, int]]:
+    """Yield (kind, request, p99 delay, arrival time of that frame, frame count) for frames and for keyframes."""
+    parts = defaultdict(list)
+    for request in record.observations.requests:
+        if len(request.rows) and request.behavior != "slow":
+            parts[request.channel, request.edge].append((request, *compute_delays(request, timeline)))
+    for (channel, edge), pair_parts in parts.items():
+        requests, *columns = zip(*pair_parts, strict=True)
+        frames, delays_s, is_exempt = map(np.concatenate, columns)
+        for fault in timeline.get_upstream_faults(channel, edge):
+            is_own_fault = {edge, timeline.network.channels[channel].origin} & set(fault.processes)
+            end_s = (fault.end_time_s if is_own_fault else fault.start_time_s) + DEADLINE_S
+            is_exempt |= (frames["time_s"] >= fault.start_time_s) & (frames["time_s"] <= end_s)
+        for kind, is_counted in (("delay", ~is_exempt), ("keyframe_delay", ~is_exempt & (frames["flags"] == 1))):
+            if count := int(is_counted.sum()):
+                index = np.flatnonzero(is_counted)[np.argsort(delays_s[is_counted])[int(np.ceil(count * 0.99)) - 1]]
+                time_s = frames["time_s"][index]
+                request = max((r for r in requests if r.start_time_s <= time_s), key=lambda r: r.start_time_s)
+                yield kind, request, delays_s[index], time_s, count
+
+
+def check_publishers(timeline: Timeline) -> Iterator[Violation]:
+    for channel, publication in timeline.publications.items():
+        kills = timeline.list_faults(timeline.network.channels[channel].origin, "kill")
+        for connection in publication.connections:
+            time_s = connection.close_time_s
+            if connection.error and not any(k.start_time_s <= time_s <= k.end_time_s + DEADLINE_S for k in kills):
+                yield Violation("publisher", time_s, f"{channel}: {connection.error}")
+    for channel, numbering in timeline.numberings.items():
+        sent = timeline.publications[channel].rows[numbering["number"]]
+        sequence_steps, number_steps = np.diff(numbering["sequence"]), np.diff(numbering["number"])
+        is_wrong = (sequence_steps <= 0) | (number_steps <= 0)
+        is_wrong |= (np.diff(sent["connection"]) == 0) & (sequence_steps != number_steps)
+        for index in np.flatnonzero(is_wrong)[:1]:
+            message = f"{channel}: (sequence, frame number) {numbering[index]} precedes {numbering[index + 1]}"
+            yield Violation("numbering", sent["time_s"][index], message)
+
+
+def check_streams(record: Record, timeline: Timeline) -> Iterator[Violation]:
+    yield from check_publishers(timeline)
+    for request in record.observations.requests:
+        yield from check_order(request, timeline)
+        if request.behavior == "slow" and request.status == 200:
+            yield from check_slow_reader(request, timeline)
+            continue
+        yield from check_outcome(request, timeline)
+        if request.outcome == "refused":
+            yield from check_refusal(request, timeline)
+        if len(request.rows):
+            yield from check_gaps(request, timeline)
+            yield from check_stalls(request, timeline)
+    for kind, request, delay_s, time_s, count in compute_pair_delays(record, timeline):
+        if delay_s >= record.network.channels[request.channel].delay_bound_s:
+            yield create_violation(kind, time_s, request, f"the pair's p99 is {delay_s:.3f} s over {count} frames")

@@ -1,0 +1,204 @@
+"""Publishers and viewers, which record every frame that they send or receive."""
+
+import asyncio
+import contextlib
+import gc
+import json
+import os
+import struct
+import time
+import zlib
+from collections.abc import AsyncIterator
+
+import aiohttp
+import numpy as np
+import uvloop
+
+from .record import END, FRAME, GAP, RECEIVED_ROW, SENT_ROW, Observations, Publication, PublisherConnection, Request
+from .workload import SLOW_READER_PAUSE_S, PublisherPlan, ViewerPlan
+
+HEADER = struct.Struct("!BBIQQ")
+FRAME_NUMBER = struct.Struct("!I")
+PACKED_RECEIVED_ROW = struct.Struct("<dBBqqI")
+RETRY_INTERVAL_S = 0.25
+
+
+class Worker:
+    def __init__(self, urls: dict[str, str], tokens: dict[str, str], start_time_s: float) -> None:
+        self.urls = urls
+        self.tokens = tokens
+        self.start_time_s = start_time_s
+        self.observations = Observations()
+        self.session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, force_close=True), timeout=aiohttp.ClientTimeout()
+        )
+        self.background_tasks: list[asyncio.Task] = []
+
+    def get_time_s(self) -> float:
+        return time.time() - self.start_time_s
+
+    async def sleep_until(self, time_s: float) -> None:
+        await asyncio.sleep(max(0.0, time_s - self.get_time_s()))
+
+    def create_headers(self, role: str) -> dict[str, str]:
+        return {"Authorization": f"Bearer {self.tokens[role]}"}
+
+    async def measure_lag(self, lags_s: list[float]) -> None:
+        await self.sleep_until(0)
+        while True:
+            due_time_s = time.monotonic() + 0.02
+            await asyncio.sleep(0.02)
+            lags_s.append(time.monotonic() - due_time_s)
+
+    async def run_publisher(self, plan: PublisherPlan) -> None:
+        rows: list[tuple] = []
+        connections: list[PublisherConnection] = []
+        for start_time_s, end_time_s, is_half_open in plan.periods:
+            await self.sleep_until(start_time_s)
+            while self.get_time_s() < end_time_s - 0.1:
+                connection = PublisherConnection(time.time())
+                connections.append(connection)
+                body = self.generate_frames(plan, rows, len(connections) - 1, end_time_s, is_half_open)
+                task = asyncio.create_task(self.send_body(plan, body))
+                self.background_tasks.append(task)
+                await asyncio.wait([task], timeout=end_time_s - self.get_time_s())
+                connection.close_time_s = time.time()
+                if task.done() and task.result() is not None:
+                    connection.error = task.result()
+                    await asyncio.sleep(0.1)
+        self.observations.publications.append(Publication(plan.channel.name, connections, np.array(rows, SENT_ROW)))
+
+    async def send_body(self, plan: PublisherPlan, body: AsyncIterator[bytes]) -> str | None:
+        """Return the error that ended the connection, if any."""
+        url = f"{self.urls[plan.channel.origin]}/v1/channels/{plan.channel.name}/frames"
+        try:
+            async with self.session.put(url, data=body, headers=self.create_headers("publish")) as response:
+                return None if response.status == 200 else f"{response.status} {await response.text()}"
+        except aiohttp.ClientError as error:
+            return repr(error)
+
+    async def generate_frames(
+        self, plan: PublisherPlan, rows: list[tuple], connection_index: int, end_time_s: float, is_half_open: bool
+    ) -> AsyncIterator[bytes]:
+        channel = plan.channel
+        group_size = round(channel.fps * channel.keyframe_interval_s)
+        frame_size = channel.bitrate_kbps * 125 / channel.fps * group_size / (group_size - 1 + channel.keyframe_ratio)
+        content = os.urandom(int(frame_size * channel.keyframe_ratio))
+        tick = int(np.ceil(self.get_time_s() * channel.fps))
+        while tick / channel.fps < end_time_s - 0.01:
+            await self.sleep_until(tick / channel.fps)
+            flags = int(tick % group_size == int(plan.keyframe_phase * group_size))
+            payload = FRAME_NUMBER.pack(len(rows)) + content[4 : len(content) if flags else int(frame_size)]
+            rows.append((time.time(), flags, zlib.crc32(payload), connection_index))
+            yield HEADER.pack(FRAME, flags, len(payload), 0, 0) + payload
+            # A live source drops the frames that were due while its socket was blocked.
+            tick = max(tick + 1, int((self.get_time_s() - 0.1) * channel.fps))
+        if is_half_open:
+            await asyncio.Event().wait()
+
+    async def run_viewer(self, plan: ViewerPlan) -> None:
+        await self.sleep_until(plan.start_time_s)
+        after = None
+        for edge, end_time_s in zip(
+            plan.edges, np.linspace(plan.start_time_s, plan.end_time_s, len(plan.edges) + 1)[1:], strict=True
+        ):
+            while self.get_time_s() < end_time_s - 0.01:
+                is_keyframe_start = plan.behavior == "keyframe" and after is None
+                request = Request(plan.channel, edge, plan.behavior, after, is_keyframe_start, time.time())
+                packed_rows = bytearray()
+                try:
+                    async with asyncio.timeout(end_time_s - self.get_time_s()):
+                        await self.send_request(plan, request, packed_rows)
+                except aiohttp.ClientError as error:
+                    request.outcome, request.error = "broken", {"message": repr(error)}
+                except TimeoutError:
+                    request.outcome = "left"
+                request.close_time_s = time.time()
+                request.rows = np.frombuffer(packed_rows, RECEIVED_ROW)
+                self.observations.requests.append(request)
+                covering_rows = request.rows[request.rows["kind"] <= GAP]
+                if len(covering_rows):
+                    after = int(covering_rows[-1]["number" if covering_rows[-1]["kind"] == GAP else "sequence"])
+                if plan.behavior == "slow" and request.status == 200:
+                    return
+                if request.outcome != "left":
+                    await asyncio.sleep(RETRY_INTERVAL_S)
+
+    async def send_request(self, plan: ViewerPlan, request: Request, packed_rows: bytearray) -> None:
+        counts = [count for time_s, count in plan.viewer_counts if time_s <= self.get_time_s()]
+        parameters = {"viewers": str(counts[-1] if counts else plan.viewer_counts[0][1])}
+        if request.after is not None:
+            parameters["after"] = str(request.after)
+        if request.is_keyframe_start:
+            parameters["start"] = "keyframe"
+        url = f"{self.urls[request.edge]}/v1/channels/{request.channel}/frames"
+        async with self.session.get(url, params=parameters, headers=self.create_headers("view")) as response:
+            request.status = response.status
+            if response.status != 200:
+                request.outcome, request.error = "refused", await response.json()
+                return
+            url = f"{self.urls[request.edge]}/v1/subscriptions/{response.headers['Subscription-Id']}"
+            updates = asyncio.create_task(self.update_viewer_count(plan, url))
+            try:
+                if plan.behavior == "slow":
+                    await asyncio.sleep(SLOW_READER_PAUSE_S)
+                await read_records(response, request, packed_rows)
+            finally:
+                updates.cancel()
+
+    async def update_viewer_count(self, plan: ViewerPlan, url: str) -> None:
+        for time_s, count in plan.viewer_counts:
+            if time_s > self.get_time_s():
+                await self.sleep_until(time_s)
+                with contextlib.suppress(aiohttp.ClientError):  # The stream's own outcome shows a dead edge.
+                    async with self.session.patch(url, json={"viewers": count}, headers=self.create_headers("view")):
+                        pass
+
+
+async def read_records(response: aiohttp.ClientResponse, request: Request, packed_rows: bytearray) -> None:
+    buffer = bytearray()
+    async for data in response.content.iter_any():
+        buffer += data
+        while len(buffer) >= HEADER.size:
+            kind, flags, length, sequence, _ = HEADER.unpack_from(buffer)
+            if len(buffer) < HEADER.size + length:
+                break
+            payload = buffer[HEADER.size : HEADER.size + length]
+            del buffer[: HEADER.size + length]
+            number = 0
+            if kind == FRAME:
+                (number,) = FRAME_NUMBER.unpack_from(payload)
+            elif kind == GAP:
+                number = json.loads(payload)["last_sequence"]
+            packed_rows += PACKED_RECEIVED_ROW.pack(time.time(), kind, flags, sequence, number, zlib.crc32(payload))
+            if kind == END:
+                request.outcome, request.error = "ended", json.loads(payload)
+                return
+    request.outcome, request.error = "broken", {"message": "the body ended without an end record"}
+
+
+def run_worker(
+    name: str,
+    plans: list[PublisherPlan | ViewerPlan],
+    urls: dict[str, str],
+    tokens: dict[str, str],
+    start_time_s: float,
+) -> Observations:
+    async def play_plans() -> Observations:
+        worker = Worker(urls, tokens, start_time_s)
+        lags_s: list[float] = []
+        worker.background_tasks.append(asyncio.create_task(worker.measure_lag(lags_s)))
+        async with worker.session:
+            await asyncio.gather(
+                *(
+                    worker.run_viewer(plan) if isinstance(plan, ViewerPlan) else worker.run_publisher(plan)
+                    for plan in plans
+                )
+            )
+            for task in worker.background_tasks:
+                task.cancel()
+        worker.observations.lags_s[name] = np.array(lags_s)
+        return worker.observations
+
+    gc.disable()  # A full collection would delay the timestamps.
+    return uvloop.run(play_plans())

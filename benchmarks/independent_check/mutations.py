@@ -1,0 +1,127 @@
+"""Shows that each check can fail: inserts one violation at a time into a copy of a record with faults."""
+
+import copy
+from collections import Counter
+
+import numpy as np
+
+from .record import FRAME, GAP, Record, Request
+from .report import find_violations
+from .timeline import Timeline
+from .workload import FIRST_FAULT_TIME_S
+
+MUTATIONS = [
+    *("order:duplicate", "order:omission", "order:resume", "payload", "numbering", "keyframe_start", "gap", "stall"),
+    *("stale_backlog", "delay", "keyframe_delay", "slow_answer", "interruption", "feasible_refusal", "wrong_answer"),
+    *("slow_reader", "publisher", "epoch_conflict", "epoch_order", "unsaved_epoch", "lost_epoch", "failover"),
+    *("unconfirmed_start", "process", "loop", "capacity", "byte_limit", "overload"),
+]
+
+
+def mutate_stream(name: str, record: Record, request: Request) -> None:
+    """Change `request`, whose first 200 records are frames from before the first fault."""
+    rows = request.rows = request.rows.copy()
+    if name in ("interruption", "feasible_refusal", "wrong_answer", "slow_answer"):
+        request.close_time_s, request.rows = request.start_time_s + (2.1 if name == "slow_answer" else 1.5), rows[:0]
+    match name:
+        case "order:duplicate":
+            request.rows = np.insert(rows, 10, rows[10])
+        case "order:omission":
+            request.rows = np.delete(rows, 10)
+        case "order:resume":
+            request.after = int(rows["sequence"][0])
+        case "payload":
+            rows["checksum"][10] ^= 1
+        case "numbering":
+            rows["sequence"] += 1
+        case "keyframe_start":
+            request.is_keyframe_start, request.rows = True, rows[np.argmin(rows["flags"]) :]
+        case "gap":
+            rows["kind"][10], rows["number"][10] = GAP, rows["sequence"][10]
+        case "stall":
+            rows["time_s"][10:] = np.maximum(rows["time_s"][10:], rows["time_s"][9] + 2.05)
+        case "delay":
+            rows["time_s"][1:] += 0.4
+        case "keyframe_delay":
+            rows["time_s"][np.flatnonzero(rows["flags"])[:4]] += 0.4
+        case "stale_backlog":
+            pause = copy.copy(record.observations.faults[0])
+            pause.action, pause.target, pause.processes = "pause", "edge", [request.edge]
+            pause.start_time_s, pause.end_time_s = rows["time_s"][9], rows["time_s"][9] + 3
+            record.observations.faults.insert(0, pause)
+            rows["time_s"][10:] = np.maximum(rows["time_s"][10:], pause.end_time_s)
+        case "interruption":
+            request.outcome = "ended"
+        case "feasible_refusal" | "wrong_answer":
+            message = "the link is full" if name == "wrong_answer" else "2 of 1 Mbit/s"
+            request.outcome, request.status, request.error = "refused", 503, {"reason": "capacity", "message": message}
+        case "slow_reader":
+            request.behavior, request.outcome, request.close_time_s = "slow", "broken", request.start_time_s + 1
+
+
+def mutate_cluster(name: str, record: Record, request: Request) -> None:
+    observations = record.observations
+    events = Timeline(record).events
+    time_s, process, epoch, epoch_hash = observations.polled_epochs[0]
+    match name:
+        case "publisher":
+            connection = observations.publications[0].connections[0]
+            connection.error, connection.close_time_s = "reset", observations.start_time_s
+        case "epoch_conflict":
+            observations.polled_epochs[0] = time_s, process, epoch, "other"
+        case "epoch_order":
+            observations.polled_epochs.append((observations.end_time_s, process, epoch, epoch_hash))
+        case "unsaved_epoch":
+            for event in events["epoch_stored"]:
+                event["time_s"] += 0.1 * (event["process"] != "planner-1")
+        case "lost_epoch":
+            observations.final_hashes[epoch] = None
+        case "failover":
+            fault = next(fault for fault in observations.faults if fault.target.endswith(":leader"))
+            fault.end_time_s += 1
+            for event in events["epoch_saved"]:
+                event["time_s"] += 1.6 * (event["time_s"] > fault.start_time_s)
+        case "unconfirmed_start":
+            fault = next(fault for fault in observations.faults if fault.target == "planner:all")
+            record.events.append(
+                {"event": "process_started", "process": request.edge, "time_s": fault.start_time_s + 1}
+            )
+            request.rows = request.rows[request.rows["time_s"] > fault.start_time_s + 1]
+        case "process":
+            observations.unready_processes.append(process)
+        case "loop":
+            grant = events["subscription_granted"][0]
+            record.events.append(grant | {"parent": grant["child"], "child": grant["parent"], "subscription": -1})
+        case "capacity":
+            event = next(event for event in events["epoch_saved"] if event["links"])
+            event["links"][0][2] = 1000 * record.network.egress_mbps[event["links"][0][0]] + 1
+        case "byte_limit":
+            record.link_rows["byte_count"] = record.link_rows["byte_count"] * 1.1
+        case "overload":
+            next(iter(observations.lags_s.values()))[0] = 0.5
+
+
+def count_violations(record: Record) -> Counter:
+    return Counter(violation.kind for violation in find_violations(record, Timeline(record)))
+
+
+def check_mutations(original: Record) -> bool:
+    """Return whether every mutation adds a violation of its own kind."""
+    observations = original.observations
+    request_index = next(
+        index
+        for index, request in enumerate(observations.requests)
+        if request.behavior == "steady"
+        and request.start_time_s < observations.start_time_s + 1
+        and request.close_time_s > observations.end_time_s - 1
+        and (request.rows["kind"][:200] == FRAME).all()
+        and request.rows["time_s"][200] < observations.start_time_s + FIRST_FAULT_TIME_S
+    )
+    original_counts, results = count_violations(original), []
+    for name in MUTATIONS:
+        record, kind = copy.deepcopy(original), name.partition(":")[0]
+        for mutate in (mutate_stream, mutate_cluster):
+            mutate(name, record, record.observations.requests[request_index])
+        results.append(count_violations(record)[kind] > original_counts[kind])
+        print(f"{name}: {'detected' if results[-1] else 'NOT DETECTED'}")
+    return all(results)

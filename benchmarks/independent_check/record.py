@@ -1,0 +1,103 @@
+"""What a run observed. All times are Unix times."""
+
+import json
+import pickle
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+
+from .network import Network, read_network
+
+FRAME, GAP, END, KEEPALIVE = range(4)
+# `number` is the publisher's frame number for a frame, and the last missing sequence number for a gap.
+RECEIVED_ROW = np.dtype(
+    [("time_s", "<f8"), ("kind", "u1"), ("flags", "u1"), ("sequence", "<i8"), ("number", "<i8"), ("checksum", "<u4")]
+)
+SENT_ROW = np.dtype([("time_s", "<f8"), ("flags", "u1"), ("checksum", "<u4"), ("connection", "<i4")])
+LINK_ROW = np.dtype([("link", "<u4"), ("byte_count", "<u4"), ("earliest_time_s", "<f8"), ("latest_time_s", "<f8")])
+LAG_ROW = np.dtype([("time_s", "<f8"), ("lag_s", "<f4")])
+
+
+@dataclass
+class Request:
+    channel: str
+    edge: str
+    behavior: str
+    after: int | None
+    is_keyframe_start: bool
+    start_time_s: float
+    close_time_s: float = 0.0
+    status: int | None = None
+    outcome: str = "left"  # left (the client closed), refused, ended or broken
+    error: dict = field(default_factory=dict)  # The body of the refusal or of the end record.
+    rows: np.ndarray = field(default_factory=lambda: np.empty(0, RECEIVED_ROW))
+
+
+@dataclass
+class PublisherConnection:
+    start_time_s: float
+    close_time_s: float = 0.0
+    error: str | None = None  # None if the client ended the connection.
+
+
+@dataclass
+class Publication:
+    channel: str
+    connections: list[PublisherConnection]
+    rows: np.ndarray  # Indexed by frame number.
+
+
+@dataclass(eq=False)
+class Fault:
+    action: str
+    target: str
+    processes: list[str]
+    trunk: tuple[str, str] | None
+    start_time_s: float
+    end_time_s: float = float("inf")
+
+
+@dataclass
+class Observations:
+    start_time_s: float = 0.0
+    end_time_s: float = 0.0
+    requests: list[Request] = field(default_factory=list)
+    publications: list[Publication] = field(default_factory=list)
+    faults: list[Fault] = field(default_factory=list)
+    lags_s: dict[str, np.ndarray] = field(default_factory=dict)
+    polled_epochs: list[tuple[float, str, int, str]] = field(default_factory=list)  # time, process, epoch, hash
+    final_hashes: dict[int, str | None] = field(default_factory=dict)  # GET /v1/epochs/N after the last fault.
+    unready_processes: list[str] = field(default_factory=list)  # At the end of the run.
+
+
+@dataclass
+class Record:
+    network: Network
+    observations: Observations
+    events: list[dict]  # The event logs of all processes, by time.
+    link_rows: np.ndarray
+
+
+@dataclass(frozen=True)
+class Violation:
+    kind: str
+    time_s: float
+    message: str
+
+
+def write_observations(observations: Observations, directory: Path) -> None:
+    (directory / "observations.pickle").write_bytes(pickle.dumps(observations))
+
+
+def read_record(directory: Path) -> Record:
+    observations = pickle.loads((directory / "observations.pickle").read_bytes())
+    history = directory / "history"
+    events = [json.loads(line) for path in history.glob("events/*.jsonl") for line in path.read_text().splitlines()]
+    events.sort(key=lambda event: event["time_s"])
+    for path in history.glob("lag/*.bin"):
+        rows = np.fromfile(path, LAG_ROW)
+        is_in_run = (rows["time_s"] > observations.start_time_s) & (rows["time_s"] < observations.end_time_s)
+        observations.lags_s[path.stem] = rows["lag_s"][is_in_run]
+    link_rows = np.concatenate([np.fromfile(path, LINK_ROW) for path in history.glob("links/*.bin")])
+    return Record(read_network(directory / "scenario"), observations, events, link_rows)

@@ -1,0 +1,119 @@
+"""Derives from a record what was true at each time: faults, subscriptions, reachability and publishers."""
+
+import functools
+from collections import defaultdict
+
+import numpy as np
+
+from .record import FRAME, Fault, Record
+
+DEADLINE_S = 2.0
+MAX_WORKER_START_S = 10.0
+INFINITY = float("inf")
+
+
+class Timeline:
+    def __init__(self, record: Record) -> None:
+        self.network = record.network
+        self.faults = record.observations.faults
+        self.publications = {publication.channel: publication for publication in record.observations.publications}
+        self.events: dict[str, list[dict]] = defaultdict(list)
+        for event in record.events:
+            self.events[event["event"]].append(event)
+        self.planners = {event["process"] for event in self.events["epoch_stored"]}
+        self.data_faults = [fault for fault in self.faults if not fault.target.startswith("planner")]
+        self.outages = [
+            (fault.start_time_s, self.compute_outage_end(fault))
+            for fault in self.faults
+            if fault.target == "planner:all"
+        ]
+        self.subscriptions = self.collect_subscriptions()
+        self.get_upstream_faults = functools.cache(self.find_upstream_faults)
+        self.get_reachable_edges = functools.cache(self.find_reachable_edges)
+        # Per channel, the distinct (sequence, frame number) rows that any viewer received.
+        parts = defaultdict(list)
+        for request in record.observations.requests:
+            frames = request.rows[request.rows["kind"] == FRAME]
+            parts[request.channel].append(frames)
+        self.numberings = {}
+        for channel, arrays in parts.items():
+            frames = np.concatenate(arrays)
+            frames = frames[np.lexsort((frames["number"], frames["sequence"]))][["sequence", "number"]]
+            self.numberings[channel] = frames[np.r_[True, frames[1:] != frames[:-1]][: len(frames)]]
+
+    def compute_outage_end(self, fault: Fault) -> float:
+        """Restarted replicas can plan once their workers have loaded, which may take MAX_WORKER_START_S."""
+        limit_s = fault.end_time_s + MAX_WORKER_START_S
+        times_s = [event["time_s"] for event in self.events["worker_ready"] if event["time_s"] > fault.start_time_s]
+        return min([limit_s, *times_s[2:3]]) if fault.action == "kill" else fault.end_time_s
+
+    def collect_subscriptions(self) -> dict[tuple[str, str], list[tuple[str, float, float]]]:
+        """Return (parent, grant time, close time) by (channel, child). The death of either end also closes."""
+        close_times_s, kill_times_s = defaultdict(list), defaultdict(list)
+        fields = ("channel", "parent", "child", "subscription")
+        for event in self.events["subscription_closed"]:
+            close_times_s[tuple(event[name] for name in fields)].append(event["time_s"])
+        for fault in self.faults:
+            for name in fault.processes if fault.action == "kill" else []:
+                kill_times_s[name].append(fault.start_time_s)
+        subscriptions = defaultdict(list)
+        for event in self.events["subscription_granted"]:
+            channel, parent, child, _ = key = tuple(event[name] for name in fields)
+            grant_time_s = event["time_s"]
+            # A close precedes the grant if the child left while its request was in flight.
+            ends_s = close_times_s[key] + [t for t in kill_times_s[parent] + kill_times_s[child] if t > grant_time_s]
+            subscriptions[channel, child].append((parent, grant_time_s, min(ends_s, default=INFINITY)))
+        return dict(subscriptions)
+
+    def find_upstream_faults(self, channel: str, edge: str) -> list[Fault]:
+        """Return the faults on the pair's chain of subscriptions, as it was in each fault's first DEADLINE_S."""
+        faults, sites = [], self.network.node_sites
+        for fault in self.data_faults:
+            nodes, pending, trunks = {edge, self.network.channels[channel].origin}, [edge], []
+            while pending:
+                child = pending.pop()
+                for parent, grant_time_s, close_time_s in self.subscriptions.get((channel, child), []):
+                    if grant_time_s <= fault.start_time_s + DEADLINE_S and close_time_s >= fault.start_time_s:
+                        trunks.append({sites[parent], sites[child]})
+                        if parent not in nodes:
+                            nodes.add(parent)
+                            pending.append(parent)
+            if nodes.intersection(fault.processes) or set(fault.trunk or ()) in trunks:
+                faults.append(fault)
+        return faults
+
+    def find_reachable_edges(self, origin: str, faults: tuple[Fault, ...]) -> set[str]:
+        failed_nodes = {name for fault in faults for name in fault.processes}
+        if origin in failed_nodes:
+            return set()
+        site_edges = defaultdict(set)
+        for edge in set(self.network.edges) - failed_nodes:
+            site_edges[self.network.node_sites[edge]].add(edge)
+        cut_trunks = [set(fault.trunk) for fault in faults if fault.trunk]
+        sites = [self.network.node_sites[origin]]
+        for site in sites:
+            for source, target in self.network.trunk_capacities_mbps:
+                if source == site and target not in sites and site_edges[target] and {source, target} not in cut_trunks:
+                    sites.append(target)
+        return set().union(*(site_edges[site] for site in sites))
+
+    def is_cut_off(self, channel: str, edge: str, time_s: float) -> bool:
+        faults = tuple(fault for fault in self.data_faults if fault.start_time_s <= time_s <= fault.end_time_s)
+        return edge not in self.get_reachable_edges(self.network.channels[channel].origin, faults)
+
+    def list_faults(self, name: str, action: str) -> list[Fault]:
+        return [fault for fault in self.faults if fault.action == action and name in fault.processes]
+
+    def get_longest_silence_s(self, channel: str, start_time_s: float, end_time_s: float) -> float:
+        """Return the longest time within the interval in which the publisher sent no frame."""
+        times_s = self.publications[channel].rows["time_s"]
+        first, last = np.searchsorted(times_s, [start_time_s, end_time_s])
+        return float(np.diff(np.r_[start_time_s, times_s[first:last], end_time_s]).max())
+
+    def get_send_time_s(self, channel: str, sequence: int, side: str) -> float:
+        """Return the send time of the nearest received frame up to (side "before") or from ("after") `sequence`."""
+        numbering = self.numberings[channel]
+        index = np.searchsorted(numbering["sequence"], sequence + (side == "before")) - (side == "before")
+        if not 0 <= index < len(numbering):
+            return -INFINITY if side == "before" else INFINITY
+        return float(self.publications[channel].rows["time_s"][numbering["number"][index]])

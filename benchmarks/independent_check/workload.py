@@ -1,0 +1,125 @@
+"""Seeded publishers, viewers and faults. All times are relative to the start of the run."""
+
+import itertools
+import random
+from dataclasses import dataclass, field
+
+from .network import Channel, Network
+
+SLOW_READER_PAUSE_S = 25.0
+FIRST_FAULT_TIME_S = 12.0
+QUIET_END_S = 8.0
+
+
+@dataclass
+class PublisherPlan:
+    channel: Channel
+    keyframe_phase: float
+    # (start, end, is_half_open). A half-open connection stays open after its last frame.
+    periods: list[tuple[float, float, bool]]
+
+
+@dataclass
+class ViewerPlan:
+    channel: str
+    behavior: str  # steady, keyframe, roaming or slow
+    edges: list[str]  # A roaming viewer resumes at each of them in turn.
+    start_time_s: float
+    end_time_s: float
+    viewer_counts: list[tuple[float, int]] = field(default_factory=lambda: [(0.0, 1)])
+
+
+@dataclass
+class FaultPlan:
+    time_s: float
+    action: str
+    target: str
+    duration_s: float
+
+
+def plan_publishers(
+    channels: list[Channel], duration_s: float, is_aligned: bool, generator: random.Random
+) -> list[PublisherPlan]:
+    """Of every six publishers, one starts late, one leaves for 3 s and one replaces its half-open connection."""
+    plans = []
+    for index, channel in enumerate(channels):
+        time_s, end_time_s = generator.uniform(5, duration_s - 10), duration_s + 1
+        periods = {
+            1: [(generator.uniform(3, 8), end_time_s, False)],
+            3: [(-1, time_s, False), (time_s + 3, end_time_s, False)],
+            5: [(-1, time_s, True), (time_s, end_time_s, False)],
+        }.get(index % 6, [(-1, end_time_s, False)])
+        plans.append(PublisherPlan(channel, 0.0 if is_aligned else generator.random(), periods))
+    return plans
+
+
+def plan_viewers(
+    network: Network, channels: list[Channel], demand: list[dict[str, str]], duration_s: float, generator: random.Random
+) -> list[ViewerPlan]:
+    """Compress `demand` into `duration_s`, and add a surge on the unwatched channels[0] and the other behaviors."""
+    names = [channel.name for channel in channels[1:]]
+    time_scale = duration_s / (float(demand[-1]["time_s"]) + 1)
+    plans: list[ViewerPlan] = []
+    open_plans: dict[tuple[str, str], ViewerPlan] = {}
+    for row in demand:
+        pair, time_s, count = (row["channel"], row["edge"]), float(row["time_s"]) * time_scale, int(row["viewers"])
+        if pair in open_plans and count == 0:
+            open_plans.pop(pair).end_time_s = time_s
+        elif pair in open_plans:
+            open_plans[pair].viewer_counts.append((time_s, count))
+        elif count > 0 and pair[0] in names:
+            open_plans[pair] = ViewerPlan(pair[0], "steady", [pair[1]], time_s, duration_s, [(time_s, count)])
+            plans.append(open_plans[pair])
+    demand_plans = list(plans)
+    for edge in network.edges:
+        time_s = duration_s * 0.3 + generator.uniform(0, 10)
+        plans.append(ViewerPlan(channels[0].name, "steady", [edge], time_s, duration_s * 0.9, [(time_s, 500)]))
+    for _ in range(int(duration_s * 2)):
+        # Half of the short sessions share a pair with another viewer; the others are mostly cold joins.
+        other = generator.choice(demand_plans)
+        channel, edges = other.channel, other.edges
+        if generator.random() < 0.5:
+            channel, edges = generator.choice(names), [generator.choice(network.edges)]
+        time_s = generator.uniform(3, duration_s - 3)
+        end_time_s = min(duration_s, time_s + generator.uniform(2.5, 10))
+        plans.append(ViewerPlan(channel, generator.choice(["steady", "keyframe"]), edges, time_s, end_time_s))
+    for _ in range(6):
+        edges = generator.choices(network.edges, k=int(duration_s / 5))
+        plans.append(ViewerPlan(generator.choice(names), "roaming", edges, generator.uniform(3, 8), duration_s))
+    fastest_channel = max(channels[1:], key=lambda channel: channel.bitrate_kbps).name
+    for other in [plan for plan in demand_plans if plan.channel == fastest_channel][:4]:
+        plans.append(ViewerPlan(fastest_channel, "slow", other.edges, 9, min(duration_s, 14 + SLOW_READER_PAUSE_S)))
+    return plans
+
+
+def plan_faults(duration_s: float, mean_interval_s: float, generator: random.Random) -> list[FaultPlan]:
+    """Overlap a sequence of planner faults with a Poisson process of other faults.
+
+    One planner fault stops every replica, and the busiest relay is killed during it with no other fault active.
+    """
+    last_time_s = duration_s - QUIET_END_S
+    outage_time_s = generator.uniform(0.55, 0.65) * duration_s
+    plans = [
+        FaultPlan(outage_time_s, generator.choice(["pause", "kill", "isolate"]), "planner:all", 8),
+        FaultPlan(outage_time_s + 3, "kill", "relay:busiest", 3),
+    ]
+    node_actions = ["kill", "pause", "isolate"]
+    data_faults = [*itertools.product(node_actions, ["relay:busiest", "edge", "origin", "site"]), ("cut", "trunk")]
+    data_faults += [("cut", "trunk"), ("kill", "relay:two")]
+    planner_faults = list(itertools.product([*node_actions, "kill_wipe", "kill_rollback"], ["planner:leader"]))
+    planner_faults += [("kill_wipe", "planner:follower"), ("pause", "site:leader"), ("isolate", "site:leader")]
+    for combinations in (data_faults, planner_faults):
+        generator.shuffle(combinations)
+        remaining = itertools.cycle(combinations)
+        time_s = FIRST_FAULT_TIME_S + generator.uniform(0, 2)
+        while time_s < last_time_s - 1:
+            fault_duration_s = min(generator.uniform(0.3, 6), last_time_s - time_s)
+            if outage_time_s - 4 - fault_duration_s < time_s < outage_time_s + 11:
+                time_s += 1
+                continue
+            plans.append(FaultPlan(time_s, *next(remaining), fault_duration_s))
+            if combinations is data_faults:
+                time_s += generator.expovariate(1 / mean_interval_s)
+            else:
+                time_s += fault_duration_s + generator.uniform(4, 6)
+    return sorted(plans, key=lambda plan: plan.time_s)
