@@ -16,8 +16,9 @@ from typing import Annotated
 import msgspec
 import typer
 
+from relaytree.model.addresses import split_address
 from relaytree.model.scenario_files import read_topology, write_scenario
-from relaytree.runtime.config import load_config, split_address
+from relaytree.runtime.config import load_config
 from relaytree.testbed.builtin_scenarios import SCENARIO_PARAMETERS, generate_scenario
 
 RELAYTREE = [sys.executable, "-m", "relaytree"]

@@ -142,3 +142,10 @@ def test_bad_input_exits_with_status_2(tmp_path):
     result = subprocess.run(arguments, capture_output=True, text=True)
     assert result.returncode == 2
     assert "sites.csv:1: column 'site' is missing" in result.stderr
+
+
+@pytest.mark.parametrize("address", ["10.0.0..5:7000", "10.0.0.5:0"])
+def test_unusable_node_address_is_rejected(tmp_path, address):
+    write_files(tmp_path, nodes=f"node,site,role,egress_mbps,address\norigin,cloud,origin,400,{address}\n")
+    with pytest.raises(InputError, match=re.escape(f"nodes.csv:2: column 'address' has value '{address}'")):
+        read_scenario(tmp_path)

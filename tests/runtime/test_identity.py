@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from relaytree.model.addresses import split_address
 from relaytree.model.errors import InputError
 from relaytree.model.topology import Node
 from relaytree.runtime import config
@@ -27,7 +28,7 @@ def test_init_writes_private_files_and_loopback_addresses(tmp_path: Path) -> Non
     processes = [config.load_process_config(tmp_path, name) for name in names]
     addresses = {address for process in processes for address in (process.address, process.http_address)}
     assert len(addresses) == 2 * len(names)
-    assert {config.split_address(address)[0] for address in addresses} == {"127.0.0.1"}
+    assert {split_address(address)[0] for address in addresses} == {"127.0.0.1"}
     assert [process.link_secret for process in processes[:6]] == [b""] * 6
     assert len({process.link_secret for process in processes[6:]} - {b""}) == 1
     for path in filter(Path.is_file, tmp_path.rglob("*")):

@@ -5,10 +5,11 @@ from typing import Annotated
 
 import typer
 
+from relaytree.model.addresses import add_port_offset
 from relaytree.model.errors import InputError
 from relaytree.model.scenario_files import read_topology
 from relaytree.model.topology import Topology
-from relaytree.runtime.config import LOOPBACK_HOST, TOKENS_FILE, Endpoint, add_port_offset, assign_node_addresses
+from relaytree.runtime.config import LOOPBACK_HOST, TOKENS_FILE, Endpoint, assign_node_addresses
 from relaytree.runtime.identity import check_unique_addresses, create_cluster_directory, create_endpoint
 from relaytree.testbed.builtin_scenarios import load_scenario
 

@@ -5,8 +5,9 @@ from typing import Annotated
 
 import typer
 
+from relaytree.model.addresses import split_address
 from relaytree.model.errors import InputError
-from relaytree.runtime.config import ProcessOptions, ProcessRole, load_process_config, split_address
+from relaytree.runtime.config import ProcessOptions, ProcessRole, load_process_config
 
 Name = Annotated[str, typer.Argument(help="The process's name, as given to `relaytree init`.")]
 ConfigDirectory = Annotated[Path, typer.Option("--config-directory", help="The output of `relaytree init`.")]

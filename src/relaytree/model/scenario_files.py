@@ -3,7 +3,6 @@
 import csv
 import gzip
 import math
-import re
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Any, get_args
@@ -13,6 +12,7 @@ import pyarrow as pa
 import pyarrow.csv
 from numpy.typing import NDArray
 
+from relaytree.model.addresses import is_valid_address
 from relaytree.model.csv_table import CsvTable, escape_cell
 from relaytree.model.errors import InputError
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES
@@ -49,7 +49,6 @@ _MAX_BITRATE_KBPS = 1_000_000
 _MAX_TIME_S = 1e7
 _MAX_VIEWER_COUNT = 1_000_000_000
 _MAX_FAULT_COUNT = 100_000
-_ADDRESS_PATTERN = re.compile(r"[\w.-]+:(\d{1,5})")
 _SYMBOLIC_FAULT_TARGETS = ("planner:leader", "planner:follower", "planner:all", "relay:busiest")
 _SITE_DESCRIPTION = "a site of sites.csv"
 
@@ -137,7 +136,9 @@ def _read_nodes(table: CsvTable, site_names: list[str]) -> tuple[Node, ...]:
     table.require_row_count(1, MAX_NODE_COUNT)
     roles = get_args(NodeRole)
     addresses = table.get_texts("address")
-    table.require("address", [not text or _is_address(text) for text in addresses], "expected host:port")
+    table.require(
+        "address", [not text or is_valid_address(text, min_port=1) for text in addresses], "expected host:port"
+    )
     table.require_unique("address", [text or row for row, text in enumerate(addresses)], "duplicate address")
     return tuple(
         map(
@@ -149,11 +150,6 @@ def _read_nodes(table: CsvTable, site_names: list[str]) -> tuple[Node, ...]:
             [text or None for text in addresses],
         )
     )
-
-
-def _is_address(text: str) -> bool:
-    match = _ADDRESS_PATTERN.fullmatch(text)
-    return match is not None and 0 < int(match[1]) < 65536
 
 
 def _read_trunks(table: CsvTable, site_names: list[str]) -> tuple[Trunk, ...]:

@@ -11,6 +11,7 @@ from typing import Any
 
 import structlog
 
+from relaytree.model.addresses import split_address
 from relaytree.model.errors import OperationError
 from relaytree.node import handshake
 from relaytree.node.connections import PlainConnection, TlsConnection
@@ -18,7 +19,7 @@ from relaytree.node.core import ForwardingCore
 from relaytree.node.handshake import Handshake, Hello
 from relaytree.node.poller import Poller
 from relaytree.node.wire import LinkProtocolError
-from relaytree.runtime.config import ProcessOptions, split_address
+from relaytree.runtime.config import ProcessOptions
 from relaytree.runtime.logs import EventLog
 from relaytree.runtime.tls import Credentials, get_peer_identity
 

@@ -84,23 +84,6 @@ def hash_token(token: str) -> str:
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()
 
 
-def split_address(address: str) -> tuple[str, int]:
-    """Return the host and the port of `host:port` or `[IPv6 address]:port`."""
-    host, _, port = address.rpartition(":")
-    if not host or not port.isdecimal() or int(port) > 65_535:
-        raise InputError(f"address {address!r} is invalid; expected HOST:PORT with a port of at most 65535")
-    return host.strip("[]"), int(port)
-
-
-def join_address(host: str, port: int) -> str:
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
-
-
-def add_port_offset(address: str, offset: int) -> str:
-    host, port = split_address(address)
-    return join_address(host, port + offset)
-
-
 def assign_node_addresses(topology: Topology) -> Topology:
     """Give each node without an address one on the loopback interface."""
     nodes = tuple(

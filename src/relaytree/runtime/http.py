@@ -14,10 +14,11 @@ import msgspec
 from aiohttp import hdrs, web
 from aiohttp.http_exceptions import HttpProcessingError
 
+from relaytree.model.addresses import split_address
 from relaytree.model.errors import InputError, OperationError
 from relaytree.model.refusal import Refusal
 from relaytree.model.token_bucket import TokenBucket
-from relaytree.runtime.config import ClusterConfig, ProcessOptions, TokenRole, split_address
+from relaytree.runtime.config import ClusterConfig, ProcessOptions, TokenRole
 from relaytree.runtime.metrics import Metrics
 from relaytree.runtime.tls import create_http_server_context
 

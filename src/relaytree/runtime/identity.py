@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from relaytree.model.addresses import add_port_offset, split_address
 from relaytree.model.errors import InputError
 from relaytree.model.topology import Node, Topology
 from relaytree.runtime import config
@@ -72,13 +73,13 @@ def create_cluster_directory(
 
 
 def create_endpoint(name: str, site: str, address: str) -> Endpoint:
-    return Endpoint(name, site, address, config.add_port_offset(address, HTTP_PORT_OFFSET))
+    return Endpoint(name, site, address, add_port_offset(address, HTTP_PORT_OFFSET))
 
 
 def check_unique_addresses(endpoints: Sequence[Endpoint], nodes: Sequence[Node]) -> None:
     addresses = [address for endpoint in endpoints for address in (endpoint.address, endpoint.http_address)]
     for address, count in collections.Counter([*addresses, *(node.address for node in nodes if node.address)]).items():
-        config.split_address(address)
+        split_address(address)
         if count > 1:
             raise InputError(f"address {address} is used by {count} listeners; expected one")
 
@@ -92,7 +93,7 @@ def create_node_directories(
     node_counts: collections.Counter[str] = collections.Counter()
     for node in topology.nodes:
         assert node.address is not None, f"node {node.name!r} has no address"
-        host = config.split_address(node.address)[0]
+        host = split_address(node.address)[0]
         if node.name in names:
             default_http_address = f"{LOOPBACK_HOST}:{FIRST_NODE_HTTP_PORT + node_counts[host]}"
             http_address = (http_addresses or {}).get(node.name, default_http_address)
@@ -110,7 +111,7 @@ def _write_json_file(path: Path, document: object) -> None:
 
 
 def _write_process_directory(directory: Path, authority: Authority, name: str, process: ProcessConfig) -> None:
-    hosts = {config.split_address(address)[0] for address in (process.address, process.http_address)}
+    hosts = {split_address(address)[0] for address in (process.address, process.http_address)}
     alternative_names = [
         x509.UniformResourceIdentifier(format_identity_uri(Identity(process.role, name))),
         *map(_create_host_name, sorted({*hosts, LOOPBACK_HOST, "localhost"})),

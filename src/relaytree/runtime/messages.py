@@ -14,8 +14,8 @@ from typing import Any, Generic, TypeVar
 import msgspec
 import structlog
 
+from relaytree.model.addresses import split_address
 from relaytree.model.errors import OperationError
-from relaytree.runtime.config import split_address
 from relaytree.runtime.tls import Credentials, Identity, get_peer_identity
 
 LENGTH_PREFIX = struct.Struct("!I")

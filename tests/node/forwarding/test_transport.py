@@ -7,12 +7,13 @@ import random
 
 import pytest
 
+from relaytree.model.addresses import split_address
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES
 from relaytree.model.topology import Channel, Node, Site, Topology
 from relaytree.node import handshake, transport
 from relaytree.node.wire import FRAME_HEADER_SIZE
-from relaytree.runtime.config import Endpoint, split_address
+from relaytree.runtime.config import Endpoint
 from relaytree.runtime.identity import create_cluster_directory
 from relaytree.runtime.tls import load_credentials
 from tests.support.cluster import wait_until

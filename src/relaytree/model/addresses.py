@@ -1,0 +1,36 @@
+"""Network addresses, written as `host:port` or `[IPv6 address]:port`."""
+
+import re
+
+from relaytree.model.errors import InputError
+
+_MAX_PORT = 65_535
+_ADDRESS_PATTERN = re.compile(r"(?P<host>[\w.-]+|\[[\w:.%]+\]):(?P<port>[0-9]{1,5})")
+
+
+def is_valid_address(address: str, min_port: int = 0) -> bool:
+    """A listener may have port 0, which selects a free port."""
+    match = _ADDRESS_PATTERN.fullmatch(address)
+    if match is None or not min_port <= int(match["port"]) <= _MAX_PORT:
+        return False
+    try:
+        match["host"].encode("idna")
+    except UnicodeError:  # An empty or overlong label. The resolver raises the same error, which is no OSError.
+        return False
+    return True
+
+
+def split_address(address: str) -> tuple[str, int]:
+    if not is_valid_address(address):
+        raise InputError(f"address {address!r} is invalid; expected HOST:PORT with a port of at most {_MAX_PORT}")
+    host, _, port = address.rpartition(":")
+    return host.strip("[]"), int(port)
+
+
+def join_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def add_port_offset(address: str, offset: int) -> str:
+    host, port = split_address(address)
+    return join_address(host, port + offset)
