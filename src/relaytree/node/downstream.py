@@ -215,6 +215,7 @@ class DownstreamManager:
         channel.queues.append(link.shaper.queue)
         state, keyframe_sequence = frames.create_keepalive(channel), channel.buffer.keyframe_sequence
         node.send_to_child(link, Grant(channel.index, downstream.subscription_id, state, keyframe_sequence, delay_ms))
+        downstream.grant_sequence = state.last_sequence
         if downstream.after_sequence is None or downstream.after_sequence > state.last_sequence:
             downstream.after_sequence = state.last_sequence
         frames.start_replay(node, downstream, downstream.after_sequence, state.last_sequence)

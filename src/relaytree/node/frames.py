@@ -6,7 +6,16 @@ from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.node.interface import Buffer
 from relaytree.node.replay_demand import request_replay_rate
 from relaytree.node.state import Channel, Downstream, NodeState, Upstream
-from relaytree.node.wire import FRAME_HEADER_SIZE, FRAME_ROUTING_HEADER, Keepalive, ReplayLimit, replace_watermark
+from relaytree.node.wire import (
+    EXCESS_WATERMARK,
+    FRAME_HEADER_SIZE,
+    FRAME_ROUTING_HEADER,
+    Keepalive,
+    ReplayLimit,
+    replace_watermark,
+)
+
+MAX_REORDERED_AGE_S = 0.5
 
 _unpack_header = FRAME_ROUTING_HEADER.unpack_from
 
@@ -58,10 +67,17 @@ def receive_live_frame(node: NodeState, upstream: Upstream, frame: Buffer) -> No
 
 
 def receive_background_frame(node: NodeState, channel: Channel, frame: Buffer) -> None:
-    """Take a frame that arrived as fragments. Its watermark is not the sender's, and is ignored."""
-    _, _, _, flags, _, sequence = _unpack_header(frame)
-    if _store_frame(node, channel, sequence, frame, flags):
-        forward_background_frame(channel, sequence, frame)
+    """Take a frame that arrived as fragments. Its watermark is not the sender's, and does not raise this node's."""
+    _, _, watermark, flags, _, sequence = _unpack_header(frame)
+    if not _store_frame(node, channel, sequence, frame, flags):
+        return
+    # A recent frame that a move reordered is within the reservation. At low priority it could starve on a full link.
+    age_s = (channel.buffer.last_sequence - sequence) / node.plan.directory.channels[channel.index].fps
+    is_from_outage = channel.loss_time_s is not None or sequence <= channel.outage_sequence
+    live_frame = None
+    if watermark != EXCESS_WATERMARK and age_s <= MAX_REORDERED_AGE_S and not is_from_outage and channel.queues:
+        live_frame = replace_watermark(frame, channel.index, min(watermark, channel.watermark))
+    forward_background_frame(channel, sequence, frame, live_frame)
 
 
 def _store_frame(node: NodeState, channel: Channel, sequence: int, frame: Buffer, flags: int) -> bool:
@@ -79,9 +95,12 @@ def forward_live_frame(channel: Channel, sequence: int, frame: Buffer) -> None:
         channel.listener.handle_frame(sequence, frame)
 
 
-def forward_background_frame(channel: Channel, sequence: int, frame: Buffer) -> None:
+def forward_background_frame(channel: Channel, sequence: int, frame: Buffer, live_frame: bytes | None = None) -> None:
+    """Forward `frame` at low priority, or `live_frame` to the children that were granted before it."""
     for downstream in channel.get_granted_downstreams():
-        if sequence > (downstream.after_sequence or 0):
+        if live_frame is not None and sequence > downstream.grant_sequence:
+            downstream.link.shaper.queue.append(live_frame)
+        elif sequence > (downstream.after_sequence or 0):
             downstream.link.shaper.add_background_frame(downstream.background, sequence, channel.repair_deadline_s)
     if channel.listener is not None:
         channel.listener.handle_frame(sequence, frame)

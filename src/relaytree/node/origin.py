@@ -10,7 +10,7 @@ from relaytree.model.token_bucket import TokenBucket
 from relaytree.node import backlog, frames
 from relaytree.node.interface import KEEPALIVE_INTERVAL_S, REPLAY_DURATION_S
 from relaytree.node.state import Channel, NodeState
-from relaytree.node.wire import FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, encode_frame
+from relaytree.node.wire import EXCESS_WATERMARK, FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, encode_frame
 
 EPOCH_SHIFT = 32
 # Frames that the publisher's network delays by up to this much still conform to the envelope.
@@ -125,9 +125,12 @@ class Origin:
         stream.peak_bucket.tokens -= size
         sequence = channel.buffer.last_sequence + 1
         origin_time_us = max(0, origin_time_us - int(_estimate_socket_wait_s(stream, now_s) * 1e6))
-        frame = encode_frame(index, channel.watermark, flags, sequence, origin_time_us, payload)
+        is_conforming = _consume_committed_tokens(stream, size, now_s)
+        frame = encode_frame(
+            index, channel.watermark if is_conforming else EXCESS_WATERMARK, flags, sequence, origin_time_us, payload
+        )
         channel.buffer.add_frame(sequence, frame, bool(flags & KEYFRAME_FLAG))
-        if _consume_committed_tokens(stream, size, now_s):
+        if is_conforming:
             stream.keepalive_time_s = now_s + KEEPALIVE_INTERVAL_S
             frames.forward_live_frame(channel, sequence, frame)
         else:

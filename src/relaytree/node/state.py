@@ -148,6 +148,7 @@ class Downstream:
     background: BackgroundQueue
     has_alternative: bool = True
     is_backup: bool = False
+    grant_sequence: int = 0  # The child expects the frames above this one as live frames.
     watermark: int = 0
     after_sequence: int | None = None
     notified_delay_ms: float = 0.0
@@ -191,6 +192,7 @@ class Channel:
     retry_count: int = 0
     move_parent: int = NO_NODE  # The parent and the time of the latest attempt to move.
     move_time_s: float = 0.0
+    move_end_s: float = 0.0  # Until this time, missing frames may be those of the latest move.
     refusal: Refusal | None = None  # Why the last request failed.
     is_blocked: bool = False  # Every parent was tried since the channel was last healthy.
     is_detoured: bool = False

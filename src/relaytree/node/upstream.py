@@ -156,6 +156,7 @@ class UpstreamManager:
             received_sequence = max(channel.buffer, default=channel.previous.grant_sequence)
             upstream.overlap_sequence = received_sequence + 1
             is_complete = channel.buffer.is_complete_through(received_sequence)
+            channel.move_end_s = now_s + 2 * MOVE_OVERLAP_TIMEOUT_S
             upstream.requires_replay = not (is_move and is_complete)
         frames.receive_channel_state(upstream, grant.state)
         if grant.keyframe_sequence is not None:
@@ -192,8 +193,6 @@ class UpstreamManager:
             or (not previous.is_healthy and channel.downstreams)
         ):
             self.close_upstream(previous)
-            if not active.requires_replay and not channel.buffer.is_complete_through(active.grant_sequence):
-                channel.repair_deadline_s = now_s + REPAIR_DURATION_S
 
     def _has_crossed_request(self, candidate: Upstream) -> bool:
         """Return whether the requested parent has meanwhile asked this node, which does not receive the channel."""
@@ -352,5 +351,7 @@ class UpstreamManager:
         channel.is_replay_repeat_due = False
         if upstream.after_sequence is None or sequence < upstream.after_sequence or is_repeat:
             upstream.after_sequence = min(sequence, upstream.after_sequence or sequence)
+            if upstream.kind is RequestKind.MOVE and now_s < channel.move_end_s:
+                channel.repair_deadline_s = now_s + REPAIR_DURATION_S  # No fault would excuse the loss of these frames.
             duration_ms = max(0, int((channel.repair_deadline_s - now_s) * 1000))
             self._node.send_to_parent(upstream.link, RequestReplay(channel.index, sequence, duration_ms))

@@ -26,6 +26,8 @@ FRAGMENT_HEADER = struct.Struct("!BIB")
 MAX_CONTROL_SIZE_BYTES = 4096
 FIRST_FRAGMENT_FLAG, LAST_FRAGMENT_FLAG = 1, 2
 
+EXCESS_WATERMARK = 0  # Marks a frame that exceeds its channel's envelope.
+
 _FRAME_PREFIX = struct.Struct("!BHQ")
 
 ChannelIndex = Annotated[int, msgspec.Meta(ge=0, le=0xFFFF)]

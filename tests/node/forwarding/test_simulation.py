@@ -9,7 +9,7 @@ from relaytree.node.replay_buffer import ReplayBuffer
 from relaytree.node.state import Channel
 from relaytree.node.wire import LinkProtocolError
 from tests.support.forwarding.checks import ViolationError
-from tests.support.forwarding.schedules import run_schedule
+from tests.support.forwarding.schedules import run_schedule, run_tight_moves
 
 SCHEDULE_COUNT = 500
 
@@ -17,6 +17,11 @@ SCHEDULE_COUNT = 500
 def test_random_schedules_keep_every_promise():
     for seed in range(SCHEDULE_COUNT):
         run_schedule(seed)
+
+
+@pytest.mark.parametrize("seed", [2, 4, 46, 54, 64, 78])
+def test_moves_on_links_without_spare_delay_no_frame(seed):
+    run_tight_moves(seed)
 
 
 def remove_watermark_rule(monkeypatch):

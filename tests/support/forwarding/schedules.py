@@ -1,6 +1,7 @@
 """Seeded random schedules for the forwarding core. `python -m tests.support.forwarding.schedules --help`."""
 
 import argparse
+import itertools
 import multiprocessing
 import random
 import sys
@@ -234,18 +235,42 @@ class Schedule:
             self.network.run_for(0.1)
 
 
+def run_tight_moves(seed: int, epoch_count: int = 12) -> None:
+    """Every tree changes in every epoch, on links with no spare and paths whose delays differ by several frames."""
+    channel = msgspec.structs.replace(DEFAULT_CHANNEL, bitrate_kbps=4000, fps=60, keyframe_ratio=2)
+    overlay = Overlay(7, [channel], seed, max_delay_s=0.025)
+    generator, network = overlay.generator, overlay.network
+    limits_kbps = dict.fromkeys(itertools.permutations(range(7), 2), compute_limit_kbps(channel))
+    overlay.set_plan([draw_tree(generator, 7)], limits_kbps)
+    network.run_for(0.5)
+    overlay.start_publishers()
+    sinks = [overlay.add_viewer(node) for node in range(1, 7)]
+    overlay.draw_adoption_delay_s = lambda _: generator.random() * 0.1
+    for _ in range(epoch_count):
+        network.run_for(generator.uniform(0.1, 0.6))
+        overlay.set_plan([draw_tree(generator, 7)], limits_kbps)
+    network.run_for(RECOVERY_BOUND_S)
+    results = [(sink.gaps, sink.refusal, round(sink.max_delay_s, 3)) for sink in sinks]
+    is_intact = all(not gaps and not refusal and delay_s < DELAY_BOUND_S for gaps, refusal, delay_s in results)
+    require(is_intact, "gap", lambda: f"gaps, refusal and delay by node: {results}")
+
+
+TIGHT_MOVES_PERIOD = 97  # Such a schedule costs as much as twenty others.
 MODES = (*[Schedule.run_chaos, Schedule.run_moves] * 2, Schedule.run_single_fault, Schedule.run_reservation_changes)
 
 
 def run_schedule(seed: int) -> None:
     """Raise `ViolationError`, with the seed in a note, if the schedule breaks a promise."""
-    mode = MODES[seed % len(MODES)]
+    is_tight, mode = seed % TIGHT_MOVES_PERIOD == TIGHT_MOVES_PERIOD - 1, MODES[seed % len(MODES)]
     try:
-        schedule = Schedule(seed)
-        mode(schedule)
-        schedule.check_release()
+        if is_tight:
+            run_tight_moves(seed)
+        else:
+            schedule = Schedule(seed)
+            mode(schedule)
+            schedule.check_release()
     except Exception as error:
-        error.add_note(f"seed {seed} ({mode.__name__})")
+        error.add_note(f"seed {seed} ({(run_tight_moves if is_tight else mode).__name__})")
         raise
 
 
