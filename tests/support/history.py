@@ -12,6 +12,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from relaytree.model.json_files import write_json_file
 from relaytree.model.scenario import DEMAND_DTYPE, Fault, Scenario
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.testbed.checker.observations import Observations
@@ -178,7 +179,7 @@ class History:
             events = sorted((event for event in self.events if event.process == process), key=lambda each: each.time_s)
             manifest.get_event_log_path(directory, process).write_bytes(msgspec.json.Encoder().encode_lines(events))
         worker = WorkerHistory([viewing.request for viewing in self.viewings], self.connections)
-        manifest.write_json(get_worker_history_path(directory, "worker"), worker)
+        write_json_file(get_worker_history_path(directory, "worker"), worker)
         published_rows = [
             (0, number, number, number % FRAMES_PER_KEYFRAME == 0, START_TIME_S + time_s)
             for number, time_s in enumerate(self.send_times_s)

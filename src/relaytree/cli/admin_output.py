@@ -3,17 +3,18 @@
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
-import msgspec
 from rich.console import Console
 from rich.table import Column, Table
 from rich.text import Text
+
+from relaytree.model.json_files import format_json
 
 # Output that goes to a pipe is never wrapped or cut.
 _PIPE_WIDTH = 10_000
 
 
 def print_json(document: object) -> None:
-    print(msgspec.json.format(msgspec.json.encode(document)).decode())
+    print(format_json(document).decode(), end="")
 
 
 def print_table(columns: Sequence[str], rows: Iterable[Sequence[object]], has_header: bool = True) -> None:

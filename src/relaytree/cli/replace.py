@@ -9,9 +9,10 @@ from relaytree.cli.admin_client import JsonFlag
 from relaytree.cli.admin_output import print_json
 from relaytree.cli.process_options import ConfigDirectory
 from relaytree.model.errors import InputError
+from relaytree.model.json_files import format_json
 from relaytree.runtime.config import CONFIG_FILE, ProcessConfig, get_process_directory, load_config
 from relaytree.runtime.identity import check_unique_addresses, create_endpoint, create_process_directory
-from relaytree.runtime.private_files import format_json, replace_private_file
+from relaytree.runtime.private_files import replace_private_file
 
 
 def command(

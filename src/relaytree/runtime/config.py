@@ -9,12 +9,13 @@ operator/              the tokens and the key of the certificate authority; on t
 import hashlib
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Literal
 
 import msgspec
 
 from relaytree.model.errors import InputError
 from relaytree.model.file_names import encode_file_name
+from relaytree.model.json_files import read_json_file
 from relaytree.model.topology import Topology
 
 CONFIG_FILE = "config.json"
@@ -29,7 +30,6 @@ FIRST_NODE_PORT = 10_000
 
 ProcessRole = Literal["planner", "frontend", "origin", "edge"]
 TokenRole = Literal["admin", "publish", "view"]
-Document = TypeVar("Document")
 
 
 class Endpoint(msgspec.Struct, frozen=True):
@@ -98,7 +98,7 @@ def get_process_directory(config_directory: Path, name: str) -> Path:
 
 
 def load_config(config_directory: Path) -> ClusterConfig:
-    return read_json_file(config_directory / CONFIG_FILE, ClusterConfig)
+    return read_json_file(config_directory / CONFIG_FILE, ClusterConfig, "init")
 
 
 def load_planner_address(config_directory: Path, planner: Endpoint) -> str:
@@ -111,21 +111,12 @@ def load_planner_address(config_directory: Path, planner: Endpoint) -> str:
 
 
 def load_process_config(config_directory: Path, name: str) -> ProcessConfig:
-    return read_json_file(get_process_directory(config_directory, name) / PROCESS_FILE, ProcessConfig)
+    return read_json_file(get_process_directory(config_directory, name) / PROCESS_FILE, ProcessConfig, "init")
 
 
 def load_tokens(config_directory: Path) -> Tokens:
-    return read_json_file(config_directory / TOKENS_FILE, Tokens)
+    return read_json_file(config_directory / TOKENS_FILE, Tokens, "init")
 
 
 def load_initial_topology(config_directory: Path) -> Topology:
-    return read_json_file(config_directory / TOPOLOGY_FILE, Topology)
-
-
-def read_json_file(path: Path, document_type: type[Document]) -> Document:
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=document_type)
-    except OSError as error:
-        raise InputError(f"{path}: {error.strerror}; expected a file written by `relaytree init`") from error
-    except msgspec.DecodeError as error:
-        raise InputError(f"{path}: {error}") from error
+    return read_json_file(config_directory / TOPOLOGY_FILE, Topology, "init")

@@ -16,10 +16,11 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from relaytree.model.addresses import add_port_offset, split_address
 from relaytree.model.errors import InputError
+from relaytree.model.json_files import format_json
 from relaytree.model.topology import Node, Topology
 from relaytree.runtime import config
 from relaytree.runtime.config import LOOPBACK_HOST, ClusterConfig, Endpoint, ProcessConfig, TokenRole, Tokens
-from relaytree.runtime.private_files import format_json, write_private_file
+from relaytree.runtime.private_files import write_private_file
 from relaytree.runtime.tls import Identity, format_identity_uri
 
 HTTP_PORT_OFFSET = 100
@@ -57,8 +58,8 @@ def create_cluster_directory(
     topology = config.assign_node_addresses(topology)
     write_private_file(directory / config.CA_KEY_FILE, _encode_key(authority.key))
     write_private_file(directory / config.CA_CERTIFICATE_FILE, _encode_certificate(authority.certificate))
-    _write_json_file(directory / config.TOKENS_FILE, tokens)
-    _write_json_file(directory / config.TOPOLOGY_FILE, topology)
+    _write_private_json(directory / config.TOKENS_FILE, tokens)
+    _write_private_json(directory / config.TOPOLOGY_FILE, topology)
     for planner in planners:
         create_process_directory(
             directory, planner.name, ProcessConfig("planner", planner.address, planner.http_address)
@@ -68,7 +69,7 @@ def create_cluster_directory(
         create_process_directory(directory, frontend.name, process)
     create_node_directories(directory, topology, {node.name for node in topology.nodes}, node_http_addresses)
     # Written last, so that an interrupted call can be repeated.
-    _write_json_file(directory / config.CONFIG_FILE, cluster)
+    _write_private_json(directory / config.CONFIG_FILE, cluster)
     return cluster
 
 
@@ -106,7 +107,7 @@ def create_process_directory(directory: Path, name: str, process: ProcessConfig)
     _write_process_directory(directory, _load_authority(directory), name, process)
 
 
-def _write_json_file(path: Path, document: object) -> None:
+def _write_private_json(path: Path, document: object) -> None:
     write_private_file(path, format_json(document))
 
 
@@ -128,7 +129,7 @@ def _write_process_directory(directory: Path, authority: Authority, name: str, p
     )
     process_directory = config.get_process_directory(directory, name)
     write_private_file(process_directory / config.IDENTITY_FILE, _encode_key(key) + _encode_certificate(certificate))
-    _write_json_file(process_directory / config.PROCESS_FILE, process)
+    _write_private_json(process_directory / config.PROCESS_FILE, process)
 
 
 def _create_authority(cluster_id: str) -> Authority:

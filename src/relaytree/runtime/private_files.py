@@ -4,13 +4,7 @@ import os
 import tempfile
 from pathlib import Path
 
-import msgspec
-
 from relaytree.model.errors import OperationError
-
-
-def format_json(document: object) -> bytes:
-    return msgspec.json.format(msgspec.json.encode(document)) + b"\n"
 
 
 def write_private_file(path: Path, content: bytes) -> None:

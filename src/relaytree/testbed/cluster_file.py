@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 
 from relaytree.model.errors import InputError
+from relaytree.model.json_files import read_json_file, write_json_file
 
 CLUSTER_FILE_NAME = "cluster.json"
 
@@ -38,16 +39,12 @@ class ClusterFile(msgspec.Struct):
 
 
 def read_cluster_file(state_directory: Path) -> ClusterFile:
-    path = state_directory / CLUSTER_FILE_NAME
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=ClusterFile)
-    except (OSError, msgspec.DecodeError) as error:
-        raise InputError(f"cannot read {path}: {error}") from error
+    return read_json_file(state_directory / CLUSTER_FILE_NAME, ClusterFile, "cluster up")
 
 
 def write_cluster_file(cluster: ClusterFile, state_directory: Path) -> None:
     """Replace cluster.json atomically. It contains the tokens, so its mode is 0600."""
     temporary_path = state_directory / f"{CLUSTER_FILE_NAME}.tmp"
     temporary_path.touch(mode=0o600)
-    temporary_path.write_bytes(msgspec.json.format(msgspec.json.encode(cluster)))
+    write_json_file(temporary_path, cluster)
     temporary_path.replace(state_directory / CLUSTER_FILE_NAME)

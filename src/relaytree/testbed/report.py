@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.errors import InputError
+from relaytree.model.json_files import write_json_file
 from relaytree.model.scenario import Scenario
 from relaytree.planning.bill import Bill, LinkPricing, create_bill
 from relaytree.planning.lower_bound import compute_average_lower_bound
@@ -18,7 +19,7 @@ from relaytree.testbed.checker.promises.delay import compute_p99
 from relaytree.testbed.checker.promises.overload import read_lag_samples
 from relaytree.testbed.checker.runner import check_run
 from relaytree.testbed.checker.violations import Kind, Violation
-from relaytree.testbed.history.manifest import LoadSettings, write_json
+from relaytree.testbed.history.manifest import LoadSettings
 from relaytree.testbed.history.run import read_run_history
 from relaytree.testbed.viewer_statistics import FaultEffect, ViewerStatistics
 
@@ -128,7 +129,7 @@ def create_report(directory: Path) -> Report:
             p99_delay_ms=viewers.compute_delay_percentiles_ms(0.99),
         ),
     )
-    write_json(directory / REPORT_FILE_NAME, report)
+    write_json_file(directory / REPORT_FILE_NAME, report)
     return report
 
 

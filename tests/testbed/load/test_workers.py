@@ -10,10 +10,11 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 
+from relaytree.model.json_files import read_json_file
 from relaytree.model.records import RecordKind, RecordParser, encode_record
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.testbed.history.clients import WorkerHistory, get_worker_history_path
-from relaytree.testbed.history.manifest import LoadSettings, create_run_directory, read_json
+from relaytree.testbed.history.manifest import LoadSettings, create_run_directory
 from relaytree.testbed.history.tables import PUBLISHED_FRAMES, RECEIVED_FRAMES
 from relaytree.testbed.load.launcher import start_load
 from relaytree.testbed.load.payloads import create_payload
@@ -34,7 +35,7 @@ async def play_load(directory, routes, node, demand_rows, duration_s, settings=S
         async with start_load(directory, scenario, duration_s, urls, "publish", "view", settings) as load:
             await load.wait_until_finished()
     (name,) = load.workers
-    return name, read_json(get_worker_history_path(directory, name), WorkerHistory)
+    return name, read_json_file(get_worker_history_path(directory, name), WorkerHistory, "run")
 
 
 async def test_viewer_retries_resumes_and_follows_demand(tmp_path):

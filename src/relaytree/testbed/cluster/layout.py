@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 
 from relaytree.model.file_names import encode_file_name
-from relaytree.runtime.config import read_json_file
+from relaytree.model.json_files import read_json_file
 from relaytree.testbed.cluster_file import ProcessRole
 
 # Every process has its own host, so all use the same ports. They are below the range of ephemeral ports.
@@ -60,4 +60,4 @@ class StateDirectory:
         return self.log_directory / f"{encode_file_name(process_name)}.log"
 
     def read_layout(self) -> ClusterLayout:
-        return read_json_file(self.layout_path, ClusterLayout)
+        return read_json_file(self.layout_path, ClusterLayout, "cluster up")

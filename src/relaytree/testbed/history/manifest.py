@@ -3,7 +3,7 @@
 import math
 import shutil
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.errors import InputError
 from relaytree.model.file_names import encode_file_name
+from relaytree.model.json_files import read_json_file, write_json_file
 from relaytree.model.scenario import FaultAction, Scenario
 from relaytree.model.scenario_files import write_scenario
 from relaytree.model.topology import Channel
@@ -18,7 +19,6 @@ from relaytree.model.topology import Channel
 FORMAT_VERSION = 1
 DEFAULT_WARM_UP_S = 3.0
 _SUBDIRECTORY_NAMES = ("scenario", "events", "load", "links", "lag")
-_T = TypeVar("_T")
 
 
 class LoadSettings(msgspec.Struct, frozen=True):
@@ -96,30 +96,19 @@ def get_event_log_path(directory: Path, process_name: str) -> Path:
 
 
 def write_manifest(directory: Path, manifest: RunManifest) -> None:
-    write_json(directory / "run.json", manifest)
+    write_json_file(directory / "run.json", manifest)
 
 
 def read_manifest(directory: Path) -> RunManifest:
-    manifest = read_json(directory / "run.json", RunManifest)
+    manifest = read_json_file(directory / "run.json", RunManifest, "run")
     if manifest.version != FORMAT_VERSION:
         raise InputError(f"{directory / 'run.json'}: version is {manifest.version}; expected {FORMAT_VERSION}")
     return manifest
 
 
 def write_applied_faults(directory: Path, faults: list[AppliedFault]) -> None:
-    write_json(directory / "faults.json", faults)
+    write_json_file(directory / "faults.json", faults)
 
 
 def read_applied_faults(directory: Path) -> list[AppliedFault]:
-    return read_json(directory / "faults.json", list[AppliedFault])
-
-
-def write_json(path: Path, value: object) -> None:
-    path.write_bytes(msgspec.json.format(msgspec.json.encode(value)) + b"\n")
-
-
-def read_json(path: Path, value_type: type[_T]) -> _T:
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=value_type)
-    except (OSError, msgspec.DecodeError) as error:
-        raise InputError(f"{path}: {error}") from error
+    return read_json_file(directory / "faults.json", list[AppliedFault], "run")

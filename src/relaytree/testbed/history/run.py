@@ -4,11 +4,12 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from relaytree.model.errors import InputError
+from relaytree.model.json_files import read_json_file
 from relaytree.model.scenario import Scenario
 from relaytree.model.scenario_files import read_scenario
 from relaytree.testbed.history.clients import WorkerHistory
 from relaytree.testbed.history.events import Event, read_event_logs
-from relaytree.testbed.history.manifest import AppliedFault, RunManifest, read_applied_faults, read_json, read_manifest
+from relaytree.testbed.history.manifest import AppliedFault, RunManifest, read_applied_faults, read_manifest
 
 
 @dataclass(frozen=True)
@@ -38,7 +39,10 @@ def read_run_history(directory: Path) -> RunHistory:
         scenario=scenario,
         faults=sorted(read_applied_faults(directory), key=lambda fault: fault.start_time_s),
         events=read_event_logs(directory),
-        workers={path.stem: read_json(path, WorkerHistory) for path in sorted((directory / "load").glob("*.json"))},
+        workers={
+            path.stem: read_json_file(path, WorkerHistory, "run")
+            for path in sorted((directory / "load").glob("*.json"))
+        },
         node_indexes={node.name: index for index, node in enumerate(scenario.topology.nodes)},
     )
     _validate_names(history)
