@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import resource
 import ssl
 import time
 from collections import Counter
@@ -19,6 +18,7 @@ from relaytree.model.errors import InputError, OperationError
 from relaytree.model.refusal import Refusal
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.runtime.config import ClusterConfig, ProcessOptions, TokenRole
+from relaytree.runtime.limits import raise_descriptor_limit
 from relaytree.runtime.metrics import Metrics
 from relaytree.runtime.tls import create_http_server_context
 
@@ -125,8 +125,7 @@ class HttpServer:
 
     async def start(self, address: str, ssl_context: ssl.SSLContext | None = None) -> int:
         """Listen on `address` (host:port) and return the port."""
-        descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-        resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+        descriptor_limit = raise_descriptor_limit()
         max_connection_count = min(self._limits.max_connection_count, descriptor_limit - _RESERVED_DESCRIPTOR_COUNT)
         await self._runner.setup()
         create_handler = self._runner.server

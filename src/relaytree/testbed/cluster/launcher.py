@@ -11,6 +11,7 @@ from pathlib import Path
 from relaytree.model.errors import InputError, OperationError
 from relaytree.model.topology import Topology
 from relaytree.planning.engine import compile_kernels
+from relaytree.runtime.limits import raise_descriptor_limit
 from relaytree.testbed.cluster import provisioning
 from relaytree.testbed.cluster.handle import LocalCluster, read_log_tail
 from relaytree.testbed.cluster.layout import StateDirectory
@@ -42,7 +43,8 @@ async def start_cluster(
     settings = settings or ClusterSettings()
     state = StateDirectory(state_directory)
     check_not_running(state.path)
-    descriptor_limit = provisioning.raise_descriptor_limit(len(topology.nodes))
+    descriptor_limit = raise_descriptor_limit()
+    provisioning.check_descriptor_limit(descriptor_limit, len(topology.nodes))
     # The planners then load numba's cache, and do not all compile at once. Ctrl-C must not wait for a thread.
     show_progress("Compiling the planner (only the first start after an installation is slow)")
     compile_kernels()

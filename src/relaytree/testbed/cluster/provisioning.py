@@ -4,7 +4,6 @@ import errno
 import math
 import os
 import random
-import resource
 import shutil
 import socket
 from dataclasses import dataclass, field
@@ -63,17 +62,13 @@ def reserve_address_block() -> tuple[int, socket.socket]:
     raise OperationError(f"all {len(ADDRESS_BLOCKS)} loopback address blocks are in use by other local clusters")
 
 
-def raise_descriptor_limit(node_count: int) -> int:
-    """Raise the soft limit on open files, which child processes inherit, to the hard limit and return it."""
-    limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+def check_descriptor_limit(limit: int, node_count: int) -> None:
     # A frontend may hold a connection from every node.
     required_limit = MIN_DESCRIPTOR_LIMIT + 2 * node_count
     if limit < required_limit:
         raise OperationError(
             f"the hard limit on open files is {limit}; {node_count} nodes require {required_limit} (see `ulimit -Hn`)"
         )
-    resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
-    return limit
 
 
 def create_layout(topology: Topology, settings: ClusterSettings, block: int, descriptor_limit: int) -> ClusterLayout:

@@ -6,7 +6,6 @@ It stops early when stdin closes, so it never outlives its launcher.
 
 import asyncio
 import gc
-import resource
 import sys
 from pathlib import Path
 
@@ -14,6 +13,7 @@ import msgspec
 import uvloop
 
 from relaytree.client import Client
+from relaytree.runtime.limits import raise_descriptor_limit
 from relaytree.testbed.history.clients import WorkerHistory, get_worker_history_path
 from relaytree.testbed.history.lag import record_scheduling_lag
 from relaytree.testbed.history.tables import PUBLISHED_FRAMES, RECEIVED_FRAMES
@@ -64,8 +64,7 @@ async def _run_until_stdin_closes(job: WorkerJob, start_time_s: float) -> None:
 
 
 def main() -> None:
-    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    raise_descriptor_limit()
     job = msgspec.json.decode(sys.stdin.buffer.readline(), type=WorkerJob)
     gc.freeze()
     gc.set_threshold(*_GC_THRESHOLDS)
