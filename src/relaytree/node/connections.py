@@ -14,6 +14,8 @@ from relaytree.node.interface import Buffer
 
 READ_EVENTS = select.EPOLLIN | select.EPOLLRDHUP
 TCP_KEEPALIVE_IDLE_S = 60
+# From linux/tcp.h. A Python that was built against old headers, as conda-forge's is, lacks it in `socket`.
+TCP_NOTSENT_LOWAT = 25
 TLS_HEADER_SIZE = 5
 TLS_RECORD_SIZE = 16384
 TLS_RECORD_OVERHEAD = 22
@@ -58,7 +60,7 @@ class PlainConnection:
         return size
 
     def set_unsent_limit(self, size: int) -> None:
-        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, size)
+        self.socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, size)
 
     def close(self) -> None:
         if self.socket.fileno() >= 0:

@@ -13,6 +13,7 @@ from relaytree.model.records import KEYFRAME_FLAG, RECORD_HEADER, GapPayload, Re
 from relaytree.model.refusal import Refusal
 from relaytree.node.api.mpegts import NULL_PACKET
 from relaytree.node.api.ordering import Gap
+from relaytree.node.connections import TCP_NOTSENT_LOWAT
 from relaytree.node.interface import RECORD_OFFSET, Buffer
 
 # A viewer is too slow if bytes that were queued this long ago are still in the process, or if this many bytes are.
@@ -112,7 +113,7 @@ class RecordResponse:
     def attach(self, transport: asyncio.WriteTransport) -> None:
         """Start to write to `transport`, on which the response headers have been sent."""
         connection = transport.get_extra_info("socket")
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _MAX_UNSENT_KERNEL_BYTES)
+        connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, _MAX_UNSENT_KERNEL_BYTES)
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(STALLED_CONNECTION_TIMEOUT_S * 1000))
         self._transport = transport
         if transport.get_extra_info("sslcontext") is None:
