@@ -58,6 +58,9 @@ So on a link with video the missing periodic frame is the signal, and on an idle
 A standby link that died silently is found by the first request, one timeout later. Each link with subscriptions also
 carries one ping a second, which measures its delay and lets the parent release a dead child.
 
+When a path is lost, a relay that leaves the repair to its children pings its own backup link meanwhile. Without that, a
+silent node that was also the backup of three nodes in a chain cost one timeout for each, and 10 frames were lost.
+
 I did not build a timer per channel. A relay that loses its own parent says so at once, so all that a child has to detect
 is the silence of a link, and that is faster than the silence of any one channel on it.
 
@@ -72,7 +75,9 @@ site on 604 nodes, epochs had changed up to 3,000 links each, 25 times a second,
 A paused origin had a second problem: it stamped the frames that waited in its sockets with the time of the resume, so edges
 took them for live. It now backdates them by the stream's frame interval, and does not police them as an excess.
 
-ORIGIN_RESULT
+With both changes, 11 of 12 such runs passed (120 outages of 0.25 to 1.8 s); the other had one keyframe of 467 ms at five edges.
+The two changes were measured only together. Giving up had a bug of its own: a viewer that resumed afterwards asked for those frames, and the
+request stopped at the first hop that had asked before. A viewer's request is now passed on again.
 
 ## On real processes
 

@@ -28,6 +28,9 @@ rate arrives, and without rate a smaller backlog still breaks the bound on a lon
 a backlog that is demoted in several small steps was announced only by its latest step, the descendants asked for too little,
 and frames were lost although a planner was running. The announcement is now cumulative.
 
+On a thin link a single keyframe behind an empty bucket takes over 200 ms, so the threshold is at least 1.25 times the
+time of the link's keyframes. Adding that time to the threshold instead left a standing delay of 400 ms on four channels.
+
 ## Result
 
 In simulation, five hops without spare and a 0.8 s pause of the first relay: with a planner no frame is lost and the delay

@@ -107,7 +107,7 @@ def remove_unsubscribe(monkeypatch):
     monkeypatch.setattr(upstream.UpstreamManager, "close_upstream", close_upstream)
 
 
-# Each first seed is near one that fails, which keeps the search short.
+# A first seed above 0 skips schedules that pass, which keeps the search short.
 @pytest.mark.parametrize(
     ("remove_rule", "expected_kinds", "first_seed"),
     [

@@ -1,0 +1,74 @@
+# The forwarding protocol: one reconciliation function, and what the simulation found
+
+## Problem
+
+Joins, repairs, moves, epochs and link failures all change a channel's subscriptions, in any order. The prototype in the
+inherited measurements had no admission control, restarts or refusals, and its recovery was a detour, not a switch to a
+standby plane.
+
+## Decisions
+
+**Messages record facts; one function derives the requests.** A transition table would need a row for each event in each
+combination of three upstream slots, the path state and the demand. Instead each event marks its channel, and
+`update_upstreams` runs once per poll for each marked channel. A mass repair (100 children, 40 channels) costs the standby
+about 40 µs per request. Frames of a channel with one healthy parent and no waiting request skip all of this.
+
+**Frames are forwarded as received.** The design wants each frame to carry the *sender's* watermark, which would mean
+encoding it again on each hop. But an unfrozen relay's watermark equals the frame's, so only a frozen relay rewrites the
+header. The frame also ends with the viewer's record, so an edge does not encode it again either.
+
+**A close needs no acknowledgement.** The design keeps a node frozen until its old parent confirms the close, and the
+prototype looped without that. The reason was that its checker counted an unconfirmed subscription as active. The promise
+says "until either end closes it", and a child that discards the old parent's frames has closed it. This removes a state
+and a round trip from each move, and a silent parent no longer has to be disconnected before its child can grant again.
+It requires grants to stay in order with live frames, so they share one queue.
+
+**Priority is in the framing, not in the frame.** A low-priority frame travels as fragments. The receiver knows the class
+from that, the frame's bytes stay unchanged, and a 4 MiB replayed frame cannot occupy a thin link for seconds.
+I first planned to infer the class from the sequence number (below the highest means replay). That demotes the old
+parent's frames during a move to a faster path.
+
+**Excess frames are demoted at the origin, not delayed.** A declared envelope has no rate slack, so shaping would turn a
+100 ms publisher stall into 20 s of added delay. Marking costs relays nothing. The first version demoted single frames:
+after a burst the policer was empty, the next two keyframes were demoted alone, links without spare never sent them, and
+viewers got one-frame gaps seconds after the fault. An excess now lasts until a keyframe would conform, and it asks for rate.
+
+**Rejected:** resetting a leaf's watermark to 0 for an immediate grant (it saves under one frame interval and breaks
+monotonicity); passing "my ancestors are still moving" down the tree before `Ready` (a message per descendant per move; the
+1 s request timeout resolves the rare wait instead).
+
+## Bugs, and what found them
+
+| bug | found by |
+| --- | --- |
+| A `Subscribe` that crossed the refusal of its `Prepare` was admitted as new, and the next request closed the link. Under load this fed a collapse. | 300 real processes. The first 1,000 schedules had not hit it. |
+| Two cold nodes that were each other's parent asked each other at once, and both waited for the 1 s timeout. | a trunk cut on 24 edges |
+| Replay kept repair priority after viewers had given up, which held the bucket empty and made keyframes 434 ms late. | the same run |
+| After an outage of over 2 s the node dropped the missed frames, although a resuming viewer asked for them. I had added this to save replay traffic, and removed it. | end-to-end test |
+| The planner released a reservation on the target's word while the lagging source's bucket still filled at the old rate. The source then reconnected with up to 25 KB too much. | simulation, 3 of 8,000 schedules |
+| Crediting the larger burst size when a rate rises exceeded the limit after a restart, because the previous process's burst is unknown. | simulation, seed 179 |
+| After a move, a frame that came as a replay went on at the lowest priority, and starved on a link with 3% spare: a gap without any fault. | 300 real processes. The schedules' moves had 100% spare. With none, 15 of 200 had a late frame before the fix and 0 after. |
+| A move closed its old parent while a known frame was still on that path. | simulation, 10 of 40,000 moves |
+| A keyframe behind an empty bucket counted as a stale backlog, and the frames after it were demoted and lost. | simulation, 13 of a million |
+| A resumed relay read a child's last message but not the end of its stream, and sent 69 KB on a released link. | random faults on real processes |
+
+The two bucket bugs appeared only after I added a schedule family with saturated links and broken connections. I added it
+because removing two safety rules (the bucket surviving a reconnection, the epoch in the handshake) failed no schedule in
+3,000. So the rule-removal tests found a hole in the simulation, and closing it found the bugs.
+
+One reading of the byte limit is mine: a deleted link's reservation ends, and a link that a running process sees created
+starts with a full bucket. Starting every link empty gave the first keyframe of a cold join a delay of up to 533 ms, because a
+thin link refills 64 KiB in about 25 s. Within one process the bucket of a deleted link is kept anyway.
+
+## The simulation's results
+
+A schedule has 4 to 6 nodes, runs the production core and viewer feed, and takes about 15 ms. The first million had 16
+failures: no loop, excess byte or wrong order, but 2 gaps and 14 viewers that were not live within 2 s. They had three causes,
+all fixed. A fuzz run of 300,000 mutated messages raised 51,081 protocol errors and no other exception.
+
+The simulation has no CPU cost, no packet loss and no planner that grants rate on demand, and it checks the 2 s deadline of a
+gap only for single faults. Overload and late gaps were found only on real processes.
+
+One real-socket test, in which every tree changes in every epoch, once timed out with frames missing on a heavily loaded
+machine. I could not reproduce it in about 100 runs, also with injected stalls of up to 0.5 s. A stall of over 1 s would explain it,
+and the test now prints the counters that would show one.

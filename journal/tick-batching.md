@@ -1,0 +1,37 @@
+# When a node wakes up
+
+## Problem
+
+The prototype batched reads and writes by blocking the event loop with `time.sleep` until the next 5 ms tick. That would
+delay HTTP and control traffic, and every join and repair on each hop. And it was measured only on one busy relay: the first
+300-node run used 14 cores for its edges, at 250 to 330 µs per delivered frame, against 19 µs in the prototype.
+
+## Design
+
+The link sockets are in their own epoll instance. While events average under one per tick, the event loop watches that
+instance and a frame is forwarded at once (0.4 ms over two hops). Above that rate a timer polls it. Nothing blocks.
+The sockets are not asyncio transports, because the shaper has to debit its bucket after the bytes reach the kernel: a process that
+is descheduled between the two would otherwise send a second burst too early.
+
+## Measurements
+
+One relay process between Python senders and receivers, 1 KB frames, on a shared and loaded machine. Single runs.
+
+| version | 120 frames/s: wake-ups/s, µs per frame | 1,800 frames/s: wake-ups/s, µs per frame |
+| --- | --- | --- |
+| first | 187, 305 | 142, 39 |
+| the three changes below; the tick had grown to 25 ms | 40, 104 | 39, 21 |
+
+A wake-up costs about 200 µs whatever it does, presumably because the caches are cold. So the CPU time of a light node is its
+number of wake-ups.
+
+1. A bug: an empty poll counted against the rate limit, so a node never left tick mode.
+2. The 50 ms check of heartbeats and timeouts runs up to 15 ms early if the node is awake anyway.
+3. The tick grows to 25 ms while the process waits in the run queue for over half as long as it runs.
+
+I did not measure them separately. On curlew-300 a limit of 10 ms instead of 25 ms raised the CPU time from 80 to 113 µs per frame,
+saturated the machine, and made 84 pairs late instead of 18.
+
+The long tick has its own cost. A keyframe that waits for tokens crosses each hop in two or three ticks, so one took 465 ms over
+six hops. A node now uses the short tick while it has a backlog, a partial frame or an unanswered request. That left 1 late
+pair of about 20, for 65 µs per frame instead of 60.
