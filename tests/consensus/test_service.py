@@ -71,6 +71,18 @@ async def test_follower_restart_does_not_interrupt_leadership(group: ReplicaGrou
         assert await service.propose(application.epoch + 1, b"next") is not None
 
 
+@pytest.mark.parametrize("restarted_count", [1, 3])
+async def test_restarted_replica_reports_no_older_epoch(group: ReplicaGroup, restarted_count: int) -> None:
+    for epoch in range(2, 21):
+        await group.save_payload(bytes([epoch]))
+    await group.wait_for_convergence(20)
+    await group.stop_replicas(*range(restarted_count))
+    group.start_replicas(*range(restarted_count))
+    while group.services[0].get_status().role == "recovering":
+        await asyncio.sleep(0)
+    assert group.services[0].get_status().saved_epoch == 20
+
+
 @pytest.mark.parametrize("disk", ["old", "empty", "damaged"])
 async def test_epoch_held_by_one_stopped_replica_is_not_lost(group: ReplicaGroup, disk: str) -> None:
     leader, restored, lagging = await get_leader_and_followers(group)

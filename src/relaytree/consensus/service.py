@@ -85,6 +85,7 @@ class ReplicaService:
         self._replica: Replica | None = None  # None while the disk is unusable.
         self._initial_log = Log(create_initial_snapshot(config.cluster_id), [])
         self._applied = self._initial_log.snapshot.last
+        self._recovered_epoch: int | None = None  # The log's last epoch when this incarnation's recovery ended.
         self._leadership: tuple[Replica, int] | None = None  # What the application was told; see `_get_leadership`.
         self._next_read: asyncio.Task[int | None] | None = None
         self._is_compacting = False
@@ -138,7 +139,7 @@ class ReplicaService:
 
     def get_status(self) -> ReplicaStatus:
         replica = self._replica
-        if replica is None or replica.is_recovering:
+        if replica is None or not self._has_caught_up(replica):
             return ReplicaStatus("recovering", None, None, None, [])
         leader_name = None if replica.leader_index is None else self._names[replica.leader_index]
         peers = [
@@ -161,6 +162,11 @@ class ReplicaService:
         """Return a copy of the log that ends at the last applied epoch or later, and has saved epochs only."""
         log = self._get_log()
         return Log(log.snapshot, [entry for entry in log.entries if entry.epoch <= self._applied.epoch])
+
+    def _has_caught_up(self, replica: Replica) -> bool:
+        """Return whether the recovered log is applied. Until then, `_applied` may precede an earlier process's."""
+        recovered_epoch = self._recovered_epoch
+        return recovered_epoch is not None and self._applied.epoch >= min(recovered_epoch, replica.state.log.last.epoch)
 
     def _get_log(self) -> Log:
         is_current = self._replica is not None and not self._replica.is_recovering
@@ -230,6 +236,8 @@ class ReplicaService:
         for peer, message in self._replica.outbox:
             self._transport.send_message(peer, message)
         self._replica.outbox.clear()
+        if self._recovered_epoch is None and not self._replica.is_recovering:
+            self._recovered_epoch = self._replica.state.log.last.epoch
         self._notify_change()
 
     # Disk.
@@ -248,7 +256,7 @@ class ReplicaService:
                 await self._store_writes(self._replica)
             except OSError as error:
                 _logger.error("epoch_log_unavailable", error=str(error))
-            self._replica = None
+            self._replica = self._recovered_epoch = None
             self._notify_change()
             await loop.run_in_executor(self._storage_thread, self._storage.close)
             await asyncio.sleep(STORAGE_RETRY_DELAY_S)
