@@ -130,6 +130,31 @@ def check_outcome(request: Request, timeline: Timeline) -> Iterator[Violation]:
             yield create_violation("wrong_answer", answer_time_s, request, "status 200 without a publisher")
 
 
+def check_heal(request: Request, timeline: Timeline) -> Iterator[Violation]:
+    """A request that waited at the deadline of a heal, for more than a join takes, must not be answered later."""
+    channel, time_s = request.channel, request.rows["time_s"][0]
+    changes_s = [change_s for fault in timeline.faults for change_s in (fault.start_time_s, fault.end_time_s)]
+    changes_s += [end_s for _, end_s in timeline.outages]
+    changes_s += [connection.start_time_s for connection in timeline.publications[channel].connections]
+    change_s = max((change_s for change_s in changes_s if change_s <= time_s), default=time_s)
+    is_late = request.start_time_s + 1 < change_s + DEADLINE_S < time_s
+    if is_late and timeline.is_cut_off(channel, request.edge, change_s - 0.01):
+        yield create_violation("slow_heal", time_s, request, f"served {time_s - change_s:.2f} s after the heal")
+
+
+def check_relay_repair(request: Request, timeline: Timeline) -> Iterator[Violation]:
+    """The kill of one edge, with no other data fault near it, costs the other edges no frame and no stream."""
+    loss_times_s = request.rows["time_s"][1:][np.isin(request.rows["kind"][1:], (GAP, END))]
+    for kill in timeline.get_upstream_faults(request.channel, request.edge):
+        start_s, end_s = kill.start_time_s, kill.start_time_s + DEADLINE_S
+        if kill.action != "kill" or kill.target not in ("edge", "relay:busiest") or request.edge in kill.processes:
+            continue
+        nearby_count = sum(f.start_time_s < end_s and f.end_time_s > start_s - DEADLINE_S for f in timeline.data_faults)
+        for time_s in loss_times_s[(loss_times_s > start_s) & (loss_times_s < end_s) & (nearby_count == 1)][:1]:
+            message = f"frames were lost after the kill of {kill.processes[0]}; {request.error}"
+            yield create_violation("relay_repair", time_s, request, message)
+
+
 def classify_refusal(request: Request, timeline: Timeline) -> str | None:
     """Return what excuses the refusal. Every request of the workload is assumed to be feasible."""
     channel, start_time_s, time_s = request.channel, request.start_time_s, request.close_time_s
@@ -139,16 +164,15 @@ def classify_refusal(request: Request, timeline: Timeline) -> str | None:
     history_s = {"no_publisher": 0.4, "no_keyframe": REPLAY_BUFFER_S}.get(reason)
     if history_s and timeline.get_longest_silence_s(channel, start_time_s - history_s, time_s) > PUBLISHER_SILENCE_S:
         return "no_publisher"
-    # A request that was sent 2 s after a fault or a heal, or earlier, may be refused.
     for fault in timeline.faults:
         for change_s in (fault.start_time_s, fault.end_time_s):
-            if change_s <= time_s and start_time_s <= change_s + DEADLINE_S:
+            if change_s <= time_s <= change_s + DEADLINE_S:
                 return "within_2_s_of_fault_or_heal"
     for begin_s, end_s in timeline.outages:
         has_data_fault = any(
             fault.start_time_s < end_s and fault.end_time_s > begin_s for fault in timeline.data_faults
         )
-        if begin_s <= time_s and start_time_s <= end_s + DEADLINE_S and (reason == "capacity" or has_data_fault):
+        if begin_s <= time_s <= end_s + DEADLINE_S and (reason == "capacity" or has_data_fault):
             return "no_planner_majority"
     return None
 
@@ -221,6 +245,8 @@ def check_streams(record: Record, timeline: Timeline) -> Iterator[Violation]:
         if len(request.rows):
             yield from check_gaps(request, timeline)
             yield from check_stalls(request, timeline)
+            yield from check_heal(request, timeline)
+            yield from check_relay_repair(request, timeline)
     for kind, request, delay_s, time_s, count in compute_pair_delays(record, timeline):
         if delay_s >= record.network.channels[request.channel].delay_bound_s:
             yield create_violation(kind, time_s, request, f"the pair's p99 is {delay_s:.3f} s over {count} frames")

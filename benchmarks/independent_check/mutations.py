@@ -5,7 +5,7 @@ from collections import Counter
 
 import numpy as np
 
-from .record import FRAME, GAP, Record, Request
+from .record import FRAME, GAP, Fault, Record, Request
 from .report import find_violations
 from .timeline import Timeline
 from .workload import FIRST_FAULT_TIME_S
@@ -14,7 +14,7 @@ MUTATIONS = [
     *("order:duplicate", "order:omission", "order:resume", "payload", "numbering", "keyframe_start", "gap", "stall"),
     *("stale_backlog", "delay", "keyframe_delay", "slow_answer", "interruption", "feasible_refusal", "wrong_answer"),
     *("slow_reader", "publisher", "epoch_conflict", "epoch_order", "unsaved_epoch", "lost_epoch", "failover"),
-    *("unconfirmed_start", "process", "loop", "capacity", "byte_limit", "overload"),
+    *("unconfirmed_start", "process", "loop", "capacity", "byte_limit", "overload", "slow_heal", "relay_repair"),
 ]
 
 
@@ -45,11 +45,17 @@ def mutate_stream(name: str, record: Record, request: Request) -> None:
         case "keyframe_delay":
             rows["time_s"][np.flatnonzero(rows["flags"])[:4]] += 0.4
         case "stale_backlog":
-            pause = copy.copy(record.observations.faults[0])
-            pause.action, pause.target, pause.processes = "pause", "edge", [request.edge]
-            pause.start_time_s, pause.end_time_s = rows["time_s"][9], rows["time_s"][9] + 3
+            pause = Fault("pause", "edge", [request.edge], None, rows["time_s"][9], rows["time_s"][9] + 3)
             record.observations.faults.insert(0, pause)
             rows["time_s"][10:] = np.maximum(rows["time_s"][10:], pause.end_time_s)
+        case "slow_heal":
+            heal_time_s = request.start_time_s = record.observations.start_time_s + 9
+            record.observations.faults.insert(0, Fault("isolate", "edge", [request.edge], None, 0, heal_time_s))
+            request.rows = rows[rows["time_s"] > heal_time_s + 2]
+        case "relay_repair":
+            parent = Timeline(record).subscriptions[request.channel, request.edge][0][0]
+            record.observations.faults.insert(0, Fault("kill", "edge", [parent], None, *rows["time_s"][[5, 20]]))
+            rows["kind"][10], rows["number"][10] = GAP, rows["sequence"][10]
         case "interruption":
             request.outcome = "ended"
         case "feasible_refusal" | "wrong_answer":
