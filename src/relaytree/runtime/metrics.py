@@ -12,50 +12,42 @@ _FamilyType = type[CounterMetricFamily] | type[GaugeMetricFamily]
 
 
 class Metrics(Collector):
-    """The metrics of one process. Names get `METRIC_PREFIX`, and counters also the suffix `_total`.
-
-    Register ordinary prometheus_client instruments, such as histograms, with `registry`.
-    """
+    """The metrics of one process. Names get `METRIC_PREFIX`, and counters also the suffix `_total`."""
 
     def __init__(self) -> None:
-        self._family_factories: list[Callable[[], Metric]] = []
         self._sources: list[Callable[[], Iterable[Metric]]] = []
-        self.registry = CollectorRegistry()
-        self.registry.register(self)
-        ProcessCollector(registry=self.registry)
+        self._registry = CollectorRegistry()
+        self._registry.register(self)
+        ProcessCollector(registry=self._registry)
 
     def add_gauge(self, name: str, description: str, get_value: Callable[[], float]) -> None:
-        self._family_factories.append(lambda: GaugeMetricFamily(METRIC_PREFIX + name, description, get_value()))
+        self.add_source(lambda: [GaugeMetricFamily(METRIC_PREFIX + name, description, get_value())])
 
     def add_counter(self, name: str, description: str, get_value: Callable[[], float]) -> None:
-        self._family_factories.append(lambda: CounterMetricFamily(METRIC_PREFIX + name, description, get_value()))
+        self.add_source(lambda: [CounterMetricFamily(METRIC_PREFIX + name, description, get_value())])
 
     def add_labeled_gauge(
         self, name: str, description: str, label: str, get_values: Callable[[], Mapping[str, float]]
     ) -> None:
         """Add one series for each key of `get_values()`. The number of keys must be small and bounded."""
-        self._family_factories.append(lambda: _create_family(GaugeMetricFamily, name, description, label, get_values()))
+        self.add_source(lambda: [_create_family(GaugeMetricFamily, name, description, label, get_values())])
 
     def add_labeled_counter(
         self, name: str, description: str, label: str, get_values: Callable[[], Mapping[str, float]]
     ) -> None:
         """Add one series for each key of `get_values()`. The number of keys must be small and bounded."""
-        self._family_factories.append(
-            lambda: _create_family(CounterMetricFamily, name, description, label, get_values())
-        )
+        self.add_source(lambda: [_create_family(CounterMetricFamily, name, description, label, get_values())])
 
     def add_source(self, collect_families: Callable[[], Iterable[Metric]]) -> None:
         """Add metrics that are computed together, from one snapshot. Their names must include the prefix."""
         self._sources.append(collect_families)
 
     def collect(self) -> Iterator[Metric]:
-        for create_family in self._family_factories:
-            yield create_family()
         for collect_families in self._sources:
             yield from collect_families()
 
     def render_text(self) -> bytes:
-        return generate_latest(self.registry)
+        return generate_latest(self._registry)
 
 
 def _create_family(
