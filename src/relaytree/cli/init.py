@@ -7,11 +7,10 @@ import typer
 
 from relaytree.model.addresses import add_port_offset
 from relaytree.model.errors import InputError
-from relaytree.model.scenario_files import read_topology
 from relaytree.model.topology import Topology
 from relaytree.runtime.config import LOOPBACK_HOST, TOKENS_FILE, Endpoint, assign_node_addresses
 from relaytree.runtime.identity import check_unique_addresses, create_cluster_directory, create_endpoint
-from relaytree.testbed.builtin_scenarios import load_scenario
+from relaytree.testbed.builtin_scenarios import load_topology
 
 FIRST_PLANNER_PORT = 7000
 FRONTEND_PORT_OFFSET = 200
@@ -33,7 +32,7 @@ def command(
     http_tls: Annotated[bool, typer.Option(help="Serve HTTPS instead of HTTP.")] = False,
 ) -> None:
     """Create a cluster's identity, tokens and certificates. Node addresses come from nodes.csv."""
-    topology = read_topology(Path(scenario)) if Path(scenario).is_dir() else load_scenario(scenario).topology
+    topology = load_topology(scenario)
     planner_values = planner or [f"{LOOPBACK_HOST}:{FIRST_PLANNER_PORT + index}" for index in range(3)]
     if len(planner_values) not in PLANNER_COUNTS:
         raise InputError(f"--planner was given {len(planner_values)} times; expected 3 or 5")

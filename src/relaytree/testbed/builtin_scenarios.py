@@ -6,12 +6,13 @@ import numpy as np
 
 from relaytree.model.errors import InputError
 from relaytree.model.scenario import Scenario
-from relaytree.model.scenario_files import read_scenario
+from relaytree.model.scenario_files import read_scenario, read_topology
+from relaytree.model.topology import Topology
 from relaytree.testbed.scenarios.demand import generate_demand
 from relaytree.testbed.scenarios.network import generate_topology, select_metros
 from relaytree.testbed.scenarios.parameters import SCENARIO_PARAMETERS, ScenarioParameters
 
-__all__ = ["SCENARIO_PARAMETERS", "ScenarioParameters", "generate_scenario", "load_scenario"]
+__all__ = ["SCENARIO_PARAMETERS", "ScenarioParameters", "generate_scenario", "load_scenario", "load_topology"]
 
 
 def generate_scenario(parameters: ScenarioParameters, seed: int = 1) -> Scenario:
@@ -23,11 +24,23 @@ def generate_scenario(parameters: ScenarioParameters, seed: int = 1) -> Scenario
 
 
 def load_scenario(name_or_directory: str, seed: int = 1) -> Scenario:
-    """Read a directory, or generate a built-in scenario. A scenario directory takes precedence over a name."""
+    """Read a directory, or generate a built-in scenario."""
+    directory = _find_directory(name_or_directory)
+    return read_scenario(directory) if directory else generate_scenario(SCENARIO_PARAMETERS[name_or_directory], seed)
+
+
+def load_topology(name_or_directory: str) -> Topology:
+    """Like `load_scenario`, but a directory needs no demand."""
+    directory = _find_directory(name_or_directory)
+    return read_topology(directory) if directory else load_scenario(name_or_directory).topology
+
+
+def _find_directory(name_or_directory: str) -> Path | None:
+    """Return None for a built-in name. A scenario directory takes precedence over a name."""
     directory = Path(name_or_directory)
     if name_or_directory in SCENARIO_PARAMETERS and not any(directory.glob("sites.csv*")):
-        return generate_scenario(SCENARIO_PARAMETERS[name_or_directory], seed)
+        return None
     if not directory.is_dir():
         names = ", ".join(SCENARIO_PARAMETERS)
         raise InputError(f"scenario {name_or_directory!r} is neither a directory nor a built-in name ({names})")
-    return read_scenario(directory)
+    return directory
