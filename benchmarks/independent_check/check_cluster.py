@@ -51,14 +51,18 @@ def compute_save_times(timeline: Timeline) -> dict[int, float]:
 def check_recovery(record: Record, timeline: Timeline) -> Iterator[Violation]:
     observations, save_times_s = record.observations, compute_save_times(timeline).values()
     for fault in timeline.faults:
-        if fault.target.endswith(":leader"):
+        deadline_s = fault.start_time_s + FAILOVER_DEADLINE_S
+        has_majority = not any(
+            start_s < deadline_s and fault.start_time_s < end_s for start_s, end_s in timeline.outages
+        )
+        if fault.target.endswith(":leader") and has_majority:
             # A save in the first 50 ms may have been acknowledged before the fault.
             time_s = min((t for t in save_times_s if t > fault.start_time_s + 0.05), default=INFINITY)
             is_brief = fault.action in ("pause", "isolate") and fault.end_time_s - fault.start_time_s < 0.6
             has_kill_save = fault.action.startswith("kill") and any(
                 0 < t - fault.start_time_s < 0.05 for t in save_times_s
             )
-            if time_s > fault.start_time_s + FAILOVER_DEADLINE_S and not is_brief and not has_kill_save:
+            if time_s > deadline_s and not is_brief and not has_kill_save:
                 yield Violation(
                     "failover", fault.start_time_s, f"the next save took {time_s - fault.start_time_s:.2f} s"
                 )

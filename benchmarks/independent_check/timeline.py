@@ -1,7 +1,7 @@
 """Derives from a record what was true at each time: faults, subscriptions, reachability and publishers."""
 
 import functools
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import numpy as np
 
@@ -27,6 +27,7 @@ class Timeline:
             for fault in self.faults
             if fault.target == "planner:all"
         ]
+        self.outages += self.find_replica_cuts()
         self.subscriptions = self.collect_subscriptions()
         self.get_upstream_faults = functools.cache(self.find_upstream_faults)
         self.get_reachable_edges = functools.cache(self.find_reachable_edges)
@@ -46,6 +47,19 @@ class Timeline:
         limit_s = fault.end_time_s + MAX_WORKER_START_S
         times_s = [event["time_s"] for event in self.events["worker_ready"] if event["time_s"] > fault.start_time_s]
         return min([limit_s, *times_s[2:3]]) if fault.action == "kill" else fault.end_time_s
+
+    def find_replica_cuts(self) -> list[tuple[float, float]]:
+        """Return the periods in which one of three replicas has a fault and a cut trunk separates the other two."""
+        # planner-K is in the site with the K-th most edges.
+        sites = Counter(self.network.node_sites[edge] for edge in self.network.edges).most_common(3)
+        planner_sites = {f"planner-{index + 1}": site for index, (site, _) in enumerate(sites)}
+        periods = [
+            (max(cut.start_time_s, fault.start_time_s), min(cut.end_time_s, fault.end_time_s))
+            for cut in self.faults
+            for fault in self.faults
+            if cut.trunk and set(cut.trunk) == {s for name, s in planner_sites.items() if name not in fault.processes}
+        ]
+        return [(start_s, end_s) for start_s, end_s in periods if start_s < end_s]
 
     def collect_subscriptions(self) -> dict[tuple[str, str], list[tuple[str, float, float]]]:
         """Return (parent, grant time, close time) by (channel, child). The death of either end also closes."""
