@@ -29,9 +29,9 @@ from relaytree.testbed.simulation.simulator import SimulationSettings, Simulator
 VARIANTS: dict[str, dict[str, Any]] = {
     "other-seed": {},
     "cheap-local": {"local_price_per_mbps": 0.002},
-    "dear-local": {"local_price_per_mbps": 0.03},
+    "expensive-local": {"local_price_per_mbps": 0.03},
     "cheap-egress": {"cloud_egress_price_per_mbps": 0.05},
-    "dear-egress": {"cloud_egress_price_per_mbps": 2.0},
+    "expensive-egress": {"cloud_egress_price_per_mbps": 2.0},
     "zapping": {"mean_session_duration_s": 60},
     "long-tail": {"zipf_exponent": 1.3},
     "tight-trunks": {"trunk_capacities_mbps": (2_000, 4_000, 8_000)},

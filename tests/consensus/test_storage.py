@@ -139,12 +139,12 @@ def test_history_covers_a_day_and_is_bounded() -> None:
         log.entries.append(log.create_entry(epoch, epoch * interval_s, b"x"))
         records[epoch] = log.last.epoch_hash
         if epoch % 10_000 == 0:
-            log.compact(epoch, b"")
+            log.compact_entries(epoch, b"")
     first_retained_epoch = 200_000 - int(HISTORY_RETENTION_S / interval_s) + 1
     assert log.get_record(first_retained_epoch - 1) is None
     for epoch in range(first_retained_epoch, 200_001, 997):
         assert log.get_record(epoch) == (epoch, epoch * interval_s, records[epoch])
 
     log.entries.append(log.create_entry(200_001, 1e9, b"after a step of the wall clock"))
-    log.compact(200_001, b"")
+    log.compact_entries(200_001, b"")
     assert log.get_record(200_002 - MIN_HISTORY_ROW_COUNT) is not None

@@ -110,7 +110,7 @@ class Simulation:
         self.replicas[index] = self._create_replica(index, is_first_start=False)
 
     def start_election(self, index: int) -> None:
-        """Let every follower's timeout pass, so that none remains loyal to its leader, and probe."""
+        """Advance past every follower's election timeout, so that none reports a leader, and probe."""
         self.now_s += ELECTION_TIMEOUT_S + TICK_INTERVAL_S
         self.replicas[index].start_election(self.now_s)
         self._collect_output(index)

@@ -33,7 +33,7 @@ def compute_optimal_cost(graph: Graph, root: int, is_terminal: np.ndarray, delay
         constraints=optimize.LinearConstraint(matrix, lower, upper),
         integrality=np.arange(arc_count + flow_count) < arc_count,
         bounds=(0, 1),
-        # With presolve, HiGHS reported a tree 19% dearer than the heuristic's as optimal on one instance.
+        # With presolve, HiGHS reported a tree 19% costlier than the heuristic's as optimal on one instance.
         options={"mip_rel_gap": 1e-6, "presolve": False},
     )
     assert result.success, result.message

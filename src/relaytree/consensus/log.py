@@ -98,7 +98,7 @@ class Log:
     def replace_entries_after(self, epoch: int, entries: list[Entry]) -> None:
         self.entries[self._count_entries_until(epoch) :] = entries
 
-    def compact(self, epoch: int, data: bytes) -> None:
+    def compact_entries(self, epoch: int, data: bytes) -> None:
         """Replace the entries up to `epoch` with a snapshot whose application state is `data`."""
         last = self.get_record(epoch)
         assert last is not None and epoch > self.snapshot.last.epoch, f"epoch {epoch} is not an entry"

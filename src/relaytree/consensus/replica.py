@@ -294,10 +294,10 @@ class Replica:
         self._send_transfers()
 
     def _abandon_ballot(self) -> None:
-        self._resign()
+        self._resign_leadership()
         self._election_time_s = self._now_s + self._generator.uniform(0, MAX_RETRY_DELAY_S)
 
-    def _resign(self) -> None:
+    def _resign_leadership(self) -> None:
         self.resignation_count += self.leader_index == self.index
         self.leader = self.leader_index = self._election = None
 
@@ -316,7 +316,7 @@ class Replica:
         """Follow `sender` and return True, unless a higher ballot is promised."""
         if ballot < self.state.promised_ballot:
             return False
-        self._resign()
+        self._resign_leadership()
         self.state.promise_ballot(ballot)
         self.leader_index, self._has_yielded = sender, False
         self._leader_expiry_time_s = self._now_s + ELECTION_TIMEOUT_S
@@ -362,7 +362,7 @@ class Replica:
             f"replica {sender} would replace the entries after epoch {common_epoch}; {self.saved_epoch} is saved"
         )
         matched_epoch = new_entries[-1].epoch if new_entries else common_epoch
-        # The accepted ballot vouches for the whole log with which the leader won, and for nothing that it lacks.
+        # An accepted ballot implies the whole log with which its leader won, and no entry that the leader lacks.
         is_complete = matched_epoch >= term.start_epoch
         accepted_ballot = term.ballot if is_complete else self.state.accepted_ballot
         if new_entries or accepted_ballot != self.state.accepted_ballot:

@@ -40,7 +40,7 @@ class DurableState:
         self._queue_write(snapshot.last.epoch, [], snapshot)
 
     def compact_log(self, epoch: int, data: bytes) -> None:
-        self.log.compact(epoch, data)
+        self.log.compact_entries(epoch, data)
         self._queue_write(self.log.last.epoch, [], self.log.snapshot)
 
     def call_when_durable(self, callback: Callable[[], None]) -> None:

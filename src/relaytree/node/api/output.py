@@ -90,7 +90,7 @@ class OutputScheduler:
 
 
 class RecordResponse:
-    """The `Sink` of a frames request. Output is queued until `attach` provides the transport."""
+    """The `Sink` of a frames request. Output is queued until `attach_transport` provides the transport."""
 
     content_type = "application/octet-stream"
     _frame_offset = RECORD_OFFSET
@@ -110,7 +110,7 @@ class RecordResponse:
         self._checkpoint_bytes = 0  # The value of `_written_bytes` at `_checkpoint_time_s`.
         self._checkpoint_time_s = 0.0
 
-    def attach(self, transport: asyncio.WriteTransport) -> None:
+    def attach_transport(self, transport: asyncio.WriteTransport) -> None:
         """Start to write to `transport`, on which the response headers have been sent."""
         connection = transport.get_extra_info("socket")
         connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, _MAX_UNSENT_KERNEL_BYTES)

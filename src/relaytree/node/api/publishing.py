@@ -39,7 +39,7 @@ class Publication:
         self._frame_time_s = time.monotonic()
         self._idle_timer: asyncio.TimerHandle | None = None
 
-    def announce(self) -> None:
+    def announce_publisher(self) -> None:
         self._data_plane.set_publisher_state(self._channel, True)
         self._idle_timer = asyncio.get_running_loop().call_later(PUBLISHER_IDLE_TIMEOUT_S, self._check_idle_time)
 
@@ -60,7 +60,7 @@ class Publication:
         data_plane, channel = self._data_plane, self._channel
         self._frame_time_s = now_s = time.monotonic()
         if self._idle_timer is None:
-            self.announce()
+            self.announce_publisher()
         envelope, is_keyframe = data_plane.plan.get_envelope(channel), bool(flags & KEYFRAME_FLAG)
         refusal = self._meter.record_frame(len(payload), is_keyframe, is_picture_start, envelope, now_s)
         if self._meter.requested_envelope is not self.requested_envelope:
@@ -115,7 +115,7 @@ class PublishingService:
         self.publications[channel] = publication = Publication(self._data_plane, channel)
         try:
             async with publication.timeout:
-                publication.announce()
+                publication.announce_publisher()
                 await read_body(request.content, publication)
         except TimeoutError:
             if publication.error is None:

@@ -91,7 +91,7 @@ class SubscriptionService:
             response.content_type = sink.content_type
             response.force_close()
             await response.prepare(request)
-            sink.attach(transport)
+            sink.attach_transport(transport)
             await sink.closed.wait()
         finally:
             feed.remove_viewer(viewer)

@@ -23,7 +23,7 @@ from relaytree.planning.strategy import Strategy
 
 _HUB_COUNTS = (1, 2, 3, 4, 6)
 _HASHED_RELAY_COUNTS = (4, 8, 16, 32)
-# The weight of the price from the center in the spanning tree: a higher one gives a shallower, dearer tree.
+# The weight of the price from the center in the spanning tree: a higher one gives a shallower, costlier tree.
 _DEPTH_WEIGHTS = (0.0, 0.1, 0.3)
 _ENTRY_CANDIDATE_COUNT = 8
 _HUB_CANDIDATE_COUNT = 50  # The sites with the most edges.
@@ -223,5 +223,5 @@ POLICY_NAMES = tuple(_VARIANT_FACTORIES)
 
 
 def create_variants(scenario: Scenario, policy_name: str) -> list[Variant]:
-    """Return the settings of a policy that are worth trying on `scenario`."""
+    """Return the candidate settings of a policy for `scenario`."""
     return list(_VARIANT_FACTORIES[policy_name](_SiteNetwork(scenario)))
