@@ -35,3 +35,17 @@ saturated the machine, and made 84 pairs late instead of 18.
 The long tick has its own cost. A keyframe that waits for tokens crosses each hop in two or three ticks, so one took 465 ms over
 six hops. A node now uses the short tick while it has a backlog, a partial frame or an unanswered request. That left 1 late
 pair of about 20, for 65 µs per frame instead of 60.
+
+## A longer tick on a busy node
+
+About half of a full edge's CPU time is the fixed cost of 61 system calls per tick, so I expected a 7 ms tick to save 13%. Measured
+on the edge profile of `benchmarks/relay`, beside three other benchmarks:
+
+| tick | runs | µs per input frame, median (range) | p99 delay, median |
+| --- | --- | --- | --- |
+| 5 ms | 10 | 26.1 (20.9-33.8) | 8.7 ms |
+| 6 ms | 12 | 25.0 (17.6-33.2) | 10.0 ms |
+| 7 ms | 6 | 25.8 (19.2-28.8) | 11.5 ms |
+
+Any gain is within the noise, and the delay passes the 10 ms target, so the tick stays at 5 ms. The p99 is about the tick, plus
+0.7 ms from the event loop's timer resolution, plus the time that one tick's work takes.

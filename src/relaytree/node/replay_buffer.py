@@ -10,8 +10,8 @@ from relaytree.node.interface import REPLAY_DURATION_S, Buffer
 class ReplayBuffer(Mapping[int, Buffer]):
     """The frames by sequence number. The hot path writes `tail`, `last_sequence` and `keyframe_sequence` directly.
 
-    Frames that arrive in order stay in a list, because hashing and evicting them one by one cost a fifth of a busy
-    node's CPU time. See journal/node-hot-path.md.
+    Frames that arrive in order stay in a list, because hashing and evicting them one by one is the largest avoidable
+    cost of a busy node. See journal/node-hot-path.md.
     """
 
     __slots__ = (

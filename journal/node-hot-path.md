@@ -1,0 +1,85 @@
+# The node's hot path
+
+The goal was twice the Gbit/s per core of nats-server and nginx, and at most 1.25 times the CPU time of a C relay. It is not
+met: the node reaches 1.6 times nginx on the edge profile and 1.8 times on fan-out. [The manual](../docs/performance.md) has the
+current figures. Times below are µs of CPU per input frame on the edge profile, unless stated otherwise.
+
+## The problem
+
+The prototype had taken 17 to 19 µs. The first run of `benchmarks/relay` gave the real node 28.2, against 11.8 for the C relay,
+39.1 for nginx and 43.5 for nats-server. `perf` put 44% of the node's time in user space. The largest part was eviction: four
+times a second, each channel scanned its dictionary of 90 frames to delete 7. Copying each frame out of the receive buffer, with
+`malloc` and `free`, was another 7%.
+
+Measuring was the harder problem. On a shared host the same C relay took between 11.5 and 20.9 µs, probably depending on which
+physical cores the vCPUs had. A difference under 15% between two medians below is no evidence. `perf`'s shares were steadier, so
+I used them to choose what to try.
+
+## What was tried
+
+The first four rows ran alternately, four times each.
+
+| change | median (range) | gain by itself | kept |
+| --- | --- | --- | --- |
+| dictionary of `bytes` frames | 29.0 (22.4-34.5) | | |
+| consecutive frames in a list, evicted with one slice deletion | 27.0 (21.8-27.7) | 7%; user space from 44% to 37% | yes |
+| plus an arena: frames are views of reusable 2 MiB blocks, and all reads precede all parsing | 21.7 (20.4-25.8) | 20%; user space to 31% | yes |
+| plus huge pages for the blocks | 21.5 (18.0-25.3) | none | no |
+| plus (block, offset) in the replay buffer in place of views; on other CPUs | 23.4 (18.4-26.6) | none | no |
+| in place of the arena, one `bytes` object per `recv`, with views of it; one run | 33.9, against 27.6 | -23% | no |
+| `MAP_POPULATE` for new blocks | 26.1, against 26.1 | none, nor in the cold p99 | no |
+| Reno in place of BBR on the links; one run | 22.2, against 18.6 | none | no |
+| a tick of 6 or 7 ms | see [the tick](tick-batching.md) | | no |
+
+- **One `bytes` per read** looked like the simplest way to avoid the copy. `recv` allocates the maximum and shrinks it, which
+  fragmented the heap: `_int_malloc` took 15% of the time, and memory rose from 1,232 to 1,583 MiB.
+- **Huge pages** were worse than useless once. The VM returns free huge pages to its host, so one run spent 87% of its time
+  in first-touch faults and fell so far behind that it closed a child's link.
+- **The arena's hazard** is that a reused block changes a frame. A block is reused only if `mmap.resize` succeeds, which Python
+  refuses while any view exists. A view that is held too long therefore costs memory, never correctness.
+- **The arena's cost** is 45 MiB on a full edge, because a block lives until the last of its channels expires it. That puts the
+  edge 206 MiB above 3 s of input, where the target was 150 and the baseline had 162.
+- Views are tracked by the garbage collector, so the collection threshold is above the size of one eviction batch.
+
+Together, against `baseline` and alternately: edge from 26.5 (worst 27.6) to 22.6 (22.9), fan-out from 136 (147) to 115 (140), and
+the edge's p99 from 10.4 to 8.2 ms. That is less than the sum of the steps above, which shows how noisy those were.
+
+## Viewers
+
+The inherited edge profile sends all 750 channels to one connection. A real edge has at least one HTTP connection per channel,
+and each frame is then its own system call. That profile saturated the core. The chunk encoder's copy and uvloop's write queue
+took 16% of the time, so a viewer without a backlog now gets `writev` of the frame's view. With 400 viewers this gave 37.5 µs
+(33.2-43.1) against 45.5 (33.4-46.7), five runs each. A backlog still holds shared copies: a view would let one stalled viewer
+keep whole blocks for two minutes. With 750 viewers and 30 children the core is still 70 to 96% busy.
+
+## Idle memory
+
+An idle node had 58 MiB, and the target was 50. Ten of them were typer and the pydantic that it imports, which are unused once
+the arguments are parsed. `relaytree node` now executes a new interpreter in the same process: 48 MiB.
+
+## Lightly loaded nodes
+
+In a 30-edge cluster with curlew-300's load per node, an edge woke 71 times a second and used 450 µs each time. The profile was
+flat: 37% kernel, and no Python function above 6% apart from the event loop and the system calls. The same work is several times
+slower than on a busy node, which points to cold caches. The changes above gave 87.5 µs (worst 90.6) against 94.7 (126) on the
+`light` profile, which is within the noise. Removing a scan of all links from each poll showed no gain in three pairs of
+simultaneous cluster runs (81.9, 81.3 and 84.7 µs per delivered frame, against 84.9, 80.0 and 79.2; all on an overloaded machine).
+It is kept because its cost grew with the link count. The remaining lever is the number of wake-ups, which the tick controls.
+
+## What limits it now
+
+The C relay itself has only 2.4 times nginx's throughput per core on the edge profile, and 2.1 times on fan-out. Twice nginx would
+need the node within 20% and 5% of C; it is within 54% and 20%. On the edge profile, `sendmsg` takes 43% of the node's time, `recv`
+22%, per-frame Python 15%, and per-link Python and the event loop the rest. The per-frame time is spread evenly over the lines that first touch a
+channel's objects, so it is probably cache misses: each channel is visited once per 12 MB of traffic.
+
+Not tried: per-channel state in dense arrays (estimated at 5%), `splice` from blocks that are never reused, and a newer
+nats-server than Debian's. I expected the prototype's lead of 1.8 to 2.0 to be a floor. It was nearer a ceiling.
+
+## Scheduling delay
+
+The planner's first guess, 6 ms + 0.3 per Gbit/s + 0.015 per child, was below the worst measured p99 for 10 channels with 64
+children (8 against 9.4 ms) and for 750 channels with one child (7 against 8.6). I fitted 8 ms + 0.35 per Gbit/s to four fan-outs
+and the edge profile, and then measured eight more fan-outs. All were below the prediction, except that 25.6 Gbit/s overloaded the
+core in two runs of three. One of the fitting runs, the first on a new VM, had 249 ms while the host backed its memory; no model of
+the relay covers that.
