@@ -80,6 +80,6 @@ nats-server than Debian's. I expected the prototype's lead of 1.8 to 2.0 to be a
 
 The planner's first guess, 6 ms + 0.3 per Gbit/s + 0.015 per child, was below the worst measured p99 for 10 channels with 64
 children (8 against 9.4 ms) and for 750 channels with one child (7 against 8.6). I fitted 8 ms + 0.35 per Gbit/s to four fan-outs
-and the edge profile, and then measured eight more fan-outs. All were below the prediction, except that 25.6 Gbit/s overloaded the
+and the edge profile, and then measured eight fan-outs, six of them new. All were below the prediction, except that 25.6 Gbit/s overloaded the
 core in two runs of three. One of the fitting runs, the first on a new VM, had 249 ms while the host backed its memory; no model of
 the relay covers that.
