@@ -55,8 +55,9 @@ def test_request_that_is_never_answered_is_rejected(history):
     assert history.check() == {"slow_answer"}
 
 
-def test_request_to_paused_edge_is_answered_after_the_pause(history):
-    history.add_fault("pause", "node:east-1", 5, 5)
+@pytest.mark.parametrize("pause_time_s", [5, 2])
+def test_request_to_paused_edge_is_answered_after_the_pause(history, pause_time_s):
+    history.add_fault("pause", "node:east-1", pause_time_s, 10 - pause_time_s)
     history.watch("east-1", 10).request.start_time_s = START_TIME_S + 6
     assert history.check() == set()
 
@@ -113,20 +114,21 @@ def test_cut_between_last_two_replicas_is_outage_of_majority(history, is_leader_
 
 
 @pytest.mark.parametrize(
-    ("target", "ready_time_s", "refusal_time_s", "expected"),
+    ("target", "ready_time_s", "refusal_time_s", "reason", "expected"),
     [
-        ("planner:all", 6, 7.5, set()),
-        ("planner:all", 6, 8.5, {"feasible_refusal"}),
-        ("planner:all", 18, 15, {"feasible_refusal"}),
-        ("planner:leader", 6, 7.5, {"feasible_refusal"}),
+        ("planner:all", 6, 7.5, "capacity", set()),
+        ("planner:all", 6, 7.5, "unreachable", {"feasible_refusal"}),
+        ("planner:all", 6, 8.5, "capacity", {"feasible_refusal"}),
+        ("planner:all", 18, 15, "capacity", {"feasible_refusal"}),
+        ("planner:leader", 6, 7.5, "capacity", {"feasible_refusal"}),
     ],
-    ids=["starting", "ready for 2 s", "starting for too long", "the others are a majority"],
+    ids=["starting", "nodes still join", "ready for 2 s", "starting for too long", "the others are a majority"],
 )
-def test_restarted_replica_counts_once_it_can_plan(history, target, ready_time_s, refusal_time_s, expected):
+def test_restarted_replica_counts_once_it_can_plan(history, target, ready_time_s, refusal_time_s, reason, expected):
     history.add_fault("kill", target, 1, 1)
     history.save_epoch(2, 3)
     for planner in history.faults[-1].planners:
         history.log("epoch_saved", 3.5, planner, epoch=2, epoch_hash="hash-2")
         history.log("worker_ready", ready_time_s, planner)
-    history.refuse("east-1", refusal_time_s, "unreachable")
+    history.refuse("east-1", refusal_time_s, reason)
     assert history.check() == expected

@@ -46,8 +46,13 @@ def _find_wrong_answer(stream: Stream) -> str | None:
     if request.reason in RESOURCE_REASONS and not any(character.isdigit() for character in request.message):
         return f"the refusal ({answer}: {request.message}) does not give the values of the limiting resource"
 
+    # A paused edge reads the request when it resumes.
+    read_time_s = request.start_time_s
+    for pause in pair.pauses:
+        if pause.overlaps(read_time_s, read_time_s + RECOVERY_LIMIT_S) and pause.end_time_s < stream.first_frame_time_s:
+            read_time_s = min(pause.end_time_s, request.end_time_s)
     first_time_s = request.start_time_s - RECOVERY_LIMIT_S - pair.observations.clock_offset_s
-    last_time_s = min(request.end_time_s, request.start_time_s + RECOVERY_LIMIT_S) + pair.observations.clock_offset_s
+    last_time_s = min(request.end_time_s, read_time_s + RECOVERY_LIMIT_S) + pair.observations.clock_offset_s
     outages = faults.select_outages(first_time_s, last_time_s)
     lasting_outages = faults.select_lasting_outages(first_time_s, last_time_s)
     if request.status == 200 and lasting_outages and faults.is_cut_off(pair.channel, pair.edge, lasting_outages):

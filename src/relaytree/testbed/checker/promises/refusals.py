@@ -34,11 +34,10 @@ def _is_excused(stream: Stream) -> bool:
     outages = faults.select_outages(first_time_s, last_time_s + offset_s)
     if any(first_time_s <= outage.start_time_s or outage.end_time_s <= last_time_s for outage in outages):
         return True
-    if faults.is_majority_recovering(first_time_s, last_time_s):
-        return True
-    if not faults.has_planner_majority(outages):
+    if faults.is_majority_recovering(first_time_s, last_time_s) or not faults.has_planner_majority(outages):
         # Nodes still join on standing headroom, so only its exhaustion or an unrepaired fault excuses a refusal.
-        start_time_s = min(outage.start_time_s for outage in outages if outage.fault.planners) - RECOVERY_LIMIT_S
+        causes = (*outages, *faults.select_unrecovered_kills(first_time_s, last_time_s))
+        start_time_s = min(outage.start_time_s for outage in causes if outage.fault.planners) - RECOVERY_LIMIT_S
         has_other_fault = not all(each.is_planner_fault for each in faults.select_outages(start_time_s, last_time_s))
         return has_other_fault or stream.request.reason in RESOURCE_REASONS
     return faults.is_cut_off(pair.channel, pair.edge, outages)

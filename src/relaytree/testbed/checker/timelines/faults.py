@@ -42,12 +42,12 @@ class FaultTimeline:
     def __init__(self, history: RunHistory) -> None:
         self._history, self._topology = history, history.scenario.topology
         self.outages = [self._resolve_fault(fault) for fault in history.faults]
-        self._replica_recoveries = [
-            self._find_replica_recovery(name, outage)
+        self._kills_by_recovery = {
+            self._find_replica_recovery(name, outage): outage
             for outage in self.outages
             for name in outage.fault.planners
             if outage.is_kill
-        ]
+        }
         self.site_edges = [
             [node for node in nodes if self._topology.nodes[node].role == "edge"]
             for nodes in self._topology.group_nodes_by_site()
@@ -79,9 +79,13 @@ class FaultTimeline:
         sites = [site for name, site in planners.items() if name not in failed_names]
         return any(sum({site, other} not in cuts for other in sites) > len(planners) / 2 for site in sites)
 
+    def select_unrecovered_kills(self, first_time_s: float, last_time_s: float) -> list[Outage]:
+        """Return the kills after which a replica was still starting at some time in the interval."""
+        return [kill for each, kill in self._kills_by_recovery.items() if each.overlaps(first_time_s, last_time_s)]
+
     def is_majority_recovering(self, first_time_s: float, last_time_s: float) -> bool:
         """Return whether, at some time in the interval, a majority depended on a replica that was still starting."""
-        outages = (*self.select_outages(first_time_s, last_time_s), *self._replica_recoveries)
+        outages = (*self.select_outages(first_time_s, last_time_s), *self._kills_by_recovery)
         change_times_s = (
             time_s
             for outage in outages
