@@ -40,3 +40,10 @@ probes; the site is pinged only if the suspect has not answered within 75 ms; an
 **Shared probes reported the past.** A node answered all probes of one peer from one connection attempt. An attempt
 from before a heal then made the trunk lost again for 67 ms. Attempts are now shared for 50 ms only, and probes that start
 within 0.2 s of a trunk's return cannot make it lost.
+
+## Result
+
+Three runs of curlew-24 with its faults, each on 2 vCPUs, kept every promise and had exactly four changes of verdict: the
+killed relay, its return, the cut trunk and its return. With the leader's site isolated, the repair epoch was saved 0.96 s
+after the fault. On 604 nodes across many machines a 114-edge site was lost whole after 0.7 s; 1.9 s later one overloaded
+node was wrongly lost for 160 ms.

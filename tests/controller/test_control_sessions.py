@@ -36,7 +36,8 @@ class ScriptedConnection:
 class Network:
     """Also the pool's listener, for a node in the site "home" that sends a request every 50 ms."""
 
-    def __init__(self, name: str) -> None:
+    def __init__(self, name: str, handshake_duration_s: float) -> None:
+        self._handshake_duration_s = handshake_duration_s
         self.silent_sites: set[str] = set()
         self.leaderless_sites: set[str] = set()
         self.delay_s = 0.0
@@ -48,6 +49,7 @@ class Network:
         if endpoint.site in self.silent_sites:
             await asyncio.sleep(timeout_s)
             raise TimeoutError
+        await asyncio.wait_for(asyncio.sleep(self._handshake_duration_s), timeout_s)
         return ScriptedConnection(self, endpoint.site)
 
     def handle_connection(self, session) -> None:
@@ -71,11 +73,11 @@ class Network:
 
 
 @asynccontextmanager
-async def run_network(name: str = "node"):
-    network = Network(name)
+async def run_network(name: str = "node", handshake_duration_s: float = 0):
+    network = Network(name, handshake_duration_s)
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(network.pool.run()), group.create_task(network.send_requests())]
-        await wait_until(lambda: len(network.get_sites_with_leader()) == 2)
+        await wait_until(lambda: len(network.get_sites_with_leader()) >= (1 if handshake_duration_s else 2))
         yield network
         for task in tasks:
             task.cancel()
@@ -112,6 +114,12 @@ async def test_isolated_node_reconnects_before_the_long_timeout():
         await wait_until(lambda: network.attempt_counts.total() >= 4, control_sessions.LONG_TIMEOUT_S - 1)
         network.silent_sites.clear()
         await wait_until(lambda: set(network.pool.get_sessions()) - set(old_sessions), timeout_s=2)
+
+
+async def test_starting_node_outlasts_a_queue_of_handshakes(monkeypatch):
+    monkeypatch.setattr(control_sessions, "LONG_TIMEOUT_S", 0.1)
+    async with run_network(handshake_duration_s=0.3) as network:
+        assert network.attempt_counts.total() <= 6
 
 
 async def test_growing_response_times_cause_no_reconnection():

@@ -27,6 +27,9 @@ LONG_TIMEOUT_S = 5.0
 RESPONSE_TIME_MULTIPLE = 4
 RESPONSE_TIME_DECAY = 0.8
 MAX_RESPONSE_TIME_S = LONG_TIMEOUT_S / RESPONSE_TIME_MULTIPLE
+# A frontend that is saturated by handshakes completes none if nodes abandon and repeat them. So while a node starts, an
+# attempt that fails slowly doubles the next one's timeout, and slot 1 pauses for up to that time.
+MAX_CONNECT_TIMEOUT_S = 20.0
 RESPONSE_CHECK_INTERVAL_S = 0.1
 MIN_RETRY_DELAY_S = 0.05
 MAX_RETRY_DELAY_S = 0.4
@@ -87,6 +90,7 @@ class SessionPool:
         self._rotation_interval_s = MIN_ROTATION_INTERVAL_S
         self._rotation_time_s: float | None = None
         self._response_time_s = 0.0
+        self._long_connect_timeouts_s = [LONG_TIMEOUT_S, LONG_TIMEOUT_S]
         self._has_epoch = asyncio.Event()
 
     def get_sessions(self) -> list[Session]:
@@ -121,6 +125,10 @@ class SessionPool:
             delay_s, retry_delay_s = retry_delay_s, min(2 * retry_delay_s, MAX_RETRY_DELAY_S)
             if self._reaches_leader(1 - slot):
                 delay_s = max(4 * delay_s, self._listener.get_node_count() / RECONNECTIONS_PER_S)
+            if slot == 1 and not self._has_epoch.is_set() and self._long_connect_timeouts_s[slot] > LONG_TIMEOUT_S:
+                with suppress(TimeoutError):
+                    pause_s = self._random.uniform(0, self._long_connect_timeouts_s[slot])
+                    await asyncio.wait_for(self._has_epoch.wait(), pause_s)
             await asyncio.sleep(self._random.uniform(0, delay_s))
 
     def _iterate_frontends(self, slot: int) -> Iterator[Endpoint]:
@@ -141,9 +149,20 @@ class SessionPool:
                     previous = endpoint
                     yield endpoint
 
+    async def _open_connection(self, slot: int, endpoint: Endpoint) -> MessageConnection[MessageToNode]:
+        if self._has_short_timeouts(slot):
+            return await self._connect(endpoint, self._extend_timeout(SHORT_CONNECT_TIMEOUT_S))
+        timeout_s, start_time_s = self._long_connect_timeouts_s[slot], self._loop.time()
+        self._long_connect_timeouts_s[slot] = LONG_TIMEOUT_S
+        try:
+            return await self._connect(endpoint, timeout_s)
+        except OSError:
+            if not self._has_epoch.is_set() and self._loop.time() - start_time_s > LONG_TIMEOUT_S / 2:
+                self._long_connect_timeouts_s[slot] = min(2 * timeout_s, MAX_CONNECT_TIMEOUT_S)
+            raise
+
     async def _run_session(self, slot: int, endpoint: Endpoint) -> None:
-        timeout_s = self._extend_timeout(SHORT_CONNECT_TIMEOUT_S) if self._has_short_timeouts(slot) else LONG_TIMEOUT_S
-        session = self._sessions[slot] = Session(await self._connect(endpoint, timeout_s))
+        session = self._sessions[slot] = Session(await self._open_connection(slot, endpoint))
         end_time_s = self._loop.time() + FALLBACK_DURATION_S if endpoint.site == self._avoided_site else math.inf
         try:
             self._listener.handle_connection(session)

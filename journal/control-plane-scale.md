@@ -1,0 +1,49 @@
+# The control plane from 300 to 12,000 nodes
+
+## Method
+
+`benchmarks/control_plane.py` runs real planners and frontends against simulated nodes that use the real control client.
+`docs/control-plane.md` has the figures for 304 and 1,216 nodes.
+
+At 12,160 nodes the real planner is the bottleneck. The first epoch is planned before any demand is known, and the
+incremental step that then takes in 6.4 million pairs had not returned after 150 s on 20 cores. To measure the rest, I
+replaced the engine by a throwaway generator of plans of the right size: 98 MB of random routes, 182,000 links, 200
+changed links per epoch, and 2% of the routes and most links per full plan. It is not in the repository.
+
+| 12,160 nodes, generated plans, 6 frontends, 20 cores; one run of 10 s | |
+| --- | ---: |
+| epochs per second; reports per second | 5.8; 11,875 |
+| proposal until 99% of the nodes hold an epoch: median; slowest epoch | 0.44 s; 0.68 s |
+| pause of the leader and a frontend until the next epoch is saved; until 99% hold it | 0.56 s; 0.64 s |
+| the same until the first epoch from the new leader's worker | 2.5 s |
+| leader: cores; memory | 0.56; 541 MiB |
+| one frontend with 4,000 connections: cores; memory | 0.85; 3,192 MiB |
+
+With the same generator at 1,216 nodes the leader used 0.08 cores and 157 MiB. So 12.8 times the pairs cost it 7 times
+the CPU and 3.4 times the memory. This run preceded all three changes below, and was not repeated successfully after them.
+
+## Bottlenecks
+
+**Frontend memory: OpenSSL's output buffer.** It keeps the size of the largest write, which was each node's snapshot.
+With 500 connections and one 700 KB message on each:
+
+| size of each write | KB per connection | CPU per message |
+| --- | ---: | ---: |
+| whole | 802 | 1.35 ms |
+| 64 KiB | 116 | 0.94 ms |
+| **16 KiB** | 72 | 1.15 ms |
+
+An idle connection takes 51 KB. On a slow path the buffer can still grow, when the socket does not accept the slices.
+
+**Frontend CPU: `np.unique`.** It was 9% of a frontend's profile at 1,216 nodes. On 20,000 keys its hash table takes
+3.9 ms, and a sort 0.06 ms. The largest part, 37%, is the write to the socket: 22 µs per message. That is why nodes which
+an epoch does not affect get it in a pass every 0.4 s, and not with each epoch.
+
+**Handshakes: congestion collapse at a mass start.** With one connection per starting node, 12,160 nodes started in 47 s.
+I then let a starting node open its second connection after 0.4 s (`control-connections.md`), and the start never
+finished: it stopped at 4,404 connected nodes, with every frontend at 100% CPU and 83% of that in TLS handshakes. Each
+handshake waited in the queue for longer than the node's 5 s timeout, and was repeated at once. A starting node now doubles
+that timeout after a slow failure, and pauses its second connection.
+
+A scripted test shows that a starting node now outlasts a slow handshake. It is no general cure: with 1,216 nodes, the
+planners and the frontends all on one vCPU, neither the old nor the new version started within 170 s (two runs each).
