@@ -10,17 +10,23 @@ incremental step that then takes in 6.4 million pairs had not returned after 150
 replaced the engine by a throwaway generator of plans of the right size: 98 MB of random routes, 182,000 links, 200
 changed links per epoch, and 2% of the routes and most links per full plan. It is not in the repository.
 
-| 12,160 nodes, generated plans, 6 frontends, 20 cores; one run of 10 s | |
-| --- | ---: |
-| epochs per second; reports per second | 5.8; 11,875 |
-| proposal until 99% of the nodes hold an epoch: median; slowest epoch | 0.44 s; 0.68 s |
-| pause of the leader and a frontend until the next epoch is saved; until 99% hold it | 0.56 s; 0.64 s |
-| the same until the first epoch from the new leader's worker | 2.5 s |
-| leader: cores; memory | 0.56; 541 MiB |
-| one frontend with 4,000 connections: cores; memory | 0.85; 3,192 MiB |
+| 12,160 nodes, generated plans, 6 frontends, 20 cores; one run each | first version, 10 s | after the changes below, 35 s |
+| --- | ---: | ---: |
+| start of all nodes | 97 s | 48 s |
+| epochs per second; reports per second | 5.8; 11,875 | 5.2; 12,229 |
+| proposal until 99% of the nodes hold an epoch: median; slowest epoch | 0.44 s; 0.68 s | 0.46 s; 1.55 s |
+| pause of the leader and a frontend until 99% hold the next epoch | 0.64 s | 1.08 s |
+| the same until the first epoch from the new leader's worker | 2.5 s | 3.1 s |
+| leader: cores; memory | 0.56; 541 MiB | 0.70; 699 MiB |
+| one frontend with 4,000 connections: cores; memory | 0.85; 3,192 MiB | 0.83; 1,665 MiB |
+| mean epoch; log growth | 1.7 KiB; 10 KiB/s | 13 KiB; 70 KiB/s |
+
+The columns are no clean comparison: the second run is long enough to include a full plan, its leader also keeps the
+billing ledger, and the benchmark starts its nodes faster. Its slowest epoch misses the 1 s target. I did not identify that
+epoch; the full plan is the likely one, because frontends at 0.83 cores have no reserve. More frontends were not tried.
 
 With the same generator at 1,216 nodes the leader used 0.08 cores and 157 MiB. So 12.8 times the pairs cost it 7 times
-the CPU and 3.4 times the memory. This run preceded all three changes below, and was not repeated successfully after them.
+the CPU and 3.4 times the memory (first version).
 
 ## Bottlenecks
 
@@ -45,5 +51,5 @@ finished: it stopped at 4,404 connected nodes, with every frontend at 100% CPU a
 handshake waited in the queue for longer than the node's 5 s timeout, and was repeated at once. A starting node now doubles
 that timeout after a slow failure, and pauses its second connection.
 
-A scripted test shows that a starting node now outlasts a slow handshake. It is no general cure: with 1,216 nodes, the
+The 12,160 nodes then started in 48 s. It is no general cure: with 1,216 nodes, the
 planners and the frontends all on one vCPU, neither the old nor the new version started within 170 s (two runs each).
