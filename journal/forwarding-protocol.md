@@ -64,7 +64,7 @@ thin link refills 64 KiB in about 25 s. Within one process the bucket of a delet
 
 A schedule has 4 to 6 nodes, runs the production core and viewer feed, and takes about 15 ms. The first million had 16
 failures: no loop, excess byte or wrong order, but 2 gaps and 14 viewers that were not live within 2 s. They had three causes,
-all fixed. A fuzz run of 300,000 mutated messages raised 51,081 protocol errors and no other exception.
+all fixed. A second million, on new seeds at commit `dfc2f37`, had no failure (6 minutes on 48 cores). A fuzz run of 300,000 mutated messages raised 51,081 protocol errors and no other exception.
 
 The simulation has no CPU cost, no packet loss and no planner that grants rate on demand, and it checks the 2 s deadline of a
 gap only for single faults. Overload and late gaps were found only on real processes.

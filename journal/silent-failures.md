@@ -81,10 +81,13 @@ request stopped at the first hop that had asked before. A viewer's request is no
 
 ## On real processes
 
-curlew-300 with a tenth of its channels playing, on one 8-core virtual machine; the busiest relay had 160 pairs below it.
-One run per row. No frame was lost at any other edge.
+curlew-300 with a tenth of its channels playing, on one 8-core virtual machine; the busiest relay had about 160 pairs below it.
+Longest stall in three runs per row, at commit `02483d0`. No frame was lost below the relay. Five of the six runs kept every promise;
+one had frames with a delay of up to 546 ms during its first joins, before any fault.
 
 | planners | killed | paused | isolated |
 | --- | --- | --- | --- |
-| running | 197 ms | 380 ms | 417 ms |
-| all paused | 307 ms | | 502 ms |
+| running | 168, 204, 219 ms | 372, 435, 443 ms | 427, 428, 477 ms |
+| all paused | 155, 165, 181 ms | 354, 382, 409 ms | 343, 379, 413 ms |
+
+An earlier version, in one run with the planners paused, had 307 ms after a kill and 502 ms after an isolation.

@@ -20,7 +20,7 @@ from relaytree.model.node_plan import NodePlan, NodeUpdate
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Envelope
-from relaytree.node import reporting
+from relaytree.node import frames, reporting
 from relaytree.node.downstream import DownstreamManager
 from relaytree.node.interface import Buffer, ChannelListener, NodeStatus
 from relaytree.node.links import CHECK_INTERVAL_S, LinkManager
@@ -231,7 +231,10 @@ class ForwardingCore:
             self._expiry_order.extend(node.channels.values())
         share = math.ceil(len(node.channels) * CHECK_INTERVAL_S / EXPIRY_INTERVAL_S) or len(self._expiry_order)
         for _ in range(min(share, len(self._expiry_order))):
-            self._expiry_order.popleft().buffer.expire_frames(now_s)
+            channel = self._expiry_order.popleft()
+            channel.buffer.expire_frames(now_s)
+            if now_s < channel.viewer_replay_deadline_s:
+                frames.announce_expired_frames(node, channel)
 
     def _update_channel(self, channel: Channel, now_s: float) -> None:
         node = self.state

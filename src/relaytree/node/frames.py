@@ -156,6 +156,15 @@ def forward_replay_limit(node: NodeState, channel: Channel) -> None:
         channel.listener.handle_replay_limit(channel.buffer.replay_limit)
 
 
+def announce_expired_frames(node: NodeState, channel: Channel) -> None:
+    """Tell each child whose queued replay has lost its first frames that they will not arrive."""
+    for downstream in channel.get_granted_downstreams():
+        sequences = downstream.background.sequences
+        if sequences and sequences[0] - 1 <= channel.buffer.expired_sequence:
+            downstream.background.drop_expired_sequences()
+            _send_replay_limit(node, downstream)
+
+
 def _send_replay_limit(node: NodeState, downstream: Downstream) -> None:
     # The message overtakes the frames that wait at low priority, so it must not exclude them.
     first_sequence = min([downstream.channel.buffer.replay_limit, *downstream.background.sequences[:1]])

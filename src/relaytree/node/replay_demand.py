@@ -20,6 +20,8 @@ _MERGE_INTERVAL_S = 0.1  # Bounds the list of demands when many channels are rep
 def request_replay_rate(node: NodeState, downstream: Downstream, frame_count: int) -> None:
     """Ask the planner for rate if the link's spare cannot replay `frame_count` frames in `TARGET_REPLAY_TIME_S`."""
     channel, now_s = downstream.channel, node.clock()
+    # A request may span an origin restart, whose skipped sequence numbers are no frames.
+    frame_count = min(frame_count, channel.buffer.last_sequence % 2**32 + 1)
     duration_s = frame_count / node.plan.directory.channels[channel.index].fps
     if not 0 < duration_s <= _MAX_REPLAY_AGE_S:
         return

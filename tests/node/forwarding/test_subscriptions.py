@@ -219,6 +219,25 @@ def test_viewer_resumes_with_frames_that_a_late_repair_gave_up():
     assert_uninterrupted(overlay, [resumed_sink])
 
 
+def test_resume_across_an_origin_restart_asks_for_rate_on_every_hop():
+    overlay = create_overlay({1: (0, 0), 2: (1, 1)}, ONE_CHANNEL_KBPS)
+    after_sequence = max(overlay.published[0])
+    overlay.restart_node(0)
+    overlay.network.run_for(2.0)
+    overlay.add_viewer(2, after_sequence=after_sequence)
+    overlay.network.run_for(0.2)
+    assert [list(create_report(overlay, node).replay_kbps) for node in (0, 1)] == [[1], [2]]
+
+
+def test_child_is_told_when_its_queued_replay_expires():
+    overlay = create_overlay({1: (0, 0)}, ONE_CHANNEL_KBPS)
+    overlay.network.run_for(3.0)
+    after_sequence = max(overlay.published[0]) - 28
+    overlay.add_viewer(1, after_sequence=after_sequence)
+    overlay.network.run_for(1.2)
+    assert overlay.get_process(1).core.state.channels[0].buffer.replay_limit > after_sequence + 1
+
+
 def test_false_suspicion_loses_no_frame_without_spare_for_replay():
     limits_kbps = {
         (0, 1): AMPLE_KBPS,
