@@ -105,8 +105,10 @@ class ReplicaService:
                 tasks.create_task(self._run_ticks())
                 tasks.create_task(self._run_incarnations())
                 tasks.create_task(self._deliver_epochs(tasks))
-        except* InputError as errors:
-            raise errors.exceptions[0] from None
+        except ExceptionGroup as errors:  # On Python 3.11.2, `except*` would wrap the error in a new group.
+            if isinstance(errors.exceptions[0], InputError):
+                raise errors.exceptions[0] from None
+            raise
         finally:
             self._replica = None
             self._notify_change()

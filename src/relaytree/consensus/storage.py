@@ -73,10 +73,12 @@ class Storage:
             self._connection.executescript(SCHEMA)
             return self._read_state(self._connection)
         except (sqlite3.Error, msgspec.DecodeError, UnicodeDecodeError) as error:
-            error_code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+            extended_code = getattr(error, "sqlite_errorcode", 0)
+            error_code = extended_code & 0xFF
             if error_code == sqlite3.SQLITE_BUSY:
                 raise InputError(f"{self._path} is in use by another process") from error
-            if error_code in UNAVAILABLE_ERROR_CODES:
+            # SQLite 3.54 reports a truncated file as a short read.
+            if error_code in UNAVAILABLE_ERROR_CODES and extended_code != sqlite3.SQLITE_IOERR_SHORT_READ:
                 raise OSError(f"{self._path}: {error}") from error
             raise DamagedStorageError(f"{self._path}: {error}") from error
 

@@ -28,7 +28,9 @@ def run_until_terminated(coroutine: Coroutine[None, None, None]) -> None:
     gc.set_threshold(*_GARBAGE_COLLECTION_THRESHOLDS)
     try:
         uvloop.run(run_with_signal_handlers())
-    except* (InputError, OperationError) as errors:
+    except ExceptionGroup as errors:  # On Python 3.11.2, `except*` would wrap the error in a new group.
+        if errors.split((InputError, OperationError))[1] is not None:
+            raise
         error: BaseException = errors
         while isinstance(error, BaseExceptionGroup):
             error = error.exceptions[0]
