@@ -1,5 +1,6 @@
-"""What-if planning. It runs in a process of its own, so that it never delays a repair."""
+"""What-if planning. It runs in processes of its own, so that it never delays a repair."""
 
+import asyncio
 import os
 import time
 from dataclasses import dataclass
@@ -43,18 +44,28 @@ async def estimate_change(
     plan: Plan, demand: Demand, change: Change, settings: PlannerSettings
 ) -> tuple[Preview, Plan]:
     """Return the preview, and the plan that would follow the change."""
+    arguments = plan, demand, settings, time.time()
+    async with start_worker() as first_worker, start_worker() as second_worker:
+        (before, _), (after, changed_plan) = await asyncio.gather(
+            first_worker.call(_estimate_in_worker, Change(), *arguments),
+            second_worker.call(_estimate_in_worker, change, *arguments),
+        )
+    return Preview(before, after), changed_plan
+
+
+async def estimate_plan(plan: Plan, demand: Demand, change: Change, settings: PlannerSettings) -> Plan:
+    """Return only the plan that would follow the change, for half the work."""
     async with start_worker() as worker:
-        return await worker.call(_estimate_in_worker, plan, demand, change, settings)
+        _, changed_plan = await worker.call(_estimate_in_worker, change, plan, demand, settings, time.time())
+    return changed_plan
 
 
 def _estimate_in_worker(
-    _state: WorkerState, plan: Plan, demand: Demand, change: Change, settings: PlannerSettings
-) -> tuple[Preview, Plan]:
+    _state: WorkerState, change: Change, plan: Plan, demand: Demand, settings: PlannerSettings, start_time_s: float
+) -> tuple[Outcome, Plan]:
     os.nice(_NICENESS)
-    start_time_s = time.time()
-    before = _describe_outcome(_plan_until_settled(plan, demand, Change(), settings, start_time_s))
-    after = _plan_until_settled(plan, demand, change, settings, start_time_s)
-    return Preview(before, _describe_outcome(after)), after.plan
+    result = _plan_until_settled(plan, demand, change, settings, start_time_s)
+    return _describe_outcome(result), result.plan
 
 
 def _plan_until_settled(

@@ -14,7 +14,7 @@ from relaytree.controller.admin import drains, events, names, topology_changes
 from relaytree.controller.admin.bill_report import create_bill_report, encode_bill_report, parse_bill_query
 from relaytree.controller.admin.billed_log import BilledLog
 from relaytree.controller.admin.cluster_status import create_cluster_status
-from relaytree.controller.admin.estimates import Change, Preview, estimate_change
+from relaytree.controller.admin.estimates import Change, Preview, estimate_change, estimate_plan
 from relaytree.controller.admin.explanation import explain_pair
 from relaytree.controller.admin.export import create_scenario_archive
 from relaytree.controller.replica import PlannerReplica
@@ -104,7 +104,8 @@ class AdminApi:
         # The route of a pair without viewers says nothing about the capacity that a viewer would find on it.
         if explanation.refusal is None and not (explanation.path and viewer_count):
             change = Change(added_demand=_create_first_viewers(demand, channel, [edge]))
-            _, estimated_plan = await self._estimate_change(plan, demand, change)
+            async with self._estimate_lock:
+                estimated_plan = await estimate_plan(plan, demand, change, self._settings)
             explanation = explain_pair(estimated_plan, channel, edge, viewer_count, plan.epoch)
         return create_json_response(explanation)
 
