@@ -1,6 +1,6 @@
 """Measure the control plane with real planners and frontends, and simulated nodes that speak the real protocol.
 
-    python benchmarks/control_plane.py curlew-10x --frontend-count 6 --node-process-count 8
+    python -m benchmarks.control_plane curlew-10x --frontend-count 6 --node-process-count 8
 
 The nodes play the scenario's demand, and report one blocked join after another. After
  `--duration-s` the leader and one frontend get `--fault` together.
@@ -24,9 +24,9 @@ from pathlib import Path
 import numpy as np
 import psutil
 import typer
-from control_plane_nodes import NodeHost
 from prometheus_client.parser import text_string_to_metric_families
 
+from benchmarks.control_plane_nodes import NodeHost
 from relaytree.model.scenario import Scenario
 from relaytree.runtime.config import Endpoint, load_tokens
 from relaytree.runtime.identity import create_cluster_directory
@@ -169,9 +169,9 @@ def measure_resources(
 
 def measure_failover(control_plane: ControlPlane, leader: Endpoint, fault: Fault) -> tuple[dict, float, int]:
     """Return the results, the time of the fault and the first epoch of the next leader."""
-    victims = [control_plane.processes[endpoint.name] for endpoint in (leader, control_plane.frontends[0])]
+    faulty_processes = [control_plane.processes[endpoint.name] for endpoint in (leader, control_plane.frontends[0])]
     fault_time_s = time.time()
-    for process in victims:
+    for process in faulty_processes:
         process.send_signal(signal.SIGKILL if fault == Fault.KILL else signal.SIGSTOP)
     control_plane.planners.remove(leader)
 

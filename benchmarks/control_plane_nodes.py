@@ -15,7 +15,7 @@ from relaytree.model.scenario import Scenario
 from relaytree.node.control import run_control_connection
 from relaytree.runtime.config import ProcessOptions, load_config
 from relaytree.runtime.logs import configure_logging
-from relaytree.testbed.simulated_node import SimulatedNode
+from tests.support.simulated_node import SimulatedNode
 
 DEMAND_INTERVAL_S = 0.1
 

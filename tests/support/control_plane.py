@@ -16,8 +16,8 @@ from relaytree.node.control import run_control_connection
 from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime.config import Endpoint, ProcessOptions, load_tokens
 from relaytree.runtime.identity import create_cluster_directory
-from relaytree.testbed.simulated_node import SimulatedNode
 from tests.support.cluster import wait_until
+from tests.support.simulated_node import SimulatedNode
 
 START_TIMEOUT_S = 300  # The first start of a worker compiles the planner's kernels.
 

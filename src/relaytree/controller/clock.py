@@ -1,4 +1,4 @@
-"""A clock for timeouts that blame a peer."""
+"""A clock for timeouts that declare a peer failed."""
 
 import time
 

@@ -25,7 +25,6 @@ from relaytree.model.errors import InputError
 from relaytree.model.plan import Plan, create_empty_plan
 from relaytree.model.plan_delta import apply_delta, compute_delta, decode_delta, encode_delta
 from relaytree.model.topology import Topology
-from relaytree.planning.result import PlanResult
 from relaytree.planning.settings import PlannerSettings
 
 if TYPE_CHECKING:
@@ -54,7 +53,6 @@ class WorkerState:
         self.settings = PlannerSettings()
         self.plan: Plan | None = None  # The latest saved plan, or on the leader the one that is being saved.
         self.engine: PlanningEngine | None = None
-        self.latest_result: PlanResult | None = None
         # The engine requires a clock that never decreases and is on the scale of Unix time.
         self._clock_offset_s = time.time() - time.monotonic()
 
@@ -85,7 +83,7 @@ class WorkerState:
         self._feed_reports(self.engine, reports)
 
     def stop_engine(self) -> None:
-        self.engine = self.latest_result = None
+        self.engine = None
 
     def run_step(self, inputs: PlanningInputs) -> StepResult:
         engine, entry = self.engine, None
@@ -102,7 +100,7 @@ class WorkerState:
             delta = compute_delta(self.plan, result.plan)
             statistics = msgspec.to_builtins(result.statistics, enc_hook=np.generic.item)
             entry = encode_delta(msgspec.structs.replace(delta, time_s=time.time(), statistics=statistics))
-            self.plan, self.latest_result = result.plan, result
+            self.plan = result.plan
         return StepResult(entry, max(0.0, engine.get_deadline_s() - self.get_time_s()))
 
     @staticmethod
