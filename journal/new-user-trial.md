@@ -32,14 +32,16 @@ environment, and then changed one part of the platform at a time. The machine wa
 | the demo's summary | 1,433 frames in gaps stood beside "passed" and no lost frame. | A line explains it. |
 
 The demo then passed on 3.13, installed from a git URL, read-only, without a home directory and with 1,024 descriptors.
-The lower bounds were tested by installing exactly them (`uv pip install --resolution lowest-direct`) on 3.11.2. The
+It also passed on 2 cores from a wheel, on 3.11.2 and read-only. The lower bounds were tested by installing exactly them (`uv pip install --resolution lowest-direct`) on 3.11.2. The
 tests outside `tests/end_to_end` were run there and on 3.14.
 
 ## Slow commands
 
 `--help` imported every command, with numba, SciPy and aiohttp: 7.4 s on the saturated machine. It now lists them from a
 table, in 0.3 s on a less busy one. A preview planned with and without the change in sequence. Now the two run in
-parallel, for twice the memory, and `explain` computes only the one that it needs. That gain was not timed.
+parallel, for twice the memory, and `explain` computes only the one that it needs. On `curlew`, without a cluster and on
+2 shared cores, three alternating runs took 5.5, 4.5 and 4.8 s before and 4.0, 4.7 and 3.7 s after, with equal bills.
+The gain is small and within the noise of that machine.
 
 A wrong guess: a 3-node plan on a full trunk took 0.3 to 0.6 s, which looked like a kernel that `compile_kernels` had
 missed. A profile showed the rounds of capacity negotiation instead.
