@@ -148,8 +148,8 @@ def issue_reservations(
     # A new queue delay changes the sender's requirement, so its earlier promise no longer holds either.
     # A shorter one waits for the rate that it requires.
     queue_delays_ms = np.maximum(links["queue_delay_ms"], ledger["queue_delay_ms"] * is_waiting)
-    # Joins and detours that the plan does not know may fill the old limit, and a shorter queue raises their requirement.
-    # The reservation allows for that until the sender reports what it needs.
+    # Joins and detours that the plan does not know may fill the old limit, and a shorter queue raises their
+    # requirement. The reservation allows for that until the sender reports what it needs.
     rows = np.flatnonzero((queue_delays_ms < ledger["queue_delay_ms"]) & (old_limits_kbps > 0))
     growth = (_BURST_DURATION_MS + ledger["queue_delay_ms"][rows]) / (_BURST_DURATION_MS + queue_delays_ms[rows])
     requests_kbps = np.zeros(len(links))
