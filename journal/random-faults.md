@@ -1,0 +1,58 @@
+# Random faults on real processes
+
+The scripted faults passed early, because they come one at a time and last for seconds. Random schedules overlap, and
+their durations are log-uniform from 0.2 to 8 s. Nearly every failure below needed a fault shorter than 2 s, or two at once.
+
+## Campaigns
+
+Each run of curlew-24 lasts 45 s. The rows differ in code, seeds and machine, so they show a trend and no more.
+
+| campaign | mean interval | passed | main cause of the failures |
+| --- | --- | --- | --- |
+| first | 3 s | 9 of 10 | a restarted edge waited for the planning worker |
+| second, 12 at once on a busy machine | 2 s | 11 of 24 | the same; late frames after a short pause of an origin |
+| third | 3 s | 20 of 24 | late frames after a pause of an origin |
+| fourth | 2 s | 23 of 30 | holes of 1 to 4 frames on thin links; a starting node stuck on a silent frontend |
+| last, at `dfc2f37` | 2 s | 25 of 30 | a replay after `after` that does not complete; one error of the checker |
+
+curlew-300 ran the same 20 seeds twice at reduced load. First 19 passed, and one had late frames in its warm-up. At
+`dfc2f37` 18 passed, seed 10 had one wrong refusal, and seed 20 was invalid because of overload (a repetition passed).
+
+## Faults of the product
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| A gap marker 2.3 s after a cut | Each slowly replayed frame restarted the gap timer. | The deadline counts from the start of the outage. |
+| No live frame for 2.2 s after an origin was paused for 1.3 s | Frames that had waited in the publisher's socket got a fresh origin time, so edges took them for live. | The origin backdates them. |
+| `not_ready` for 3 s after all planners restarted | A node's first epoch needed the worker, which was loading numba. | The leader grants a start without it. |
+| `not_ready` for 5 s beside a healthy majority | A starting node had one connection, to a paused frontend. | It opens a second after 0.4 s. |
+| A gap without any fault, in the warm-up of curlew-300 | A node moved to a path that was 4 hops shorter. It forwarded the one frame in between at replay priority, which starves on a link with 3% spare. | Such frames are forwarded as live frames. |
+
+**Not confirmed as fixed.** A viewer resumes with `after`, usually at an edge that has just restarted, and the replay gets too little
+rate. It then stops midway with a gap, or the request is refused. Seeds 201, 204, 207 and 209 of
+`relaytree run curlew-24 --duration 45 --fault-interval 2 --random-faults N --seed N` showed it. Two fixes followed, for a
+resumption across an origin restart and for a replay that expires in its queue; these seeds were not run again.
+
+## Faults of the checker
+
+| wrong report | correction |
+| --- | --- |
+| The nodes of a killed site restart one after another, and the first were judged as still dead. | A heal has one step per process. |
+| A request that waited in a paused edge's socket counted as accepted by a cut-off edge. | It is judged from the resumption. |
+| An edge that dies with its machine sends no reset, so its viewers seemed to stall. | The request ends at the kill. |
+| A replica counted toward the majority from its process start. | It counts once it has caught up and loaded its worker, and at the latest 10 s after the last planner or trunk fault. |
+
+The last one is a reading of the promises, and it has a cost: after all replicas restart, repairs that need an epoch wait
+about 4 s for the election and the worker. My first version excused every refusal in that time, which was laxer than the
+rule for having no majority at all. A review caught it, and both cases now share one rule.
+
+## Thirty minutes
+
+Memory and descriptors were flat in both runs. I first compared medians of disk use and saw 20% growth, but the log is a
+sawtooth between compactions and wipes; its peaks were 12.6 to 13.0 MiB in one run and 12.4 to 13.3 MiB in the other.
+
+Neither run passed the checker, and both used code from before most of the fixes above. The first shared its machine with
+the 1,216-node runs. It also found that a link which was deleted with an empty bucket came back with a full one, 844 s
+later; that had been fixed meanwhile. The second had three incidents in 234 faults: the paused origin above, a link that
+was 4.8 KB over the latest saved epoch in 6.6 s, and refusals for some seconds because a link required 51 Mbit/s, far more
+than its channels' declared rates. I did not find the causes of the last two, and the run was not repeated.
