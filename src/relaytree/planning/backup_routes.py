@@ -34,18 +34,22 @@ def _check_escape(state: State, channel_index: int, start: int, root: int) -> bo
     site = start
     while sites[site].status == _VISITING:
         sites[site].status = _ESCAPES if is_escaping else _UNKNOWN
+        sites[site].is_fixed |= is_escaping and sources[site] != sites[site].sender
         site = state.nodes[sources[site]].site
     return bool(is_escaping)
 
 
 @kernel
 def _add_detour(state: State, channel_index: int, start: int, root: int) -> None:
-    """Point the backup sources from `start` along the cheapest path to a healthy copy, and fix them."""
+    """Point the backup sources from `start` along the cheapest path to a healthy copy.
+
+    Later detours keep these sources, except one that is the primary parent, whose own failure requires another.
+    """
     sites, sources, channel = state.site_work, state.backup_sources[channel_index], state.channels[channel_index]
     for site in range(len(sites)):
         sites[site].distance, sites[site].is_settled = math.inf, sites[site].status == _TRAPPED
     site, sites[start].distance = start, 0.0
-    while site != NO_INDEX and sites[site].status != _ESCAPES and not _has_healthy_copy(state, site, root):
+    while site != NO_INDEX and not _check_escape(state, channel_index, site, root):
         sites[site].is_settled = True
         nearest_site, nearest_distance = NO_INDEX, math.inf
         for source_site in range(len(sites)):
@@ -73,7 +77,7 @@ def _add_detour(state: State, channel_index: int, start: int, root: int) -> None
         return
     while site != start:
         source, site = channel.origin if site == root else state.main_standbys[site], sites[site].next_site
-        sources[site], sites[site].is_fixed, sites[site].status = source, True, _ESCAPES
+        sources[site], sites[site].is_fixed, sites[site].status = source, source != sites[site].sender, _ESCAPES
 
 
 @kernel

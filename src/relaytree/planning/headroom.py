@@ -35,7 +35,8 @@ REPLAY_FRACTION = 0.15
 _STANDBY_LOCAL_QUEUE_MS = 40.0
 _STANDBY_TRUNK_QUEUE_MS = 25.0
 _JOIN_DEVIATIONS = 2.0
-# Joins may use the failure spare. The headroom for this share of the horizon is kept in addition to that spare.
+# Joins may use the failure spare. The headroom for this share of the horizon, and for at least one channel on every
+# link, is kept in addition to that spare.
 _SEPARATE_HORIZON_FRACTION = 0.125
 _MIN_EDGE_JOIN_COUNT = 2
 
@@ -233,9 +234,8 @@ def compute_join_headroom(state: State, arrivals: NDArray[np.float32]) -> None:
     for index in range(1, state.counters[LINK_COUNT]):
         link = state.links[index]
         if headrooms[index].join_total_kbps > 0:
-            is_local = nodes[link.source].site == nodes[link.target].site
             min_count = _MIN_EDGE_JOIN_COUNT if work[link.target].hop == index else 1
-            _size_join_headroom(link, headrooms[index], min_count, is_local)
+            _size_join_headroom(link, headrooms[index], min_count)
 
 
 @kernel
@@ -248,11 +248,11 @@ def _count_joins(headroom: Record, horizon_fraction: float, min_count: int) -> f
 
 
 @kernel
-def _size_join_headroom(link: Record, headroom: Record, min_count: int, is_local: bool) -> None:
+def _size_join_headroom(link: Record, headroom: Record, min_count: int) -> None:
     rate_kbps, burst_kbit = to_float(headroom.join_max_rate_kbps), to_float(headroom.join_max_burst_kbit)
     count = _count_joins(headroom, 1.0, min_count)
     shared_kbps = _size_with(link, count * rate_kbps, count * burst_kbit, count * burst_kbit * burst_kbit)
-    count = _count_joins(headroom, _SEPARATE_HORIZON_FRACTION, min_count * is_local)
+    count = _count_joins(headroom, _SEPARATE_HORIZON_FRACTION, min_count)
     separate_kbps = _size_with(
         link,
         headroom.worst_rate_kbps + count * rate_kbps,

@@ -128,7 +128,7 @@ def add_overlap(state: State, channel_index: int, source: int, target: int, expi
     channel, overlap = state.channels[channel_index], state.overlaps[state.counters[OVERLAP_COUNT]]
     state.counters[OVERLAP_COUNT] += 1
     overlap.expiry_s, overlap.rate_kbps, overlap.burst_kbit = expiry_s, channel.rate_kbps, channel.burst_kbit
-    overlap.link, overlap.channel = state.link_indexes[source, target], channel_index
+    overlap.link = state.link_indexes[source, target]
     change_load(state, overlap.link, overlap.rate_kbps, overlap.burst_kbit, 1)
 
 

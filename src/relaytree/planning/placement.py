@@ -9,6 +9,7 @@ import math
 import numpy as np
 
 from relaytree.model.node_plan import INGRESS, NO_NODE
+from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
 from relaytree.planning.links import NORM_POWER, list_flagged_nodes, raise_to_norm_power, size_link_with
 from relaytree.planning.state import (
     ACTIVE,
@@ -34,6 +35,8 @@ from relaytree.planning.state import (
 _FULL_TIER, _PARTIAL_TIER, _STANDBY_TIER, _EXHAUSTED_TIER, _DRAINED_TIER, _NO_TIER = range(2, 8)
 _COMFORTABLE_UTILIZATION = 0.85
 _ESTIMATED_QUEUE_DELAY_MS = 15.0
+# At the default bound a channel tolerates a queue of this share of it. The tolerance falls with the bound's square.
+_MAX_QUEUE_FRACTION = 0.1
 # A new link costs its endpoints CPU time, which is valued as this share of a local branch.
 _LINK_COST_FRACTION = 0.1
 _SLOW_LINK_COST_FACTOR = 10.0
@@ -147,6 +150,7 @@ def _select_relay(
         link_index = state.link_indexes[sender, edge]
         link = state.links[link_index]
         queue_ms = to_float(link.queue_delay_ms) if link.branch_count > 0 else _ESTIMATED_QUEUE_DELAY_MS
+        queue_ms = min(queue_ms, _MAX_QUEUE_FRACTION * channel.delay_bound_ms**2 / DEFAULT_DELAY_BOUND_MS)
         paid_kbps = link.required_kbps
         if options.move_cost == math.inf:
             # Between two full plans, the room that a departed channel has left is paid for already.
