@@ -329,6 +329,18 @@ def test_keyframe_start_takes_a_newer_keyframe_when_the_replay_is_slow() -> None
     assert edge.create_frames(60)[10:] == sink.items
 
 
+@pytest.mark.parametrize("replayed_count", [0, 60])
+def test_incomplete_replay_older_than_the_buffer_is_one_gap_within_a_second(replayed_count: int) -> None:
+    edge = Edge()
+    cached = edge.create_frames(80, is_delivered=False)
+    sink, request_time_s = edge.add_viewer(after=cached[0] - 1), edge.clock.now_s
+    edge.grant()
+    edge.deliver_frames(cached[:replayed_count])
+    live = edge.create_frames(60)
+    assert sink.items == [Gap(cached[0], cached[-1]), *live]
+    assert sink.times_s[-len(live)] - request_time_s < 1
+
+
 def test_stream_without_keyframes_is_refused() -> None:
     edge = Edge(first_sequence=BASE + 1)
     sink = edge.add_viewer(start_at_keyframe=True)

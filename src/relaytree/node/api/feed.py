@@ -14,7 +14,12 @@ from relaytree.model.refusal import Refusal
 from relaytree.model.topology import Channel
 from relaytree.node.api.liveness import MAX_PATH_DELAY_S, LivenessEstimator
 from relaytree.node.api.ordering import Gap, ReorderBuffer
-from relaytree.node.api.replay_progress import ReplayProgress, find_last_missing_sequence, measure_replay
+from relaytree.node.api.replay_progress import (
+    MIN_WAITING_TIME_S,
+    ReplayProgress,
+    find_last_missing_sequence,
+    measure_replay,
+)
 from relaytree.node.interface import KEEPALIVE_INTERVAL_S, RECORD_OFFSET, REPLAY_DURATION_S, Buffer, DataPlane
 
 # These two count from the send time of the last live data, which precedes the fault.
@@ -238,20 +243,20 @@ class ChannelFeed:
             if sequence not in progress_by_sequence:
                 progress_by_sequence[sequence] = measure_replay(frames, sequence, self._last_sequence)
             progress, waiting_time_s = progress_by_sequence[sequence], now_s - viewer.request_time_s
-            if progress.allows_start(waiting_time_s):
+            is_resuming = viewer.after_sequence is not None and progress.missing_count > 0
+            is_expired = is_resuming and self._is_replay_expired(sequence, waiting_time_s)
+            if progress.allows_start(waiting_time_s) and not is_expired:
                 self._start_viewer(viewer, sequence, sequence, now_s)
-            elif viewer.after_sequence is not None and self._is_replay_lost(sequence, progress, waiting_time_s):
+            elif is_expired or (is_resuming and sequence + progress.leading_count < self._replay_limit):
                 # One gap instead of a partial replay, which would delay the live frames and need a second gap.
                 first_frame_sequence = find_last_missing_sequence(frames, self._last_sequence) + 1
                 if first_frame_sequence in frames or first_frame_sequence == live_sequence:
                     self._start_viewer(viewer, sequence, first_frame_sequence, now_s)
 
-    def _is_replay_lost(self, first_sequence: int, progress: ReplayProgress, waiting_time_s: float) -> bool:
-        if not progress.missing_count:
-            return False
+    def _is_replay_expired(self, first_sequence: int, waiting_time_s: float) -> bool:
+        """Return whether an incomplete replay is abandoned, because its frames are leaving the buffers upstream."""
         age_s = (self._last_sequence - first_sequence) / self._get_definition().fps
-        is_expired = age_s >= REPLAY_DURATION_S and waiting_time_s >= ADMISSION_TIMEOUT_S
-        return is_expired or first_sequence + progress.leading_count < self._replay_limit
+        return age_s >= REPLAY_DURATION_S and waiting_time_s >= MIN_WAITING_TIME_S
 
     def _request_keyframe(self, viewers: Iterable[Viewer]) -> int | None:
         """If one of `viewers` needs it, return the latest keyframe of the current stream and request its replay."""
