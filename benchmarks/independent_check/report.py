@@ -70,7 +70,7 @@ def create_report(record: Record) -> dict:
                 if request.outcome == "refused"
             ),
             "joins_without_planners": Counter(request.error.get("reason", request.outcome) for request in outage_joins),
-            "worst_p99_delay_s": {name: max(d for kind, d in delays_s if kind == name) for name, _ in delays_s[:2]},
+            "worst_p99_delay_s": {name: max(d for kind, d in delays_s if kind == name) for name in dict(delays_s)},
             "epoch_count": len(compute_save_times(timeline)),
             "subscription_count": len(timeline.events["subscription_granted"]),
             "link_read_count": len(record.link_rows),

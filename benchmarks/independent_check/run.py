@@ -16,7 +16,7 @@ from .network import read_network, read_rows
 from .record import Observations, write_observations
 from .workload import plan_faults, plan_publishers, plan_viewers
 
-VIEWER_PLANS_PER_WORKER = 500
+VIEWER_PLANS_PER_WORKER = 250
 PUBLISHER_WORKER_COUNT = 2
 
 
