@@ -1,0 +1,44 @@
+# Tight networks
+
+A feasible request must not be refused, but packing trees into capacities is NP-hard. To measure the gap I generated
+networks with a planted solution: 5 to 15 sites, 4 to 29 channels, a random tree for each, and then capacities of the
+planted load times a slack factor. A third are tight on trunks, a third on egress and a third on both. Every refusal is
+therefore an error. Each cell has 120 networks: one-node and larger sites, low and high bitrates.
+
+| method | slack 1.05 | 1.2 | 1.5 |
+| --- | --- | --- | --- |
+| congestion prices; retry one channel around full resources | 7.0% of pairs, in 107 networks | 2.8%, 69 | 0.36%, 18 |
+| plus rip-up and reroute with surcharges | 1.3%, 44 | 0.19%, 16 | 0, 0 |
+
+Five times as many rounds (the default now) lowered a sample of half of them from 1.2% of pairs in 24 networks to 0.8% in
+13 at slack 1.05, and from 10 networks to 5 at 1.2. A third or three times the surcharge, and one or four victims, changed
+little. Nearly all remaining errors are in networks with tight trunks.
+
+Rip-up displaces viewers, so only the first plan may use it. A live cluster instead moves other channels off the full
+resource, make-before-break, and withholds the new refusal for 1.2 s meanwhile. That is weaker, and I did not measure it
+on the planted networks.
+
+## Displacement bugs that random schedules found
+
+A test applies random joins, losses, drains and leader changes to random tight networks, and asserts that no served pair
+is dropped without a loss. It failed on 33 of 400 seeds at first:
+
+| cause | fix | failing seeds after it |
+| --- | --- | --- |
+| a new leader admitted refused pairs along their default routes first | skip the saved refusals | 16 of 500 |
+| a failed change left shortened queue delays, so the old tree no longer fitted; a new leader admitted the demand of lost nodes | an undo log; restore with the saved lost set | 4 of 600 |
+| a new leader derived queue delays again, in another order | keep the saved ones | 1 of 600 |
+| a full plan lengthened a queue whose slack another link of the path had used | mark such paths | 0 of 800 |
+
+## Bursts of joins and repairs
+
+A live curlew-300 whose viewers all arrived within 2 s refused 54 feasible requests, and its bill stayed at 2.2 times
+the bound. Each incremental epoch solved growing trees again, so branches moved before the last move had ended, and
+no limit could fall before the next full plan. Now an incremental epoch only extends a tree. A grown tree is solved once,
+3 s later, and limits are renewed then. In simulation the bill is back at 1.39 six seconds after the burst, with no refusal.
+The trend term of the forecast had held it at 1.61.
+
+Thin links are sized exactly, so any subscription that the plan does not know can block a planned one. After the loss of
+a transit site on 604 nodes, 173 reachable streams ended for that reason. A repair epoch now doubles every branch above
+an interrupted pair for 4 s, and a planned pair that stays blocked or detoured gets the same. Only a unit test covers
+this; I did not repeat the 604-node run.

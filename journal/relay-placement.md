@@ -1,0 +1,73 @@
+# Relay placement
+
+The prototype grouped channels into shards that use one relay in every site, and reached 1.30 to 1.39 times the bound.
+I estimated its excess before writing code: about 6 points of the bound for relays that do not watch their channel, and
+8 or more for failure spare, which is the largest relay's share of each link. Shards fix both badly: a shard's relay
+watches a given channel only by chance, and small sites cannot host many shards.
+
+Two facts suggested dropping shards. Each link has its own 64 KiB of burst, so a link with one small-keyframe channel
+needs no burst headroom at all. And the standby plane pools the spare, so primary links may be as many as nodes can
+afford. The planner therefore chooses a relay for each (channel, site), by marginal cost:
+
+- minus one local branch if the relay watches, weighted by the chance that a viewer stays;
+- the growth of the trunk link's reservation, which pools large keyframes and lets small ones go anywhere;
+- the growth of the worst failure's load on each standby link that the relay exposes, as an increment of the 8-norm.
+
+I did not build shards in this code, so the comparison with them is against the prototype's figures only.
+
+## Each term's own gain
+
+curlew at time 0; bill / bound is 1.185 with everything. Each row changes one thing.
+
+| change | bill / bound | where it shows, in points of the bound |
+| --- | ---: | --- |
+| hashed relays, 32 or 12 per site | 1.314, 1.318 | burst +8.7, local traffic +3.1 |
+| no protection term | 1.272 | spare +10.4: pooling puts an origin's channels on few relays |
+| no preference for watching relays | 1.207 | local traffic +2.4 |
+| no surcharge on transit through small sites; a double one | 1.187; 1.184 | spare |
+| at most 12, 20 or 48 relays per site instead of 32 | 1.204, 1.188, 1.184 | 43,000, 47,000 or 66,000 links instead of 57,000 |
+| no second and third pass over the relays | 1.183 | nothing; on curlew-300 the passes gain 2.6 points, so small plans keep them |
+| 0, 1 or 8 starts of the tree search instead of 3 | 1.279, 1.240, 1.177 | trunk traffic; the default is 4 |
+| a price on delay, to make the bound bind less | 1.183 to 1.190 | nothing, so I removed it |
+| no failure protection | 1.121 | |
+
+The number of starts mattered only after trees were limited in depth (see [aligned keyframes](aligned-keyframes.md)).
+Without that limit, 0 starts give 1.193. curlew-10x can afford no start, and its bill was 841,000. Repeating a cold greedy
+tree with a weight on delay made such trees up to 20% cheaper; with a looser depth limit too, the bill is 685,000. With
+no margin per hop it was 894,000, because deep trees leave no time for queues.
+
+Estimating a tight channel's own queue limit when choosing its link lowered the bill from 58,800 to 56,600 on curlew with
+40% of the bounds at 80 or 150 ms.
+
+I did not implement repricing of trunks for concentration. The prototype needed it because spare sat on every primary
+trunk; here it sits on one spanning tree.
+
+## Over time
+
+Limits only rise between full plans, so a departed channel leaves paid room behind. With 60 s sessions the first
+version cost 1.49, of which 30 points were join headroom. Three changes made together gave 1.28: the join horizon is at
+most 2.5% of the session duration, new sites prefer links with paid room, and the preference for watching relays falls
+with the session duration. That run also showed that a stream of blocked joins starved the full plan for ever; each
+urgent epoch now includes one of its steps.
+
+## Speed
+
+CPU time for all 3,000 channels of curlew, on a loaded machine:
+
+| version | read trees | admit | replan, same relays | choose relays |
+| --- | ---: | ---: | ---: | ---: |
+| first, with small kernels inlined (which gained little) | 63 ms | 114 | 286 | 744 |
+| flags scanned by word, no link look-up for delays, protection costs in 32-bit vectors | 17 | 51 | 175 | 326 |
+
+The machine's load differed between the rows, so part of that gain may be noise. Compilation took 51 s at first. Most of
+it was the same kernel compiled for several integer widths and literals; `register_jitable` and explicit widening gave 33 s.
+
+curlew-10x misses its 15 s by far. Placement changes shared link loads channel by channel, so it runs on one core, as
+does the join headroom. Threads with private accumulators cut the failure replay from 7 s to 2.5 s. Of the remaining 42 s,
+placement takes 16, first writes to the dense tables 6, join headroom 5 and trees 5. Parallel placement would need
+batches that see stale loads; I did not build it.
+
+## A bug worth knowing
+
+In numba, `float(x)` of a 32-bit value stays 32 bits. The eighth power of an exposure overflowed above 65 Mbit/s, costs
+became NaN, and curlew came out at 11.6 times the bound while both small scenarios looked right.

@@ -1,0 +1,45 @@
+# The standby plane and headroom
+
+[Recovery is a switch to a standby plane](plan-format-and-recovery-mode.md). The planner had to decide its shape.
+
+**Its own trunks.** If backups followed each channel's tree, every trunk in use (613 in the prototype) would need spare
+for at least one channel. One spanning tree per origin site concentrates the spare. I chose this by estimate and did not
+build the alternative. On curlew, failure spare is 7.4 points of the bound: 1.2 on origin links, 2.5 on trunks and 3.7
+inside sites.
+
+**Exact sizing.** The planner replays each edge's failure with the nodes' rule and takes each link's worst case, plus 15%
+for replay. It takes about 0.15 s on curlew. The test validator repeats the replay in independent code.
+
+| change alone, curlew at time 0 | bill / bound |
+| --- | ---: |
+| none | 1.185 |
+| tree delay limit 60 or 200 ms instead of 90 | 1.188, 1.183 |
+| no discount for trunks that other origins use | 1.185 |
+| one standby per 60 edges instead of 32 (the default is 48) | 1.181 |
+| join horizon 5 s instead of 15 | 1.175 |
+
+A repair's request and its first frames each cross the tree, and a crash may stall viewers for only 300 ms, so I kept
+90 ms. The discount gains nothing here; it remains because it also keeps an existing tree from flipping.
+
+**Joins may use the failure spare.** New viewers outrank protection, and separate headroom for the whole horizon on every
+standby link would cost several points. An eighth of the horizon is kept on top of the spare, so the spare is intact
+while the planner runs. During a planner outage, joins consume it.
+
+The independent check found the cost of that: on curlew-24 with every planner stopped, one cold join used a standby
+trunk's spare, and a relay crash 2 s later ended 4 and 12 admitted streams in two runs. The floor below was additional
+to the spare only inside sites. It now is on trunks too, which raised curlew-24 at time 0 from 1.45 to 1.66 and left
+curlew at 1.185. More joins than the floor can still use the spare. A lower `join_limit_kbps` would stop that, but it
+would refuse every join that follows a repair, because a node compares the link's whole load with it. The full fix is
+for nodes to count joins and repairs separately. The 600 s curlew figures in the manual were measured just before this change.
+
+**A floor.** Every edge's standby link has room for two of the largest channels, and every other join path for one, so
+that a join succeeds without a planner even where the forecast is zero. This is the price of small scenarios: 13 points
+on curlew-300, and with only 200 pairs on its 300 edges the bill is 9 times the bound. I kept it because a refused join
+breaks a promise. A site that has had no viewer for an hour loses the floor, and a snapshot's sites without viewers
+count as such. Otherwise a 1,000-node graph with ten watchers would pay for 1,000 links.
+
+**One-node sites** have no standby. Each channel then gets detours from the top of its tree downward, and inherits the
+primary link where the parent has a detour. This greedy method is not complete; the pairs that it misses are reported
+as unprotected. On 200 one-node sites, 3,592 of 4,039 pairs were unprotected. Leaving inherited links open to later
+detours lowered that to 2,905. Letting a detour only descend inside the failed subtree gave 2,873, so I dropped it. In
+the cases I traced, the backup path ran into the failed node, often through sites without the channel; I did not find out why.
