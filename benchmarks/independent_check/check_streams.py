@@ -82,7 +82,7 @@ def check_stalls(request: Request, timeline: Timeline) -> Iterator[Violation]:
         deadline_s = min([begin_s, *[s for s in starts_s if begin_s - 1 < s <= begin_s][-1:]]) + DEADLINE_S
         for start_s in starts_s:
             if begin_s < start_s <= deadline_s:
-                deadline_s = start_s + DEADLINE_S
+                deadline_s = max(deadline_s, start_s + DEADLINE_S)
                 deadline_s = max(
                     [deadline_s] + [p.end_time_s + RESUME_DEADLINE_S for p in pauses if p.start_time_s == start_s]
                 )
