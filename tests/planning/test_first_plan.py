@@ -1,7 +1,5 @@
 """The plan for a snapshot of demand."""
 
-from itertools import product
-
 import pytest
 
 from relaytree.model.refusal import describe_refusal
@@ -132,28 +130,3 @@ def test_pairs_behind_a_cut_vertex_are_reported_as_unprotected() -> None:
     driver = EngineDriver(create_topology([1, 1, 1], trunks), [(0, 1), (0, 2), (0, 3)])
     assert driver.settle(0).find_unprotected_pairs() == {(0, 2), (0, 3)}
     assert driver.results[0].statistics.unprotected_pair_count == 2
-
-
-def test_any_one_cold_join_leaves_every_pair_protected() -> None:
-    scenario = load_scenario("curlew-24")
-    pairs = scenario.get_demand_at(0)[["channel", "edge"]].tolist()
-    inspector = EngineDriver(scenario.topology, pairs).settle(0)
-    edges = [index for index, node in enumerate(scenario.topology.nodes) if node.role == "edge"]
-    for channel, edge in product(range(len(scenario.topology.channels)), edges):
-        origin, node, keys = scenario.topology.channels[channel].origin, edge, []
-        while node != origin and (channel, node) not in inspector.active_pairs:
-            # A join takes the primary link if that has room, and the backup link otherwise.
-            key = (int(inspector.primary_parents[channel, node]), node)
-            if (
-                key not in inspector.links
-                or inspector.get_required_kbps(key, [channel]) > inspector.links[key].limit_kbps
-            ):
-                key = (int(inspector.backup_parents[channel, node]), node)
-            keys.append(key)
-            node = keys[-1][0]
-        new_keys = [key for key in keys if channel not in inspector.link_channels[key]]
-        for key in new_keys:
-            inspector.link_channels[key].add(channel)
-        assert not inspector.find_unprotected_pairs(), f"channel {channel} joined at edge {edge}"
-        for key in new_keys:
-            inspector.link_channels[key].remove(channel)

@@ -51,6 +51,12 @@ class PlanInspector:
         load = sum(self.loads[channel] for channel in self.link_channels.get(key, set()) | set(added_channels))
         return compute_required_kbps(*load, self.links[key].queue_delay_ms)
 
+    def can_admit(self, key: tuple[int, int], added_channels: Iterable[int] = ()) -> bool:
+        """Return whether the link admits its channels and `added_channels` as joins."""
+        channels, link = self.link_channels.get(key, set()) | set(added_channels), self.links[key]
+        is_within_join_limit = sum(self.loads[channel][0] for channel in channels) <= link.join_limit_kbps + 1e-3
+        return is_within_join_limit and self.get_required_kbps(key, channels) <= link.limit_kbps + 1e-3
+
     def check_capacities(self) -> None:
         nodes = self.topology.nodes
         trunks = {(trunk.source_site, trunk.target_site): trunk for trunk in self.topology.trunks}
@@ -75,7 +81,7 @@ class PlanInspector:
         for (source, target), channels in self.link_channels.items():
             assert (source, target) in self.links, f"channels {channels} use the missing link {source} -> {target}"
             link, sites = self.links[source, target], (nodes[source].site, nodes[target].site)
-            assert self.get_required_kbps((source, target)) <= link.join_limit_kbps + 1e-3, f"{channels} exceed {link}"
+            assert self.can_admit((source, target)), f"{channels} exceed {link}"
             assert link.hop_delay_ms > trunk_delays_ms[sites] + link.queue_delay_ms, link
             assert source not in self.plan.lost_nodes and sites not in self.plan.lost_trunks, f"{link} is lost"
         for (channel, edge), path in self.paths.items():
@@ -124,7 +130,7 @@ class PlanInspector:
         parents = dict.fromkeys([int(self.primary_parents[channel, node]), int(self.backup_parents[channel, node])])
         return depth < len(self.topology.nodes) and any(
             (parent, node) in self.links
-            and self.get_required_kbps((parent, node), [channel]) <= self.links[parent, node].join_limit_kbps
+            and self.can_admit((parent, node), [channel])
             and self.can_join(channel, parent, depth + 1)
             for parent in parents
         )

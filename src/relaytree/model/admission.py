@@ -29,13 +29,14 @@ def compute_link_requirement_kbps(link: Link, load: Load) -> int:
     return math.ceil(compute_required_kbps(*load, link.queue_delay_ms) - RATE_TOLERANCE_KBPS)
 
 
-def get_admission_limit_kbps(link: Link, is_cold_join: bool) -> int:
-    return link.join_limit_kbps if is_cold_join else link.limit_kbps
-
-
-def can_admit_load(link: Link, load: Load, is_cold_join: bool) -> bool:
+def can_admit_load(link: Link, load: Load) -> bool:
     """Return whether `link` can carry `load`, which includes the new channel."""
-    return is_admissible(*load, link.queue_delay_ms, get_admission_limit_kbps(link, is_cold_join))
+    return is_admissible(*load, link.queue_delay_ms, link.limit_kbps)
+
+
+def is_within_join_limit(link: Link, rate_kbps: float) -> bool:
+    """Return whether channels with this summed rate leave the failure spare of `link` free. Repairs are exempt."""
+    return rate_kbps <= link.join_limit_kbps + RATE_TOLERANCE_KBPS
 
 
 def is_within_delay_bound(path_delay_ms: float, delay_bound_ms: float) -> bool:

@@ -29,8 +29,8 @@ class Link(NamedTuple):
     source: int
     target: int
     reserved_kbps: int  # Billed, and never exceeded. 0 in an update deletes the link.
-    limit_kbps: int  # The sender admits a repair or a planned move up to this requirement. 0: the link is closing.
-    join_limit_kbps: int  # The sender admits a cold join up to this requirement.
+    limit_kbps: int  # The sender admits channels up to this requirement. 0: the link is closing.
+    join_limit_kbps: int  # A join or a move must also keep the summed rate, without repairs, at or below this.
     queue_delay_ms: float  # The parameter of compute_required_kbps.
     hop_delay_ms: float  # Predicted propagation, scheduling and queueing delay.
 

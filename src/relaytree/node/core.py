@@ -169,6 +169,7 @@ class ForwardingCore:
     def apply_update(self, update: NodeUpdate) -> None:
         node, plan = self.state, self.plan
         plan.apply_update(update)
+        node.epoch_time_s = node.clock()
         node.environment.record_event("epoch_adopted", epoch=update.epoch, epoch_hash=update.epoch_hash)
         have_envelopes_changed = bool(update.envelopes) or update.directory is not None or update.base_epoch is None
         for channel in self._select_affected_channels(update):

@@ -3,7 +3,7 @@
 from relaytree.model import admission
 from relaytree.model.node_plan import Link
 from relaytree.model.refusal import Refusal
-from relaytree.model.sizing import compute_channel_load
+from relaytree.model.sizing import Load, compute_channel_load
 from relaytree.node import frames
 from relaytree.node.origin import Origin
 from relaytree.node.replay_demand import request_replay_rate
@@ -31,6 +31,8 @@ MAX_HOP_COUNT = 64
 # Smaller changes of the predicted delay are not passed on. A stale value that is too high could refuse a feasible join.
 DELAY_DECREASE_THRESHOLD_MS = 0.005
 DELAY_INCREASE_THRESHOLD_MS = 2.0
+# A repair uses the failure spare, not the join limit, until an epoch arrives this much later and has planned its load.
+REPAIR_PLANNING_DURATION_S = 2.0
 
 
 class DownstreamManager:
@@ -146,13 +148,9 @@ class DownstreamManager:
             self._send_refusal(link, request.channel, request.subscription_id, refusal)
             return None
         load = compute_channel_load(node.plan.get_envelope(request.channel))
-        total_load, is_join = admission.add_load(link.load, load), kind is RequestKind.JOIN
-        if not admission.can_admit_load(link.row, total_load, is_join):
-            required_mbps = admission.compute_link_requirement_kbps(link.row, total_load) / 1000
-            available_mbps = admission.get_admission_limit_kbps(link.row, is_join) / 1000
-            name = f"link {node.plan.name}/{node.get_node_name(link.target)}"
-            message = f"{name}: {required_mbps:.2f} Mbit/s required, {available_mbps:.2f} Mbit/s available"
-            self._send_refusal(link, request.channel, request.subscription_id, Refusal("capacity", message))
+        total_load = admission.add_load(link.load, load)
+        if (refusal := self._check_capacity(link, total_load, kind)) is not None:
+            self._send_refusal(link, request.channel, request.subscription_id, refusal)
             return None
         channel = node.get_or_create_channel(request.channel)
         if channel.is_origin:
@@ -161,10 +159,29 @@ class DownstreamManager:
         downstream = Downstream(
             channel, link, request.subscription_id, kind, Phase.PREPARING, request.hop_count, load, background
         )
+        if kind is RequestKind.REPAIR:
+            downstream.repair_time_s = node.clock()
         link.load, link.downstreams[channel.index] = total_load, downstream
         channel.downstreams[link.target] = channel.waiting_downstreams[link.target] = downstream
         node.mark_changed(channel)
         return downstream
+
+    def _check_capacity(self, link: OutgoingLink, total_load: Load, kind: RequestKind) -> Refusal | None:
+        node, row, rate_kbps = self._node, link.row, total_load[0]
+        if not admission.can_admit_load(row, total_load):
+            required_kbps: float = admission.compute_link_requirement_kbps(row, total_load)
+            available_kbps = row.limit_kbps
+        elif kind is RequestKind.REPAIR or admission.is_within_join_limit(row, rate_kbps):
+            return None
+        else:
+            planned_time_s = node.epoch_time_s - REPAIR_PLANNING_DURATION_S
+            repairs = (each for each in link.downstreams.values() if each.repair_time_s > planned_time_s)
+            required_kbps, available_kbps = rate_kbps - sum(each.load[0] for each in repairs), row.join_limit_kbps
+            if admission.is_within_join_limit(row, required_kbps):
+                return None
+        name = f"link {node.plan.name}/{node.get_node_name(link.target)}"
+        values = f"{required_kbps / 1000:.2f} Mbit/s required, {available_kbps / 1000:.2f} Mbit/s available"
+        return Refusal("capacity", f"{name}: {values}")
 
     def _check_request(self, request: Prepare | Subscribe, kind: RequestKind) -> Refusal | None:
         plan = self._node.plan

@@ -152,6 +152,7 @@ class Downstream:
     watermark: int = 0
     after_sequence: int | None = None
     notified_delay_ms: float = 0.0
+    repair_time_s: float = -math.inf  # When it was admitted, if it is a repair.
 
 
 @dataclass(slots=True, eq=False)
@@ -231,6 +232,7 @@ class NodeState:
         self.clock, self.environment, self.generator = clock, environment, generator
         self.incarnation = generator.getrandbits(62)
         self.plan = NodePlan(name)
+        self.epoch_time_s = -math.inf  # When the latest epoch was adopted.
         self.counters = NodeCounters()
         self.is_draining = False
         self.report_callback: Callable[[], None] = lambda: None

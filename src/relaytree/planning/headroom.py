@@ -1,7 +1,8 @@
-"""The headroom of each link: spare for the worst single edge failure, and room for the forecast joins.
+"""The headroom of each link: spare for the worst single edge failure, and beside it the rate of the forecast joins.
 
-A failure is replayed with the nodes' own rule. Each watching edge below the failed relay asks its backup parent, and
-the request climbs the backup plane to the first node with a healthy copy.
+A failure is replayed with the nodes' own rule. Each edge below the failed relay asks its backup parent, and the request
+climbs the backup plane to the first node with a healthy copy. Edges without viewers and the standby of the failed
+relay's site do so too, because they may have admitted joins that the plan does not know.
 """
 
 import math
@@ -15,6 +16,7 @@ from relaytree.planning.state import (
     ACTIVE,
     LINK_COUNT,
     STAMP,
+    STANDBY,
     UNUSABLE,
     Indexes,
     Record,
@@ -35,9 +37,6 @@ REPLAY_FRACTION = 0.15
 _STANDBY_LOCAL_QUEUE_MS = 40.0
 _STANDBY_TRUNK_QUEUE_MS = 25.0
 _JOIN_DEVIATIONS = 2.0
-# Joins may use the failure spare. The headroom for this share of the horizon, and for at least one channel on every
-# link, is kept in addition to that spare.
-_SEPARATE_HORIZON_FRACTION = 0.125
 _MIN_EDGE_JOIN_COUNT = 2
 
 
@@ -47,10 +46,12 @@ def compute_protection(state: State, branches: Records) -> int:
     A backup path over a link with `is_short` counts as an interruption.
     """
     _prepare_backup_links(state)
-    relay_branches = np.flatnonzero(branches["size"] > 1).astype(np.int32)
+    links = state.links[: state.counters[LINK_COUNT]]
+    is_trunk_link = state.nodes["site"][links["source"]] != state.nodes["site"][links["target"]]
+    relay_branches = np.flatnonzero((branches["size"] > 1) | is_trunk_link[branches["link"]]).astype(np.int32)
     relay_branches = relay_branches[np.argsort(branches["node"][relay_branches], kind="stable")]
     relays, headrooms = branches["node"][relay_branches], state.headrooms[: state.counters[LINK_COUNT]]
-    results: list[tuple[int, NDArray[np.intp], Records]] = []
+    results: list[tuple[NDArray[np.intp], Records]] = []
 
     def replay_failures(failed_nodes: NDArray[np.int64]) -> None:
         private_state = state._replace(
@@ -59,13 +60,14 @@ def compute_protection(state: State, branches: Records) -> int:
             counters=state.counters.copy(),
         )
         _replay_failures(private_state, branches, relay_branches[np.isin(relays, failed_nodes)])
-        rows = np.flatnonzero(private_state.headrooms["protection_kbps"])
-        results.append((failed_nodes.min(initial=len(state.nodes)), rows, private_state.headrooms[rows]))
+        rows = np.flatnonzero(private_state.headrooms["worst_rate_kbps"])
+        results.append((rows, private_state.headrooms[rows]))
 
     map_channel_batches(replay_failures, len(state.nodes))
-    for _, rows, worst_cases in sorted(results, key=lambda result: result[0]):
-        is_worse = worst_cases["protection_kbps"] > headrooms["protection_kbps"][rows]
-        headrooms[rows[is_worse]] = worst_cases[is_worse]
+    for rows, worst_cases in results:
+        for field in ("worst_rate_kbps", "worst_burst_kbit", "worst_squared_burst"):
+            headrooms[field][rows] = np.maximum(headrooms[field][rows], worst_cases[field])
+    _size_protection(state)
     return int(np.count_nonzero(branches["is_unprotected"]))
 
 
@@ -80,10 +82,13 @@ def _prepare_link(state: State, source: int, target: int) -> int:
 
 
 @kernel
-def _size_with(link: Record, rate_kbps: float, burst_kbit: float, squared_burst: float) -> float:
-    rate_kbps, burst_kbit = link.rate_kbps + rate_kbps, link.burst_kbit + burst_kbit
+def _size_with_failure(link: Record, headroom: Record, rate_kbps: float, burst_kbit: float, squared: float) -> float:
+    """Return the requirement of `link` with this added load, under the worst failure."""
     required_kbps: float = size_link(
-        rate_kbps, burst_kbit, link.squared_burst + squared_burst, to_float(link.queue_delay_ms)
+        link.rate_kbps + headroom.worst_rate_kbps + rate_kbps,
+        link.burst_kbit + headroom.worst_burst_kbit + burst_kbit,
+        link.squared_burst + headroom.worst_squared_burst + squared,
+        to_float(link.queue_delay_ms),
     )
     return required_kbps
 
@@ -103,7 +108,7 @@ def _prepare_backup_links(state: State) -> None:
 
 @entry_kernel
 def _replay_failures(state: State, branches: Records, relay_branches: Indexes) -> None:
-    """Replay each failure in turn. `relay_branches` has the indexes of the branches with children, sorted by node."""
+    """Replay each failure in turn. `relay_branches` has the indexes of the branches into relays, sorted by node."""
     work, nodes, headrooms = state.node_work, state.nodes, state.headrooms
     touched_count = 0
     for position in range(len(relay_branches)):
@@ -120,10 +125,12 @@ def _replay_failures(state: State, branches: Records, relay_branches: Indexes) -
         for index in range(first, end):
             work[branches[index].node].stamp = stamp
         work[failed_node].visit_stamp = stamp
-        for index in range(first + 1, end):
-            if not branches[index].is_requested:
-                continue
+        for index in range(first, end):
             node, depth = to_int(branches[index].node), 0
+            if index == first:
+                node = to_int(state.main_standbys[nodes[node].site])
+                if node == NO_NODE or nodes[node].rank != STANDBY or flags[node] & ACTIVE:
+                    continue
             while work[node].visit_stamp < stamp:
                 work[node].visit_stamp, backup = stamp, to_int(nodes[node].local_backup)
                 link_index = work[node].hop
@@ -142,7 +149,7 @@ def _replay_failures(state: State, branches: Records, relay_branches: Indexes) -
                 if is_unaffected and (node == channel.origin or flags[node] & ACTIVE):
                     work[node].visit_stamp = stamp + 1
             if work[node].visit_stamp == stamp:
-                branches[index].is_unprotected = True
+                branches[index].is_unprotected |= index > first and branches[index].is_requested
                 continue
             for step in range(depth):
                 work[work[step].path].visit_stamp = stamp + 1
@@ -161,22 +168,23 @@ def _replay_failures(state: State, branches: Records, relay_branches: Indexes) -
 
 @kernel
 def _record_failure(state: State, touched_count: int) -> None:
+    """A requirement is the largest of three terms, one for each element of a load, so their maxima cover every case."""
     for position in range(touched_count):
-        index = state.headrooms[position].touched_link
-        link, headroom = state.links[index], state.headrooms[index]
-        rate_kbps, burst_kbit, squared = (
-            to_float(headroom.rate_kbps),
-            to_float(headroom.burst_kbit),
-            to_float(headroom.squared_burst),
-        )
-        required_kbps = max(
-            _size_with(link, rate_kbps, burst_kbit, squared), link.rate_kbps + (1 + REPLAY_FRACTION) * rate_kbps
-        )
-        spare_kbps = math.ceil(required_kbps) + 1 - link.required_kbps
-        if spare_kbps > headroom.protection_kbps:
-            headroom.protection_kbps, headroom.worst_rate_kbps = spare_kbps, rate_kbps
-            headroom.worst_burst_kbit, headroom.worst_squared_burst = burst_kbit, squared
+        headroom = state.headrooms[state.headrooms[position].touched_link]
+        headroom.worst_rate_kbps = max(headroom.worst_rate_kbps, headroom.rate_kbps)
+        headroom.worst_burst_kbit = max(headroom.worst_burst_kbit, headroom.burst_kbit)
+        headroom.worst_squared_burst = max(headroom.worst_squared_burst, headroom.squared_burst)
         headroom.rate_kbps = headroom.burst_kbit = headroom.squared_burst = 0.0
+
+
+@entry_kernel
+def _size_protection(state: State) -> None:
+    for index in range(1, state.counters[LINK_COUNT]):
+        link, headroom = state.links[index], state.headrooms[index]
+        if headroom.worst_rate_kbps > 0:
+            replay_kbps = link.rate_kbps + (1 + REPLAY_FRACTION) * headroom.worst_rate_kbps
+            required_kbps = max(_size_with_failure(link, headroom, 0.0, 0.0, 0.0), replay_kbps)
+            headroom.protection_kbps = math.ceil(required_kbps) + 1 - link.required_kbps
 
 
 @inline_kernel
@@ -186,13 +194,14 @@ def _add_join(headroom: Record, channel: Record, probability: float) -> None:
     headroom.join_total_kbps += channel.rate_kbps
     headroom.join_max_rate_kbps = max(headroom.join_max_rate_kbps, channel.rate_kbps)
     headroom.join_max_burst_kbit = max(headroom.join_max_burst_kbit, channel.burst_kbit)
+    headroom.join_max_burst_s = max(headroom.join_max_burst_s, channel.burst_kbit / channel.rate_kbps)
 
 
 @entry_kernel
 def compute_join_headroom(state: State, arrivals: NDArray[np.float32]) -> None:
     """Write `join_kbps`. `arrivals` has the viewers expected in the horizon by [channel, site], negative to skip one.
 
-    A join finds no room on its primary link, so it loads the edge's backup link and the standby's primary route.
+    A join finds no headroom on its primary link, so it loads the edge's backup link and the standby's primary route.
     """
     work, nodes, headrooms = state.node_work, state.nodes, state.headrooms
     for node in range(len(nodes)):
@@ -239,25 +248,11 @@ def compute_join_headroom(state: State, arrivals: NDArray[np.float32]) -> None:
 
 
 @kernel
-def _count_joins(headroom: Record, horizon_fraction: float, min_count: int) -> float:
-    """Return the joins to provide for, in units of the link's largest possible channel."""
-    deviation_kbps = math.sqrt(horizon_fraction * headroom.join_variance)
-    rate_kbps = horizon_fraction * headroom.join_mean_kbps + _JOIN_DEVIATIONS * deviation_kbps
-    rate_kbps = min(max(rate_kbps, min_count * headroom.join_max_rate_kbps), headroom.join_total_kbps)
-    return to_float(rate_kbps / headroom.join_max_rate_kbps)
-
-
-@kernel
 def _size_join_headroom(link: Record, headroom: Record, min_count: int) -> None:
-    rate_kbps, burst_kbit = to_float(headroom.join_max_rate_kbps), to_float(headroom.join_max_burst_kbit)
-    count = _count_joins(headroom, 1.0, min_count)
-    shared_kbps = _size_with(link, count * rate_kbps, count * burst_kbit, count * burst_kbit * burst_kbit)
-    count = _count_joins(headroom, _SEPARATE_HORIZON_FRACTION, min_count)
-    separate_kbps = _size_with(
-        link,
-        headroom.worst_rate_kbps + count * rate_kbps,
-        headroom.worst_burst_kbit + count * burst_kbit,
-        headroom.worst_squared_burst + count * burst_kbit * burst_kbit,
-    )
-    spare_kbps = math.ceil(max(shared_kbps, separate_kbps)) + 1 - link.required_kbps
-    headroom.join_kbps = max(spare_kbps - headroom.protection_kbps, 0.0)
+    """Any channels with a summed rate of `join_rate_kbps` fit beside the worst failure, and share its replay rate."""
+    rate_kbps = to_float(headroom.join_mean_kbps) + _JOIN_DEVIATIONS * math.sqrt(headroom.join_variance)
+    rate_kbps = min(max(rate_kbps, min_count * headroom.join_max_rate_kbps), headroom.join_total_kbps)
+    burst_kbit = rate_kbps * headroom.join_max_burst_s
+    required_kbps = _size_with_failure(link, headroom, rate_kbps, burst_kbit, burst_kbit * headroom.join_max_burst_kbit)
+    headroom.join_rate_kbps = rate_kbps
+    headroom.join_kbps = max(math.ceil(required_kbps) + 1 - link.required_kbps - headroom.protection_kbps, 0.0)

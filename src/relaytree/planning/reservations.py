@@ -129,10 +129,14 @@ def issue_reservations(
     )
     protection_kbps = capacities.grant(np.ceil(headrooms["protection_kbps"] * is_usable, dtype=np.float64))
     join_kbps = capacities.grant(np.ceil(headrooms["join_kbps"] * is_usable, dtype=np.float64))
+    join_share = (join_kbps + 1) / (np.ceil(headrooms["join_kbps"]) + 1)
+    join_limits_kbps = np.ceil(links["rate_kbps"] + join_share * headrooms["join_rate_kbps"])
     target_kbps = required_kbps + aligned_kbps + protection_kbps + join_kbps
     steady_kbps = np.floor(target_kbps - overlap_kbps).clip(0)
     ledger["lease_kbps"] = steady_kbps if is_renewing else np.maximum(ledger["lease_kbps"] * is_usable, steady_kbps)
     target_kbps += capacities.grant((ledger["lease_kbps"] - target_kbps).clip(0))
+    # Without failure spare, joins may use all but the temporary rate for replay.
+    join_limits_kbps = np.where(protection_kbps > 0, join_limits_kbps, target_kbps)
     if replay_kbps:
         requested_kbps = np.zeros(len(links))
         for source, rates_kbps in replay_kbps.items():
@@ -163,17 +167,17 @@ def issue_reservations(
     rows = rows[np.argsort((links["source"] << 16 | links["target"]).view(np.uint32)[rows])]
     traffic_kbps = (links["rate_kbps"] - overlap_kbps).clip(0)
     steady_required_kbps = np.maximum(required_kbps + aligned_kbps - overlap_kbps, traffic_kbps)
-    # A lease above the current requirement is room for joins. The remainder waits for a move or a release.
+    # A lease above the current requirement is headroom for joins. The remainder waits for a move or a release.
     levels = (traffic_kbps, steady_required_kbps, steady_required_kbps + protection_kbps, target_kbps - overlap_kbps)
     components_kbps = np.empty((len(rows), len(levels) + 1), np.float32)
     lower_kbps, upper_kbps = np.zeros(len(rows)), reserved_kbps[rows]
     for column, level_kbps in enumerate((*levels, reserved_kbps)):
         level_kbps = level_kbps[rows].clip(lower_kbps, upper_kbps)
         components_kbps[:, column], lower_kbps = level_kbps - lower_kbps, level_kbps
-    return _create_link_table(network, rows), components_kbps, bool(is_waiting.any())
+    return _create_link_table(network, rows, join_limits_kbps[rows]), components_kbps, bool(is_waiting.any())
 
 
-def _create_link_table(network: Network, rows: NDArray[np.intp]) -> Table:
+def _create_link_table(network: Network, rows: NDArray[np.intp], join_limits_kbps: Floats) -> Table:
     state, table = network.state, np.empty(len(rows), LINK_DTYPE)
     links, ledger = state.links.take(rows), state.ledger.take(rows)
     links["queue_delay_ms"] = ledger["queue_delay_ms"]
@@ -183,7 +187,7 @@ def _create_link_table(network: Network, rows: NDArray[np.intp]) -> Table:
         links["queue_delay_ms"],
     )
     table["reserved_kbps"] = ledger["reserved_kbps"]
-    # New viewers precede failure spare, so a join may use all of the limit.
-    table["limit_kbps"] = table["join_limit_kbps"] = ledger["limit_kbps"]
+    table["limit_kbps"] = ledger["limit_kbps"]
+    table["join_limit_kbps"] = np.minimum(join_limits_kbps, ledger["limit_kbps"])
     table["hop_delay_ms"] = network.compute_hop_delays_ms(links)
     return table

@@ -76,9 +76,9 @@ def _add_load(load: Any, channel: Any, count: int) -> None:
 
 
 @njit(cache=True)
-def _is_admitted(link: Any, load: Any, channel: Any, is_join: bool) -> bool:
+def _is_admitted(link: Any, load: Any, channel: Any) -> bool:
     total_load = admission.add_load(_get_load(load), _get_load(channel), 1)
-    return admission.can_admit_load(link, total_load, is_join)
+    return admission.can_admit_load(link, total_load) and admission.is_within_join_limit(link, total_load[0])
 
 
 @njit(cache=True)
@@ -93,7 +93,7 @@ def _find_path(overlay: Overlay, channel: int, node: int, is_join: bool, path: N
     while length < len(path):
         parent = _get_planned_parent(overlay, channel, child, tree_field)
         link = _find_link(links, overlay.link_offsets, parent, child)
-        is_granted = link != NO_LINK and _is_admitted(links[link], overlay.loads[link], parameters, is_join)
+        is_granted = link != NO_LINK and _is_admitted(links[link], overlay.loads[link], parameters)
         for index in range(length):
             is_granted &= links[path[index]].target != parent
         if is_granted:

@@ -1,0 +1,75 @@
+"""One plan on the nodes' forwarding code, with no later epoch: cold joins, then the failure of a relay."""
+
+import random
+from itertools import product
+
+import msgspec
+import pytest
+
+from tests.support.forwarding.checks import RecordingSink
+from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay
+from tests.support.plan_validation import Pair, PlanInspector
+from tests.support.planning import ORIGIN, EngineDriver, create_topology, create_trunk
+
+EDGES, CHANNEL_COUNT = range(1, 13), 12
+ALL_PAIRS = list(product(range(CHANNEL_COUNT), EDGES))
+
+
+def plan_random_demand(generator: random.Random) -> PlanInspector:
+    trunks = [create_trunk(0, 1, 0.5), create_trunk(0, 2, 2.0), create_trunk(1, 2), create_trunk(2, 3)]
+    channels = [
+        msgspec.structs.replace(DEFAULT_CHANNEL, name=f"channel-{index}", bitrate_kbps=generator.choice([300, 800]))
+        for index in range(CHANNEL_COUNT)
+    ]
+    pairs = [pair for pair in generator.sample(ALL_PAIRS, 50) if pair[0] < 8]
+    return EngineDriver(create_topology([4, 4, 4], trunks, channels), pairs).settle(0)
+
+
+def start_overlay(inspector: PlanInspector) -> Overlay:
+    overlay = Overlay(len(inspector.topology.nodes), list(inspector.topology.channels), max_delay_s=0.005)
+    parents = zip(inspector.primary_parents.tolist(), inspector.backup_parents.tolist(), strict=True)
+    overlay.routes = [dict(enumerate(zip(*rows, strict=True))) for rows in parents]
+    overlay.links = dict(inspector.links)
+    overlay.save_epoch()
+    overlay.start_publishers()
+    overlay.network.run_for(1.0)
+    return overlay
+
+
+def request_pairs(overlay: Overlay, pairs: list[Pair]) -> dict[Pair, RecordingSink]:
+    """Return the viewers that were admitted."""
+    sinks = {(channel, edge): overlay.add_viewer(edge, channel) for channel, edge in pairs}
+    overlay.network.run_for(2.0)
+    return {pair: sink for pair, sink in sinks.items() if sink.refusal is None}
+
+
+def select_relay(inspector: PlanInspector, generator: random.Random) -> int:
+    return generator.choice(sorted({source for source, _ in inspector.link_channels} - {ORIGIN}))
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_relay_failure_after_any_number_of_cold_joins_loses_nothing(seed: int) -> None:
+    generator = random.Random(seed)
+    inspector = plan_random_demand(generator)
+    overlay, relay = start_overlay(inspector), select_relay(inspector, generator)
+    sinks = request_pairs(overlay, sorted(inspector.served_pairs))
+    assert sinks.keys() == inspector.served_pairs
+    cold_pairs = [pair for pair in ALL_PAIRS if pair not in sinks]
+    cold_sinks = request_pairs(overlay, generator.sample(cold_pairs, len(cold_pairs)))
+    assert len(EDGES) <= len(cold_sinks) < len(cold_pairs)
+    overlay.network.kill_process(relay)
+    overlay.network.run_for(3.0)
+    for (channel, edge), sink in (sinks | cold_sinks).items():
+        assert edge == relay or (sink.gaps, sink.refusal) == ([], None), f"channel {channel} at edge {edge}"
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_repairs_leave_the_join_headroom_free(seed: int) -> None:
+    generator = random.Random(seed)
+    inspector = plan_random_demand(generator)
+    overlay, relay = start_overlay(inspector), select_relay(inspector, generator)
+    request_pairs(overlay, sorted(inspector.served_pairs))
+    overlay.network.kill_process(relay)
+    overlay.network.run_for(3.0)
+    pairs = [(CHANNEL_COUNT - 1, edge) for edge in EDGES if edge != relay]
+    assert list(request_pairs(overlay, pairs)) == pairs
