@@ -209,8 +209,8 @@ def test_cut_off_edge_ends_streams_and_refuses_requests_within_two_seconds(path_
     waiting, request_time_s = edge.add_viewer(), edge.clock.now_s
     edge.clock.advance(3)
     assert streaming.refusal.reason == waiting.refusal.reason == "unreachable"
-    assert 1.8 < streaming.close_time_s - fault_time_s < 1.9
-    assert waiting.close_time_s - request_time_s < 1.8
+    assert 1.65 < streaming.close_time_s - fault_time_s < 1.75
+    assert waiting.close_time_s - request_time_s < 1.55
     assert waiting.items == []
     assert edge.data_plane.listener is None
     assert not edge.clock.timers
@@ -225,18 +225,33 @@ def test_late_replay_of_frames_from_before_the_fault_does_not_postpone_the_end()
     edge.clock.advance(0.8)
     edge.deliver_frames(last_frames)
     edge.clock.advance(3)
-    assert sink.close_time_s - fault_time_s < 1.9
+    assert sink.close_time_s - fault_time_s < 1.75
 
 
-def test_stream_that_stays_late_after_a_fault_is_ended() -> None:
+@pytest.mark.parametrize(("late_count", "keepalive_count"), [(30, 0), (10, 0), (30, 2)])
+def test_stream_that_stays_late_after_a_fault_is_ended(late_count: int, keepalive_count: int) -> None:
     edge = Edge()
     sink = edge.add_viewer()
     edge.create_frames(5)
     fault_time_s = edge.clock.now_s
-    for sequence in range(edge.create_frames(30, is_delivered=False)[0], edge.next_sequence + 100):
+    first_sequence = edge.create_frames(late_count, is_delivered=False)[0]
+    for _ in range(keepalive_count):  # From an origin that has resumed, and has not read its publisher's socket yet.
+        edge.feed.handle_keepalive(first_sequence - 1, has_publisher=True)
+    for sequence in range(first_sequence, edge.next_sequence + 100):
         edge.create_frames(1, is_delivered=False)
         edge.deliver_frames([sequence])
-    assert sink.close_time_s - fault_time_s == pytest.approx(1.8, abs=0.05)
+    assert sink.close_time_s - fault_time_s == pytest.approx(1.65, abs=0.05)
+
+
+@pytest.mark.parametrize("clock_offset_s", [-5, 0, 5])
+def test_stream_survives_an_outage_whatever_the_offset_of_the_wall_clocks(clock_offset_s: float) -> None:
+    edge = Edge()
+    edge.clock.wall_offset_s += clock_offset_s
+    sink = edge.add_viewer()
+    expected = edge.create_frames(5) + edge.create_frames(20, is_delivered=False)
+    edge.deliver_frames(expected[5:])
+    expected += edge.create_frames(100)
+    assert (sink.items, sink.refusal) == (expected, None)
 
 
 def test_clock_step_back_while_the_channel_is_not_watched_delays_the_start_only() -> None:
@@ -271,7 +286,7 @@ def test_refusal_comes_within_two_seconds_and_names_the_resource() -> None:
     edge.feed.handle_refusal(Refusal("capacity", "link a/b: 8 Mbit/s required, 5 Mbit/s available"))
     edge.clock.advance(3)
     assert sink.refusal == Refusal("capacity", "link a/b: 8 Mbit/s required, 5 Mbit/s available")
-    assert sink.close_time_s - request_time_s < 1.8
+    assert sink.close_time_s - request_time_s < 1.55
 
 
 def test_grant_after_a_refusal_serves_the_waiting_viewer() -> None:
@@ -348,16 +363,17 @@ def test_stream_without_keyframes_is_refused() -> None:
     assert (sink.items, sink.refusal.reason) == ([], "no_keyframe")
 
 
-def test_resume_at_a_cold_edge_has_no_gap_if_the_replay_runs_in_real_time() -> None:
+def test_resume_starts_only_when_no_live_frame_would_wait_for_the_replay() -> None:
     edge = Edge()
-    cached = edge.create_frames(70, is_delivered=False)
-    sink = edge.add_viewer(after=cached[9])
+    cached = edge.create_frames(35, is_delivered=False)
+    sink = edge.add_viewer(after=cached[0] - 1)
     edge.grant()
     live = []
-    for sequence in cached[10:]:
-        edge.deliver_frames([sequence])
+    for sequence in cached:
+        assert sink.items == []
         live += edge.create_frames(1)
-    assert sink.items == cached[10:] + live
+        edge.deliver_frames([sequence])
+    assert sink.items == cached + live
 
 
 @pytest.mark.parametrize("is_limit_reported", [True, False])
@@ -374,26 +390,29 @@ def test_resume_older_than_the_buffer_begins_with_one_gap(is_limit_reported: boo
     assert sink.times_s[0] - request_time_s < (0.1 if is_limit_reported else 1.8)
 
 
-def test_replay_that_stops_after_the_start_is_a_gap_within_two_seconds_of_the_request() -> None:
+@pytest.mark.parametrize("replayed_count", [2, 9])
+@pytest.mark.parametrize("start_at_keyframe", [True, False])
+def test_request_within_the_buffer_is_refused_if_its_replay_stops(replayed_count: int, start_at_keyframe: bool) -> None:
     edge = Edge()
-    cached = edge.create_frames(40, is_delivered=False)
-    sink, request_time_s = edge.add_viewer(after=BASE - 1), edge.clock.now_s
+    cached = edge.create_frames(10, is_delivered=False)
+    sink = edge.add_viewer(None if start_at_keyframe else BASE - 1, start_at_keyframe)
     edge.grant()
-    edge.deliver_frames(cached[:30])
-    live = edge.create_frames(60)
-    assert sink.items == [*cached[:30], Gap(cached[30], cached[-1]), *live]
-    assert sink.times_s[30] - request_time_s < 1.9
-
-
-def test_resume_within_the_buffer_is_refused_if_its_replay_is_too_slow() -> None:
-    edge = Edge()
-    cached = edge.create_frames(20, is_delivered=False)
-    sink = edge.add_viewer(after=BASE - 1)
-    edge.grant()
-    edge.deliver_frames(cached[:2])
+    edge.deliver_frames(cached[:replayed_count])
     edge.create_frames(50)
     assert (sink.items, sink.refusal.reason) == ([], "capacity")
-    assert "20 frames required, 2 replayed" in sink.refusal.message
+    assert f"48 frames required, {38 + replayed_count} received" in sink.refusal.message
+
+
+def test_later_viewer_asks_again_for_a_keyframe_whose_replay_was_lost() -> None:
+    edge = Edge()
+    edge.add_viewer()
+    edge.create_frames(5)
+    edge.add_viewer(start_at_keyframe=True)
+    edge.create_frames(2, is_delivered=False)
+    edge.create_frames(5)
+    edge.data_plane.replay_requests.clear()
+    edge.add_viewer(start_at_keyframe=True)
+    assert edge.data_plane.replay_requests == [BASE - 1]
 
 
 def test_resume_ahead_of_the_edge_waits_or_is_refused() -> None:
@@ -479,4 +498,4 @@ def test_every_schedule_gives_each_sequence_number_once_and_a_timely_answer(acti
             assert (sink.items[0] & 0xFFFFFFFF) % KEYFRAME_PERIOD == 0
         assert sink.refusal is not None
         if not sink.keepalive_count:
-            assert [*sink.times_s, sink.close_time_s][0] - request_time_s < 1.8 + pause_duration_s
+            assert [*sink.times_s, sink.close_time_s][0] - request_time_s < 1.55 + pause_duration_s

@@ -14,6 +14,7 @@ import pytest
 from relaytree.client import Client, Frame, RequestError, decode_end
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES, RECORD_HEADER, RecordKind, RecordParser, encode_record
 from relaytree.node.api import output, publishing
+from relaytree.node.api.feed import STALL_TIMEOUT_S
 from tests.support.fake_data_plane import FIRST_SEQUENCE, FakeDataPlane, ServedNode, serve_fake_node, wait_until
 
 FRAMES_PATH = "/v1/channels/channel-1/frames"
@@ -73,6 +74,14 @@ async def test_frames_arrive_unchanged_with_sequence_numbers(origin, edge, viewe
     assert [record.sequence - FIRST_SEQUENCE for record in received] == [0, 1, 2, 3]
     assert sum(edge.api.take_delay_histogram()) == 4
     assert sum(edge.api.take_delay_histogram()) == 0
+
+
+async def test_frame_that_was_queued_before_a_pause_is_not_written(origin, edge, viewer) -> None:
+    async with open_publisher(origin), viewer.subscribe(edge.url, "channel-1") as subscription:
+        origin.data_plane.publish_frame(0, b"stale", 0, time.time_ns() // 1000)
+        time.sleep(STALL_TIMEOUT_S + 0.1)  # Blocks the event loop, as SIGSTOP does.
+        kinds = [record.kind async for record in subscription if record.kind != RecordKind.KEEPALIVE]
+    assert kinds == [RecordKind.END]
 
 
 async def test_viewer_counts_are_summed_and_a_disconnect_releases_the_channel(origin, edge, viewer) -> None:

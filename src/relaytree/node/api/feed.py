@@ -1,12 +1,13 @@
 """One channel's viewers at an edge: where each starts, and when it gets a gap, a keepalive, an end or a refusal.
 
-This module does no I/O: time comes from a `Clock`, and output goes to `Sink`s. A viewer is *waiting* until its first
-sequence number is chosen, and then *streaming*. A streaming viewer is *behind* while it lacks a frame known to exist.
+This module does no I/O: time comes from a `Clock`, and output goes to `Sink`s. A viewer is *waiting* until the edge
+has every frame from its first one to the newest, and then *streaming*, so no stream waits for a replay that its viewer
+asked for. A streaming viewer is *behind* while it lacks a frame known to exist.
 """
 
 import math
 import struct
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -14,27 +15,18 @@ from relaytree.model.refusal import Refusal
 from relaytree.model.topology import Channel
 from relaytree.node.api.liveness import MAX_PATH_DELAY_S, LivenessEstimator
 from relaytree.node.api.ordering import Gap, ReorderBuffer
-from relaytree.node.api.replay_progress import (
-    MIN_WAITING_TIME_S,
-    ReplayProgress,
-    find_last_missing_sequence,
-    measure_replay,
-)
 from relaytree.node.interface import KEEPALIVE_INTERVAL_S, RECORD_OFFSET, REPLAY_DURATION_S, Buffer, DataPlane
 
+# Each timeout leaves at least 0.3 s of its promised 2 s to a busy machine and to the viewer's connection.
 # These two count from the send time of the last live data, which precedes the fault.
-GAP_TIMEOUT_S = 1.55
-STALL_TIMEOUT_S = 1.85
+GAP_TIMEOUT_S = 1.5
+STALL_TIMEOUT_S = 1.7
 # From the start of an outage, also if some live frames arrived after it.
-OUTAGE_GAP_TIMEOUT_S = 1.75
+OUTAGE_GAP_TIMEOUT_S = 1.65
 # These count from the request.
-ADMISSION_TIMEOUT_S = 1.75
+ADMISSION_TIMEOUT_S = 1.5
 NO_PUBLISHER_TIMEOUT_S = 0.5  # A publisher that connected just before the request is not yet known at the edge.
-# A stream that started with an incomplete replay gets a gap at the first of these times, unless a replayed frame
-# arrived within `_REPLAY_SILENCE_S`, and at the second in any case.
-CATCH_UP_TIMEOUT_S = 1.8
-MAX_CATCH_UP_DURATION_S = 2.8
-_REPLAY_SILENCE_S = 0.25
+EXPIRING_REPLAY_TIMEOUT_S = 0.8  # For frames older than `REPLAY_DURATION_S`, which a node may buffer a little longer.
 
 _POLL_INTERVAL_S = 0.025
 _ORIGIN_TIME = struct.Struct("!Q")
@@ -72,12 +64,8 @@ class Viewer:
     # For a start at a keyframe: how long to wait for one. Ignored if `after_sequence` is set.
     keyframe_timeout_s: float | None = None
     request_time_s: float = field(default=0.0, init=False)
-    is_catching_up: bool = field(default=False, init=False)  # It asked for cached frames and is not live yet.
+    replay_sequence: int | None = field(default=None, init=False)  # The first frame of its latest replay request.
     gap_deadline_s: float = field(default=math.inf, init=False)  # Finite exactly while the viewer is behind.
-
-    @property
-    def starts_at_keyframe(self) -> bool:
-        return self.after_sequence is None and self.keyframe_timeout_s is not None
 
 
 class ChannelFeed:
@@ -104,7 +92,6 @@ class ChannelFeed:
         self._has_publisher = False
         self._ended_sequence = -1  # Frames up to this one belong to a stream that has ended.
         self._replay_limit = 0
-        self._requested_keyframe: int | None = None
         self._refusal: Refusal | None = None
 
     def add_viewer(self, viewer: Viewer) -> None:
@@ -116,10 +103,7 @@ class ChannelFeed:
             self._liveness.start_subscription(definition.delay_bound_ms / 1000, arrival_interval_s)
         self._waiting[viewer] = None
         self._add_demand(viewer.viewer_count)
-        if viewer.after_sequence is not None and not 0 <= self._last_sequence <= viewer.after_sequence:
-            self._data_plane.request_replay(self._channel, viewer.after_sequence)
-        if self._is_live(now_s):
-            self._start_viewers([viewer], now_s, live_sequence=None)
+        self._admit_viewers([viewer], now_s)
         self._set_timer(now_s + _POLL_INTERVAL_S)
 
     def remove_viewer(self, viewer: Viewer) -> None:
@@ -134,11 +118,16 @@ class ChannelFeed:
             self._add_demand(viewer_count - viewer.viewer_count)
         viewer.viewer_count = viewer_count
 
+    def check_stall(self) -> None:
+        """End the streams if they are overdue. Call this before queued output is sent, in case the process paused."""
+        if self._clock.get_time_s() >= self._liveness.live_time_s + STALL_TIMEOUT_S:
+            self._end_stalled_viewers()
+
     def handle_grant(self, live_sequence: int, has_publisher: bool) -> None:
         # A grant is not progress: the parent may be cut off from the origin too.
         self._refusal = None
         self._last_sequence = max(self._last_sequence, live_sequence)
-        self._request_keyframe(self._waiting)
+        self._admit_viewers(list(self._waiting), self._clock.get_time_s())
 
     def handle_frame(self, sequence: int, frame: Buffer) -> None:
         now_s = self._clock.get_time_s()
@@ -160,8 +149,8 @@ class ChannelFeed:
             else:
                 buffer.add_frame(sequence, frame)
                 self._write_output(viewer, buffer, now_s, previous_send_time_s)
-        if self._waiting and self._is_live(now_s):
-            self._start_viewers(list(self._waiting), now_s, live_sequence=sequence if is_newest else None)
+        if self._waiting:
+            self._admit_viewers(list(self._waiting), now_s, live_sequence=sequence if is_newest else None)
 
     def handle_keepalive(self, last_sequence: int, has_publisher: bool) -> None:
         now_s = self._clock.get_time_s()
@@ -174,8 +163,8 @@ class ChannelFeed:
         self._last_sequence, self._has_publisher, self._has_progressed = last_sequence, has_publisher, True
         if not has_publisher:
             self._ended_sequence = last_sequence
-        if self._waiting and has_publisher:
-            self._start_viewers(list(self._waiting), now_s, live_sequence=last_sequence + 1)
+        if self._waiting:
+            self._admit_viewers(list(self._waiting), now_s, live_sequence=last_sequence + 1)
         for viewer, buffer in self._streaming.items():
             self._write_output(viewer, buffer, now_s, previous_send_time_s)
             if buffer.next_sequence > last_sequence:
@@ -192,10 +181,9 @@ class ChannelFeed:
         self._timer_deadline_s, self._cancel_timer = math.inf, None
         now_s = self._clock.get_time_s()
         send_time_s = self._liveness.live_time_s
-        if now_s >= send_time_s + STALL_TIMEOUT_S:
-            self._end_stalled_viewers()
-        if self._is_live(now_s):
-            self._start_viewers(list(self._waiting), now_s, live_sequence=None)
+        self.check_stall()
+        if self._waiting:
+            self._admit_viewers(list(self._waiting), now_s)
         for viewer in list(self._waiting):
             self._check_admission_deadline(viewer, now_s)
         for viewer, buffer in self._streaming.items():
@@ -225,64 +213,56 @@ class ChannelFeed:
     def _is_live(self, now_s: float) -> bool:
         return self._has_progressed and self._has_publisher and self._liveness.is_fresh(now_s)
 
-    def _start_viewers(self, viewers: list[Viewer], now_s: float, live_sequence: int | None) -> None:
-        """Start those of the waiting `viewers` that can start. `live_sequence` is the next live frame, if known."""
-        frames = self._data_plane.get_buffered_frames(self._channel)
-        progress_by_sequence: dict[int, ReplayProgress] = {}
-        keyframe = self._request_keyframe(viewers)
+    def _admit_viewers(self, viewers: list[Viewer], now_s: float, live_sequence: int | None = None) -> None:
+        """Start each of the waiting `viewers`, or request what it lacks. `live_sequence` is the next live frame."""
+        frames, is_live = self._data_plane.get_buffered_frames(self._channel), self._is_live(now_s)
+        contiguous_sequence = self._last_sequence + 1  # The edge has every frame from this one on.
+        while contiguous_sequence - 1 in frames:
+            contiguous_sequence -= 1
+        has_record = contiguous_sequence in frames or contiguous_sequence == live_sequence
         for viewer in viewers:
-            if viewer.after_sequence is not None:
-                sequence: int | None = viewer.after_sequence + 1
-            else:
-                sequence = keyframe if viewer.starts_at_keyframe else live_sequence
+            sequence = self._get_first_sequence(viewer, live_sequence)
             if sequence is None:
                 continue
-            if sequence == live_sequence:
-                self._start_viewer(viewer, sequence, sequence, now_s)
-                continue
-            if sequence not in progress_by_sequence:
-                progress_by_sequence[sequence] = measure_replay(frames, sequence, self._last_sequence)
-            progress, waiting_time_s = progress_by_sequence[sequence], now_s - viewer.request_time_s
-            is_resuming = viewer.after_sequence is not None and progress.missing_count > 0
-            is_expired = is_resuming and self._is_replay_expired(sequence, waiting_time_s)
-            if progress.allows_start(waiting_time_s) and not is_expired:
-                self._start_viewer(viewer, sequence, sequence, now_s)
-            elif is_expired or (is_resuming and sequence + progress.leading_count < self._replay_limit):
-                # One gap instead of a partial replay, which would delay the live frames and need a second gap.
-                first_frame_sequence = find_last_missing_sequence(frames, self._last_sequence) + 1
-                if first_frame_sequence in frames or first_frame_sequence == live_sequence:
-                    self._start_viewer(viewer, sequence, first_frame_sequence, now_s)
+            if sequence >= contiguous_sequence and self._last_sequence >= 0:
+                if is_live and (sequence <= self._last_sequence or sequence == live_sequence):
+                    self._start_viewer(viewer, sequence, sequence)
+            elif is_live and has_record and self._is_resumption_expired(viewer, now_s):
+                self._start_viewer(viewer, sequence, contiguous_sequence)
+            elif sequence != viewer.replay_sequence:
+                viewer.replay_sequence = sequence
+                self._data_plane.request_replay(self._channel, sequence - 1)
 
-    def _is_replay_expired(self, first_sequence: int, waiting_time_s: float) -> bool:
-        """Return whether an incomplete replay is abandoned, because its frames are leaving the buffers upstream."""
-        age_s = (self._last_sequence - first_sequence) / self._get_definition().fps
-        return age_s >= REPLAY_DURATION_S and waiting_time_s >= MIN_WAITING_TIME_S
-
-    def _request_keyframe(self, viewers: Iterable[Viewer]) -> int | None:
-        """If one of `viewers` needs it, return the latest keyframe of the current stream and request its replay."""
-        if not any(viewer.starts_at_keyframe for viewer in viewers):
-            return None
+    def _get_first_sequence(self, viewer: Viewer, live_sequence: int | None) -> int | None:
+        if viewer.after_sequence is not None:
+            return viewer.after_sequence + 1
+        if viewer.keyframe_timeout_s is None:
+            return live_sequence
         keyframe = self._data_plane.get_keyframe_sequence(self._channel)
-        if keyframe is None or not self._ended_sequence < keyframe <= self._last_sequence:
-            return None
-        if keyframe != self._requested_keyframe:
-            self._requested_keyframe = keyframe
-            self._data_plane.request_replay(self._channel, keyframe - 1)
-        return keyframe
+        return keyframe if keyframe is not None and self._ended_sequence < keyframe <= self._last_sequence else None
 
-    def _start_viewer(self, viewer: Viewer, first_sequence: int, first_frame_sequence: int, now_s: float) -> None:
+    def _is_resumption_expired(self, viewer: Viewer, now_s: float) -> bool:
+        """Return whether the viewer's `after` is older than the replay buffers, which excuses a leading gap."""
+        if viewer.after_sequence is None:
+            return False
+        frames, sequence = self._data_plane.get_buffered_frames(self._channel), viewer.after_sequence + 1
+        age_s = (self._last_sequence - sequence) / self._get_definition().fps
+        if age_s >= REPLAY_DURATION_S and now_s >= viewer.request_time_s + EXPIRING_REPLAY_TIMEOUT_S:
+            return True
+        while sequence < self._replay_limit and sequence in frames:
+            sequence += 1
+        return sequence < self._replay_limit
+
+    def _start_viewer(self, viewer: Viewer, first_sequence: int, first_frame_sequence: int) -> None:
         """Begin the stream at `first_sequence`, with a gap up to `first_frame_sequence` if that is higher."""
         del self._waiting[viewer]
-        self._streaming[viewer] = buffer = ReorderBuffer(first_frame_sequence)
+        self._streaming[viewer] = ReorderBuffer(self._last_sequence + 1)
         if first_sequence < first_frame_sequence:
             gap = Gap(first_sequence, first_frame_sequence - 1)
             viewer.sink.write_gap(gap, _get_gap_reason(gap, "not_buffered"))
         frames = self._data_plane.get_buffered_frames(self._channel)
-        for sequence in frames.keys() & range(first_frame_sequence, self._last_sequence + 1):
-            buffer.add_frame(sequence, frames[sequence])
-        viewer.is_catching_up = True
-        viewer.gap_deadline_s = max(viewer.request_time_s + CATCH_UP_TIMEOUT_S, now_s + _REPLAY_SILENCE_S)
-        self._write_output(viewer, buffer, now_s, now_s)
+        for sequence in range(first_frame_sequence, self._last_sequence + 1):
+            viewer.sink.write_frame(frames[sequence])
 
     def _write_output(self, viewer: Viewer, buffer: ReorderBuffer, now_s: float, live_send_time_s: float) -> None:
         """Write what is in order or overdue. A viewer that was not behind was live until `live_send_time_s`."""
@@ -292,18 +272,13 @@ class ChannelFeed:
         last_frame = None
         for item in buffer.pop_output(self._last_sequence, replay_limit):
             if isinstance(item, Gap):
-                viewer.sink.write_gap(
-                    item, _get_gap_reason(item, "not_buffered" if viewer.is_catching_up else "upstream_failure")
-                )
+                viewer.sink.write_gap(item, _get_gap_reason(item, "upstream_failure"))
             else:
                 viewer.sink.write_frame(item)
                 last_frame = item
         if buffer.next_sequence > self._last_sequence:
-            viewer.is_catching_up, viewer.gap_deadline_s = False, math.inf
+            viewer.gap_deadline_s = math.inf
             return
-        if last_frame is not None and viewer.is_catching_up:
-            deadline_s = min(now_s + _REPLAY_SILENCE_S, viewer.request_time_s + MAX_CATCH_UP_DURATION_S)
-            viewer.gap_deadline_s = max(viewer.gap_deadline_s, deadline_s)
         if last_frame is not None:
             # Frames that are reordered but on time keep the viewer live. A slow replay does not.
             send_time_s = self._liveness.estimate_send_time(*_ORIGIN_TIME.unpack_from(last_frame, _ORIGIN_TIME_OFFSET))
@@ -322,22 +297,21 @@ class ChannelFeed:
                 self._close_viewer(viewer, Refusal("no_publisher", f"{self._get_name()} has no publisher"))
         elif waiting_time_s < ADMISSION_TIMEOUT_S:
             return
-        elif not self._is_live(now_s):
+        elif not self._is_live(now_s) or (viewer.after_sequence is None and viewer.keyframe_timeout_s is None):
             self._close_viewer(viewer, self._describe_outage(ADMISSION_TIMEOUT_S))
-        elif viewer.after_sequence is not None and viewer.after_sequence < self._last_sequence:
-            frames = self._data_plane.get_buffered_frames(self._channel)
-            received_count, missing_count = measure_replay(frames, viewer.after_sequence + 1, self._last_sequence)
-            counts = f"{received_count + missing_count} frames required, {received_count} replayed"
-            message = f"spare link capacity for the replay of {self._get_name()}: {counts} in {ADMISSION_TIMEOUT_S:g} s"
-            self._close_viewer(viewer, Refusal("capacity", message))
-        elif viewer.after_sequence is not None:
-            message = f"after={viewer.after_sequence} is ahead of {self._get_name()}, which is at {self._last_sequence}"
-            self._close_viewer(viewer, Refusal("sequence_ahead", message))
-        elif viewer.keyframe_timeout_s is None:
-            self._close_viewer(viewer, self._describe_outage(ADMISSION_TIMEOUT_S))
-        elif waiting_time_s >= viewer.keyframe_timeout_s:
-            message = f"{self._get_name()} has no buffered keyframe, and none came in {viewer.keyframe_timeout_s:g} s"
-            self._close_viewer(viewer, Refusal("no_keyframe", message))
+        elif viewer.after_sequence is not None or waiting_time_s >= (viewer.keyframe_timeout_s or 0.0):
+            self._close_viewer(viewer, self._describe_missing_start(viewer, waiting_time_s))
+
+    def _describe_missing_start(self, viewer: Viewer, waiting_time_s: float) -> Refusal:
+        name, sequence = self._get_name(), self._get_first_sequence(viewer, None)
+        if sequence is None:
+            return Refusal("no_keyframe", f"{name} has no buffered keyframe, and none came in {waiting_time_s:.1f} s")
+        if sequence > self._last_sequence:
+            message = f"after={viewer.after_sequence} is ahead of {name}, which is at {self._last_sequence}"
+            return Refusal("sequence_ahead", message)
+        received_count = sum(each >= sequence for each in self._data_plane.get_buffered_frames(self._channel))
+        counts = f"{self._last_sequence - sequence + 1} frames required, {received_count} received"
+        return Refusal("capacity", f"spare link capacity for the replay of {name}: {counts} in {waiting_time_s:.1f} s")
 
     def _end_stalled_viewers(self) -> bool:
         """End every stream, and return whether the channel is still watched."""

@@ -14,6 +14,9 @@ MAX_PATH_DELAY_S = 0.4
 _CLOCK_RATE_TOLERANCE = 1.05
 # A frame is late if its estimated delay exceeds the channel's bound by this much.
 _LATENESS_TOLERANCE_S = 0.2
+# After an outage, a frame is late until one is this far within the bound, or at most this much later than before it.
+_RECOVERY_MARGIN_S = 0.08
+_MAX_RECOVERY_DURATION_S = 2.0  # Every stream has ended by then, and a wall clock may have stepped.
 # A backlog from before a subscription is read in much less than this time. If all of a subscription's frames seem late
 # for longer, the origin's clock has stepped back while the channel was not watched.
 _MAX_BACKLOG_DURATION_S = 0.5
@@ -32,12 +35,15 @@ class LivenessEstimator:
 
     __slots__ = (
         "_arrival_time_s",
+        "_delay_bound_s",
         "_late_delay_s",
+        "_live_wall_delay_s",
         "_max_silence_s",
         "_origin_time_us",
         "_outage_end_s",
         "_outage_start_s",
         "_path_delay_s",
+        "_recovery_end_s",
         "_resynchronization_time_s",
         "_send_time_s",
         "live_time_s",
@@ -47,12 +53,14 @@ class LivenessEstimator:
         self.live_time_s = self._send_time_s = self._outage_start_s = self._outage_end_s = -math.inf
         self._arrival_time_s = self._max_silence_s = math.inf
         self._origin_time_us: int | None = None
-        self._path_delay_s = self._late_delay_s = 0.0
+        self._path_delay_s = self._late_delay_s = self._delay_bound_s = self._live_wall_delay_s = 0.0
+        self._recovery_end_s = -math.inf  # In the future while frames are not yet live after a silence.
         self._resynchronization_time_s: float | None = None  # None until the subscription's first frame.
 
     def start_subscription(self, delay_bound_s: float, arrival_interval_s: float) -> None:
         """The estimate is kept, so that a backlog is late also for a viewer that arrives after a pause."""
         self._late_delay_s = max(delay_bound_s, MAX_PATH_DELAY_S) + _LATENESS_TOLERANCE_S
+        self._delay_bound_s = delay_bound_s
         self._max_silence_s = arrival_interval_s + _OUTAGE_SILENCE_S
         self._arrival_time_s, self._resynchronization_time_s = math.inf, None
 
@@ -62,7 +70,7 @@ class LivenessEstimator:
     def record_frame(self, origin_time_us: int, wall_delay_s: float, now_s: float) -> None:
         """Account for the newest frame, whose delay is `wall_delay_s` according to the two wall clocks."""
         if now_s - self._arrival_time_s > self._max_silence_s:
-            self._note_outage(now_s - self._arrival_time_s)
+            self._note_outage(now_s)
         self._arrival_time_s = now_s
         self._path_delay_s = min(max(wall_delay_s, 0.0), MAX_PATH_DELAY_S)
         send_time_s = now_s - self._path_delay_s
@@ -78,13 +86,21 @@ class LivenessEstimator:
             send_time_s = min(send_time_s, self._send_time_s + interval_s)
         self._origin_time_us = origin_time_us
         self._send_time_s = send_time_s = max(self._send_time_s, send_time_s)
-        if now_s - send_time_s < self._late_delay_s:
+        if now_s - send_time_s < self._late_delay_s and (
+            now_s >= self._recovery_end_s or wall_delay_s < self._get_recovery_delay_s()
+        ):
             self.live_time_s, self._resynchronization_time_s = send_time_s, math.inf
+            self._recovery_end_s, self._live_wall_delay_s = -math.inf, wall_delay_s
 
     def record_keepalive(self, now_s: float) -> None:
-        if now_s - self._arrival_time_s > KEEPALIVE_INTERVAL_S + _OUTAGE_SILENCE_S:
-            self._note_outage(now_s - self._arrival_time_s)
-        self._arrival_time_s, self._origin_time_us = now_s, None
+        silence_s = now_s - self._arrival_time_s
+        if silence_s > KEEPALIVE_INTERVAL_S + _OUTAGE_SILENCE_S:
+            self._note_outage(now_s)
+        self._arrival_time_s = now_s
+        # An origin that resumes may send keepalives before it reads the frames that waited for it.
+        if now_s < self._recovery_end_s and abs(silence_s - KEEPALIVE_INTERVAL_S) > _OUTAGE_SILENCE_S:
+            return
+        self._origin_time_us, self._recovery_end_s = None, -math.inf
         self.live_time_s = self._send_time_s = max(self._send_time_s, now_s - self._path_delay_s)
 
     def find_outage_start(self, send_time_s: float) -> float:
@@ -97,7 +113,14 @@ class LivenessEstimator:
             return -math.inf
         return self._send_time_s - max(0, self._origin_time_us - origin_time_us) / 1e6
 
-    def _note_outage(self, silence_s: float) -> None:
+    def _get_recovery_delay_s(self) -> float:
+        # The second limit applies where the wall clocks are offset, or the path is near its bound.
+        return max(self._delay_bound_s - _RECOVERY_MARGIN_S, self._live_wall_delay_s + _RECOVERY_MARGIN_S)
+
+    def _note_outage(self, now_s: float) -> None:
+        silence_s = now_s - self._arrival_time_s
+        if self._origin_time_us is not None:  # Otherwise the channel was idle, and has no backlog.
+            self._recovery_end_s = now_s + _MAX_RECOVERY_DURATION_S
         if self.live_time_s >= self._outage_end_s:
             self._outage_start_s = self.live_time_s
         duration_s = _LONG_OUTAGE_DURATION_S if silence_s > _LONG_SILENCE_S else _OUTAGE_DURATION_S

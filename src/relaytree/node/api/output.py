@@ -6,6 +6,7 @@ import os
 import socket
 import time
 from collections import Counter, deque
+from collections.abc import Callable
 
 import msgspec
 
@@ -90,16 +91,19 @@ class OutputScheduler:
 
 
 class RecordResponse:
-    """The `Sink` of a frames request. Output is queued until `attach_transport` provides the transport."""
+    """The `Sink` of a frames request. Output is queued until `attach_transport` provides the transport.
+
+    `check_stall` is called before each write, and closes the response if the process was paused for too long.
+    """
 
     content_type = "application/octet-stream"
     _frame_offset = RECORD_OFFSET
 
-    def __init__(self, scheduler: OutputScheduler, is_chunked: bool) -> None:
+    def __init__(self, scheduler: OutputScheduler, is_chunked: bool, check_stall: Callable[[], None]) -> None:
         self.decided = asyncio.Event()  # Set by the first write, or by a refusal.
         self.closed = asyncio.Event()
         self.refusal: Refusal | None = None  # Set if the response was closed before its first write.
-        self._scheduler = scheduler
+        self._scheduler, self._check_stall = scheduler, check_stall
         self._transport: asyncio.WriteTransport | None = None
         self._encoder = scheduler.get_encoder(self._frame_offset, is_chunked)
         self._is_closed = False
@@ -139,6 +143,7 @@ class RecordResponse:
             return
         if self.decided.is_set():
             self._scheduler.end_counts[refusal.reason] += 1
+            self._parts.clear()  # They may have waited through a pause. The viewer resumes before them.
             self._write_end(refusal)
         else:
             self.refusal = refusal
@@ -148,6 +153,7 @@ class RecordResponse:
 
     def flush(self) -> int:
         """Write the queued output, and return its size."""
+        self._check_stall()
         transport, parts = self._transport, self._parts
         if not parts or transport is None or transport.is_closing():
             return 0

@@ -78,7 +78,7 @@ class SubscriptionService:
         transport = request.transport
         if transport is None:
             raise ConnectionResetError("the viewer disconnected before its request was handled")
-        sink = sink_type(self.scheduler, is_chunked=request.version >= HttpVersion11)
+        sink = sink_type(self.scheduler, request.version >= HttpVersion11, feed.check_stall)
         viewer = Viewer(sink, viewer_count, after_sequence, keyframe_timeout_s)
         subscription_id = secrets.token_hex(12)
         self.subscriptions[subscription_id] = feed, viewer
