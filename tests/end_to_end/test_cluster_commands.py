@@ -89,7 +89,14 @@ async def test_up_concurrent_starts_and_down(scenario_directory, tmp_path):
 )
 async def test_no_process_survives_a_run(scenario_directory, tmp_path, signal_number, is_supervisor_killed):
     command = [*RELAYTREE_COMMAND, "run", scenario_directory, "--output-directory", tmp_path / "run"]
-    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True, start_new_session=True) as launcher:
+    with subprocess.Popen(
+        command,
+        stderr=subprocess.PIPE,
+        text=True,
+        start_new_session=True,
+        # A shell starts background jobs with SIGINT ignored, and the launcher would inherit that.
+        preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL),
+    ) as launcher:
         assert any(line.startswith("Warming up") for line in launcher.stderr)
         descendants = psutil.Process(launcher.pid).children(recursive=True)
         processes = read_processes(tmp_path / "run" / "cluster")
