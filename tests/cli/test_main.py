@@ -10,6 +10,7 @@ from typer.testing import CliRunner
 
 from relaytree.cli import kernel_cache
 from relaytree.cli.main import COMMAND_SUMMARIES, create_application
+from tests.support.cluster import run_command
 
 COMMAND_NAMES = [name for summaries in COMMAND_SUMMARIES.values() for name in summaries]
 
@@ -52,3 +53,21 @@ def test_kernel_cache_that_others_can_write_is_not_used(tmp_path: Path) -> None:
     directory = kernel_cache.create_private_cache(tmp_path)
     assert directory != shared_directory
     assert directory.stat().st_mode & 0o777 == 0o700
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        "generate curlew-24",
+        "init curlew-24 --config-directory",
+        "plan curlew-24 --output",
+        "simulate curlew-24 --output",
+        "run curlew-24 --output-directory",
+        "cluster up curlew-24 --state-directory",
+    ],
+)
+def test_unusable_output_path_is_bad_input(arguments: str, tmp_path: Path) -> None:
+    (tmp_path / "file").touch()
+    result = run_command(*arguments.split(), tmp_path / "file" / "output")
+    assert result.returncode == 2, result.stderr
+    assert result.stderr.splitlines()[-1].startswith(f"error: {tmp_path / 'file'}")

@@ -9,7 +9,8 @@ import pytest
 
 from relaytree.consensus.storage import DAMAGED_SUFFIX, DATABASE_FILE
 from relaytree.model.errors import InputError
-from tests.support.replicas import ReplicaGroup, wait_until
+from tests.support.replicas import ReplicaGroup
+from tests.support.waiting import wait_until
 
 # Longer than an election takes, so a replica that has not acted by then is waiting.
 OBSERVATION_TIME_S = 1.0
@@ -58,7 +59,7 @@ async def test_leader_without_a_majority_saves_and_confirms_nothing(group: Repli
     assert await asyncio.gather(service.confirm_epoch(), service.confirm_epoch()) == [1, 1]
     await group.stop_replicas(*followers)
     assert await asyncio.gather(service.propose(2, b"second"), service.confirm_epoch()) == [None, None]
-    await wait_until(lambda: group.applications[leader].leadership_changes[-1] is False)
+    await wait_until(lambda: group.applications[leader].leadership_changes[-1] is False, 20)
     assert group.applications[leader].payloads == [b"first"]
 
 
@@ -135,7 +136,7 @@ async def test_leader_skips_past_an_epoch_that_only_a_witness_holds(group: Repli
     group.services[leader].handle_witnessed_epoch(1)
     assert (await group.save_payload(b"second")).epoch == 2
     group.services[leader].handle_witnessed_epoch(50_000)
-    await wait_until(lambda: all(application.epoch > 50_000 for application in group.applications.values()))
+    await wait_until(lambda: all(application.epoch > 50_000 for application in group.applications.values()), 20)
     assert (await group.save_payload(b"third")).epoch > 50_001
     assert group.applications[leader].leadership_changes[-3:] == [True, False, True]
 
@@ -149,7 +150,7 @@ async def test_first_start_is_refused_on_an_existing_log(group: ReplicaGroup) ->
 
 async def test_empty_replica_gets_a_large_snapshot_and_the_hashes_before_it(group: ReplicaGroup) -> None:
     entries = [await group.save_payload(os.urandom(5_000_000)) for _ in range(4)]
-    await wait_until(lambda: is_compacted(group))
+    await wait_until(lambda: is_compacted(group), 20)
     _, follower, _ = await get_leader_and_followers(group)
     await group.stop_replicas(follower)
     shutil.rmtree(group.get_data_directory(follower))

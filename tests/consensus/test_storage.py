@@ -1,6 +1,7 @@
 import os
 import random
 import shutil
+import sqlite3
 from contextlib import closing
 from pathlib import Path
 
@@ -8,11 +9,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from relaytree.consensus.backup import read_backup
 from relaytree.consensus.election import compute_unused_epoch
 from relaytree.consensus.log import HISTORY_RETENTION_S, MIN_HISTORY_ROW_COUNT, Log, create_initial_snapshot
-from relaytree.consensus.protocol import Ballot
+from relaytree.consensus.protocol import Ballot, Write
 from relaytree.consensus.state import DurableState
-from relaytree.consensus.storage import DATABASE_FILE, DamagedStorageError, Storage
+from relaytree.consensus.storage import DATABASE_FILE, DamagedStorageError, Storage, encode_with_checksum
 from relaytree.model.errors import InputError
 
 CLUSTER_ID = "cluster"
@@ -102,7 +104,7 @@ def test_truncated_file_is_damaged(tmp_path: Path, kept_fraction: float) -> None
 
 def test_log_of_another_cluster_is_refused(tmp_path: Path) -> None:
     write_example_log(tmp_path)
-    with pytest.raises(InputError, match="belongs to cluster cluster; expected format 1 and cluster other"):
+    with pytest.raises(InputError, match="belongs to cluster cluster; expected other"):
         load_state(tmp_path, "other")
 
 
@@ -148,3 +150,27 @@ def test_history_covers_a_day_and_is_bounded() -> None:
     log.entries.append(log.create_entry(200_001, 1e9, b"after a step of the wall clock"))
     log.compact_entries(200_001, b"")
     assert log.get_record(200_002 - MIN_HISTORY_ROW_COUNT) is not None
+
+
+def test_log_and_backup_of_another_version_are_refused_and_do_not_count_as_damaged(tmp_path: Path) -> None:
+    write_example_log(tmp_path)
+    document = encode_with_checksum({"format_version": 2, "unknown_field": 1})
+    with closing(sqlite3.connect(tmp_path / DATABASE_FILE)) as connection, connection:
+        connection.execute("UPDATE header SET content = ?", (document,))
+        connection.execute("ALTER TABLE entries RENAME COLUMN payload TO content")
+    with pytest.raises(InputError, match="format version 2; this release reads version 1"):
+        load_state(tmp_path)
+    (tmp_path / "backup").write_bytes(document)
+    with pytest.raises(InputError, match="format version 2; this release reads version 1"):
+        read_backup(tmp_path / "backup")
+
+
+def test_unchanged_header_still_commits_to_the_write_ahead_log(tmp_path: Path) -> None:
+    """A starting replica syncs what it read with such a write, and SQLite syncs nothing if no page is dirty."""
+    write_example_log(tmp_path)
+    with closing(Storage(tmp_path, CLUSTER_ID)) as storage:
+        state = storage.open()
+        last, wal_path = state.log.last, tmp_path / f"{DATABASE_FILE}-wal"
+        size_bytes = wal_path.stat().st_size
+        storage.store_writes([Write(state.promised_ballot, state.accepted_ballot, last.epoch, [], last.epoch_hash)])
+        assert wal_path.stat().st_size > size_bytes

@@ -1,5 +1,6 @@
 import dataclasses
 from datetime import UTC, datetime
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -7,12 +8,18 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from relaytree.consensus.log import Log, create_initial_snapshot
 from relaytree.controller.admin import drains
 from relaytree.controller.admin.bill_report import BillQuery, create_bill_report
+from relaytree.controller.admin.billed_log import BilledLog, replay_log
 from relaytree.controller.admin.ledger import MAX_INTERVAL_COUNT, MAX_MONTH_COUNT, Ledger
+from relaytree.controller.admin.live_demand import select_present_pairs
 from relaytree.controller.admin.topology_changes import list_differences, merge_topology
+from relaytree.controller.dashboard.view import SiteTraffic
+from relaytree.controller.report_table import Demand
 from relaytree.model.errors import InputError
 from relaytree.model.plan import LINK_DTYPE, Plan, create_empty_plan
+from relaytree.model.plan_delta import compute_snapshot, encode_delta
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 
@@ -130,3 +137,41 @@ def test_drain_is_unsafe_until_the_receivers_have_confirmed_and_moved():
     assert describe_traffic(epoch=7) == "far-1 did not yet confirm epoch 8"
     assert "did not yet move" in describe_traffic(epoch=8, detoured_channels=[0])
     assert describe_traffic(epoch=8) is None
+
+
+async def record_log(payloads: list[bytes], wall_times_s: list[float], monkeypatch: pytest.MonkeyPatch) -> Log:
+    """Return what a leader saves if it proposes an epoch every 10 s, and its wall clock shows `wall_times_s`."""
+    log, billed_log = Log(create_initial_snapshot("cluster"), []), BilledLog(None)
+
+    async def propose(epoch: int, payload: bytes) -> object:
+        log.entries.append(log.create_entry(epoch, wall_times_s[epoch - 1], payload))
+        return log.last
+
+    billed_log._log = SimpleNamespace(propose=propose)
+    clock = SimpleNamespace(monotonic=lambda: 10.0 * len(log.entries))
+    monkeypatch.setattr("relaytree.controller.admin.billed_log.time", clock)
+    for epoch, payload in enumerate(payloads, start=1):
+        await billed_log.propose(epoch, payload)
+    return log
+
+
+@pytest.mark.parametrize("step_s", [-3600, 400 * 86_400])
+async def test_step_of_the_wall_clock_and_its_correction_change_no_duration(step_s, monkeypatch):
+    start_s = NEW_YEAR_S + 86_400
+    wall_times_s = [start_s + 10 * index + (step_s if index in (3, 4) else 0) for index in range(9)]
+    payloads = [encode_delta(compute_snapshot(create_plan(epoch, {(0, 1): 1000}))) for epoch in range(1, 10)]
+    ledger, plan = replay_log(await record_log(payloads, wall_times_s, monkeypatch))
+    assert sum(month.duration_s for month in ledger.months.values()) == ledger.intervals["duration_s"].sum() == 80
+    assert np.all(np.diff(ledger.intervals["start_s"]) > 0)
+    report = create_bill_report(ledger, plan, BillQuery("interval"))
+    assert (report.month, report.total) == ("2031-01", 4.0)
+
+
+async def test_plan_entry_of_another_version_is_bad_input(monkeypatch):
+    with pytest.raises(InputError, match="plan entry of version 99"):
+        replay_log(await record_log([bytes([99])], [NEW_YEAR_S], monkeypatch))
+
+
+def test_dashboard_ignores_the_demand_of_a_later_topology():
+    demand = Demand(channels=np.array([0, 2, 1]), edges=np.array([1, 1, 4]), viewer_counts=np.array([5, 6, 7]))
+    assert SiteTraffic(create_plan(1, {}), select_present_pairs(demand, TOPOLOGY)).viewer_counts.sum() == 5

@@ -8,9 +8,9 @@ import pytest
 
 from relaytree.controller.planning_loop import EPOCH_BURST_COUNT, MIN_MEAN_EPOCH_INTERVAL_S
 from relaytree.model.node_plan import NO_NODE
-from tests.support.cluster import wait_until
 from tests.support.control_plane import START_TIMEOUT_S, ControlPlane, create_control_plane
 from tests.support.plans import create_topology
+from tests.support.waiting import wait_until
 
 ORIGIN, RELAY, EDGE = 0, 1, 4
 

@@ -8,7 +8,7 @@ from relaytree.model.control_messages import Acknowledgement, ReportRequest
 from relaytree.node import control_sessions
 from relaytree.node.control_sessions import SessionPool
 from relaytree.runtime.config import Endpoint
-from tests.support.cluster import wait_until
+from tests.support.waiting import wait_until
 
 SITES = ("home", "east", "west")
 

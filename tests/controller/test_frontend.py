@@ -31,9 +31,9 @@ from relaytree.node.control import open_frontend_connection
 from relaytree.runtime.control_protocols import FRONTEND_PROTOCOL
 from relaytree.runtime.messages import LENGTH_PREFIX, encode_message, serve
 from relaytree.runtime.tls import load_credentials
-from tests.support.cluster import wait_until
 from tests.support.control_plane import ControlPlane, create_control_plane
 from tests.support.plans import create_topology
+from tests.support.waiting import wait_until
 
 ORIGIN, EDGE, OTHER_EDGE = 0, 1, 2
 CHANNEL_COUNT = 20_000

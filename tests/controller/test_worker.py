@@ -11,8 +11,8 @@ from relaytree.model.control_messages import SequencedReport
 from relaytree.model.errors import InputError
 from relaytree.model.plan_delta import decode_delta
 from relaytree.model.reports import NodeReport
-from tests.support.cluster import wait_until
 from tests.support.plans import create_topology
+from tests.support.waiting import wait_until
 from tests.support.worker_calls import raise_error
 
 BUSY_PARENT_SCRIPT = """

@@ -13,7 +13,8 @@ import psutil
 import pytest
 
 from relaytree.model.scenario_files import write_scenario
-from tests.support.cluster import RELAYTREE_COMMAND, run_command, wait_until
+from tests.support.cluster import RELAYTREE_COMMAND, run_command
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture

@@ -9,7 +9,8 @@ from pathlib import Path
 from relaytree.testbed.faults.targets import find_planner
 from relaytree.testbed.load.timing import sleep_until
 from relaytree.testbed.run import ActiveRun
-from tests.support.cluster import assert_passed, create_scenario, run_scenario, wait_until
+from tests.support.cluster import assert_passed, create_scenario, run_scenario
+from tests.support.waiting import wait_until
 
 
 def read_verdicts(run_directory: Path) -> list[tuple[set[str], set[frozenset[str]]]]:

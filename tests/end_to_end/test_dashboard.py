@@ -12,7 +12,8 @@ from selenium import webdriver
 from selenium.webdriver.common.by import By
 
 from relaytree.client import Client, Frame
-from tests.support.cluster import create_scenario, wait_until
+from tests.support.cluster import create_scenario
+from tests.support.waiting import wait_until
 
 MARKUP_NAME = '<img src=x onerror="document.title=1">'
 

@@ -2,14 +2,16 @@
 
 import contextlib
 import csv
+import json
 import shutil
+import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
 import pytest
 
-from tests.support.cluster import wait_until
 from tests.support.operator import Deployment
+from tests.support.waiting import wait_until
 
 NODES = ("origin", "hub-1", "hub-2", "far-1")
 MARKUP_CHANNEL = "=1+1 [bold]x[/bold]"
@@ -168,3 +170,14 @@ async def test_planner_is_replaced_and_the_log_is_restored_without_reusing_an_ep
 
         assert status["saved_epoch"] > lost_epoch + 1000
         await wait_until(has_adopted_restored_epoch)
+
+
+async def test_load_trusts_the_certificate_authority_of_the_cluster(deployment: Deployment, tmp_path: Path) -> None:
+    (tmp_path / "scenario" / "demand.csv").write_text("time_s,channel,edge,viewers\n0,news,far-1,1\n")
+    options = [f"--node={name}={deployment.get_url(name)}" for name in NODES]
+    options += ["--start-time", time.time() + 10, "--duration", 1, "--warm-up", 1, "--channel-share", 0.5]
+    await deployment.operator.run_command(
+        "load", tmp_path / "scenario", "--output-directory", tmp_path / "run", *options
+    )
+    (history_path,) = (tmp_path / "run" / "load").glob("*-viewers-0.json")
+    assert [request.get("status") for request in json.loads(history_path.read_text())["requests"]] == [200]

@@ -19,8 +19,9 @@ from relaytree.testbed.faults.injector import FaultInjector
 from relaytree.testbed.faults.targets import find_busiest_relay, find_planner
 from relaytree.testbed.history.run import read_run_history
 from relaytree.testbed.run import ActiveRun
-from tests.support.cluster import assert_passed, create_scenario, run_command, run_scenario, wait_until
+from tests.support.cluster import assert_passed, create_scenario, run_command, run_scenario
 from tests.support.operator import Operator
+from tests.support.waiting import wait_until
 
 
 def create_operator(cluster: LocalCluster) -> Operator:

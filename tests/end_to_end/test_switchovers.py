@@ -17,7 +17,8 @@ from relaytree.testbed.cluster.provisioning import ClusterSettings
 from relaytree.testbed.faults.targets import find_planner
 from relaytree.testbed.history.run import read_run_history
 from relaytree.testbed.run import ActiveRun
-from tests.support.cluster import assert_passed, run_scenario, wait_until
+from tests.support.cluster import assert_passed, run_scenario
+from tests.support.waiting import wait_until
 
 EDGE_COUNT, CHANNEL_COUNT = 5, 4
 # The number of reversals depends on the machine, because the planner previews each price change.

@@ -17,7 +17,8 @@ from relaytree.client import Client, RequestError
 from relaytree.model.scenario import Scenario
 from relaytree.model.sizing import compute_declared_envelope
 from relaytree.testbed.cluster.handle import LocalCluster
-from tests.support.cluster import create_scenario, wait_until
+from tests.support.cluster import create_scenario
+from tests.support.waiting import wait_until
 
 pytestmark = pytest.mark.skipif(shutil.which("ffmpeg") is None, reason="ffmpeg is not installed")
 

@@ -12,7 +12,8 @@ from relaytree.client import Client, Frame, RequestError, Subscription
 from relaytree.model.records import Record, RecordKind
 from relaytree.model.topology import Channel
 from relaytree.testbed.cluster.handle import LocalCluster
-from tests.support.cluster import create_scenario, wait_until
+from tests.support.cluster import create_scenario
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture

@@ -3,13 +3,18 @@ import logging
 import random
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
+from pathlib import Path
 
 import aiohttp
 import pytest
+import uvloop
 from aiohttp import web
 
 from relaytree.model.errors import OperationError
 from relaytree.runtime.http import HttpLimits, HttpServer, create_json_response, read_json_body
+from relaytree.runtime.tls import create_http_client_context, create_http_server_context
+from tests.support.replicas import create_replica_config
+from tests.support.waiting import wait_until
 
 TOKEN_ROLES = {"admin-secret": "admin", "view-secret": "view"}
 
@@ -104,3 +109,27 @@ async def test_mutated_requests_close_only_their_connection_and_log_no_token(cap
         assert (await session.get("/readyz")).status == 200
     assert "secret" not in caplog.text
     assert not [record for record in caplog.records if record.levelno >= logging.WARNING]
+
+
+def test_unfinished_tls_handshakes_count_toward_the_connection_limit(tmp_path: Path) -> None:
+    create_replica_config(tmp_path)
+
+    async def open_silent_connections() -> None:
+        server = HttpServer(TOKEN_ROLES.get, lambda: None, HttpLimits(max_connection_count=1))
+        port = await server.start("127.0.0.1:0", create_http_server_context(tmp_path, "planner-1"))
+        connections = [await asyncio.open_connection("127.0.0.1", port) for _ in range(100)]
+        await wait_until(lambda: sum(not reader.at_eof() for reader, _ in connections) == 1 + 64, timeout_s=5)
+        for _, writer in connections:
+            writer.close()
+
+        async def fetch_status() -> int | None:
+            url, context = f"https://127.0.0.1:{port}/healthz", create_http_client_context(tmp_path)
+            with suppress(aiohttp.ClientError):
+                async with aiohttp.ClientSession() as session, session.get(url, ssl=context) as response:
+                    return response.status
+            return None
+
+        assert await wait_until(fetch_status) == 200
+        await server.close()
+
+    uvloop.run(open_silent_connections())

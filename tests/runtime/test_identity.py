@@ -1,3 +1,7 @@
+import asyncio
+import datetime
+import os
+import shutil
 import stat
 import subprocess
 import sys
@@ -5,13 +9,14 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from cryptography import x509
 
 from relaytree.model.addresses import split_address
 from relaytree.model.errors import InputError
 from relaytree.model.topology import Node
-from relaytree.runtime import config
+from relaytree.runtime import config, identity
 from relaytree.runtime.identity import create_cluster_directory
-from relaytree.runtime.tls import load_credentials
+from relaytree.runtime.tls import Credentials, load_credentials
 from tests.support.cluster import run_command
 from tests.support.replicas import ONE_EDGE_TOPOLOGY
 
@@ -60,3 +65,47 @@ def test_any_node_name_gets_a_certificate_inside_the_directory(tmp_path: Path, n
 def test_node_does_not_import_cryptography() -> None:
     script = "import sys, relaytree.cli.node; sys.exit('cryptography' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", script]).returncode == 0
+
+
+def test_every_file_and_directory_is_synced(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    synced_inodes = set()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced_inodes.add(os.fstat(descriptor).st_ino))
+    create_cluster_directory(tmp_path / "new" / "config", ONE_EDGE_TOPOLOGY, [], [])
+    assert {path.stat().st_ino for path in (tmp_path, *tmp_path.rglob("*"))} <= synced_inodes
+
+
+def test_directory_of_another_version_is_refused(tmp_path: Path) -> None:
+    (tmp_path / config.CONFIG_FILE).write_text('{"planners": null, "format_version": 2}')
+    result = run_command("node", "edge", "--config-directory", tmp_path)
+    assert (result.returncode, "format version 2; this release reads version 1" in result.stderr) == (2, True)
+
+
+async def complete_handshake(server: Credentials, client: Credentials) -> None:
+    def send_byte(_reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        writer.write(b"1")
+        writer.close()
+
+    async with await asyncio.start_server(send_byte, "127.0.0.1", 0, ssl=server.server_context) as listener:
+        reader, writer = await asyncio.open_connection(*listener.sockets[0].getsockname(), ssl=client.client_context)
+        assert await reader.read() == b"1"
+        writer.close()
+
+
+async def test_renewed_certificates_last_longer_and_work_with_the_old_ones(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    old_directory, new_directory, name = tmp_path / "old", tmp_path / "new", "東" * 100
+    monkeypatch.setattr(identity, "CERTIFICATE_LIFETIME", datetime.timedelta(days=1))
+    topology = msgspec.structs.replace(ONE_EDGE_TOPOLOGY, nodes=(Node(name, 0, "edge", 1.0),))
+    create_cluster_directory(old_directory, topology, [], [])
+    shutil.copytree(old_directory, new_directory)
+    assert run_command("renew", "--config-directory", new_directory).returncode == 0
+
+    identity_path = config.get_process_directory(new_directory, name) / config.IDENTITY_FILE
+    for path in (new_directory / config.CA_CERTIFICATE_FILE, identity_path):
+        expiry_time = x509.load_pem_x509_certificate(path.read_bytes()).not_valid_after_utc
+        assert expiry_time > datetime.datetime.now(datetime.UTC) + datetime.timedelta(days=3000)
+    assert config.load_process_config(old_directory, name) == config.load_process_config(new_directory, name)
+    old_credentials, new_credentials = load_credentials(old_directory, name), load_credentials(new_directory, name)
+    await complete_handshake(old_credentials, new_credentials)
+    await complete_handshake(new_credentials, old_credentials)

@@ -1,12 +1,8 @@
 """Helpers for tests on a local cluster of real processes."""
 
-import asyncio
 import dataclasses
-import inspect
 import subprocess
 import sys
-import time
-from collections.abc import Callable
 from pathlib import Path
 
 from relaytree.model.scenario import Scenario
@@ -67,14 +63,3 @@ def assert_passed(report: Report) -> None:
 def run_command(*arguments: object, timeout_s: float = 300) -> subprocess.CompletedProcess[str]:
     command = [*RELAYTREE_COMMAND, *map(str, arguments)]
     return subprocess.run(command, capture_output=True, text=True, timeout=timeout_s)
-
-
-async def wait_until(get_value: Callable[[], object], timeout_s: float = 10):
-    """Return the first true result of `get_value`, which may be a coroutine function."""
-    deadline_s = time.monotonic() + timeout_s
-    while True:
-        value = get_value()
-        if value := await value if inspect.isawaitable(value) else value:
-            return value
-        assert time.monotonic() < deadline_s, f"{get_value} returned {value!r} for {timeout_s} s"
-        await asyncio.sleep(0.02)

@@ -1,9 +1,8 @@
 """Planners, frontends and simulated nodes as tasks of the test's event loop, connected over loopback."""
 
 import asyncio
-import socket
 from collections.abc import AsyncIterator, Coroutine
-from contextlib import ExitStack, asynccontextmanager, suppress
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 import aiohttp
@@ -16,8 +15,9 @@ from relaytree.node.control import run_control_connection
 from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime.config import Endpoint, ProcessOptions, load_tokens
 from relaytree.runtime.identity import create_cluster_directory
-from tests.support.cluster import wait_until
+from tests.support.addresses import allocate_addresses
 from tests.support.simulated_node import SimulatedNode
+from tests.support.waiting import wait_until
 
 START_TIMEOUT_S = 300  # The first start of a worker compiles the planner's kernels.
 
@@ -25,9 +25,7 @@ START_TIMEOUT_S = 300  # The first start of a worker compiles the planner's kern
 class ControlPlane:
     def __init__(self, directory: Path, topology: Topology, session: aiohttp.ClientSession) -> None:
         self.directory, self.topology, self._session = directory, topology, session
-        with ExitStack() as stack:
-            sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(12)]
-            addresses = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in sockets]
+        addresses = allocate_addresses(12)
         self.planners, self.frontends = (
             [Endpoint(f"{role}-{index}", f"site-{index}", addresses.pop(), addresses.pop()) for index in (1, 2, 3)]
             for role in ("planner", "frontend")

@@ -1,8 +1,7 @@
 """A data plane without links, for tests of the HTTP API: the test decides what arrives, and when."""
 
 import asyncio
-import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
@@ -128,10 +127,3 @@ async def serve_fake_node(data_plane: FakeDataPlane) -> AsyncIterator[ServedNode
         task.cancel()
         api.close_streams()
         await server.close()
-
-
-async def wait_until(condition: Callable[[], object], timeout_s: float = 10.0) -> None:
-    deadline_s = time.monotonic() + timeout_s
-    while not condition():
-        assert time.monotonic() < deadline_s, f"the condition did not hold within {timeout_s} s"
-        await asyncio.sleep(0.005)

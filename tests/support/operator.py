@@ -18,7 +18,8 @@ from relaytree.model.records import RecordKind
 from relaytree.planning.engine import compile_kernels
 from relaytree.runtime.config import load_config, load_process_config, load_tokens
 from relaytree.runtime.tls import create_http_client_context
-from tests.support.cluster import RELAYTREE_COMMAND, run_command, wait_until
+from tests.support.cluster import RELAYTREE_COMMAND, run_command
+from tests.support.waiting import wait_until
 
 READINESS_TIMEOUT_S = 90
 FRAME_INTERVAL_S = 0.04

@@ -2,8 +2,6 @@
 
 import asyncio
 import contextlib
-import socket
-from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -16,27 +14,17 @@ from relaytree.runtime.identity import create_cluster_directory
 from relaytree.runtime.logs import EventLog
 from relaytree.runtime.messages import serve
 from relaytree.runtime.tls import load_credentials
+from tests.support.addresses import allocate_addresses
+from tests.support.waiting import wait_until
 
 ONE_EDGE_TOPOLOGY = Topology((Site("site", 0.5, 0.01),), (Node("edge", 0, "edge", 100.0),), (), ())
 
 
-def find_unused_addresses(count: int) -> list[str]:
-    with contextlib.ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
-
-
 def create_replica_config(directory: Path, replica_count: int = 3) -> list[Endpoint]:
-    addresses = find_unused_addresses(replica_count)
+    addresses = allocate_addresses(replica_count)
     planners = [Endpoint(f"planner-{index}", "", address, address) for index, address in enumerate(addresses)]
     create_cluster_directory(directory, ONE_EDGE_TOPOLOGY, planners, [])
     return planners
-
-
-async def wait_until(predicate: Callable[[], object], timeout_s: float = 20.0) -> None:
-    async with asyncio.timeout(timeout_s):
-        while not predicate():
-            await asyncio.sleep(0.005)
 
 
 class RecordingApplication:
@@ -99,11 +87,13 @@ class ReplicaGroup:
                 await task
 
     async def wait_for_leader(self) -> int:
-        await wait_until(lambda: any(service.is_leader for service in self.services.values()))
+        await wait_until(lambda: any(service.is_leader for service in self.services.values()), 20)
         return next(index for index, service in self.services.items() if service.is_leader)
 
     async def wait_for_convergence(self, epoch: int) -> None:
-        await wait_until(lambda: all(service.get_status().saved_epoch == epoch for service in self.services.values()))
+        await wait_until(
+            lambda: all(service.get_status().saved_epoch == epoch for service in self.services.values()), 20
+        )
 
     async def save_payload(self, payload: bytes) -> Entry:
         while True:

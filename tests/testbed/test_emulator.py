@@ -11,7 +11,7 @@ from relaytree.testbed.cluster.layout import ADVERTISED_PORT, LISTEN_PORT, Clust
 from relaytree.testbed.cluster.provisioning import reserve_address_block
 from relaytree.testbed.emulator.network import EmulatedNetwork, Partitions
 from relaytree.testbed.emulator.proxy import MAX_IN_FLIGHT_BYTES, DelayProxy
-from tests.support.cluster import wait_until
+from tests.support.waiting import wait_until
 
 CHILD_TO_PARENT_DELAY_S, PARENT_TO_CHILD_DELAY_S = 0.02, 0.04
 

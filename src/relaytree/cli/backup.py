@@ -8,7 +8,7 @@ import typer
 from relaytree.cli.admin_client import AdminClient, ConfigDirectory, JsonFlag, LocalStateDirectory
 from relaytree.cli.admin_output import print_json
 from relaytree.consensus.backup import read_backup
-from relaytree.runtime.private_files import replace_private_file
+from relaytree.runtime.private_files import write_private_file
 
 
 def command(
@@ -18,7 +18,7 @@ def command(
     is_json: JsonFlag = False,
 ) -> None:
     """Copy the saved epochs of a running cluster, with its topology, drains, events and bill history."""
-    replace_private_file(path, AdminClient(config_directory, state_directory).call_leader("GET", "backup"))
+    write_private_file(path, AdminClient(config_directory, state_directory).call_leader("GET", "backup"))
     last = read_backup(path).log.last
     if is_json:
         print_json({"path": str(path), "epoch": last.epoch, "epoch_hash": last.epoch_hash})

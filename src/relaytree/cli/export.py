@@ -9,7 +9,7 @@ import typer
 
 from relaytree.cli.admin_client import AdminClient, ConfigDirectory, JsonFlag, LocalStateDirectory
 from relaytree.cli.admin_output import print_json
-from relaytree.model.errors import InputError, OperationError
+from relaytree.model.errors import InputError
 
 
 def command(
@@ -23,10 +23,7 @@ def command(
         raise InputError(f"{directory} is not empty")
     content = AdminClient(config_directory, state_directory).call_leader("GET", "export")
     with zipfile.ZipFile(io.BytesIO(content)) as archive:
-        try:
-            archive.extractall(directory)
-        except OSError as error:
-            raise OperationError(f"cannot write to {directory}: {error.strerror}") from error
+        archive.extractall(directory)
         file_names = sorted(archive.namelist())
     if is_json:
         print_json({"directory": str(directory), "files": file_names})

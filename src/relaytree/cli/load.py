@@ -58,11 +58,11 @@ def command(
     if not 0 < duration_s < float("inf"):
         raise InputError(f"the duration is {duration_s:g} s; give a positive, finite --duration")
     node_urls = _parse_node_urls(nodes, {node.name for node in loaded_scenario.topology.nodes})
-    tokens, planners = load_tokens(config_directory), load_config(config_directory).planners
+    config, tokens = load_config(config_directory), load_tokens(config_directory)
     manifest = RunManifest(
         start_time,
         start_time + duration_s,
-        {planner.name: planner.site for planner in planners},
+        {planner.name: planner.site for planner in config.planners},
         settings,
         has_link_records=False,
         clock_offset_s=clock_offset_ms / 1000,
@@ -82,6 +82,7 @@ def command(
             # Each node is loaded by one invocation, so its name keeps the files of all invocations apart.
             worker_prefix=min(node_urls),
             start_time_s=start_time,
+            config_directory=config_directory if config.http_tls else None,
         ) as load:
             await load.wait_until_finished()
 
@@ -96,6 +97,6 @@ def _parse_node_urls(arguments: list[str], node_names: set[str]) -> dict[str, st
     for argument in arguments:
         name, _, url = argument.rpartition("=")
         if name not in node_names or not url.startswith(("http://", "https://")):
-            raise InputError(f"--node is {argument!r}; expected NAME=http://HOST:PORT with a node of the scenario")
+            raise InputError(f"--node is {argument!r}; expected NAME=http[s]://HOST:PORT with a node of the scenario")
         node_urls[name] = url.rstrip("/")
     return node_urls

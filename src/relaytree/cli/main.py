@@ -43,6 +43,7 @@ COMMAND_SUMMARIES = {
         "backup": "Copy the saved epochs to a file.",
         "restore": "Write a backup to a planner's disk.",
         "replace": "Move a planner replica to a new address.",
+        "renew": "Issue new certificates.",
     },
 }
 

@@ -7,7 +7,7 @@ import typer
 
 from relaytree.model.addresses import split_address
 from relaytree.model.errors import InputError
-from relaytree.runtime.config import ProcessOptions, ProcessRole, load_process_config
+from relaytree.runtime.config import ProcessOptions, ProcessRole, load_config, load_process_config
 
 Name = Annotated[str, typer.Argument(help="The process's name, as given to `relaytree init`.")]
 ConfigDirectory = Annotated[Path, typer.Option("--config-directory", help="The output of `relaytree init`.")]
@@ -32,6 +32,7 @@ def resolve_process_options(
     source_host: str | None,
     event_log_path: Path | None,
 ) -> ProcessOptions:
+    load_config(config_directory)  # It checks the format version of the directory.
     process = load_process_config(config_directory, name)
     if process.role not in expected_roles:
         raise InputError(f"process {name!r} has role {process.role!r}; expected {' or '.join(expected_roles)}")

@@ -12,7 +12,7 @@ from relaytree.model.errors import InputError
 from relaytree.model.json_files import format_json
 from relaytree.runtime.config import CONFIG_FILE, ProcessConfig, get_process_directory, load_config
 from relaytree.runtime.identity import check_unique_addresses, create_endpoint, create_process_directory
-from relaytree.runtime.private_files import replace_private_file
+from relaytree.runtime.private_files import write_private_file
 
 
 def command(
@@ -30,7 +30,7 @@ def command(
     check_unique_addresses([*planners.values(), *config.frontends], [])
     create_process_directory(config_directory, name, ProcessConfig("planner", address, endpoint.http_address))
     new_config = msgspec.structs.replace(config, planners=list(planners.values()))
-    replace_private_file(config_directory / CONFIG_FILE, format_json(new_config))
+    write_private_file(config_directory / CONFIG_FILE, format_json(new_config))
     process_directory = get_process_directory(config_directory, name)
     if is_json:
         print_json({"planner": endpoint, "process_directory": str(process_directory)})

@@ -8,7 +8,7 @@ import msgspec
 import numpy as np
 import typer
 
-from relaytree.model.errors import InputError, OperationError
+from relaytree.model.errors import InputError
 from relaytree.model.scenario import Scenario
 from relaytree.planning.bill import Bill
 from relaytree.planning.settings import Protection
@@ -24,27 +24,23 @@ def resolve_duration_s(scenario: Scenario, duration_s: float | None) -> float:
 
 
 def prepare_output(path: Path | None) -> None:
-    """Create the directory of `path`, so that a bad path fails before the long computation."""
-    if path is None:
-        return
-    try:
+    """Create the directory of `path` and test it, so that a bad path fails before the long computation."""
+    if path is not None:
         path.parent.mkdir(parents=True, exist_ok=True)
-    except OSError as error:
-        raise InputError(f"--output {path}: {error.strerror}") from error
+        if not path.exists():
+            path.touch()
+            path.resolve().unlink()
 
 
 def write_output(path: Path | None, result: msgspec.Struct, html_report: str | None = None) -> None:
     """Write `result` as JSON, and `html_report` beside it unless `path` is a device or a pipe."""
     if path is None:
         return
-    try:
-        path.write_bytes(msgspec.json.encode(result, enc_hook=np.generic.item) + b"\n")
-        if html_report is not None and path.is_file() and not path.is_symlink():
-            html_path = path.with_name(f"{path.name.removesuffix('.json')}.html")
-            html_path.write_text(html_report, encoding="utf-8")
-            print(f"The HTML report is {html_path}")
-    except OSError as error:
-        raise OperationError(f"--output {path}: {error.strerror}") from error
+    path.write_bytes(msgspec.json.encode(result, enc_hook=np.generic.item) + b"\n")
+    if html_report is not None and path.is_file() and not path.is_symlink():
+        html_path = path.with_name(f"{path.name.removesuffix('.json')}.html")
+        html_path.write_text(html_report, encoding="utf-8")
+        print(f"The HTML report is {html_path}")
 
 
 def format_bill(bill: Bill, lower_bound: float) -> str:

@@ -2,18 +2,23 @@
 
 from contextlib import closing
 from pathlib import Path
-from typing import Literal
 
 import msgspec
 
 from relaytree.consensus.log import Entry, Log, Snapshot
 from relaytree.consensus.protocol import EMPTY_BALLOT, RESTORED_BALLOT
-from relaytree.consensus.storage import DamagedStorageError, Storage, decode_with_checksum, encode_with_checksum
-from relaytree.model.errors import InputError, OperationError
+from relaytree.consensus.storage import (
+    FORMAT_VERSION,
+    DamagedStorageError,
+    Storage,
+    decode_versioned_document,
+    encode_with_checksum,
+)
+from relaytree.model.errors import InputError
 
 
 class Backup(msgspec.Struct, frozen=True):
-    format_version: Literal[1]
+    format_version: int
     cluster_id: str
     snapshot: Snapshot
     entries: list[Entry]
@@ -24,12 +29,12 @@ class Backup(msgspec.Struct, frozen=True):
 
 
 def encode_backup(cluster_id: str, log: Log) -> bytes:
-    return encode_with_checksum(Backup(1, cluster_id, log.snapshot, log.entries))
+    return encode_with_checksum(Backup(FORMAT_VERSION, cluster_id, log.snapshot, log.entries))
 
 
 def read_backup(path: Path) -> Backup:
     try:
-        return decode_with_checksum(path.read_bytes(), Backup)
+        return decode_versioned_document(path, path.read_bytes(), Backup)
     except (OSError, DamagedStorageError, msgspec.DecodeError) as error:
         raise InputError(f"{path} is not a readable backup: {error}") from error
 
@@ -51,5 +56,3 @@ def restore_backup(backup: Backup, data_directory: Path, cluster_id: str) -> Non
             storage.store_writes(state.pending_writes)
     except DamagedStorageError as error:
         raise InputError(f"{data_directory} holds a damaged epoch log; expected an empty directory") from error
-    except OSError as error:
-        raise OperationError(f"cannot write to {data_directory}: {error}") from error

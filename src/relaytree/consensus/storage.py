@@ -5,6 +5,7 @@ checksums, and the entries by a hash chain whose end is in the header. A damaged
 log that lost entries but kept its accepted ballot could win an election.
 """
 
+import errno
 import hashlib
 import sqlite3
 from collections.abc import Sequence
@@ -17,11 +18,12 @@ from relaytree.consensus.log import Entry, Log, Snapshot, create_initial_snapsho
 from relaytree.consensus.protocol import Ballot, Write
 from relaytree.consensus.state import DurableState
 from relaytree.model.errors import InputError
-from relaytree.runtime.private_files import sync_path
+from relaytree.model.format_versions import check_format_version
+from relaytree.runtime.private_files import create_private_directory, sync_directory
 
 DATABASE_FILE = "epoch-log.sqlite"
 DAMAGED_SUFFIX = ".damaged"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 1  # Of the file and of a backup, with the payloads in them.
 CHECKSUM_SIZE_BYTES = hashlib.sha256().digest_size
 SCHEMA = """
 PRAGMA page_size = 16384;
@@ -36,10 +38,12 @@ CREATE TABLE IF NOT EXISTS snapshot (id INTEGER PRIMARY KEY, content BLOB NOT NU
 CREATE TABLE IF NOT EXISTS entries (epoch INTEGER PRIMARY KEY, time_s REAL, epoch_hash TEXT, payload BLOB);
 """
 # The errors of a file that is intact but cannot be used now. Any other error means damage.
-UNAVAILABLE_ERROR_CODES = (
-    *(sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR, sqlite3.SQLITE_CANTOPEN),
-    *(sqlite3.SQLITE_READONLY, sqlite3.SQLITE_PERM, sqlite3.SQLITE_NOMEM),
-)
+UNAVAILABLE_ERROR_NUMBERS = {
+    **dict.fromkeys((sqlite3.SQLITE_CANTOPEN, sqlite3.SQLITE_READONLY, sqlite3.SQLITE_PERM), errno.EACCES),
+    sqlite3.SQLITE_FULL: errno.ENOSPC,
+    sqlite3.SQLITE_IOERR: errno.EIO,
+    sqlite3.SQLITE_NOMEM: errno.ENOMEM,
+}
 
 Document = TypeVar("Document")
 
@@ -66,8 +70,8 @@ class Storage:
 
     def open(self) -> DurableState:
         """Lock the file, which is created if necessary, and return its content."""
-        self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        sync_path(self._path.parent.parent)
+        create_private_directory(self._path.parent)
+        sync_directory(self._path.parent.parent)  # Another program may have created the directory just now.
         try:
             self._connection = sqlite3.connect(self._path, timeout=1.0, check_same_thread=False)
             self._connection.executescript(SCHEMA)
@@ -78,8 +82,8 @@ class Storage:
             if error_code == sqlite3.SQLITE_BUSY:
                 raise InputError(f"{self._path} is in use by another process") from error
             # SQLite 3.54 reports a truncated file as a short read.
-            if error_code in UNAVAILABLE_ERROR_CODES and extended_code != sqlite3.SQLITE_IOERR_SHORT_READ:
-                raise OSError(f"{self._path}: {error}") from error
+            if error_code in UNAVAILABLE_ERROR_NUMBERS and extended_code != sqlite3.SQLITE_IOERR_SHORT_READ:
+                raise OSError(UNAVAILABLE_ERROR_NUMBERS[error_code], str(error), str(self._path)) from error
             raise DamagedStorageError(f"{self._path}: {error}") from error
 
     def store_writes(self, writes: Sequence[Write]) -> None:
@@ -93,7 +97,7 @@ class Storage:
                     _store_log_changes(connection, write)
                 connection.execute("REPLACE INTO header VALUES (1, ?)", (encode_with_checksum(header),))
         except sqlite3.Error as error:
-            raise OSError(f"{self._path}: {error}") from error
+            raise OSError(errno.EIO, str(error), str(self._path)) from error
 
     def close(self) -> None:
         if self._connection is not None:
@@ -110,21 +114,19 @@ class Storage:
         if (verdict := connection.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
             raise DamagedStorageError(f"{self._path}: {verdict}")
         header_row = connection.execute("SELECT content FROM header").fetchone()
+        # The other tables of another version may have any layout, which must not count as damage.
+        header = header_row and decode_versioned_document(self._path, header_row[0], Header)
         snapshot_row = connection.execute("SELECT content FROM snapshot").fetchone()
         rows = connection.execute("SELECT epoch, time_s, epoch_hash, payload FROM entries ORDER BY epoch").fetchall()
         log = Log(create_initial_snapshot(self._cluster_id), msgspec.convert(rows, list[Entry]))
-        if header_row is None:
+        if header is None:
             if rows or snapshot_row:
                 raise DamagedStorageError(f"{self._path} has epochs and no header")
             return DurableState(log)
-        header = decode_with_checksum(header_row[0], Header)
-        if (header.format_version, header.cluster_id) != (FORMAT_VERSION, self._cluster_id):
-            raise InputError(
-                f"{self._path} has format {header.format_version} and belongs to cluster {header.cluster_id}; "
-                f"expected format {FORMAT_VERSION} and cluster {self._cluster_id}"
-            )
+        if header.cluster_id != self._cluster_id:
+            raise InputError(f"{self._path} belongs to cluster {header.cluster_id}; expected {self._cluster_id}")
         if snapshot_row is not None:
-            log.snapshot = decode_with_checksum(snapshot_row[0], Snapshot)
+            log.snapshot = msgspec.msgpack.decode(_verify_checksum(snapshot_row[0], Snapshot), type=Snapshot)
         if log.last.epoch_hash != header.last_hash or not is_hash_chain_valid(
             log.snapshot.last.epoch_hash, log.entries
         ):
@@ -137,11 +139,18 @@ def encode_with_checksum(document: object) -> bytes:
     return hashlib.sha256(content).digest() + content
 
 
-def decode_with_checksum(encoded_document: object, document_type: type[Document]) -> Document:
+def decode_versioned_document(path: Path, encoded_document: object, document_type: type[Document]) -> Document:
+    content = _verify_checksum(encoded_document, document_type)
+    check_format_version(path, content, msgspec.msgpack.decode, FORMAT_VERSION)
+    return msgspec.msgpack.decode(content, type=document_type)
+
+
+def _verify_checksum(encoded_document: object, document_type: type) -> memoryview:
+    """Return the content after the checksum."""
     if isinstance(encoded_document, bytes):
         content = memoryview(encoded_document)[CHECKSUM_SIZE_BYTES:]
         if hashlib.sha256(content).digest() == encoded_document[:CHECKSUM_SIZE_BYTES]:
-            return msgspec.msgpack.decode(content, type=document_type)
+            return content
     raise DamagedStorageError(f"the {document_type.__name__.lower()} fails its checksum")
 
 

@@ -1,8 +1,16 @@
 """Exceptions that are reported to the user without a traceback."""
 
+import errno
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
+
+# A path that cannot be used is bad input, and a disk that is full or fails is a failed operation.
+_PATH_ERROR_NUMBERS = (
+    *(errno.ENOENT, errno.ENOTDIR, errno.EISDIR, errno.EEXIST, errno.ENAMETOOLONG, errno.ELOOP),
+    *(errno.EACCES, errno.EPERM, errno.EROFS),
+)
+_DISK_ERROR_NUMBERS = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG, errno.EIO)
 
 
 class InputError(Exception):
@@ -21,7 +29,7 @@ def exit_on_error() -> Iterator[None]:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(2 if isinstance(error, InputError) else 1)
     except OSError as error:
-        if error.filename is None:
+        if error.filename is None and error.errno not in _DISK_ERROR_NUMBERS:
             raise
-        print(f"error: {error.filename}: {error.strerror}", file=sys.stderr)
-        sys.exit(1)
+        print(f"error: {error.filename or 'cannot write a file'}: {error.strerror}", file=sys.stderr)
+        sys.exit(2 if error.errno in _PATH_ERROR_NUMBERS else 1)

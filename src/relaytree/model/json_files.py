@@ -6,6 +6,7 @@ from typing import TypeVar
 import msgspec
 
 from relaytree.model.errors import InputError
+from relaytree.model.format_versions import check_format_version
 
 _Document = TypeVar("_Document")
 
@@ -18,10 +19,15 @@ def write_json_file(path: Path, document: object) -> None:
     path.write_bytes(format_json(document))
 
 
-def read_json_file(path: Path, document_type: type[_Document], command: str) -> _Document:
+def read_json_file(
+    path: Path, document_type: type[_Document], command: str, format_version: int | None = None
+) -> _Document:
     """`command` is the subcommand that writes the file; the error for an unreadable file names it."""
     try:
-        return msgspec.json.decode(path.read_bytes(), type=document_type)
+        content = path.read_bytes()
+        if format_version is not None:
+            check_format_version(path, content, msgspec.json.decode, format_version)
+        return msgspec.json.decode(content, type=document_type)
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}; expected a file written by `relaytree {command}`") from error
     except msgspec.DecodeError as error:

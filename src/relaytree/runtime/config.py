@@ -18,11 +18,13 @@ from relaytree.model.file_names import encode_file_name
 from relaytree.model.json_files import read_json_file
 from relaytree.model.topology import Topology
 
+FORMAT_VERSION = 1  # Of the whole directory; config.json holds it.
 CONFIG_FILE = "config.json"
 TOPOLOGY_FILE = "topology.json"
 CA_CERTIFICATE_FILE = "ca.pem"
 CA_KEY_FILE = "operator/ca.key"
 TOKENS_FILE = "operator/tokens.json"
+PROCESSES_DIRECTORY = "processes"
 PROCESS_FILE = "process.json"
 IDENTITY_FILE = "identity.pem"
 LOOPBACK_HOST = "127.0.0.1"
@@ -54,7 +56,7 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     token_roles: dict[str, TokenRole]  # By `hash_token`, so that no process holds a token.
     data_tls: bool = False
     http_tls: bool = False
-    format_version: Literal[1] = 1
+    format_version: int = FORMAT_VERSION
 
     def get_token_role(self, token: str) -> TokenRole | None:
         return self.token_roles.get(hash_token(token))
@@ -94,11 +96,11 @@ def assign_node_addresses(topology: Topology) -> Topology:
 
 
 def get_process_directory(config_directory: Path, name: str) -> Path:
-    return config_directory / "processes" / encode_file_name(name)
+    return config_directory / PROCESSES_DIRECTORY / encode_file_name(name)
 
 
 def load_config(config_directory: Path) -> ClusterConfig:
-    return read_json_file(config_directory / CONFIG_FILE, ClusterConfig, "init")
+    return read_json_file(config_directory / CONFIG_FILE, ClusterConfig, "init", FORMAT_VERSION)
 
 
 def load_planner_address(config_directory: Path, planner: Endpoint) -> str:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import socket
 import ssl
 import time
 from collections import Counter
@@ -21,6 +22,7 @@ from relaytree.runtime.config import ClusterConfig, ProcessOptions, TokenRole
 from relaytree.runtime.limits import raise_descriptor_limit
 from relaytree.runtime.metrics import Metrics
 from relaytree.runtime.tls import create_http_server_context
+from relaytree.runtime.tls_listener import TlsListener
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
@@ -28,6 +30,8 @@ MAX_INTEGER_PARAMETER = (1 << 64) - 1
 # Descriptors that HTTP connections leave free for overlay links, control connections and files.
 _RESERVED_DESCRIPTOR_COUNT = 512
 _LISTEN_BACKLOG = 4096
+# Above the connection limit, this many TLS clients at a time may complete their handshake and read the refusal.
+_REJECTED_HANDSHAKE_COUNT = 64
 _SHUTDOWN_TIMEOUT_S = 0.25
 # After an early error response the rest of the body is discarded for this long, so that the client can read the error.
 _LINGERING_TIME_S = 1.0
@@ -107,7 +111,7 @@ class HttpServer:
             lingering_time=_LINGERING_TIME_S,
             shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
         )
-        self._listener: asyncio.Server | None = None
+        self._listener: asyncio.Server | TlsListener | None = None
         self.add_route("GET", "/healthz", None, self._get_health)
         self.add_route("GET", "/readyz", None, self._get_readiness)
         self.add_route("GET", "/metrics", None, self._get_metrics)
@@ -137,10 +141,18 @@ class HttpServer:
             self._error_counts["connection_limit"] += 1
             return _RejectedConnection(max_connection_count)
 
+        def get_handshake_limit() -> int:
+            return max_connection_count + _REJECTED_HANDSHAKE_COUNT - self._count_connections()
+
+        host, port = split_address(address)
         try:
-            self._listener = await asyncio.get_running_loop().create_server(
-                create_protocol, *split_address(address), ssl=ssl_context, backlog=_LISTEN_BACKLOG
-            )
+            if ssl_context is None:
+                loop = asyncio.get_running_loop()
+                self._listener = await loop.create_server(create_protocol, host, port, backlog=_LISTEN_BACKLOG)
+            else:
+                family = socket.AF_INET6 if ":" in host else socket.AF_INET
+                listener = socket.create_server((host, port), family=family, backlog=_LISTEN_BACKLOG)
+                self._listener = TlsListener(listener, ssl_context, create_protocol, get_handshake_limit)
         except OSError as error:
             raise OperationError(f"cannot listen for HTTP on {address}: {error.strerror}") from error
         return int(self._listener.sockets[0].getsockname()[1])

@@ -5,6 +5,7 @@ import datetime
 import ipaddress
 import secrets
 from collections.abc import Collection, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,17 +17,18 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from relaytree.model.addresses import add_port_offset, split_address
 from relaytree.model.errors import InputError
-from relaytree.model.json_files import format_json
+from relaytree.model.json_files import format_json, read_json_file
 from relaytree.model.topology import Node, Topology
 from relaytree.runtime import config
 from relaytree.runtime.config import LOOPBACK_HOST, ClusterConfig, Endpoint, ProcessConfig, TokenRole, Tokens
 from relaytree.runtime.private_files import write_private_file
-from relaytree.runtime.tls import Identity, format_identity_uri
+from relaytree.runtime.tls import Identity, format_identity_uri, parse_identity_uri
 
 HTTP_PORT_OFFSET = 100
 FIRST_NODE_HTTP_PORT = 8080
 CERTIFICATE_LIFETIME = datetime.timedelta(days=3650)
 CLOCK_SKEW_MARGIN = datetime.timedelta(days=1)
+WRITER_THREAD_COUNT = 16  # Concurrent calls of fsync share a commit of the file system's journal.
 
 
 class Authority(NamedTuple):
@@ -54,7 +56,7 @@ def create_cluster_directory(
     roles: dict[str, TokenRole] = {tokens.admin: "admin", tokens.publish: "publish", tokens.view: "view"}
     token_roles = {config.hash_token(token): role for token, role in roles.items()}
     cluster = ClusterConfig(secrets.token_hex(16), list(planners), list(frontends), token_roles, data_tls, http_tls)
-    authority = _create_authority(cluster.cluster_id)
+    authority = _create_authority(_create_name(f"relaytree cluster {cluster.cluster_id}"), _generate_key())
     topology = config.assign_node_addresses(topology)
     write_private_file(directory / config.CA_KEY_FILE, _encode_key(authority.key))
     write_private_file(directory / config.CA_CERTIFICATE_FILE, _encode_certificate(authority.certificate))
@@ -92,19 +94,48 @@ def create_node_directories(
     authority = _load_authority(directory)
     link_secret = HKDF(hashes.SHA256(), 32, None, b"relaytree link secret").derive(_encode_key(authority.key))
     node_counts: collections.Counter[str] = collections.Counter()
+    processes = {}
     for node in topology.nodes:
         assert node.address is not None, f"node {node.name!r} has no address"
         host = split_address(node.address)[0]
         if node.name in names:
             default_http_address = f"{LOOPBACK_HOST}:{FIRST_NODE_HTTP_PORT + node_counts[host]}"
             http_address = (http_addresses or {}).get(node.name, default_http_address)
-            process = ProcessConfig(node.role, node.address, http_address, link_secret, topology.sites[node.site].name)
-            _write_process_directory(directory, authority, node.name, process)
+            site = topology.sites[node.site].name
+            processes[node.name] = ProcessConfig(node.role, node.address, http_address, link_secret, site)
         node_counts[host] += 1
+    _write_process_directories(directory, authority, processes)
 
 
 def create_process_directory(directory: Path, name: str, process: ProcessConfig) -> None:
     _write_process_directory(directory, _load_authority(directory), name, process)
+
+
+def renew_certificates(directory: Path) -> tuple[int, datetime.datetime]:
+    """Return the number of processes and the new expiry. The authority keeps its name and key."""
+    key, old_certificate = _load_authority(directory)
+    authority, processes = _create_authority(old_certificate.subject, key), {}
+    for path in directory.glob(f"{config.PROCESSES_DIRECTORY}/*/{config.IDENTITY_FILE}"):
+        processes[_read_process_name(path)] = read_json_file(path.with_name(config.PROCESS_FILE), ProcessConfig, "init")
+    write_private_file(directory / config.CA_CERTIFICATE_FILE, _encode_certificate(authority.certificate))
+    _write_process_directories(directory, authority, processes)
+    return len(processes), authority.certificate.not_valid_after_utc
+
+
+def _read_process_name(identity_path: Path) -> str:
+    try:
+        certificate = x509.load_pem_x509_certificate(identity_path.read_bytes())
+    except ValueError as error:
+        raise InputError(f"{identity_path}: cannot load the certificate: {error}") from error
+    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    return parse_identity_uri(names.get_values_for_type(x509.UniformResourceIdentifier)[0]).name
+
+
+def _write_process_directories(directory: Path, authority: Authority, processes: Mapping[str, ProcessConfig]) -> None:
+    with ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor:
+        list(
+            executor.map(lambda name: _write_process_directory(directory, authority, name, processes[name]), processes)
+        )
 
 
 def _write_private_json(path: Path, document: object) -> None:
@@ -117,7 +148,7 @@ def _write_process_directory(directory: Path, authority: Authority, name: str, p
         x509.UniformResourceIdentifier(format_identity_uri(Identity(process.role, name))),
         *map(_create_host_name, sorted({*hosts, LOOPBACK_HOST, "localhost"})),
     ]
-    key = ec.generate_private_key(ec.SECP256R1())
+    key = _generate_key()
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     certificate = (
         _create_builder(_create_name(f"relaytree {process.role}"), authority.certificate.subject, key)
@@ -132,9 +163,11 @@ def _write_process_directory(directory: Path, authority: Authority, name: str, p
     _write_private_json(process_directory / config.PROCESS_FILE, process)
 
 
-def _create_authority(cluster_id: str) -> Authority:
-    key = ec.generate_private_key(ec.SECP256R1())
-    name = _create_name(f"relaytree cluster {cluster_id}")
+def _generate_key() -> ec.EllipticCurvePrivateKey:
+    return ec.generate_private_key(ec.SECP256R1())
+
+
+def _create_authority(name: x509.Name, key: ec.EllipticCurvePrivateKey) -> Authority:
     key_usage = x509.KeyUsage(
         digital_signature=False,
         content_commitment=False,

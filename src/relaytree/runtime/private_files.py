@@ -1,36 +1,37 @@
-"""Writing files that only their owner may read."""
+"""Writing files that only their owner may read, and that survive a power loss."""
 
 import os
 import tempfile
 from pathlib import Path
 
-from relaytree.model.errors import OperationError
-
 
 def write_private_file(path: Path, content: bytes) -> None:
-    try:
-        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        with open(path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-            file.write(content)
-    except OSError as error:
-        raise OperationError(f"cannot write {path}: {error.strerror}") from error
-
-
-def replace_private_file(path: Path, content: bytes) -> None:
     """Write `path` so that a reader, also after a power loss, finds either the old or the new content."""
+    create_private_directory(path.parent)
     try:
-        with tempfile.TemporaryDirectory(dir=path.parent) as directory:
-            new_path = Path(directory, path.name)
-            write_private_file(new_path, content)
-            sync_path(new_path)
-            new_path.replace(path)
-        sync_path(path.parent)
+        descriptor, temporary_name = tempfile.mkstemp(dir=path.parent)
+        try:
+            with open(descriptor, "wb") as file:
+                file.write(content)
+                file.flush()
+                os.fsync(descriptor)
+            os.replace(temporary_name, path)
+        finally:
+            Path(temporary_name).unlink(missing_ok=True)
     except OSError as error:
-        raise OperationError(f"cannot write {path}: {error.strerror}") from error
+        raise OSError(error.errno, error.strerror, str(path)) from error
+    sync_directory(path.parent)
 
 
-def sync_path(path: Path) -> None:
-    """Flush a file or a directory to the disk."""
+def create_private_directory(path: Path) -> None:
+    """Create `path` and its missing ancestors, and sync the entry of each in its parent."""
+    if not path.is_dir():
+        create_private_directory(path.parent)
+        path.mkdir(mode=0o700, exist_ok=True)
+        sync_directory(path.parent)
+
+
+def sync_directory(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

@@ -29,7 +29,10 @@ def format_identity_uri(identity: Identity) -> str:
 
 def get_peer_identity(peer_certificate: dict[str, Any]) -> Identity:
     """Return the identity in a verified certificate, as given by `transport.get_extra_info("peercert")`."""
-    uri = next(value for kind, value in peer_certificate["subjectAltName"] if kind == "URI")
+    return parse_identity_uri(next(value for kind, value in peer_certificate["subjectAltName"] if kind == "URI"))
+
+
+def parse_identity_uri(uri: str) -> Identity:
     role, _, name = uri.removeprefix(IDENTITY_URI_PREFIX).partition("/")
     return Identity(role, unquote(name))
 

@@ -15,7 +15,8 @@ from relaytree.client import Client, Frame, RequestError, decode_end
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES, RECORD_HEADER, RecordKind, RecordParser, encode_record
 from relaytree.node.api import output, publishing
 from relaytree.node.api.feed import STALL_TIMEOUT_S
-from tests.support.fake_data_plane import FIRST_SEQUENCE, FakeDataPlane, ServedNode, serve_fake_node, wait_until
+from tests.support.fake_data_plane import FIRST_SEQUENCE, FakeDataPlane, ServedNode, serve_fake_node
+from tests.support.waiting import wait_until
 
 FRAMES_PATH = "/v1/channels/channel-1/frames"
 

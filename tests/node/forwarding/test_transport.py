@@ -16,9 +16,10 @@ from relaytree.node.wire import FRAME_HEADER_SIZE
 from relaytree.runtime.config import Endpoint
 from relaytree.runtime.identity import create_cluster_directory
 from relaytree.runtime.tls import load_credentials
-from tests.support.cluster import wait_until
+from tests.support.addresses import allocate_addresses
 from tests.support.forwarding.schedules import draw_tree
-from tests.support.forwarding.sockets import LINK_SECRET, RecordingListener, allocate_addresses, apply_plan, create_node
+from tests.support.forwarding.sockets import LINK_SECRET, RecordingListener, apply_plan, create_node
+from tests.support.waiting import wait_until
 
 CHANNEL = Channel("channel", 0, bitrate_kbps=400_000, fps=30, keyframe_interval_s=2, keyframe_ratio=2)
 LIMIT_KBPS = 1_000_000

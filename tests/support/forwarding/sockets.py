@@ -1,6 +1,5 @@
 """Data planes on real loopback sockets, with a plan that the test supplies."""
 
-import socket
 from pathlib import Path
 
 from relaytree.model.node_plan import Link, OriginStart
@@ -36,14 +35,6 @@ class RecordingListener:
 
     def handle_refusal(self, refusal: Refusal) -> None:
         self.refusal = refusal
-
-
-def allocate_addresses(count: int) -> list[str]:
-    listeners = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
-    addresses = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
-    for listener in listeners:
-        listener.close()
-    return addresses
 
 
 def create_node(

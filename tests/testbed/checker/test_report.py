@@ -68,9 +68,9 @@ def test_verify_exits_with_2_for_directory_without_run(tmp_path, monkeypatch):
 
 
 def test_verify_exits_with_2_for_other_format_version(history, monkeypatch, capsys):
-    history.manifest = replace(history.manifest, version=99)
+    history.manifest = replace(history.manifest, format_version=99)
     assert run_verify(history.write(), monkeypatch) == 2
-    assert "version is 99" in capsys.readouterr().err
+    assert "format version 99" in capsys.readouterr().err
 
 
 def test_verify_exits_with_2_for_event_that_names_unknown_node(history, monkeypatch, capsys):

@@ -49,9 +49,9 @@ def parse_bill_query(parameters: dict[str, Any]) -> BillQuery:
 
 
 def create_bill_report(ledger: Ledger, plan: Plan, query: BillQuery) -> BillReport:
-    month_name = query.month or max(ledger.months, default="")
+    month_name = query.month or next(reversed(ledger.months), "")
     if query.month and month_name not in ledger.months:
-        raise InputError(f"month is {month_name!r}; expected one of {list(ledger.months)}")
+        raise InputError(f"month is {month_name!r}; expected one of {sorted(ledger.months)}")
     month = ledger.months.get(month_name, Month())
     columns: tuple[str, ...]
     if query.by == "link":

@@ -12,9 +12,11 @@ from numpy.typing import NDArray
 
 from relaytree.consensus.log import Entry, Log
 from relaytree.controller.admin.ledger import Ledger
+from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.planning_loop import EpochLog
 from relaytree.controller.replica import PlannerReplica
 from relaytree.controller.report_table import Demand
+from relaytree.model.errors import InputError
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import (
     Plan,
@@ -24,7 +26,7 @@ from relaytree.model.plan import (
     find_refused_pairs,
     iterate_used_parents,
 )
-from relaytree.model.plan_delta import apply_delta, decode_delta
+from relaytree.model.plan_delta import ENTRY_VERSION, apply_delta, decode_delta
 from relaytree.planning.bill import LinkPricing
 
 MIN_SHARE_INTERVAL_S = 2.0
@@ -36,6 +38,7 @@ Result = TypeVar("Result")
 class _Payload(msgspec.Struct, frozen=True, array_like=True):
     delta: bytes
     channel_shares: bytes | None  # float32 by channel; None: unchanged.
+    elapsed_s: float | None = None  # Monotonic time since the previous epoch, if one process proposed both.
 
 
 class _SnapshotData(msgspec.Struct, frozen=True, array_like=True):
@@ -53,6 +56,7 @@ class BilledLog:
         self._replica = replica
         self._ledger, self._ledger_lock = Ledger(), asyncio.Lock()
         self._unsaved_shares: bytes | None = None
+        self._proposed_epoch, self._proposal_time_s = -1, 0.0  # Of this replica's last saved proposal.
 
     async def run(self, log: EpochLog) -> None:
         self._log = log
@@ -62,7 +66,12 @@ class BilledLog:
 
     async def propose(self, epoch: int, payload: bytes) -> object | None:
         shares, self._unsaved_shares = self._unsaved_shares, None
-        return await self._log.propose(epoch, msgspec.msgpack.encode(_Payload(payload, shares)))
+        now_s = time.monotonic()
+        elapsed_s = now_s - self._proposal_time_s if epoch == self._proposed_epoch + 1 else None
+        entry = await self._log.propose(epoch, msgspec.msgpack.encode(_Payload(payload, shares, elapsed_s)))
+        if entry is not None:
+            self._proposed_epoch, self._proposal_time_s = epoch, now_s
+        return entry
 
     async def read_ledger(self, function: Callable[[Ledger, Plan], Result]) -> Result:
         """Call `function` in a thread, with a copy of the ledger and the plan of the same epoch."""
@@ -73,12 +82,14 @@ class BilledLog:
 
     async def apply_entry(self, entry: Entry) -> None:
         payload, previous_plan = msgspec.msgpack.decode(entry.payload, type=_Payload), self._replica.saved.plan
+        _check_entry_version(payload.delta)
         async with self._ledger_lock:
             await self._replica.apply_entry(msgspec.structs.replace(entry, payload=payload.delta))
             await asyncio.to_thread(_record_entry, self._ledger, entry.time_s, payload, previous_plan)
 
     async def load_snapshot(self, epoch: int, epoch_hash: str, data: bytes) -> None:
         snapshot = msgspec.msgpack.decode(data, type=_SnapshotData)
+        _check_entry_version(snapshot.plan)
         async with self._ledger_lock:
             await self._replica.load_snapshot(epoch, epoch_hash, snapshot.plan)
             self._ledger = Ledger.decode(snapshot.ledger)
@@ -97,7 +108,8 @@ class BilledLog:
         while True:
             start_time_s, plan = time.monotonic(), self._replica.saved.plan
             if self._replica.planning.is_leader and plan is not None:
-                shares = await asyncio.to_thread(compute_channel_shares, plan, await self._replica.get_demand())
+                demand = await get_live_demand(self._replica, plan.topology)
+                shares = await asyncio.to_thread(compute_channel_shares, plan, demand)
                 self._unsaved_shares = shares.tobytes()
             await asyncio.sleep(max(MIN_SHARE_INTERVAL_S, (time.monotonic() - start_time_s) / MAX_SHARE_CPU_FRACTION))
 
@@ -107,11 +119,13 @@ def replay_log(log: Log) -> tuple[Ledger, Plan | None]:
     ledger, plan = Ledger(), None
     if log.snapshot.last.epoch:
         snapshot = msgspec.msgpack.decode(log.snapshot.data, type=_SnapshotData)
+        _check_entry_version(snapshot.plan)
         delta = msgspec.structs.replace(decode_delta(snapshot.plan), epoch=log.snapshot.last.epoch)
         ledger, plan = Ledger.decode(snapshot.ledger), apply_delta(None, delta)
     for entry in log.entries:
         if entry.payload:
             payload = msgspec.msgpack.decode(entry.payload, type=_Payload)
+            _check_entry_version(payload.delta)
             _record_entry(ledger, entry.time_s, payload, plan)
             plan = apply_delta(plan, decode_delta(payload.delta), overwrite_routes=True)
         elif plan is not None:
@@ -123,8 +137,7 @@ def compute_channel_shares(plan: Plan, demand: Demand) -> NDArray[np.float32]:
     """Divide each link's cost among its channels by their rates. Links that carry none belong to no channel."""
     topology, link_count = plan.topology, len(plan.links)
     rates_kbps = np.array([plan.get_envelope(channel).rate_kbps for channel in range(len(topology.channels))])
-    is_served = (demand.channels < len(topology.channels)) & (demand.edges < len(topology.nodes))
-    is_served &= ~find_refused_pairs(plan, demand.channels, demand.edges)
+    is_served = ~find_refused_pairs(plan, demand.channels, demand.edges)
     link_keys, branches = compute_table_keys(plan.links), []
     for first_channel, parents in iterate_used_parents(plan, demand.channels[is_served], demand.edges[is_served]):
         rows, nodes = np.nonzero(parents != NO_NODE)
@@ -137,7 +150,13 @@ def compute_channel_shares(plan: Plan, demand: Demand) -> NDArray[np.float32]:
     return (np.bincount(channels, branch_costs, len(rates_kbps)) / (costs.sum() or 1)).astype(np.float32)
 
 
+def _check_entry_version(entry: bytes) -> None:
+    """Stop with status 2, which a service manager does not answer with a restart."""
+    if entry[0] != ENTRY_VERSION:
+        raise InputError(f"the log has a plan entry of version {entry[0]}; this release reads version {ENTRY_VERSION}")
+
+
 def _record_entry(ledger: Ledger, time_s: float, payload: _Payload, previous_plan: Plan | None) -> None:
-    ledger.charge_until(time_s, previous_plan)
+    ledger.charge_until(time_s, previous_plan, payload.elapsed_s)
     if payload.channel_shares is not None:
         ledger.channel_shares = np.frombuffer(payload.channel_shares, np.float32)

@@ -16,9 +16,6 @@ def create_scenario_archive(topology: Topology, demand: Demand) -> bytes:
     """Return a ZIP archive of the scenario files, with `demand` at time 0."""
     rows = np.zeros(len(demand.channels), DEMAND_DTYPE)
     rows["channel"], rows["edge"], rows["viewers"] = demand
-    channels = [index for index, channel in enumerate(topology.channels) if not channel.is_removed]
-    nodes = [index for index, node in enumerate(topology.nodes) if not node.is_removed]
-    rows = rows[np.isin(rows["channel"], channels) & np.isin(rows["edge"], nodes)]
     with tempfile.TemporaryDirectory() as directory:
         scenario_directory = Path(directory, "scenario")
         write_scenario(Scenario(topology, rows[np.lexsort((rows["edge"], rows["channel"]))]), scenario_directory)

@@ -1,7 +1,8 @@
 """The bill's history. It is a function of the saved epochs alone, so every replica and every backup has the same.
 
-An epoch's reservations are charged from its timestamp to the next epoch's. Amounts are integrals over time: a monthly
-cost times seconds. The history outlives the compacted entries, at a resolution that keeps its size bounded.
+An epoch's reservations are charged until the next epoch. That duration comes from the leader's monotonic clock, and its
+date from the wall clock. Amounts are integrals over time: a monthly cost times seconds. The history outlives the
+compacted entries, at a resolution that keeps its size bounded.
 """
 
 from dataclasses import dataclass, field
@@ -47,14 +48,19 @@ class _EncodedLedger(msgspec.Struct, frozen=True, array_like=True):
 
 class Ledger:
     def __init__(self) -> None:
-        self.time_s: float | None = None  # Everything before this Unix time is charged.
+        self.time_s: float | None = None  # The Unix time at which the last charge ended.
         self.channel_shares: NDArray[np.float32] = np.empty(0, np.float32)  # Of the bill, by channel.
         self.intervals: NDArray[Any] = np.empty(0, INTERVAL_DTYPE)
-        self.months: dict[str, Month] = {}  # By YYYY-MM in UTC, oldest first.
+        self.months: dict[str, Month] = {}  # By YYYY-MM in UTC, in the order of their last charge.
         self._pricing: tuple[object, LinkPricing] | None = None
 
-    def charge_until(self, time_s: float, plan: Plan | None) -> None:
-        """Charge the reservations of `plan` up to `time_s`. If a leader's clock is behind, nothing is charged twice."""
+    def charge_until(self, time_s: float, plan: Plan | None, elapsed_s: float | None = None) -> None:
+        """Charge the reservations of `plan` for the `elapsed_s` before `time_s`.
+
+        Without `elapsed_s`, as after a change of leader, charge the time since the previous call, if it is positive.
+        """
+        if elapsed_s is not None:
+            self.time_s = time_s - elapsed_s
         if plan is None or self.time_s is None:
             self.time_s = time_s
             return
@@ -69,7 +75,8 @@ class Ledger:
             start = datetime.fromtimestamp(self.time_s, UTC)
             next_month = datetime(start.year + start.month // 12, start.month % 12 + 1, 1, tzinfo=UTC)
             end_s = min(time_s, next_month.timestamp())
-            self._charge_month(self.months.setdefault(f"{start:%Y-%m}", Month()), end_s - self.time_s, plan, costs)
+            month = self.months[f"{start:%Y-%m}"] = self.months.pop(f"{start:%Y-%m}", Month())
+            self._charge_month(month, end_s - self.time_s, plan, costs)
             self.time_s = end_s
         self.months = dict(list(self.months.items())[-MAX_MONTH_COUNT:])
 
@@ -100,13 +107,13 @@ class Ledger:
         rows["duration_s"] = np.minimum(rows["start_s"] + INTERVAL_S, end_s) - np.maximum(rows["start_s"], start_s)
         rows["costs_s"] = rows["duration_s"][:, None] * category_costs
         rows = rows[rows["duration_s"] > 0]
-        if len(self.intervals) and self.intervals["start_s"][-1] == rows["start_s"][0]:
-            self.intervals["last_epoch"][-1] = epoch
-            self.intervals["duration_s"][-1] += rows["duration_s"][0]
-            self.intervals["costs_s"][-1] += rows["costs_s"][0]
-            rows = rows[1:]
-        if len(rows):
-            self.intervals = np.concatenate([self.intervals, rows])[-MAX_INTERVAL_COUNT:]
+        positions = np.searchsorted(self.intervals["start_s"], rows["start_s"])
+        is_known = positions < np.searchsorted(self.intervals["start_s"], rows["start_s"], "right")
+        self.intervals["last_epoch"][positions[is_known]] = epoch
+        for column in ("duration_s", "costs_s"):
+            self.intervals[column][positions[is_known]] += rows[column][is_known]
+        if not is_known.all():
+            self.intervals = np.insert(self.intervals, positions[~is_known], rows[~is_known])[-MAX_INTERVAL_COUNT:]
 
     def _charge_month(self, month: Month, duration_s: float, plan: Plan, costs: NDArray[np.float64]) -> None:
         positions, is_known = find_keys(compute_table_keys(month.links), compute_table_keys(plan.links))

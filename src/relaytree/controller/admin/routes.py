@@ -17,6 +17,7 @@ from relaytree.controller.admin.cluster_status import create_cluster_status
 from relaytree.controller.admin.estimates import Change, Preview, estimate_change, estimate_plan
 from relaytree.controller.admin.explanation import explain_pair
 from relaytree.controller.admin.export import create_scenario_archive
+from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.replica import PlannerReplica
 from relaytree.controller.report_table import Demand
 from relaytree.controller.worker import WorkerState
@@ -73,6 +74,10 @@ class AdminApi:
             raise HttpError(503, "no_epoch", "no epoch is saved yet")
         return self._replica.saved.plan
 
+    async def _get_plan_and_demand(self) -> tuple[Plan, Demand]:
+        plan = await self._get_confirmed_plan()
+        return plan, await get_live_demand(self._replica, plan.topology)
+
     async def _save_change(self, create_change: Callable[[Plan], tuple[Topology, Directives]]) -> int:
         """Save what `create_change` derives from the latest plan as one epoch, and return its number."""
 
@@ -91,12 +96,12 @@ class AdminApi:
             return await estimate_change(plan, demand, change, self._settings)
 
     async def _get_cluster_status(self, _request: web.Request) -> web.Response:
-        pair_count = len((await self._replica.get_demand()).channels)
-        plan = await self._get_confirmed_plan()
+        plan, demand = await self._get_plan_and_demand()
+        pair_count = len(demand.channels)
         return create_json_response(create_cluster_status(plan, self._replica, self._service.get_status(), pair_count))
 
     async def _get_explanation(self, request: web.Request) -> web.Response:
-        plan, demand = await self._get_confirmed_plan(), await self._replica.get_demand()
+        plan, demand = await self._get_plan_and_demand()
         channel = names.find_channel(plan.topology, request.query.get("channel", ""))
         edge = names.find_edge(plan.topology, request.query.get("edge", ""))
         viewer_count = int(demand.viewer_counts[(demand.channels == channel) & (demand.edges == edge)].sum())
@@ -116,7 +121,7 @@ class AdminApi:
             update_directives = target.add_to if request.method == "PUT" else target.remove_from
             await self._save_change(lambda plan: (plan.topology, update_directives(plan.directives)))
             self._rerouted_epochs.clear()
-        plan, demand = await self._get_confirmed_plan(), await self._replica.get_demand()
+        plan, demand = await self._get_plan_and_demand()
         is_drained = target.add_to(plan.directives) == plan.directives
         dependent_sites = await asyncio.to_thread(drains.find_dependent_sites, plan, target) if is_drained else []
         if is_drained and not dependent_sites:
@@ -157,7 +162,8 @@ class AdminApi:
             return topology, topology_changes.prune_directives(plan.directives, topology)
 
         if differences:
-            preview, _ = await self._estimate_change(base, await self._replica.get_demand(), Change(topology))
+            demand = await get_live_demand(self._replica, base.topology)
+            preview, _ = await self._estimate_change(base, demand, Change(topology))
             epoch = None if is_dry_run else await self._save_change(create_change)
         return create_json_response({"epoch": epoch, "changes": differences, "preview": preview, "topology": topology})
 
@@ -170,7 +176,7 @@ class AdminApi:
 
     async def _put_event(self, request: web.Request) -> web.Response:
         is_dry_run, body = _parse_dry_run(request), await read_json_body(request, events.EventRequest)
-        base, demand = await self._get_confirmed_plan(), await self._replica.get_demand()
+        base, demand = await self._get_plan_and_demand()
         topology, epoch = base.topology, None
         event = events.create_event(topology, request.match_info["name"], body, time.time())
         change = Change(added_demand=_create_first_viewers(demand, event.channel, list(event.edges)))
@@ -204,8 +210,8 @@ class AdminApi:
         return web.Response(body=body, content_type="text/csv" if query.format == "csv" else "application/json")
 
     async def _get_export(self, _request: web.Request) -> web.Response:
-        plan = await self._get_confirmed_plan()
-        archive = await asyncio.to_thread(create_scenario_archive, plan.topology, await self._replica.get_demand())
+        plan, demand = await self._get_plan_and_demand()
+        archive = await asyncio.to_thread(create_scenario_archive, plan.topology, demand)
         return web.Response(body=archive, content_type="application/zip")
 
     async def _get_backup(self, _request: web.Request) -> web.Response:

@@ -11,6 +11,7 @@ import numpy as np
 from aiohttp import web
 
 from relaytree.consensus.service import ReplicaService
+from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.admin.names import find_channel
 from relaytree.controller.dashboard import view
 from relaytree.controller.dashboard.history import SAMPLE_INTERVAL_S, History
@@ -71,7 +72,7 @@ class Dashboard:
     async def _compute_lower_bounds(self) -> None:
         async with start_worker() as worker:
             while self._is_viewed() and (plan := self._replica.saved.plan) is not None:
-                demand = await self._replica.get_demand()
+                demand = await get_live_demand(self._replica, plan.topology)
                 self._lower_bound = await worker.call(_compute_lower_bound, plan.topology, demand)
                 await asyncio.sleep(_LOWER_BOUND_INTERVAL_S)
 
@@ -87,8 +88,10 @@ class Dashboard:
     async def _get_traffic(self) -> view.SiteTraffic:
         async with self._traffic_lock:
             plan, start_time_s = self._get_plan(), time.monotonic()
-            if self._traffic is None or start_time_s >= self._traffic_expiry_time_s:
-                self._traffic = await asyncio.to_thread(view.SiteTraffic, plan, await self._replica.get_demand())
+            is_expired = start_time_s >= self._traffic_expiry_time_s
+            if self._traffic is None or is_expired or self._traffic.plan.topology is not plan.topology:
+                demand = await get_live_demand(self._replica, plan.topology)
+                self._traffic = await asyncio.to_thread(view.SiteTraffic, plan, demand)
                 self._traffic_expiry_time_s = start_time_s + (time.monotonic() - start_time_s) / _MAX_BUSY_FRACTION
             return self._traffic
 

@@ -61,7 +61,7 @@ class RunManifest(msgspec.Struct, frozen=True):
     clock_offset_s: float = 0.0  # The largest difference between the clocks of two machines.
     unexpected_exits: tuple[str, ...] = ()  # A description of each process exit that no fault caused.
     cpu_time_s_by_role: dict[str, float] = {}  # Used by the cluster's processes while the load ran.
-    version: int = FORMAT_VERSION
+    format_version: int = FORMAT_VERSION
 
 
 class AppliedFault(msgspec.Struct, frozen=True):
@@ -100,10 +100,7 @@ def write_manifest(directory: Path, manifest: RunManifest) -> None:
 
 
 def read_manifest(directory: Path) -> RunManifest:
-    manifest = read_json_file(directory / "run.json", RunManifest, "run")
-    if manifest.version != FORMAT_VERSION:
-        raise InputError(f"{directory / 'run.json'}: version is {manifest.version}; expected {FORMAT_VERSION}")
-    return manifest
+    return read_json_file(directory / "run.json", RunManifest, "run", FORMAT_VERSION)
 
 
 def write_applied_faults(directory: Path, faults: list[AppliedFault]) -> None:

@@ -43,6 +43,7 @@ class WorkerJob(msgspec.Struct, frozen=True):
     duration_s: float
     settings: LoadSettings
     token: str
+    config_directory: str | None = None  # Holds the certificate authority of https:// URLs.
     publishers: list[PublisherJob] = []
     demand: list[DemandChange] = []  # Sorted by time_s.
     channel_names: list[str] = []

@@ -42,9 +42,12 @@ async def start_load(
     *,
     worker_prefix: str = "local",
     start_time_s: float | None = None,
+    config_directory: Path | None = None,
 ) -> AsyncIterator[RunningLoad]:
     """Play the load of the nodes in `node_urls`, from `start_time_s` or else as soon as the warm-up allows."""
-    base_job = WorkerJob(worker_prefix, str(directory), duration_s, settings, token="")
+    base_job = WorkerJob(
+        worker_prefix, str(directory), duration_s, settings, "", str(config_directory) if config_directory else None
+    )
     jobs = create_jobs(base_job, scenario, node_urls, publish_token, view_token)
     workers: dict[str, Process] = {}
     try:

@@ -14,6 +14,7 @@ import uvloop
 
 from relaytree.client import Client
 from relaytree.runtime.limits import raise_descriptor_limit
+from relaytree.runtime.tls import create_http_client_context
 from relaytree.testbed.history.clients import WorkerHistory, get_worker_history_path
 from relaytree.testbed.history.lag import record_scheduling_lag
 from relaytree.testbed.history.tables import PUBLISHED_FRAMES, RECEIVED_FRAMES
@@ -29,8 +30,9 @@ _GC_THRESHOLDS = (20_000, 20, 1_000)
 async def run_job(job: WorkerJob, start_time_s: float, stop_event: asyncio.Event) -> None:
     """Play `job` until its end or until `stop_event` is set, and write its history."""
     directory, history = Path(job.directory), WorkerHistory()
+    ssl_context = create_http_client_context(Path(job.config_directory)) if job.config_directory else None
     with (PUBLISHED_FRAMES if job.publishers else RECEIVED_FRAMES).open_file(directory, job.name) as file:
-        async with Client(job.token, silence_timeout_s=None) as client, asyncio.TaskGroup() as task_group:
+        async with Client(job.token, ssl_context, silence_timeout_s=None) as client, asyncio.TaskGroup() as task_group:
 
             async def publish_frames(publisher: Publisher) -> None:
                 await sleep_until(start_time_s - job.settings.warm_up_s - PUBLISHER_LEAD_S)
