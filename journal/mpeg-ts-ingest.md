@@ -29,4 +29,4 @@ missing references.
 ## Not done
 
 Several programs in one stream pass through, but only the first has keyframes. An open GOP's leading pictures cannot be
-decoded by a player that joins there. VLC was not tested.
+decoded by a player that joins there.

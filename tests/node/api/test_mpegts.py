@@ -24,8 +24,20 @@ def create_packet(pid: int, payload: bytes, is_start: bool = False, is_random_ac
     return (header + payload).ljust(PACKET_SIZE, b"\xff")
 
 
-def create_table(pid: int, table_id: int, body: bytes) -> bytes:
-    data = bytes([0, table_id]) + (0xB000 | len(body) + 9).to_bytes(2) + b"\0\x01\xc1\0\0" + body + bytes(4)
+def create_section(table_id: int, body: bytes, extension: int = 1, number: int = 0) -> bytes:
+    header = (
+        bytes([table_id]) + (0xB000 | len(body) + 9).to_bytes(2) + extension.to_bytes(2) + bytes([0xC1, number, number])
+    )
+    crc = 0xFFFFFFFF
+    for byte in header + body:
+        crc ^= byte << 24
+        for _ in range(8):
+            crc = crc << 1 ^ (0x104C11DB7 if crc >> 31 else 0)
+    return header + body + crc.to_bytes(4)
+
+
+def create_table(pid: int, table_id: int, body: bytes, **fields: int) -> bytes:
+    data = b"\0" + create_section(table_id, body, **fields)
     return b"".join(create_packet(pid, data[offset : offset + 184], offset == 0) for offset in range(0, len(data), 184))
 
 
@@ -117,3 +129,48 @@ def test_mutated_stream_gives_whole_packets_or_an_input_error(mutations: list[tu
         assert all(segment.payload and len(segment.payload) % PACKET_SIZE == 0 for segment in segments)
         assert sum(len(segment.payload) for segment in segments) >= len(data)
         assert all(segment.payload[1] & 0x1F == segment.payload[2] == 0 for segment in segments if segment.is_keyframe)
+
+
+def create_pmt_body(video_pid: int, descriptor_size: int = 0) -> bytes:
+    program_info = (0xF000 | descriptor_size).to_bytes(2) + bytes(descriptor_size)
+    return b"\xe1\0" + program_info + bytes([H264]) + (0xE000 | video_pid).to_bytes(2) + b"\xf0\0"
+
+
+def list_keyframes(*chunks: bytes) -> list[bytes]:
+    return [segment.payload for segment in segment_stream(*chunks) if segment.is_keyframe]
+
+
+@pytest.mark.parametrize(
+    "other_table",
+    [
+        pytest.param(create_table(PMT_PID, 2, create_pmt_body(0x200), extension=2), id="another program's PMT"),
+        pytest.param(create_table(0, 0, b"\0\x09\xe3\0", number=1), id="the PAT's second section"),
+        pytest.param(TABLES[PACKET_SIZE:].replace(b"\x1b\xe1", b"\x1b\xe2"), id="a wrong CRC"),
+        pytest.param(create_table(PMT_PID, 2, create_pmt_body(VIDEO_PID, 400))[:PACKET_SIZE], id="an incomplete PMT"),
+    ],
+)
+def test_keyframe_gets_the_valid_tables_of_the_first_program(other_table: bytes) -> None:
+    (keyframe,) = list_keyframes(TABLES, PICTURE, other_table, KEYFRAME)
+    assert [packet[4:] for packet in split_packets(keyframe)] == [each[4:] for each in split_packets(TABLES + KEYFRAME)]
+
+
+def test_section_that_shares_its_packets_with_other_sections_is_found() -> None:
+    other_section = create_section(2, create_pmt_body(0x200), extension=2)
+    data = b"\0" + other_section + create_section(2, create_pmt_body(VIDEO_PID, 200))
+    last_payload = bytes([len(data) - 184]) + data[184:] + other_section
+    pmt_packets = create_packet(PMT_PID, data[:184], True) + create_packet(PMT_PID, last_payload, True)
+    assert len(list_keyframes(TABLES[:PACKET_SIZE], pmt_packets, PICTURE, KEYFRAME)) == 1
+
+
+def test_repeated_table_has_no_clock_reference() -> None:
+    adaptation_field = b"\x07\x10" + bytes(6)
+    pmt_packet = (b"\x47\x50\0\x30" + adaptation_field + TABLES[PACKET_SIZE + 4 :])[:PACKET_SIZE]
+    (keyframe,) = list_keyframes(TABLES[:PACKET_SIZE], pmt_packet, PICTURE, KEYFRAME)
+    assert not split_packets(keyframe)[1][3] & 0x20
+
+
+def test_random_access_indicator_before_the_pes_packet_marks_it() -> None:
+    clock_packet = b"\x47\x01\0\x20\xb7\x50".ljust(PACKET_SIZE, b"\0")
+    flagged_continuation = create_packet(VIDEO_PID, b"data", is_random_access=True)
+    segments = segment_stream(TABLES, PICTURE, clock_packet, PICTURE, flagged_continuation, PICTURE)
+    assert [segment.is_keyframe for segment in segments] == [False, True, False]

@@ -10,16 +10,15 @@ import re
 from typing import NamedTuple
 
 from relaytree.model.errors import InputError
+from relaytree.node.api.mpegts_tables import PACKET_SIZE, Table, get_payload
 
-PACKET_SIZE = 188
 NULL_PACKET = b"\x47\x1f\xff\x10" + b"\xff" * (PACKET_SIZE - 4)
 MAX_SEGMENT_SIZE_BYTES = 1 << 20
 
 _SYNC_BYTE = 0x47
 _PAT_PID = 0
 _NO_PID = -1
-_PMT_TABLE_ID = 2
-_MAX_TABLE_PACKET_COUNT = 8  # A section has at most 1,024 bytes.
+_PAT_TABLE_ID, _PMT_TABLE_ID = 0, 2
 # By stream_type, for muxers that do not set random_access_indicator: a start code that begins a random access point.
 _RANDOM_ACCESS_PATTERNS = {
     0x01: re.compile(rb"\0\0\x01\xb3"),  # MPEG-1 sequence header
@@ -37,48 +36,6 @@ class Segment(NamedTuple):
     is_picture_start: bool  # False for the continuation of a PES packet.
 
 
-class _Table:
-    """Reassembles the sections of one PID and keeps the packets of the latest complete one."""
-
-    def __init__(self, table_id: int) -> None:
-        self.packets: list[bytes] = []
-        self.is_assembling = False
-        self.counter_offset = 0  # Added to continuity counters: the number of inserted packets.
-        self._table_id = table_id
-        self._partial_packets: list[bytes] = []
-        self._counter = 0
-
-    def add_packet(self, packet: bytes) -> bytes | None:
-        """Return the section, without its CRC, that `packet` completes."""
-        self._counter = packet[3] & 0x0F
-        if packet[1] & 0x40:
-            self._partial_packets, self.is_assembling = [], True
-        if not self.is_assembling:
-            return None
-        self._partial_packets.append(packet)
-        data = b"".join(map(_get_payload, self._partial_packets))
-        section = data[1 + data[0] :] if data else b""  # Skips pointer_field.
-        size = 3 + (int.from_bytes(section[1:3]) & 0x0FFF)
-        if len(section) < size:
-            self.is_assembling = len(self._partial_packets) < _MAX_TABLE_PACKET_COUNT
-            return None
-        self.is_assembling = False
-        if size < 16 or section[0] != self._table_id or not section[5] & 1:  # current_next_indicator
-            return None
-        self.packets = self._partial_packets
-        return section[: size - 4]
-
-    def renumber_packet(self, packet: bytes) -> bytes:
-        return packet[:3] + bytes([packet[3] & 0xF0 | (self._counter + self.counter_offset) & 0x0F]) + packet[4:]
-
-    def repeat_packets(self) -> list[bytes]:
-        copies = []
-        for packet in self.packets:
-            self.counter_offset += 1
-            copies.append(self.renumber_packet(packet))
-        return copies
-
-
 class TransportStreamSegmenter:
     """Holds at most `MAX_SEGMENT_SIZE_BYTES`, whatever the input."""
 
@@ -87,10 +44,11 @@ class TransportStreamSegmenter:
         self._input_offset = 0
         self._packets: list[bytes] = []
         self._is_keyframe = self._is_picture_start = False
-        self._pat, self._pmt = _Table(0), _Table(_PMT_TABLE_ID)
-        self._pmt_pid = self._stream_pid = _NO_PID
+        self._pat, self._pmt = Table(_PAT_PID, _PAT_TABLE_ID), Table(_NO_PID, _PMT_TABLE_ID)
+        self._stream_pid = _NO_PID
         self._stream_type = 0
         self._has_random_access_indicator = False
+        self._is_in_keyframe = self._is_keyframe_announced = False
 
     @property
     def has_open_segment(self) -> bool:
@@ -112,10 +70,13 @@ class TransportStreamSegmenter:
             pid = (packet[1] & 0x1F) << 8 | packet[2]
             if pid == _PAT_PID:
                 packet = self._handle_pat_packet(packet)
-            elif pid == self._pmt_pid:
+            elif pid == self._pmt.pid:
                 packet = self._handle_pmt_packet(packet)
             elif pid == self._stream_pid and packet[1] & 0x40:
                 segments += self._start_picture(packet)
+            elif pid == self._stream_pid and _has_random_access_indicator(packet):
+                # It refers to the next PES packet (2.4.3.5), but some muxers repeat it in the payload of a keyframe.
+                self._is_keyframe_announced = not (self._is_in_keyframe and packet[3] & 0x10)
             if (len(self._packets) + 1) * PACKET_SIZE > MAX_SEGMENT_SIZE_BYTES:
                 segments += self.close_segment()
             self._packets.append(packet)
@@ -131,7 +92,8 @@ class TransportStreamSegmenter:
         return [segment]
 
     def _start_picture(self, packet: bytes) -> list[Segment]:
-        is_keyframe = self._is_random_access_point(packet)
+        is_keyframe = self._is_in_keyframe = self._is_random_access_point(packet)
+        self._is_keyframe_announced = False
         leading_packets = self._take_tables() if is_keyframe else []
         if not self._is_picture_start and not is_keyframe:
             leading_packets, self._packets = self._packets, []  # Audio or tables need no frame of their own.
@@ -150,23 +112,23 @@ class TransportStreamSegmenter:
         return self._pat.repeat_packets() + self._pmt.repeat_packets()
 
     def _is_random_access_point(self, packet: bytes) -> bool:
-        if self._pat.is_assembling or self._pmt.is_assembling:
-            return False  # A copy would split the section in progress.
         pattern = _RANDOM_ACCESS_PATTERNS.get(self._stream_type)
-        if packet[3] & 0x20 and packet[4] and packet[5] & 0x40:
+        if self._is_keyframe_announced or _has_random_access_indicator(packet):
             self._has_random_access_indicator = True
             return True
         if self._has_random_access_indicator:
             return False
-        return pattern is None or pattern.search(_get_payload(packet)) is not None
+        return pattern is None or pattern.search(get_payload(packet)) is not None
 
     def _handle_pat_packet(self, packet: bytes) -> bytes:
         section = self._pat.add_packet(packet)
         if section is not None:
             programs = (section[offset : offset + 4] for offset in range(8, len(section) - 3, 4))
-            pmt_pid = next((_read_pid(program, 2) for program in programs if program[:2] != b"\0\0"), _NO_PID)
-            if pmt_pid != self._pmt_pid:
-                self._pmt_pid, self._pmt, self._stream_pid = pmt_pid, _Table(_PMT_TABLE_ID), _NO_PID
+            program = next((program for program in programs if program[:2] != b"\0\0"), None)  # 0 is the network's.
+            pmt_pid = _NO_PID if program is None else _read_pid(program, 2)
+            if pmt_pid != self._pmt.pid:
+                self._pmt, self._stream_pid = Table(pmt_pid, _PMT_TABLE_ID), _NO_PID
+            self._pmt.table_id_extension = program and program[:2]
         return self._pat.renumber_packet(packet)
 
     def _handle_pmt_packet(self, packet: bytes) -> bytes:
@@ -186,7 +148,5 @@ def _read_pid(data: bytes, offset: int) -> int:
     return (data[offset] & 0x1F) << 8 | data[offset + 1]
 
 
-def _get_payload(packet: bytes) -> bytes:
-    if not packet[3] & 0x10:
-        return b""
-    return packet[5 + packet[4] :] if packet[3] & 0x20 else packet[4:]
+def _has_random_access_indicator(packet: bytes) -> bool:
+    return bool(packet[3] & 0x20 and packet[4] and packet[5] & 0x40)
