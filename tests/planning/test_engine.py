@@ -8,7 +8,7 @@ from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.model.node_plan import OriginStart
 from relaytree.model.plan import Plan
 from relaytree.model.reports import NodeReport
-from relaytree.model.sizing import Envelope
+from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, Envelope
 from relaytree.model.topology import Node
 from relaytree.planning.settings import PlannerSettings
 from relaytree.testbed.builtin_scenarios import load_scenario
@@ -176,6 +176,29 @@ def test_envelope_is_granted_only_if_every_viewer_keeps_its_branch() -> None:
         send_report(driver, ORIGIN, requested_envelopes={0: Envelope(rate_kbps, 30_000.0)})
         assert driver.settle().served_pairs == {(0, 1)}
         assert driver.plan.envelopes == {0: Envelope(2000.0, 30_000.0)}
+
+
+def test_envelope_is_revoked_if_a_join_that_preceded_it_does_not_fit() -> None:
+    driver = EngineDriver(create_topology([1, 1], [create_trunk(0, 1), create_trunk(1, 2, capacity_mbps=3)]), [(0, 1)])
+    driver.settle()
+    send_report(driver, ORIGIN, requested_envelopes={0: Envelope(4000.0, 30_000.0)})
+    driver.run_for(0.1)
+    assert driver.plan.envelopes[0].rate_kbps == 4000
+    driver.set_viewers([(0, 2)], 1)
+    assert driver.settle(0.2).served_pairs == {(0, 1), (0, 2)}
+    assert not any(len(result.plan.refusals) for result in driver.results)
+
+
+def test_link_of_a_lost_sender_is_deleted_only_after_its_bucket_has_refilled(driver: EngineDriver) -> None:
+    key = max(driver.settle().link_channels)
+    refill_duration_s = BURST_DURATION_S + BURST_SIZE_BYTES / (125 * get_limits(driver.plan)[key])
+    driver.engine.set_lost(frozenset([key[0]]), frozenset())
+    driver.run_for(0.6, is_acknowledging=False)
+    send_report(driver, key[1], closed_sources=[key[0]])
+    driver.run_for(0.95 * refill_duration_s, is_acknowledging=False)
+    assert key in get_limits(driver.plan)
+    driver.run_for(1, is_acknowledging=False)
+    assert key not in get_limits(driver.plan)
 
 
 def test_topology_change_keeps_the_routes_and_serves_additions(driver: EngineDriver) -> None:

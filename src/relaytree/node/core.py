@@ -177,7 +177,7 @@ class ForwardingCore:
         self.links.handle_epoch(bool(update.links), have_envelopes_changed)
         if have_envelopes_changed:
             self._origin.handle_epoch()
-        if update.links:
+        if update.links or update.envelopes:  # The planner revokes an envelope that an unreported join cannot carry.
             node.report_callback()
         node.environment.schedule_processing()
 

@@ -50,7 +50,7 @@ _SURGE_DELAY_S = 3.0
 # Then the limits are renewed too, if the number of pairs has grown by this share since they last were.
 _RENEWAL_GROWTH_FRACTION = 0.25
 _REPLAY_GRANT_FACTOR = 1.25
-# While other channels move to make room, a new capacity refusal is withheld for this long. Such moves have an interval.
+# While other channels move to free capacity, a new refusal is withheld for this long. Such moves have an interval.
 _RELIEF_DURATION_S, _RELIEF_INTERVAL_S = 1.2, 2.0
 
 
@@ -79,7 +79,7 @@ class PlanningEngine:
         self._causes = {"availability"}
         self._full_plan_steps: Iterator[None] | None = None
         self._last_run_s = -math.inf
-        self._full_plan_s = self._event_s = self._surge_s = math.inf
+        self._full_plan_s = self._event_s = self._surge_s = self._refill_s = math.inf
         self._relief_end_s, self._next_relief_s = math.inf, -math.inf
         self._renewed_pair_count = 0
         self._stuck_pairs = StuckPairs()
@@ -113,7 +113,7 @@ class PlanningEngine:
         for channel, envelope in report.requested_envelopes.items():
             is_own = 0 <= channel < len(state.channels) and state.channels["origin"][channel] == node
             is_valid = 0 < envelope.rate_kbps < 1e9 and 0 < envelope.burst_bytes < 1e12
-            if is_own and is_valid and self._planner.envelopes.get(channel) != envelope:
+            if is_own and is_valid and self._planner.envelope_grants.envelopes.get(channel) != envelope:
                 self._requested_envelopes[channel] = envelope
                 self._causes.add("envelope")
 
@@ -123,7 +123,8 @@ class PlanningEngine:
         old_count = demand.changed_pair_count
         demand.update(channels, edges, viewer_counts)
         if demand.changed_pair_count > old_count:
-            self._causes.add("demand")
+            is_provisional = demand.is_changed[list(self._planner.envelope_grants.provisional_channels)].any()
+            self._causes.add("envelope" if is_provisional else "demand")
 
     def report_blocked(self, channels: NDArray[Any], edges: NDArray[Any]) -> None:
         """Record pairs with viewers that no parent admitted; the array form of `NodeReport.blocked_channels`."""
@@ -187,6 +188,7 @@ class PlanningEngine:
         overlap_s = max(expiry_s, self._last_run_s + _CAUSE_DELAYS_S["headroom"])
         timers_s = [self._full_plan_s, self._event_s, self._surge_s, self._relief_end_s, overlap_s]
         timers_s += [self._stuck_pairs.get_deadline_s(), self._planner.slow_links.deadline_s]
+        timers_s.append(max(self._refill_s, self._get_cause_deadline_s({self._get_release_cause()})))
         return float(min(self._get_cause_deadline_s(self._causes), *timers_s))
 
     def compute_plan(self, now_s: float) -> PlanResult | None:
@@ -250,7 +252,10 @@ class PlanningEngine:
 
     def _note_acknowledgement(self) -> None:
         if self._has_unreleased_links:
-            self._causes.add("capacity" if self._is_raise_waiting else "release")
+            self._causes.add(self._get_release_cause())
+
+    def _get_release_cause(self) -> str:
+        return "capacity" if self._is_raise_waiting else "release"
 
     def _update_routes(self, causes: set[str], is_full: bool, now_s: float) -> None:
         planner, directives = self._planner, self._directives
@@ -272,6 +277,8 @@ class PlanningEngine:
             drained_trunks = directives.drained_trunks | planner.slow_links.slowness.trunks
             planner.update_availability(self._lost_nodes, drained_nodes, self._lost_trunks, drained_trunks)
         planner.serve_changed_demand()
+        if planner.envelope_grants.revoke_envelopes(now_s):
+            causes.add("envelope")
         if "overlap" in causes or ("demand" in causes and "blocked" not in causes):
             planner.resolver.retry_congested_channels()
         if now_s >= self._surge_s and is_full:
@@ -284,7 +291,7 @@ class PlanningEngine:
             planner.editor.widen_path(channel, node)
             causes.add("stuck")
         if self._requested_envelopes:
-            planner.grant_envelopes(self._requested_envelopes)
+            planner.envelope_grants.grant_envelopes(self._requested_envelopes, now_s)
             self._requested_envelopes = {}
 
     def _relieve_congestion(self, is_full: bool, now_s: float) -> None:
@@ -336,7 +343,9 @@ class PlanningEngine:
         planner, old_plan, epoch = self._planner, self.plan, self.plan.epoch + 1
         network, editor = planner.network, planner.editor
         state, topology = network.state, network.topology
-        release_reservations(network, self._acknowledgements)
+        if self._refill_s <= editor.now_s:
+            causes.add("release")
+        self._refill_s = release_reservations(network, self._acknowledgements, editor.now_s, self._is_raise_waiting)
         # The demand of a node that has not reported is unknown, so no limit may fall.
         is_renewing &= not self._find_unheard_nodes().any()
         links, components_kbps, self._is_raise_waiting = issue_reservations(
@@ -356,7 +365,7 @@ class PlanningEngine:
             local_trees,
             links,
             refusals,
-            planner.envelopes,
+            planner.envelope_grants.envelopes,
             old_plan.origin_starts | origin_starts,
             self._lost_nodes,
             self._lost_trunks,

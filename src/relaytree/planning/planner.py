@@ -1,18 +1,18 @@
 """The planning stages for one topology. `engine` decides when each of them runs."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Plan, compute_parents
-from relaytree.model.sizing import Envelope, compute_channel_load, compute_declared_envelope, compute_required_kbps
 from relaytree.model.topology import Topology
 from relaytree.planning.aligned_keyframes import correct_aligned_delays
 from relaytree.planning.branches import list_branches
 from relaytree.planning.congestion import CongestionResolver
 from relaytree.planning.demand import Demand
+from relaytree.planning.envelope_grants import EnvelopeGrants
 from relaytree.planning.headroom import compute_join_headroom, compute_protection
 from relaytree.planning.links import relax_queue_delays
 from relaytree.planning.network import Network
@@ -38,13 +38,13 @@ class Planner:
     def __init__(self, topology: Topology, saved_plan: Plan, settings: PlannerSettings, strategy: Strategy) -> None:
         """Continue from `saved_plan`, whose topology may have fewer sites, nodes and channels than `topology`."""
         self._settings, self._rng = settings, np.random.default_rng(_SHUFFLE_SEED)
-        self.envelopes = saved_plan.envelopes
-        self.network = Network(topology, self.envelopes)
+        self.network = Network(topology, saved_plan.envelopes)
         self.demand = Demand(self.network)
         self.graph = SiteGraph(self.network, settings.protection == Protection.EDGE)
         self.editor = TreeEditor(self.network, self.graph, settings, strategy)
         self.resolver = CongestionResolver(self.network, self.graph, self.demand, self.editor)
         self.router = Router(self.network, self.graph, self.demand, self.editor, self.resolver)
+        self.envelope_grants = EnvelopeGrants(self.network, self.editor, self.router, saved_plan.envelopes)
         self.slow_links = SlowLinks(self.network)
         self.standby_plane = StandbyPlane(self.network, self.graph, settings, saved_plan.planner_state)
         self.unprotected_pair_count = 0
@@ -144,45 +144,6 @@ class Planner:
 
     def serve_changed_demand(self) -> None:
         self.router.serve_channels(self.demand.pop_changed_channels())
-
-    def grant_envelopes(self, requests: Mapping[int, Envelope]) -> None:
-        """Adopt each requested envelope with which all of the channel's served edges stay served."""
-        requests = {
-            channel: envelope for channel, envelope in requests.items() if self._can_leave_origin(channel, envelope)
-        }
-        if not requests:
-            return
-        channels = np.array(list(requests), np.int32)
-        records = self.network.state.channels
-        old_routes, served_counts = self.network.state.parents[channels], records["served_count"][channels]
-        self._resize_channels(requests, old_routes)
-        self.router.serve_channels(channels[records["served_count"][channels] < served_counts])
-        is_refused = records["served_count"][channels] < served_counts
-        declared = self.network.topology.channels
-        old_envelopes = {
-            channel: self.envelopes.get(channel) or compute_declared_envelope(declared[channel])
-            for channel in channels[is_refused].tolist()
-        }
-        self._resize_channels(old_envelopes, old_routes[is_refused])
-        self.envelopes = self.envelopes | {key: value for key, value in requests.items() if key not in old_envelopes}
-
-    def _can_leave_origin(self, channel: int, envelope: Envelope) -> bool:
-        """Return whether one copy fits. This also limits a channel whose first viewers are not yet reported."""
-        topology = self.network.topology
-        definition = topology.channels[channel]
-        origin = topology.nodes[definition.origin]
-        capacity_mbps = origin.egress_mbps
-        if not any(node.site == origin.site and node.role == "edge" for node in topology.nodes):
-            trunks = (trunk for trunk in topology.trunks if trunk.source_site == origin.site)
-            capacity_mbps = min(capacity_mbps, max((trunk.capacity_mbps for trunk in trunks), default=0.0))
-        required_kbps = compute_required_kbps(*compute_channel_load(envelope), definition.delay_bound_ms / 2)
-        return required_kbps <= capacity_mbps * 1000 or envelope == compute_declared_envelope(definition)
-
-    def _resize_channels(self, envelopes: Mapping[int, Envelope], routes: NDArray[np.uint16]) -> None:
-        channels = np.array(list(envelopes), np.int32)
-        self.editor.admit_channels(channels, mask=0)
-        self.network.set_envelopes(envelopes)
-        self.editor.restore_routes(channels, routes)
 
     def refine_first_plan(self) -> None:
         """Improve channels that no epoch has carried, so that moves are free."""

@@ -1,16 +1,17 @@
 """From each link's requirement and headroom to its limit and reservation in the next epoch.
 
 A reservation falls in two phases: one epoch lowers the limit, and a later one releases what the sender no longer uses.
-A raise waits until the trunk and the sender's egress have room beside all unreleased reservations.
+A raise waits until the trunk and the sender's egress have capacity beside all unreleased reservations.
 """
 
+import math
 from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.plan import LINK_DTYPE, Table
-from relaytree.model.sizing import BURST_DURATION_S
+from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES
 from relaytree.planning.network import Network
 from relaytree.planning.state import UNUSABLE
 from relaytree.planning.steiner_graph import Floats
@@ -80,13 +81,19 @@ def restore_reservations(network: Network, links: Table, epoch: int) -> None:
     ledger["queue_delay_ms"] = network.state.links["queue_delay_ms"][rows] = links["queue_delay_ms"]
 
 
-def release_reservations(network: Network, acknowledgements: Acknowledgements) -> None:
-    """Lower each reservation to what its sender has promised, or to its limit if the target has closed the link."""
+def release_reservations(
+    network: Network, acknowledgements: Acknowledgements, now_s: float, is_raise_waiting: bool
+) -> float:
+    """Lower each reservation to what its sender has promised, or to its limit if the target has closed the link.
+
+    A link is deleted only after the time that refills its token bucket, because a restarted sender that gets the link
+    again starts with a full one. Returns the earliest such time that is still to come.
+    """
     state, links = network.state, network.links
     ledger = state.ledger[: len(links)]
     rows = np.flatnonzero(ledger["reserved_kbps"] > ledger["limit_kbps"])
     if len(rows) == 0:
-        return
+        return math.inf
     epochs = np.zeros(len(state.nodes), np.int64)
     epochs[list(acknowledgements.epochs)] = list(acknowledgements.epochs.values())
     excess_kbps, is_closed = np.zeros(len(links)), np.zeros(len(links), np.bool_)
@@ -99,7 +106,16 @@ def release_reservations(network: Network, acknowledgements: Acknowledgements) -
     promised_kbps[is_closed[rows] & (epochs[targets] >= lowered_epochs)] = 0
     is_silent = (state.nodes["rank"][sources] == UNUSABLE) & (state.nodes["rank"][targets] == UNUSABLE)
     promised_kbps[is_silent & network.is_node_removed[sources]] = 0
-    ledger["reserved_kbps"][rows] = promised_kbps.clip(ledger["limit_kbps"][rows], ledger["reserved_kbps"][rows])
+    reserved_kbps, refill_times_s = ledger["reserved_kbps"][rows], ledger["refill_time_s"][rows]
+    promised_kbps = promised_kbps.clip(ledger["limit_kbps"][rows], reserved_kbps)
+    is_starting = (promised_kbps == 0) & (refill_times_s == 0)
+    refill_times_s[is_starting] = now_s + BURST_DURATION_S + BURST_SIZE_BYTES / (125 * reserved_kbps[is_starting])
+    is_refilling = (promised_kbps == 0) & (refill_times_s > now_s)
+    if is_raise_waiting:  # A running sender keeps the bucket of a deleted link.
+        is_refilling &= epochs[sources] < lowered_epochs
+    ledger["reserved_kbps"][rows] = np.where(is_refilling, reserved_kbps, promised_kbps)
+    ledger["refill_time_s"][rows] = refill_times_s * is_refilling
+    return float(refill_times_s[is_refilling].min(initial=math.inf))
 
 
 def issue_reservations(
@@ -161,6 +177,7 @@ def issue_reservations(
     reserved_kbps += capacities.grant(requests_kbps)
     is_lowered = (limits_kbps < old_limits_kbps) | (queue_delays_ms != ledger["queue_delay_ms"])
     ledger["lowered_epoch"][is_lowered], ledger["queue_delay_ms"] = epoch, queue_delays_ms
+    ledger["refill_time_s"][is_lowered] = 0
     ledger["reserved_kbps"], ledger["limit_kbps"] = reserved_kbps, limits_kbps
 
     rows = np.flatnonzero(reserved_kbps)

@@ -130,6 +130,7 @@ LEDGER_DTYPE = _create_dtype(
     reserved_kbps="f8",
     limit_kbps="f8",
     lease_kbps="f8",  # The highest limit, without overlap, since the last full plan.
+    refill_time_s="f8",  # When the token bucket of a link that has ended is full again; 0 until it has ended.
     lowered_epoch="i8",  # The latest epoch that the source must adopt before a release.
     queue_delay_ms="f4",
 )

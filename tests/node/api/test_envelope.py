@@ -50,6 +50,25 @@ def test_declared_stream_with_jitter_and_stalls_keeps_its_envelope(channel: Chan
     assert set(stream.envelopes) == {compute_declared_envelope(channel)}
 
 
+@pytest.mark.parametrize("start_s", [0, 10.5])
+@pytest.mark.parametrize("pause_s", [2, 4.8, 8, 20])
+def test_frames_that_waited_for_a_paused_origin_keep_the_declared_envelope(start_s: float, pause_s: float) -> None:
+    stream = Stream()
+    stream.publish(start_s)
+    stream.now_s = start_s + pause_s
+    assert stream.publish(40) is None
+    assert set(stream.envelopes) == {DECLARED}
+
+
+@pytest.mark.parametrize("pause_s", [1.8, 7.8])
+def test_encoder_that_drops_pictures_keeps_the_declared_envelope(pause_s: float) -> None:
+    stream = Stream()
+    stream.publish(10.1)
+    stream.frame_index += round(pause_s * CHANNEL.fps)
+    assert stream.publish(20) is None
+    assert set(stream.envelopes) == {DECLARED}
+
+
 def test_envelope_follows_the_stream_up_and_down() -> None:
     stream = Stream()
     stream.publish(10)

@@ -14,12 +14,14 @@ from relaytree.model.topology import Channel
 _BYTES_PER_KBIT = 125
 _MAX_JITTER_S = 5.0
 _MAX_INITIAL_JITTER_S = 0.5
+# For this long after the first frame, or after a stall above `_MAX_JITTER_S`, any number of queued frames may come.
+_CATCH_UP_DURATION_S = 0.5
 _SAMPLE_INTERVAL_S = 0.01
 _MIN_REQUEST_INTERVAL_S = 0.1
 # A stream is variable once this many pictures other than keyframes differed from the previous one by this factor.
 _VARIABLE_PICTURE_COUNT = 3
 _VARIABLE_SIZE_RATIO = 1.5
-# A request that is not granted in this time is repeated with `_MIN_HEADROOM`, which the planner may have room for.
+# A request that is not granted in this time is repeated with `_MIN_HEADROOM`, for which the planner may have capacity.
 _REDUCTION_TIMEOUT_S = 1.0
 _MIN_HEADROOM = 0.02
 
@@ -50,7 +52,9 @@ class EnvelopeMeter:
         self._channel, self._settings = channel, settings
         self._declared_envelope = compute_declared_envelope(channel)
         self._samples: deque[tuple[float, int]] = deque()  # Stream time and size.
-        self._stream_time_s: float | None = None
+        self._stream_time_s, self._lag_s = 0.0, _MAX_INITIAL_JITTER_S
+        self._arrival_time_s: float | None = None
+        self._keyframe_time_s = self._catch_up_end_s = float("-inf")
         self._backlog_bytes = 0.0  # In a queue that drains at the requested rate.
         self._granted_backlog_bytes = 0.0  # In a queue that drains at the granted rate.
         self._trigger_bytes = self._get_tolerated_backlog(granted_envelope)
@@ -71,8 +75,8 @@ class EnvelopeMeter:
     ) -> Refusal | None:
         """Measure a frame. Return a refusal if the stream stays above an envelope that the planner did not raise."""
         size_bytes = payload_size_bytes + FRAME_OVERHEAD_BYTES
-        time_s, interval_s = self._advance_stream_time(is_picture_start, now_s)
-        self._add_sample(time_s, size_bytes)
+        interval_s = self._advance_stream_time(is_keyframe, is_picture_start, now_s)
+        self._add_sample(self._stream_time_s, size_bytes)
         self._backlog_bytes = _drain_backlog(self._backlog_bytes, self.requested_envelope, interval_s) + size_bytes
         if is_picture_start and not is_keyframe and self._variable_picture_count < _VARIABLE_PICTURE_COUNT:
             self._detect_variability(size_bytes, now_s)
@@ -90,21 +94,33 @@ class EnvelopeMeter:
         self._granted_backlog_bytes = backlog_bytes
         return self._check_excess(granted_envelope, now_s)
 
-    def _advance_stream_time(self, is_picture_start: bool, now_s: float) -> tuple[float, float]:
-        """Return the frame's time without jitter, and the interval since the previous frame.
+    def _advance_stream_time(self, is_keyframe: bool, is_picture_start: bool, now_s: float) -> float:
+        """Advance the stream's time without jitter to this frame, and return the interval since the previous frame.
 
-        Stream time advances by one declared frame interval per picture, but never passes `now_s` and lags it by at
-        most `_MAX_JITTER_S`. So frames that arrive together after a stall count as evenly spaced.
+        Stream time advances by one declared frame interval per picture, as long as its lag behind the arrivals stays
+        between 0 and `_MAX_JITTER_S`. So frames that arrive together after a stall count as evenly spaced.
         """
-        if self._stream_time_s is None:
-            # The first frame may itself be late, or the first of several that the publisher had queued.
-            self._stream_time_s = now_s - _MAX_INITIAL_JITTER_S
+        if self._arrival_time_s is None:
             self._review_time_s = now_s + self._settings.history_duration_s
-            return self._stream_time_s, 0.0
-        previous_time_s = self._stream_time_s
-        nominal_time_s = previous_time_s + is_picture_start / self._channel.fps
-        self._stream_time_s = min(now_s, max(nominal_time_s, now_s - _MAX_JITTER_S))
-        return self._stream_time_s, self._stream_time_s - previous_time_s
+            self._arrival_time_s, self._catch_up_end_s = now_s, now_s + _CATCH_UP_DURATION_S
+            self._keyframe_time_s = 0.0 if is_keyframe else self._keyframe_time_s
+            return 0.0
+        elapsed_s, self._arrival_time_s = now_s - self._arrival_time_s, now_s
+        lag_s, interval_s = self._lag_s + elapsed_s, is_picture_start / self._channel.fps
+        if lag_s > _MAX_JITTER_S:
+            self._catch_up_end_s = now_s + _CATCH_UP_DURATION_S
+        if is_keyframe and is_picture_start and self._variable_picture_count < _VARIABLE_PICTURE_COUNT:
+            # A blocked encoder drops pictures, which does not bring its keyframes closer together.
+            period_s = self._channel.frames_per_keyframe / self._channel.fps
+            interval_s = max(interval_s, min(self._keyframe_time_s + period_s - self._stream_time_s, lag_s))
+        if now_s >= self._catch_up_end_s:
+            interval_s = min(interval_s, lag_s)
+        interval_s = max(interval_s, lag_s - _MAX_JITTER_S)
+        self._stream_time_s += interval_s
+        self._lag_s = max(lag_s - interval_s, _MAX_INITIAL_JITTER_S * (now_s < self._catch_up_end_s))
+        if is_keyframe and is_picture_start:
+            self._keyframe_time_s = self._stream_time_s
+        return interval_s
 
     def _add_sample(self, time_s: float, size_bytes: int) -> None:
         samples = self._samples
