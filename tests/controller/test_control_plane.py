@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import suppress
 
 import psutil
 import pytest
@@ -97,8 +98,12 @@ async def test_stream_of_blocked_joins_is_served_at_a_bounded_epoch_rate(control
 
 
 def find_workers() -> list[psutil.Process]:
-    children = [child for child in psutil.Process().children() if child.status() != psutil.STATUS_ZOMBIE]
-    return [child for child in children if "relaytree.controller.worker" in " ".join(child.cmdline())]
+    workers = []
+    for child in psutil.Process().children():
+        with suppress(psutil.NoSuchProcess):  # Also raised for a zombie.
+            if "relaytree.controller.worker" in " ".join(child.cmdline()):
+                workers.append(child)
+    return workers
 
 
 async def test_nodes_start_while_no_worker_is_ready(control_plane):
