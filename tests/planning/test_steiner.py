@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from relaytree.planning.steiner import complete_trees, compute_fastest_arrivals_ms, solve_trees
+from relaytree.planning.steiner import compute_fastest_arrivals_ms, solve_trees
 from relaytree.planning.steiner_graph import NO_ARC, compute_arrivals_ms, create_graph
 from tests.support.exact_trees import compute_optimal_cost
 
@@ -49,9 +49,8 @@ def test_warm_start_is_replaced_only_for_minimum_gain(minimum_gain, expected_par
     assert solve_parents(graph, [2], 20, [NO_ARC, NO_ARC, 2], minimum_gain=minimum_gain) == expected_parents
 
 
-def test_arc_disabled_in_place_is_replaced_regardless_of_gain():
-    graph = build_graph(3, CHEAP_AND_FAST_PATHS)
-    graph.arcs["cost"][1] = np.inf
+def test_disabled_arc_is_replaced_regardless_of_gain():
+    graph = build_graph(3, [(0, 1, 1, 10), (1, 2, np.inf, 10), (0, 2, 5, 5)])
     assert solve_parents(graph, [2], 20, [NO_ARC, 0, 1], minimum_gain=1.0) == {2: 0}
 
 
@@ -72,7 +71,6 @@ def test_trees_serve_every_feasible_terminal_from_arbitrary_warm_start(start_cou
         choices = [[NO_ARC, *np.flatnonzero(graph.arcs["target"] == site)] for site in range(site_count)]
         initial_trees = np.array([rng.choice(arcs, 8) for arcs in choices], np.int32).T
         trees, costs = solve_trees(graph, roots, is_terminal, bounds_ms, initial_trees, start_count)
-        completed_trees, completed_arrivals_ms = complete_trees(graph, roots, trees, bounds_ms)
         for row, (tree, root) in enumerate(zip(trees, roots, strict=True)):
             deadlines_ms, is_member = bounds_ms[row] - graph.terminal_delays_ms, tree != NO_ARC
             is_required = is_terminal[row] & (compute_fastest_arrivals_ms(graph, root) <= deadlines_ms)
@@ -81,17 +79,6 @@ def test_trees_serve_every_feasible_terminal_from_arbitrary_warm_start(start_cou
             assert np.isfinite(arrivals_ms[is_member]).all(), seed
             assert is_required[np.setdiff1d(arcs["target"], arcs["source"])].all(), seed
             assert costs[row] == arcs["cost"].sum() < np.inf, seed
-            assert (completed_trees[row] == tree)[is_member].all(), seed
-            assert np.isfinite(completed_arrivals_ms[row][completed_trees[row] != NO_ARC]).all(), seed
-            assert (completed_arrivals_ms[row] <= bounds_ms[row])[completed_trees[row] != NO_ARC].all(), seed
-
-
-def test_default_parent_is_dearer_if_cheap_path_is_late():
-    graph = build_graph(4, [(0, 1, 1, 10), (0, 2, 5, 1), (1, 2, 1, 5), (2, 3, 1, 10)])
-    trees = np.array([[NO_ARC, 0, NO_ARC, NO_ARC]] * 3, np.int32)
-    completed_trees, arrivals_ms = complete_trees(graph, np.zeros(3, int), trees, np.array([25, 20, 10]))
-    assert completed_trees.tolist() == [[NO_ARC, 0, 2, 3], [NO_ARC, 0, 1, 3], [NO_ARC, 0, 1, NO_ARC]]
-    assert arrivals_ms[:, 3].tolist() == [25, 11, np.inf]
 
 
 def test_cost_is_within_one_percent_of_milp_optimum():

@@ -10,9 +10,11 @@ from relaytree.planning.links import (
     change_branch,
     get_or_create_link,
     list_flagged_nodes,
+    prefetch_link,
     set_requirement,
     size_link_with,
 )
+from relaytree.planning.prefetch import prefetch
 from relaytree.planning.state import (
     ACTIVE,
     QUEUE_CHANGE_COUNT,
@@ -44,8 +46,12 @@ def order_routes(state: State, channel_index: int, mask: int) -> int:
     stamp, origin = state.counters[STAMP], state.channels[channel_index].origin
     work[origin].stamp, work[origin].weight = stamp, 0.0
     work[origin].delay_ms = math.inf if nodes[origin].rank == UNUSABLE else 0.0
-    count = 0
-    for start in range(list_flagged_nodes(state, channel_index, mask | ACTIVE)):
+    count, flagged_count = 0, list_flagged_nodes(state, channel_index, mask | ACTIVE)
+    for node in state.flagged_nodes[:flagged_count]:
+        prefetch(parents, node)
+        prefetch(work, node)
+        prefetch(nodes, node)
+    for start in range(flagged_count):
         node, depth = to_int(state.flagged_nodes[start]), 0
         while node != NO_NODE and work[node].stamp != stamp:
             work[node].stamp, work[node].delay_ms, work[depth].path = stamp, math.inf, node
@@ -79,6 +85,7 @@ def _divide_slack(state: State, channel_index: int, mask: int, count: int) -> No
             slack_ms -= min(_UNALLOCATED_SLACK_FRACTION * slack_ms, _MAX_UNALLOCATED_SLACK_MS)
             item.scale = min(item.scale, slack_ms / item.weight)
         if item.scale < math.inf:
+            prefetch(state.link_indexes[state.parents[channel_index, node]], node)
             parent_item = work[state.parents[channel_index, node]]
             parent_item.scale = min(parent_item.scale, item.scale)
 
@@ -107,6 +114,10 @@ def admit_channel(state: State, channel_index: int, mask: int, is_restoring: boo
     parents, flags = state.parents[channel_index], state.flags[channel_index]
     count = order_routes(state, channel_index, mask)
     _divide_slack(state, channel_index, mask, count)
+    for position in range(count):
+        node = work[position].order
+        if work[node].scale < math.inf:
+            prefetch_link(state, state.link_indexes[parents[node], node])
     is_allowance_exceeded = False
     # From here on `delay_ms` includes queueing, and is infinite for a node that does not receive the channel.
     for position in range(count):
@@ -172,7 +183,10 @@ def _prune_tree(state: State, channel_index: int, mask: int, count: int) -> None
 
 @kernel
 def deactivate_channel(state: State, channel_index: int) -> None:
-    for position in range(list_flagged_nodes(state, channel_index, ACTIVE)):
+    count = list_flagged_nodes(state, channel_index, ACTIVE)
+    for node in state.flagged_nodes[:count]:
+        prefetch_link(state, state.link_indexes[state.parents[channel_index, node], node])
+    for position in range(count):
         node = to_int(state.flagged_nodes[position])
         state.flags[channel_index, node] ^= ACTIVE
         change_branch(state, channel_index, to_int(state.parents[channel_index, node]), node, -1)

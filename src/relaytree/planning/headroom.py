@@ -6,22 +6,32 @@ relay's site do so too, because they may have admitted joins that the plan does 
 """
 
 import math
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.planning.links import get_or_create_link
+from relaytree.planning.network import Network
+from relaytree.planning.parallel import map_batches
+from relaytree.planning.prefetch import prefetch
 from relaytree.planning.state import (
     ACTIVE,
+    FAILURE_FIELDS,
+    JOIN_MAX_FIELDS,
+    JOIN_SUM_FIELDS,
     LINK_COUNT,
-    STAMP,
+    NO_LINK,
     STANDBY,
     UNUSABLE,
     Indexes,
+    Positions,
+    Rates,
     Record,
     Records,
     State,
+    create_dtype,
     entry_kernel,
     inline_kernel,
     kernel,
@@ -29,7 +39,6 @@ from relaytree.planning.state import (
     to_float,
     to_int,
 )
-from relaytree.planning.steiner import map_channel_batches
 
 # Spare rate for replay, as a share of the rate that a failure moves to the link.
 REPLAY_FRACTION = 0.15
@@ -38,6 +47,26 @@ _STANDBY_LOCAL_QUEUE_MS = 40.0
 _STANDBY_TRUNK_QUEUE_MS = 25.0
 _JOIN_DEVIATIONS = 2.0
 _MIN_EDGE_JOIN_COUNT = 2
+_MIN_PARALLEL_BRANCH_COUNT = 20_000
+_PREFETCH_DISTANCE, _SITES_PER_BLOCK = 4, 64
+# Joins are summed in this many groups of channels, so that rounding does not depend on the number of threads.
+_JOIN_GROUP_COUNT = 8
+
+# These tables hold only what the inner loops read, so that they fit in a core's cache.
+_BACKUP_NODE_DTYPE = create_dtype(
+    stamp="i4",  # Equals the failure's stamp if the node is below it.
+    visit_stamp="i4",  # The failure's stamp if the node is interrupted, and one more if it is repaired.
+    backup_index="i4",  # Of the link from `local_backup`.
+    parent="u2",  # Valid with `stamp`.
+    local_backup="u2",
+    site="u2",
+    standby="u2",  # The site's main standby if it relays nothing, else NO_NODE.
+    is_usable="?",
+)
+_BACKUP_LINK_DTYPE = create_dtype(
+    **dict.fromkeys(("rate_kbps", "burst_kbit", "squared_burst", *FAILURE_FIELDS), "f4"), is_short="?"
+)
+_EDGE_JOINS_DTYPE = create_dtype(**dict.fromkeys((*JOIN_SUM_FIELDS, *JOIN_MAX_FIELDS, "arrival_share"), "f4"))
 
 
 def compute_protection(state: State, branches: Records) -> int:
@@ -46,29 +75,38 @@ def compute_protection(state: State, branches: Records) -> int:
     A backup path over a link with `is_short` counts as an interruption.
     """
     _prepare_backup_links(state)
-    links = state.links[: state.counters[LINK_COUNT]]
-    is_trunk_link = state.nodes["site"][links["source"]] != state.nodes["site"][links["target"]]
-    relay_branches = np.flatnonzero((branches["size"] > 1) | is_trunk_link[branches["link"]]).astype(np.int32)
-    relay_branches = relay_branches[np.argsort(branches["node"][relay_branches], kind="stable")]
-    relays, headrooms = branches["node"][relay_branches], state.headrooms[: state.counters[LINK_COUNT]]
-    results: list[tuple[NDArray[np.intp], Records]] = []
+    headrooms = state.headrooms[: state.counters[LINK_COUNT]]
+    rows = np.append(NO_LINK, np.flatnonzero(headrooms["backup_index"]))
+    headrooms["backup_index"][rows] = np.arange(len(rows))
+    nodes, links = _create_backup_nodes(state), np.zeros(len(rows), _BACKUP_LINK_DTYPE)
+    links["is_short"] = headrooms["is_short"][rows]
+    relay_branches = np.flatnonzero(branches["is_relay"]).astype(np.int32)
+    relays = branches["node"][relay_branches]
+    relay_branches = relay_branches[np.argsort(relays, kind="stable")]
+    offsets, results = np.append(0, np.cumsum(np.bincount(relays, minlength=len(nodes)))), []
 
-    def replay_failures(failed_nodes: NDArray[np.int64]) -> None:
-        private_state = state._replace(
-            headrooms=headrooms.view(np.uint8).copy().view(headrooms.dtype),
-            node_work=state.node_work.copy(),
-            counters=state.counters.copy(),
-        )
-        _replay_failures(private_state, branches, relay_branches[np.isin(relays, failed_nodes)])
-        rows = np.flatnonzero(private_state.headrooms["worst_rate_kbps"])
-        results.append((rows, private_state.headrooms[rows]))
+    def replay_failures(failed_nodes: Positions) -> None:
+        results.append(private_links := links.copy())
+        path, touched_links = np.empty((len(nodes), 2), np.int32), np.empty(len(links), np.int32)
+        scratch = nodes.copy(), private_links, path, touched_links
+        _replay_failures(state, failed_nodes, offsets, relay_branches, branches, *scratch)
 
-    map_channel_batches(replay_failures, len(state.nodes))
-    for rows, worst_cases in results:
-        for field in ("worst_rate_kbps", "worst_burst_kbit", "worst_squared_burst"):
-            headrooms[field][rows] = np.maximum(headrooms[field][rows], worst_cases[field])
-    _size_protection(state)
+    map_batches(replay_failures, len(nodes), 1 if len(branches) >= _MIN_PARALLEL_BRANCH_COUNT else len(nodes))
+    for field in FAILURE_FIELDS:
+        headrooms[field][rows] = np.max([result[field] for result in results], axis=0)
+    _size_protection(state, rows)
     return int(np.count_nonzero(branches["is_unprotected"]))
+
+
+def _create_backup_nodes(state: State) -> Records:
+    nodes, standbys = np.zeros(len(state.nodes), _BACKUP_NODE_DTYPE), state.main_standbys[state.nodes["site"]]
+    nodes["local_backup"], nodes["site"] = state.nodes["local_backup"], state.nodes["site"]
+    nodes["standby"] = np.where(state.nodes["rank"].take(standbys, mode="clip") == STANDBY, standbys, NO_NODE)
+    nodes["is_usable"], edges = state.nodes["rank"] != UNUSABLE, np.flatnonzero(nodes["local_backup"] < INGRESS)
+    nodes["backup_index"][edges] = state.headrooms["backup_index"][
+        state.link_indexes[nodes["local_backup"][edges], edges]
+    ]
+    return nodes
 
 
 @inline_kernel
@@ -95,91 +133,92 @@ def _size_with_failure(link: Record, headroom: Record, rate_kbps: float, burst_k
 
 @entry_kernel
 def _prepare_backup_links(state: State) -> None:
-    """Create every link of the backup plane, and write each edge's local one to `hop` of its scratch space."""
+    """Create every link of the backup plane, and make its `backup_index` non-zero."""
     for node in range(len(state.nodes)):
         if state.nodes[node].local_backup < INGRESS:
-            state.node_work[node].hop = _prepare_link(state, to_int(state.nodes[node].local_backup), node)
+            state.headrooms[_prepare_link(state, to_int(state.nodes[node].local_backup), node)].backup_index = 1
     for channel_index in range(len(state.channels)):
         for site in range(len(state.main_standbys)):
             source, standby = to_int(state.backup_sources[channel_index, site]), to_int(state.main_standbys[site])
-            if source != NO_NODE and standby != NO_NODE:
-                _prepare_link(state, source, standby)
+            is_repeated = channel_index > 0 and source == state.backup_sources[channel_index - 1, site]
+            if not is_repeated and source != NO_NODE and standby != NO_NODE:
+                state.headrooms[_prepare_link(state, source, standby)].backup_index = 1
 
 
 @entry_kernel
-def _replay_failures(state: State, branches: Records, relay_branches: Indexes) -> None:
-    """Replay each failure in turn. `relay_branches` has the indexes of the branches into relays, sorted by node."""
-    work, nodes, headrooms = state.node_work, state.nodes, state.headrooms
-    touched_count = 0
-    for position in range(len(relay_branches)):
-        first = relay_branches[position]
-        failed_node, channel_index, end = branches[first].node, branches[first].channel, first + branches[first].size
-        channel, flags, parents = (
-            state.channels[channel_index],
-            state.flags[channel_index],
-            state.parents[channel_index],
-        )
-        # `stamp` marks the nodes below the failure. `visit_stamp` is stamp if interrupted, stamp + 1 if repaired.
-        state.counters[STAMP] += 2
-        stamp = state.counters[STAMP] - 1
-        for index in range(first, end):
-            work[branches[index].node].stamp = stamp
-        work[failed_node].visit_stamp = stamp
-        for index in range(first, end):
-            node, depth = to_int(branches[index].node), 0
-            if index == first:
-                node = to_int(state.main_standbys[nodes[node].site])
-                if node == NO_NODE or nodes[node].rank != STANDBY or flags[node] & ACTIVE:
+def _replay_failures(
+    state: State,
+    failed_nodes: Positions,
+    offsets: Positions,
+    relay_branches: Indexes,
+    branches: Records,
+    nodes: Records,
+    links: Records,
+    path: Indexes,
+    touched_links: Indexes,
+) -> None:
+    """Write the worst loads of `links`. `relay_branches[offsets[n] : offsets[n + 1]]` are the branches into relay n."""
+    stamp = -1
+    for failed_node in failed_nodes:
+        touched_count, standby = 0, to_int(nodes[failed_node].standby)
+        for position in range(offsets[failed_node], offsets[failed_node + 1]):
+            prefetch(branches, relay_branches[min(position + 2 * _PREFETCH_DISTANCE, len(relay_branches) - 1)])
+            next_channel = branches[relay_branches[min(position + _PREFETCH_DISTANCE, len(relay_branches) - 1)]].channel
+            prefetch(state.channels, next_channel)
+            prefetch(state.flags[next_channel], standby)
+            prefetch(state.backup_sources[next_channel], nodes[failed_node].site)
+            first, stamp = relay_branches[position], stamp + 2
+            channel_index, end = branches[first].channel, first + branches[first].size
+            channel, flags = state.channels[channel_index], state.flags[channel_index]
+            for index in range(first, end):
+                item = nodes[branches[index].node]
+                item.stamp, item.parent = stamp, branches[index].parent
+                prefetch(flags, item.standby)
+            nodes[failed_node].visit_stamp = stamp
+            for index in range(first + (standby == NO_NODE or flags[standby] & ACTIVE != 0), end):
+                node, depth = standby if index == first else to_int(branches[index].node), 0
+                while nodes[node].visit_stamp < stamp:
+                    item = nodes[node]
+                    item.visit_stamp, backup, link_index = stamp, to_int(item.local_backup), item.backup_index
+                    if backup == INGRESS:
+                        backup = to_int(state.backup_sources[channel_index, item.site])
+                        if backup != NO_NODE:
+                            link_index = state.headrooms[state.link_indexes[backup, node]].backup_index
+                    if backup == NO_NODE:
+                        break
+                    # The link to a backup that is also the primary parent carries the channel already.
+                    is_carried = item.parent == backup and item.stamp == stamp and nodes[backup].is_usable
+                    if links[link_index].is_short and not is_carried:
+                        break
+                    path[depth, 0], path[depth, 1], depth = node, NO_LINK if is_carried else link_index, depth + 1
+                    node = backup
+                    is_unaffected = nodes[node].visit_stamp < stamp and nodes[node].stamp != stamp
+                    if is_unaffected and (node == channel.origin or flags[node] & ACTIVE):
+                        nodes[node].visit_stamp = stamp + 1
+                if nodes[node].visit_stamp == stamp:
+                    if index > first and branches[index].is_requested:
+                        branches[index].is_unprotected = True
                     continue
-            while work[node].visit_stamp < stamp:
-                work[node].visit_stamp, backup = stamp, to_int(nodes[node].local_backup)
-                link_index = work[node].hop
-                if backup == INGRESS:
-                    backup = to_int(state.backup_sources[channel_index, nodes[node].site])
-                    link_index = 0 if backup == NO_NODE else state.link_indexes[backup, node]
-                if backup == NO_NODE:
-                    break
-                # The link to a backup that is also the primary parent carries the channel already.
-                is_carried = work[node].stamp == stamp and nodes[backup].rank != UNUSABLE and parents[node] == backup
-                if headrooms[link_index].is_short and not is_carried:
-                    break
-                work[depth].path, work[depth].member, depth = node, 0 if is_carried else link_index, depth + 1
-                node = backup
-                is_unaffected = work[node].visit_stamp < stamp and work[node].stamp != stamp
-                if is_unaffected and (node == channel.origin or flags[node] & ACTIVE):
-                    work[node].visit_stamp = stamp + 1
-            if work[node].visit_stamp == stamp:
-                branches[index].is_unprotected |= index > first and branches[index].is_requested
-                continue
-            for step in range(depth):
-                work[work[step].path].visit_stamp = stamp + 1
-                if work[step].member:
-                    headroom = headrooms[work[step].member]
-                    if headroom.rate_kbps == 0:
-                        headrooms[touched_count].touched_link = work[step].member
-                        touched_count += 1
-                    headroom.rate_kbps += channel.rate_kbps
-                    headroom.burst_kbit += channel.burst_kbit
-                    headroom.squared_burst += channel.burst_kbit * channel.burst_kbit
-        if position + 1 == len(relay_branches) or branches[relay_branches[position + 1]].node != failed_node:
-            _record_failure(state, touched_count)
-            touched_count = 0
-
-
-@kernel
-def _record_failure(state: State, touched_count: int) -> None:
-    """A requirement is the largest of three terms, one for each element of a load, so their maxima cover every case."""
-    for position in range(touched_count):
-        headroom = state.headrooms[state.headrooms[position].touched_link]
-        headroom.worst_rate_kbps = max(headroom.worst_rate_kbps, headroom.rate_kbps)
-        headroom.worst_burst_kbit = max(headroom.worst_burst_kbit, headroom.burst_kbit)
-        headroom.worst_squared_burst = max(headroom.worst_squared_burst, headroom.squared_burst)
-        headroom.rate_kbps = headroom.burst_kbit = headroom.squared_burst = 0.0
+                for step in range(depth):
+                    nodes[path[step, 0]].visit_stamp, link = stamp + 1, links[path[step, 1]]
+                    if path[step, 1] != NO_LINK:
+                        touched_links[touched_count] = path[step, 1]
+                        touched_count += link.rate_kbps == 0
+                        link.rate_kbps += channel.rate_kbps
+                        link.burst_kbit += channel.burst_kbit
+                        link.squared_burst += channel.burst_kbit * channel.burst_kbit
+        # A requirement is the largest of three terms, one for each element of a load, so their maxima cover every case.
+        for position in range(touched_count):
+            link = links[touched_links[position]]
+            link.worst_rate_kbps = max(link.worst_rate_kbps, link.rate_kbps)
+            link.worst_burst_kbit = max(link.worst_burst_kbit, link.burst_kbit)
+            link.worst_squared_burst = max(link.worst_squared_burst, link.squared_burst)
+            link.rate_kbps = link.burst_kbit = link.squared_burst = 0.0
 
 
 @entry_kernel
-def _size_protection(state: State) -> None:
-    for index in range(1, state.counters[LINK_COUNT]):
+def _size_protection(state: State, link_indexes: Positions) -> None:
+    for index in link_indexes:
         link, headroom = state.links[index], state.headrooms[index]
         if headroom.worst_rate_kbps > 0:
             replay_kbps = link.rate_kbps + (1 + REPLAY_FRACTION) * headroom.worst_rate_kbps
@@ -188,63 +227,113 @@ def _size_protection(state: State) -> None:
 
 
 @inline_kernel
-def _add_join(headroom: Record, channel: Record, probability: float) -> None:
-    headroom.join_mean_kbps += probability * channel.rate_kbps
-    headroom.join_variance += probability * channel.rate_kbps * channel.rate_kbps
-    headroom.join_total_kbps += channel.rate_kbps
-    headroom.join_max_rate_kbps = max(headroom.join_max_rate_kbps, channel.rate_kbps)
-    headroom.join_max_burst_kbit = max(headroom.join_max_burst_kbit, channel.burst_kbit)
-    headroom.join_max_burst_s = max(headroom.join_max_burst_s, channel.burst_kbit / channel.rate_kbps)
+def _add_join(joins: Record, rate_kbps: float, burst_kbit: float, burst_s: float, probability: Any) -> None:
+    joins.join_mean_kbps += probability * rate_kbps
+    joins.join_variance += probability * rate_kbps * rate_kbps
+    joins.join_total_kbps += rate_kbps
+    joins.join_max_rate_kbps = max(joins.join_max_rate_kbps, rate_kbps)
+    joins.join_max_burst_kbit = max(joins.join_max_burst_kbit, burst_kbit)
+    joins.join_max_burst_s = max(joins.join_max_burst_s, burst_s)
 
 
-@entry_kernel
-def compute_join_headroom(state: State, arrivals: NDArray[np.float32]) -> None:
+@inline_kernel
+def _get_load(channel: Record) -> tuple[Any, Any, Any]:
+    """Return the first three values of `_add_join` in the width of the sums."""
+    return (
+        np.float32(channel.rate_kbps),
+        np.float32(channel.burst_kbit),
+        np.float32(channel.burst_kbit / channel.rate_kbps),
+    )
+
+
+def compute_join_headroom(network: Network, arrivals: Rates) -> None:
     """Write `join_kbps`. `arrivals` has the viewers expected in the horizon by [channel, site], negative to skip one.
 
     A join finds no headroom on its primary link, so it loads the edge's backup link and the standby's primary route.
     """
-    work, nodes, headrooms = state.node_work, state.nodes, state.headrooms
-    for node in range(len(nodes)):
-        is_served_locally = nodes[node].local_backup < INGRESS and nodes[node].rank != UNUSABLE
-        work[node].hop = _prepare_link(state, to_int(nodes[node].local_backup), node) if is_served_locally else 0
-        work[node].cost = -1.0
-    for channel_index in range(len(state.channels)):
-        channel, flags, parents = (
-            state.channels[channel_index],
-            state.flags[channel_index],
-            state.parents[channel_index],
-        )
-        touched_count = 0
-        for site in range(len(state.main_standbys)):
-            node, arrival_count, site_share = (
-                to_int(state.main_standbys[site]),
-                to_float(arrivals[channel_index, site]),
-                0.0,
+    state, sources = network.state, np.empty(arrivals.shape, np.uint16)
+    joins = np.zeros((_JOIN_GROUP_COUNT, len(state.site_edges)), _EDGE_JOINS_DTYPE)
+    joins["arrival_share"] = state.nodes["arrival_share"][state.site_edges]
+    group_size = len(arrivals) // _JOIN_GROUP_COUNT
+    network.run_kernel(_sum_joins, _JOIN_GROUP_COUNT, arrivals, sources, joins, channels_per_item=group_size)
+    for field in JOIN_SUM_FIELDS + JOIN_MAX_FIELDS:
+        joins[field][0] = joins[field].sum(axis=0) if field in JOIN_SUM_FIELDS else joins[field].max(axis=0)
+    _size_joins(state, arrivals, sources, joins[0])
+
+
+@entry_kernel
+def _sum_joins(state: State, groups: Positions, arrivals: Rates, sources: NDArray[np.uint16], joins: Records) -> None:
+    """Sum the joins of each edge in `joins[group, edge offset]`.
+
+    Replaces `arrivals` by those that pass each main standby. `sources` gets its parent, or NO_NODE if none can.
+    """
+    sites, standbys = state.site_work, state.main_standbys
+    for group in groups:
+        for channel_index in range(group, len(state.channels), _JOIN_GROUP_COUNT):
+            channel, flags, parents = (
+                state.channels[channel_index],
+                state.flags[channel_index],
+                state.parents[channel_index],
             )
-            if arrival_count < 0 or node == NO_NODE:
-                continue
-            for offset in range(state.site_offsets[site], state.site_offsets[site + 1]):
-                edge = state.site_edges[offset]
-                if not flags[edge] & ACTIVE and parents[edge] != NO_NODE:
-                    site_share += nodes[edge].arrival_share
-                    if work[edge].hop:
+            rate_kbps, burst_kbit, burst_s = _get_load(channel)
+            for site in range(len(sites)):
+                sites[site].arrival_count, sources[channel_index, site] = 0.0, NO_NODE
+            for site in range(len(sites)):
+                node, arrival_count, site_share = to_int(standbys[site]), arrivals[channel_index, site], np.float32(0)
+                if arrival_count < 0 or node == NO_NODE:
+                    continue
+                for offset in range(state.site_offsets[site], state.site_offsets[site + 1]):
+                    edge, item = np.uint32(state.site_edges[offset]), joins[group, np.uint32(offset)]
+                    if not flags[edge] & ACTIVE and parents[edge] != NO_NODE:
+                        site_share += item.arrival_share
                         _add_join(
-                            headrooms[work[edge].hop], channel, min(arrival_count * nodes[edge].arrival_share, 1.0)
+                            item, rate_kbps, burst_kbit, burst_s, min(arrival_count * item.arrival_share, np.float32(1))
                         )
-            while node != channel.origin and not flags[node] & ACTIVE and parents[node] != NO_NODE:
-                if work[node].cost < 0:
-                    work[touched_count].path, work[node].cost, touched_count = node, 0.0, touched_count + 1
-                work[node].cost += arrival_count * min(site_share, 1.0)
-                node = to_int(parents[node])
-        for position in range(touched_count):
-            node = work[position].path
-            _add_join(headrooms[_prepare_link(state, to_int(parents[node]), node)], channel, min(work[node].cost, 1.0))
-            work[node].cost = -1.0
+                # The inactive ancestors of a main standby are main standbys too.
+                while node != channel.origin and not flags[node] & ACTIVE and parents[node] != NO_NODE:
+                    ancestor = state.nodes[node].site
+                    if arrival_count == 0 and sources[channel_index, ancestor] != NO_NODE:
+                        break
+                    sites[ancestor].arrival_count += arrival_count * min(site_share, 1.0)
+                    sources[channel_index, ancestor] = node = to_int(parents[node])
+            for site in range(len(sites)):
+                arrivals[channel_index, site] = sites[site].arrival_count
+
+
+@entry_kernel
+def _size_joins(state: State, arrivals: Rates, sources: NDArray[np.uint16], edge_joins: Records) -> None:
+    """Add the results of `_sum_joins` to the links, and size their headroom."""
+    nodes, headrooms = state.nodes, state.headrooms
+    for offset, edge in enumerate(state.site_edges):
+        if nodes[edge].local_backup < INGRESS and nodes[edge].rank != UNUSABLE:
+            headroom, item = (
+                headrooms[_prepare_link(state, to_int(nodes[edge].local_backup), to_int(edge))],
+                edge_joins[offset],
+            )
+            headroom.join_mean_kbps, headroom.join_variance = item.join_mean_kbps, item.join_variance
+            headroom.join_total_kbps, headroom.join_max_rate_kbps = item.join_total_kbps, item.join_max_rate_kbps
+            headroom.join_max_burst_kbit, headroom.join_max_burst_s = item.join_max_burst_kbit, item.join_max_burst_s
+    # The links into one block of sites stay in the cache.
+    for first_site in range(0, sources.shape[1], _SITES_PER_BLOCK):
+        for channel_index in range(len(sources)):
+            rate_kbps, burst_kbit, burst_s = _get_load(state.channels[channel_index])
+            for site in range(first_site, min(first_site + _SITES_PER_BLOCK, sources.shape[1])):
+                if sources[channel_index, site] != NO_NODE:
+                    index = _prepare_link(
+                        state, to_int(sources[channel_index, site]), to_int(state.main_standbys[site])
+                    )
+                    _add_join(
+                        headrooms[index],
+                        rate_kbps,
+                        burst_kbit,
+                        burst_s,
+                        min(arrivals[channel_index, site], np.float32(1)),
+                    )
     for index in range(1, state.counters[LINK_COUNT]):
-        link = state.links[index]
         if headrooms[index].join_total_kbps > 0:
-            min_count = _MIN_EDGE_JOIN_COUNT if work[link.target].hop == index else 1
-            _size_join_headroom(link, headrooms[index], min_count)
+            link = state.links[index]
+            is_edge_backup = nodes[link.target].local_backup == link.source
+            _size_join_headroom(link, headrooms[index], _MIN_EDGE_JOIN_COUNT if is_edge_backup else 1)
 
 
 @kernel

@@ -1,8 +1,10 @@
 """Kernels that add branches to links and remove them, and keep every resource's usage current."""
 
 import math
+from typing import Any
 
 from relaytree.model.node_plan import NO_NODE
+from relaytree.planning.prefetch import prefetch
 from relaytree.planning.state import (
     FLAGS_PER_WORD,
     LINK_COUNT,
@@ -25,7 +27,7 @@ _EVERY_BYTE = 0x0101010101010101
 
 
 @inline_kernel
-def raise_to_norm_power(value: float) -> float:
+def raise_to_norm_power(value: Any) -> Any:
     square = value * value
     fourth_power = square * square
     return fourth_power * fourth_power
@@ -54,6 +56,12 @@ def get_or_create_link(state: State, source: int, target: int) -> int:
         link.source, link.target = source, target
         link.hop = state.hop_indexes[state.nodes[source].site, state.nodes[target].site]
     return index
+
+
+@inline_kernel
+def prefetch_link(state: State, index: int) -> None:
+    prefetch(state.links, index)
+    prefetch(state.links, index + 1)  # A row spans two cache lines.
 
 
 @inline_kernel

@@ -16,7 +16,7 @@ from relaytree.model.scenario import Scenario
 from relaytree.model.topology import Topology
 from relaytree.planning.bill import LinkPricing
 from relaytree.planning.demand_counts import count_by_site, iterate_watching_edge_counts
-from relaytree.planning.steiner import map_channel_batches
+from relaytree.planning.parallel import map_batches
 from relaytree.planning.steiner_graph import Floats, Graph, create_graph
 from relaytree.planning.steiner_heap import HEAP_DTYPE, NOT_QUEUED, Heap, pop_item, push_item
 
@@ -83,7 +83,7 @@ def compute_tree_bounds(graph: Graph, roots: NDArray[Any], is_terminal: NDArray[
         for row in rows:
             bounds[row] = _ascend_dual(graph.incoming_offsets, sources, costs, int(roots[row]), is_terminal[row].copy())
 
-    map_channel_batches(process_batch, len(roots))
+    map_batches(process_batch, len(roots))
     return bounds
 
 

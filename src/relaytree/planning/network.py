@@ -1,6 +1,6 @@
 """The owner of the planner's arrays: it creates them from a topology, and grows and compacts the link table."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import numpy as np
@@ -11,6 +11,7 @@ from relaytree.model.plan import Table
 from relaytree.model.sizing import Envelope, compute_channel_load, compute_declared_envelope
 from relaytree.model.topology import Topology
 from relaytree.planning import state as layout
+from relaytree.planning.parallel import MAX_THREAD_COUNT, count_threads, create_filled_array, run_threads
 from relaytree.planning.scheduling import IDLE_SCHEDULING_DELAY_MS, compute_scheduling_delays_ms
 from relaytree.planning.state import ACTIVE, LINK_COUNT, NO_INDEX, NO_LINK, OVERLAP_COUNT, UNUSABLE, Records, State
 
@@ -19,6 +20,7 @@ _LOCAL_QUEUE_WEIGHT, _TRUNK_QUEUE_WEIGHT, _ORIGIN_QUEUE_WEIGHT = 1.0, 1.0, 2.0
 # A link with a long queue is useless to a later join whose path is longer.
 _MAX_LOCAL_QUEUE_DELAY_MS, _MAX_TRUNK_QUEUE_DELAY_MS = 60.0, 150.0
 _ORIGIN_COPY_UTILIZATION = 0.7
+_MIN_ROUTES_PER_THREAD = 30_000  # Channels times nodes.
 
 
 def _create_nodes(topology: Topology) -> Records:
@@ -52,7 +54,7 @@ def _create_hops(topology: Topology, nodes: Records) -> Records:
 
 def _grow_table(table: Records, used_count: int, row_count: int) -> Records:
     grown_table = np.zeros(row_count, table.dtype)
-    grown_table[:used_count] = table[:used_count]
+    grown_table.view(np.uint8)[: used_count * table.itemsize] = table[:used_count].view(np.uint8)
     return grown_table
 
 
@@ -71,7 +73,7 @@ class Network:
         row_lengths = np.bincount(nodes["site"][edges], minlength=site_count)[nodes["site"][site_edges]]
         nodes["edge_offset"][site_edges] = np.arange(len(edges))
         nodes["local_row"][site_edges] = np.cumsum(row_lengths) - row_lengths
-        flag_words = np.zeros((channel_count, node_count // layout.FLAGS_PER_WORD + 1), np.int64)
+        flag_words = create_filled_array((channel_count, node_count // layout.FLAGS_PER_WORD + 1), 0, np.int64)
         channels = np.zeros(channel_count, layout.CHANNEL_DTYPE)
         for field in ("origin", "delay_bound_ms", "fps", "keyframe_interval_s"):
             channels[field] = [getattr(channel, field) for channel in topology.channels]
@@ -91,11 +93,11 @@ class Network:
             site_offsets=np.searchsorted(nodes["site"][site_edges], np.arange(site_count + 1)).astype(np.int32),
             site_edges=site_edges,
             hop_indexes=hop_indexes,
-            link_indexes=np.zeros((node_count, node_count), np.int32),
-            parents=np.full((channel_count, node_count), NO_NODE, np.uint16),
+            link_indexes=create_filled_array((node_count, node_count), NO_LINK, np.int32),
+            parents=create_filled_array((channel_count, node_count), NO_NODE, np.uint16),
             flags=flag_words.view(np.uint8),
             flag_words=flag_words,
-            viewer_counts=np.zeros((channel_count, node_count), np.uint16),
+            viewer_counts=create_filled_array((channel_count, node_count), 0, np.uint16),
             standby_sources=np.full((len(self.origins), site_count), NO_NODE, np.uint16),
             backup_sources=np.full((channel_count, site_count), NO_NODE, np.uint16),
             main_standbys=np.full(site_count, NO_NODE, np.int32),
@@ -108,6 +110,9 @@ class Network:
             node_work=np.zeros(node_count + 1, layout.NODE_WORK_DTYPE),
             site_work=np.zeros(site_count, layout.SITE_WORK_DTYPE),
         )
+        self._thread_scratch = [
+            {name: getattr(self.state, name).copy() for name in layout.SCRATCH_FIELDS} for _ in range(MAX_THREAD_COUNT)
+        ]
         declared_envelopes = enumerate(map(compute_declared_envelope, topology.channels))
         self.set_envelopes(dict(declared_envelopes) | dict(envelopes))
 
@@ -128,6 +133,22 @@ class Network:
     def trunks(self) -> Records:
         return self.state.hops[: len(self.topology.trunks)]
 
+    def run_kernel(
+        self, kernel: Callable[..., None], item_count: int, *arguments: Any, channels_per_item: int = 1
+    ) -> None:
+        """Call `kernel(state, positions, *arguments)` in parallel, on interleaved batches of `range(item_count)`.
+
+        Each call has its own `SCRATCH_FIELDS`. It may write nothing that the call for another position reads.
+        """
+        thread_count = count_threads(item_count * channels_per_item * len(self.state.nodes), _MIN_ROUTES_PER_THREAD)
+        thread_count = min(thread_count, max(item_count, 1))
+
+        def run_batch(index: int) -> None:
+            state = self.state._replace(**self._thread_scratch[index])
+            kernel(state, np.arange(index, item_count, thread_count), *arguments)
+
+        run_threads(run_batch, thread_count)
+
     def set_envelopes(self, envelopes: Mapping[int, Envelope]) -> None:
         """Set the loads of channels that have no active branch."""
         channels, nodes = self.state.channels, self.state.nodes
@@ -139,14 +160,19 @@ class Network:
 
     def reserve_rows(self, row_count: int) -> None:
         """Make room for `row_count` more links and as many more overlaps."""
-        state, link_count, overlap_count = self.state, self.link_count, len(self.overlaps)
+        state, link_count = self.state, self.link_count
         if link_count + row_count > len(state.links):
             tables = {name: getattr(state, name) for name in ("links", "headrooms", "ledger")}
             size = 2 * (link_count + row_count)
-            state = state._replace(**{name: _grow_table(table, link_count, size) for name, table in tables.items()})
-        if overlap_count + row_count > len(state.overlaps):
-            state = state._replace(overlaps=_grow_table(state.overlaps, overlap_count, 2 * (overlap_count + row_count)))
-        self.state = state
+            self.state = state._replace(
+                **{name: _grow_table(table, link_count, size) for name, table in tables.items()}
+            )
+        self.reserve_overlaps(row_count)
+
+    def reserve_overlaps(self, row_count: int) -> None:
+        state, count = self.state, len(self.overlaps)
+        if count + row_count > len(state.overlaps):
+            self.state = state._replace(overlaps=_grow_table(state.overlaps, count, 2 * (count + row_count)))
 
     def add_links(self, sources: NDArray[Any], targets: NDArray[Any]) -> slice:
         """Append rows for these links, which do not exist yet, and return their indexes."""

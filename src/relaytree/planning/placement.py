@@ -10,7 +10,7 @@ import numpy as np
 
 from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
-from relaytree.planning.links import NORM_POWER, list_flagged_nodes, raise_to_norm_power, size_link_with
+from relaytree.planning.links import NORM_POWER, list_flagged_nodes, prefetch_link, raise_to_norm_power, size_link_with
 from relaytree.planning.state import (
     ACTIVE,
     DRAINED,
@@ -27,6 +27,7 @@ from relaytree.planning.state import (
     State,
     inline_kernel,
     kernel,
+    size_link,
     to_float,
     to_int,
 )
@@ -59,22 +60,26 @@ def _get_tier(node: Record, rank: int, branch_kbps: float, child_count: int) -> 
     return _FULL_TIER if available_kbps >= branch_kbps * child_count else _PARTIAL_TIER
 
 
-@kernel
-def _add_norm_increments(costs: Rates, loads_kbps: Rates, norm: float, rate_kbps: float, price: float) -> None:
+@inline_kernel
+def _add_norm_increments(
+    costs: Rates, loads_kbps: Rates, norm: float, rate_kbps: float, price: float, loaded_position: int
+) -> None:
     """Add to each cost the price of what `rate_kbps` more of that load would add to the largest load.
 
     `norm` is the summed `NORM_POWER`-th power of all loads. Scaling by its root lets the loop run in 32-bit vectors.
+    The load at `loaded_position`, which may be NO_INDEX, already includes the rate.
     """
     root_kbps = math.sqrt(math.sqrt(math.sqrt(max(norm, 0.0) + raise_to_norm_power(rate_kbps))))
     scale, step = np.float32(1 / root_kbps), np.float32(rate_kbps / root_kbps)
     factor, max_cost = np.float32(price * root_kbps / NORM_POWER), np.float32(price * rate_kbps)
     for position in range(len(loads_kbps)):
         load = loads_kbps[position] * scale
+        load = max(load - step, np.float32(0)) if position == loaded_position else load
         costs[position] += min(factor * (raise_to_norm_power(load + step) - raise_to_norm_power(load)), max_cost)
 
 
 @kernel
-def _compute_protection_costs(state: State, channel_index: int, site: int) -> None:
+def _compute_protection_costs(state: State, channel_index: int, site: int, loaded_position: int) -> None:
     """Write to `edge_costs` the failure spare that each edge of `site` would add as the relay."""
     channel, sites, costs = state.channels[channel_index], state.site_work, state.edge_costs
     first_offset, end_offset = state.site_offsets[site], state.site_offsets[site + 1]
@@ -88,7 +93,9 @@ def _compute_protection_costs(state: State, channel_index: int, site: int) -> No
             source_site = to_int(state.nodes[source].site)
             price = state.hops[state.hop_indexes[source_site, target_site]].price
             exposures_kbps = state.exposures_kbps[row, first_offset:end_offset]
-            _add_norm_increments(costs, exposures_kbps, state.exposure_norms[row], channel.rate_kbps, price)
+            _add_norm_increments(
+                costs, exposures_kbps, state.exposure_norms[row], channel.rate_kbps, price, loaded_position
+            )
         if child != NO_INDEX:
             child = to_int(sites[child].next_sibling)
         else:
@@ -101,29 +108,31 @@ def _compute_protection_costs(state: State, channel_index: int, site: int) -> No
         if state.flags[channel_index, edge] & REQUESTED:
             node, own_cost = state.nodes[edge], costs[position]
             rates_kbps = state.local_rates_kbps[node.local_row : node.local_row + end_offset - first_offset]
-            _add_norm_increments(costs, rates_kbps, node.ingress_norm, channel.rate_kbps, price)
+            _add_norm_increments(costs, rates_kbps, node.ingress_norm, channel.rate_kbps, price, loaded_position)
             for relay_position in range(len(rates_kbps)):
                 costs[relay_position] += link_cost if rates_kbps[relay_position] == 0 else np.float32(0)
             costs[position] = own_cost
 
 
 @kernel
-def _select_relay(
-    state: State, channel_index: int, site: int, sender: int, child_count: int, branch_kbps: float, options: Record
-) -> int:
-    """Return the relay of `site`, which has `child_count` requested edges and child sites, or NO_NODE."""
+def _select_relay(state: State, channel_index: int, site: int, sender: int, branch_kbps: float, options: Record) -> int:
+    """Return the relay of `site`, or NO_NODE. The channel's old branches may still be active."""
     work, channel, nodes = state.node_work, state.channels[channel_index], state.nodes
     old_relay, best_tier, candidate_count = state.site_work[site].relay, _NO_TIER, 0
+    child_count = state.site_work[site].edge_count + state.site_work[site].child_count
     # In its own site, the origin is a relay that cannot fail separately and costs no extra branch.
     if nodes[sender].site == site and child_count <= nodes[sender].max_copy_count and not options.is_rebuilding:
         return sender
+    is_usable = old_relay != NO_NODE and nodes[old_relay].is_edge and nodes[old_relay].rank <= RESERVE_RELAY
+    if is_usable and options.move_cost == math.inf:
+        return to_int(old_relay)
+    is_loaded = old_relay != NO_NODE and state.flags[channel_index, old_relay] & ACTIVE != 0
+    loaded_relay = old_relay if is_loaded else NO_NODE
     for offset in range(state.site_offsets[site], state.site_offsets[site + 1]):
         edge = state.site_edges[offset]
         rank, is_requested = nodes[edge].rank, state.flags[channel_index, edge] & REQUESTED != 0
-        if edge == old_relay and rank <= RESERVE_RELAY and options.move_cost == math.inf:
-            return to_int(edge)
         rank = PREFERRED_RELAY if edge == old_relay and rank == RESERVE_RELAY else rank
-        tier = _get_tier(nodes[edge], rank, branch_kbps, child_count - is_requested)
+        tier = _get_tier(nodes[edge], rank, branch_kbps, 0 if edge == loaded_relay else child_count - is_requested)
         if tier < best_tier:
             best_tier, candidate_count = tier, 0
         if tier == best_tier and tier != _NO_TIER:
@@ -134,9 +143,12 @@ def _select_relay(
     if options.is_relay_hashed and best_tier <= _FULL_TIER:
         preferred = work[(channel_index * 2654435761 + site * 40503) // 256 % candidate_count].member
         return to_int(old_relay if old_relay != NO_NODE and nodes[old_relay].rank <= RESERVE_RELAY else preferred)
+    for position in range(candidate_count):
+        prefetch_link(state, state.link_indexes[sender, work[position].member])
     state.edge_costs[: state.site_offsets[site + 1] - state.site_offsets[site]] = 0
     if options.is_protected:
-        _compute_protection_costs(state, channel_index, site)
+        loaded_position = nodes[old_relay].edge_offset - state.site_offsets[site] if is_loaded else NO_INDEX
+        _compute_protection_costs(state, channel_index, site, to_int(loaded_position))
     price = state.hops[state.hop_indexes[nodes[sender].site, site]].cost
     local_cost = state.hops[state.hop_indexes[site, site]].price * channel.rate_kbps
     move_cost = 0.0 if options.move_cost == math.inf else options.move_cost * (1 + state.site_work[site].child_count)
@@ -151,11 +163,15 @@ def _select_relay(
         link = state.links[link_index]
         queue_ms = to_float(link.queue_delay_ms) if link.branch_count > 0 else _ESTIMATED_QUEUE_DELAY_MS
         queue_ms = min(queue_ms, _MAX_QUEUE_FRACTION * channel.delay_bound_ms**2 / DEFAULT_DELAY_BOUND_MS)
-        paid_kbps = link.required_kbps
-        if options.move_cost == math.inf:
+        growth_kbps = size_link_with(link, channel.rate_kbps, channel.burst_kbit, queue_ms) - link.required_kbps
+        if edge == loaded_relay and state.parents[channel_index, edge] == sender:
+            rest = link.rate_kbps - channel.rate_kbps, link.burst_kbit - channel.burst_kbit
+            rest_kbps = size_link(*rest, link.squared_burst - channel.burst_kbit**2, queue_ms)
+            growth_kbps = link.required_kbps - rest_kbps * (link.branch_count > 1)
+        elif options.move_cost == math.inf and channel.is_live:
             # Between two full plans, the room that a departed channel has left is paid for already.
-            paid_kbps = max(paid_kbps, state.ledger[link_index].lease_kbps)
-        cost += price * max(size_link_with(link, channel.rate_kbps, channel.burst_kbit, queue_ms) - paid_kbps, 0.0)
+            growth_kbps -= max(state.ledger[link_index].lease_kbps - link.required_kbps, 0.0)
+        cost += price * max(growth_kbps, 0.0)
         cost += price * channel.rate_kbps * (link.extra_delay_ms > 0) * _SLOW_LINK_COST_FACTOR
         cost += _LINK_COST_FRACTION * local_cost * (link.branch_count == 0)
         if best_tier == _PARTIAL_TIER:
@@ -171,6 +187,17 @@ def _count_slots(node: Record, branch_kbps: float) -> int:
     return to_int(min(max(node.egress_kbps - node.used_kbps, 0.0) / branch_kbps, _MAX_LOCAL_FAN_OUT))
 
 
+@inline_kernel
+def _build_star(state: State, channel_index: int, site: int, relay: int) -> None:
+    """The common case of `_build_local_tree`: `relay` has a slot for every child."""
+    for edge in state.site_edges[state.site_offsets[site] : state.site_offsets[site + 1]]:
+        if state.flags[channel_index, edge] & REQUESTED and edge != relay and state.nodes[edge].rank != UNUSABLE:
+            state.parents[channel_index, edge] = relay
+    child = state.site_work[site].first_child
+    while child != NO_INDEX:
+        state.site_work[child].sender, child = relay, state.site_work[child].next_sibling
+
+
 @kernel
 def _build_local_tree(
     state: State, channel_index: int, site: int, relay: int, branch_kbps: float, is_kept: bool
@@ -182,6 +209,10 @@ def _build_local_tree(
     work, sites, nodes = state.node_work, state.site_work, state.nodes
     parents, flags = state.parents[channel_index], state.flags[channel_index]
     first_offset, end_offset = state.site_offsets[site], state.site_offsets[site + 1]
+    has_slots = sites[site].edge_count + sites[site].child_count <= _count_slots(nodes[relay], branch_kbps)
+    if has_slots and not is_kept and nodes[relay].rank < DRAINED:
+        _build_star(state, channel_index, site, relay)
+        return
     work[0].member, member_count, missing_count = relay, 1, sites[site].child_count
     work[relay].slot_count = _count_slots(nodes[relay], branch_kbps)
     for offset in range(first_offset, end_offset):
@@ -269,47 +300,72 @@ def _can_keep_local_tree(state: State, site: int) -> bool:
 
 
 @kernel
-def place_channel(state: State, channel_index: int, site_tree: Indexes, options: Record) -> None:
-    """Write the routes of an inactive channel along `site_tree`, which has each site's incoming hop.
-
-    `was_active` of the nodes, and `sender` and `relay` of the sites, describe the channel's previous tree.
-    """
-    sites, channel, nodes = state.site_work, state.channels[channel_index], state.nodes
-    root = nodes[channel.origin].site
+def _index_sites(state: State, channel_index: int, site_tree: Indexes) -> int:
+    """Write the sites' parents, children and counts, list the tree's sites breadth-first, and return their number."""
+    sites = state.site_work
     for site in range(len(sites)):
         sites[site].first_child, sites[site].child_count, sites[site].edge_count = NO_INDEX, 0, 0
     for position in range(list_flagged_nodes(state, channel_index, REQUESTED)):
-        sites[nodes[state.flagged_nodes[position]].site].edge_count += 1
+        sites[state.nodes[state.flagged_nodes[position]].site].edge_count += 1
     for site in range(len(sites)):
         if site_tree[site] != NO_INDEX:
-            parent_item = sites[state.hops[site_tree[site]].source_site]
+            sites[site].parent = state.hops[site_tree[site]].source_site
+            parent_item = sites[sites[site].parent]
             sites[site].next_sibling, parent_item.first_child = parent_item.first_child, site
             parent_item.child_count += 1
+    sites[0].order, site_count, position = state.nodes[state.channels[channel_index].origin].site, 1, 0
+    while position < site_count:
+        child, position = sites[sites[position].order].first_child, position + 1
+        while child != NO_INDEX:
+            sites[site_count].order, child, site_count = child, sites[child].next_sibling, site_count + 1
+    return site_count
+
+
+@inline_kernel
+def _estimate_branch_kbps(state: State, channel: Record, options: Record) -> float:
     single_kbps = size_link_with(state.links[NO_LINK], channel.rate_kbps, channel.burst_kbit, _ESTIMATED_QUEUE_DELAY_MS)
-    branch_kbps = channel.rate_kbps + options.burst_share * (single_kbps - channel.rate_kbps)
-    sites[0].order, sites[root].sender, sites[root].arrival_ms, site_count = root, channel.origin, 0.0, 1
-    for position in range(len(sites)):
-        if position == site_count:
-            break
-        site = sites[position].order
-        item = sites[site]
+    return to_float(channel.rate_kbps + options.burst_share * (single_kbps - channel.rate_kbps))
+
+
+@kernel
+def propose_relays(state: State, channel_index: int, site_tree: Indexes, relays: Indexes, options: Record) -> bool:
+    """Write the relay of each site of `site_tree`, and return whether an ingress would change. No load changes."""
+    sites, channel = state.site_work, state.channels[channel_index]
+    find_ingresses(state, channel_index)
+    branch_kbps, is_changed = _estimate_branch_kbps(state, channel, options), False
+    for position in range(_index_sites(state, channel_index, site_tree)):
+        site = to_int(sites[position].order)
+        sender = to_int(relays[sites[site].parent] if position else channel.origin)
+        relay = _select_relay(state, channel_index, site, sender, branch_kbps, options)
+        relays[site] = channel.origin if relay == NO_NODE else relay
+        is_changed |= relay != sites[site].relay or (position > 0 and sender != sites[site].sender)
+    return is_changed
+
+
+@kernel
+def place_channel(state: State, channel_index: int, site_tree: Indexes, relays: Indexes, options: Record) -> None:
+    """Write the routes of an inactive channel along `site_tree`, which has each site's incoming hop.
+
+    `was_active` of the nodes, and `sender` and `relay` of the sites, describe the channel's previous tree. `relays`
+    has NO_NODE or a proposal for each site, which is used if that edge still has ample egress.
+    """
+    sites, channel, nodes = state.site_work, state.channels[channel_index], state.nodes
+    branch_kbps = _estimate_branch_kbps(state, channel, options)
+    sites[nodes[channel.origin].site].sender = channel.origin
+    for position in range(_index_sites(state, channel_index, site_tree)):
+        site = to_int(sites[position].order)
+        item, relay = sites[site], to_int(relays[site])
         child_count = item.edge_count + item.child_count
-        relay = _select_relay(state, channel_index, site, item.sender, child_count, branch_kbps, options)
+        if relay == NO_NODE or _get_tier(nodes[relay], nodes[relay].rank, branch_kbps, child_count) > RESERVE_RELAY:
+            relay = _select_relay(state, channel_index, site, to_int(item.sender), branch_kbps, options)
         relay = channel.origin if relay == NO_NODE else relay
         is_kept = relay == item.relay and not options.is_rebuilding and _can_keep_local_tree(state, site)
         if relay != channel.origin:
             state.parents[channel_index, relay] = item.sender
-        item.arrival_ms += nodes[relay].scheduling_ms
+        arrival_ms = sites[item.parent].arrival_ms + state.hops[site_tree[site]].delay_ms if position else 0.0
+        item.arrival_ms = arrival_ms + nodes[relay].scheduling_ms
         is_late = item.arrival_ms + state.hops[state.hop_indexes[site, site]].delay_ms > channel.delay_bound_ms
         _build_local_tree(state, channel_index, site, relay, math.inf if is_late else branch_kbps, is_kept)
-        child = item.first_child
-        while child != NO_INDEX:
-            sites[site_count].order, sites[child].arrival_ms = (
-                child,
-                item.arrival_ms + state.hops[site_tree[child]].delay_ms,
-            )
-            site_count += 1
-            child = sites[child].next_sibling
 
 
 @kernel

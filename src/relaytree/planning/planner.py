@@ -175,7 +175,7 @@ class Planner:
 
     def compute_headroom(self, now_s: float, is_full: bool) -> None:
         """Size the failure spare and join headroom. A full plan also moves the standby plane away from a shortage."""
-        branches = list_branches(self.network.state)
+        branches = list_branches(self.network)
         if is_full:
             self.network.links["aligned_factor"] = 1 + (self.network.links["aligned_factor"] - 1) * _ALIGNED_RETENTION
         if len(branches) <= self._settings.max_aligned_branch_count:
@@ -185,7 +185,7 @@ class Planner:
             if not (is_short.any() and self.standby_plane.relieve_shortage(is_short)):
                 break
             self._update_roles(np.zeros(len(self.network.trunks), np.bool_), is_optimizing=True)
-            branches = list_branches(self.network.state)
+            branches = list_branches(self.network)
             is_short = self._compute_protection(branches, None)
         if is_short.any():
             headrooms = self.network.state.headrooms[: len(is_short)].copy()
@@ -196,7 +196,7 @@ class Planner:
             links["hop"], self.network.state.headrooms["protection_kbps"][: len(links)], len(self.network.state.hops)
         )
         self.graph.trunk_spare_kbps = spare_kbps[: len(self.network.trunks)].astype(np.float64)
-        compute_join_headroom(self.network.state, self.demand.forecast_arrivals(self._settings.join_horizon_s, now_s))
+        compute_join_headroom(self.network, self.demand.forecast_arrivals(self._settings.join_horizon_s, now_s))
         self.demand.changed_pair_count, self.editor.session_duration_s = 0, self.demand.session_duration_s
 
     def _compute_protection(self, branches: Records, is_short: NDArray[np.bool_] | None) -> NDArray[np.bool_]:

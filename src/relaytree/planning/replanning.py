@@ -16,7 +16,7 @@ from relaytree.planning.links import (
     remove_overlaps,
     undo_queue_changes,
 )
-from relaytree.planning.placement import find_ingresses, place_channel, write_default_routes
+from relaytree.planning.placement import find_ingresses, place_channel, propose_relays, write_default_routes
 from relaytree.planning.site_graph import HOP_MARGIN_MS
 from relaytree.planning.state import (
     ACTIVE,
@@ -30,6 +30,7 @@ from relaytree.planning.state import (
     STAMP,
     UNUSABLE,
     Indexes,
+    Positions,
     Record,
     Records,
     State,
@@ -50,7 +51,6 @@ OPTIONS_DTYPE = np.dtype(
         ("moved_count", "i8"),
         ("moved_trunk_count", "i8"),
         ("rejected_count", "i8"),  # Changes that the two limits prevented.
-        ("is_placing", "?"),  # False: admit along the current routes, and ignore the site trees.
         ("is_rebuilding", "?"),  # Local trees are built anew, also where the relay stays.
         ("is_gain_required", "?"),  # A change must serve more edges.
         ("is_restoring", "?"),
@@ -113,8 +113,13 @@ def _overlap_moved_branches(state: State, channel_index: int, old_count: int, op
 
 
 @kernel
-def _replan_channel(state: State, channel_index: int, site_tree: Indexes, options: Record) -> None:
+def _update_channel(
+    state: State, channel_index: int, is_placing: bool, site_tree: Indexes, relays: Indexes, options: Record
+) -> None:
     work, channel, mask = state.node_work, state.channels[channel_index], options.mask
+    if not is_placing:
+        admit_channel(state, channel_index, mask, options.is_restoring)
+        return
     old_count, old_served_count = _save_tree(state, channel_index), channel.served_count
     order_routes(state, channel_index, 0)
     intact_count = _count_admitted(state, channel_index, old_count, True)
@@ -128,7 +133,7 @@ def _replan_channel(state: State, channel_index: int, site_tree: Indexes, option
     first_overlap = state.counters[OVERLAP_COUNT]
     moved_count, moved_trunk_count = options.moved_count, options.moved_trunk_count
     _clear_routes(state, channel_index)
-    place_channel(state, channel_index, site_tree, options)
+    place_channel(state, channel_index, site_tree, relays, options)
     if channel.is_live:
         order_routes(state, channel_index, mask)
         _overlap_moved_branches(state, channel_index, old_count, options)
@@ -170,8 +175,35 @@ def _clear_routes(state: State, channel_index: int) -> None:
 
 
 @entry_kernel
-def update_channels(state: State, channels: Indexes, site_trees: Indexes, options_array: Records) -> int:
-    """Admit or replan `channels` until a table might overflow, and return how many are done."""
+def propose_placements(
+    state: State,
+    positions: Positions,
+    channels: Indexes,
+    site_trees: Indexes,
+    relays: Indexes,
+    is_placing: NDArray[np.bool_],
+    options_array: Records,
+) -> None:
+    """Write the `relays` of `update_channels`. If moves have a cost, clear `is_placing` of the trees that stay."""
+    options = options_array[0]
+    for row in positions:
+        is_changed = propose_relays(state, to_int(channels[row]), site_trees[row], relays[row], options)
+        is_placing[row] = is_changed or options.move_cost == math.inf
+
+
+@entry_kernel
+def update_channels(
+    state: State,
+    channels: Indexes,
+    site_trees: Indexes,
+    relays: Indexes,
+    is_placing: NDArray[np.bool_],
+    options_array: Records,
+) -> int:
+    """Replan the `channels` with `is_placing`, and admit the others along their current routes.
+
+    Returns how many are done, which is not all if a table might overflow. Call `complete_routes` afterwards.
+    """
     options, margin = options_array[0], ROWS_PER_NODE * len(state.nodes)
     for position in range(len(channels)):
         if state.counters[LINK_COUNT] + margin > len(state.links):
@@ -179,25 +211,33 @@ def update_channels(state: State, channels: Indexes, site_trees: Indexes, option
         if state.counters[OVERLAP_COUNT] + margin > len(state.overlaps):
             return position
         channel_index, state.counters[QUEUE_CHANGE_COUNT] = to_int(channels[position]), 0
-        if options.is_placing:
-            _replan_channel(state, channel_index, site_trees[position], options)
-        else:
-            admit_channel(state, channel_index, options.mask, options.is_restoring)
-        write_default_routes(state, channel_index)
-        write_backup_sources(state, channel_index, options.is_protected)
+        _update_channel(state, channel_index, is_placing[position], site_trees[position], relays[position], options)
     return len(channels)
 
 
 @entry_kernel
+def complete_routes(state: State, positions: Positions, channels: Indexes, is_protected: bool) -> None:
+    """Write the default routes and the backup sources, which follow from the active branches."""
+    for position in positions:
+        write_default_routes(state, to_int(channels[position]))
+        write_backup_sources(state, to_int(channels[position]), is_protected)
+
+
+@entry_kernel
 def describe_channels(
-    state: State, channels: Indexes, site_trees: Indexes, is_terminal: NDArray[np.bool_], delays_ms: NDArray[np.float64]
+    state: State,
+    positions: Positions,
+    channels: Indexes,
+    site_trees: Indexes,
+    is_terminal: NDArray[np.bool_],
+    delays_ms: NDArray[np.float64],
 ) -> None:
     """Write each channel's site tree, its sites with requested edges, and the latest arrival at one of its relays.
 
     The columns of `delays_ms` are that arrival without queueing, and the same with `HOP_MARGIN_MS` on each trunk.
     """
     work = state.node_work
-    for position in range(len(channels)):
+    for position in positions:
         channel_index = to_int(channels[position])
         flags = state.flags[channel_index]
         work[state.channels[channel_index].origin].cost = 0.0

@@ -6,11 +6,12 @@ A raise waits until the trunk and the sender's egress have capacity beside all u
 
 import math
 from dataclasses import dataclass, field
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.plan import LINK_DTYPE, Table
+from relaytree.model.plan import LINK_DTYPE, Table, compute_pair_keys
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES
 from relaytree.planning.network import Network
 from relaytree.planning.state import UNUSABLE
@@ -41,27 +42,27 @@ class Acknowledgements:
 class _Capacities:
     """Grants rate to links within the trunks' capacities and the senders' egress."""
 
-    def __init__(self, network: Network, used_kbps: Floats) -> None:
+    def __init__(self, network: Network, sources: NDArray[Any], hops: NDArray[Any], used_kbps: Floats) -> None:
         self._resources = [
-            (network.links["source"].astype(np.intp), network.state.nodes["egress_kbps"].copy()),
-            (network.links["hop"].astype(np.intp), network.state.hops["capacity_kbps"].copy()),
+            (indexes, capacities_kbps - np.bincount(indexes, used_kbps, len(capacities_kbps)))
+            for indexes, capacities_kbps in (
+                (sources, network.state.nodes["egress_kbps"]),
+                (hops, network.state.hops["capacity_kbps"]),
+            )
         ]
-        self._consume(used_kbps)
 
     def grant(self, requests_kbps: Floats) -> Floats:
-        """Return each request, reduced in proportion on a resource that cannot hold them all."""
-        rows = np.flatnonzero(requests_kbps)
-        granted_kbps, shares = np.zeros(len(requests_kbps)), np.ones(len(rows))
-        for indexes, free_kbps in self._resources:
-            requested_kbps = np.bincount(indexes[rows], requests_kbps[rows], len(free_kbps))
-            shares = np.minimum(shares, (free_kbps.clip(0) / requested_kbps.clip(1))[indexes[rows]])
-        granted_kbps[rows] = np.floor(requests_kbps[rows] * shares)
-        self._consume(granted_kbps)
+        """Return each positive request, reduced in proportion on a resource that cannot hold them all."""
+        rows = np.flatnonzero(requests_kbps > 0)
+        granted_kbps, amounts_kbps, shares = np.zeros(len(requests_kbps)), requests_kbps[rows], np.ones(len(rows))
+        resources = [(indexes[rows], free_kbps) for indexes, free_kbps in self._resources]
+        for indexes, free_kbps in resources:
+            requested_kbps = np.bincount(indexes, amounts_kbps, len(free_kbps))
+            shares = np.minimum(shares, (free_kbps.clip(0) / requested_kbps.clip(1))[indexes])
+        granted_kbps[rows] = amounts_kbps = np.floor(amounts_kbps * shares)
+        for indexes, free_kbps in resources:
+            free_kbps -= np.bincount(indexes, amounts_kbps, len(free_kbps))
         return granted_kbps
-
-    def _consume(self, rates_kbps: Floats) -> None:
-        for indexes, free_kbps in self._resources:
-            free_kbps -= np.bincount(indexes, rates_kbps, len(free_kbps))
 
 
 def find_short_links(network: Network) -> NDArray[np.bool_]:
@@ -69,7 +70,7 @@ def find_short_links(network: Network) -> NDArray[np.bool_]:
     requests_kbps = network.state.headrooms["protection_kbps"][: network.link_count].astype(np.float64)
     links = network.links
     used_kbps = np.maximum(links["required_kbps"], np.ceil(links["aligned_factor"] * links["rate_kbps"]))
-    return _Capacities(network, used_kbps).grant(requests_kbps) < requests_kbps
+    return _Capacities(network, links["source"], links["hop"], used_kbps).grant(requests_kbps) < requests_kbps
 
 
 def restore_reservations(network: Network, links: Table, epoch: int) -> None:
@@ -139,7 +140,7 @@ def issue_reservations(
         required_kbps,
         overlap_kbps,
     )
-    capacities = _Capacities(network, required_kbps)
+    capacities = _Capacities(network, links["source"], links["hop"], required_kbps)
     aligned_kbps = capacities.grant(
         (np.ceil(links["aligned_factor"] * links["rate_kbps"]) * is_usable - required_kbps).clip(0)
     )
@@ -160,7 +161,7 @@ def issue_reservations(
         target_kbps += capacities.grant((requested_kbps * is_usable * (old_limits_kbps > 0) - target_kbps).clip(0))
 
     reserved_kbps = ledger["reserved_kbps"].copy()
-    capacities = _Capacities(network, reserved_kbps)
+    capacities = _Capacities(network, links["source"], links["hop"], reserved_kbps)
     reserved_kbps += capacities.grant((required_kbps - reserved_kbps).clip(0))
     is_waiting = reserved_kbps < required_kbps
     reserved_kbps += capacities.grant((target_kbps - reserved_kbps).clip(0))
@@ -181,7 +182,7 @@ def issue_reservations(
     ledger["reserved_kbps"], ledger["limit_kbps"] = reserved_kbps, limits_kbps
 
     rows = np.flatnonzero(reserved_kbps)
-    rows = rows[np.argsort((links["source"] << 16 | links["target"]).view(np.uint32)[rows])]
+    rows = rows[np.argsort(compute_pair_keys(links["source"], links["target"])[rows])]
     traffic_kbps = (links["rate_kbps"] - overlap_kbps).clip(0)
     steady_required_kbps = np.maximum(required_kbps + aligned_kbps - overlap_kbps, traffic_kbps)
     # A lease above the current requirement is headroom for joins. The remainder waits for a move or a release.

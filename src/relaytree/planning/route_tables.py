@@ -5,12 +5,17 @@ from numpy.typing import NDArray
 
 from relaytree.model.node_plan import BACKUP_SOURCE, BACKUP_TREE, INGRESS, NO_NODE, PRIMARY_SOURCE, PRIMARY_TREE
 from relaytree.model.plan import Plan
+from relaytree.planning.parallel import map_batches
+from relaytree.planning.prefetch import prefetch
 from relaytree.planning.state import Indexes, State, entry_kernel, to_int
 
 Matrix = NDArray[np.uint16]
 
 # A site's table is rebuilt when it has grown to twice its used rows plus this many.
 _MAX_UNUSED_TREE_COUNT = 64
+_PARENTS_PER_CACHE_LINE, _PREFETCH_DISTANCE = 32, 8
+# Below this, a site's time is spent in the interpreter, and threads only contend for its lock.
+_MIN_PARALLEL_CHANNEL_COUNT = 1000
 
 
 @entry_kernel
@@ -24,10 +29,12 @@ def _find_local_trees(
     tree_count: int,
     routes: Matrix,
 ) -> int:
-    """Write the (tree, source) of each of `rows`, append missing trees, and return the new number of trees."""
+    """Write the primary route of each of `rows`, append missing trees, and return the new number of trees."""
     hashed_count = 0
     for position in range(len(rows)):
         row, source, is_routed = parents[rows[position]], NO_NODE, False
+        for column in range(0, len(site_nodes), _PARENTS_PER_CACHE_LINE):
+            prefetch(parents[rows[min(position + _PREFETCH_DISTANCE, len(rows) - 1)]], site_nodes[column])
         for column in range(len(site_nodes)):
             parent = to_int(row[site_nodes[column]])
             if parent < INGRESS and not is_site_edge[parent]:
@@ -45,32 +52,43 @@ def _find_local_trees(
         while hashes[tree] != hashes[tree_count]:
             tree += 1
         tree_count += is_routed and tree == tree_count
-        routes[position, 0], routes[position, 1] = tree if is_routed else NO_NODE, source
+        route = routes[rows[position]]
+        route[PRIMARY_TREE], route[PRIMARY_SOURCE] = tree if is_routed else NO_NODE, source
     return tree_count
+
+
+@entry_kernel
+def _write_backup_routes(backup_sources: Matrix, site: int, channels: Indexes, tree: int, routes: Matrix) -> None:
+    for channel in channels:
+        source = backup_sources[channel, site]
+        routes[channel, BACKUP_TREE], routes[channel, BACKUP_SOURCE] = NO_NODE if source == NO_NODE else tree, source
 
 
 def encode_routes(state: State, base: Plan, channels: Indexes) -> tuple[Matrix, tuple[Matrix, ...]]:
     """Return the routes and local trees of `base`, which has the same topology, with those of `channels` replaced."""
     if len(channels) == 0:
         return base.routes, base.local_trees
-    routes, local_trees = base.routes.copy(), []
+    routes, local_trees = np.empty_like(base.routes), list(base.local_trees)
     backup_parents = state.nodes["local_backup"].astype(np.uint16)[None]
     node_sites, is_edge = state.nodes["site"].copy(), state.nodes["is_edge"].copy()
-    backup_sources = state.backup_sources[channels].T
-    site_routes, backup_route = np.empty((len(channels), 2), np.uint16), np.empty((1, 2), np.uint16)
-    for site, old_trees in enumerate(base.local_trees):
-        is_in_site = node_sites == site
-        site_nodes, is_site_edge = np.flatnonzero(is_in_site).astype(np.int32), is_in_site & is_edge
-        trees = np.empty((len(old_trees) + len(channels) + 2, len(site_nodes)), np.uint16)
-        trees[: len(old_trees)] = old_trees
-        table = (site_nodes, is_site_edge, trees, np.empty(len(trees), np.uint64))
-        tree_count = _find_local_trees(backup_parents, np.zeros(1, np.int32), *table, len(old_trees), backup_route)
-        tree_count = _find_local_trees(state.parents, channels, *table, tree_count, site_routes)
-        routes[site, channels, PRIMARY_TREE : PRIMARY_SOURCE + 1] = site_routes
-        routes[site, channels, BACKUP_TREE] = np.where(backup_sources[site] == NO_NODE, NO_NODE, backup_route[0, 0])
-        routes[site, channels, BACKUP_SOURCE] = backup_sources[site]
-        is_extended = tree_count > len(old_trees)
-        local_trees.append(_remove_unused_trees(routes[site], trees[:tree_count]) if is_extended else old_trees)
+
+    def encode_sites(sites: NDArray[np.int64]) -> None:
+        for site in sites:
+            old_trees, is_in_site, routes[site] = base.local_trees[site], node_sites == site, base.routes[site]
+            site_nodes = np.flatnonzero(is_in_site).astype(np.int32)
+            trees = np.empty((len(old_trees) + len(channels) + 2, len(site_nodes)), np.uint16)
+            trees[: len(old_trees)] = old_trees
+            table = (site_nodes, is_in_site & is_edge, trees, np.empty(len(trees), np.uint64))
+            backup_route, first_row = np.empty((1, 2), np.uint16), np.zeros(1, np.int32)
+            tree_count = _find_local_trees(backup_parents, first_row, *table, len(old_trees), backup_route)
+            tree_count = _find_local_trees(state.parents, channels, *table, tree_count, routes[site])
+            _write_backup_routes(state.backup_sources, site, channels, backup_route[0, 0], routes[site])
+            if tree_count > len(old_trees):
+                local_trees[site] = _remove_unused_trees(routes[site], trees[:tree_count])
+
+    map_batches(
+        encode_sites, len(local_trees), 1 if len(channels) >= _MIN_PARALLEL_CHANNEL_COUNT else len(local_trees) + 1
+    )
     return routes, tuple(local_trees)
 
 

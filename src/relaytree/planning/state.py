@@ -36,6 +36,7 @@ size_link = inline_kernel(compute_required_kbps)
 Records = NDArray[Any]
 Record = Any
 Indexes = NDArray[np.int32]
+Positions = NDArray[np.int64]
 Rates = NDArray[np.float32]
 
 NO_INDEX = -1
@@ -60,11 +61,11 @@ LINK_COUNT, OVERLAP_COUNT, QUEUE_CHANGE_COUNT, STAMP = range(4)
 ROWS_PER_NODE = 3
 
 
-def _create_dtype(**fields: str) -> np.dtype[Any]:
+def create_dtype(**fields: str) -> np.dtype[Any]:
     return np.dtype(list(fields.items()), align=True)
 
 
-NODE_DTYPE = _create_dtype(
+NODE_DTYPE = create_dtype(
     egress_kbps="f8",
     used_kbps="f8",  # The summed required_kbps of outgoing links.
     scheduling_ms="f8",
@@ -79,7 +80,7 @@ NODE_DTYPE = _create_dtype(
     is_edge="?",
     has_slow_link="?",
 )
-HOP_DTYPE = _create_dtype(
+HOP_DTYPE = create_dtype(
     price="f8",
     cost="f8",  # The price, raised by congestion.
     delay_ms="f8",
@@ -91,7 +92,7 @@ HOP_DTYPE = _create_dtype(
     target_site="i4",
     is_usable="?",
 )
-LINK_DTYPE = _create_dtype(
+LINK_DTYPE = create_dtype(
     rate_kbps="f8",  # This and the next two fields are a sizing.Load.
     burst_kbit="f8",
     squared_burst="f8",
@@ -105,28 +106,24 @@ LINK_DTYPE = _create_dtype(
     target="i4",
     hop="i4",
 )
-# By link: the parts of a reservation above required_kbps, and the accumulators from which they follow.
-HEADROOM_DTYPE = _create_dtype(
-    rate_kbps="f4",  # This and the next two fields are the added Load under the failure that is being analysed.
-    burst_kbit="f4",
-    squared_burst="f4",
-    worst_rate_kbps="f4",  # The largest of each under any failure.
-    worst_burst_kbit="f4",
-    worst_squared_burst="f4",
-    join_mean_kbps="f4",
-    join_variance="f4",
-    join_total_kbps="f4",  # Of every channel that a join could add.
-    join_max_rate_kbps="f4",
-    join_max_burst_kbit="f4",
-    join_max_burst_s="f4",  # The largest burst per rate.
+# By link: the parts of a reservation above required_kbps, and the loads from which they follow.
+FAILURE_FIELDS = (
+    "worst_rate_kbps",
+    "worst_burst_kbit",
+    "worst_squared_burst",
+)  # The largest of each under any failure.
+JOIN_SUM_FIELDS = ("join_mean_kbps", "join_variance", "join_total_kbps")  # The total is of every possible join.
+JOIN_MAX_FIELDS = ("join_max_rate_kbps", "join_max_burst_kbit", "join_max_burst_s")  # The last is burst per rate.
+HEADROOM_DTYPE = create_dtype(
+    **dict.fromkeys(FAILURE_FIELDS + JOIN_SUM_FIELDS + JOIN_MAX_FIELDS, "f4"),
     join_rate_kbps="f4",  # The summed rate of the joins that join_kbps admits.
     protection_kbps="f4",
     join_kbps="f4",
-    touched_link="i4",  # Indexed by position.
+    backup_index="i4",  # Among the links of the backup plane, from 1.
     is_short="?",  # Capacity does not allow all of protection_kbps.
 )
 # By link: what the epochs have promised.
-LEDGER_DTYPE = _create_dtype(
+LEDGER_DTYPE = create_dtype(
     reserved_kbps="f8",
     limit_kbps="f8",
     lease_kbps="f8",  # The highest limit, without overlap, since the last full plan.
@@ -134,7 +131,7 @@ LEDGER_DTYPE = _create_dtype(
     lowered_epoch="i8",  # The latest epoch that the source must adopt before a release.
     queue_delay_ms="f4",
 )
-CHANNEL_DTYPE = _create_dtype(
+CHANNEL_DTYPE = create_dtype(
     rate_kbps="f8",
     burst_kbit="f8",
     delay_bound_ms="f8",
@@ -151,11 +148,11 @@ CHANNEL_DTYPE = _create_dtype(
     is_changed="?",  # Its routes may differ from the last epoch's.
 )
 # The old branch of a move, which stays in its link's load until the move is complete.
-OVERLAP_DTYPE = _create_dtype(expiry_s="f8", rate_kbps="f8", burst_kbit="f8", link="i4")
+OVERLAP_DTYPE = create_dtype(expiry_s="f8", rate_kbps="f8", burst_kbit="f8", link="i4")
 # The undo log of one channel's change: the queue delay that a link had before.
-QUEUE_CHANGE_DTYPE = _create_dtype(link="i4", queue_delay_ms="f4")
+QUEUE_CHANGE_DTYPE = create_dtype(link="i4", queue_delay_ms="f4")
 # Scratch space by node. `stamp` equals the STAMP counter if the current traversal has visited the node.
-NODE_WORK_DTYPE = _create_dtype(
+NODE_WORK_DTYPE = create_dtype(
     stamp="i8",
     visit_stamp="i8",
     delay_ms="f8",
@@ -174,9 +171,10 @@ NODE_WORK_DTYPE = _create_dtype(
     was_active="?",
     is_member="?",
 )
-SITE_WORK_DTYPE = _create_dtype(
+SITE_WORK_DTYPE = create_dtype(
     arrival_ms="f8",
     order="i4",
+    parent="i4",
     first_child="i4",
     next_sibling="i4",
     child_count="i4",
@@ -185,6 +183,7 @@ SITE_WORK_DTYPE = _create_dtype(
     relay="i4",
     next_site="i4",
     distance="f8",
+    arrival_count="f8",
     status="i1",
     is_fixed="?",
     is_affected="?",
@@ -222,3 +221,7 @@ class State(NamedTuple):
     flagged_nodes: Indexes  # Scratch space by position.
     node_work: Records
     site_work: Records
+
+
+# The fields of `State` of which each thread has its own copy. A thread uses only `STAMP` of its counters.
+SCRATCH_FIELDS = ("counters", "edge_costs", "flagged_nodes", "node_work", "site_work")

@@ -1,37 +1,33 @@
 """Delay-bounded directed Steiner trees: the shortest-path heuristic with local search and several starts.
 
-`solve_tree`, `complete_tree` and `compute_fastest_arrivals_ms` are numba kernels that other kernels may call.
 `steiner_graph` defines graphs and trees.
 """
 
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-import numba
 import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
+from relaytree.planning.parallel import map_batches
 from relaytree.planning.steiner_graph import (
     NO_ARC,
     TOLERANCE,
     Floats,
     Graph,
     Tree,
-    compute_arrivals_ms,
     index_tree,
 )
 from relaytree.planning.steiner_heap import HEAP_DTYPE, NOT_QUEUED, pop_item, push_item
 from relaytree.planning.steiner_search import Workspace, copy_tree, create_workspace, improve_tree
 
-_MAX_THREAD_COUNT = 8
-_MIN_CHANNELS_PER_THREAD = 32
+_MIN_ARCS_PER_THREAD = 16_000  # Trees times arcs.
 # A perturbed start multiplies the cost of entering each site by a random factor of 1 to 1 + this value.
 _MAX_COST_PERTURBATION = 1.0
 # A cold start whose tree uses this share of the bound is repeated, with the bound worth this many terminals' cost.
 _BINDING_FRACTION = 0.8
 _COLD_DELAY_WEIGHT = 2.0
+_IN_TREE = -1.0
 
 
 @njit(cache=True, nogil=True)
@@ -50,20 +46,21 @@ def _grow_tree(
     with its path when it is reached, and that path becomes a source too. Updates `arrivals_ms` and `is_missing`.
     """
     arcs, offsets, outgoing_arcs = graph.arcs, graph.outgoing_offsets, graph.outgoing_arcs
-    last_arcs, distances, is_in_tree = tree.copy(), np.full(len(tree), np.inf), np.zeros(len(tree), np.bool_)
+    # `limits` is a site's distance while it is outside the tree, and _IN_TREE afterwards.
+    last_arcs, distances, limits = tree.copy(), np.full(len(tree), np.inf), np.full(len(tree), np.inf)
     heap: Any = np.empty(len(tree), HEAP_DTYPE)
     path, heap_size, missing_count = np.empty(len(tree), np.int64), 0, 0
     for site in range(len(tree)):
         heap[site].position = NOT_QUEUED
         missing_count += is_missing[site]
         if arrivals_ms[site] < np.inf:
-            distances[site], is_in_tree[site] = delay_weight * arrivals_ms[site], True
+            distances[site], limits[site] = delay_weight * arrivals_ms[site], _IN_TREE
             heap_size = push_item(heap, heap_size, site, distances[site])
     while heap_size:
         site, heap_size = pop_item(heap, heap_size)
         if is_missing[site]:
             length = 0
-            while not is_in_tree[site]:
+            while limits[site] != _IN_TREE:
                 path[length], length = site, length + 1
                 site = arcs[last_arcs[site]].source
             for index in range(length - 1, -1, -1):
@@ -74,39 +71,37 @@ def _grow_tree(
                 if arrivals_ms[site] > deadlines_ms[site] + TOLERANCE:
                     break
                 missing_count -= is_missing[site]
-                tree[site], is_in_tree[site], is_missing[site] = last_arcs[site], True, False
+                tree[site], limits[site], is_missing[site] = last_arcs[site], _IN_TREE, False
                 distances[site] = min(distances[site], delay_weight * arrivals_ms[site])
                 heap_size = push_item(heap, heap_size, site, distances[site])
             if missing_count == 0:
                 break
             continue
+        distance = distances[site]
         for offset in range(offsets[site], offsets[site + 1]):
-            arc = arcs[outgoing_arcs[offset]]
-            target = arc.target
-            # A disabled arc has an infinite or NaN length, so it fails the comparison.
-            new_distance = distances[site] + cost_factors[target] * arc.cost + delay_weight * arc.delay_ms
-            if new_distance < distances[target] and not is_in_tree[target]:
-                arrival_ms = arrivals_ms[site] + arc.delay_ms
+            outgoing_arc = outgoing_arcs[offset]
+            target = outgoing_arc.target
+            new_distance = distance + cost_factors[target] * outgoing_arc.cost + delay_weight * outgoing_arc.delay_ms
+            if new_distance < limits[target]:
+                arrival_ms = arrivals_ms[site] + outgoing_arc.delay_ms
                 if arrival_ms <= deadlines_ms[target] + TOLERANCE:
-                    distances[target], arrivals_ms[target] = new_distance, arrival_ms
-                    last_arcs[target] = outgoing_arcs[offset]
+                    distances[target] = limits[target] = new_distance
+                    arrivals_ms[target], last_arcs[target] = arrival_ms, outgoing_arc.index
                     heap_size = push_item(heap, heap_size, target, new_distance)
     return last_arcs
 
 
-@njit(cache=True, nogil=True)
-def _find_fastest_paths(graph: Graph, tree: Tree, root: int) -> tuple[Tree, Floats]:
-    """Return the extension of `tree` that reaches every other site as early as possible, and its arrival times."""
-    arrivals_ms, site_count = compute_arrivals_ms(graph, tree, root), len(tree)
+def _find_fastest_paths(graph: Graph, root: int) -> tuple[Tree, Floats]:
+    """Return the tree that reaches every site as early as possible, and its arrival times."""
+    site_count = len(graph.terminal_delays_ms)
+    tree, arrivals_ms = np.full(site_count, NO_ARC, np.int32), np.where(np.arange(site_count) == root, 0, np.inf)
     deadlines_ms, is_missing = np.full(site_count, np.inf), np.zeros(site_count, np.bool_)
     return _grow_tree(graph, tree, arrivals_ms, deadlines_ms, is_missing, np.zeros(site_count), 1.0), arrivals_ms
 
 
-@njit(cache=True, nogil=True)
 def compute_fastest_arrivals_ms(graph: Graph, root: int) -> Floats:
     """Return each site's smallest delay from `root`, without its terminal delay; infinite if it is unreachable."""
-    arrivals_ms: Floats = _find_fastest_paths(graph, np.full(len(graph.terminal_delays_ms), NO_ARC, np.int32), root)[1]
-    return arrivals_ms
+    return _find_fastest_paths(graph, root)[1]
 
 
 @njit(cache=True, nogil=True)
@@ -155,10 +150,12 @@ def _attach_terminals(
 
 
 @njit(cache=True, nogil=True)
-def solve_tree(
+def _solve_tree(
     graph: Graph,
     tree: Tree,
     root: int,
+    fastest_tree: Tree,
+    fastest_arrivals_ms: Floats,
     is_terminal: NDArray[np.bool_],
     delay_bound_ms: float,
     start_count: int,
@@ -173,7 +170,6 @@ def solve_tree(
     """
     site_count = len(tree)
     trial = np.full(site_count, NO_ARC, np.int32)
-    fastest_tree, fastest_arrivals_ms = _find_fastest_paths(graph, trial, root)
     workspace, has_warm_start = create_workspace(site_count), False
     for site, state in enumerate(workspace.states):
         deadline_ms = delay_bound_ms - graph.terminal_delays_ms[site]
@@ -195,7 +191,8 @@ def solve_tree(
             copy_tree(trial, tree)
             cost = trial_cost
     cost_limit = cost * (1 - minimum_gain) if has_warm_start else cost
-    np.random.seed(root)
+    if start_count > 1:
+        np.random.seed(root)
     for start in range(start_count):
         copy_tree(tree, trial)
         if start > 0:
@@ -215,48 +212,12 @@ def solve_tree(
 
 
 @njit(cache=True, nogil=True)
-def complete_tree(graph: Graph, tree: Tree, root: int, delay_bound_ms: float) -> None:
-    """Give each site outside `tree` a default parent, on a cheap path from `tree` that meets `delay_bound_ms`.
-
-    The sites of `tree` keep their parents, so a site that only a changed tree can serve in time keeps `NO_ARC`.
-    """
-    site_count = len(tree)
-    deadlines_ms, arrivals_ms = np.empty(site_count), compute_arrivals_ms(graph, tree, root)
-    for site in range(site_count):
-        deadlines_ms[site] = delay_bound_ms - graph.terminal_delays_ms[site]
-        if arrivals_ms[site] == np.inf:
-            tree[site] = NO_ARC
-    is_missing = np.zeros(site_count, np.bool_)
-    cheapest_tree = _grow_tree(graph, tree, arrivals_ms, deadlines_ms, is_missing, np.ones(site_count), 0.0)
-    is_complete = True
-    for site in range(site_count):
-        has_incoming_arc = graph.incoming_offsets[site] < graph.incoming_offsets[site + 1]
-        is_complete &= arrivals_ms[site] < np.inf or not has_incoming_arc
-    if not is_complete:
-        fastest_tree, fastest_arrivals_ms = _find_fastest_paths(graph, tree, root)
-        for site in range(site_count):
-            if arrivals_ms[site] == np.inf and fastest_arrivals_ms[site] <= deadlines_ms[site]:
-                _graft_fastest_path(graph.arcs, cheapest_tree, arrivals_ms, fastest_tree, site, deadlines_ms[site])
-                arrivals_ms = compute_arrivals_ms(graph, cheapest_tree, root)
-    copy_tree(cheapest_tree, tree)
-
-
-def map_channel_batches(process_batch: Callable[[NDArray[np.int64]], None], channel_count: int) -> None:
-    """Call `process_batch`, which should release the GIL, on interleaved batches of channel indexes in parallel."""
-    max_thread_count = min(_MAX_THREAD_COUNT, numba.config.NUMBA_NUM_THREADS)  # type: ignore[attr-defined]
-    thread_count = min(max_thread_count, channel_count // _MIN_CHANNELS_PER_THREAD)
-    if thread_count <= 1:
-        process_batch(np.arange(channel_count))
-        return
-    with ThreadPoolExecutor(thread_count) as executor:
-        list(executor.map(process_batch, (np.arange(i, channel_count, thread_count) for i in range(thread_count))))
-
-
-@njit(cache=True, nogil=True)
 def _solve_batch(
     graph: Graph,
     trees: Tree,
     roots: NDArray[np.int64],
+    fastest_trees: Tree,
+    fastest_arrivals_ms: Floats,
     is_terminal: NDArray[np.bool_],
     delay_bounds_ms: Floats,
     start_counts: NDArray[np.int64],
@@ -265,8 +226,18 @@ def _solve_batch(
     rows: NDArray[np.int64],
 ) -> None:
     for row in rows:
-        costs[row] = solve_tree(
-            graph, trees[row], roots[row], is_terminal[row], delay_bounds_ms[row], start_counts[row], minimum_gain
+        root, bound_ms = roots[row], delay_bounds_ms[row]
+        fastest_tree, arrivals_ms = fastest_trees[root], fastest_arrivals_ms[root]
+        costs[row] = _solve_tree(
+            graph,
+            trees[row],
+            root,
+            fastest_tree,
+            arrivals_ms,
+            is_terminal[row],
+            bound_ms,
+            start_counts[row],
+            minimum_gain,
         )
 
 
@@ -279,40 +250,20 @@ def solve_trees(
     start_counts: NDArray[Any] | int = 1,
     minimum_gain: float = 0.0,
 ) -> tuple[Tree, Floats]:
-    """Apply `solve_tree` to each row of `is_terminal`, and return the trees [channel, site] and their costs."""
+    """Apply `_solve_tree` to each row of `is_terminal`, and return the trees [channel, site] and their costs."""
     trees = np.full(is_terminal.shape, NO_ARC, np.int32)
     if initial_trees is not None:
         trees[:] = initial_trees
-    costs = np.empty(len(roots))
+    costs, shape = np.empty(len(roots)), (roots.max(initial=0) + 1, len(graph.terminal_delays_ms))
+    fastest_trees, arrivals_ms = np.empty(shape, np.int32), np.empty(shape)  # By root.
+    for root in set(roots.tolist()):
+        fastest_trees[root], arrivals_ms[root] = _find_fastest_paths(graph, root)
     arguments = (
-        *(graph, trees, roots.astype(np.int64), np.array(is_terminal, np.bool_, order="C")),
+        *(graph, trees, roots.astype(np.int64), fastest_trees, arrivals_ms, np.array(is_terminal, np.bool_, order="C")),
         *(np.full(len(roots), delay_bounds_ms, np.float64), np.full(len(roots), start_counts, np.int64)),
         *(float(minimum_gain), costs),
     )
-    map_channel_batches(lambda rows: _solve_batch(*arguments, rows), len(roots))
+    map_batches(
+        lambda rows: _solve_batch(*arguments, rows), len(roots), 1 + _MIN_ARCS_PER_THREAD // (1 + len(graph.arcs))
+    )
     return trees, costs
-
-
-@njit(cache=True, nogil=True)
-def _complete_batch(
-    graph: Graph,
-    trees: Tree,
-    roots: NDArray[np.int64],
-    delay_bounds_ms: Floats,
-    arrivals_ms: Floats,
-    rows: NDArray[np.int64],
-) -> None:
-    for row in rows:
-        complete_tree(graph, trees[row], roots[row], delay_bounds_ms[row])
-        for site, arrival_ms in enumerate(compute_arrivals_ms(graph, trees[row], roots[row])):
-            arrivals_ms[row, site] = arrival_ms
-
-
-def complete_trees(
-    graph: Graph, roots: NDArray[Any], trees: Tree, delay_bounds_ms: NDArray[Any] | float
-) -> tuple[Tree, Floats]:
-    """Apply `complete_tree` to a copy of each row of `trees`, and return the trees and their arrival times."""
-    completed_trees, arrivals_ms = np.array(trees, np.int32, order="C"), np.empty(trees.shape)
-    arguments = (graph, completed_trees, roots.astype(np.int64), np.full(len(roots), delay_bounds_ms, np.float64))
-    map_channel_batches(lambda rows: _complete_batch(*arguments, arrivals_ms, rows), len(roots))
-    return completed_trees, arrivals_ms

@@ -23,6 +23,8 @@ SiteStates = Any  # An array of SITE_STATE_DTYPE, whose fields numba exposes as 
 ARC_DTYPE = np.dtype(
     [("source", "i8"), ("target", "i8"), ("reverse", "i8"), ("cost", "f8"), ("delay_ms", "f8")], align=True
 )
+# A copy of an arc in its source's adjacency list, which a search reads sequentially.
+_OUTGOING_ARC_DTYPE = np.dtype([("index", "u4"), ("target", "u4"), ("cost", "f8"), ("delay_ms", "f8")], align=True)
 SITE_STATE_DTYPE = np.dtype(
     [
         # The problem.
@@ -52,11 +54,11 @@ SITE_STATE_DTYPE = np.dtype(
 
 
 class Graph(NamedTuple):
-    """Adjacency lists in ascending order of cost. Set `arcs["cost"]` to infinity in place to disable an arc."""
+    """Adjacency lists in ascending order of cost. They omit the arcs of infinite cost."""
 
     arcs: NDArray[Any]  # ARC_DTYPE, in the caller's order.
     outgoing_offsets: NDArray[np.int32]
-    outgoing_arcs: NDArray[np.int32]
+    outgoing_arcs: NDArray[Any]  # _OUTGOING_ARC_DTYPE
     incoming_offsets: NDArray[np.int32]
     incoming_arcs: NDArray[np.int32]
     terminal_delays_ms: Floats  # By site: added to the arrival time of a terminal, but not of transit traffic.
@@ -79,11 +81,17 @@ def create_graph(
     arcs["reverse"] = arc_matrix[arcs["target"], arcs["source"]]
 
     def group_arcs(field: str) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
-        grouped_arcs = usable_arcs[np.argsort(arcs[field][usable_arcs], kind="stable")]
+        # numpy sorts 16-bit keys by radix.
+        grouped_arcs = usable_arcs[np.argsort(arcs[field][usable_arcs].astype(np.uint16), kind="stable")]
         return np.searchsorted(arcs[field][grouped_arcs], np.arange(site_count + 1)).astype(np.int32), grouped_arcs
 
     terminal_delays = np.zeros(site_count) if terminal_delays_ms is None else np.array(terminal_delays_ms, np.float64)
-    return Graph(arcs, *group_arcs("source"), *group_arcs("target"), terminal_delays)
+    outgoing_offsets, indexes = group_arcs("source")
+    outgoing_arcs = np.empty(len(indexes), _OUTGOING_ARC_DTYPE)
+    outgoing_arcs["index"] = indexes
+    for field in ("target", "cost", "delay_ms"):
+        outgoing_arcs[field] = arcs[field][indexes]
+    return Graph(arcs, outgoing_offsets, outgoing_arcs, *group_arcs("target"), terminal_delays)
 
 
 @compile_without_allocation

@@ -106,9 +106,8 @@ def _find_connection(graph: Graph, workspace: Workspace, top: int, cost_limit: f
             arc = arcs[arc_index]
             source, cost, latest_ms = states[arc.source], label.cost + arc.cost, label.latest_ms - arc.delay_ms
             if cost >= best.cost:
-                if arc.cost < np.inf:
-                    break
-            elif source.component == _ATTACHED:
+                break
+            if source.component == _ATTACHED:
                 if source.trial_arrival_ms <= latest_ms + TOLERANCE:
                     _set_label(best, cost, latest_ms, arc.source, arc_index, index)
             elif source.component == _FREE and latest_ms > source.label_latest_ms and label_count < len(labels) - 1:
@@ -189,11 +188,11 @@ def _insert_site(graph: Graph, tree: Tree, trial: Tree, states: SiteStates, site
     for incoming_offset in range(graph.incoming_offsets[site], graph.incoming_offsets[site + 1]):
         incoming_arc = arcs[graph.incoming_arcs[incoming_offset]]
         parent = states[incoming_arc.source]
-        if parent.position < 0 or incoming_arc.cost == np.inf:
+        if parent.position < 0:
             continue
         gain, arrival_ms, child_count = -incoming_arc.cost, parent.arrival_ms + incoming_arc.delay_ms, 0
         for offset in range(graph.outgoing_offsets[site], graph.outgoing_offsets[site + 1]):
-            arc = arcs[graph.outgoing_arcs[offset]]
+            arc = graph.outgoing_arcs[offset]
             child = states[arc.target]
             if (
                 child.position > 0
@@ -202,7 +201,7 @@ def _insert_site(graph: Graph, tree: Tree, trial: Tree, states: SiteStates, site
                 and not states[child.path_top].position <= parent.position < child.position + child.size
                 and arrival_ms + arc.delay_ms <= child.latest_ms
             ):
-                trial[arc.target] = graph.outgoing_arcs[offset]
+                trial[arc.target] = arc.index
                 gain, child_count = gain + child.path_cost - arc.cost, child_count + 1
         if gain > TOLERANCE:
             trial[site] = graph.incoming_arcs[incoming_offset]

@@ -7,11 +7,19 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.node_plan import NO_NODE
 from relaytree.planning.network import Network
-from relaytree.planning.replanning import OPTIONS_DTYPE, describe_channels, update_channels, widen_paths
+from relaytree.planning.replanning import (
+    OPTIONS_DTYPE,
+    complete_routes,
+    describe_channels,
+    propose_placements,
+    update_channels,
+    widen_paths,
+)
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.site_graph import SiteGraph
-from relaytree.planning.state import INTERRUPTED, REQUESTED, ROWS_PER_NODE, UNUSABLE, Indexes, Record
+from relaytree.planning.state import INTERRUPTED, REQUESTED, ROWS_PER_NODE, UNUSABLE, Indexes, Record, Records
 from relaytree.planning.steiner_graph import NO_ARC, Floats, Tree
 from relaytree.planning.strategy import Strategy
 
@@ -21,6 +29,9 @@ OVERLAP_DURATION_S = 1.5
 _CATCH_UP_DURATION_S = 4.0
 # Trees of one batch see the same utilization, so a batch is a small share of the channels.
 _MIN_BATCH_SIZE, _MAX_BATCH_SIZE, _MIN_BATCH_COUNT = 8, 512, 12
+# In a large network, threads propose the relays of a group of channels, all of which see the same loads. A group is
+# this share of the channels, so that its errors are small; see journal/planning-speed.md.
+_GROUP_COUNT, _MIN_GROUP_SIZE = 400, 16
 # The move limit lets a relay stay for about this long.
 _RELAY_LIFETIME_S = 200.0
 _NO_LIMIT = np.iinfo(np.int64).max
@@ -54,7 +65,7 @@ class TreeEditor:
         state, channels = self._network.state, channels.astype(np.int32)
         trees = np.full((len(channels), len(state.main_standbys)), NO_ARC, np.int32)
         is_terminal, delays_ms = np.zeros(trees.shape, np.bool_), np.zeros((len(channels), 2))
-        describe_channels(state, channels, trees, is_terminal, delays_ms)
+        self._network.run_kernel(describe_channels, len(channels), channels, trees, is_terminal, delays_ms)
         records = state.channels[channels]
         is_terminal[state.nodes["rank"][records["origin"]] == UNUSABLE] = False
         margins_ms, bounds_ms = self._graph.compute_tree_bounds_ms(channels, is_terminal)
@@ -79,15 +90,15 @@ class TreeEditor:
 
     def admit_channels(self, channels: NDArray[Any], mask: int = REQUESTED, is_restoring: bool = False) -> None:
         """Admit the edges with a flag in `mask` along the current routes, and rewrite the default routes."""
-        self.apply_trees(channels, np.empty((0, 0), np.int32), is_placing=False, mask=mask, is_restoring=is_restoring)
+        self.apply_trees(channels, None, mask=mask, is_restoring=is_restoring)
 
     def restore_routes(self, channels: NDArray[Any], parents: NDArray[np.uint16]) -> None:
         """Admit `channels`, which are inactive, along rows that were copied from `State.parents`."""
         self._network.state.parents[channels] = parents
         self.admit_channels(channels)
 
-    def apply_trees(self, channels: NDArray[Any], trees: Tree, **changes: float) -> Record:
-        """Place and admit `channels` along `trees`. `changes` and the result have fields of `OPTIONS_DTYPE`."""
+    def apply_trees(self, channels: NDArray[Any], trees: Tree | None, **changes: float) -> Record:
+        """Place `channels` along `trees`, if any, and admit them. `changes` are fields of `OPTIONS_DTYPE`."""
         options = np.zeros(1, OPTIONS_DTYPE)
         defaults = {
             "move_cost": math.inf,
@@ -96,20 +107,34 @@ class TreeEditor:
             "overlap_expiry_s": self.now_s + OVERLAP_DURATION_S,
             "max_moved_count": _NO_LIMIT,
             "max_moved_trunk_count": _NO_LIMIT,
-            "is_placing": True,
             "mask": REQUESTED,
             "is_protected": self._is_protected,
             "is_relay_hashed": self._strategy.is_relay_hashed,
         }
         for name, value in (defaults | changes).items():
             options[name] = value
-        channels, trees, done_count = channels.astype(np.int32), np.ascontiguousarray(trees, np.int32), 0
-        while done_count < len(channels):
-            self._network.reserve_rows(ROWS_PER_NODE * len(self._network.state.nodes))
-            done_count += update_channels(self._network.state, channels[done_count:], trees[done_count:], options)
+        channels, is_placing = channels.astype(np.int32), np.full(len(channels), trees is not None)
+        trees = np.empty((len(channels), 0), np.int32) if trees is None else np.ascontiguousarray(trees, np.int32)
+        tables = channels, trees, np.full_like(trees, NO_NODE), is_placing
+        group_size = len(self._network.state.channels) // _GROUP_COUNT
+        is_proposing = trees.size > 0 and min(group_size, len(channels)) >= _MIN_GROUP_SIZE
+        group_size = group_size if is_proposing else max(len(channels), 1)
+        for start in range(0, len(channels), group_size):
+            group = tuple(table[start : start + group_size] for table in tables)
+            # The call without items lets `compile_kernels` compile this kernel too.
+            self._network.run_kernel(propose_placements, len(group[0]) * is_proposing, *group, options)
+            self._update_channels(group, options)
+        self._network.run_kernel(complete_routes, len(channels), channels, self._is_protected)
         self.moved_count += int(options["moved_count"][0])
         self.moved_trunk_count += int(options["moved_trunk_count"][0])
         return options[0]
+
+    def _update_channels(self, tables: tuple[NDArray[Any], ...], options: Records) -> None:
+        done_count = 0
+        while done_count < len(tables[0]):
+            self._network.reserve_rows(ROWS_PER_NODE * len(self._network.state.nodes))
+            channels, trees, relays, is_placing = (table[done_count:] for table in tables)
+            done_count += update_channels(self._network.state, channels, trees, relays, is_placing, options)
 
     def widen_path(self, channel: int, node: int) -> None:
         """Make room on the path of a planned pair that the nodes do not admit.
@@ -121,5 +146,5 @@ class TreeEditor:
 
     def widen_interrupted_paths(self, channels: NDArray[Any], duration_s: float = _CATCH_UP_DURATION_S) -> None:
         """Give each branch above an `INTERRUPTED` pair twice its rate for `duration_s`, where capacity allows."""
-        self._network.reserve_rows(int(self._network.state.channels["branch_count"][channels].sum()))
+        self._network.reserve_overlaps(int(self._network.state.channels["branch_count"][channels].sum()))
         widen_paths(self._network.state, channels.astype(np.int32), self.now_s + duration_s)
