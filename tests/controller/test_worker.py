@@ -1,5 +1,6 @@
 import subprocess
 import sys
+import time
 from array import array
 
 import psutil
@@ -66,3 +67,23 @@ async def test_busy_worker_ends_when_its_parent_is_killed(pytestconfig):
             return True
 
     await wait_until(has_ended)
+
+
+def test_clock_follows_a_forward_step_at_once_and_a_backward_step_with_the_next_engine(monkeypatch):
+    state, start_time_s = WorkerState(), time.time()
+    state.create_first_plan(create_topology())
+    state.start_engine([])
+    monkeypatch.setattr(time, "time", lambda: start_time_s + 1000)
+    assert state.get_time_s() == pytest.approx(start_time_s + 1000, abs=100)
+    monkeypatch.setattr(time, "time", lambda: start_time_s)
+    assert state.get_time_s() == pytest.approx(start_time_s + 1000, abs=100)
+    state.start_engine([])
+    assert state.get_time_s() == pytest.approx(start_time_s, abs=100)
+
+
+async def test_worker_imports_nothing_from_the_working_directory(tmp_path, monkeypatch):
+    (tmp_path / "msgspec.py").write_text("raise SystemExit(1)")
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(sys, "path", [directory for directory in sys.path if directory])
+    async with start_worker() as worker:
+        assert await worker.call(WorkerState.stop_engine) is None

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.control_messages import SequencedReport
+from relaytree.model.plan import compute_pair_keys
 from relaytree.model.scenario import find_last_rows
 from relaytree.model.topology import Topology
 
@@ -70,7 +71,7 @@ def collect_demand(reports: Collection[SequencedReport]) -> Demand:
 def compute_current_demand(reports: Collection[SequencedReport]) -> Demand:
     """Return one row for each pair that has viewers; `reports` are the snapshots of a `ReportTable`."""
     demand = collect_demand(reports)
-    rows = find_last_rows(demand.edges.astype(np.int64) << 16 | demand.channels)
+    rows = find_last_rows(compute_pair_keys(demand.edges, demand.channels))
     rows = rows[demand.viewer_counts[rows] > 0]
     return Demand(*(column[rows] for column in demand))
 

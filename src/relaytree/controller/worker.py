@@ -4,6 +4,7 @@ The parent imports this module too. Only the worker imports the engine, because 
 machine, and a restarted replica must vote before that.
 """
 
+import math
 import os
 import pickle
 import queue
@@ -53,10 +54,11 @@ class WorkerState:
         self.settings = PlannerSettings()
         self.plan: Plan | None = None  # The latest saved plan, or on the leader the one that is being saved.
         self.engine: PlanningEngine | None = None
-        # The engine requires a clock that never decreases and is on the scale of Unix time.
-        self._clock_offset_s = time.time() - time.monotonic()
+        self._clock_offset_s = -math.inf
 
     def get_time_s(self) -> float:
+        """Return Unix time, except that it never decreases while one engine runs, as the engine requires."""
+        self._clock_offset_s = max(self._clock_offset_s, time.time() - time.monotonic())
         return time.monotonic() + self._clock_offset_s
 
     def initialize(self, settings: PlannerSettings) -> None:
@@ -77,7 +79,7 @@ class WorkerState:
         from relaytree.planning.engine import PlanningEngine
 
         assert self.plan is not None
-        self.engine = PlanningEngine(self.plan, self.settings)
+        self.engine, self._clock_offset_s = PlanningEngine(self.plan, self.settings), -math.inf
         for report in reports:
             report.state.is_snapshot = False  # A new engine has no demand to clear.
         self._feed_reports(self.engine, reports)

@@ -47,7 +47,7 @@ async def start_worker() -> AsyncIterator[WorkerProcess]:
     with connection, ThreadPoolExecutor(1, "planning-worker") as thread:
         with child_connection:
             process = await asyncio.create_subprocess_exec(
-                *(sys.executable, "-c", "from relaytree.controller.worker import main; main()"),
+                *(sys.executable, "-P", "-c", "from relaytree.controller.worker import main; main()"),
                 str(child_connection.fileno()),
                 stdin=asyncio.subprocess.DEVNULL,
                 pass_fds=[child_connection.fileno()],
