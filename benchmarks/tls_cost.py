@@ -42,7 +42,7 @@ async def measure_cpu(deployment: Deployment, channel_names: list[str]) -> str:
 
     async def watch_channel(name: str) -> None:
         nonlocal received_bytes
-        async for record in viewer.follow([deployment.get_url("edge")], name):
+        async for record in viewer.follow_channel([deployment.get_url("edge")], name):
             received_bytes += len(record.payload)
 
     async with (

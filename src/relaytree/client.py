@@ -4,7 +4,7 @@ async with Client(publish_token) as client:
     await client.publish(origin_url, "channel-1", generate_frames())
 
 async with Client(view_token) as client:
-    async for record in client.follow([edge_url, other_edge_url], "channel-1", start_at_keyframe=True):
+    async for record in client.follow_channel([edge_url, other_edge_url], "channel-1", start_at_keyframe=True):
         ...
 """
 
@@ -126,7 +126,7 @@ class Client:
             await _raise_for_error(response)
             yield Subscription(self._session, edge_url, response)
 
-    async def follow(
+    async def follow_channel(
         self,
         edge_urls: Sequence[str],
         channel: str,

@@ -34,7 +34,7 @@ MIN_URGENT_REPORT_INTERVAL_S = 0.025
 DELAY_REPORT_INTERVAL_S = 5.0
 # Every planner replica sends its own probes through both frontends. Those within this time share one attempt.
 PROBE_SHARING_DURATION_S = 0.05
-MAX_VIEWER_COUNT = (1 << 30) - 1
+MAX_REPORTED_VIEWER_COUNT = (1 << 30) - 1
 
 _ENCODED_HEARTBEAT = encode_message(Heartbeat())
 
@@ -169,7 +169,7 @@ class ControlClient:
         if not is_snapshot and not viewer_counts and encoded_state == self._previous_encoded_state:
             return False
         self._sequence += 1
-        pairs = ((channel, min(count, MAX_VIEWER_COUNT)) for channel, count in viewer_counts.items())
+        pairs = ((channel, min(count, MAX_REPORTED_VIEWER_COUNT)) for channel, count in viewer_counts.items())
         report = SequencedReport(self._start_epoch, self._sequence, state, array("I", chain(*pairs)).tobytes())
         encoded_report = encode_message(report)
         self._previous_encoded_state = encoded_state

@@ -144,7 +144,7 @@ class ForwardingCore:
     def request_replay(self, channel: int, after_sequence: int) -> None:
         state = self.state.channels[channel]
         after_sequence = min(max(after_sequence, 1), 2**63 - 1)
-        state.note_viewer_replay(after_sequence, self.state.clock())
+        state.record_viewer_replay(after_sequence, self.state.clock())
         state.watcher_after_sequence = min(after_sequence, state.watcher_after_sequence or after_sequence)
         self._schedule_update(state)
 
@@ -206,7 +206,7 @@ class ForwardingCore:
         ):
             return list(node.channels.values())
         indexes = array("H", b"" if site is None else site.channels or b"")
-        return [*node.unsettled_channels, *(node.channels[index] for index in indexes if index in node.channels)]
+        return [*node.off_primary_channels, *(node.channels[index] for index in indexes if index in node.channels)]
 
     def _apply_route(self, channel: Channel) -> None:
         definition = self.plan.directory.channels[channel.index]
@@ -243,7 +243,7 @@ class ForwardingCore:
             channel.steady_link.steady_channels.pop(channel.index, None)
             channel.steady_link = None
         node.channel_deadlines_s.pop(channel, None)
-        node.unsettled_channels.pop(channel, None)
+        node.off_primary_channels.pop(channel, None)
         if channel.is_origin:
             self._downstreams.notify_children(channel, PathState.HEALTHY, is_forced=False)
         elif channel.watcher is None and not channel.downstreams:
@@ -264,7 +264,7 @@ class ForwardingCore:
             if active.is_healthy and not channel.is_frozen and not channel.waiting_downstreams:
                 channel.steady_link, active.link.steady_channels[channel.index] = active.link, channel
         if channel.is_detoured or not channel.is_healthy:
-            node.unsettled_channels[channel] = None
+            node.off_primary_channels[channel] = None
         self._notify_watcher(channel)
 
     def _release_channel(self, channel: Channel) -> None:

@@ -109,7 +109,7 @@ class DownstreamManager:
     def answer_requests(self, channel: Channel) -> None:
         for downstream in list(channel.waiting_downstreams.values()):
             if not channel.is_healthy:
-                if channel.candidate is None and not self._is_worth_waiting(downstream):
+                if channel.candidate is None and not self._is_ancestor_repairing(downstream):
                     self.refuse_downstream(downstream, channel.refusal or self._describe_loss())
             elif downstream.phase is Phase.PREPARING:
                 self._answer_prepare(downstream)
@@ -162,6 +162,7 @@ class DownstreamManager:
         if kind is RequestKind.REPAIR:
             downstream.repair_time_s = node.clock()
         link.load, link.downstreams[channel.index] = total_load, downstream
+        link.shaper.set_load(total_load)
         channel.downstreams[link.target] = channel.waiting_downstreams[link.target] = downstream
         node.mark_changed(channel)
         return downstream
@@ -199,7 +200,7 @@ class DownstreamManager:
                 return Refusal("unreachable", f"{plan.name} waits for the epoch that confirms its start")
         return None
 
-    def _is_worth_waiting(self, downstream: Downstream) -> bool:
+    def _is_ancestor_repairing(self, downstream: Downstream) -> bool:
         """Return whether an ancestor is repairing the path, and the child has no better option."""
         active = downstream.channel.active
         if active is None or active.path_state is not PathState.LOST:
@@ -244,7 +245,7 @@ class DownstreamManager:
             channel.repair_deadline_s = max(channel.repair_deadline_s, now_s + request.repair_duration_ms / 1000)
             channel.buffer.require_frames_after(request.after_sequence)
         else:
-            channel.note_viewer_replay(request.after_sequence, now_s)
+            channel.record_viewer_replay(request.after_sequence, now_s)
         if sent_sequence is None or request.after_sequence < sent_sequence:
             downstream.after_sequence = request.after_sequence
         if downstream.phase is Phase.GRANTED and sent_sequence is not None:
@@ -256,6 +257,7 @@ class DownstreamManager:
     def _update_rate(self, link: OutgoingLink) -> None:
         """Above the limit the rate only falls, because the planner may release the reservation down to a report."""
         row, shaper = link.row, link.shaper
+        shaper.set_load(link.load)
         required_kbps = admission.compute_link_requirement_kbps(row, link.load) if link.downstreams else 0
         had_excess = shaper.rate_kbps > row.limit_kbps
         shaper.set_rate(min(row.reserved_kbps, max(row.limit_kbps, min(required_kbps, shaper.rate_kbps))))

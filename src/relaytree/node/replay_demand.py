@@ -9,7 +9,8 @@ import math
 from relaytree.node.interface import REPLAY_DURATION_S
 from relaytree.node.state import Downstream, NodeState, OutgoingLink
 
-TARGET_REPLAY_TIME_S = 0.35
+# With an epoch and the path, frames that a publisher sends in a burst are still within the default delay bound.
+TARGET_REPLAY_TIME_S = 0.15
 # Covers the epoch that raises the limit, the slowest hop upstream and the replay itself.
 DEMAND_DURATION_S = 1.5
 # Older frames are not buffered anywhere. The factor allows for streams above their declared frame rate.
@@ -41,11 +42,21 @@ def request_link_rate(node: NodeState, link: OutgoingLink, size_kbit: float) -> 
         demands[-1] = demands[-1][0], demands[-1][1] + rate_kbps
     else:
         demands.append((end_s, rate_kbps))
-    if get_replay_rate_kbps(link, now_s) > link.row.limit_kbps:
-        link.replay_report_deadline_s = now_s + DEMAND_DURATION_S
+    if _compute_rate_kbps(link, now_s) > link.row.limit_kbps:
         node.report_callback()
 
 
-def get_replay_rate_kbps(link: OutgoingLink, now_s: float) -> int:
+def update_requested_rate_kbps(link: OutgoingLink, now_s: float) -> int:
+    """Return the limit that a report asks for, or 0. A request stays once it is granted, until its replays end."""
+    if not link.replay_demands or link.replay_demands[-1][0] <= now_s:
+        link.is_rate_requested = False
+        return 0
+    rate_kbps = _compute_rate_kbps(link, now_s)
+    # The limit may have covered the replay at first, because it still included the grant for an earlier one.
+    link.is_rate_requested |= rate_kbps > link.row.limit_kbps
+    return rate_kbps if link.is_rate_requested else 0
+
+
+def _compute_rate_kbps(link: OutgoingLink, now_s: float) -> int:
     """Return the rate that carries the link's channels and its recent replays."""
     return math.ceil(link.load[0] + sum(rate_kbps for end_s, rate_kbps in link.replay_demands if end_s > now_s))

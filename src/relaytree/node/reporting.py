@@ -4,7 +4,7 @@ from relaytree.model.admission import compute_link_requirement_kbps
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.reports import NodeReport
 from relaytree.node.interface import ChannelStatus, LinkStatus, NodeStatus
-from relaytree.node.replay_demand import get_replay_rate_kbps
+from relaytree.node.replay_demand import update_requested_rate_kbps
 from relaytree.node.state import Channel, NodeState, OutgoingLink, Phase
 
 
@@ -14,15 +14,15 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
     if is_snapshot:
         report.viewer_counts = {index: each.viewer_count for index, each in node.channels.items() if each.viewer_count}
     report.slow_sources_ms = {link.source: delay_ms for link, delay_ms in node.slow_links.items() if link.upstreams}
-    for channel in node.unsettled_channels:
+    for channel in node.off_primary_channels:
         if channel.is_blocked and channel.watcher is not None:
             report.blocked_channels.append(channel.index)
         elif channel.is_detoured and channel.active is not None:
             report.detoured_channels.append(channel.index)
     now_s = node.clock()
     for target, outgoing_link in node.outgoing_links.items():
-        if now_s < outgoing_link.replay_report_deadline_s:
-            report.replay_kbps[target] = get_replay_rate_kbps(outgoing_link, now_s)
+        if rate_kbps := update_requested_rate_kbps(outgoing_link, now_s):
+            report.replay_kbps[target] = rate_kbps
         if outgoing_link.shaper.rate_kbps > outgoing_link.row.limit_kbps:
             report.excess_kbps[target] = outgoing_link.shaper.rate_kbps
     for source, link in node.incoming_links.items():

@@ -10,7 +10,7 @@ from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from typing import Protocol
 
-from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES
+from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, Load
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.interface import Buffer
 from relaytree.node.wire import (
@@ -31,9 +31,12 @@ BURST_MARGIN_BYTES = 512
 # The kernel holds about this much unsent data, which leaves as one burst when the path or the receiver resumes.
 UNSENT_DURATION_S = 0.01
 MIN_UNSENT_BYTES = 16384
-# Traffic that is not a repair takes only this top part of the bucket, and leaves the rest to live keyframes.
+# Low-priority frames leave the tokens for one keyframe of each channel and for jitter, but may take this top part.
 SPARE_DURATION_S = 0.015
 SPARE_BYTES = 8192
+JITTER_DURATION_S = 0.1
+# A repair also takes what the spare rate refills in this time. More would make keyframes late long after the failure.
+REFILL_DURATION_S = 0.5
 MIN_FRAGMENT_BYTES = 1024
 
 
@@ -57,7 +60,7 @@ class BackgroundQueue:
     def __init__(self, frames: Mapping[int, Buffer]) -> None:
         self.frames = frames
         self.sequences: list[int] = []  # A heap.
-        self.repair_deadline_s = 0.0  # Until this time the frames may use the whole bucket.
+        self.repair_deadline_s = 0.0  # Until this time the frames have repair priority.
 
     def drop_expired_sequences(self) -> None:
         while self.sequences and self.sequences[0] not in self.frames:
@@ -83,6 +86,12 @@ class Shaper:
         self._fragmented_queue: BackgroundQueue | None = None  # Its frame `_fragmented_sequence` is partly sent.
         self._fragmented_sequence = self._fragment_offset = 0
         self._unsent_limit = MIN_UNSENT_BYTES
+        self._live_rate, self._live_burst_bytes = 0.0, math.inf
+
+    def set_load(self, load: Load) -> None:
+        """Set the summed load of the live channels, for which low-priority frames leave tokens."""
+        self._live_rate = load[0] * 125
+        self._live_burst_bytes = load[1] * 125 + self._live_rate * JITTER_DURATION_S
 
     def set_rate(self, rate_kbps: int) -> None:
         if rate_kbps == self.rate_kbps:
@@ -129,7 +138,7 @@ class Shaper:
             self._fragmented_queue = None
 
     def is_bucket_nearly_full(self, now_s: float) -> bool:
-        return self.bucket.refill_tokens(now_s) >= self._get_spare_threshold() - SPARE_BYTES
+        return self.bucket.refill_tokens(now_s) >= self._compute_reserve_bytes(is_repair=False) - SPARE_BYTES
 
     def send_first(self, message: bytes) -> None:
         """Queue a control message behind only the first message of the backlog, which may be partly sent."""
@@ -210,13 +219,17 @@ class Shaper:
             self.bucket.tokens = min(self.bucket.tokens, max(ceiling, MIN_FRAGMENT_BYTES))
         return sent_size == size
 
-    def _get_spare_threshold(self) -> float:
-        return self.bucket.capacity - self.bucket.rate * SPARE_DURATION_S - SPARE_BYTES
+    def _compute_reserve_bytes(self, is_repair: bool) -> float:
+        """Return the balance that low-priority frames leave in the bucket."""
+        bucket = self.bucket
+        reserve_bytes = min(self._live_burst_bytes, bucket.capacity - bucket.rate * SPARE_DURATION_S - SPARE_BYTES)
+        refill_bytes = max(0.0, bucket.rate - self._live_rate) * REFILL_DURATION_S if is_repair else 0.0
+        return max(0.0, reserve_bytes - refill_bytes)
 
     def _add_fragments(self, budget: int) -> None:
         """Append low-priority frames to the backlog, as far as `budget` covers the whole backlog."""
         while queues := self._repair_queues or self._spare_queues:
-            reserve = 0 if queues is self._repair_queues else int(self._get_spare_threshold())
+            reserve = int(self._compute_reserve_bytes(is_repair=queues is self._repair_queues))
             room = budget - reserve - self.backlog_bytes - FRAGMENT_HEADER.size
             if room < MIN_FRAGMENT_BYTES:
                 return
@@ -253,7 +266,7 @@ class Shaper:
         if self._backlog:
             return min(self.bucket.compute_wait_s(len(self._backlog[0])), MAX_TOKEN_WAIT_S)
         if self._repair_queues or self._spare_queues:
-            reserve = 0 if self._repair_queues else self._get_spare_threshold()
+            reserve = self._compute_reserve_bytes(is_repair=bool(self._repair_queues))
             return min(self.bucket.compute_wait_s(reserve + SPARE_BYTES), MAX_TOKEN_WAIT_S)
         self.has_backlog = False
         return math.inf

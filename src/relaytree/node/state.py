@@ -98,7 +98,7 @@ class OutgoingLink:
     demoted_bytes: int = 0  # Of backlogs since the bucket was last nearly full.
     drain_request_time_s: float = 0.0  # The earliest time of the next request for rate to drain a backlog.
     replay_demands: list[tuple[float, float]] = field(default_factory=list)  # End time and rate in kbit/s.
-    replay_report_deadline_s: float = 0.0  # Until this time, reports ask for the rate of `replay_demands`.
+    is_rate_requested: bool = False  # Reports ask for the rate of `replay_demands`.
     parser: MessageParser = field(default_factory=MessageParser)
 
     def reset_connection(self) -> None:
@@ -214,7 +214,7 @@ class Channel:
     def delay_ms(self) -> float:
         return 0.0 if self.active is None else self.active.delay_ms
 
-    def note_viewer_replay(self, after_sequence: int, now_s: float) -> None:
+    def record_viewer_replay(self, after_sequence: int, now_s: float) -> None:
         """Require the frames above `after_sequence`, even those that an ancestor gave up after an outage."""
         self.buffer.require_frames_after(after_sequence)
         if now_s + REPLAY_DURATION_S >= self.viewer_replay_deadline_s + MIN_REPLAY_REPEAT_INTERVAL_S:
@@ -243,7 +243,7 @@ class NodeState:
         self.changed_channels: dict[Channel, None] = {}
         self.channel_deadlines_s: dict[Channel, float] = {}
         self.pending_outboxes: dict[IncomingLink, None] = {}
-        self.unsettled_channels: dict[Channel, None] = {}  # Not healthy, or not on the primary parent.
+        self.off_primary_channels: dict[Channel, None] = {}  # Not healthy, or not on the primary parent.
         self.slow_links: dict[IncomingLink, float] = {}  # The measured delay in ms, where it exceeds the plan's.
         self.active_outgoing_links: dict[OutgoingLink, None] = {}  # Those with subscriptions or queued messages.
 

@@ -116,13 +116,13 @@ class UpstreamManager:
         """Open and close subscriptions for a channel that has viewers or children; return the state of its path."""
         self._close_obsolete_upstreams(channel, now_s)
         if channel.is_healthy:
-            self._note_recovery(channel)
+            self._record_recovery(channel)
             self._advance_move(channel, now_s)
             self._update_alternatives(channel, compute_demand(channel))
             state = PathState.HEALTHY
         else:
             state = self._advance_acquisition(channel, now_s)
-        self._give_up_late_repair(channel, now_s)
+        self._abandon_expired_repair(channel, now_s)
         self._request_missing_frames(channel, now_s)
         return state
 
@@ -199,7 +199,7 @@ class UpstreamManager:
         downstream = candidate.channel.waiting_downstreams.get(candidate.link.source)
         return downstream is not None and downstream.kind is not RequestKind.MOVE and not candidate.channel.is_healthy
 
-    def _note_recovery(self, channel: Channel) -> None:
+    def _record_recovery(self, channel: Channel) -> None:
         assert channel.active is not None
         if channel.loss_time_s is not None:
             channel.outage_sequence = channel.buffer.last_sequence
@@ -225,8 +225,8 @@ class UpstreamManager:
             return
         is_on_backup = channel.active.link.source == channel.parents[1]
         is_replaying = not channel.buffer.is_complete_through(channel.active.grant_sequence)
-        if is_on_backup and is_replaying and now_s < channel.repair_deadline_s:
-            channel.retry_time_s = now_s + MIN_RETRY_DELAY_S  # Only the backup link has spare for the replay.
+        if is_on_backup and is_replaying and now_s < max(channel.repair_deadline_s, channel.viewer_replay_deadline_s):
+            channel.retry_time_s = now_s + MIN_RETRY_DELAY_S  # The backup link has the rate for the replay.
         elif (link := get_usable_link(node, channel, primary)) is not None:
             channel.move_parent, channel.move_time_s = primary, now_s
             self._open_upstream(channel, link, Demand(RequestKind.MOVE, 0, False), now_s)
@@ -326,7 +326,7 @@ class UpstreamManager:
                 upstream.has_alternative = is_available
                 self._node.send_to_parent(upstream.link, SetAlternative(channel.index, is_available))
 
-    def _give_up_late_repair(self, channel: Channel, now_s: float) -> None:
+    def _abandon_expired_repair(self, channel: Channel, now_s: float) -> None:
         """Stop asking for the frames of an outage once no viewer can still use them."""
         if now_s < channel.viewer_replay_deadline_s:
             return
@@ -352,6 +352,6 @@ class UpstreamManager:
         if upstream.after_sequence is None or sequence < upstream.after_sequence or is_repeat:
             upstream.after_sequence = min(sequence, upstream.after_sequence or sequence)
             if upstream.kind is RequestKind.MOVE and now_s < channel.move_end_s:
-                channel.repair_deadline_s = now_s + REPAIR_DURATION_S  # No fault would excuse the loss of these frames.
+                channel.repair_deadline_s = now_s + REPAIR_DURATION_S  # Without a fault, no gap is permitted.
             duration_ms = max(0, int((channel.repair_deadline_s - now_s) * 1000))
             self._node.send_to_parent(upstream.link, RequestReplay(channel.index, sequence, duration_ms))

@@ -9,8 +9,10 @@ from hypothesis import strategies as st
 
 from relaytree.model.records import RECORD_HEADER
 from relaytree.model.refusal import Refusal
-from relaytree.node.api.feed import ADMISSION_TIMEOUT_S, ChannelFeed, Viewer
+from relaytree.node.api.admission import ADMISSION_TIMEOUT_S
+from relaytree.node.api.feed import ChannelFeed
 from relaytree.node.api.ordering import Gap
+from relaytree.node.api.viewer import Viewer
 from relaytree.node.interface import RECORD_OFFSET
 from tests.support.fake_data_plane import FakeDataPlane, create_frame
 

@@ -255,7 +255,7 @@ async def test_follow_resumes_after_an_end_without_loss_or_duplicates(origin, ed
     origin.data_plane.has_publisher = True
     origin.data_plane.publish_frame(0, b"", 1, time.time_ns() // 1000)
     sequences = []
-    async with aclosing(viewer.follow([edge.url], "channel-1", start_at_keyframe=True)) as records:
+    async with aclosing(viewer.follow_channel([edge.url], "channel-1", start_at_keyframe=True)) as records:
         async for record in records:
             sequences.append(record.sequence - FIRST_SEQUENCE)
             if len(sequences) == 4:

@@ -2,6 +2,7 @@
 
 import math
 
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -120,6 +121,19 @@ def test_large_replayed_frame_does_not_delay_a_live_frame():
     shaper.queue.append(live_frame)
     shaper.flush(connection.now_s)
     assert connection.get_frames() == ([live_frame], [])
+
+
+@pytest.mark.parametrize(("repair_duration_s", "live_kbps"), [(0.0, 1000), (1.0, 1000), (1.0, 900)])
+def test_replay_leaves_the_tokens_for_a_keyframe(repair_duration_s, live_kbps):
+    connection, keyframe = AuditedConnection(), encode_frame(0, 0, 1, 2, 0, bytes(30_000))
+    shaper = create_shaper(connection, 1000)
+    shaper.set_load((live_kbps, len(keyframe) / 125, 0.0))
+    shaper.add_background_frame(BackgroundQueue({1: encode_frame(0, 0, 0, 1, 0, bytes(1 << 20))}), 1, repair_duration_s)
+    shaper.flush(0.0)
+    assert len(connection.data) > 25_000  # The rest of the bucket is not left unused.
+    shaper.queue.append(keyframe)
+    shaper.flush(0.0)
+    assert connection.get_frames() == ([keyframe], [])
 
 
 def test_tick_grows_only_while_the_process_waits_for_a_cpu():

@@ -229,6 +229,27 @@ def test_resume_across_an_origin_restart_asks_for_rate_on_every_hop():
     assert [list(create_report(overlay, node).replay_kbps) for node in (0, 1)] == [[1], [2]]
 
 
+def test_rate_for_a_replay_is_requested_when_the_limit_falls_before_its_end():
+    overlay = create_overlay({1: (0, 0)}, 10 * AMPLE_KBPS)
+    overlay.add_viewer(1, after_sequence=min(overlay.published[0]))
+    overlay.network.run_for(0.03)
+    assert create_report(overlay, 0).replay_kbps == {}
+    overlay.set_plan(overlay.routes, ONE_CHANNEL_KBPS)
+    overlay.network.run_for(0.01)
+    assert list(create_report(overlay, 0).replay_kbps) == [1]
+
+
+def test_viewer_replay_on_the_backup_link_is_not_moved_to_a_primary_link_without_spare():
+    overlay = create_overlay({1: (0, 0), 2: (1, 0)}, {(0, 1): AMPLE_KBPS, (1, 2): 100, (0, 2): 3 * ONE_CHANNEL_KBPS})
+    overlay.network.run_for(2.0)
+    sink = overlay.add_viewer(2, after_sequence=max(overlay.published[0]) - 20)
+    overlay.network.run_for(0.2)
+    overlay.set_plan(overlay.routes, {(0, 1): AMPLE_KBPS, (1, 2): ONE_CHANNEL_KBPS, (0, 2): 3 * ONE_CHANNEL_KBPS})
+    overlay.network.run_for(2.0)
+    assert_uninterrupted(overlay, [sink])
+    assert overlay.get_parents(2) == [1]
+
+
 def test_child_is_told_when_its_queued_replay_expires():
     overlay = create_overlay({1: (0, 0)}, ONE_CHANNEL_KBPS)
     overlay.network.run_for(3.0)

@@ -14,7 +14,8 @@ MAX_PATH_DELAY_S = 0.4
 _CLOCK_RATE_TOLERANCE = 1.05
 # A frame is late if its estimated delay exceeds the channel's bound by this much.
 _LATENESS_TOLERANCE_S = 0.2
-# After an outage, a frame is late until one is this far within the bound, or at most this much later than before it.
+# After an outage and at the start of a subscription, frames are late until one is this far within the bound, or at
+# most this much later than the previous live frame.
 _RECOVERY_MARGIN_S = 0.08
 _MAX_RECOVERY_DURATION_S = 2.0  # Every stream has ended by then, and a wall clock may have stepped.
 # A backlog from before a subscription is read in much less than this time. If all of a subscription's frames seem late
@@ -53,8 +54,9 @@ class LivenessEstimator:
         self.live_time_s = self._send_time_s = self._outage_start_s = self._outage_end_s = -math.inf
         self._arrival_time_s = self._max_silence_s = math.inf
         self._origin_time_us: int | None = None
-        self._path_delay_s = self._late_delay_s = self._delay_bound_s = self._live_wall_delay_s = 0.0
-        self._recovery_end_s = -math.inf  # In the future while frames are not yet live after a silence.
+        self._path_delay_s = self._late_delay_s = self._delay_bound_s = 0.0
+        self._live_wall_delay_s = math.inf  # Of the latest live frame, also of an earlier subscription.
+        self._recovery_end_s = -math.inf  # In the future while no live frame has followed a silence.
         self._resynchronization_time_s: float | None = None  # None until the subscription's first frame.
 
     def start_subscription(self, delay_bound_s: float, arrival_interval_s: float) -> None:
@@ -70,12 +72,13 @@ class LivenessEstimator:
     def record_frame(self, origin_time_us: int, wall_delay_s: float, now_s: float) -> None:
         """Account for the newest frame, whose delay is `wall_delay_s` according to the two wall clocks."""
         if now_s - self._arrival_time_s > self._max_silence_s:
-            self._note_outage(now_s)
+            self._record_outage(now_s)
         self._arrival_time_s = now_s
         self._path_delay_s = min(max(wall_delay_s, 0.0), MAX_PATH_DELAY_S)
         send_time_s = now_s - self._path_delay_s
         if self._resynchronization_time_s is None:
             self._resynchronization_time_s = now_s + _MAX_BACKLOG_DURATION_S
+            self._recovery_end_s = max(self._recovery_end_s, self._resynchronization_time_s)
         previous_time_us = self._origin_time_us
         if (
             previous_time_us is not None
@@ -95,7 +98,7 @@ class LivenessEstimator:
     def record_keepalive(self, now_s: float) -> None:
         silence_s = now_s - self._arrival_time_s
         if silence_s > KEEPALIVE_INTERVAL_S + _OUTAGE_SILENCE_S:
-            self._note_outage(now_s)
+            self._record_outage(now_s)
         self._arrival_time_s = now_s
         # An origin that resumes may send keepalives before it reads the frames that waited for it.
         if now_s < self._recovery_end_s and abs(silence_s - KEEPALIVE_INTERVAL_S) > _OUTAGE_SILENCE_S:
@@ -117,7 +120,7 @@ class LivenessEstimator:
         # The second limit applies where the wall clocks are offset, or the path is near its bound.
         return max(self._delay_bound_s - _RECOVERY_MARGIN_S, self._live_wall_delay_s + _RECOVERY_MARGIN_S)
 
-    def _note_outage(self, now_s: float) -> None:
+    def _record_outage(self, now_s: float) -> None:
         silence_s = now_s - self._arrival_time_s
         if self._origin_time_us is not None:  # Otherwise the channel was idle, and has no backlog.
             self._recovery_end_s = now_s + _MAX_RECOVERY_DURATION_S

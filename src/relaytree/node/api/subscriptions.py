@@ -13,9 +13,11 @@ from aiohttp import HttpVersion11, web
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
 from relaytree.model.errors import InputError
 from relaytree.model.refusal import Refusal
-from relaytree.node.api.feed import ADMISSION_TIMEOUT_S, ChannelFeed, Viewer
+from relaytree.node.api.admission import ADMISSION_TIMEOUT_S
+from relaytree.node.api.feed import ChannelFeed
 from relaytree.node.api.output import OutputScheduler, RecordResponse, TransportStreamResponse
 from relaytree.node.api.requests import resolve_channel
+from relaytree.node.api.viewer import Viewer
 from relaytree.node.interface import DataPlane
 from relaytree.runtime.http import HttpError, create_json_response, parse_integer, read_json_body
 
@@ -33,8 +35,8 @@ class _LoopClock:
     get_wall_time_s = staticmethod(time.time)
 
     def set_timer(self, deadline_s: float, callback: Callable[[], None]) -> Callable[[], None]:
-        # uvloop rounds to milliseconds and would otherwise fire before the deadline.
-        return asyncio.get_running_loop().call_later(deadline_s - time.monotonic() + 0.001, callback).cancel
+        # uvloop rounds the delay and floors its start to milliseconds, and would otherwise fire before the deadline.
+        return asyncio.get_running_loop().call_later(deadline_s - time.monotonic() + 0.0015, callback).cancel
 
 
 class SubscriptionService:

@@ -1,0 +1,105 @@
+"""Where the stream of a waiting viewer starts, and when its request is refused instead (sans-I/O).
+
+A stream starts only when the edge has every frame from its first one to the newest. So no live frame waits for a
+replay that the viewer asked for, and a replay that stops causes no gap in mid-stream.
+"""
+
+from collections.abc import Iterable
+
+from relaytree.model.refusal import Refusal
+from relaytree.node.api.liveness import LivenessEstimator
+from relaytree.node.api.viewer import Viewer
+from relaytree.node.interface import REPLAY_DURATION_S, DataPlane
+
+# These count from the request. The first leaves 0.5 s of the promised 2 s to a busy machine and to the connection.
+ADMISSION_TIMEOUT_S = 1.5
+NO_PUBLISHER_TIMEOUT_S = 0.5  # A publisher that connected just before the request is not yet known at the edge.
+EXPIRING_REPLAY_TIMEOUT_S = 0.8  # For frames older than `REPLAY_DURATION_S`, which a node may buffer a little longer.
+
+
+class Admission:
+    """Decides by what the edge has learned since it began to watch `channel`. The feed sets the public fields."""
+
+    def __init__(self, channel: int, data_plane: DataPlane, liveness: LivenessEstimator) -> None:
+        self._channel, self._data_plane, self._liveness = channel, data_plane, liveness
+        self._definition = data_plane.plan.directory.channels[channel]
+        self.last_sequence = -1  # The highest that is known to exist.
+        self.ended_sequence = -1  # Frames up to this one belong to a stream that has ended.
+        self.replay_limit = 0  # Missing frames below this one will not arrive.
+        self.has_publisher: bool | None = None  # None until a frame or a keepalive arrives.
+        self.upstream_refusal: Refusal | None = None
+
+    def select_starts(
+        self, viewers: Iterable[Viewer], now_s: float, live_sequence: int | None
+    ) -> list[tuple[Viewer, int, int]]:
+        """Return (viewer, first sequence number, first frame) of those that can start, and request what others lack.
+
+        A gap precedes the first frame if the two numbers differ. `live_sequence` is the next live frame, if known.
+        """
+        frames = self._data_plane.get_buffered_frames(self._channel)
+        contiguous_sequence = self.last_sequence + 1  # The edge has every frame from this one on.
+        while contiguous_sequence - 1 in frames:
+            contiguous_sequence -= 1
+        is_live, starts = self.has_publisher and self._liveness.is_fresh(now_s), []
+        for viewer in viewers:
+            sequence = self._get_first_sequence(viewer, live_sequence)
+            if sequence is None:
+                continue
+            first_frame = max(sequence, contiguous_sequence)
+            is_incomplete = sequence < first_frame or self.last_sequence < 0
+            has_record = is_live and (first_frame <= self.last_sequence or first_frame == live_sequence)
+            if has_record and (not is_incomplete or self._is_resumption_expired(viewer, now_s)):
+                starts.append((viewer, sequence, first_frame))
+            elif is_incomplete and sequence != viewer.replay_sequence:
+                viewer.replay_sequence = sequence
+                self._data_plane.request_replay(self._channel, sequence - 1)
+        return starts
+
+    def find_refusal(self, viewer: Viewer, now_s: float) -> Refusal | None:
+        """Return the answer for a viewer that could not start, or None if it waits on."""
+        waiting_time_s, is_fresh = now_s - viewer.request_time_s, self._liveness.is_fresh(now_s)
+        if is_fresh and self.has_publisher is False:
+            is_due = waiting_time_s >= NO_PUBLISHER_TIMEOUT_S
+            return Refusal("no_publisher", f"{self._definition.name} has no publisher") if is_due else None
+        if waiting_time_s < ADMISSION_TIMEOUT_S:
+            return None
+        timeout_s = viewer.keyframe_timeout_s if viewer.after_sequence is None else ADMISSION_TIMEOUT_S
+        if timeout_s is None or not (is_fresh and self.has_publisher):
+            return self.describe_outage(ADMISSION_TIMEOUT_S)
+        return self._describe_missing_start(viewer, timeout_s) if waiting_time_s >= timeout_s else None
+
+    def describe_outage(self, timeout_s: float) -> Refusal:
+        plan, name = self._data_plane.plan, self._definition.name
+        message = f"{plan.name} has received no live data of {name} from its origin for {timeout_s:g} s"
+        return plan.refusals.get(self._channel) or self.upstream_refusal or Refusal("unreachable", message)
+
+    def _get_first_sequence(self, viewer: Viewer, live_sequence: int | None) -> int | None:
+        if viewer.after_sequence is not None:
+            return viewer.after_sequence + 1
+        if viewer.keyframe_timeout_s is None:
+            return live_sequence
+        keyframe = self._data_plane.get_keyframe_sequence(self._channel)
+        return keyframe if keyframe is not None and self.ended_sequence < keyframe <= self.last_sequence else None
+
+    def _is_resumption_expired(self, viewer: Viewer, now_s: float) -> bool:
+        """Return whether the viewer's `after` is older than the replay buffers, which permits a leading gap."""
+        if viewer.after_sequence is None:
+            return False
+        frames, sequence = self._data_plane.get_buffered_frames(self._channel), viewer.after_sequence + 1
+        age_s = (self.last_sequence - sequence) / self._definition.fps
+        if age_s >= REPLAY_DURATION_S and now_s >= viewer.request_time_s + EXPIRING_REPLAY_TIMEOUT_S:
+            return True
+        while sequence < self.replay_limit and sequence in frames:
+            sequence += 1
+        return sequence < self.replay_limit
+
+    def _describe_missing_start(self, viewer: Viewer, timeout_s: float) -> Refusal:
+        name, sequence = self._definition.name, self._get_first_sequence(viewer, None)
+        if sequence is None:
+            return Refusal("no_keyframe", f"{name} has no buffered keyframe, and none came in {timeout_s:g} s")
+        if sequence > self.last_sequence:
+            message = f"after={viewer.after_sequence} is ahead of {name}, which is at {self.last_sequence}"
+            return Refusal("sequence_ahead", message)
+        received_count = sum(each >= sequence for each in self._data_plane.get_buffered_frames(self._channel))
+        counts = f"{self.last_sequence - sequence + 1} frames required, {received_count} received"
+        return Refusal("capacity", f"spare link capacity for the replay of {name}: {counts} in {timeout_s:g} s")
