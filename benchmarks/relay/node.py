@@ -166,7 +166,7 @@ class NodeEnvironment:
             if isinstance(message, wire.Subscribe) and not is_loaded.is_set():
                 channels.append(message.channel)
                 grant = wire.Grant(
-                    message.channel, message.subscription_id, self._create_keepalive(message.channel), None, 0
+                    message.channel, message.subscription_id, self._create_keepalive(message.channel), None, 0, 0
                 )
                 await write_all(connection, wire.encode_message(grant))
 

@@ -36,6 +36,7 @@ class FakeDataPlane:
         self.viewer_count = 0
         self.frames: dict[int, bytes] = {}
         self.keyframe_sequence: int | None = None
+        self.replay_limit = 0
         self.replay_requests: list[int] = []
         self.requested_envelope: Envelope | None = None
         self.has_publisher = False
@@ -78,6 +79,10 @@ class FakeDataPlane:
     def get_keyframe_sequence(self, channel: int) -> int | None:
         assert self.listener is not None
         return self.keyframe_sequence
+
+    def get_replay_limit(self, channel: int) -> int:
+        assert self.listener is not None
+        return self.replay_limit
 
     def request_replay(self, channel: int, after_sequence: int) -> None:
         assert self.listener is not None

@@ -6,11 +6,10 @@ frame for minutes. The sender asks the planner for rate to drain it, and its des
 
 import math
 
-from relaytree.node.interface import REPLAY_DURATION_S
-from relaytree.node.replay_demand import request_link_rate
-from relaytree.node.state import Channel, NodeState, OutgoingLink, Phase
+from relaytree.node.replay_demand import REQUEST_INTERVAL_S, create_notice, request_link_rate
+from relaytree.node.state import NodeState, OutgoingLink, Phase
 from relaytree.node.upstream import REPAIR_DURATION_S
-from relaytree.node.wire import FRAME_ROUTING_HEADER, CatchUp, encode_message
+from relaytree.node.wire import FRAME_ROUTING_HEADER, encode_message
 
 # A backlog is standing if it exceeds the link's planned queue delay by this much, for this long.
 BACKLOG_TOLERANCE_S = 0.02
@@ -21,8 +20,6 @@ DEFICIT_DURATION_S = 2.5
 # Twice this much counts as standing at once.
 STALE_BACKLOG_S = 0.2
 KEYFRAME_MARGIN = 1.25
-# The time that a request for rate takes to have its effect.
-REQUEST_INTERVAL_S = 0.6
 
 
 def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:
@@ -46,21 +43,6 @@ def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:
             _announce_backlog(link, (link.demoted_bytes + shaper.backlog_bytes) / 125 / max(link.load[0], 1.0))
     if is_stale:
         _demote_backlog(link, now_s)
-
-
-def create_notice(channel: int, duration_s: float) -> CatchUp:
-    return CatchUp(channel, math.ceil(min(duration_s, REPLAY_DURATION_S) * 1000))
-
-
-def handle_catch_up(node: NodeState, channel: Channel, notice: CatchUp) -> None:
-    """Prepare the links to the children for the late frames that an ancestor is about to send."""
-    now_s = node.clock()
-    if now_s < channel.catch_up_time_s and notice.duration_ms < 2 * channel.catch_up_duration_ms:
-        return
-    channel.catch_up_time_s, channel.catch_up_duration_ms = now_s + REQUEST_INTERVAL_S, notice.duration_ms
-    for downstream in channel.get_granted_downstreams():
-        request_link_rate(node, downstream.link, downstream.load[0] * notice.duration_ms / 1000)
-        downstream.link.shaper.send_first(encode_message(notice))
 
 
 def _announce_backlog(link: OutgoingLink, duration_s: float) -> None:

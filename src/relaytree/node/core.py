@@ -125,7 +125,7 @@ class ForwardingCore:
         state = self.state.channels.get(channel)
         if state is not None:
             self.set_viewer_count(channel, 0)
-            state.watcher = state.listener = state.watcher_after_sequence = None
+            state.watcher = state.listener = None
             self._schedule_update(state)
 
     def set_viewer_count(self, channel: int, viewer_count: int) -> None:
@@ -141,11 +141,13 @@ class ForwardingCore:
         sequence = state.buffer.keyframe_sequence or 0
         return sequence if sequence > max(state.ended_sequence, state.buffer.expired_sequence) else None
 
+    def get_replay_limit(self, channel: int) -> int:
+        return self.state.channels[channel].buffer.replay_limit
+
     def request_replay(self, channel: int, after_sequence: int) -> None:
         state = self.state.channels[channel]
         after_sequence = min(max(after_sequence, 1), 2**63 - 1)
         state.record_viewer_replay(after_sequence, self.state.clock())
-        state.watcher_after_sequence = min(after_sequence, state.watcher_after_sequence or after_sequence)
         self._schedule_update(state)
 
     def set_publisher_state(self, channel: int, has_publisher: bool) -> None:
@@ -261,7 +263,7 @@ class ForwardingCore:
             if is_detoured and not channel.is_detoured and channel.candidate is None:
                 node.report_callback()
             channel.is_detoured = is_detoured
-            if active.is_healthy and not channel.is_frozen and not channel.waiting_downstreams:
+            if active.is_healthy and not (channel.is_frozen or channel.waiting_downstreams or channel.stale_times_us):
                 channel.steady_link, active.link.steady_channels[channel.index] = active.link, channel
         if channel.is_detoured or not channel.is_healthy:
             node.off_primary_channels[channel] = None
@@ -283,11 +285,7 @@ class ForwardingCore:
     def _notify_watcher(self, channel: Channel) -> None:
         if channel.watcher is not None and channel.is_healthy and channel.listener is None:
             channel.listener = channel.watcher
-            channel.listener.handle_grant(channel.buffer.last_sequence, channel.has_publisher)
-        if channel.listener is not None and (after_sequence := channel.watcher_after_sequence) is not None:
-            channel.watcher_after_sequence = None
-            if after_sequence + 1 < channel.buffer.replay_limit:
-                channel.listener.handle_replay_limit(channel.buffer.replay_limit)
+            channel.listener.handle_grant(channel.buffer.last_sequence)
         if channel.watcher is not None and channel.is_blocked:
             refusal = self.plan.refusals.get(channel.index, channel.refusal)
             if refusal is not None and refusal != channel.notified_refusal:

@@ -231,8 +231,9 @@ class DownstreamManager:
         downstream.phase = Phase.GRANTED
         del channel.waiting_downstreams[link.target]
         channel.queues.append(link.shaper.queue)
-        state, keyframe_sequence = frames.create_keepalive(channel), channel.buffer.keyframe_sequence
-        node.send_to_child(link, Grant(channel.index, downstream.subscription_id, state, keyframe_sequence, delay_ms))
+        state, buffer = frames.create_keepalive(channel), channel.buffer
+        fields = downstream.subscription_id, state, buffer.keyframe_sequence, buffer.replay_limit, delay_ms
+        node.send_to_child(link, Grant(channel.index, *fields))
         downstream.grant_sequence = state.last_sequence
         if downstream.after_sequence is None or downstream.after_sequence > state.last_sequence:
             downstream.after_sequence = state.last_sequence

@@ -4,7 +4,8 @@ import msgspec
 
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.node.interface import Buffer
-from relaytree.node.replay_demand import request_replay_rate
+from relaytree.node.replay_demand import create_notice, handle_catch_up, request_replay_rate
+from relaytree.node.stale_frames import measure_lateness_s
 from relaytree.node.state import Channel, Downstream, NodeState, Upstream
 from relaytree.node.wire import (
     EXCESS_WATERMARK,
@@ -60,6 +61,11 @@ def receive_live_frame(node: NodeState, upstream: Upstream, frame: Buffer) -> No
     channel = upstream.channel
     _, _, watermark, flags, _, sequence = _unpack_header(frame)
     receive_watermark(upstream, watermark)
+    if channel.stale_times_us and (lateness_s := measure_lateness_s(node, channel, frame)):
+        frame = replace_watermark(frame, channel.index, EXCESS_WATERMARK)
+        if _store_frame(node, channel, sequence, frame, flags):
+            forward_stale_frame(node, channel, sequence, frame, lateness_s)
+        return
     if watermark > channel.watermark:
         frame = replace_watermark(frame, channel.index, channel.watermark)
     if _store_frame(node, channel, sequence, frame, flags):
@@ -104,6 +110,12 @@ def forward_background_frame(channel: Channel, sequence: int, frame: Buffer, liv
             downstream.link.shaper.add_background_frame(downstream.background, sequence, channel.repair_deadline_s)
     if channel.listener is not None:
         channel.listener.handle_frame(sequence, frame)
+
+
+def forward_stale_frame(node: NodeState, channel: Channel, sequence: int, frame: Buffer, lateness_s: float) -> None:
+    """Forward a frame of a burst that ends with frames that are `lateness_s` newer."""
+    handle_catch_up(node, channel, create_notice(channel.index, lateness_s))
+    forward_background_frame(channel, sequence, frame)
 
 
 def create_keepalive(channel: Channel) -> Keepalive:
@@ -153,7 +165,7 @@ def forward_replay_limit(node: NodeState, channel: Channel) -> None:
     for downstream in channel.get_granted_downstreams():
         _send_replay_limit(node, downstream)
     if channel.listener is not None:
-        channel.listener.handle_replay_limit(channel.buffer.replay_limit)
+        channel.listener.handle_replay_limit()
 
 
 def announce_expired_frames(node: NodeState, channel: Channel) -> None:

@@ -29,7 +29,7 @@ KEEPALIVE_INTERVAL_S = 0.25
 class ChannelListener(Protocol):
     """Receives one channel for all of the node's viewers."""
 
-    def handle_grant(self, live_sequence: int, has_publisher: bool) -> None:
+    def handle_grant(self, live_sequence: int) -> None:
         """The node receives the channel: every frame above `live_sequence` follows, unless a failure loses it.
 
         Called after `watch_channel`, before any frame or keepalive, and again after each repair.
@@ -41,8 +41,8 @@ class ChannelListener(Protocol):
     def handle_keepalive(self, last_sequence: int, has_publisher: bool) -> None:
         """The path from the origin works, and the channel has no frame above `last_sequence`."""
 
-    def handle_replay_limit(self, first_sequence: int) -> None:
-        """Frames below `first_sequence` that are not in the replay buffer now will not arrive."""
+    def handle_replay_limit(self) -> None:
+        """A parent has raised `DataPlane.get_replay_limit`."""
 
     def handle_refusal(self, refusal: Refusal) -> None:
         """No parent provides the channel. This is not final: the node retries until `unwatch_channel`."""
@@ -125,10 +125,13 @@ class DataPlane(Protocol):
     def get_keyframe_sequence(self, channel: int) -> int | None:
         """Return the latest keyframe of a granted channel. It may be buffered only upstream; see `request_replay`."""
 
+    def get_replay_limit(self, channel: int) -> int:
+        """Return the sequence number below which missing frames will not arrive, because they have expired."""
+
     def request_replay(self, channel: int, after_sequence: int) -> None:
         """Fetch the frames above `after_sequence` that precede the grant, at low priority and in ascending order.
 
-        May be called before the grant. Frames that a failure interrupts are fetched without this call.
+        Frames that a failure interrupts are fetched without this call.
         """
 
     # Publishers. These methods require `is_ready` and a channel whose origin is this node.

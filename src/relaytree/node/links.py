@@ -4,7 +4,7 @@ import math
 import statistics
 
 from relaytree.model.refusal import Refusal
-from relaytree.node import backlog, frames
+from relaytree.node import backlog, frames, replay_demand, stale_frames
 from relaytree.node.downstream import DownstreamManager
 from relaytree.node.heartbeats import SPARSE_EXTRA_SILENCE_S
 from relaytree.node.interface import Buffer
@@ -98,10 +98,10 @@ class LinkManager:
 
     def receive_from_source(self, link: IncomingLink, data: Buffer, end: int, now_s: float) -> None:
         """Handle the bytes `data[:end]`. Raises `LinkProtocolError`."""
-        if (
-            link.is_silent
-            and (silence_s := now_s - link.receive_time_s) < SUSPICION_TIMEOUT_S + MAX_SUSPICION_EXTENSION_S
-        ):
+        silence_s = now_s - link.receive_time_s
+        if silence_s > stale_frames.MIN_SILENCE_S + link.extra_silence_s:
+            stale_frames.expect_stale_frames(self._node, link, silence_s)
+        if link.is_silent and silence_s < SUSPICION_TIMEOUT_S + MAX_SUSPICION_EXTENSION_S:
             self._stall_s = max(self._stall_s, min(silence_s, MAX_SUSPICION_EXTENSION_S))
         link.receive_time_s = now_s
         self._node.counters.received_bytes += end
@@ -123,7 +123,7 @@ class LinkManager:
             message = decode_parent_message(data)
             if isinstance(message, CatchUp):
                 if message.channel in link.upstreams:
-                    backlog.handle_catch_up(self._node, link.upstreams[message.channel].channel, message)
+                    replay_demand.handle_catch_up(self._node, link.upstreams[message.channel].channel, message)
             elif not isinstance(message, Heartbeat):
                 self._upstreams.handle_message(link, message)
             else:
@@ -327,6 +327,8 @@ class LinkManager:
         node, now_s = self._node, self._node.clock()
         self._stall_s = max(self._stall_s, min(stall_s, MAX_SUSPICION_EXTENSION_S))
         for link in node.incoming_links.values():
+            if stale_frames.MIN_SILENCE_S < stall_s <= PARENT_TIMEOUT_S:
+                stale_frames.expect_stale_frames(node, link, now_s - link.receive_time_s)
             link.receive_time_s = max(link.receive_time_s, min(now_s, link.receive_time_s + stall_s))
             if stall_s > PARENT_TIMEOUT_S and link.upstreams:  # What waits in the socket is stale.
                 for upstream in link.upstreams.values():

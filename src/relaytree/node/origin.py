@@ -7,8 +7,9 @@ from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import RATE_MARGIN, Envelope
 from relaytree.model.token_bucket import TokenBucket
-from relaytree.node import backlog, frames
+from relaytree.node import frames, replay_demand
 from relaytree.node.interface import KEEPALIVE_INTERVAL_S, REPLAY_DURATION_S
+from relaytree.node.stale_frames import MAX_LIVE_LATENESS_S
 from relaytree.node.state import Channel, NodeState
 from relaytree.node.wire import EXCESS_WATERMARK, FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, encode_frame
 
@@ -124,8 +125,9 @@ class Origin:
             return Refusal("unreachable", f"the sequence numbers of epoch {self._node.plan.epoch} are exhausted")
         stream.peak_bucket.tokens -= size
         sequence = channel.buffer.last_sequence + 1
-        origin_time_us = max(0, origin_time_us - int(_estimate_socket_wait_s(stream, now_s) * 1e6))
-        is_conforming = _consume_committed_tokens(stream, size, now_s)
+        wait_s = _estimate_socket_wait_s(stream, now_s)
+        origin_time_us, is_stale = max(0, origin_time_us - int(wait_s * 1e6)), wait_s > MAX_LIVE_LATENESS_S
+        is_conforming = not is_stale and _consume_committed_tokens(stream, size, now_s)
         frame = encode_frame(
             index, channel.watermark if is_conforming else EXCESS_WATERMARK, flags, sequence, origin_time_us, payload
         )
@@ -133,6 +135,9 @@ class Origin:
         if is_conforming:
             stream.keepalive_time_s = now_s + KEEPALIVE_INTERVAL_S
             frames.forward_live_frame(channel, sequence, frame)
+        elif is_stale:
+            stream.credit_bytes = max(0.0, stream.credit_bytes - size)
+            frames.forward_stale_frame(self._node, channel, sequence, frame, wait_s)
         else:
             self._node.counters.excess_frame_count += 1
             # The excess ends only when a keyframe would conform. Otherwise the next keyframes would be demoted too.
@@ -156,12 +161,12 @@ class Origin:
     def _announce_excess(self, stream: _Stream, size: int, now_s: float) -> None:
         """Make every link of the tree ask for rate, because a link without spare would never send an excess frame."""
         if now_s >= stream.excess_end_s:
-            stream.excess_bytes, stream.excess_end_s = 0, now_s + backlog.REQUEST_INTERVAL_S
+            stream.excess_bytes, stream.excess_end_s = 0, now_s + replay_demand.REQUEST_INTERVAL_S
         stream.excess_bytes += size
         # The burst before the excess has emptied the buckets of the links, and they must refill first.
         size_bytes = 2 * stream.excess_bytes + stream.committed_bucket.capacity
-        notice = backlog.create_notice(stream.channel.index, size_bytes / stream.committed_bucket.rate)
-        backlog.handle_catch_up(self._node, stream.channel, notice)
+        notice = replay_demand.create_notice(stream.channel.index, size_bytes / stream.committed_bucket.rate)
+        replay_demand.handle_catch_up(self._node, stream.channel, notice)
 
     def _advance_watermark(self, channel: Channel) -> bool:
         """Return whether the watermark, which bounds the sequence numbers, stays below those of a later process.

@@ -7,15 +7,33 @@ See journal/replay-rate-on-demand.md.
 import math
 
 from relaytree.node.interface import REPLAY_DURATION_S
-from relaytree.node.state import Downstream, NodeState, OutgoingLink
+from relaytree.node.state import Channel, Downstream, NodeState, OutgoingLink
+from relaytree.node.wire import CatchUp, encode_message
 
 # With an epoch and the path, frames that a publisher sends in a burst are still within the default delay bound.
 TARGET_REPLAY_TIME_S = 0.15
 # Covers the epoch that raises the limit, the slowest hop upstream and the replay itself.
 DEMAND_DURATION_S = 1.5
+# The time that a request for rate takes to have its effect.
+REQUEST_INTERVAL_S = 0.6
 # Older frames are not buffered anywhere. The factor allows for streams above their declared frame rate.
 _MAX_REPLAY_AGE_S = 3 * REPLAY_DURATION_S
 _MERGE_INTERVAL_S = 0.1  # Bounds the list of demands when many channels are repaired at once.
+
+
+def create_notice(channel: int, duration_s: float) -> CatchUp:
+    return CatchUp(channel, math.ceil(min(duration_s, REPLAY_DURATION_S) * 1000))
+
+
+def handle_catch_up(node: NodeState, channel: Channel, notice: CatchUp) -> None:
+    """Prepare the links to the children for the late frames that an ancestor is about to send."""
+    now_s = node.clock()
+    if now_s < channel.catch_up_time_s and notice.duration_ms < 2 * channel.catch_up_duration_ms:
+        return
+    channel.catch_up_time_s, channel.catch_up_duration_ms = now_s + REQUEST_INTERVAL_S, notice.duration_ms
+    for downstream in channel.get_granted_downstreams():
+        request_link_rate(node, downstream.link, downstream.load[0] * notice.duration_ms / 1000)
+        downstream.link.shaper.send_first(encode_message(notice))
 
 
 def request_replay_rate(node: NodeState, downstream: Downstream, frame_count: int) -> None:

@@ -185,6 +185,8 @@ class Channel:
     viewer_replay_deadline_s: float = 0.0  # Until this time, a viewer here or below waits for older frames.
     is_replay_repeat_due: bool = False
     outage_sequence: int = 0  # The last frame of the latest outage.
+    stale_times_us: range = range(0)  # The origin times of the frames that count as stale until `stale_end_s`.
+    stale_end_s: float = 0.0
     catch_up_time_s: float = 0.0  # Until this time, only a much longer `CatchUp` is passed on.
     catch_up_duration_ms: int = 0
     request_kind: RequestKind = RequestKind.MOVE  # That of the requests which filled `tried_parents`.
@@ -198,7 +200,6 @@ class Channel:
     is_blocked: bool = False  # Every parent was tried since the channel was last healthy.
     is_detoured: bool = False
     notified_refusal: Refusal | None = None  # As last told to `watcher`.
-    watcher_after_sequence: int | None = None  # The watcher's lowest unanswered replay request.
 
     @property
     def is_healthy(self) -> bool:

@@ -161,6 +161,9 @@ class UpstreamManager:
         frames.receive_channel_state(upstream, grant.state)
         if grant.keyframe_sequence is not None:
             channel.buffer.note_keyframe(grant.keyframe_sequence)
+        if not channel.buffer.is_complete_through(grant.replay_limit - 1):
+            channel.buffer.abandon_frames_before(grant.replay_limit)
+            frames.forward_replay_limit(node, channel)
         channel.buffer.require_frames_after(live_sequence)
         channel.tried_parents.clear()
         channel.retry_time_s, channel.retry_count = now_s + RETURN_DELAY_S, 0
@@ -170,7 +173,7 @@ class UpstreamManager:
         node.counters.switchover_count += upstream.kind is RequestKind.MOVE and channel.previous is not None
         if channel.watcher is not None and (channel.listener is None or channel.loss_time_s is not None):
             channel.listener = channel.watcher
-            channel.listener.handle_grant(live_sequence, channel.has_publisher)
+            channel.listener.handle_grant(live_sequence)
 
     def _close_obsolete_upstreams(self, channel: Channel, now_s: float) -> None:
         active, previous, candidate = channel.active, channel.previous, channel.candidate

@@ -26,7 +26,7 @@ FRAGMENT_HEADER = struct.Struct("!BIB")
 MAX_CONTROL_SIZE_BYTES = 4096
 FIRST_FRAGMENT_FLAG, LAST_FRAGMENT_FLAG = 1, 2
 
-EXCESS_WATERMARK = 0  # Marks a frame that exceeds its channel's envelope.
+EXCESS_WATERMARK = 0  # Marks a frame that is stale or exceeds its channel's envelope. It is never forwarded as live.
 
 _FRAME_PREFIX = struct.Struct("!BHQ")
 
@@ -121,6 +121,7 @@ class Grant(Message, tag=8):
     subscription_id: Counter
     state: Keepalive  # Every frame above `state.last_sequence` follows.
     keyframe_sequence: Counter | None
+    replay_limit: Counter  # As in `ReplayLimit`, so that the child asks for no replay that has expired.
     delay_ms: Delay  # Predicted, from the origin to the child.
 
 

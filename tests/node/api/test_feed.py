@@ -121,7 +121,11 @@ class Edge:
                 self.feed.handle_keepalive(self.next_sequence - 1, has_publisher)
 
     def grant(self) -> None:
-        self.feed.handle_grant(self.next_sequence - 1, has_publisher=True)
+        self.feed.handle_grant(self.next_sequence - 1)
+
+    def raise_replay_limit(self, first_sequence: int) -> None:
+        self.data_plane.replay_limit = max(self.data_plane.replay_limit, first_sequence)
+        self.feed.handle_replay_limit()
 
 
 def test_viewer_starts_at_next_live_frame_and_ignores_replay() -> None:
@@ -385,7 +389,7 @@ def test_resume_older_than_the_buffer_begins_with_one_gap(is_limit_reported: boo
     sink, request_time_s = edge.add_viewer(after=BASE + 3), edge.clock.now_s
     edge.grant()
     if is_limit_reported:
-        edge.feed.handle_replay_limit(cached[0])
+        edge.raise_replay_limit(cached[0])
     edge.deliver_frames(cached[:3])
     live = edge.create_frames(50)
     assert sink.items == [Gap(BASE + 4, cached[-1]), *live]
@@ -481,7 +485,7 @@ def test_every_schedule_gives_each_sequence_number_once_and_a_timely_answer(acti
         elif action == "keepalive":
             edge.send_keepalives(value / 20, has_publisher=value % 2 == 0)
         elif action == "limit" and edge.data_plane.listener is not None:
-            edge.feed.handle_replay_limit(edge.next_sequence - value)
+            edge.raise_replay_limit(edge.next_sequence - value)
         elif action == "restart":
             edge.next_sequence = ((edge.next_sequence >> 32) + value) << 32
         elif action != "limit":

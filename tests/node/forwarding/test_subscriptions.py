@@ -219,10 +219,9 @@ def test_viewer_resumes_with_frames_that_a_late_repair_gave_up():
     assert_uninterrupted(overlay, [resumed_sink])
 
 
-def test_resume_across_an_origin_restart_asks_for_rate_on_every_hop():
+def test_resume_asks_for_rate_on_every_hop():
     overlay = create_overlay({1: (0, 0), 2: (1, 1)}, ONE_CHANNEL_KBPS)
     after_sequence = max(overlay.published[0])
-    overlay.restart_node(0)
     overlay.network.run_for(2.0)
     overlay.add_viewer(2, after_sequence=after_sequence)
     overlay.network.run_for(0.2)
@@ -248,6 +247,40 @@ def test_viewer_replay_on_the_backup_link_is_not_moved_to_a_primary_link_without
     overlay.network.run_for(2.0)
     assert_uninterrupted(overlay, [sink])
     assert overlay.get_parents(2) == [1]
+
+
+@pytest.mark.parametrize("has_origin_restarted", [True, False])
+def test_resume_that_has_expired_replays_nothing(has_origin_restarted):
+    overlay = create_overlay({1: (0, 0), 2: (1, 1)}, ONE_CHANNEL_KBPS)
+    after_sequence = max(overlay.published[0])
+    if has_origin_restarted:
+        overlay.restart_node(0)
+    overlay.network.run_for(2.0 if has_origin_restarted else 4.0)
+    sink = overlay.add_viewer(2, after_sequence=after_sequence)
+    overlay.network.run_for(0.3)
+    assert (len(sink.gaps), sink.frame_count > 0) == (1, True)
+    assert [create_report(overlay, node).replay_kbps for node in (0, 1)] == [{}, {}]
+    assert overlay.get_process(0).core.get_status().counters.replayed_frame_count == 0
+
+
+@pytest.mark.parametrize("fault", ["pause", "cut"])
+def test_burst_after_a_short_outage_does_not_delay_another_channel(fault):
+    """No link has spare, and no planner adds any."""
+    overlay = Overlay(5, create_channels(2, VIDEO_CHANNEL), max_delay_s=0.005)
+    routes = [{1: (0, 0), 2: (1, 1), 3: (2, 2), 4: (3, 3)}, {2: (0, 0), 3: (2, 2), 4: (3, 3)}]
+    limits_kbps = dict.fromkeys(get_route_links(routes), compute_limit_kbps(VIDEO_CHANNEL, 2))
+    overlay.set_plan(routes, limits_kbps | {(0, 1): AMPLE_KBPS, (1, 2): AMPLE_KBPS})
+    overlay.start_publishers()
+    overlay.network.run_for(1.0)
+    interrupted_sink, other_sink = add_viewers(overlay, [(4, 0), (4, 1)])
+    if fault == "pause":
+        overlay.network.pause_process(1, 0.7)
+    else:
+        overlay.network.cut_path(1, 2, 0.7)
+    overlay.network.run_for(6.0)
+    assert_uninterrupted(overlay, [other_sink])
+    assert other_sink.max_delay_s < 0.15
+    assert (len(interrupted_sink.gaps), interrupted_sink.refusal) == (1, None)
 
 
 def test_child_is_told_when_its_queued_replay_expires():
@@ -319,6 +352,19 @@ def test_frames_that_waited_for_a_paused_origin_have_their_arrival_time():
     frames = core.state.channels[0].buffer
     times_s = [FRAME_HEADER.unpack_from(frames[sequence])[-1] / 1e6 for sequence in sequences]
     assert times_s == pytest.approx([min(10.0, 9.05 + index / 30) for index in range(31)], abs=0.04)
+
+
+def test_frames_that_waited_for_a_paused_origin_are_not_sent_as_live():
+    overlay = create_overlay({1: (0, 0), 2: (1, 1)}, compute_limit_kbps(VIDEO_CHANNEL), [VIDEO_CHANNEL])
+    add_viewers(overlay, [(2, 0)])
+    core = overlay.get_process(0).core
+    overlay.network.pause_process(0, 0.8)
+    overlay.size_factors[0] = 0.0
+    overlay.network.run_for(0.799)
+    for _ in range(24):
+        core.publish_frame(0, bytes(int(VIDEO_CHANNEL.frame_size_bytes)), 0, 10_000_000)
+    assert len(core.state.outgoing_links[1].shaper.queue) <= 6
+    assert list(create_report(overlay, 0).replay_kbps) == [1]
 
 
 def test_pause_of_the_whole_machine_causes_no_suspicion():

@@ -40,7 +40,7 @@ def draw_message(generator: random.Random, is_from_parent: bool, identifier: int
         wire.encode_fragment_header(len(frame), generator.choice((3, 3, 3, 1, 2, 0))) + frame,
         state,
         wire.Ready(channel, draw_counter()),
-        wire.Grant(channel, draw_counter(), state, draw_counter(), 1e9),
+        wire.Grant(channel, draw_counter(), state, draw_counter(), draw_counter(), 1e9),
         wire.Refuse(channel, draw_counter(), Refusal("capacity", "x" * generator.choice((1, 4000)))),
         wire.PathNotice(
             channel, generator.choice(list(wire.PathState)), draw_counter(), draw_counter(), generator.choice((0, 1e9))

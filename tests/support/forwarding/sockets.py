@@ -20,7 +20,7 @@ class RecordingListener:
         self.frames: dict[int, bytes] = {}
         self.refusal: Refusal | None = None
 
-    def handle_grant(self, live_sequence: int, has_publisher: bool) -> None:
+    def handle_grant(self, live_sequence: int) -> None:
         self.is_granted = True
 
     def handle_frame(self, sequence: int, frame: bytes) -> None:
@@ -30,7 +30,7 @@ class RecordingListener:
     def handle_keepalive(self, last_sequence: int, has_publisher: bool) -> None:
         pass
 
-    def handle_replay_limit(self, first_sequence: int) -> None:
+    def handle_replay_limit(self) -> None:
         pass
 
     def handle_refusal(self, refusal: Refusal) -> None:

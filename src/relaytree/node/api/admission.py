@@ -25,7 +25,6 @@ class Admission:
         self._definition = data_plane.plan.directory.channels[channel]
         self.last_sequence = -1  # The highest that is known to exist.
         self.ended_sequence = -1  # Frames up to this one belong to a stream that has ended.
-        self.replay_limit = 0  # Missing frames below this one will not arrive.
         self.has_publisher: bool | None = None  # None until a frame or a keepalive arrives.
         self.upstream_refusal: Refusal | None = None
 
@@ -36,6 +35,8 @@ class Admission:
 
         A gap precedes the first frame if the two numbers differ. `live_sequence` is the next live frame, if known.
         """
+        if self.last_sequence < 0:  # The grant tells which frames have expired.
+            return []
         frames = self._data_plane.get_buffered_frames(self._channel)
         contiguous_sequence = self.last_sequence + 1  # The edge has every frame from this one on.
         while contiguous_sequence - 1 in frames:
@@ -46,11 +47,10 @@ class Admission:
             if sequence is None:
                 continue
             first_frame = max(sequence, contiguous_sequence)
-            is_incomplete = sequence < first_frame or self.last_sequence < 0
-            has_record = is_live and (first_frame <= self.last_sequence or first_frame == live_sequence)
-            if has_record and (not is_incomplete or self._is_resumption_expired(viewer, now_s)):
-                starts.append((viewer, sequence, first_frame))
-            elif is_incomplete and sequence != viewer.replay_sequence:
+            if sequence == first_frame or self._is_resumption_expired(viewer, now_s):
+                if is_live and (first_frame <= self.last_sequence or first_frame == live_sequence):
+                    starts.append((viewer, sequence, first_frame))
+            elif sequence != viewer.replay_sequence:
                 viewer.replay_sequence = sequence
                 self._data_plane.request_replay(self._channel, sequence - 1)
         return starts
@@ -89,9 +89,10 @@ class Admission:
         age_s = (self.last_sequence - sequence) / self._definition.fps
         if age_s >= REPLAY_DURATION_S and now_s >= viewer.request_time_s + EXPIRING_REPLAY_TIMEOUT_S:
             return True
-        while sequence < self.replay_limit and sequence in frames:
+        replay_limit = self._data_plane.get_replay_limit(self._channel)
+        while sequence < replay_limit and sequence in frames:
             sequence += 1
-        return sequence < self.replay_limit
+        return sequence < replay_limit
 
     def _describe_missing_start(self, viewer: Viewer, timeout_s: float) -> Refusal:
         name, sequence = self._definition.name, self._get_first_sequence(viewer, None)

@@ -75,7 +75,7 @@ class ChannelFeed:
         if self._clock.get_time_s() >= self._liveness.live_time_s + STALL_TIMEOUT_S:
             self._end_stalled_viewers()
 
-    def handle_grant(self, live_sequence: int, has_publisher: bool) -> None:
+    def handle_grant(self, live_sequence: int) -> None:
         # A grant is not progress: the parent may be cut off from the origin too.
         self._admission.upstream_refusal = None
         self._admission.last_sequence = max(self._admission.last_sequence, live_sequence)
@@ -122,8 +122,7 @@ class ChannelFeed:
             if buffer.next_sequence > last_sequence:
                 viewer.sink.write_keepalive()
 
-    def handle_replay_limit(self, first_sequence: int) -> None:
-        self._admission.replay_limit = max(self._admission.replay_limit, first_sequence)
+    def handle_replay_limit(self) -> None:
         self._set_timer(self._clock.get_time_s())
 
     def handle_refusal(self, refusal: Refusal) -> None:
@@ -178,7 +177,8 @@ class ChannelFeed:
         if viewer.gap_deadline_s == math.inf:
             viewer.gap_deadline_s = self._compute_gap_deadline(live_send_time_s)
         last_sequence = self._admission.last_sequence
-        replay_limit = last_sequence + 1 if now_s >= viewer.gap_deadline_s else self._admission.replay_limit
+        is_overdue = now_s >= viewer.gap_deadline_s
+        replay_limit = last_sequence + 1 if is_overdue else self._data_plane.get_replay_limit(self._channel)
         last_frame = None
         for item in buffer.pop_output(last_sequence, replay_limit):
             if isinstance(item, Gap):
