@@ -67,7 +67,8 @@ Failing schedules of 20,000, half with three replicas and half with five, before
 | without rule 5 | 48 |
 | reads without a heartbeat round | 31 |
 
-The production core failed none of the 1,000 schedules of the tests.
+The production core failed none of seeds 0 to 999,999 at `d48ef57`: 7,313,486 saved epochs, 2,960,793 rollbacks and
+1,111,033 confirmed reads, in 772 s on 8 vCPUs.
 
 Random search does not find the absence of rule 2, as with the prototype; its scripted trace does. This is evidence,
 not proof. The simulation stays within f bad disks, so the next section is covered by tests on real files only.

@@ -7,7 +7,7 @@ from contextlib import suppress
 import psutil
 import pytest
 
-from relaytree.controller.planning_loop import EPOCH_BURST_COUNT, MIN_MEAN_EPOCH_INTERVAL_S
+from relaytree.controller.step_pacer import EPOCH_BURST_COUNT, MIN_MEAN_EPOCH_INTERVAL_S
 from relaytree.model.node_plan import NO_NODE
 from tests.support.control_plane import START_TIMEOUT_S, ControlPlane, create_control_plane
 from tests.support.plans import create_topology

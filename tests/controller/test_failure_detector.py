@@ -59,7 +59,7 @@ class Cluster:
                     results[name].append(ProbeResult(probe.probe_id, outcome))
             for name in set(FRONTENDS) - self.silent_frontends:
                 self.router.handle_frontend_state(name, FrontendState(1, probe_results=results[name]), self.now_s)
-            self.detector.advance(self.now_s)
+            self.detector.advance_probes(self.now_s)
             for name, probes in self.router.take_unsent_probes().items():
                 self.probe_count += len(probes)
                 self._probes += [(name, probe, self.now_s) for probe in probes]
@@ -231,7 +231,7 @@ def test_node_that_never_starts_is_lost_only_after_the_first_connection_timeout(
 
 def test_saved_verdict_lasts_until_the_node_answers():
     cluster = Cluster(started_nodes=ALL_NODES[:-1])
-    cluster.detector.restart(frozenset({SITE_1[0], SINGLE_NODE}), frozenset({(1, 2), (2, 1)}))
+    cluster.detector.restore_verdicts(frozenset({SITE_1[0], SINGLE_NODE}), frozenset({(1, 2), (2, 1)}))
     cluster.run_for(1)
     assert cluster.verdicts[-1] == ({SINGLE_NODE}, set())
 

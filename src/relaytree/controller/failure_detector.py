@@ -80,7 +80,7 @@ class _Investigation:
 
 
 class FailureDetector:
-    """Feed `router` and `set_suspicions`, call `advance` after each input and periodically, and send the probes."""
+    """Feed `router` and `set_suspicions`, call `advance_probes` after each input and periodically, and send them."""
 
     def __init__(self, router: ProbeRouter, random_generator: random.Random) -> None:
         self.lost_nodes: frozenset[int] = frozenset()
@@ -119,7 +119,7 @@ class FailureDetector:
             self._neighbor_sites[site].append(neighbor)
         self._set_lost(self.lost_nodes, self.lost_trunks)
 
-    def restart(self, lost_nodes: frozenset[int], lost_trunks: frozenset[SitePair]) -> None:
+    def restore_verdicts(self, lost_nodes: frozenset[int], lost_trunks: frozenset[SitePair]) -> None:
         """Continue from the verdicts of a saved epoch, and discard the evidence of an earlier leadership."""
         for probes in (self._investigations, self._return_pings, self._return_probes):
             probes.clear()
@@ -140,7 +140,7 @@ class FailureDetector:
         """Return whether an investigation is waiting for probes that a healthy path would have answered."""
         return any(now_s - running.start_time_s >= LIKELY_VERDICT_DELAY_S for running in self._investigations.values())
 
-    def advance(self, now_s: float) -> None:
+    def advance_probes(self, now_s: float) -> None:
         """Evaluate complete probes and start new ones."""
         self._router.abandon_silent_frontends(now_s)
         self._evaluate_return_probes(now_s)

@@ -12,7 +12,7 @@ from relaytree.controller.admin.billed_log import BilledLog
 from relaytree.controller.admin.routes import AdminApi
 from relaytree.controller.dashboard.routes import Dashboard
 from relaytree.controller.lifecycle import run_until_terminated
-from relaytree.controller.replica import PlannerReplica
+from relaytree.controller.replica import RECOVERING_MESSAGE, PlannerReplica
 from relaytree.model.refusal import Refusal
 from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime import messages
@@ -68,7 +68,7 @@ async def serve_planner(
 def _get_unready_reason(replica: PlannerReplica, service: ReplicaService) -> Refusal | None:
     status = service.get_status()
     if status.role == "recovering":
-        return Refusal("recovering", "the replica has not caught up with a majority since its start")
+        return Refusal("recovering", RECOVERING_MESSAGE)
     if status.leader_name is None:
         return Refusal("no_leader", "the replica is in contact with no leader")
     if not replica.planning.is_worker_ready:
@@ -85,9 +85,8 @@ def _add_routes(http_server: HttpServer, replica: PlannerReplica, service: Repli
             "is_worker_ready": replica.planning.is_worker_ready,
         }
         if (plan := replica.saved.plan) is not None and status.role != "recovering":
-            nodes, sites = plan.topology.nodes, plan.topology.sites
-            body["lost_nodes"] = sorted(nodes[node].name for node in plan.lost_nodes)
-            body["lost_trunks"] = sorted("/".join(sites[site].name for site in trunk) for trunk in plan.lost_trunks)
+            body["lost_nodes"] = sorted(plan.topology.nodes[node].name for node in plan.lost_nodes)
+            body["lost_trunks"] = sorted(map(plan.topology.format_trunk, plan.lost_trunks))
             body["statistics"] = replica.saved.statistics
         return create_json_response(body)
 
@@ -95,7 +94,7 @@ def _add_routes(http_server: HttpServer, replica: PlannerReplica, service: Repli
         epoch = parse_integer("number", request.match_info["number"])
         status = service.get_status()
         if status.role == "recovering":
-            raise HttpError(503, "recovering", "the replica has not caught up with a majority since its start")
+            raise HttpError(503, "recovering", RECOVERING_MESSAGE)
         record = service.get_epoch(epoch) if epoch > 0 else None
         if record is None:
             message = f"epoch {epoch} is not in this replica's history; saved_epoch is {status.saved_epoch}"

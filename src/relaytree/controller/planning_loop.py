@@ -10,6 +10,7 @@ import structlog
 
 from relaytree.controller.report_table import ReportTable
 from relaytree.controller.saved_epochs import SavedEpochs
+from relaytree.controller.step_pacer import StepPacer
 from relaytree.controller.worker import PlanningInputs, WorkerState
 from relaytree.controller.worker_process import WorkerError, WorkerProcess, start_worker
 from relaytree.model.control_messages import SequencedReport
@@ -23,12 +24,6 @@ from relaytree.runtime.logs import EventLog
 
 WORKER_RESTART_DELAY_S = 0.2
 MIN_STEP_INTERVAL_S = 0.005  # Lets the reports of one event, which arrive through several frontends, share a step.
-# A step cannot be interrupted and takes up to 0.3 s at 1,200 nodes, so none starts shortly before a likely repair.
-MAX_VERDICT_WAIT_S = 0.4
-MIN_VERDICT_WAIT_INTERVAL_S = 1.5  # Between the starts of two waits.
-# Every node processes every epoch, and most are requested when nodes are busiest. A new loss is exempt from this rate.
-MIN_MEAN_EPOCH_INTERVAL_S = 0.15
-EPOCH_BURST_COUNT = 4
 
 Lost = tuple[frozenset[int], frozenset[tuple[int, int]]]
 _Result = TypeVar("_Result")
@@ -59,9 +54,7 @@ class PlanningLoop:
         self._lost: Lost = (frozenset(), frozenset())
         self._origin_incarnations: dict[int, int] = {}
         self._epoch_requests: list[asyncio.Future[int | None]] = []
-        self._is_verdict_likely = False
-        self._next_verdict_wait_time_s = 0.0
-        self._next_epoch_time_s = 0.0  # The earliest time that the epoch rate permits.
+        self._pacer = StepPacer()
         self._has_input = asyncio.Event()
         self._is_direct_epoch_due = asyncio.Event()
         self._is_saving_direct_epoch = False
@@ -83,9 +76,9 @@ class PlanningLoop:
             self._has_input.set()
 
     def set_verdict_likely(self, is_verdict_likely: bool) -> None:
-        if self._is_verdict_likely and not is_verdict_likely:
+        if self._pacer.is_verdict_likely and not is_verdict_likely:
             self._has_input.set()
-        self._is_verdict_likely = is_verdict_likely
+        self._pacer.is_verdict_likely = is_verdict_likely
 
     def set_leadership(self, is_leader: bool) -> None:
         self.is_leader = is_leader
@@ -190,14 +183,14 @@ class PlanningLoop:
                 await worker.call(WorkerState.apply_entries, [entry.data for entry in entries])
                 worker_epoch = entries[-1].epoch
             elif self._may_start_engine and not self._is_saving_direct_epoch and worker_epoch == self._saved.epoch:
-                await self._lead(worker, log)
+                await self._plan_epochs(worker, log)
                 await worker.call(WorkerState.stop_engine)
                 worker_epoch = 0  # The worker's plan may be unsaved, so it is replaced by a snapshot.
             else:
                 await self._has_input.wait()
         raise WorkerError(f"the planning worker exited with status {worker.process.returncode}")
 
-    async def _lead(self, worker: WorkerProcess, log: EpochLog) -> None:
+    async def _plan_epochs(self, worker: WorkerProcess, log: EpochLog) -> None:
         leadership_count, epoch = self._leadership_count, self._saved.epoch
         if epoch == 0:
             await worker.call(WorkerState.create_first_plan, self._initial_topology)
@@ -222,10 +215,7 @@ class PlanningLoop:
                     await self._wait_for_input(delay_s)
                 elif leadership_count == self._leadership_count and await log.propose(epoch + 1, entry) is not None:
                     epoch += 1
-                    burst_start_time_s = time.monotonic() - (EPOCH_BURST_COUNT - 1) * MIN_MEAN_EPOCH_INTERVAL_S
-                    self._next_epoch_time_s = (
-                        max(self._next_epoch_time_s, burst_start_time_s) + MIN_MEAN_EPOCH_INTERVAL_S
-                    )
+                    self._pacer.record_epoch(time.monotonic())
                     _resolve_requests(included_requests, epoch)
                 elif leadership_count == self._leadership_count:
                     self._may_start_engine = False
@@ -237,25 +227,15 @@ class PlanningLoop:
 
     async def _delay_step(self) -> None:
         """Wait for the epoch rate and for a likely verdict, unless a loss awaits its repair."""
-        await self._wait_until(
-            self._has_unrepaired_loss, min(self._next_epoch_time_s - time.monotonic(), MIN_MEAN_EPOCH_INTERVAL_S)
-        )
-        if self._is_verdict_likely and time.monotonic() >= self._next_verdict_wait_time_s:
-            self._next_verdict_wait_time_s = time.monotonic() + MIN_VERDICT_WAIT_INTERVAL_S
-            await self._wait_until(
-                lambda: self._has_unrepaired_loss() or not self._is_verdict_likely, MAX_VERDICT_WAIT_S
-            )
+        while not self._has_unrepaired_loss() and (delay_s := self._pacer.compute_delay_s(time.monotonic())):
+            self._has_input.clear()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(delay_s):
+                    await self._has_input.wait()
 
     def _has_unrepaired_loss(self) -> bool:
         plan, (nodes, trunks) = self._saved.plan, self._lost
         return plan is None or not (nodes <= plan.lost_nodes and trunks <= plan.lost_trunks)
-
-    async def _wait_until(self, predicate: Callable[[], bool], timeout_s: float) -> None:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                while timeout_s > 0 and not predicate():
-                    self._has_input.clear()
-                    await self._has_input.wait()
 
     async def _wait_for_input(self, timeout_s: float) -> None:
         if timeout_s > 0:

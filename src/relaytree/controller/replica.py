@@ -26,6 +26,8 @@ from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime.logs import EventLog
 from relaytree.runtime.messages import MessageConnection
 
+RECOVERING_MESSAGE = "the replica has not caught up with a majority since its start"
+
 _logger = structlog.get_logger()
 
 
@@ -85,7 +87,7 @@ class PlannerReplica:
     async def handle_leadership(self, is_leader: bool) -> None:
         self.planning.set_leadership(is_leader)
         if is_leader and self.saved.plan is not None:
-            self._detector.restart(self.saved.plan.lost_nodes, self.saved.plan.lost_trunks)
+            self._detector.restore_verdicts(self.saved.plan.lost_nodes, self.saved.plan.lost_trunks)
         self._advance_detector()
         for frontend in self.frontends.values():
             frontend.handle_leadership()
@@ -133,7 +135,7 @@ class PlannerReplica:
         now_s, detector = self._clock.get_time_s(), self._detector
         if not self.planning.is_leader:
             return
-        detector.advance(now_s)
+        detector.advance_probes(now_s)
         for name, probes in self.router.take_unsent_probes().items():
             self.frontends[name].connection.send(ProbeBatch(probes))
         self.planning.set_verdict_likely(detector.is_verdict_likely(now_s))

@@ -15,7 +15,7 @@ from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.admin.names import find_channel
 from relaytree.controller.dashboard import view
 from relaytree.controller.dashboard.history import SAMPLE_INTERVAL_S, History
-from relaytree.controller.replica import PlannerReplica
+from relaytree.controller.replica import RECOVERING_MESSAGE, PlannerReplica
 from relaytree.controller.report_table import Demand
 from relaytree.controller.worker import WorkerState
 from relaytree.controller.worker_process import WorkerError, start_worker
@@ -82,7 +82,7 @@ class Dashboard:
     def _get_plan(self) -> Plan:
         plan = self._replica.saved.plan
         if plan is None or self._service.get_status().role == "recovering":
-            raise HttpError(503, "recovering", "the replica has not caught up with a majority since its start")
+            raise HttpError(503, "recovering", RECOVERING_MESSAGE)
         return plan
 
     async def _get_traffic(self) -> view.SiteTraffic:
