@@ -19,7 +19,7 @@ def parse_options() -> argparse.Namespace:
     run.add_argument("--seed", type=int, default=1)
     run.add_argument("--duration", type=float, default=120, help="seconds into which the demand is compressed")
     run.add_argument("--fault-interval", type=float, default=5, help="mean seconds between faults; 0 for no faults")
-    run.add_argument("--channel-share", type=float, default=1, help="share of the channels that are played")
+    run.add_argument("--load-share", type=float, default=1, help="share of the initial frames per second to play")
     run.add_argument("--aligned-keyframes", action="store_true")
     verify = commands.add_parser("verify", help="check a recorded run again")
     mutate = commands.add_parser("mutate", help="insert each kind of violation into a record and expect its detection")

@@ -59,10 +59,7 @@ def check_recovery(record: Record, timeline: Timeline) -> Iterator[Violation]:
             # A save in the first 50 ms may have been acknowledged before the fault.
             time_s = min((t for t in save_times_s if t > fault.start_time_s + 0.05), default=INFINITY)
             is_brief = fault.action in ("pause", "isolate") and fault.end_time_s - fault.start_time_s < 0.6
-            has_kill_save = fault.action.startswith("kill") and any(
-                0 < t - fault.start_time_s < 0.05 for t in save_times_s
-            )
-            if time_s > deadline_s and not is_brief and not has_kill_save:
+            if time_s > deadline_s and not is_brief:
                 yield Violation(
                     "failover", fault.start_time_s, f"the next save took {time_s - fault.start_time_s:.2f} s"
                 )

@@ -5,13 +5,15 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from .record import END, FRAME, GAP, KEEPALIVE, Record, Request, Violation
-from .timeline import DEADLINE_S, Timeline
+from .record import END, FRAME, GAP, KEEPALIVE, Fault, Record, Request, Violation
+from .timeline import DEADLINE_S, EPSILON_S, Timeline
 from .workload import SLOW_READER_PAUSE_S
 
 REPLAY_BUFFER_S = 3.0
 RESUME_DEADLINE_S = 0.5
 PUBLISHER_SILENCE_S = 0.2
+FRAME_JITTER_S = 0.05
+MAX_RELAY_STALL_S = 0.3
 
 
 def create_violation(kind: str, time_s: float, request: Request, message: str) -> Violation:
@@ -44,11 +46,14 @@ def check_gaps(request: Request, timeline: Timeline) -> Iterator[Violation]:
         time_s, first, last = rows[index][["time_s", "sequence", "number"]].item()
         previous_time_s = timeline.get_send_time_s(channel, first, "before")
         next_time_s = timeline.get_send_time_s(channel, last + 1, "after")
-        starts_s = [fault.start_time_s for fault in timeline.get_upstream_faults(channel, request.edge)]
-        starts_s += [fault.end_time_s - 0.1 for fault in timeline.list_faults(request.edge, "pause")]
-        is_exempt = (
-            any(0 <= time_s - start_s <= DEADLINE_S for start_s in starts_s)
-            or any(previous_time_s < fault.end_time_s and fault.start_time_s < next_time_s for fault in origin_kills)
+        # Only the marker for the skipped numbers is exempt, and each restart has one.
+        is_skip = last - first >= len(timeline.publications[channel].rows)
+        kills = [kill for kill in origin_kills if previous_time_s < kill.end_time_s and kill.start_time_s < next_time_s]
+        if is_skip and kills:
+            origin_kills.remove(kills[0])
+            continue
+        is_exempt = not is_skip and (
+            timeline.is_recovering(channel, request.edge, time_s)
             or (index == 0 and request.after is not None and time_s - previous_time_s > REPLAY_BUFFER_S)
         )
         if not is_exempt:
@@ -64,35 +69,45 @@ def compute_delays(request: Request, timeline: Timeline) -> tuple[np.ndarray, np
     return frames, frames["time_s"] - send_times_s, is_replay & (send_times_s < request.rows["time_s"][0])
 
 
-def check_stalls(request: Request, timeline: Timeline) -> Iterator[Violation]:
-    channel, rows = request.channel, request.rows
-    frames, delays_s, is_cached = compute_delays(request, timeline)
-    live_times_s = frames["time_s"][is_cached | (delays_s <= timeline.network.channels[channel].delay_bound_s)]
-    idle_times_s = [
+def select_idle_times(request: Request, timeline: Timeline) -> list[float]:
+    """Return the times of the truthful keepalives: the publisher was silent, and the edge was not cut off."""
+    return [
         time_s
-        for time_s in rows["time_s"][rows["kind"] == KEEPALIVE]
-        if timeline.get_longest_silence_s(channel, time_s - 0.6, time_s) > PUBLISHER_SILENCE_S
+        for time_s in request.rows["time_s"][request.rows["kind"] == KEEPALIVE]
+        if timeline.get_longest_silence_s(request.channel, time_s - 0.6, time_s) > PUBLISHER_SILENCE_S
+        and not all(timeline.sample_cut_off(request.channel, request.edge, time_s - 0.4, time_s))
     ]
-    times_s = np.sort(np.r_[rows["time_s"][0], live_times_s, idle_times_s, request.close_time_s])
-    starts_s = [fault.start_time_s for fault in timeline.get_upstream_faults(channel, request.edge)]
-    pauses = timeline.list_faults(request.edge, "pause")
+
+
+def compute_stall_deadline(request: Request, timeline: Timeline, send_time_s: float, time_s: float) -> float:
+    """Return the deadline after a live frame that arrived at `time_s`. Later faults do not extend a stall."""
+    bound_s = timeline.network.channels[request.channel].delay_bound_s
+    starts_s = [fault.start_time_s for fault in timeline.get_upstream_faults(request.channel, request.edge)]
+    if causes_s := [start_s for start_s in starts_s if send_time_s < start_s <= time_s + bound_s]:
+        cause_s = max(causes_s[:1] + [start_s for start_s in causes_s if start_s <= time_s + FRAME_JITTER_S])
+    else:
+        cause_s = max((start_s for start_s in starts_s if time_s - 1 < start_s <= time_s), default=time_s)
+    deadline_s = cause_s + DEADLINE_S
+    for pause in timeline.list_faults(request.edge, "pause"):
+        if pause.start_time_s <= deadline_s and time_s <= pause.end_time_s:
+            deadline_s = max(deadline_s, pause.end_time_s + RESUME_DEADLINE_S)
+    return deadline_s
+
+
+def check_stalls(request: Request, timeline: Timeline) -> Iterator[Violation]:
+    frames, delays_s, is_cached = compute_delays(request, timeline)
+    is_live = is_cached | (delays_s <= timeline.network.channels[request.channel].delay_bound_s)
+    other_times_s = [request.rows["time_s"][0], *select_idle_times(request, timeline), request.close_time_s]
+    times_s = np.r_[frames["time_s"][is_live], other_times_s]
+    send_times_s = np.r_[(frames["time_s"] - delays_s * ~is_cached)[is_live], other_times_s]
+    order = np.argsort(times_s, kind="stable")
+    times_s, send_times_s = times_s[order], send_times_s[order]
     for index in np.flatnonzero(np.diff(times_s) > 1.0):
         begin_s, end_s = times_s[index], times_s[index + 1]
-        # A fault counts if the stall began in its first second, or if it began before the deadline had passed.
-        deadline_s = min([begin_s, *[s for s in starts_s if begin_s - 1 < s <= begin_s][-1:]]) + DEADLINE_S
-        for start_s in starts_s:
-            if begin_s < start_s <= deadline_s:
-                deadline_s = max(deadline_s, start_s + DEADLINE_S)
-                deadline_s = max(
-                    [deadline_s] + [p.end_time_s + RESUME_DEADLINE_S for p in pauses if p.start_time_s == start_s]
-                )
-        for pause in pauses:
-            if pause.start_time_s <= begin_s <= pause.end_time_s:
-                deadline_s = max(deadline_s, pause.end_time_s + RESUME_DEADLINE_S)
-        if end_s > deadline_s:
+        if end_s > (deadline_s := compute_stall_deadline(request, timeline, send_times_s[index], begin_s)):
             message = f"no live frame or end for {end_s - begin_s:.3f} s, {end_s - deadline_s:.3f} s past the deadline"
             yield create_violation("stall", deadline_s, request, message)
-    for pause in pauses:
+    for pause in timeline.list_faults(request.edge, "pause"):
         is_stale = ~is_cached & (delays_s > DEADLINE_S) & (np.abs(frames["time_s"] - pause.end_time_s) < DEADLINE_S)
         for index in np.flatnonzero(is_stale)[:1]:
             message = f"a frame was {delays_s[index]:.2f} s old after the pause"
@@ -102,8 +117,8 @@ def check_stalls(request: Request, timeline: Timeline) -> Iterator[Violation]:
 def check_outcome(request: Request, timeline: Timeline) -> Iterator[Violation]:
     """Check the time to the first frame, and that a fault explains an `end` record or a broken connection."""
     channel, time_s = request.channel, request.close_time_s
-    answers = request.rows[np.isin(request.rows["kind"], (FRAME, END, KEEPALIVE))]
-    answer_time_s = answers["time_s"][0] if len(answers) else time_s
+    frame_times_s = request.rows["time_s"][request.rows["kind"] == FRAME]
+    answer_time_s = min([time_s, *frame_times_s[:1], *select_idle_times(request, timeline)[:1]])
     start_time_s = request.start_time_s
     for pause in timeline.list_faults(request.edge, "pause"):
         if pause.start_time_s <= start_time_s + DEADLINE_S:
@@ -114,14 +129,13 @@ def check_outcome(request: Request, timeline: Timeline) -> Iterator[Violation]:
         kills = timeline.list_faults(request.edge, "kill")
         if not any(kill.start_time_s <= time_s <= kill.end_time_s + DEADLINE_S for kill in kills):
             yield create_violation("interruption", time_s, request, f"broken connection: {request.error}")
-    if request.outcome == "ended" and not any(
-        fault.start_time_s <= time_s <= fault.end_time_s + DEADLINE_S
-        for fault in timeline.get_upstream_faults(channel, request.edge)
+    if request.outcome == "ended" and not (
+        timeline.is_recovering(channel, request.edge, time_s)
+        or any(timeline.sample_cut_off(channel, request.edge, time_s - DEADLINE_S, time_s))
     ):
         yield create_violation("interruption", time_s, request, f"end without an upstream fault: {request.error}")
     if len(request.rows):
-        times_s = np.linspace(request.start_time_s - DEADLINE_S, answer_time_s + 0.1, 20)
-        if all(timeline.is_cut_off(channel, request.edge, time_s) for time_s in times_s):
+        if all(timeline.sample_cut_off(channel, request.edge, request.start_time_s - DEADLINE_S, answer_time_s)):
             yield create_violation("wrong_answer", answer_time_s, request, "status 200 from an edge that is cut off")
         if timeline.get_longest_silence_s(channel, request.start_time_s - 0.5, answer_time_s) > 0.5 and not any(
             connection.start_time_s <= answer_time_s and request.start_time_s - 0.5 <= connection.close_time_s
@@ -131,19 +145,34 @@ def check_outcome(request: Request, timeline: Timeline) -> Iterator[Violation]:
 
 
 def check_heal(request: Request, timeline: Timeline) -> Iterator[Violation]:
-    """A request that waited at the deadline of a heal, for more than a join takes, must not be answered later."""
-    channel, time_s = request.channel, request.rows["time_s"][0]
-    changes_s = [change_s for fault in timeline.faults for change_s in (fault.start_time_s, fault.end_time_s)]
-    changes_s += [end_s for _, end_s in timeline.outages]
+    """A viewer that waited or retried since a heal is served within DEADLINE_S, plus its own last pause."""
+    channel, edge, time_s = request.channel, request.edge, request.rows["time_s"][0]
+    heals = [
+        (heal_s, fault)
+        for heal_s, fault in timeline.list_heals()
+        if request.start_time_s - 2 * DEADLINE_S < heal_s < time_s
+        and timeline.is_cut_off(channel, edge, heal_s)
+        and not timeline.is_cut_off(channel, edge, heal_s + EPSILON_S)
+    ]
+    if not heals:
+        return
+    heal_s, fault = max(heals, key=lambda heal: heal[0])
+    changes_s = [heal_s, *(other.start_time_s for other in timeline.data_faults)]
     changes_s += [connection.start_time_s for connection in timeline.publications[channel].connections]
-    change_s = max((change_s for change_s in changes_s if change_s <= time_s), default=time_s)
-    is_late = request.start_time_s + 1 < change_s + DEADLINE_S < time_s
-    if is_late and timeline.is_cut_off(channel, request.edge, change_s - 0.01):
+    if fault.action == "kill":  # A restarted node needs a planner majority.
+        changes_s += [min(end_s, time_s) for start_s, end_s in timeline.list_planner_absences() if start_s < time_s]
+    change_s = max(change_s for change_s in changes_s if change_s <= time_s)
+    if request.previous_close_time_s is None:
+        is_late = request.start_time_s + 1 < change_s + DEADLINE_S < time_s
+    else:
+        pause_s = max(0.0, request.start_time_s - max(request.previous_close_time_s, change_s))
+        is_late = request.previous_close_time_s < change_s + DEADLINE_S < time_s - pause_s
+    if is_late:
         yield create_violation("slow_heal", time_s, request, f"served {time_s - change_s:.2f} s after the heal")
 
 
 def check_relay_repair(request: Request, timeline: Timeline) -> Iterator[Violation]:
-    """The kill of one edge, with no other data fault near it, costs the other edges no frame and no stream."""
+    """The kill of one edge, with no other data fault near it, costs the other edges no frame and a short stall."""
     loss_times_s = request.rows["time_s"][1:][np.isin(request.rows["kind"][1:], (GAP, END))]
     for kill in timeline.get_upstream_faults(request.channel, request.edge):
         start_s, end_s = kill.start_time_s, kill.start_time_s + DEADLINE_S
@@ -153,6 +182,18 @@ def check_relay_repair(request: Request, timeline: Timeline) -> Iterator[Violati
         for time_s in loss_times_s[(loss_times_s > start_s) & (loss_times_s < end_s) & (nearby_count == 1)][:1]:
             message = f"frames were lost after the kill of {kill.processes[0]}; {request.error}"
             yield create_violation("relay_repair", time_s, request, message)
+        times_s = request.rows["time_s"][request.rows["kind"] != GAP]
+        stalls_s = np.diff(times_s) * (times_s[1:] > start_s) * (times_s[:-1] < end_s)
+        is_published = timeline.get_longest_silence_s(request.channel, start_s - 1, end_s) < PUBLISHER_SILENCE_S
+        if nearby_count == 1 and is_published and stalls_s.max(initial=0) > MAX_RELAY_STALL_S:
+            message = f"no frame for {stalls_s.max():.3f} s after the kill of {kill.processes[0]}"
+            yield create_violation("relay_stall", times_s[stalls_s.argmax()], request, message)
+
+
+def select_changed_faults(timeline: Timeline, start_time_s: float, end_time_s: float) -> list[Fault]:
+    """Return the faults of nodes and trunks that began or healed within the interval."""
+    changes = [(fault.start_time_s, fault) for fault in timeline.data_faults] + timeline.list_heals()
+    return list({fault for time_s, fault in changes if start_time_s <= time_s <= end_time_s})
 
 
 def classify_refusal(request: Request, timeline: Timeline) -> str | None:
@@ -164,16 +205,20 @@ def classify_refusal(request: Request, timeline: Timeline) -> str | None:
     history_s = {"no_publisher": 0.4, "no_keyframe": REPLAY_BUFFER_S}.get(reason)
     if history_s and timeline.get_longest_silence_s(channel, start_time_s - history_s, time_s) > PUBLISHER_SILENCE_S:
         return "no_publisher"
-    for fault in timeline.faults:
-        for change_s in (fault.start_time_s, fault.end_time_s):
-            if change_s <= time_s <= change_s + DEADLINE_S:
-                return "within_2_s_of_fault_or_heal"
-    for begin_s, end_s in timeline.outages:
-        has_data_fault = any(
-            fault.start_time_s < end_s and fault.end_time_s > begin_s for fault in timeline.data_faults
-        )
-        if begin_s <= time_s <= end_s + DEADLINE_S and (reason == "capacity" or has_data_fault):
-            return "no_planner_majority"
+    connections = timeline.publications[channel].connections
+    if reason == "no_publisher" and not any(each.start_time_s <= time_s <= each.close_time_s for each in connections):
+        return "no_publisher"
+    if select_changed_faults(timeline, time_s - DEADLINE_S, time_s):
+        return "within_2_s_of_fault_or_heal"
+    for begin_s, end_s in timeline.list_planner_absences():
+        if begin_s <= time_s <= end_s + DEADLINE_S:
+            # Running nodes keep joining within their headroom, also around one failed edge.
+            faults = select_changed_faults(timeline, begin_s - DEADLINE_S, time_s)
+            endpoints = {request.edge, timeline.network.channels[channel].origin}
+            is_restarted = any(fault.action == "kill" and endpoints.intersection(fault.processes) for fault in faults)
+            needs_plan = len(faults) > 1 or any(len(fault.processes) != 1 for fault in faults)
+            if reason == "capacity" or (reason == "delay" and faults) or is_restarted or needs_plan:
+                return "no_planner_majority"
     return None
 
 
@@ -203,10 +248,8 @@ def compute_pair_delays(record: Record, timeline: Timeline) -> Iterator[tuple[st
     for (channel, edge), pair_parts in parts.items():
         requests, *columns = zip(*pair_parts, strict=True)
         frames, delays_s, is_exempt = map(np.concatenate, columns)
-        for fault in timeline.get_upstream_faults(channel, edge):
-            is_own_fault = {edge, timeline.network.channels[channel].origin} & set(fault.processes)
-            end_s = (fault.end_time_s if is_own_fault else fault.start_time_s) + DEADLINE_S
-            is_exempt |= (frames["time_s"] >= fault.start_time_s) & (frames["time_s"] <= end_s)
+        for start_s, end_s in timeline.list_recovery_windows(channel, edge):
+            is_exempt |= (frames["time_s"] >= start_s) & (frames["time_s"] <= end_s)
         for kind, is_counted in (("delay", ~is_exempt), ("keyframe_delay", ~is_exempt & (frames["flags"] == 1))):
             if count := int(is_counted.sum()):
                 index = np.flatnonzero(is_counted)[np.argsort(delays_s[is_counted])[int(np.ceil(count * 0.99)) - 1]]
@@ -217,10 +260,16 @@ def compute_pair_delays(record: Record, timeline: Timeline) -> Iterator[tuple[st
 
 def check_publishers(timeline: Timeline) -> Iterator[Violation]:
     for channel, publication in timeline.publications.items():
-        kills = timeline.list_faults(timeline.network.channels[channel].origin, "kill")
+        windows_s = []
+        for kill in timeline.list_faults(timeline.network.channels[channel].origin, "kill"):
+            ready_time_s = kill.end_time_s
+            for start_s, end_s in sorted(timeline.list_planner_absences()):  # A restarted origin needs a majority.
+                if start_s <= ready_time_s + DEADLINE_S:
+                    ready_time_s = max(ready_time_s, end_s)
+            windows_s.append((kill.start_time_s, ready_time_s + DEADLINE_S))
         for connection in publication.connections:
             time_s = connection.close_time_s
-            if connection.error and not any(k.start_time_s <= time_s <= k.end_time_s + DEADLINE_S for k in kills):
+            if connection.error and not any(start_s <= time_s <= end_s for start_s, end_s in windows_s):
                 yield Violation("publisher", time_s, f"{channel}: {connection.error}")
     for channel, numbering in timeline.numberings.items():
         sent = timeline.publications[channel].rows[numbering["number"]]

@@ -3,23 +3,21 @@
 import asyncio
 import contextlib
 import gc
-import json
 import os
-import struct
 import time
 import zlib
 from collections.abc import AsyncIterator
+from urllib.parse import urlencode
 
 import aiohttp
 import numpy as np
 import uvloop
 
-from .record import END, FRAME, GAP, RECEIVED_ROW, SENT_ROW, Observations, Publication, PublisherConnection, Request
+from .machine import raise_priority
+from .record import FRAME, GAP, LAG_ROW, RECEIVED_ROW, SENT_ROW, Observations, Publication, PublisherConnection, Request
+from .responses import FRAME_NUMBER, HEADER, Response, ResponsePoller
 from .workload import SLOW_READER_PAUSE_S, PublisherPlan, ViewerPlan
 
-HEADER = struct.Struct("!BBIQQ")
-FRAME_NUMBER = struct.Struct("!I")
-PACKED_RECEIVED_ROW = struct.Struct("<dBBqqI")
 RETRY_INTERVAL_S = 0.25
 
 
@@ -32,6 +30,7 @@ class Worker:
         self.session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, force_close=True), timeout=aiohttp.ClientTimeout()
         )
+        self.poller = ResponsePoller()
         self.background_tasks: list[asyncio.Task] = []
 
     def get_time_s(self) -> float:
@@ -42,13 +41,6 @@ class Worker:
 
     def create_headers(self, role: str) -> dict[str, str]:
         return {"Authorization": f"Bearer {self.tokens[role]}"}
-
-    async def measure_lag(self, lags_s: list[float]) -> None:
-        await self.sleep_until(0)
-        while True:
-            due_time_s = time.monotonic() + 0.02
-            await asyncio.sleep(0.02)
-            lags_s.append(time.monotonic() - due_time_s)
 
     async def run_publisher(self, plan: PublisherPlan) -> None:
         rows: list[tuple] = []
@@ -98,23 +90,21 @@ class Worker:
 
     async def run_viewer(self, plan: ViewerPlan) -> None:
         await self.sleep_until(plan.start_time_s)
-        after = None
+        after = close_time_s = None
         for edge, end_time_s in zip(
             plan.edges, np.linspace(plan.start_time_s, plan.end_time_s, len(plan.edges) + 1)[1:], strict=True
         ):
             while self.get_time_s() < end_time_s - 0.01:
                 is_keyframe_start = plan.behavior == "keyframe" and after is None
                 request = Request(plan.channel, edge, plan.behavior, after, is_keyframe_start, time.time())
-                packed_rows = bytearray()
-                try:
+                request.previous_close_time_s = close_time_s
+                response = Response(request)
+                with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(end_time_s - self.get_time_s()):
-                        await self.send_request(plan, request, packed_rows)
-                except aiohttp.ClientError as error:
-                    request.outcome, request.error = "broken", {"message": repr(error)}
-                except TimeoutError:
-                    request.outcome = "left"
-                request.close_time_s = time.time()
-                request.rows = np.frombuffer(packed_rows, RECEIVED_ROW)
+                        await self.read_response(plan, response)
+                self.poller.close_response(response)
+                request.rows = np.frombuffer(response.packed_rows, RECEIVED_ROW)
+                close_time_s = None if request.outcome == "left" else request.close_time_s
                 self.observations.requests.append(request)
                 covering_rows = request.rows[request.rows["kind"] <= GAP]
                 if len(covering_rows):
@@ -124,27 +114,32 @@ class Worker:
                 if request.outcome != "left":
                     await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def send_request(self, plan: ViewerPlan, request: Request, packed_rows: bytearray) -> None:
+    async def read_response(self, plan: ViewerPlan, response: Response) -> None:
+        request = response.request
         counts = [count for time_s, count in plan.viewer_counts if time_s <= self.get_time_s()]
         parameters = {"viewers": str(counts[-1] if counts else plan.viewer_counts[0][1])}
         if request.after is not None:
             parameters["after"] = str(request.after)
         if request.is_keyframe_start:
             parameters["start"] = "keyframe"
-        url = f"{self.urls[request.edge]}/v1/channels/{request.channel}/frames"
-        async with self.session.get(url, params=parameters, headers=self.create_headers("view")) as response:
-            request.status = response.status
-            if response.status != 200:
-                request.outcome, request.error = "refused", await response.json()
-                return
-            url = f"{self.urls[request.edge]}/v1/subscriptions/{response.headers['Subscription-Id']}"
-            updates = asyncio.create_task(self.update_viewer_count(plan, url))
-            try:
-                if plan.behavior == "slow":
-                    await asyncio.sleep(SLOW_READER_PAUSE_S)
-                await read_records(response, request, packed_rows)
-            finally:
-                updates.cancel()
+        url = f"{self.urls[request.edge]}/v1/channels/{request.channel}/frames?{urlencode(parameters)}"
+        self.poller.poll_if_due()
+        await response.send_request(url, self.tokens["view"])
+        self.poller.add_response(response)
+        await response.has_headers.wait()
+        if request.status != 200:
+            await response.is_finished.wait()
+            return
+        url = f"{self.urls[request.edge]}/v1/subscriptions/{response.headers['subscription-id']}"
+        updates = asyncio.create_task(self.update_viewer_count(plan, url))
+        try:
+            if plan.behavior == "slow":
+                self.poller.remove_response(response)
+                await asyncio.sleep(SLOW_READER_PAUSE_S)
+                self.poller.add_response(response)
+            await response.is_finished.wait()
+        finally:
+            updates.cancel()
 
     async def update_viewer_count(self, plan: ViewerPlan, url: str) -> None:
         for time_s, count in plan.viewer_counts:
@@ -153,28 +148,6 @@ class Worker:
                 with contextlib.suppress(aiohttp.ClientError):  # The stream's own outcome shows a dead edge.
                     async with self.session.patch(url, json={"viewers": count}, headers=self.create_headers("view")):
                         pass
-
-
-async def read_records(response: aiohttp.ClientResponse, request: Request, packed_rows: bytearray) -> None:
-    buffer = bytearray()
-    async for data in response.content.iter_any():
-        buffer += data
-        while len(buffer) >= HEADER.size:
-            kind, flags, length, sequence, _ = HEADER.unpack_from(buffer)
-            if len(buffer) < HEADER.size + length:
-                break
-            payload = buffer[HEADER.size : HEADER.size + length]
-            del buffer[: HEADER.size + length]
-            number = 0
-            if kind == FRAME:
-                (number,) = FRAME_NUMBER.unpack_from(payload)
-            elif kind == GAP:
-                number = json.loads(payload)["last_sequence"]
-            packed_rows += PACKED_RECEIVED_ROW.pack(time.time(), kind, flags, sequence, number, zlib.crc32(payload))
-            if kind == END:
-                request.outcome, request.error = "ended", json.loads(payload)
-                return
-    request.outcome, request.error = "broken", {"message": "the body ended without an end record"}
 
 
 def run_worker(
@@ -186,19 +159,22 @@ def run_worker(
 ) -> Observations:
     async def play_plans() -> Observations:
         worker = Worker(urls, tokens, start_time_s)
-        lags_s: list[float] = []
-        worker.background_tasks.append(asyncio.create_task(worker.measure_lag(lags_s)))
+        polling = asyncio.create_task(worker.poller.poll_responses())
         async with worker.session:
             await asyncio.gather(
                 *(
                     worker.run_viewer(plan) if isinstance(plan, ViewerPlan) else worker.run_publisher(plan)
                     for plan in plans
-                )
+                ),
             )
-            for task in worker.background_tasks:
+            if polling.done():
+                polling.result()  # Raises the error of a response that could not be parsed.
+            for task in [polling, *worker.background_tasks]:
                 task.cancel()
-        worker.observations.lags_s[name] = np.array(lags_s)
+        worker.observations.lags[name] = np.frombuffer(worker.poller.packed_lag_rows, LAG_ROW)
         return worker.observations
 
+    os.setsid()  # Linux shares the CPU equally between sessions, and each node has its own.
+    raise_priority()
     gc.disable()  # A full collection would delay the timestamps.
     return uvloop.run(play_plans())

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import multiprocessing
 import os
 import random
 import shutil
@@ -43,6 +44,10 @@ class Cluster:
         processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
         return {process["name"]: process for process in processes}
 
+    def get_pids(self) -> dict[str, int]:
+        clients = {f"client-{index}": process.pid for index, process in enumerate(multiprocessing.active_children())}
+        return {name: process["pid"] for name, process in self.processes.items()} | clients | {"client": os.getpid()}
+
     def list_names(self, role: str) -> list[str]:
         return [name for name, process in self.processes.items() if process["role"] == role]
 
@@ -81,9 +86,8 @@ class Cluster:
             self.send_signal([name], signal.SIGCONT)
 
     def send_signal(self, names: list[str], signal_number: int) -> None:
-        processes = self.read_processes()
         for name in names:
-            os.killpg(processes[name]["pid"], signal_number)
+            os.killpg(self.processes[name]["pid"], signal_number)
 
     def count_subtrees(self) -> tuple[Counter, Counter]:
         """Return the number of pairs below each node and below each trunk, by the latest statuses."""
@@ -161,6 +165,7 @@ class Cluster:
         )
         if await process.wait():
             raise RuntimeError(f"`cluster start {name}` exited with status {process.returncode}")
+        self.processes = self.read_processes()
 
     async def play_fault(self, plan: FaultPlan) -> None:
         await asyncio.sleep(self.observations.start_time_s + plan.time_s - time.time())

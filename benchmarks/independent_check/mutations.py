@@ -14,14 +14,15 @@ MUTATIONS = [
     *("order:duplicate", "order:omission", "order:resume", "payload", "numbering", "keyframe_start", "gap", "stall"),
     *("stale_backlog", "delay", "keyframe_delay", "slow_answer", "interruption", "feasible_refusal", "wrong_answer"),
     *("slow_reader", "publisher", "epoch_conflict", "epoch_order", "unsaved_epoch", "lost_epoch", "failover"),
-    *("unconfirmed_start", "process", "loop", "capacity", "byte_limit", "overload", "slow_heal", "relay_repair"),
+    *("unconfirmed_start", "process", "loop", "capacity", "byte_limit", "slow_heal", "relay_repair"),
+    *("relay_stall", "stall:second_fault", "feasible_refusal:failover", "overload:lag", "overload:wait"),
 ]
 
 
 def mutate_stream(name: str, record: Record, request: Request) -> None:
     """Change `request`, whose first 200 records are frames from before the first fault."""
     rows = request.rows = request.rows.copy()
-    if name in ("interruption", "feasible_refusal", "wrong_answer", "slow_answer"):
+    if name.partition(":")[0] in ("interruption", "feasible_refusal", "wrong_answer", "slow_answer"):
         request.close_time_s, request.rows = request.start_time_s + (2.1 if name == "slow_answer" else 1.5), rows[:0]
     match name:
         case "order:duplicate":
@@ -52,10 +53,29 @@ def mutate_stream(name: str, record: Record, request: Request) -> None:
             heal_time_s = request.start_time_s = record.observations.start_time_s + 9
             record.observations.faults.insert(0, Fault("isolate", "edge", [request.edge], None, 0, heal_time_s))
             request.rows = rows[rows["time_s"] > heal_time_s + 2]
-        case "relay_repair":
+        case "stall:second_fault":
+            origin, time_s = record.network.channels[request.channel].origin, rows["time_s"][9]
+            record.observations.faults[:0] = [
+                Fault("isolate", "origin", [origin], None, s, s + 0.1) for s in (time_s, time_s + 1)
+            ]
+            rows["time_s"][10:] = np.maximum(rows["time_s"][10:], time_s + 2.05)
+        case "feasible_refusal:failover":
+            time_s = request.close_time_s
+            record.observations.faults.insert(
+                0, Fault("pause", "planner:follower", ["planner-1"], None, time_s - 1, time_s)
+            )
+            request.outcome, request.status, request.error = (
+                "refused",
+                503,
+                {"reason": "unreachable", "message": "no parent"},
+            )
+        case "relay_repair" | "relay_stall":
             parent = Timeline(record).subscriptions[request.channel, request.edge][0][0]
             record.observations.faults.insert(0, Fault("kill", "edge", [parent], None, *rows["time_s"][[5, 20]]))
-            rows["kind"][10], rows["number"][10] = GAP, rows["sequence"][10]
+            if name == "relay_repair":
+                rows["kind"][10], rows["number"][10] = GAP, rows["sequence"][10]
+            else:
+                rows["time_s"][10:] = np.maximum(rows["time_s"][10:], rows["time_s"][9] + 0.31)
         case "interruption":
             request.outcome = "ended"
         case "feasible_refusal" | "wrong_answer":
@@ -103,8 +123,11 @@ def mutate_cluster(name: str, record: Record, request: Request) -> None:
             event["links"][0][2] = 1000 * record.network.egress_mbps[event["links"][0][0]] + 1
         case "byte_limit":
             record.link_rows["byte_count"] = record.link_rows["byte_count"] * 1.1
-        case "overload":
-            next(iter(observations.lags_s.values()))[0] = 0.5
+        case "overload:lag":
+            next(iter(observations.lags.values()))["lag_s"][0] = 0.5
+        case "overload:wait":
+            for sample in observations.cpu_samples[:4]:
+                sample.usage = dict.fromkeys(sample.usage, (0, 0.26 * sample.duration_s, 1))
 
 
 def count_violations(record: Record) -> Counter:

@@ -28,6 +28,7 @@ class Request:
     is_keyframe_start: bool
     start_time_s: float
     close_time_s: float = 0.0
+    previous_close_time_s: float | None = None  # Of the refusal, end or broken connection that this request retries.
     status: int | None = None
     outcome: str = "left"  # left (the client closed), refused, ended or broken
     error: dict = field(default_factory=dict)  # The body of the refusal or of the end record.
@@ -59,13 +60,23 @@ class Fault:
 
 
 @dataclass
+class CpuSample:
+    time_s: float
+    duration_s: float
+    idle_core_count: float
+    usage: dict[str, tuple[float, float, int]]  # By process: seconds on a CPU, seconds in a run queue, time slices.
+
+
+@dataclass
 class Observations:
     start_time_s: float = 0.0
     end_time_s: float = 0.0
     requests: list[Request] = field(default_factory=list)
     publications: list[Publication] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
-    lags_s: dict[str, np.ndarray] = field(default_factory=dict)
+    lags: dict[str, np.ndarray] = field(default_factory=dict)  # LAG_ROW arrays of the clients and the emulators.
+    core_count: int = 0
+    cpu_samples: list[CpuSample] = field(default_factory=list)
     polled_epochs: list[tuple[float, str, int, str]] = field(default_factory=list)  # time, process, epoch, hash
     final_hashes: dict[int, str | None] = field(default_factory=dict)  # GET /v1/epochs/N after the last fault.
     unready_processes: list[str] = field(default_factory=list)  # At the end of the run.
@@ -95,9 +106,10 @@ def read_record(directory: Path) -> Record:
     history = directory / "history"
     events = [json.loads(line) for path in history.glob("events/*.jsonl") for line in path.read_text().splitlines()]
     events.sort(key=lambda event: event["time_s"])
-    for path in history.glob("lag/*.bin"):
-        rows = np.fromfile(path, LAG_ROW)
-        is_in_run = (rows["time_s"] > observations.start_time_s) & (rows["time_s"] < observations.end_time_s)
-        observations.lags_s[path.stem] = rows["lag_s"][is_in_run]
+    observations.lags |= {path.stem: np.fromfile(path, LAG_ROW) for path in history.glob("lag/*.bin")}
+    start_time_s, end_time_s = observations.start_time_s, observations.end_time_s
+    for name, rows in observations.lags.items():
+        observations.lags[name] = rows[(rows["time_s"] > start_time_s) & (rows["time_s"] - rows["lag_s"] < end_time_s)]
+    observations.cpu_samples = [each for each in observations.cpu_samples if start_time_s < each.time_s < end_time_s]
     link_rows = np.concatenate([np.fromfile(path, LINK_ROW) for path in history.glob("links/*.bin")])
     return Record(read_network(directory / "scenario"), observations, events, link_rows)

@@ -6,21 +6,16 @@ from collections import Counter
 import numpy as np
 
 from .check_cluster import check_cluster, compute_save_times
+from .check_machine import check_machine, get_max_lag_s, summarize_machine
 from .check_streams import check_streams, classify_refusal, compute_pair_delays
 from .record import FRAME, GAP, Fault, Record, Violation
 from .timeline import DEADLINE_S, Timeline
 
-MAX_P99_LAG_S = 0.05
-MAX_LAG_S = 0.4
 PRINTED_VIOLATIONS_PER_KIND = 6
 
 
 def find_violations(record: Record, timeline: Timeline) -> list[Violation]:
-    violations = [*check_streams(record, timeline), *check_cluster(record, timeline)]
-    for name, lags_s in record.observations.lags_s.items():
-        if np.percentile(lags_s, 99) > MAX_P99_LAG_S or lags_s.max() > MAX_LAG_S:
-            message = f"{name}: timer lag p99 {np.percentile(lags_s, 99):.3f} s, max {lags_s.max():.3f} s"
-            violations.append(Violation("overload", record.observations.end_time_s, message))
+    violations = [*check_streams(record, timeline), *check_cluster(record, timeline), *check_machine(record)]
     return sorted(violations, key=lambda violation: violation.time_s)
 
 
@@ -74,12 +69,16 @@ def create_report(record: Record) -> dict:
             "epoch_count": len(compute_save_times(timeline)),
             "subscription_count": len(timeline.events["subscription_granted"]),
             "link_read_count": len(record.link_rows),
-            "worst_p99_lag_s": max(float(np.percentile(lags_s, 99)) for lags_s in observations.lags_s.values()),
-            "max_lag_s": max(float(lags_s.max()) for lags_s in observations.lags_s.values()),
+            "machine": summarize_machine(record),
         },
         "faults": [describe_fault(fault, record, timeline) for fault in observations.faults],
         "violations": [
-            (violation.kind, round(violation.time_s - observations.start_time_s, 3), violation.message)
+            {
+                "kind": violation.kind,
+                "time_s": round(violation.time_s - observations.start_time_s, 3),
+                "message": violation.message,
+                "lag_s": round(get_max_lag_s(record, violation.time_s - 0.5, violation.time_s + 0.5), 3),
+            }
             for violation in violations
         ],
     }
@@ -91,7 +90,7 @@ def print_report(report: dict) -> None:
         print(f"{name}: {json.dumps(value)}")
     for kind, count in report["violation_counts"].items():
         print(f"{kind}: {count} violations")
-        violations = [violation for violation in report["violations"] if violation[0] == kind]
-        for _, time_s, message in violations[:: -(-count // PRINTED_VIOLATIONS_PER_KIND)]:
-            print(f"  t={time_s} {message}")
+        violations = [violation for violation in report["violations"] if violation["kind"] == kind]
+        for violation in violations[:: -(-count // PRINTED_VIOLATIONS_PER_KIND)]:
+            print(f"  t={violation['time_s']} {violation['message']} [lag up to {violation['lag_s'] * 1000:.0f} ms]")
     print(report["verdict"])

@@ -2,6 +2,7 @@
 
 import asyncio
 import multiprocessing
+import os
 import random
 import shutil
 import subprocess
@@ -12,11 +13,12 @@ from pathlib import Path
 
 from .clients import run_worker
 from .cluster import CLUSTER_COMMAND, Cluster
+from .machine import raise_priority, sample_cpu
 from .network import read_network, read_rows
 from .record import Observations, write_observations
-from .workload import plan_faults, plan_publishers, plan_viewers
+from .workload import plan_faults, plan_publishers, plan_viewers, select_channels
 
-VIEWER_PLANS_PER_WORKER = 250
+VIEWER_PLANS_PER_WORKER = 500
 PUBLISHER_WORKER_COUNT = 2
 
 
@@ -30,6 +32,7 @@ def record_run(options: Namespace) -> None:
     try:
         observations = asyncio.run(play_workload(options))
     finally:
+        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
         subprocess.run([*CLUSTER_COMMAND, "down", *state_option], check=True)
     write_observations(observations, directory)
 
@@ -37,11 +40,7 @@ def record_run(options: Namespace) -> None:
 async def play_workload(options: Namespace) -> Observations:
     generator, duration_s = random.Random(options.seed), options.duration
     network, demand = read_network(options.scenario), read_rows(options.scenario, "demand")
-    # The scenario's flash crowd is on the channel with the largest viewer count, so that channel is always played.
-    surge_channel = network.channels[max(demand, key=lambda row: int(row["viewers"]))["channel"]]
-    others = [channel for channel in network.channels.values() if channel is not surge_channel]
-    channels = generator.sample(others, round(len(others) * options.channel_share))
-    channels.insert(2, surge_channel)
+    channels = select_channels(network, demand, options.load_share, generator)
     publishers = plan_publishers(channels, duration_s, options.aligned_keyframes, generator)
     viewers = plan_viewers(network, channels, demand, duration_s, generator)
     faults = plan_faults(duration_s, options.fault_interval, generator) if options.fault_interval else []
@@ -52,9 +51,11 @@ async def play_workload(options: Namespace) -> Observations:
     }
 
     start_time_s = time.time() + 5
-    observations = Observations(start_time_s, start_time_s + duration_s)
+    observations = Observations(start_time_s, start_time_s + duration_s, core_count=len(os.sched_getaffinity(0)))
     cluster = Cluster(options.directory / "cluster", network, observations, options.seed)
     cluster.copy_planner_disks()
+    for pid in [0, *(cluster.processes[name]["pid"] for name in cluster.list_names("emulator"))]:
+        raise_priority(pid)
     urls = {name: process["http_url"] for name, process in cluster.processes.items()}
     loop = asyncio.get_running_loop()
     async with cluster.session:
@@ -62,6 +63,7 @@ async def play_workload(options: Namespace) -> Observations:
             pollers = [
                 asyncio.create_task(cluster.poll_status(name)) for name in [*network.node_sites, *cluster.planners]
             ]
+            pollers.append(asyncio.create_task(sample_cpu(cluster.get_pids, observations.cpu_samples)))
             results = [
                 loop.run_in_executor(pool, run_worker, name, plans, urls, cluster.tokens, start_time_s)
                 for name, plans in jobs.items()
@@ -70,7 +72,7 @@ async def play_workload(options: Namespace) -> Observations:
             for result in await asyncio.gather(*results):
                 observations.requests += result.requests
                 observations.publications += result.publications
-                observations.lags_s |= result.lags_s
+                observations.lags |= result.lags
         for poller in pollers:
             poller.cancel()
         await cluster.record_final_state()

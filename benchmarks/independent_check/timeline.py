@@ -9,6 +9,7 @@ from .record import FRAME, Fault, Record
 
 DEADLINE_S = 2.0
 MAX_WORKER_START_S = 10.0
+EPSILON_S = 1e-5
 INFINITY = float("inf")
 
 
@@ -28,6 +29,7 @@ class Timeline:
             if fault.target == "planner:all"
         ]
         self.outages += self.find_replica_cuts()
+        self.heal_times_s = {fault: self.find_heal_times(fault) for fault in self.data_faults}
         self.subscriptions = self.collect_subscriptions()
         self.get_upstream_faults = functools.cache(self.find_upstream_faults)
         self.get_reachable_edges = functools.cache(self.find_reachable_edges)
@@ -48,6 +50,14 @@ class Timeline:
         times_s = [event["time_s"] for event in self.events["worker_ready"] if event["time_s"] > fault.start_time_s]
         return min([limit_s, *times_s[2:3]]) if fault.action == "kill" else fault.end_time_s
 
+    def find_heal_times(self, fault: Fault) -> dict[str, float]:
+        """Return when `fault` ended for each of its processes. A kill ends with the next start that it logged."""
+        times_s = dict.fromkeys(fault.processes, fault.end_time_s)
+        for event in self.events["process_started"] if fault.action == "kill" else []:
+            if event["process"] in times_s and fault.start_time_s < event["time_s"] < fault.end_time_s:
+                times_s[event["process"]] = event["time_s"]
+        return times_s
+
     def find_replica_cuts(self) -> list[tuple[float, float]]:
         """Return the periods in which one of three replicas has a fault and a cut trunk separates the other two."""
         # planner-K is in the site with the K-th most edges.
@@ -63,19 +73,24 @@ class Timeline:
 
     def collect_subscriptions(self) -> dict[tuple[str, str], list[tuple[str, float, float]]]:
         """Return (parent, grant time, close time) by (channel, child). The death of either end also closes."""
-        close_times_s, kill_times_s = defaultdict(list), defaultdict(list)
+        close_times_s, downtimes_s = defaultdict(list), defaultdict(list)
         fields = ("channel", "parent", "child", "subscription")
         for event in self.events["subscription_closed"]:
             close_times_s[tuple(event[name] for name in fields)].append(event["time_s"])
-        for fault in self.faults:
+        for fault, times_s in self.heal_times_s.items():
             for name in fault.processes if fault.action == "kill" else []:
-                kill_times_s[name].append(fault.start_time_s)
+                downtimes_s[name].append((fault.start_time_s, times_s[name]))
         subscriptions = defaultdict(list)
         for event in self.events["subscription_granted"]:
             channel, parent, child, _ = key = tuple(event[name] for name in fields)
             grant_time_s = event["time_s"]
             # A close precedes the grant if the child left while its request was in flight.
-            ends_s = close_times_s[key] + [t for t in kill_times_s[parent] + kill_times_s[child] if t > grant_time_s]
+            # A grant follows the start of a kill if the signal, or the child's reset, had not arrived yet.
+            ends_s = close_times_s[key] + [
+                max(kill_time_s, grant_time_s + EPSILON_S)
+                for kill_time_s, restart_time_s in downtimes_s[parent] + downtimes_s[child]
+                if grant_time_s < restart_time_s
+            ]
             subscriptions[channel, child].append((parent, grant_time_s, min(ends_s, default=INFINITY)))
         return dict(subscriptions)
 
@@ -96,14 +111,13 @@ class Timeline:
                 faults.append(fault)
         return faults
 
-    def find_reachable_edges(self, origin: str, faults: tuple[Fault, ...]) -> set[str]:
-        failed_nodes = {name for fault in faults for name in fault.processes}
+    def find_reachable_edges(self, origin: str, failed_nodes: frozenset[str], trunks: tuple) -> set[str]:
         if origin in failed_nodes:
             return set()
         site_edges = defaultdict(set)
         for edge in set(self.network.edges) - failed_nodes:
             site_edges[self.network.node_sites[edge]].add(edge)
-        cut_trunks = [set(fault.trunk) for fault in faults if fault.trunk]
+        cut_trunks = [set(trunk) for trunk in trunks]
         sites = [self.network.node_sites[origin]]
         for site in sites:
             for source, target in self.network.trunk_capacities_mbps:
@@ -112,8 +126,43 @@ class Timeline:
         return set().union(*(site_edges[site] for site in sites))
 
     def is_cut_off(self, channel: str, edge: str, time_s: float) -> bool:
-        faults = tuple(fault for fault in self.data_faults if fault.start_time_s <= time_s <= fault.end_time_s)
-        return edge not in self.get_reachable_edges(self.network.channels[channel].origin, faults)
+        faults = [fault for fault in self.data_faults if fault.start_time_s <= time_s <= fault.end_time_s]
+        nodes = frozenset(
+            name for fault in faults for name, end_s in self.heal_times_s[fault].items() if time_s <= end_s
+        )
+        trunks = tuple(fault.trunk for fault in faults if fault.trunk)
+        return edge not in self.get_reachable_edges(self.network.channels[channel].origin, nodes, trunks)
+
+    def sample_cut_off(self, channel: str, edge: str, start_time_s: float, end_time_s: float) -> list[bool]:
+        """Return `is_cut_off` for each state of the cluster within the interval."""
+        changes_s = [fault.start_time_s for fault in self.data_faults] + [time_s for time_s, _ in self.list_heals()]
+        times_s = [start_time_s, *(time_s + EPSILON_S for time_s in changes_s if start_time_s < time_s < end_time_s)]
+        return [self.is_cut_off(channel, edge, time_s) for time_s in times_s]
+
+    def list_heals(self) -> list[tuple[float, Fault]]:
+        return [
+            (time_s, fault)
+            for fault, times_s in self.heal_times_s.items()
+            for time_s in set(times_s.values()) or [fault.end_time_s]
+        ]
+
+    def list_recovery_windows(self, channel: str, edge: str) -> list[tuple[float, float]]:
+        """Return the first DEADLINE_S of each fault upstream. The edge's own pause lasts until it has resumed."""
+        pauses = self.list_faults(edge, "pause")
+        return [
+            (fault.start_time_s, (fault.end_time_s if fault in pauses else fault.start_time_s) + DEADLINE_S)
+            for fault in self.get_upstream_faults(channel, edge)
+        ]
+
+    def is_recovering(self, channel: str, edge: str, time_s: float) -> bool:
+        return any(start_s <= time_s <= end_s for start_s, end_s in self.list_recovery_windows(channel, edge))
+
+    def list_planner_absences(self) -> list[tuple[float, float]]:
+        """Return the periods without a majority, and the instants at which the leader may have changed."""
+        faults = [fault for fault in self.faults if self.planners.intersection(fault.processes)]
+        return self.outages + [
+            (time_s, time_s) for fault in faults for time_s in (fault.start_time_s, fault.end_time_s)
+        ]
 
     def list_faults(self, name: str, action: str) -> list[Fault]:
         return [fault for fault in self.faults if fault.action == action and name in fault.processes]

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+from collections import Counter
 from dataclasses import dataclass, field
 
 from .network import Channel, Network
@@ -35,6 +36,28 @@ class FaultPlan:
     action: str
     target: str
     duration_s: float
+
+
+def select_channels(
+    network: Network, demand: list[dict[str, str]], load_share: float, generator: random.Random
+) -> list[Channel]:
+    """Return random channels that deliver at most `load_share` of the frames of time 0, so seeds have equal loads."""
+    frame_rates: Counter[str] = Counter()
+    for row in demand:
+        if float(row["time_s"]) == 0:
+            frame_rates[row["channel"]] += network.channels[row["channel"]].fps
+    # The scenario's flash crowd is on the channel with the largest viewer count, so that channel is always played.
+    surge_name = max(demand, key=lambda row: int(row["viewers"]))["channel"]
+    remaining_rate = load_share * frame_rates.total() - frame_rates[surge_name]
+    names = []
+    for name in generator.sample(list(network.channels), len(network.channels)):
+        if name != surge_name and frame_rates[name] <= remaining_rate:
+            names.append(name)
+            remaining_rate -= frame_rates[name]
+    # The first channel is played without its demand.
+    names.insert(0, names.pop(min(range(len(names)), key=lambda index: frame_rates[names[index]])))
+    names.insert(2, surge_name)
+    return [network.channels[name] for name in names]
 
 
 def plan_publishers(
