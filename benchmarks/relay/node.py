@@ -4,11 +4,14 @@ Node 0 is the origin, which is never contacted. Node 1 is measured. Its parents 
 """
 
 import asyncio
+import fcntl
 import itertools
 import math
 import os
 import socket
+import struct
 import sys
+import termios
 import time
 from array import array
 from collections.abc import Coroutine
@@ -41,6 +44,7 @@ LAST_SEQUENCE = 1 << 32  # As in load_generator.c, whose watermarks exceed those
 EPOCH_INTERVAL_S = 1.0
 HOP_DELAY_MS = 50.0
 KEEPALIVE_INTERVAL_S = 0.1
+TCP_INFO_BYTES_RECEIVED = struct.Struct("=128xQ")
 
 
 class NodeEnvironment:
@@ -187,7 +191,7 @@ class NodeEnvironment:
         fields = {"hop_count": 0, "is_backup": False, "has_alternative": False, "watermark": 0}
         requests = [wire.Subscribe(channel, channel, kind=wire.RequestKind.JOIN, **fields) for channel in channels]
         await write_all(connection, b"".join(map(wire.encode_message, requests)))
-        self._start_task(_send_pings(connection))
+        self._start_task(_send_pings(connection, self._uses_tls))
         missing_count = len(channels)
         while missing_count:
             message = wire.decode_parent_message(await _read_control_message(connection))
@@ -211,10 +215,20 @@ async def _read_control_message(connection: socket.socket) -> bytes:
     return header + await read_exactly(connection, wire.compute_message_size(header) - len(header))
 
 
-async def _send_pings(connection: socket.socket) -> None:
+async def _send_pings(connection: socket.socket, uses_tls: bool) -> None:
     while True:
-        await write_all(connection, wire.encode_message(wire.Ping(int(time.monotonic() * 1000))))
+        ping = wire.Ping(int(time.monotonic() * 1000), 0 if uses_tls else _get_received_size(connection))
+        await write_all(connection, wire.encode_message(ping))
         await asyncio.sleep(1.0)
+
+
+def _get_received_size(connection: socket.socket) -> int:
+    """Return a lower bound of the bytes that the load generator and this process have read since the handshake."""
+    (arrived_size,) = TCP_INFO_BYTES_RECEIVED.unpack(
+        connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_BYTES_RECEIVED.size)
+    )
+    unread_size = int.from_bytes(fcntl.ioctl(connection, termios.FIONREAD, bytes(4)), sys.byteorder)
+    return max(0, int(arrived_size) - unread_size - handshake.CHALLENGE_SIZE)
 
 
 async def prepare_node(run: Run, source_directory: str | None = None, uses_tls: bool = False) -> None:

@@ -2,7 +2,14 @@ import socket
 
 import pytest
 
-from relaytree.node.connections import TCP_NOTSENT_LOWAT, PlainConnection
+from relaytree.node import connections
+from relaytree.node.connections import (
+    TCP_NOTSENT_LOWAT,
+    PlainConnection,
+    avoid_pacing,
+    get_congestion_control,
+    restore_pacing,
+)
 
 
 def test_unsent_limit_is_set_on_a_python_without_the_constant(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -11,3 +18,18 @@ def test_unsent_limit_is_set_on_a_python_without_the_constant(monkeypatch: pytes
     with socket.socket() as tcp_socket:
         PlainConnection(tcp_socket).set_unsent_limit(12_345)
         assert tcp_socket.getsockopt(socket.IPPROTO_TCP, kernel_option) == 12_345
+
+
+@pytest.mark.parametrize("is_near", [False, True])
+def test_only_a_near_peer_replaces_a_default_congestion_control_that_paces(
+    monkeypatch: pytest.MonkeyPatch, is_near: bool
+) -> None:
+    monkeypatch.setattr(connections, "MAX_UNPACED_ROUND_TRIP_US", 10_000_000 if is_near else 0)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        default = get_congestion_control(listener)
+        paced_default = avoid_pacing(listener)
+        with socket.create_connection(listener.getsockname()), listener.accept()[0] as tcp_socket:
+            if paced_default is not None:
+                restore_pacing(tcp_socket, paced_default)
+            expected = b"reno" if is_near and default.startswith(b"bbr") else default
+            assert get_congestion_control(tcp_socket) == expected

@@ -7,18 +7,48 @@ import asyncio
 import select
 import socket
 import ssl
+import struct
 from collections.abc import Awaitable, Callable, Sequence
 from typing import cast
 
 from relaytree.node.interface import Buffer
+from relaytree.node.receive_arena import StreamProgress
+from relaytree.node.splicer import MIN_SPLICE_SIZE, Splicer
 
 READ_EVENTS = select.EPOLLIN | select.EPOLLRDHUP
 TCP_KEEPALIVE_IDLE_S = 60
 # From linux/tcp.h. A Python that was built against old headers, as conda-forge's is, lacks it in `socket`.
 TCP_NOTSENT_LOWAT = 25
+MAX_UNPACED_ROUND_TRIP_US = 200
+_TCP_INFO_ROUND_TRIP = struct.Struct("=148xI")  # tcpi_min_rtt
 TLS_HEADER_SIZE = 5
 TLS_RECORD_SIZE = 16384
 TLS_RECORD_OVERHEAD = 22
+
+
+def get_congestion_control(tcp_socket: socket.socket) -> bytes:
+    return tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0")
+
+
+def avoid_pacing(listener: socket.socket) -> bytes | None:
+    """If the default congestion control paces, make accepted sockets start with Reno, and return the default.
+
+    BBR arms a timer for each 64 KiB, and a socket that began with BBR keeps doing so. See journal/zero-copy-output.md.
+    """
+    default = get_congestion_control(listener)
+    if not default.startswith(b"bbr"):
+        return None
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    return default
+
+
+def restore_pacing(tcp_socket: socket.socket, congestion_control: bytes) -> None:
+    """Give an accepted socket `congestion_control`, unless the round trip is that of a local network."""
+    (round_trip_us,) = _TCP_INFO_ROUND_TRIP.unpack(
+        tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_ROUND_TRIP.size)
+    )
+    if not 0 < round_trip_us <= MAX_UNPACED_ROUND_TRIP_US:
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, congestion_control)
 
 
 class PlainConnection:
@@ -28,6 +58,8 @@ class PlainConnection:
         self.socket = tcp_socket
         self.close_callback: Callable[[], None] = lambda: None
         self.epoll: select.epoll | None = None  # Set once the handshake is complete.
+        self.splicer: Splicer | None = None  # Without it, each write is a copy.
+        self.progress = StreamProgress()
         tcp_socket.setblocking(False)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         # An idle standby link carries no heartbeat. The kernel's probes keep it in the tables of firewalls.
@@ -48,10 +80,20 @@ class PlainConnection:
         return self.socket.recv_into(buffer)
 
     def send_buffers(self, buffers: Sequence[Buffer]) -> int:
+        progress, splicer = self.progress, self.splicer
+        previous_size = progress.sent_size
         try:
-            return self.socket.sendmsg(buffers)
+            if splicer is not None and sum(map(len, buffers)) >= MIN_SPLICE_SIZE and splicer.is_available:
+                splicer.send_buffers(self.socket, progress, buffers)
+            else:
+                progress.sent_size += self.socket.sendmsg(buffers)
         except OSError:
-            return 0
+            pass
+        return progress.sent_size - previous_size
+
+    def confirm_consumption(self, size: int) -> None:
+        progress = self.progress
+        progress.consumed_size = max(progress.consumed_size, min(size, progress.sent_size))
 
     def handle_writable(self) -> None:
         pass

@@ -30,8 +30,8 @@ from relaytree.node.state import Channel, Environment, NodeState
 from relaytree.node.upstream import UpstreamManager
 from relaytree.node.wire import PathState
 
-# Each check expires the frames of a share of the channels, so that all are visited within this time.
-EXPIRY_INTERVAL_S = 0.25
+# Each check trims the replay buffers of a share of the channels, so that all are visited within this time.
+TRIM_INTERVAL_S = 2.0
 # A check runs up to this much early if the node is awake anyway, which saves a wake-up.
 CHECK_ADVANCE_S = 0.015
 # A check that is later than this means that the process was not running.
@@ -49,7 +49,8 @@ class ForwardingCore:
         self.links = LinkManager(node, self._upstreams, self._downstreams)
         self._check_time_s = math.inf
         self._running_time_s = math.inf  # The node has stalled if it finds the clock far past this time.
-        self._expiry_order: deque[Channel] = deque()
+        self._trim_order: deque[Channel] = deque()
+        self._replaying_channels: dict[Channel, None] = {}  # Until their `viewer_replay_deadline_s`.
         self._changed_viewer_counts: dict[int, int] = {}
         self._requested_envelopes: dict[int, Envelope] = {}
 
@@ -230,20 +231,23 @@ class ForwardingCore:
         for channel, deadline_s in node.channel_deadlines_s.items():
             if deadline_s <= now_s:
                 node.mark_changed(channel)
-        if not self._expiry_order:
-            self._expiry_order.extend(node.channels.values())
-        share = math.ceil(len(node.channels) * CHECK_INTERVAL_S / EXPIRY_INTERVAL_S) or len(self._expiry_order)
-        for _ in range(min(share, len(self._expiry_order))):
-            channel = self._expiry_order.popleft()
-            channel.buffer.expire_frames(now_s)
+        node.channel_table.expire_frames(now_s)
+        for channel in list(self._replaying_channels):
             if now_s < channel.viewer_replay_deadline_s:
                 frames.announce_expired_frames(node, channel)
+            else:
+                del self._replaying_channels[channel]
+        if not self._trim_order:
+            self._trim_order.extend(node.channels.values())
+        share = math.ceil(len(node.channels) * CHECK_INTERVAL_S / TRIM_INTERVAL_S) or len(self._trim_order)
+        for _ in range(min(share, len(self._trim_order))):
+            self._trim_order.popleft().buffer.trim_positions()
 
     def _update_channel(self, channel: Channel, now_s: float) -> None:
         node = self.state
-        if channel.steady_link is not None:
-            channel.steady_link.steady_channels.pop(channel.index, None)
-            channel.steady_link = None
+        channel.leave_hot_path()
+        if now_s < channel.viewer_replay_deadline_s:
+            self._replaying_channels[channel] = None
         node.channel_deadlines_s.pop(channel, None)
         node.off_primary_channels.pop(channel, None)
         if channel.is_origin:
@@ -263,17 +267,19 @@ class ForwardingCore:
             if is_detoured and not channel.is_detoured and channel.candidate is None:
                 node.report_callback()
             channel.is_detoured = is_detoured
-            if active.is_healthy and not (channel.is_frozen or channel.waiting_downstreams or channel.stale_times_us):
-                channel.steady_link, active.link.steady_channels[channel.index] = active.link, channel
         if channel.is_detoured or not channel.is_healthy:
             node.off_primary_channels[channel] = None
         self._notify_watcher(channel)
+        is_settled = not (channel.is_frozen or channel.waiting_downstreams or channel.stale_times_us)
+        if active is not None and active.is_healthy and is_settled and channel not in node.changed_channels:
+            slot = channel.buffer.slot
+            node.channel_table.set_steady_source(slot, active.link.source, channel.queues, channel.listener)
 
     def _release_channel(self, channel: Channel) -> None:
         for upstream in channel.get_upstreams():
             self._upstreams.close_upstream(upstream)
         del self.state.channels[channel.index]
-        channel.buffer.clear()
+        channel.buffer.release_slot()
 
     def _catch_up_watermark(self, channel: Channel) -> bool:
         """Return whether the watermark rose to one that arrived in a notice, or while the channel was frozen."""

@@ -3,6 +3,7 @@
 import msgspec
 
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
+from relaytree.node.channel_table import NO_RECEIVERS, ChannelTable
 from relaytree.node.interface import Buffer
 from relaytree.node.replay_demand import create_notice, handle_catch_up, request_replay_rate
 from relaytree.node.stale_frames import measure_lateness_s
@@ -21,33 +22,44 @@ MAX_REORDERED_AGE_S = 0.5
 _unpack_header = FRAME_ROUTING_HEADER.unpack_from
 
 
-def forward_steady_frames(channels: dict[int, Channel], data: Buffer, offset: int, end: int) -> int:
-    """The hot path: forward the next live frames of `channels`. Return the offset of the first other message.
+def forward_steady_frames(table: ChannelTable, source: int, data: Buffer, offset: int, end: int) -> int:
+    """The hot path: forward the next live frames of steady channels. Return the offset of the first other message.
 
     A steady channel has one healthy upstream and no waiting request, so no state depends on its frames.
     """
-    last_offset = end - FRAME_HEADER_SIZE
-    get_channel = channels.get
+    slots, last_sequences, watermarks = table.slots, table.last_sequences, table.watermarks
+    position = table.store_buffer(data)
+    last_offset, channel_count = end - FRAME_HEADER_SIZE, len(slots)
+    receivers, run_offset = NO_RECEIVERS, offset  # The frames from `run_offset` on are not yet queued for `receivers`.
     while offset <= last_offset:
         kind, index, watermark, flags, length, sequence = _unpack_header(data, offset)
         frame_end = offset + FRAME_HEADER_SIZE + length
-        channel = get_channel(index)
-        if kind or frame_end > end or channel is None or length > MAX_FRAME_SIZE_BYTES:
+        if kind or frame_end > end or index >= channel_count or length > MAX_FRAME_SIZE_BYTES:
             break
-        buffer = channel.buffer
-        if sequence != buffer.last_sequence + 1 or watermark < channel.watermark:
+        slot = slots[index]
+        if table.steady_sources[slot] != source or sequence != last_sequences[slot] + 1 or watermark < watermarks[slot]:
             break
-        frame = data[offset:frame_end]
-        buffer.tail.append(frame)
-        buffer.last_sequence = sequence
-        channel.watermark = watermark
+        last_sequences[slot], watermarks[slot] = sequence, watermark
+        table.tails[slot].append(position + offset)
         if flags & KEYFRAME_FLAG:
-            buffer.keyframe_sequence = sequence
-        for queue in channel.queues:
-            queue.append(frame)
-        if channel.listener is not None:
-            channel.listener.handle_frame(sequence, frame)
+            table.keyframe_sequences[slot] = sequence
+        if table.receivers[slot] is not receivers:
+            if receivers.queues:
+                run = data[run_offset:offset]
+                for queue in receivers.queues:
+                    queue.append(run)
+            receivers, run_offset = table.receivers[slot], offset
+            if (listener := receivers.listener) is not None:
+                frame = data[offset:frame_end]
+                for queue in receivers.queues:
+                    queue.append(frame)
+                receivers = NO_RECEIVERS
+                listener.handle_frame(sequence, frame)
         offset = frame_end
+    if receivers.queues:
+        run = data[run_offset:offset]
+        for queue in receivers.queues:
+            queue.append(run)
     return offset
 
 
@@ -81,13 +93,13 @@ def receive_background_frame(node: NodeState, channel: Channel, frame: Buffer) -
     age_s = (channel.buffer.last_sequence - sequence) / node.plan.directory.channels[channel.index].fps
     is_from_outage = channel.loss_time_s is not None or sequence <= channel.outage_sequence
     live_frame = None
-    if watermark != EXCESS_WATERMARK and age_s <= MAX_REORDERED_AGE_S and not is_from_outage and channel.queues:
+    if watermark > EXCESS_WATERMARK and age_s <= MAX_REORDERED_AGE_S and not is_from_outage and channel.queues:
         live_frame = replace_watermark(frame, channel.index, min(watermark, channel.watermark))
     forward_background_frame(channel, sequence, frame, live_frame)
 
 
 def _store_frame(node: NodeState, channel: Channel, sequence: int, frame: Buffer, flags: int) -> bool:
-    if channel.steady_link is None:
+    if not channel.is_steady:
         node.mark_changed(channel)
     is_new = channel.buffer.add_frame(sequence, frame, bool(flags & KEYFRAME_FLAG))
     node.counters.duplicate_frame_count += not is_new
@@ -137,7 +149,7 @@ def receive_channel_state(upstream: Upstream, state: Keepalive) -> bool:
 
 def receive_keepalive(node: NodeState, upstream: Upstream, keepalive: Keepalive) -> None:
     channel = upstream.channel
-    if channel.steady_link is None:
+    if not channel.is_steady:
         node.mark_changed(channel)
     if receive_channel_state(upstream, keepalive):
         forward_keepalive(node, channel, msgspec.structs.replace(keepalive, watermark=channel.watermark))

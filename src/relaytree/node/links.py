@@ -96,26 +96,29 @@ class LinkManager:
         link.failure_count += 1
         self.reconnect_times_s[link] = node.clock() + delay_s * node.generator.uniform(0.75, 1.25)
 
-    def receive_from_source(self, link: IncomingLink, data: Buffer, end: int, now_s: float) -> None:
-        """Handle the bytes `data[:end]`. Raises `LinkProtocolError`."""
+    def receive_from_source(self, link: IncomingLink, data: Buffer, offset: int, end: int, now_s: float) -> None:
+        """Handle the bytes `data[offset:end]`, which must never change. Raises `LinkProtocolError`."""
         silence_s = now_s - link.receive_time_s
         if silence_s > stale_frames.MIN_SILENCE_S + link.extra_silence_s:
             stale_frames.expect_stale_frames(self._node, link, silence_s)
         if link.is_silent and silence_s < SUSPICION_TIMEOUT_S + MAX_SUSPICION_EXTENSION_S:
             self._stall_s = max(self._stall_s, min(silence_s, MAX_SUSPICION_EXTENSION_S))
         link.receive_time_s = now_s
-        self._node.counters.received_bytes += end
+        link.received_size += end - offset
+        self._node.counters.received_bytes += end - offset
         if link.is_silent:
             link.is_silent = False
             self._handle_reachable_source(link)
-        parser, offset = link.parser, 0
+        parser, table = link.parser, self._node.channel_table
         while offset < end:
             if not parser.missing_size:
-                offset = frames.forward_steady_frames(link.steady_channels, data, offset, end)
+                offset = frames.forward_steady_frames(table, link.source, data, offset, end)
                 if offset == end:
                     return
             message, offset = parser.read_message(data, offset, end)
-            if message is not None and not frames.forward_steady_frames(link.steady_channels, message, 0, len(message)):
+            if message is not None and (
+                message[0] or not frames.forward_steady_frames(table, link.source, message, 0, len(message))
+            ):
                 self._handle_parent_message(link, message, now_s)
 
     def _handle_parent_message(self, link: IncomingLink, data: bytes, now_s: float) -> None:
@@ -256,19 +259,21 @@ class LinkManager:
         link.reset_connection()
         self._node.active_outgoing_links.pop(link, None)
 
-    def receive_from_target(self, link: OutgoingLink, data: Buffer, end: int, now_s: float) -> None:
-        """Handle the bytes `data[:end]`. Raises `LinkProtocolError`."""
+    def receive_from_target(self, link: OutgoingLink, data: Buffer, offset: int, end: int, now_s: float) -> None:
+        """Handle the bytes `data[offset:end]`, which must never change. Raises `LinkProtocolError`."""
         link.receive_time_s = now_s
         if link not in self._node.active_outgoing_links:
             self._node.active_outgoing_links[link] = None
             backlog.check_backlog(self._node, link, now_s)
-        offset = 0
         while offset < end:
             if not link.parser.missing_size and data[offset] != MessageKind.CONTROL:
                 raise LinkProtocolError(f"a child sent a message of kind {data[offset]}; expected a control message")
-            message, offset = link.parser.read_message(data, offset, end)
-            if message is not None:
-                self._downstreams.handle_message(link, decode_child_message(message))
+            encoded_message, offset = link.parser.read_message(data, offset, end)
+            if encoded_message is not None:
+                message = decode_child_message(encoded_message)
+                if isinstance(message, Ping) and link.shaper.connection is not None:
+                    link.shaper.connection.confirm_consumption(message.received_size)
+                self._downstreams.handle_message(link, message)
 
     def _update_outgoing_links(self, have_envelopes_changed: bool) -> None:
         node = self._node
@@ -370,7 +375,7 @@ class LinkManager:
             self.close_incoming_link(link)
         elif link.ping_time_s <= now_s:
             link.ping_time_s = now_s + PING_INTERVAL_S * node.generator.uniform(0.8, 1.0)
-            node.send_to_parent(link, Ping(int(now_s * 1000)))
+            node.send_to_parent(link, Ping(int(now_s * 1000), link.received_size))
 
     def _check_outgoing_link(self, link: OutgoingLink, now_s: float) -> None:
         shaper = link.shaper

@@ -18,6 +18,7 @@ from relaytree.node.connections import READ_EVENTS, PlainConnection
 from relaytree.node.core import ForwardingCore
 from relaytree.node.links import SUSPICION_TIMEOUT_S
 from relaytree.node.receive_arena import ReceiveArena
+from relaytree.node.splicer import Splicer
 from relaytree.node.tick import MIN_TICK_S, TickController, read_scheduler_times_ns
 from relaytree.node.wire import LinkProtocolError
 
@@ -31,7 +32,7 @@ _logger = structlog.get_logger()
 
 class _Registration(NamedTuple):
     connection: PlainConnection
-    handle_data: Callable[[memoryview, int, float], None]
+    handle_data: Callable[[memoryview, int, int, float], None]
     handle_failure: Callable[[], None]  # Must close the connection.
 
 
@@ -41,7 +42,7 @@ class Poller:
         self._loop = asyncio.get_running_loop()
         self._epoll = select.epoll()
         self._registrations: dict[int, _Registration] = {}
-        self._arena = ReceiveArena()
+        self._arena, self._splicer = ReceiveArena(), Splicer()
         self._timer: asyncio.Handle | None = None
         self._timer_time_s = math.inf
         self._next_poll_time_s = 0.0  # The earliest that the rate limit allows.
@@ -54,7 +55,7 @@ class Poller:
     def register_connection(
         self,
         connection: PlainConnection,
-        handle_data: Callable[[memoryview, int, float], None],
+        handle_data: Callable[[memoryview, int, int, float], None],
         handle_failure: Callable[[], None],
     ) -> None:
         descriptor = connection.socket.fileno()
@@ -66,6 +67,7 @@ class Poller:
         self._registrations[descriptor] = _Registration(connection, handle_data, handle_failure)
         self._epoll.register(descriptor, READ_EVENTS)
         connection.epoll, connection.close_callback = self._epoll, unregister_connection
+        connection.splicer = self._splicer
 
     def schedule_poll(self) -> None:
         self._is_poll_requested = True
@@ -79,6 +81,7 @@ class Poller:
         for registration in list(self._registrations.values()):
             registration.connection.close()
         self._epoll.close()
+        self._splicer.close()
 
     def _handle_timer(self) -> None:
         self._timer, self._timer_time_s = None, math.inf
@@ -112,43 +115,43 @@ class Poller:
         """Return whether any connection had an event."""
         events = self._epoll.poll(0)
         # All reads come first, because each system call displaces the interpreter from the CPU's caches.
-        for descriptor, data in self._read_connections(events, now_s):
+        for descriptor, data, offset, end in self._read_connections(events, now_s):
             registration = self._registrations.get(descriptor)
             if registration is None:  # Earlier data closed the connection.
                 continue
-            if data is None:
+            if end == offset:
                 registration.handle_failure()
                 continue
             try:
-                registration.handle_data(data, len(data), now_s)
+                registration.handle_data(data, offset, end, now_s)
             except LinkProtocolError as error:
                 _logger.warning("link_protocol_error", error=str(error))
                 registration.handle_failure()
         return bool(events)
 
-    def _read_connections(self, events: list[tuple[int, int]], now_s: float) -> list[tuple[int, memoryview | None]]:
-        """Return the descriptor and the data of each read; None is the end of the stream, or an error."""
+    def _read_connections(self, events: list[tuple[int, int]], now_s: float) -> list[tuple[int, memoryview, int, int]]:
+        """Return the descriptor, block, offset and end of each read. An empty read is the stream's end, or an error."""
         arena = self._arena
-        reads: list[tuple[int, memoryview | None]] = []
+        reads: list[tuple[int, memoryview, int, int]] = []
         for descriptor, event_mask in events:
             connection = self._registrations[descriptor].connection
             if event_mask & select.EPOLLOUT:
                 connection.handle_writable()
             for _ in _READ_ATTEMPTS:
-                buffer = arena.free_space
+                data, offset = arena.view, arena.offset
                 try:
-                    size = connection.receive_into(buffer)
+                    size = connection.receive_into(data[offset:])
                 except BlockingIOError:
                     break
                 except OSError:
                     size = 0
+                reads.append((descriptor, data, offset, offset + size))
                 if not size:
-                    reads.append((descriptor, None))
                     break
-                reads.append((descriptor, arena.take_data(size, now_s)))
+                arena.take_data(size, now_s)
                 # A short read has emptied the socket (a full TLS read yields under half), but leaves the end of the
                 # stream unread. That must be seen at once, because a closed link's reservation may be released.
-                if size < len(buffer) // 4 and not event_mask & select.EPOLLRDHUP:
+                if size < (len(data) - offset) // 4 and not event_mask & select.EPOLLRDHUP:
                     break
         return reads
 

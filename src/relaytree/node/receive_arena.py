@@ -1,10 +1,12 @@
 """The memory into which links are read. Frames are views of it, so user space neither copies nor allocates a payload.
 
-A block is overwritten only when no view of it exists, so a frame never changes. See journal/node-hot-path.md.
+A block is overwritten only when no view of it exists and no socket refers to its pages, so a frame never changes.
+See journal/node-hot-path.md and journal/zero-copy-output.md.
 """
 
 import mmap
 from collections import deque
+from dataclasses import dataclass
 
 from relaytree.node.interface import REPLAY_DURATION_S
 
@@ -12,35 +14,61 @@ BLOCK_SIZE = 2 << 20
 MIN_READ_SIZE = 64 << 10
 CACHE_LINE_SIZE = 64
 # A block that is not reused within this time is surplus, or a slow consumer holds it. Its last view then unmaps it.
-MAX_IDLE_DURATION_S = REPLAY_DURATION_S + 1.5
+MAX_IDLE_DURATION_S = REPLAY_DURATION_S + 0.5
+
+
+@dataclass(slots=True, eq=False)
+class StreamProgress:
+    """The byte counts of one connection's output, from the end of the handshake."""
+
+    sent_size: int = 0
+    consumed_size: int = 0  # The peer's process has read these bytes. An acknowledgement by TCP does not imply that.
+
+
+class Block(mmap.mmap):
+    # Sockets may refer to the pages until each stream is consumed up to this size. A closed stream never is.
+    spliced_streams: dict[StreamProgress, int]
 
 
 class ReceiveArena:
     def __init__(self) -> None:
-        self._full_blocks: deque[tuple[float, mmap.mmap]] = deque()  # With the time at which each was filled.
+        self._full_blocks: deque[tuple[float, Block]] = deque()  # With the time at which each was filled.
         self._block = _create_block()
-        self.free_space = memoryview(self._block)  # At least `MIN_READ_SIZE` bytes.
+        self.view = memoryview(self._block)
+        self.offset = 0  # The free space starts here, and has at least `MIN_READ_SIZE` bytes.
 
-    def take_data(self, size: int, now_s: float) -> memoryview:
-        """Return the first `size` bytes of `free_space`, and remove them from it."""
-        data, self.free_space = self.free_space[:size], self.free_space[size + -size % CACHE_LINE_SIZE :]
-        if len(self.free_space) < MIN_READ_SIZE:
+    def take_data(self, size: int, now_s: float) -> None:
+        """Remove the first `size` bytes from the free space. They stay unchanged while the caller holds `view`."""
+        self.offset += size + -size % CACHE_LINE_SIZE
+        if self.offset > BLOCK_SIZE - MIN_READ_SIZE:
             self._full_blocks.append((now_s, self._block))
-            is_reusable = not _has_views(self._full_blocks[0][1])
-            self._block = self._full_blocks.popleft()[1] if is_reusable else _create_block()
-            self.free_space = memoryview(self._block)
-        return data
+            self._block = self._take_reusable_block() or _create_block()
+            self.view, self.offset = memoryview(self._block), 0
 
     def release_idle_blocks(self, now_s: float) -> None:
         while self._full_blocks and self._full_blocks[0][0] < now_s - MAX_IDLE_DURATION_S:
             self._full_blocks.popleft()
 
+    def _take_reusable_block(self) -> Block | None:
+        blocks = self._full_blocks
+        if _has_views(blocks[0][1]):
+            if len(blocks) == 1 or _has_views(blocks[1][1]):
+                return None
+            blocks.popleft()  # A slow consumer holds it.
+        _, block = blocks.popleft()
+        if any(stream.consumed_size < size for stream, size in block.spliced_streams.items()):
+            return None  # It is unmapped, and the kernel keeps each page for as long as a socket refers to it.
+        block.spliced_streams.clear()
+        return block
 
-def _create_block() -> mmap.mmap:
-    return mmap.mmap(-1, BLOCK_SIZE, mmap.MAP_PRIVATE)
+
+def _create_block() -> Block:
+    block = Block(-1, BLOCK_SIZE, mmap.MAP_PRIVATE)
+    block.spliced_streams = {}
+    return block
 
 
-def _has_views(block: mmap.mmap) -> bool:
+def _has_views(block: Block) -> bool:
     try:
         block.resize(BLOCK_SIZE)
     except BufferError:

@@ -1,76 +1,90 @@
 """The recent frames of one channel, and which of them are missing."""
 
-from collections import deque
 from collections.abc import Iterator, Mapping
 from itertools import chain
 
-from relaytree.node.interface import REPLAY_DURATION_S, Buffer
+from relaytree.node.channel_table import ChannelTable
+from relaytree.node.interface import Buffer
 
 
 class ReplayBuffer(Mapping[int, Buffer]):
-    """The frames by sequence number. The hot path writes `tail`, `last_sequence` and `keyframe_sequence` directly.
+    """The frames by sequence number. The hot path appends to `table` directly, and `table` expires the frames."""
 
-    Frames that arrive in order stay in a list, because hashing and evicting them one by one is the largest avoidable
-    cost of a busy node. See journal/node-hot-path.md.
-    """
+    __slots__ = ("_channel", "_earlier_positions", "_floor", "_replay_limit", "slot", "table")
 
-    __slots__ = (
-        "_checkpoints",
-        "_earlier_frames",
-        "_floor",
-        "expired_sequence",
-        "keyframe_sequence",
-        "last_sequence",
-        "replay_limit",
-        "tail",
-    )
-
-    def __init__(self) -> None:
-        self.tail: list[Buffer] = []  # Consecutive frames that end at `last_sequence`.
-        self.last_sequence = 0  # The highest that is known to exist. Sequence numbers start at 1 << 32.
-        self.keyframe_sequence: int | None = None
-        self.expired_sequence = 0  # Frames up to this one are not kept.
-        self.replay_limit = 1  # Frames below this one are not awaited; above `expired_sequence`.
-        self._earlier_frames: dict[int, Buffer] = {}  # Those that precede `tail`.
+    def __init__(self, table: ChannelTable, channel: int) -> None:
+        self.table, self.slot, self._channel = table, table.allocate_slot(channel), channel
+        self._earlier_positions: dict[int, int] = {}  # By sequence number, of the frames that precede the tail.
         self._floor: int | None = None  # Each frame above this one is buffered or awaited.
-        self._checkpoints: deque[tuple[float, int]] = deque()  # (time_s, last_sequence)
+        self._replay_limit = 1
+
+    @property
+    def last_sequence(self) -> int:
+        """The highest that is known to exist. Sequence numbers start at 1 << 32."""
+        return self.table.last_sequences[self.slot]
+
+    @property
+    def keyframe_sequence(self) -> int | None:
+        return self.table.keyframe_sequences[self.slot] or None
+
+    @property
+    def expired_sequence(self) -> int:
+        """Frames up to this one are not kept."""
+        return self.table.expired_sequences[self.slot]
+
+    @property
+    def replay_limit(self) -> int:
+        """Frames below this one are not awaited."""
+        return max(self._replay_limit, self.expired_sequence + 1)
 
     def __getitem__(self, sequence: int) -> Buffer:
-        index = sequence - self.last_sequence - 1
-        return self.tail[index] if -len(self.tail) <= index < 0 else self._earlier_frames[sequence]
+        table, slot = self.table, self.slot
+        if sequence <= table.expired_sequences[slot]:
+            raise KeyError(sequence)
+        tail, index = table.tails[slot], sequence - table.last_sequences[slot] - 1
+        return table.get_frame(tail[index] if -len(tail) <= index < 0 else self._earlier_positions[sequence])
 
     def __contains__(self, sequence: object) -> bool:
-        return sequence in self._earlier_frames or sequence in self._get_tail_sequences()
+        table, slot = self.table, self.slot
+        if not isinstance(sequence, int) or sequence <= table.expired_sequences[slot]:
+            return False
+        return 0 <= table.last_sequences[slot] - sequence < len(table.tails[slot]) or (
+            sequence in self._earlier_positions
+        )
 
     def __iter__(self) -> Iterator[int]:
-        return chain(self._earlier_frames, self._get_tail_sequences())
+        self.trim_positions()
+        return chain(self._earlier_positions, self._get_tail_sequences())
 
     def __len__(self) -> int:
-        return len(self._earlier_frames) + len(self.tail)
+        self.trim_positions()
+        return len(self._earlier_positions) + len(self._get_tail_sequences())
 
     def add_frame(self, sequence: int, frame: Buffer, is_keyframe: bool) -> bool:
         """Return whether the frame is new."""
-        if sequence > self.last_sequence:
+        table, slot = self.table, self.slot
+        if sequence > table.last_sequences[slot]:
             self.note_sequence(sequence - 1)
-            self.tail.append(frame)
-            self.last_sequence = sequence
+            table.tails[slot].append(table.store_buffer(frame))
+            table.last_sequences[slot] = sequence
         elif sequence <= self.expired_sequence or sequence in self:
             return False
         else:
-            self._earlier_frames[sequence] = frame
+            self._earlier_positions[sequence] = table.store_buffer(frame)
         if is_keyframe:
             self.note_keyframe(sequence)
         return True
 
     def note_sequence(self, sequence: int) -> None:
         """Record that the frames through `sequence` exist."""
-        if sequence > self.last_sequence:
-            self._earlier_frames.update(zip(self._get_tail_sequences(), self.tail, strict=True))
-            self.tail.clear()
-            self.last_sequence = sequence
+        table, slot = self.table, self.slot
+        if sequence > table.last_sequences[slot]:
+            self._earlier_positions.update(zip(self._get_tail_sequences(), table.tails[slot], strict=True))
+            del table.tails[slot][:]
+            table.last_sequences[slot] = sequence
 
     def note_keyframe(self, sequence: int) -> None:
-        self.keyframe_sequence = max(self.keyframe_sequence or 0, sequence)
+        self.table.keyframe_sequences[self.slot] = max(self.keyframe_sequence or 0, sequence)
 
     def require_frames_after(self, sequence: int) -> None:
         self._floor = sequence if self._floor is None else min(self._floor, sequence)
@@ -87,7 +101,7 @@ class ReplayBuffer(Mapping[int, Buffer]):
         if self._floor is None:
             return None
         sequence = max(self._floor, self.replay_limit - 1)
-        while sequence + 1 in self._earlier_frames:
+        while sequence + 1 in self._earlier_positions:
             sequence += 1
         self._floor = self.last_sequence if sequence + 1 in self._get_tail_sequences() else sequence
         return self._floor
@@ -99,26 +113,25 @@ class ReplayBuffer(Mapping[int, Buffer]):
         return all(sequence in self for sequence in range(max(first_sequence, self.replay_limit), last_sequence + 1))
 
     def abandon_frames_before(self, sequence: int) -> None:
-        self.replay_limit = max(self.replay_limit, sequence)
+        self._replay_limit = max(self._replay_limit, sequence)
         self.note_sequence(sequence - 1)
 
-    def expire_frames(self, now_s: float) -> None:
-        """Drop the frames that were known at a call at least `REPLAY_DURATION_S` ago."""
-        checkpoints = self._checkpoints
-        checkpoints.append((now_s, self.last_sequence))
-        sequence = 0
-        while checkpoints[0][0] <= now_s - REPLAY_DURATION_S:
-            sequence = checkpoints.popleft()[1]
-        if sequence > self.expired_sequence:
-            self.expired_sequence = sequence
-            self.abandon_frames_before(sequence + 1)
-            del self.tail[: sequence - self.last_sequence or None]
-            if self._earlier_frames:
-                self._earlier_frames = {key: frame for key, frame in self._earlier_frames.items() if key > sequence}
+    def trim_positions(self) -> None:
+        """Free the positions of expired frames, which no method returns."""
+        table, slot = self.table, self.slot
+        sequence = table.expired_sequences[slot]
+        del table.tails[slot][: sequence - table.last_sequences[slot] or None]
+        if self._earlier_positions:
+            self._earlier_positions = {key: value for key, value in self._earlier_positions.items() if key > sequence}
 
-    def clear(self) -> None:
-        self.tail.clear()
-        self._earlier_frames.clear()
+    def release_slot(self) -> None:
+        """Drop the frames, and move to a table of its own, so that no remaining reference reaches another channel."""
+        self.table.release_slot(self._channel)
+        self.table, self._channel = ChannelTable(), 0
+        self.slot = self.table.allocate_slot(0)
+        self._earlier_positions.clear()
 
     def _get_tail_sequences(self) -> range:
-        return range(self.last_sequence + 1 - len(self.tail), self.last_sequence + 1)
+        """Includes the expired frames that are not yet trimmed."""
+        end_sequence = self.last_sequence + 1
+        return range(end_sequence - len(self.table.tails[self.slot]), end_sequence)

@@ -19,6 +19,7 @@ from relaytree.node.wire import (
     LAST_FRAGMENT_FLAG,
     MessageKind,
     encode_fragment_header,
+    split_frames,
 )
 
 Clock = Callable[[], float]
@@ -49,6 +50,9 @@ class Connection(Protocol):
 
     def set_unsent_limit(self, size: int) -> None: ...
 
+    def confirm_consumption(self, size: int) -> None:
+        """Record that the peer's process has read the first `size` bytes that `send_buffers` accepted."""
+
     def close(self) -> None: ...
 
 
@@ -76,7 +80,8 @@ class Shaper:
         self.rate_kbps = 0
         self.sent_bytes = 0
         self.connection: Connection | None = None
-        self.queue: list[Buffer] = []  # Live messages since the last flush. The hot path appends to this list.
+        # Live messages since the last flush. The hot path appends to this list, also several frames as one buffer.
+        self.queue: list[Buffer] = []
         self.has_backlog = False  # A flush is required even if `queue` is empty.
         self.backlog_bytes = 0
         self._backlog: deque[Buffer] = deque()
@@ -188,7 +193,8 @@ class Shaper:
         return self._compute_flush_delay_s()
 
     def _move_queue_to_backlog(self, size: int) -> None:
-        self._backlog.extend(self.queue)
+        for buffer in self.queue:
+            self._backlog.extend(split_frames(buffer))
         self.backlog_bytes += size
         self.queue.clear()
         self.has_backlog = True

@@ -24,7 +24,6 @@ def expect_stale_frames(node: NodeState, link: IncomingLink, silence_s: float) -
             first_time_us = FRAME_HEADER.unpack_from(frame)[-1]
             channel.stale_times_us = range(first_time_us, first_time_us + int((silence_s - MAX_LIVE_LATENESS_S) * 1e6))
             channel.stale_end_s = node.clock() + BURST_DURATION_S
-            link.steady_channels.pop(channel.index, None)
             node.mark_changed(channel)
 
 

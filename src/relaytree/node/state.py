@@ -11,6 +11,7 @@ from relaytree.model.admission import NO_LOAD
 from relaytree.model.node_plan import NO_NODE, Link, NodePlan
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Load
+from relaytree.node.channel_table import ChannelTable
 from relaytree.node.heartbeats import HeartbeatTimer
 from relaytree.node.interface import REPLAY_DURATION_S, Buffer, ChannelListener, NodeCounters
 from relaytree.node.parser import FragmentAssembler, MessageParser
@@ -58,7 +59,7 @@ class IncomingLink:
     min_round_trip_ms: float = math.inf
     delay_samples_ms: list[float] = field(default_factory=list)
     upstreams: dict[int, "Upstream"] = field(default_factory=dict)  # By channel.
-    steady_channels: dict[int, "Channel"] = field(default_factory=dict)  # The hot path forwards these.
+    received_size: int = 0  # Bytes since the handshake.
     outbox: bytearray = field(default_factory=bytearray)
     parser: MessageParser = field(default_factory=MessageParser)
     assembler: FragmentAssembler = field(default_factory=FragmentAssembler)
@@ -75,7 +76,7 @@ class IncomingLink:
 
     def reset_connection(self) -> None:
         self.connection, self.is_silent, self.min_round_trip_ms = None, False, math.inf
-        self.is_probed = False
+        self.is_probed, self.received_size = False, 0
         self.outbox, self.delay_samples_ms = bytearray(), []
         self.parser, self.assembler = MessageParser(), FragmentAssembler()
 
@@ -161,8 +162,7 @@ class Channel:
 
     index: int
     is_origin: bool
-    buffer: ReplayBuffer = field(default_factory=ReplayBuffer)
-    watermark: int = 0
+    buffer: ReplayBuffer
     queues: list[list[Buffer]] = field(default_factory=list)  # `Shaper.queue` of each granted downstream.
     listener: ChannelListener | None = None  # `watcher`, from its first `handle_grant` on.
     watcher: ChannelListener | None = None
@@ -175,7 +175,6 @@ class Channel:
     active: Upstream | None = None  # Granted.
     previous: Upstream | None = None  # Granted earlier; kept until its frames are contiguous with those of `active`.
     candidate: Upstream | None = None  # Requested.
-    steady_link: IncomingLink | None = None
     parents: tuple[int, int] = (NO_NODE, NO_NODE)  # Primary and backup, in the adopted epoch.
     last_parent: int = NO_NODE  # The source of the latest healthy upstream.
     path_state: PathState = PathState.HEALTHY  # As last told to the children.
@@ -202,6 +201,19 @@ class Channel:
     notified_refusal: Refusal | None = None  # As last told to `watcher`.
 
     @property
+    def watermark(self) -> int:
+        return self.buffer.table.watermarks[self.buffer.slot]
+
+    @watermark.setter
+    def watermark(self, watermark: int) -> None:
+        self.buffer.table.watermarks[self.buffer.slot] = watermark
+
+    @property
+    def is_steady(self) -> bool:
+        """Whether the hot path forwards the frames, with the `queues` and `listener` of the last update."""
+        return self.buffer.table.steady_sources[self.buffer.slot] != NO_NODE
+
+    @property
     def is_healthy(self) -> bool:
         return self.is_origin or (self.active is not None and self.active.is_healthy)
 
@@ -214,6 +226,9 @@ class Channel:
     @property
     def delay_ms(self) -> float:
         return 0.0 if self.active is None else self.active.delay_ms
+
+    def leave_hot_path(self) -> None:
+        self.buffer.table.steady_sources[self.buffer.slot] = NO_NODE
 
     def record_viewer_replay(self, after_sequence: int, now_s: float) -> None:
         """Require the frames above `after_sequence`, even those that an ancestor gave up after an outage."""
@@ -238,6 +253,7 @@ class NodeState:
         self.is_draining = False
         self.report_callback: Callable[[], None] = lambda: None
         self.channels: dict[int, Channel] = {}
+        self.channel_table = ChannelTable()
         self.incoming_links: dict[int, IncomingLink] = {}  # By source.
         self.outgoing_links: dict[int, OutgoingLink] = {}  # By target.
         # Dictionaries with None values are ordered sets, which keep a simulation deterministic.
@@ -255,13 +271,15 @@ class NodeState:
         channel = self.channels.get(index)
         if channel is None:
             is_origin = self.plan.directory.channels[index].origin == self.plan.index
-            channel = self.channels[index] = Channel(index, is_origin, parents=self.plan.get_parents(index))
+            buffer = ReplayBuffer(self.channel_table, index)
+            channel = self.channels[index] = Channel(index, is_origin, buffer, parents=self.plan.get_parents(index))
             self.mark_changed(channel)
         return channel
 
     def mark_changed(self, channel: Channel) -> None:
         """Have the next `process_events` bring the channel's subscriptions in line with its state."""
         self.changed_channels[channel] = None
+        channel.leave_hot_path()
 
     def send_to_parent(self, link: IncomingLink, message: ChildMessage) -> None:
         link.outbox += encode_message(message)

@@ -14,7 +14,7 @@ import structlog
 from relaytree.model.addresses import split_address
 from relaytree.model.errors import OperationError
 from relaytree.node import handshake
-from relaytree.node.connections import PlainConnection, TlsConnection
+from relaytree.node.connections import PlainConnection, TlsConnection, avoid_pacing, restore_pacing
 from relaytree.node.core import ForwardingCore
 from relaytree.node.handshake import Handshake, Hello
 from relaytree.node.poller import Poller
@@ -44,10 +44,12 @@ class NetworkNode(ForwardingCore):
         self._poller = Poller(self)
         self._tasks: set[asyncio.Task[None]] = set()
         self._pending_handshake_count = 0
+        self._congestion_control: bytes | None = None  # The system's default, unless the listener has it.
 
     @contextlib.asynccontextmanager
     async def serve_links(self) -> AsyncIterator[None]:
         with _create_listener(self._options.listen_address) as listener:
+            self._congestion_control = avoid_pacing(listener)
             self._start_task(self._accept_connections(listener))
             try:
                 yield
@@ -180,6 +182,8 @@ class NetworkNode(ForwardingCore):
             connection = TlsConnection(connection.socket, self._credentials.server_context, is_server=True)
             await connection.run_tls_handshake(write_within_reservation)
             self._verify_identity(connection, hello.target)
+        if self._congestion_control is not None:
+            restore_pacing(connection.socket, self._congestion_control)
         link = self.links.attach_target(hello.target, hello.epoch, connection)
         if link is not None:
             handlers = partial(self.links.receive_from_target, link), partial(self.links.close_outgoing_link, link)

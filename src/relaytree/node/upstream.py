@@ -84,7 +84,7 @@ class UpstreamManager:
             fields = channel.index, link.source, node.plan.index, upstream.subscription_id
             node.record_subscription_event("subscription_closed", *fields)
         del link.upstreams[channel.index]
-        link.steady_channels.pop(channel.index, None)
+        channel.leave_hot_path()
         if upstream is channel.candidate:
             channel.candidate = None
         elif upstream is channel.previous:

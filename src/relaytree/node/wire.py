@@ -6,6 +6,7 @@ control   kind, length (4), then a MessagePack array.
 """
 
 import struct
+from collections.abc import Iterator
 from enum import IntEnum
 from typing import Annotated, TypeAlias
 
@@ -100,6 +101,7 @@ class Unsubscribe(Message, tag=4):
 
 class Ping(Message, tag=5):
     send_time_ms: Counter
+    received_size: Counter = 0  # The child has read at least this many bytes since the handshake.
 
 
 class Ready(Message, tag=6):
@@ -196,6 +198,17 @@ def replace_watermark(frame: bytes | memoryview, channel: int, watermark: int) -
 
 def encode_fragment_header(data_size: int, flags: int) -> bytes:
     return FRAGMENT_HEADER.pack(MessageKind.FRAGMENT, data_size + 1, flags)
+
+
+def split_frames(buffer: bytes | memoryview) -> Iterator[bytes | memoryview]:
+    """Yield each of the consecutive frames in `buffer`, or all of `buffer` if it starts with another message."""
+    offset = 0
+    while offset < len(buffer):
+        size = (
+            len(buffer) if buffer[offset] else FRAME_HEADER_SIZE + FRAME_ROUTING_HEADER.unpack_from(buffer, offset)[4]
+        )
+        yield buffer[offset : offset + size]
+        offset += size
 
 
 def compute_message_size(prefix: bytes | memoryview) -> int:

@@ -1,24 +1,33 @@
 """The receive arena and the replay buffer."""
 
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from relaytree.node.channel_table import ChannelTable
 from relaytree.node.interface import REPLAY_DURATION_S
 from relaytree.node.receive_arena import BLOCK_SIZE, MAX_IDLE_DURATION_S, MIN_READ_SIZE, ReceiveArena
 from relaytree.node.replay_buffer import ReplayBuffer
+from relaytree.node.wire import encode_frame
 
 
 def receive_data(arena: ReceiveArena, value: int, size: int, now_s: float = 0.0) -> memoryview:
-    arena.free_space[:size] = bytes([value]) * size
-    return arena.take_data(size, now_s)
+    data = arena.view[arena.offset : arena.offset + size]
+    data[:] = bytes([value]) * size
+    arena.take_data(size, now_s)
+    return data
+
+
+def create_frame(sequence: int) -> bytes:
+    return encode_frame(0, 0, 0, abs(sequence), 0, b"%d" % sequence)
 
 
 @given(st.lists(st.tuples(st.integers(1, BLOCK_SIZE), st.booleans()), max_size=30))
 def test_retained_frames_are_never_overwritten(reads):
     arena, frames = ReceiveArena(), {}
     for index, (size, is_retained) in enumerate(reads):
-        assert len(arena.free_space) >= MIN_READ_SIZE
-        data = receive_data(arena, index, min(size, len(arena.free_space)), now_s=index)
+        assert BLOCK_SIZE - arena.offset >= MIN_READ_SIZE
+        data = receive_data(arena, index, min(size, BLOCK_SIZE - arena.offset), now_s=index)
         arena.release_idle_blocks(now_s=index)
         if is_retained:
             frames[index] = data[-3:]
@@ -30,43 +39,75 @@ def test_block_is_reused_once_its_frames_are_dropped():
     frame = receive_data(arena, 1, BLOCK_SIZE)
     first_block = frame.obj
     receive_data(arena, 2, BLOCK_SIZE)
-    assert arena.free_space.obj is not first_block
+    assert arena.view.obj is not first_block
     del frame
     receive_data(arena, 3, BLOCK_SIZE)
-    assert arena.free_space.obj is first_block
+    assert arena.view.obj is first_block
 
 
-def test_frame_that_is_held_too_long_does_not_prevent_reuse():
+@pytest.mark.parametrize("now_s", [0.0, MAX_IDLE_DURATION_S])
+def test_frame_that_is_held_too_long_does_not_prevent_reuse(now_s):
     arena = ReceiveArena()
     held_frame = receive_data(arena, 1, BLOCK_SIZE)
-    second_block = receive_data(arena, 2, BLOCK_SIZE, now_s=MAX_IDLE_DURATION_S).obj
-    arena.release_idle_blocks(now_s=MAX_IDLE_DURATION_S + 1)
-    receive_data(arena, 3, BLOCK_SIZE, now_s=MAX_IDLE_DURATION_S + 1)
-    assert arena.free_space.obj is second_block
+    second_block = receive_data(arena, 2, BLOCK_SIZE, now_s).obj
+    arena.release_idle_blocks(now_s + 0.1)
+    receive_data(arena, 3, BLOCK_SIZE, now_s + 0.1)
+    assert arena.view.obj is second_block
     assert held_frame[0] == 1
 
 
 @given(st.lists(st.tuples(st.sampled_from(["add", "add", "note", "expire"]), st.integers(-4, 3))))
 def test_replay_buffer_behaves_like_a_dictionary(operations):
-    buffer, expected_frames, checkpoints = ReplayBuffer(), {}, []
+    buffer, expected_frames, checkpoints = ReplayBuffer(ChannelTable(), 0), {}, []
     buffer.require_frames_after(0)
     last_sequence = expired_sequence = 0
     for operation, offset in operations:
         sequence = last_sequence + offset
         if operation == "add":
             is_new = sequence > expired_sequence and sequence not in expected_frames
-            assert buffer.add_frame(sequence, b"%d" % sequence, is_keyframe=False) == is_new
+            assert buffer.add_frame(sequence, create_frame(sequence), is_keyframe=False) == is_new
             if is_new:
-                expected_frames[sequence], last_sequence = b"%d" % sequence, max(last_sequence, sequence)
+                expected_frames[sequence], last_sequence = create_frame(sequence), max(last_sequence, sequence)
         elif operation == "note":
             buffer.note_sequence(sequence)
             last_sequence = max(last_sequence, sequence)
         else:
-            buffer.expire_frames(now_s=len(checkpoints) * REPLAY_DURATION_S)
+            buffer.table.expire_frames(now_s=len(checkpoints) * REPLAY_DURATION_S)
             expired_sequence = checkpoints[-1] if checkpoints else 0
             checkpoints.append(last_sequence)
             expected_frames = {key: frame for key, frame in expected_frames.items() if key > expired_sequence}
-        assert dict(buffer) == expected_frames
+        assert all(buffer.get(key) == expected_frames.get(key) for key in range(last_sequence + 2))
         assert all((key in buffer) == (key in expected_frames) for key in range(last_sequence + 2))
         missing_sequences = set(range(expired_sequence + 1, last_sequence + 2)) - expected_frames.keys()
         assert buffer.get_contiguous_sequence() == min(missing_sequences) - 1
+        if offset % 2:  # Iteration trims the positions, on which no other result may depend.
+            assert sorted(buffer) == sorted(expected_frames)
+
+
+def test_reused_slot_has_no_state_of_its_previous_channel():
+    table = ChannelTable()
+    other_buffer, old_buffer = ReplayBuffer(table, 0), ReplayBuffer(table, 1)
+    old_slot = old_buffer.slot
+    old_buffer.add_frame(100, create_frame(100), is_keyframe=True)
+    table.expire_frames(now_s=0.0)
+    old_buffer.release_slot()
+    new_buffer = ReplayBuffer(table, 2)
+    new_buffer.add_frame(5, create_frame(5), is_keyframe=False)
+    old_buffer.note_sequence(200)
+    table.expire_frames(now_s=REPLAY_DURATION_S)
+    assert (new_buffer.slot, new_buffer.last_sequence, new_buffer.keyframe_sequence) == (old_slot, 5, None)
+    assert (dict(new_buffer), dict(old_buffer), dict(other_buffer)) == ({5: create_frame(5)}, {}, {})
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+def test_table_holds_no_block_of_an_expired_or_released_channel(is_released):
+    arena, buffer = ReceiveArena(), ReplayBuffer(ChannelTable(), 0)
+    first_block = arena.view.obj
+    buffer.add_frame(1, receive_data(arena, 0, BLOCK_SIZE), is_keyframe=False)
+    buffer.table.expire_frames(now_s=0.0)
+    if is_released:
+        buffer.release_slot()
+    else:
+        buffer.table.expire_frames(now_s=REPLAY_DURATION_S)
+    receive_data(arena, 2, BLOCK_SIZE)
+    assert arena.view.obj is first_block

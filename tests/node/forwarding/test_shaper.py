@@ -95,7 +95,7 @@ def test_every_frame_arrives_within_the_byte_limit(steps, overhead_bytes):
 def test_link_that_is_older_than_the_process_starts_without_a_burst():
     connection = AuditedConnection()
     shaper = create_shaper(connection, 4000, is_new_link=False)
-    shaper.queue.append(bytes(100_000))
+    shaper.queue.append(encode_frame(0, 0, 0, 1, 0, bytes(100_000)))
     connection.now_s = 0.01
     shaper.flush(connection.now_s)
     assert len(connection.data) == 5000
@@ -106,9 +106,17 @@ def test_reconnection_gives_no_second_burst():
     shaper = create_shaper(connection, 4000)
     for _ in range(2):
         shaper.set_connection(connection)
-        shaper.queue.append(bytes(100_000))
+        shaper.queue.append(encode_frame(0, 0, 0, 1, 0, bytes(100_000)))
         shaper.flush(connection.now_s)
     assert 90_000 < len(connection.data) <= 4000 * 125 * 0.05 + 65536
+
+
+def test_frames_that_were_queued_as_one_buffer_are_demoted_one_by_one():
+    connection, frames = AuditedConnection(), [encode_frame(0, 0, 0, index, 0, bytes(50_000)) for index in range(5)]
+    shaper = create_shaper(connection, 4000)
+    shaper.queue.append(memoryview(b"".join(frames)))
+    shaper.flush(connection.now_s)
+    assert shaper.remove_backlog_frames() == frames[2:]
 
 
 def test_large_replayed_frame_does_not_delay_a_live_frame():

@@ -514,7 +514,8 @@ def test_counter_passes_32_bits_only_below_the_numbers_of_a_restart(has_later_ep
     if has_later_epoch:
         overlay.save_epoch()
     channel = overlay.get_process(0).core.state.channels[0]
-    channel.watermark = channel.buffer.last_sequence = (2 << 32) - 10
+    channel.watermark = (2 << 32) - 10
+    channel.buffer.abandon_frames_before(channel.watermark + 1)
     (sink,) = add_viewers(overlay, [(5, 0)])
     assert (max(overlay.published[0]) > 2 << 32) == has_later_epoch
     assert sink.gaps == []
@@ -558,7 +559,7 @@ def test_replay_buffer_holds_three_seconds():
     overlay = create_overlay({1: (0, 0)})
     add_viewers(overlay, [(1, 0)])
     overlay.network.run_for(20.0)
-    assert 30 <= len(overlay.get_process(1).core.get_buffered_frames(0)) <= 36
+    assert 30 <= len(overlay.get_process(1).core.get_buffered_frames(0)) <= 32
 
 
 def test_link_slower_than_planned_is_reported():

@@ -79,6 +79,15 @@ async def test_frames_of_every_size_cross_a_relay(addresses, credentials, uses_t
         assert nodes[1].get_status().counters.link_failure_count == 0
 
 
+async def test_child_confirms_the_bytes_that_it_has_read(addresses):
+    async with serve_nodes([create_node(index, addresses) for index in range(3)], addresses) as nodes:
+        await assert_delivery(nodes[0], await watch_channel(nodes[2]), [20_000] * 100)
+        progress = nodes[1].state.outgoing_links[2].shaper.connection.progress
+        sent_size = progress.sent_size
+        await wait_until(lambda: progress.consumed_size >= sent_size)
+        assert progress.consumed_size <= nodes[2].get_status().counters.received_bytes
+
+
 async def test_every_tree_changes_in_every_epoch_without_a_lost_frame():
     addresses, generator = allocate_addresses(6), random.Random(1)
     nodes = [create_node(index, addresses) for index in range(6)]

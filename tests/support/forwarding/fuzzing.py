@@ -33,7 +33,7 @@ def draw_message(generator: random.Random, is_from_parent: bool, identifier: int
         wire.SetAlternative(channel, is_set),
         wire.RequestReplay(channel, draw_counter(), 10_000),
         wire.Unsubscribe(channel),
-        wire.Ping(draw_counter()),
+        wire.Ping(draw_counter(), draw_counter()),
     ]
     parent_messages = [
         frame,
@@ -78,9 +78,9 @@ def run_fuzz_case(seed: int) -> int:
         data = mutate_bytes(generator, data) if generator.random() < 0.3 else data
         try:
             if is_from_parent and incoming_link.connection is not None:
-                links.receive_from_source(incoming_link, data, len(data), network.now_s)
+                links.receive_from_source(incoming_link, data, 0, len(data), network.now_s)
             elif not is_from_parent and outgoing_link.shaper.connection is not None:
-                links.receive_from_target(outgoing_link, data, len(data), network.now_s)
+                links.receive_from_target(outgoing_link, data, 0, len(data), network.now_s)
         except LinkProtocolError:
             error_count += 1
             links.close_incoming_link(incoming_link) if is_from_parent else links.close_outgoing_link(outgoing_link)

@@ -98,15 +98,15 @@ class Socket:
     def __init__(self, process: "Process", is_source: bool) -> None:
         self.process, self.is_source, self.is_closed = process, is_source, False
         self.peer: Socket
-        self._handle_data: Callable[[bytes, int, float], None] | None = None
+        self._handle_data: Callable[[bytes, int, int, float], None] | None = None
         self._handle_failure: Callable[[], None] = lambda: None
         self._inbox: deque[bytes] = deque()  # An empty item is the end of the stream.
-        self._arrived_count = self._unread_bytes = 0
+        self._arrived_count = self._unread_bytes = self._read_bytes = 0
         self._arrival_time_s = 0.0
         process.sockets[self] = None
 
     def start_reading(
-        self, handle_data: Callable[[bytes, int, float], None], handle_failure: Callable[[], None]
+        self, handle_data: Callable[[bytes, int, int, float], None], handle_failure: Callable[[], None]
     ) -> None:
         self._handle_data, self._handle_failure = handle_data, handle_failure
         self._read_inbox()
@@ -125,6 +125,9 @@ class Socket:
 
     def set_unsent_limit(self, size: int) -> None:
         pass
+
+    def confirm_consumption(self, size: int) -> None:
+        assert size <= self.peer._read_bytes or self.process.network.closes_invalid_connections
 
     def close(self) -> None:
         if not self.is_closed:
@@ -154,13 +157,14 @@ class Socket:
             self._arrived_count -= 1
             data = self._inbox.popleft()
             self._unread_bytes -= len(data)
+            self._read_bytes += len(data)
             if not data:
                 self._handle_failure()
                 break
             split = int(self.process.network.generator.random() * 200)  # Some reads end inside a header.
             for part in (data[:split], data[split:]) if 0 < split < min(40, len(data)) else (data,):
                 try:
-                    self._handle_data(part, len(part), now_s)
+                    self._handle_data(part, 0, len(part), now_s)
                 except LinkProtocolError:
                     if not self.process.network.closes_invalid_connections:
                         raise
