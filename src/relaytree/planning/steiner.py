@@ -19,14 +19,14 @@ from relaytree.planning.steiner_graph import (
     index_tree,
 )
 from relaytree.planning.steiner_heap import HEAP_DTYPE, NOT_QUEUED, pop_item, push_item
-from relaytree.planning.steiner_search import Workspace, copy_tree, create_workspace, improve_tree
+from relaytree.planning.steiner_search import Workspace, copy_tree, create_workspace, exchange_arcs, improve_tree
 
 _MIN_ARCS_PER_THREAD = 16_000  # Trees times arcs.
 # A perturbed start multiplies the cost of entering each site by a random factor of 1 to 1 + this value.
 _MAX_COST_PERTURBATION = 1.0
-# A cold start whose tree uses this share of the bound is repeated, with the bound worth this many terminals' cost.
-_BINDING_FRACTION = 0.8
-_COLD_DELAY_WEIGHT = 2.0
+# A greedy tree uses up the bound early and then needs dear paths. In a cold start, the whole bound therefore weighs as
+# much as this many of the sites' cheapest incoming arcs.
+_COLD_DELAY_WEIGHT = 7.5
 _IN_TREE = -1.0
 
 
@@ -178,18 +178,10 @@ def _solve_tree(
         state.deadline_ms = deadline_ms if state.is_terminal else max(delay_bound_ms, 0.0)
         has_warm_start |= tree[site] != NO_ARC
     cost_factors = np.ones(site_count)
-    cost: float = _attach_terminals(graph, tree, root, workspace, fastest_tree, cost_factors, 0.0)
-    latest_ms, terminal_count = 0.0, 0
-    for state in workspace.states:
-        latest_ms = max(latest_ms, state.arrival_ms if state.is_terminal else 0.0)
-        terminal_count += state.is_terminal
-    if not has_warm_start and _BINDING_FRACTION * delay_bound_ms < latest_ms:
-        # A greedy tree uses up the bound early and then needs dear paths. One that also weighs delay avoids that.
-        delay_weight = _COLD_DELAY_WEIGHT * cost / max(terminal_count * delay_bound_ms, TOLERANCE)
-        trial_cost = _attach_terminals(graph, trial, root, workspace, fastest_tree, cost_factors, delay_weight)
-        if trial_cost < cost:
-            copy_tree(trial, tree)
-            cost = trial_cost
+    delay_weight = 0.0 if has_warm_start else _COLD_DELAY_WEIGHT * graph.typical_cost / max(delay_bound_ms, TOLERANCE)
+    cost: float = _attach_terminals(graph, tree, root, workspace, fastest_tree, cost_factors, delay_weight)
+    if not has_warm_start:
+        cost = exchange_arcs(graph, tree, root, workspace)
     cost_limit = cost * (1 - minimum_gain) if has_warm_start else cost
     if start_count > 1:
         np.random.seed(root)

@@ -62,6 +62,7 @@ class Graph(NamedTuple):
     incoming_offsets: NDArray[np.int32]
     incoming_arcs: NDArray[np.int32]
     terminal_delays_ms: Floats  # By site: added to the arrival time of a terminal, but not of transit traffic.
+    typical_cost: float  # The median of the sites' cheapest incoming arcs.
 
 
 def create_graph(
@@ -91,7 +92,10 @@ def create_graph(
     outgoing_arcs["index"] = indexes
     for field in ("target", "cost", "delay_ms"):
         outgoing_arcs[field] = arcs[field][indexes]
-    return Graph(arcs, outgoing_offsets, outgoing_arcs, *group_arcs("target"), terminal_delays)
+    incoming_offsets, incoming_arcs = group_arcs("target")
+    min_costs = np.sort(arcs["cost"][incoming_arcs[incoming_offsets[:-1][np.diff(incoming_offsets) > 0]]])
+    typical_cost = float(min_costs[len(min_costs) // 2]) if len(min_costs) else 0.0
+    return Graph(arcs, outgoing_offsets, outgoing_arcs, incoming_offsets, incoming_arcs, terminal_delays, typical_cost)
 
 
 @compile_without_allocation

@@ -215,6 +215,50 @@ def _insert_site(graph: Graph, tree: Tree, trial: Tree, states: SiteStates, site
 
 
 @compile_without_allocation
+def exchange_arcs(graph: Graph, tree: Tree, root: int, workspace: Workspace) -> float:
+    """Replace key paths of the feasible `tree` by cheaper single arcs in one pass, and return its cost.
+
+    This is a small part of what `improve_tree` does, in less time than it takes to grow the tree. Only `latest_ms` and
+    `child_count` are updated after a move, the first conservatively. `workspace` has the index of `tree`.
+    """
+    arcs, states, offsets = graph.arcs, workspace.states, graph.incoming_offsets
+    for site, state in enumerate(states):
+        if state.position <= 0 or not (state.is_terminal or state.child_count > 1):
+            continue
+        top, parent, path_cost = site, arcs[tree[site]].source, arcs[tree[site]].cost
+        while parent != root and not states[parent].is_terminal and states[parent].child_count == 1:
+            top, path_cost = parent, path_cost + arcs[tree[parent]].cost
+            parent = arcs[tree[top]].source
+        for arc_index in graph.incoming_arcs[offsets[site] : offsets[site + 1]]:
+            ancestor, arrival_ms = arcs[arc_index].source, arcs[arc_index].delay_ms
+            if arcs[arc_index].cost >= path_cost - TOLERANCE:
+                break
+            while ancestor != top and tree[ancestor] != NO_ARC:
+                ancestor, arrival_ms = arcs[tree[ancestor]].source, arrival_ms + arcs[tree[ancestor]].delay_ms
+            if ancestor == root and arrival_ms <= state.latest_ms:
+                _move_subtree(arcs, tree, states, site, top, arc_index)
+                break
+    return float(index_tree(arcs, tree, root, states, workspace.order))
+
+
+@compile_without_allocation
+def _move_subtree(arcs: NDArray[Any], tree: Tree, states: SiteStates, site: int, top: int, arc_index: int) -> None:
+    """Replace the key path from `top` to `site` by one arc."""
+    states[arcs[tree[top]].source].child_count -= 1
+    path_site = site
+    while path_site != top:
+        parent = arcs[tree[path_site]].source
+        tree[path_site], path_site = NO_ARC, parent
+    tree[top] = NO_ARC
+    tree[site] = arc_index
+    states[arcs[arc_index].source].child_count += 1
+    while tree[site] != NO_ARC:
+        arc = arcs[tree[site]]
+        states[arc.source].latest_ms = min(states[arc.source].latest_ms, states[site].latest_ms - arc.delay_ms)
+        site = arc.source
+
+
+@compile_without_allocation
 def copy_tree(source: Tree, target: Tree) -> None:
     """Equivalent to `target[:] = source`, which takes numba seconds to compile."""
     for site in range(len(source)):
