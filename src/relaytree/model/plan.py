@@ -86,9 +86,12 @@ def compute_parents(plan: Plan, channels: NDArray[Any], is_backup: bool = False)
     parents = np.full((len(channels), len(plan.topology.nodes)), NO_NODE, np.uint16)
     for site, nodes in enumerate(plan.topology.group_nodes_by_site()):
         trees, sources = plan.routes[site, channels, 2 * is_backup : 2 * is_backup + 2].T
-        rows = np.flatnonzero(trees != NO_NODE)
-        entries = plan.local_trees[site][trees[rows]]
-        parents[np.ix_(rows, np.array(nodes, np.intp))] = np.where(entries == INGRESS, sources[rows, None], entries)
+        if nodes and len(plan.local_trees[site]):
+            entries = plan.local_trees[site].take(trees, axis=0, mode="clip")
+            entries = np.where(entries == INGRESS, sources[:, None], entries)
+            entries[trees == NO_NODE] = NO_NODE
+            # A slice is ten times faster than a list of columns.
+            parents[:, slice(nodes[0], nodes[-1] + 1) if nodes[-1] - nodes[0] < len(nodes) else nodes] = entries
     return parents
 
 

@@ -20,6 +20,9 @@ from relaytree.planning.tree_editor import Batch, TreeEditor
 _CAUTIOUS, _OPTIMISTIC, _REBUILDING = range(3)
 _MAX_RETRY_COUNT = 12
 _TYPICAL_QUEUE_DELAY_MS = 30.0
+# This many congested channels are first routed together, for as long as each round leaves at most this share of them.
+_MIN_BATCH_SIZE, _MAX_REMAINING_FRACTION = 16, 0.9
+_FULL_COST_FACTOR = 100.0  # Of the dearest trunk's price.
 # Each round adds this share of the dearest trunk's price to the resources that an unserved channel would require.
 _SURCHARGE_FRACTION = 0.15
 _MAX_ROUND_COUNT, _MAX_IDLE_ROUND_COUNT = 300, 80
@@ -40,7 +43,13 @@ class CongestionResolver:
 
     def route_around_full_resources(self, channels: NDArray[Any]) -> None:
         """Route each of `channels` that lacks only capacity over the resources that have room for it."""
-        for channel in self.find_congested_channels(channels):
+        channels = self.find_congested_channels(channels)
+        while len(channels) >= _MIN_BATCH_SIZE:
+            self._extend_trees(channels)
+            old_count, channels = len(channels), self.find_congested_channels(channels)
+            if len(channels) > _MAX_REMAINING_FRACTION * old_count:
+                break
+        for channel in channels[: _MAX_NEGOTIATED_TRUNK_COUNT // len(self._network.state.hops)]:
             record, attempt = self._network.state.channels[channel], _CAUTIOUS
             for _ in range(_MAX_RETRY_COUNT):
                 served_count = record["served_count"]
@@ -120,6 +129,16 @@ class CongestionResolver:
         self._clear_surcharges()
         return self._editor.moved_count > moved_count
 
+    def _extend_trees(self, channels: NDArray[Any]) -> None:
+        """Extend the trees of `channels` over the resources that have room for the one with the largest keyframes."""
+        graph, batch = self._graph, self._editor.describe_channels(channels)
+        largest_channel = channels[self._network.state.channels["burst_kbit"][channels].argmax()]
+        has_capacity, has_egress = self._find_open_resources(largest_channel, _CAUTIOUS)
+        # A finite cost keeps the branches that the trees have on full trunks.
+        is_full = ~(has_capacity & has_egress[graph.sources])
+        costs = graph.update_costs() + is_full * _FULL_COST_FACTOR * graph.price_scale
+        self._editor.apply_trees(channels, self._editor.solve_trees(costs, batch, 0)[0], is_gain_required=True)
+
     def _select_victims(
         self, channels: NDArray[Any], max_count: int = _MAX_VICTIM_COUNT, weight: float = 1.0
     ) -> NDArray[np.intp]:
@@ -148,6 +167,8 @@ class CongestionResolver:
         no_indexes = np.empty(0, np.intp)
         resources = [(no_indexes, np.array([trunk])) for trunk in np.flatnonzero(is_trunk_full)]
         resources += [(np.flatnonzero(nodes["site"] == site), no_indexes) for site in np.flatnonzero(is_site_full)]
+        if len(resources) > _MAX_RELIEVED_CHANNEL_COUNT:
+            resources = [resources[row] for row in self._rng.permutation(len(resources))[:_MAX_RELIEVED_CHANNEL_COUNT]]
         victims = [self._rng.permutation(network.find_channels_on(*resource))[:max_count] for resource in resources]
         return self._rng.permutation(np.unique(np.concatenate([no_indexes, *victims])))
 

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from relaytree.model.directives import AudienceEvent
 from relaytree.planning.forecast import Forecast
 from relaytree.planning.network import Network
+from relaytree.planning.prefetch import prefetch
 from relaytree.planning.state import ADMITTED, EXPECTED, WATCHED, Indexes, entry_kernel
 
 # Capacity for an audience event is reserved this long before it starts.
@@ -18,6 +19,8 @@ SITE_IDLE_TIMEOUT_S = 3600.0
 # always covers the time in which a join is reported, planned and moved to its primary parent.
 _MAX_TURNOVER = 0.025
 _MIN_HORIZON_S = 2.0
+_ROWS_PER_BATCH = 100_000  # The temporary arrays of a batch stay in the cache.
+_PREFETCH_DISTANCE = 8
 _MAX_VIEWER_COUNT = np.iinfo(np.uint16).max
 
 
@@ -36,7 +39,10 @@ def _set_viewer_counts(
     """Apply the rows in order, write `old_counts`, and return the number of pairs that started or ended."""
     changed_count = 0
     for row in range(len(channels)):
-        channel, edge = channels[row], edges[row]
+        channel, edge, later_row = channels[row], edges[row], min(row + _PREFETCH_DISTANCE, len(channels) - 1)
+        prefetch(viewer_counts[channels[later_row]], edges[later_row])
+        prefetch(flags[channels[later_row]], edges[later_row])
+        prefetch(site_viewers[channels[later_row]], node_sites[edges[later_row]])
         old_counts[row], viewer_counts[channel, edge] = viewer_counts[channel, edge], new_counts[row]
         site_viewers[channel, node_sites[edge]] += new_counts[row] - old_counts[row]
         if (new_counts[row] > 0) != (old_counts[row] > 0):
@@ -62,6 +68,11 @@ class Demand:
 
     def update(self, channels: NDArray[Any], edges: NDArray[Any], viewer_counts: NDArray[Any]) -> None:
         """Set viewer counts. Rows for a removed or unknown channel, or for a node that is no edge, are ignored."""
+        for start in range(0, len(channels), _ROWS_PER_BATCH):
+            rows = slice(start, start + _ROWS_PER_BATCH)
+            self._update_batch(channels[rows], edges[rows], viewer_counts[rows])
+
+    def _update_batch(self, channels: NDArray[Any], edges: NDArray[Any], viewer_counts: NDArray[Any]) -> None:
         state = self._network.state
         is_valid = (channels >= 0) & (channels < len(state.channels)) & (edges >= 0) & (edges < len(state.nodes))
         is_valid[is_valid] = (

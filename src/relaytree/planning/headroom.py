@@ -74,12 +74,16 @@ def compute_protection(state: State, branches: Records) -> int:
 
     A backup path over a link with `is_short` counts as an interruption.
     """
-    _prepare_backup_links(state)
+    has_detours = np.zeros(len(state.channels), np.bool_)
+    _prepare_backup_links(state, has_detours)
     headrooms = state.headrooms[: state.counters[LINK_COUNT]]
     rows = np.append(NO_LINK, np.flatnonzero(headrooms["backup_index"]))
     headrooms["backup_index"][rows] = np.arange(len(rows))
     nodes, links = _create_backup_nodes(state), np.zeros(len(rows), _BACKUP_LINK_DTYPE)
     links["is_short"] = headrooms["is_short"][rows]
+    # By [origin slot, site]: the link from `standby_sources`. The index of a missing link is never read.
+    sources, standbys = (indexes.clip(max=len(nodes) - 1) for indexes in (state.standby_sources, state.main_standbys))
+    trunk_links = headrooms["backup_index"][state.link_indexes[sources, standbys]]
     relay_branches = np.flatnonzero(branches["is_relay"]).astype(np.int32)
     relays = branches["node"][relay_branches]
     relay_branches = relay_branches[np.argsort(relays, kind="stable")]
@@ -89,7 +93,7 @@ def compute_protection(state: State, branches: Records) -> int:
         results.append(private_links := links.copy())
         path, touched_links = np.empty((len(nodes), 2), np.int32), np.empty(len(links), np.int32)
         scratch = nodes.copy(), private_links, path, touched_links
-        _replay_failures(state, failed_nodes, offsets, relay_branches, branches, *scratch)
+        _replay_failures(state, failed_nodes, offsets, relay_branches, branches, has_detours, trunk_links, *scratch)
 
     map_batches(replay_failures, len(nodes), 1 if len(branches) >= _MIN_PARALLEL_BRANCH_COUNT else len(nodes))
     for field in FAILURE_FIELDS:
@@ -132,17 +136,28 @@ def _size_with_failure(link: Record, headroom: Record, rate_kbps: float, burst_k
 
 
 @entry_kernel
-def _prepare_backup_links(state: State) -> None:
-    """Create every link of the backup plane, and make its `backup_index` non-zero."""
+def _prepare_backup_links(state: State, has_detours: NDArray[np.bool_]) -> None:
+    """Create every link of the backup plane, make its `backup_index` non-zero, and flag the channels with detours."""
     for node in range(len(state.nodes)):
         if state.nodes[node].local_backup < INGRESS:
             state.headrooms[_prepare_link(state, to_int(state.nodes[node].local_backup), node)].backup_index = 1
+    for sources in state.standby_sources:
+        _prepare_trunk_links(state, sources)
     for channel_index in range(len(state.channels)):
-        for site in range(len(state.main_standbys)):
-            source, standby = to_int(state.backup_sources[channel_index, site]), to_int(state.main_standbys[site])
-            is_repeated = channel_index > 0 and source == state.backup_sources[channel_index - 1, site]
-            if not is_repeated and source != NO_NODE and standby != NO_NODE:
-                state.headrooms[_prepare_link(state, source, standby)].backup_index = 1
+        sources, difference = state.backup_sources[channel_index], 0
+        standby_sources = state.standby_sources[state.channels[channel_index].origin_slot]
+        for site in range(len(sources)):
+            difference |= sources[site] ^ standby_sources[site]
+        has_detours[channel_index] = difference != 0
+        if difference:
+            _prepare_trunk_links(state, sources)
+
+
+@inline_kernel
+def _prepare_trunk_links(state: State, sources: NDArray[np.uint16]) -> None:
+    for site, standby in enumerate(state.main_standbys):
+        if sources[site] != NO_NODE and standby != NO_NODE:
+            state.headrooms[_prepare_link(state, to_int(sources[site]), to_int(standby))].backup_index = 1
 
 
 @entry_kernel
@@ -152,6 +167,8 @@ def _replay_failures(
     offsets: Positions,
     relay_branches: Indexes,
     branches: Records,
+    has_detours: NDArray[np.bool_],
+    trunk_links: Indexes,
     nodes: Records,
     links: Records,
     path: Indexes,
@@ -166,7 +183,7 @@ def _replay_failures(
             next_channel = branches[relay_branches[min(position + _PREFETCH_DISTANCE, len(relay_branches) - 1)]].channel
             prefetch(state.channels, next_channel)
             prefetch(state.flags[next_channel], standby)
-            prefetch(state.backup_sources[next_channel], nodes[failed_node].site)
+            prefetch(has_detours, next_channel)
             first, stamp = relay_branches[position], stamp + 2
             channel_index, end = branches[first].channel, first + branches[first].size
             channel, flags = state.channels[channel_index], state.flags[channel_index]
@@ -180,7 +197,10 @@ def _replay_failures(
                 while nodes[node].visit_stamp < stamp:
                     item = nodes[node]
                     item.visit_stamp, backup, link_index = stamp, to_int(item.local_backup), item.backup_index
-                    if backup == INGRESS:
+                    if backup == INGRESS and not has_detours[channel_index]:
+                        backup = to_int(state.standby_sources[channel.origin_slot, item.site])
+                        link_index = trunk_links[channel.origin_slot, item.site]
+                    elif backup == INGRESS:
                         backup = to_int(state.backup_sources[channel_index, item.site])
                         if backup != NO_NODE:
                             link_index = state.headrooms[state.link_indexes[backup, node]].backup_index

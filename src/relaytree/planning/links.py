@@ -19,6 +19,7 @@ from relaytree.planning.state import (
     kernel,
     size_link,
     to_float,
+    to_int,
 )
 
 # A maximum over failures is approximated by this norm, whose increments guide the placement of relays.
@@ -101,26 +102,26 @@ def change_load(state: State, index: int, rate_kbps: float, burst_kbit: float, s
 
 
 @kernel
-def change_exposure(state: State, channel_index: int, source: int, target: int, sign: int) -> None:
-    """Add or remove the exposure to the failure of either end of one trunk branch."""
-    channel, site = state.channels[channel_index], state.nodes[target].site
-    node = source
-    while state.exposure_rows[channel.origin_slot, site] != NO_INDEX:
+def change_exposure(state: State, channel_index: int, node: int, site: int, sign: int) -> None:
+    """Add or remove the exposure to the failure of `node`, which is either end of a trunk branch into `site`.
+
+    The sender exposes only the standby link into the site. The relay exposes every link back to the origin.
+    """
+    channel, column, is_relay = (
+        state.channels[channel_index],
+        state.nodes[node].edge_offset,
+        state.nodes[node].site == site,
+    )
+    while state.nodes[node].is_edge and state.exposure_rows[channel.origin_slot, site] != NO_INDEX:
         row = state.exposure_rows[channel.origin_slot, site]
-        if state.nodes[node].is_edge:
-            column = state.nodes[node].edge_offset
-            old_kbps = to_float(state.exposures_kbps[row, column])
-            state.exposures_kbps[row, column] = max(old_kbps + sign * channel.rate_kbps, 0.0)
-            new_power = raise_to_norm_power(to_float(state.exposures_kbps[row, column]))
-            state.exposure_norms[row] += new_power - raise_to_norm_power(old_kbps)
-        if node == source:
-            # The sender exposes only the link into the site. The relay exposes every link back to the origin.
-            node = target
-            continue
+        old_kbps = to_float(state.exposures_kbps[row, column])
+        state.exposures_kbps[row, column] = max(old_kbps + sign * channel.rate_kbps, 0.0)
+        new_power = raise_to_norm_power(to_float(state.exposures_kbps[row, column]))
+        state.exposure_norms[row] += new_power - raise_to_norm_power(old_kbps)
         standby_source = state.standby_sources[channel.origin_slot, site]
-        if standby_source == NO_NODE or standby_source == channel.origin:
+        if not is_relay or standby_source == NO_NODE or standby_source == channel.origin:
             break
-        site = state.nodes[standby_source].site
+        site = to_int(state.nodes[standby_source].site)
 
 
 @inline_kernel
@@ -128,7 +129,8 @@ def change_branch(state: State, channel_index: int, source: int, target: int, si
     channel = state.channels[channel_index]
     change_load(state, state.link_indexes[source, target], channel.rate_kbps, channel.burst_kbit, sign)
     if state.nodes[source].site != state.nodes[target].site:
-        change_exposure(state, channel_index, source, target, sign)
+        for node in (to_int(source), to_int(target)):
+            change_exposure(state, channel_index, node, to_int(state.nodes[target].site), sign)
 
 
 @kernel

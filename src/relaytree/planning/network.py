@@ -20,6 +20,7 @@ _LOCAL_QUEUE_WEIGHT, _TRUNK_QUEUE_WEIGHT, _ORIGIN_QUEUE_WEIGHT = 1.0, 1.0, 2.0
 # A link with a long queue is useless to a later join whose path is longer.
 _MAX_LOCAL_QUEUE_DELAY_MS, _MAX_TRUNK_QUEUE_DELAY_MS = 60.0, 150.0
 _ORIGIN_COPY_UTILIZATION = 0.7
+_INITIAL_LINKS_PER_NODE = 160  # Unused rows take no physical memory, but growing the tables delays an epoch.
 _MIN_ROUTES_PER_THREAD = 30_000  # Channels times nodes.
 
 
@@ -80,12 +81,13 @@ class Network:
         self.origins, channels["origin_slot"] = np.unique(channels["origin"], return_inverse=True)
         self.is_node_removed = np.array([node.is_removed for node in topology.nodes], np.bool_)
         self.is_channel_removed = np.array([channel.is_removed for channel in topology.channels], np.bool_)
+        link_capacity = 1 + node_count * min(node_count, _INITIAL_LINKS_PER_NODE)
         self.state = State(
             nodes=nodes,
             hops=hops,
-            links=np.zeros(1, layout.LINK_DTYPE),
-            headrooms=np.zeros(1, layout.HEADROOM_DTYPE),
-            ledger=np.zeros(1, layout.LEDGER_DTYPE),
+            links=np.zeros(link_capacity, layout.LINK_DTYPE),
+            headrooms=np.zeros(link_capacity, layout.HEADROOM_DTYPE),
+            ledger=np.zeros(link_capacity, layout.LEDGER_DTYPE),
             channels=channels,
             overlaps=np.zeros(1, layout.OVERLAP_DTYPE),
             queue_changes=np.zeros((layout.ROWS_PER_NODE + 1) * node_count, layout.QUEUE_CHANGE_DTYPE),
@@ -231,9 +233,13 @@ class Network:
     def find_channels_on(self, nodes: NDArray[Any], trunks: NDArray[Any]) -> NDArray[np.intp]:
         """Return the channels with a branch from one of `nodes`, into an unusable one, or along one of `trunks`."""
         state, links = self.state, self.links
-        is_selected = np.isin(links["source"], nodes) | np.isin(links["hop"], trunks)
-        is_selected |= np.isin(links["target"], nodes[state.nodes["rank"][nodes] == UNUSABLE])
-        links = links[is_selected & (links["branch_count"] > 0)]
+        is_node, is_trunk = np.zeros(len(state.nodes), np.bool_), np.zeros(len(state.hops), np.bool_)
+        is_node[nodes], is_trunk[trunks] = True, True
+        is_selected = is_trunk[links["hop"]]
+        if len(nodes):
+            is_selected |= is_node[links["source"]] | (is_node & (state.nodes["rank"] == UNUSABLE))[links["target"]]
+        links = links[is_selected]
+        links = links[links["branch_count"] > 0]
         is_affected = np.zeros(len(state.channels), np.bool_)
         targets, columns = np.unique(links["target"], return_inverse=True)
         is_source = np.zeros((len(targets), len(state.nodes) + 1), np.bool_)

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
-from relaytree.model.plan import Plan, compute_parents
+from relaytree.model.plan import Plan
 from relaytree.model.topology import Topology
 from relaytree.planning.aligned_keyframes import correct_aligned_delays
 from relaytree.planning.branches import list_branches
@@ -17,6 +17,7 @@ from relaytree.planning.headroom import compute_join_headroom, compute_protectio
 from relaytree.planning.links import relax_queue_delays
 from relaytree.planning.network import Network
 from relaytree.planning.reservations import find_short_links, restore_reservations
+from relaytree.planning.route_tables import decode_routes
 from relaytree.planning.router import Router
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.site_graph import SiteGraph
@@ -54,8 +55,7 @@ class Planner:
         restore_reservations(self.network, saved_plan.links, saved_plan.epoch)
         if saved_plan.epoch > 0:
             self.network.restore_scheduling_delays(saved_plan.links)
-            parents = compute_parents(saved_plan, np.arange(len(saved_plan.topology.channels)))
-            self.network.state.parents[: parents.shape[0], : parents.shape[1]] = parents
+            decode_routes(saved_plan, self.network.state.parents)
 
     def pin_relays(self, is_unheard: NDArray[np.bool_]) -> None:
         """Keep the saved relays of each site with an unheard edge. Call this before the first `update_availability`."""
@@ -122,7 +122,7 @@ class Planner:
         other_channels = np.setdiff1d(np.flatnonzero(~self.demand.is_changed), damaged_channels)
         self.serve_changed_demand()
         if is_plane_changed:
-            self.editor.admit_channels(other_channels)
+            self.editor.complete_routes(other_channels)
         self.editor.widen_interrupted_paths(damaged_channels)
 
     def _admit_saved_routes(self, saved_plan: Plan) -> None:
@@ -182,9 +182,12 @@ class Planner:
             correct_aligned_delays(self.network, branches)
         is_short = self._compute_protection(branches, None)
         for _ in range(_MAX_SHORTAGE_ROUND_COUNT * is_full):
-            if not (is_short.any() and self.standby_plane.relieve_shortage(is_short)):
+            if not is_short.any():
                 break
-            self._update_roles(np.zeros(len(self.network.trunks), np.bool_), is_optimizing=True)
+            has_new_roles, has_new_costs = self.standby_plane.relieve_shortage(is_short)
+            if not (has_new_roles or has_new_costs):
+                break
+            self._update_roles(np.zeros(len(self.network.trunks), np.bool_), is_optimizing=has_new_costs)
             branches = list_branches(self.network)
             is_short = self._compute_protection(branches, None)
         if is_short.any():

@@ -11,7 +11,6 @@ from relaytree.planning.backup_routes import write_backup_sources
 from relaytree.planning.links import (
     add_overlap,
     change_branch,
-    change_exposure,
     list_flagged_nodes,
     remove_overlaps,
     undo_queue_changes,
@@ -274,13 +273,3 @@ def widen_paths(state: State, channels: Indexes, expiry_s: float) -> None:
                 if available_kbps > _WIDENING_RESERVE * rate_kbps:
                     add_overlap(state, to_int(channel_index), parent, node, expiry_s)
                 node = parent
-
-
-@entry_kernel
-def add_all_exposures(state: State) -> None:
-    for channel_index in range(len(state.channels)):
-        for position in range(list_flagged_nodes(state, channel_index, ACTIVE)):
-            node = to_int(state.flagged_nodes[position])
-            parent = to_int(state.parents[channel_index, node])
-            if state.nodes[parent].site != state.nodes[node].site:
-                change_exposure(state, channel_index, parent, node, 1)

@@ -130,82 +130,67 @@ def issue_reservations(
     state, links = network.state, network.links
     ledger, headrooms = state.ledger[: len(links)], state.headrooms[: len(links)]
     is_node_usable = state.nodes["rank"] < UNUSABLE
-    is_usable = (
-        is_node_usable[links["source"]] & is_node_usable[links["target"]] & state.hops["is_usable"][links["hop"]]
-    )
+    # Each read of a field passes over the whole table, so the frequent ones are copied.
+    sources, targets, hops = (links[field].astype(np.intp) for field in ("source", "target", "hop"))
+    rates_kbps, old_queue_delays_ms = links["rate_kbps"].copy(), ledger["queue_delay_ms"].copy()
+    is_usable = is_node_usable[sources] & is_node_usable[targets] & state.hops["is_usable"].copy()[hops]
     required_kbps, old_limits_kbps = links["required_kbps"] * is_usable, ledger["limit_kbps"].copy()
     overlap_kbps = np.bincount(network.overlaps["link"], network.overlaps["rate_kbps"], len(links))
-    overlap_kbps = np.where(
-        np.bincount(network.overlaps["link"], minlength=len(links)) == links["branch_count"],
-        required_kbps,
-        overlap_kbps,
-    )
-    capacities = _Capacities(network, links["source"], links["hop"], required_kbps)
-    aligned_kbps = capacities.grant(
-        (np.ceil(links["aligned_factor"] * links["rate_kbps"]) * is_usable - required_kbps).clip(0)
-    )
+    is_only_overlap = np.bincount(network.overlaps["link"], minlength=len(links)) == links["branch_count"]
+    overlap_kbps = np.where(is_only_overlap, required_kbps, overlap_kbps)
+    capacities = _Capacities(network, sources, hops, required_kbps)
+    aligned_kbps = capacities.grant(np.ceil(links["aligned_factor"] * rates_kbps) * is_usable - required_kbps)
     protection_kbps = capacities.grant(np.ceil(headrooms["protection_kbps"] * is_usable, dtype=np.float64))
     join_kbps = capacities.grant(np.ceil(headrooms["join_kbps"] * is_usable, dtype=np.float64))
     join_share = (join_kbps + 1) / (np.ceil(headrooms["join_kbps"]) + 1)
-    join_limits_kbps = np.ceil(links["rate_kbps"] + join_share * headrooms["join_rate_kbps"])
+    join_limits_kbps = np.ceil(rates_kbps + join_share * headrooms["join_rate_kbps"])
     target_kbps = required_kbps + aligned_kbps + protection_kbps + join_kbps
     steady_kbps = np.floor(target_kbps - overlap_kbps).clip(0)
     ledger["lease_kbps"] = steady_kbps if is_renewing else np.maximum(ledger["lease_kbps"] * is_usable, steady_kbps)
-    target_kbps += capacities.grant((ledger["lease_kbps"] - target_kbps).clip(0))
+    target_kbps += capacities.grant(ledger["lease_kbps"] - target_kbps)
     # Without failure spare, joins may use all but the temporary rate for replay.
     join_limits_kbps = np.where(protection_kbps > 0, join_limits_kbps, target_kbps)
     if replay_kbps:
         requested_kbps = np.zeros(len(links))
-        for source, rates_kbps in replay_kbps.items():
-            requested_kbps[state.link_indexes[source, list(rates_kbps)]] = list(rates_kbps.values())
-        target_kbps += capacities.grant((requested_kbps * is_usable * (old_limits_kbps > 0) - target_kbps).clip(0))
+        for source, by_target in replay_kbps.items():
+            requested_kbps[state.link_indexes[source, list(by_target)]] = list(by_target.values())
+        target_kbps += capacities.grant(requested_kbps * is_usable * (old_limits_kbps > 0) - target_kbps)
 
     reserved_kbps = ledger["reserved_kbps"].copy()
-    capacities = _Capacities(network, links["source"], links["hop"], reserved_kbps)
-    reserved_kbps += capacities.grant((required_kbps - reserved_kbps).clip(0))
+    capacities = _Capacities(network, sources, hops, reserved_kbps)
+    reserved_kbps += capacities.grant(required_kbps - reserved_kbps)
     is_waiting = reserved_kbps < required_kbps
-    reserved_kbps += capacities.grant((target_kbps - reserved_kbps).clip(0))
+    reserved_kbps += capacities.grant(target_kbps - reserved_kbps)
     limits_kbps = np.minimum(target_kbps, reserved_kbps)
     # A new queue delay changes the sender's requirement, so its earlier promise no longer holds either.
     # A shorter one waits for the rate that it requires.
-    queue_delays_ms = np.maximum(links["queue_delay_ms"], ledger["queue_delay_ms"] * is_waiting)
+    queue_delays_ms = np.maximum(links["queue_delay_ms"], old_queue_delays_ms * is_waiting)
     # Joins and detours that the plan does not know may fill the old limit, and a shorter queue raises their
     # requirement. The reservation allows for that until the sender reports what it needs.
-    rows = np.flatnonzero((queue_delays_ms < ledger["queue_delay_ms"]) & (old_limits_kbps > 0))
-    growth = (_BURST_DURATION_MS + ledger["queue_delay_ms"][rows]) / (_BURST_DURATION_MS + queue_delays_ms[rows])
+    rows = np.flatnonzero((queue_delays_ms < old_queue_delays_ms) & (old_limits_kbps > 0))
+    growth = (_BURST_DURATION_MS + old_queue_delays_ms[rows]) / (_BURST_DURATION_MS + queue_delays_ms[rows])
     requests_kbps = np.zeros(len(links))
     requests_kbps[rows] = np.ceil(growth * old_limits_kbps[rows] - reserved_kbps[rows]).clip(0)
     reserved_kbps += capacities.grant(requests_kbps)
-    is_lowered = (limits_kbps < old_limits_kbps) | (queue_delays_ms != ledger["queue_delay_ms"])
+    is_lowered = (limits_kbps < old_limits_kbps) | (queue_delays_ms != old_queue_delays_ms)
     ledger["lowered_epoch"][is_lowered], ledger["queue_delay_ms"] = epoch, queue_delays_ms
     ledger["refill_time_s"][is_lowered] = 0
     ledger["reserved_kbps"], ledger["limit_kbps"] = reserved_kbps, limits_kbps
 
-    rows = np.flatnonzero(reserved_kbps)
-    rows = rows[np.argsort(compute_pair_keys(links["source"], links["target"])[rows])]
-    traffic_kbps = (links["rate_kbps"] - overlap_kbps).clip(0)
+    traffic_kbps = (rates_kbps - overlap_kbps).clip(0)
     steady_required_kbps = np.maximum(required_kbps + aligned_kbps - overlap_kbps, traffic_kbps)
     # A lease above the current requirement is headroom for joins. The remainder waits for a move or a release.
     levels = (traffic_kbps, steady_required_kbps, steady_required_kbps + protection_kbps, target_kbps - overlap_kbps)
-    components_kbps = np.empty((len(rows), len(levels) + 1), np.float32)
-    lower_kbps, upper_kbps = np.zeros(len(rows)), reserved_kbps[rows]
+    components_kbps, lower_kbps = np.empty((len(links), len(levels) + 1), np.float32), np.zeros(len(links))
     for column, level_kbps in enumerate((*levels, reserved_kbps)):
-        level_kbps = level_kbps[rows].clip(lower_kbps, upper_kbps)
+        level_kbps = np.minimum(np.maximum(level_kbps, lower_kbps), reserved_kbps)
         components_kbps[:, column], lower_kbps = level_kbps - lower_kbps, level_kbps
-    return _create_link_table(network, rows, join_limits_kbps[rows]), components_kbps, bool(is_waiting.any())
-
-
-def _create_link_table(network: Network, rows: NDArray[np.intp], join_limits_kbps: Floats) -> Table:
-    state, table = network.state, np.empty(len(rows), LINK_DTYPE)
-    links, ledger = state.links.take(rows), state.ledger.take(rows)
-    links["queue_delay_ms"] = ledger["queue_delay_ms"]
-    table["source"], table["target"], table["queue_delay_ms"] = (
-        links["source"],
-        links["target"],
-        links["queue_delay_ms"],
-    )
-    table["reserved_kbps"] = ledger["reserved_kbps"]
-    table["limit_kbps"] = ledger["limit_kbps"]
-    table["join_limit_kbps"] = np.minimum(join_limits_kbps, ledger["limit_kbps"])
-    table["hop_delay_ms"] = network.compute_hop_delays_ms(links)
-    return table
+    table = np.empty(len(links), LINK_DTYPE)
+    table["source"], table["target"], table["queue_delay_ms"] = sources, targets, queue_delays_ms
+    table["reserved_kbps"], table["limit_kbps"] = reserved_kbps, limits_kbps
+    table["join_limit_kbps"] = np.minimum(join_limits_kbps, limits_kbps)
+    table["hop_delay_ms"] = network.compute_hop_delays_ms(links) + (queue_delays_ms - links["queue_delay_ms"])
+    # One sort of (key, row) words is several times faster than an argsort of the keys.
+    rows = np.flatnonzero(reserved_kbps > 0)
+    rows = np.sort(compute_pair_keys(sources[rows], targets[rows]).astype(np.int64) << 31 | rows) & (1 << 31) - 1
+    return table.take(rows), components_kbps.take(rows, axis=0), bool(is_waiting.any())

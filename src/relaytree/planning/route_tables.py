@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import BACKUP_SOURCE, BACKUP_TREE, INGRESS, NO_NODE, PRIMARY_SOURCE, PRIMARY_TREE
-from relaytree.model.plan import Plan
+from relaytree.model.plan import Plan, compute_parents
 from relaytree.planning.parallel import map_batches
 from relaytree.planning.prefetch import prefetch
 from relaytree.planning.state import Indexes, State, entry_kernel, to_int
@@ -16,6 +16,7 @@ _MAX_UNUSED_TREE_COUNT = 64
 _PARENTS_PER_CACHE_LINE, _PREFETCH_DISTANCE = 32, 8
 # Below this, a site's time is spent in the interpreter, and threads only contend for its lock.
 _MIN_PARALLEL_CHANNEL_COUNT = 1000
+_CHANNELS_PER_BLOCK = 1000
 
 
 @entry_kernel
@@ -90,6 +91,18 @@ def encode_routes(state: State, base: Plan, channels: Indexes) -> tuple[Matrix, 
         encode_sites, len(local_trees), 1 if len(channels) >= _MIN_PARALLEL_CHANNEL_COUNT else len(local_trees) + 1
     )
     return routes, tuple(local_trees)
+
+
+def decode_routes(plan: Plan, parents: Matrix) -> None:
+    """Write the primary parents of `plan` to `parents`, which may have more channels and nodes."""
+    channel_count, node_count = len(plan.topology.channels), len(plan.topology.nodes)
+
+    def decode_blocks(blocks: NDArray[np.int64]) -> None:
+        for start in blocks * _CHANNELS_PER_BLOCK:
+            end = min(start + _CHANNELS_PER_BLOCK, channel_count)
+            parents[start:end, :node_count] = compute_parents(plan, np.arange(start, end))
+
+    map_batches(decode_blocks, -(-channel_count // _CHANNELS_PER_BLOCK), 1)
 
 
 def _remove_unused_trees(site_routes: Matrix, trees: Matrix) -> Matrix:

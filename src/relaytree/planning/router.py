@@ -24,6 +24,8 @@ _MOVE_LIMIT_SHARE = 0.95
 _INITIAL_MOVE_THRESHOLD, _MIN_MOVE_THRESHOLD, _MAX_MOVE_THRESHOLD = 0.1, 0.01, 2.0
 _THRESHOLD_GAIN = 0.3  # The exponent of the correction; at 0.5 the threshold oscillates.
 _SURGE_MOVE_THRESHOLD = 0.03
+# Other epochs wait for a surge's, so it has a limit on its branches, and this share of a pass's tree searches.
+_MAX_SURGE_BRANCH_COUNT, _SURGE_SEARCH_DIVISOR = 600_000, 8
 
 
 class Router:
@@ -53,13 +55,20 @@ class Router:
             self._editor.apply_trees(batch.channels, batch.trees, move_cost=0.0)
 
     def settle_surges(self) -> None:
-        """Solve the trees that have grown branch by branch again. The move limit does not apply."""
-        move_cost = self._compute_move_cost(_SURGE_MOVE_THRESHOLD)
-        for batch in self._editor.iterate_batches(self._demand.sort_by_value(np.flatnonzero(self.is_surging))):
-            trees = self._improve_trees(batch, move_cost, max(self._graph.start_count, 1))
+        """Solve the trees that have grown branch by branch again, or the most valuable ones if there are too many.
+
+        The move limit does not apply.
+        """
+        move_cost, graph = self._compute_move_cost(_SURGE_MOVE_THRESHOLD), self._graph
+        channels = self._demand.sort_by_value(np.flatnonzero(self.is_surging))
+        start_count = max(graph.start_count, len(channels) <= graph.search_count // _SURGE_SEARCH_DIVISOR)
+        branch_counts = self._network.state.channels["branch_count"][channels]
+        channels = channels[np.cumsum(branch_counts) - branch_counts < _MAX_SURGE_BRANCH_COUNT]
+        for batch in self._editor.iterate_batches(channels):
+            trees = self._improve_trees(batch, move_cost, start_count)
             self._editor.apply_trees(batch.channels, trees, move_cost=move_cost)
             self._solved_site_counts[batch.channels] = batch.is_terminal.sum(axis=1)
-        self.is_surging[:] = False
+        self.is_surging[channels] = False
 
     def optimize_trees(self, channels: NDArray[Any], max_moved_fraction: float) -> Iterator[None]:
         """Move branches to lower the bill, within the move limit. Yields after each batch; admits every channel."""
@@ -70,10 +79,14 @@ class Router:
         limits = limits.clip(_MIN_MOVE_LIMIT * (max_moved_fraction > 0))
         moved_counts, visited_count = np.zeros(2, np.int64), 0
         move_cost = self._compute_move_cost(self._move_threshold)
+        start_count, search_count = min(max(self._graph.start_count // 3, 1), 4), self._graph.search_count
         for batch in editor.iterate_batches(channels):
             limit, trunk_limit = limits - moved_counts
             if min(limit, trunk_limit) > 0:
-                trees = self._improve_trees(batch, move_cost, min(max(self._graph.start_count // 3, 1), 4))
+                # A network that is too large to search every tree searches some, which differ from pass to pass.
+                is_searched = np.arange(len(batch.channels)) * len(channels) < len(batch.channels) * search_count
+                trees = batch.trees.copy()
+                trees[is_searched] = self._improve_trees(batch.select_rows(is_searched), move_cost, start_count)
                 # These moves are reported with the full plan, even if an urgent epoch carries them.
                 old_counts = editor.moved_count, editor.moved_trunk_count
                 result = editor.apply_trees(
@@ -107,8 +120,10 @@ class Router:
         self._editor.apply_trees(batch.channels, self._editor.solve_trees(costs, batch, start_counts, _MINIMUM_GAIN)[0])
 
     def _improve_trees(self, batch: Batch, move_cost: float, start_count: int) -> Tree:
+        """Return the old trees, or new ones that are worth their moves. Without a start, new trees are greedy."""
         costs = self._graph.update_costs()
         old_trees, old_costs = self._editor.solve_trees(costs, batch, 0)
+        batch = batch if start_count else batch._replace(trees=np.full_like(batch.trees, NO_ARC))
         new_trees, new_costs = self._editor.solve_trees(costs, batch, start_count)
         gains = (old_costs - new_costs) * self._network.state.channels["rate_kbps"][batch.channels]
         move_counts = ((old_trees != new_trees) & (old_trees != NO_ARC) & (new_trees != NO_ARC)).sum(axis=1)

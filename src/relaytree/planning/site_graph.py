@@ -39,9 +39,8 @@ class SiteGraph:
         self._network, self._is_protected = network, is_protected
         self.sources, self.targets = network.trunks["source_site"].copy(), network.trunks["target_site"].copy()
         self.roots = network.state.nodes["site"][network.origins]
-        self.start_count = min(
-            int(_START_BUDGET / max(len(network.state.channels) * len(self.sources), 1)), _MAX_START_COUNT
-        )
+        self.search_count = int(_START_BUDGET / max(len(self.sources), 1))  # The starts that one pass can afford.
+        self.start_count = min(self.search_count // max(len(network.state.channels), 1), _MAX_START_COUNT)
         self.is_trunk_drained = np.zeros(len(self.sources), np.bool_)
         self.trunk_spare_kbps = np.zeros(len(self.sources))  # The failure spare, which trees should leave free.
         # Added to the costs of resources for which refused channels compete.

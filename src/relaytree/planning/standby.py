@@ -12,8 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import INGRESS, NO_NODE
+from relaytree.planning.exposures import compute_exposures
 from relaytree.planning.network import Network
-from relaytree.planning.replanning import add_all_exposures
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.site_graph import SiteGraph
 from relaytree.planning.state import DRAINED, NO_INDEX, PREFERRED_RELAY, RESERVE_RELAY, STANDBY, UNUSABLE
@@ -136,23 +136,31 @@ class StandbyPlane:
             self._index_exposures()
         return is_changed
 
-    def relieve_shortage(self, is_short: NDArray[np.bool_]) -> bool:
+    def relieve_shortage(self, is_short: NDArray[np.bool_]) -> tuple[bool, bool]:
         """React to links whose failure spare does not fit: avoid their full trunks, or divide their sender's group.
 
-        Returns whether `assign_roles` and `update_trees` might now give a better plane.
+        Returns whether `assign_roles` might now give a better plane, and whether an optimizing `update_trees` might.
         """
         state, links = self._network.state, self._network.links
         spare_kbps = links["required_kbps"] + state.headrooms["protection_kbps"][: len(links)]
         is_hop_full = np.bincount(links["hop"], spare_kbps, len(state.hops)) > state.hops["capacity_kbps"]
         short_trunks = np.unique(links["hop"][is_short & is_hop_full[links["hop"]]])
-        self._cost_factors[short_trunks] = (self._cost_factors[short_trunks] * _SHORT_TRUNK_COST_FACTOR).clip(max=100)
+        # A trunk that could not take their spare either is no alternative.
+        trunks, hop_spare_kbps = self._network.trunks, np.bincount(links["hop"], spare_kbps - links["required_kbps"])
+        free_kbps = trunks["capacity_kbps"] - trunks["used_kbps"]
+        is_avoided = free_kbps < hop_spare_kbps[short_trunks].max(initial=-np.inf)
+        self._cost_factors[is_avoided] = (self._cost_factors[is_avoided] * _SHORT_TRUNK_COST_FACTOR).clip(max=100)
         senders = np.unique(links["source"][is_short & ~is_hop_full[links["hop"]]])
         short_sites = set(state.nodes["site"][senders[state.nodes["rank"][senders] == STANDBY]].tolist())
         # Each further standby is one relay less.
         sites = [site for site in short_sites if 4 * len(self._standbys[site]) < np.diff(state.site_offsets)[site]]
+        utilizations = np.bincount(links["source"], spare_kbps, len(state.nodes)) / state.nodes["egress_kbps"].clip(1)
         for site in sites:
-            self._min_standby_counts[site] = len(self._standbys[site]) + 1
-        return bool(len(short_trunks) or sites)
+            # At best, a standby's load is inversely proportional to their number.
+            count, edge_count = len(self._standbys[site]), np.diff(state.site_offsets)[site]
+            min_count = min(count * utilizations[self._standbys[site]].max(), edge_count / 4)
+            self._min_standby_counts[site] = max(count + 1, math.ceil(min_count))
+        return bool(sites), bool(len(short_trunks))
 
     def _index_exposures(self) -> None:
         state = self._network.state
@@ -163,8 +171,4 @@ class StandbyPlane:
         unique_keys, rows = np.unique(keys[has_source], return_inverse=True)
         state.exposure_rows[:] = NO_INDEX
         state.exposure_rows[has_source] = rows
-        self._network.state = state._replace(
-            exposures_kbps=np.zeros((len(unique_keys), len(state.nodes)), np.float32),
-            exposure_norms=np.zeros(len(unique_keys)),
-        )
-        add_all_exposures(self._network.state)
+        compute_exposures(self._network, len(unique_keys))

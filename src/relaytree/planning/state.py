@@ -154,7 +154,6 @@ QUEUE_CHANGE_DTYPE = create_dtype(link="i4", queue_delay_ms="f4")
 # Scratch space by node. `stamp` equals the STAMP counter if the current traversal has visited the node.
 NODE_WORK_DTYPE = create_dtype(
     stamp="i8",
-    visit_stamp="i8",
     delay_ms="f8",
     old_delay_ms="f8",
     weight="f8",

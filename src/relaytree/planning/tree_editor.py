@@ -124,10 +124,14 @@ class TreeEditor:
             # The call without items lets `compile_kernels` compile this kernel too.
             self._network.run_kernel(propose_placements, len(group[0]) * is_proposing, *group, options)
             self._update_channels(group, options)
-        self._network.run_kernel(complete_routes, len(channels), channels, self._is_protected)
+        self.complete_routes(channels)
         self.moved_count += int(options["moved_count"][0])
         self.moved_trunk_count += int(options["moved_trunk_count"][0])
         return options[0]
+
+    def complete_routes(self, channels: NDArray[Any]) -> None:
+        """Rewrite the default and backup routes of `channels`."""
+        self._network.run_kernel(complete_routes, len(channels), channels.astype(np.int32), self._is_protected)
 
     def _update_channels(self, tables: tuple[NDArray[Any], ...], options: Records) -> None:
         done_count = 0
