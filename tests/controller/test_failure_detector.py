@@ -29,6 +29,7 @@ class Cluster:
         self.silent_frontends: set[str] = set()
         self.cut_trunks: set[frozenset[int]] = set()
         self.answer_delay_s = 0.02
+        self.leader_contact_time_s: float | None = None  # None while the detector's own replica leads.
         self.verdicts: list[tuple[frozenset, frozenset]] = [(frozenset(), frozenset())]
         self.probe_count = 0
         self._probes: list[tuple[str, Probe, float]] = []
@@ -59,7 +60,11 @@ class Cluster:
                     results[name].append(ProbeResult(probe.probe_id, outcome))
             for name in set(FRONTENDS) - self.silent_frontends:
                 self.router.handle_frontend_state(name, FrontendState(1, probe_results=results[name]), self.now_s)
-            self.detector.advance_probes(self.now_s)
+            if self.leader_contact_time_s is None:
+                self.detector.advance_probes(self.now_s)
+            else:
+                silence_s = self.now_s - self.leader_contact_time_s
+                self.detector.advance_as_follower(frozenset(), frozenset(), silence_s, self.now_s)
             for name, probes in self.router.take_unsent_probes().items():
                 self.probe_count += len(probes)
                 self._probes += [(name, probe, self.now_s) for probe in probes]
@@ -231,9 +236,44 @@ def test_node_that_never_starts_is_lost_only_after_the_first_connection_timeout(
 
 def test_saved_verdict_lasts_until_the_node_answers():
     cluster = Cluster(started_nodes=ALL_NODES[:-1])
-    cluster.detector.restore_verdicts(frozenset({SITE_1[0], SINGLE_NODE}), frozenset({(1, 2), (2, 1)}))
+    cluster.detector.set_lost(frozenset({SITE_1[0], SINGLE_NODE}), frozenset({(1, 2), (2, 1)}))
     cluster.run_for(1)
     assert cluster.verdicts[-1] == ({SINGLE_NODE}, set())
+
+
+def create_follower_of_a_silent_site() -> Cluster:
+    cluster = Cluster()
+    cluster.leader_contact_time_s = cluster.now_s
+    cluster.silent_nodes.update(SITE_1)
+    cluster.detector.set_suspicions(SITE_2[0], [SITE_1[0]])
+    return cluster
+
+
+def test_new_leader_continues_the_investigation_that_it_began_during_the_election():
+    cluster = create_follower_of_a_silent_site()
+    cluster.run_for(0.5)
+    cluster.assert_verdicts()
+    cluster.leader_contact_time_s = None
+    cluster.run_for(0.2)
+    cluster.assert_verdicts((SITE_1, []))
+
+
+def test_follower_sends_no_probe_while_it_hears_its_leader():
+    cluster = create_follower_of_a_silent_site()
+    for _ in range(20):
+        cluster.leader_contact_time_s = cluster.now_s
+        cluster.run_for(0.1)
+    assert cluster.probe_count == 0
+
+
+@pytest.mark.parametrize("election_duration_s", [0.7, 3])
+def test_new_leader_takes_no_verdict_from_its_time_as_a_follower(election_duration_s):
+    cluster = create_follower_of_a_silent_site()
+    cluster.run_for(election_duration_s)
+    cluster.silent_nodes.clear()
+    cluster.leader_contact_time_s = None
+    cluster.run_for(2)
+    cluster.assert_verdicts()
 
 
 @settings(deadline=None, max_examples=200)

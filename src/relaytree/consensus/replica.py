@@ -70,6 +70,7 @@ class Replica:
         self.outbox: list[tuple[int, Message]] = []
         self.leader: Leader | None = None
         self.leader_index: int | None = None
+        self.leader_contact_time_s = -math.inf  # Of the last message from another replica that led.
         # Changes whenever a proposal may have been discarded. A leader's re-election does not change it.
         self.resignation_count = 0
         self._is_first_start, self._generator, self._get_unix_time_s = is_first_start, generator, get_unix_time_s
@@ -319,7 +320,7 @@ class Replica:
         self._resign_leadership()
         self.state.promise_ballot(ballot)
         self.leader_index, self._has_yielded = sender, False
-        self._leader_expiry_time_s = self._now_s + ELECTION_TIMEOUT_S
+        self.leader_contact_time_s, self._leader_expiry_time_s = self._now_s, self._now_s + ELECTION_TIMEOUT_S
         self._election_time_s = self._leader_expiry_time_s + self._generator.uniform(0, MAX_ELECTION_JITTER_S)
         return True
 

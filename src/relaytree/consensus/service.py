@@ -1,6 +1,7 @@
 """A replica on asyncio: it connects the core to the network, the disk and the application."""
 
 import asyncio
+import math
 import random
 import time
 from collections.abc import Callable
@@ -138,6 +139,10 @@ class ReplicaService:
         if self._replica is not None:
             self._replica.handle_witnessed_epoch(epoch, time.monotonic())
             self._flush_output()
+
+    def get_leader_silence_s(self) -> float:
+        """Return the time since the last message from another replica that led."""
+        return math.inf if self._replica is None else time.monotonic() - self._replica.leader_contact_time_s
 
     def get_status(self) -> ReplicaStatus:
         replica = self._replica

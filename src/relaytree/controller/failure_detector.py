@@ -40,6 +40,9 @@ QUICK_RETURN_DURATION_S = 0.75
 TIMEOUT_SCALE_FACTOR = 1.4
 MAX_TIMEOUT_SCALE = 8.0
 TIMEOUT_SCALE_HALF_LIFE_S = 10.0
+# A follower investigates while its leader has been silent for a time in this range, which covers one election.
+MIN_LEADER_SILENCE_S = 0.2
+MAX_LEADER_SILENCE_S = 1.0
 
 SitePair = tuple[int, int]
 _SUCCESS = ProbeOutcome.SUCCESS
@@ -117,15 +120,9 @@ class FailureDetector:
         self._neighbor_sites = [[] for _ in topology.sites]
         for site, neighbor in sorted({*self._trunk_delays_s, *(trunk[::-1] for trunk in self._trunk_delays_s)}):
             self._neighbor_sites[site].append(neighbor)
-        self._set_lost(self.lost_nodes, self.lost_trunks)
+        self.set_lost(self.lost_nodes, self.lost_trunks)
 
-    def restore_verdicts(self, lost_nodes: frozenset[int], lost_trunks: frozenset[SitePair]) -> None:
-        """Continue from the verdicts of a saved epoch, and discard the evidence of an earlier leadership."""
-        for probes in (self._investigations, self._return_pings, self._return_probes):
-            probes.clear()
-        self._set_lost(lost_nodes, lost_trunks)
-
-    def _set_lost(self, nodes: frozenset[int], trunks: frozenset[SitePair]) -> None:
+    def set_lost(self, nodes: frozenset[int], trunks: frozenset[SitePair]) -> None:
         self.lost_nodes = frozenset(node for node in nodes if not self._topology.nodes[node].is_removed)
         self.lost_trunks = frozenset(trunk for trunk in trunks if trunk in self._trunk_delays_s)
 
@@ -139,6 +136,21 @@ class FailureDetector:
     def is_verdict_likely(self, now_s: float) -> bool:
         """Return whether an investigation is waiting for probes that a healthy path would have answered."""
         return any(now_s - running.start_time_s >= LIKELY_VERDICT_DELAY_S for running in self._investigations.values())
+
+    def advance_as_follower(
+        self, lost_nodes: frozenset[int], lost_trunks: frozenset[SitePair], leader_silence_s: float, now_s: float
+    ) -> None:
+        """Keep the saved epoch's verdicts, but investigate during an election: the leader's whole site may be lost.
+
+        A new leader continues the running investigations, so its evidence is no older than any other leader's.
+        """
+        if MIN_LEADER_SILENCE_S <= leader_silence_s <= MAX_LEADER_SILENCE_S:
+            self.set_lost(lost_nodes, lost_trunks)
+            self.advance_probes(now_s)
+            self.set_lost(lost_nodes, lost_trunks)
+        else:
+            for probes in (self._investigations, self._return_pings, self._return_probes):
+                probes.clear()
 
     def advance_probes(self, now_s: float) -> None:
         """Evaluate complete probes and start new ones."""
@@ -245,7 +257,7 @@ class FailureDetector:
             )
         if lost_nodes or lost_trunks:
             self._recent_verdicts.append((now_s, {*lost_nodes - self._router.closed_nodes, *lost_trunks}))
-            self._set_lost(self.lost_nodes | lost_nodes, self.lost_trunks | lost_trunks)
+            self.set_lost(self.lost_nodes | lost_nodes, self.lost_trunks | lost_trunks)
 
     def _start_return_probes(self, now_s: float) -> None:
         for source_site, target_site in self.lost_trunks:

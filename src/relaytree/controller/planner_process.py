@@ -47,6 +47,7 @@ async def serve_planner(
         billed_log = BilledLog(replica)
         service = ReplicaService(options, data_directory, is_first_start, billed_log, event_log)
         replica.handle_frontend_epoch = service.handle_witnessed_epoch
+        replica.get_leader_silence_s = service.get_leader_silence_s
 
         http_server = HttpServer(config.get_token_role, lambda: _get_unready_reason(replica, service))
         _add_routes(http_server, replica, service)

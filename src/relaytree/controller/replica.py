@@ -4,6 +4,7 @@ Every replica receives all reports and connection changes, so a new leader has n
 """
 
 import asyncio
+import math
 import random
 from collections.abc import Callable
 
@@ -45,6 +46,7 @@ class PlannerReplica:
         self.delay_frame_counts: list[int] = []  # A delay_histogram of all edges, since the start of this process.
         self.received_report_count = 0
         self.handle_frontend_epoch: Callable[[int], None] = lambda _epoch: None
+        self.get_leader_silence_s: Callable[[], float] = lambda: math.inf
         self._clock = StallAwareClock()
         self._detector = FailureDetector(self.router, random.Random())
         self._published_lost = (self._detector.lost_nodes, self._detector.lost_trunks)
@@ -87,7 +89,7 @@ class PlannerReplica:
     async def handle_leadership(self, is_leader: bool) -> None:
         self.planning.set_leadership(is_leader)
         if is_leader and self.saved.plan is not None:
-            self._detector.restore_verdicts(self.saved.plan.lost_nodes, self.saved.plan.lost_trunks)
+            self._detector.set_lost(self.saved.plan.lost_nodes, self.saved.plan.lost_trunks)
         self._advance_detector()
         for frontend in self.frontends.values():
             frontend.handle_leadership()
@@ -132,12 +134,17 @@ class PlannerReplica:
             self._advance_detector()
 
     def _advance_detector(self) -> None:
-        now_s, detector = self._clock.get_time_s(), self._detector
-        if not self.planning.is_leader:
-            return
-        detector.advance_probes(now_s)
+        now_s, detector, plan = self._clock.get_time_s(), self._detector, self.saved.plan
+        if self.planning.is_leader:
+            detector.advance_probes(now_s)
+            self._publish_verdicts(now_s)
+        elif plan is not None:
+            detector.advance_as_follower(plan.lost_nodes, plan.lost_trunks, self.get_leader_silence_s(), now_s)
         for name, probes in self.router.take_unsent_probes().items():
             self.frontends[name].connection.send(ProbeBatch(probes))
+
+    def _publish_verdicts(self, now_s: float) -> None:
+        detector = self._detector
         self.planning.set_verdict_likely(detector.is_verdict_likely(now_s))
         lost = detector.lost_nodes, detector.lost_trunks
         if lost != self._published_lost:
