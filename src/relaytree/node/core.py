@@ -87,7 +87,7 @@ class ForwardingCore:
 
     def is_awaiting_tokens(self) -> bool:
         """Return whether a frame waits for a token bucket, here or at a parent. A long tick would delay it twice."""
-        return self.state.clock() < self.links.token_wait_end_s
+        return bool(self.links.partial_links) or self.state.clock() < self.links.token_wait_end_s
 
     def start_draining(self) -> None:
         self.state.is_draining = True

@@ -49,6 +49,7 @@ class LinkManager:
         self._node, self._upstreams, self._downstreams = node, upstreams, downstreams
         self.reconnect_times_s: dict[IncomingLink, float] = {}
         self.token_wait_end_s = 0.0  # Until this time, a frame probably waits for tokens here or at a parent.
+        self.partial_links: set[IncomingLink] = set()  # Their last read ended inside a message, such as a keyframe.
         self._stall_s = 0.0
         self._epoch: int | None = None  # Until `handle_epoch` returns, the previous one.
         # The bucket of a deleted link is kept, so that deleting and adding a link gives no second burst.
@@ -114,12 +115,16 @@ class LinkManager:
             if not parser.missing_size:
                 offset = frames.forward_steady_frames(table, link.source, data, offset, end)
                 if offset == end:
-                    return
+                    break
             message, offset = parser.read_message(data, offset, end)
             if message is not None and (
                 message[0] or not frames.forward_steady_frames(table, link.source, message, 0, len(message))
             ):
                 self._handle_parent_message(link, message, now_s)
+        if parser.missing_size:
+            self.partial_links.add(link)
+        elif self.partial_links:
+            self.partial_links.discard(link)
 
     def _handle_parent_message(self, link: IncomingLink, data: bytes, now_s: float) -> None:
         if data[0] == MessageKind.CONTROL:
@@ -218,6 +223,7 @@ class LinkManager:
         link.reset_connection()
         node.pending_outboxes.pop(link, None)
         node.slow_links.pop(link, None)
+        self.partial_links.discard(link)
 
     # The source's side.
 

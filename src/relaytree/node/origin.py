@@ -9,7 +9,7 @@ from relaytree.model.sizing import RATE_MARGIN, Envelope
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node import frames, replay_demand
 from relaytree.node.interface import KEEPALIVE_INTERVAL_S, REPLAY_DURATION_S
-from relaytree.node.stale_frames import MAX_LIVE_LATENESS_S
+from relaytree.node.stale_frames import MAX_LIVE_LATENESS_S, MIN_SILENCE_S
 from relaytree.node.state import Channel, NodeState
 from relaytree.node.wire import EXCESS_WATERMARK, FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, encode_frame
 
@@ -19,7 +19,6 @@ PUBLISHER_JITTER_S = 0.1
 # After a stall of the origin: how long the publishers' queued frames may take to be read.
 CREDIT_DURATION_S = 0.5
 BACKDATING_DURATION_S = 0.25
-MIN_BACKDATED_STALL_S = 0.25
 INTERVAL_SMOOTHING_FACTOR = 0.05
 # The longest time for which conforming frames stay demoted after an excess.
 MAX_RECOVERY_S = 0.5
@@ -105,7 +104,7 @@ class Origin:
             stream.credit_bytes = unused_bytes + stream.committed_bucket.rate * min(stall_s, REPLAY_DURATION_S)
             stream.credit_end_s = now_s + CREDIT_DURATION_S
             was_flowing = stream.frame_time_s > now_s - stall_s - 2 * stream.frame_interval_s - PUBLISHER_JITTER_S
-            if was_flowing and stall_s >= MIN_BACKDATED_STALL_S:
+            if was_flowing and stall_s >= MIN_SILENCE_S:
                 stream.backdating_end_s = now_s + BACKDATING_DURATION_S
 
     def set_publisher_state(self, index: int, has_publisher: bool) -> None:

@@ -32,7 +32,8 @@ def handle_catch_up(node: NodeState, channel: Channel, notice: CatchUp) -> None:
         return
     channel.catch_up_time_s, channel.catch_up_duration_ms = now_s + REQUEST_INTERVAL_S, notice.duration_ms
     for downstream in channel.get_granted_downstreams():
-        request_link_rate(node, downstream.link, downstream.load[0] * notice.duration_ms / 1000)
+        rate_kbps, burst_kbit, _ = downstream.load  # Any of the late frames may be a keyframe.
+        request_link_rate(node, downstream.link, rate_kbps * notice.duration_ms / 1000 + burst_kbit)
         downstream.link.shaper.send_first(encode_message(notice))
 
 

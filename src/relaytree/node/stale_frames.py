@@ -8,7 +8,8 @@ from relaytree.node.interface import Buffer
 from relaytree.node.state import Channel, IncomingLink, NodeState
 from relaytree.node.wire import FRAME_HEADER
 
-MIN_SILENCE_S = 0.2
+# A busy machine causes shorter silences without any fault. Their frames can still be on time, and must not be lost.
+MIN_SILENCE_S = 0.4
 # Frames that are less late than this stay live.
 MAX_LIVE_LATENESS_S = 0.06
 # Frames that arrive later than this after the silence are no burst.

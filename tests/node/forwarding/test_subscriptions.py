@@ -283,6 +283,27 @@ def test_burst_after_a_short_outage_does_not_delay_another_channel(fault):
     assert (len(interrupted_sink.gaps), interrupted_sink.refusal) == (1, None)
 
 
+def test_short_stall_without_spare_or_planner_loses_no_frame():
+    overlay = create_overlay(
+        {1: (0, 0), 2: (1, 1)}, {(0, 1): AMPLE_KBPS, (1, 2): compute_limit_kbps(VIDEO_CHANNEL)}, [VIDEO_CHANNEL]
+    )
+    sinks = add_viewers(overlay, [(2, 0)])
+    overlay.network.pause_process(1, 0.28)
+    overlay.network.run_for(3.0)
+    assert_uninterrupted(overlay, sinks)
+
+
+def test_child_uses_the_short_tick_while_a_keyframe_waits_for_tokens_at_its_parent():
+    channel = msgspec.structs.replace(VIDEO_CHANNEL, keyframe_ratio=20)
+    overlay = create_overlay({1: (0, 0)}, compute_limit_kbps(channel), [channel])
+    add_viewers(overlay, [(1, 0)])
+    states = []
+    for _ in range(200):
+        overlay.network.run_for(0.01)
+        states.append(overlay.get_process(1).core.is_awaiting_tokens())
+    assert 2 <= sum(states) <= 20
+
+
 def test_child_is_told_when_its_queued_replay_expires():
     overlay = create_overlay({1: (0, 0)}, ONE_CHANNEL_KBPS)
     overlay.network.run_for(3.0)
