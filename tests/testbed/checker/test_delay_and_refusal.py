@@ -43,6 +43,14 @@ def test_cached_frames_that_viewer_asked_for_are_exempt(history):
     assert history.check() == set()
 
 
+def test_live_frames_behind_replay_are_not_exempt(history):
+    viewing = history.watch("east-2", 5)
+    viewing.request.start_time_s, viewing.request.after_sequence = START_TIME_S + 7.5, viewing.frames[0].sequence - 1
+    viewing.hold_frames(5, 7.6)
+    viewing.hold_frames(7.7, 8.6)
+    assert "delay" in history.check()
+
+
 @pytest.mark.parametrize(("wait_s", "expected"), [(1.9, set()), (2.1, {"slow_answer"})])
 def test_first_frame_comes_within_two_seconds(history, wait_s, expected):
     history.watch("east-2", 10).request.start_time_s -= wait_s - 0.05
@@ -89,6 +97,24 @@ def test_refusal_passes_only_if_no_path_has_capacity_and_delay(history, channel_
 def test_without_planner_majority_only_headroom_limits_joins(history, reason, expected):
     history.add_fault("pause", "planner:all", 5, 10)
     history.refuse("east-1", 10, reason)
+    assert history.check() == expected
+
+
+@pytest.mark.parametrize(("reason", "expected"), [("capacity", set()), ("unreachable", {"feasible_refusal"})])
+def test_nodes_keep_joining_during_failover(history, reason, expected):
+    history.add_fault("pause", "planner:leader", 9.5, 5)
+    history.refuse("east-1", 10, reason)
+    assert history.check() == expected
+
+
+@pytest.mark.parametrize(
+    ("action", "target", "expected"),
+    [("pause", "node:east-2", {"feasible_refusal"}), ("cut", "trunk:east/west", set())],
+)
+def test_without_planner_majority_nodes_join_around_one_failed_edge(history, action, target, expected):
+    history.add_fault("pause", "planner:all", 5, 10)
+    history.add_fault(action, target, 6, 1)
+    history.refuse("east-1", 10, "unreachable")
     assert history.check() == expected
 
 

@@ -110,10 +110,18 @@ def test_two_seconds_count_from_fault_and_not_from_last_frame(history, end_time_
     assert history.check() - {"delay", "keyframe_delay"} == expected
 
 
-def test_second_fault_upstream_starts_new_deadline(history):
+@pytest.mark.parametrize(("end_time_s", "expected"), [(6.9, set()), (8.3, {"stall"})])
+def test_second_fault_upstream_does_not_extend_stall(history, end_time_s, expected):
     history.add_fault("pause", "node:east-1", 5, 10)
     history.add_fault("cut", "trunk:east/source", 6.5, 10)
-    history.east.lose_frames(5, 8.3)
+    history.east.lose_frames(5, end_time_s)
+    assert history.check() == expected
+
+
+def test_fault_after_live_frames_has_its_own_deadline(history):
+    history.add_fault("cut", "trunk:east/source", 5, 0.1)
+    history.add_fault("pause", "node:east-1", 5.5, 10)
+    history.east.lose_frames(5.5, 7.4)
     assert history.check() == set()
 
 
@@ -184,12 +192,46 @@ def test_healed_edge_stops_refusing_within_two_seconds(history, time_s, expected
     assert history.check() == expected
 
 
-def test_retry_that_is_served_too_long_after_heal_is_rejected(history):
+@pytest.mark.parametrize("planner_target", [None, "planner:leader", "planner:all"])
+def test_retry_that_is_served_too_long_after_heal_is_rejected(history, planner_target):
     history.add_fault("isolate", "site:east", 5, 6)
+    if planner_target:
+        history.add_fault("kill", planner_target, 11.5, 1)
     history.east.end(5, 6.8)
     history.refuse("east-2", 12.3, "unreachable").request.is_retry = True
-    history.resume(history.east, 12.5).hold_frames(12.5, 14)
+    history.resume(history.east, 13.5).request.start_time_s -= 1
     assert history.check() == {"slow_heal"}
+
+
+def test_restarted_edge_waits_for_recovering_planners(history):
+    history.add_fault("kill", "node:east-2", 5, 6)
+    history.add_fault("kill", "planner:all", 11.5, 1)
+    history.east.end(5, 5.01, "lost")
+    history.refuse("east-2", 14.8, "not_ready").request.is_retry = True
+    history.resume(history.east, 15)
+    assert history.check() == set()
+
+
+@pytest.mark.parametrize(("end_time_s", "expected"), [(19.4, set()), (DURATION_S, {"stall"})])
+def test_cut_off_edge_ends_idle_streams_too(history, end_time_s, expected):
+    history.send_times_s = [time_s for time_s in history.send_times_s if time_s < 15]
+    history.add_fault("isolate", "site:east", 17.5, 10)
+    history.east.end(15.05, end_time_s, "closed")
+    history.west.end(15.05, DURATION_S, "closed")
+    for viewing in (history.east, history.west):
+        times_s = (START_TIME_S + 15.6 + index / 4 for index in range(18))
+        viewing.request.keepalive_times_s = [time_s for time_s in times_s if time_s < viewing.request.end_time_s]
+    assert history.check() - {"missing_evidence"} == expected
+
+
+def test_replay_that_began_within_buffer_has_no_gap(history):
+    viewing = history.watch("east-2", 5)
+    history.east.end(5.05, 5.05, "closed")
+    viewing.request.start_time_s, viewing.request.after_sequence = START_TIME_S + 7.5, viewing.frames[0].sequence - 1
+    viewing.request.is_retry = True
+    viewing.lose_frames(5.2, 8.3)
+    viewing.hold_frames(5, 7.6)
+    assert history.check() - {"missing_evidence"} == {"gap"}
 
 
 @pytest.mark.parametrize(("resume_time_s", "expected"), [(8.1, set()), (7.3, {"gap"})])
@@ -211,6 +253,14 @@ def test_paused_edge_that_emits_stale_backlog_is_rejected(history):
     history.add_fault("pause", "node:east-2", 5, 5)
     history.east.hold_frames(5, 10.01)
     assert history.check() == {"stale_backlog"}
+
+
+@pytest.mark.parametrize(("last_time_s", "expected"), [(5.02, set()), (5.12, {"stale_backlog"})])
+def test_paused_edge_may_complete_one_write(history, last_time_s, expected):
+    history.add_fault("pause", "node:east-2", 5, 5)
+    history.east.lose_frames(last_time_s, 10.02)
+    history.east.hold_frames(4.98, 10.01)
+    assert history.check() == expected
 
 
 @pytest.mark.parametrize(("kill_time_s", "expected"), [(5, set()), (8, {"stall"})])

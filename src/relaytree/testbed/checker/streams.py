@@ -53,6 +53,11 @@ class Pair:
         windows_s = map(self.get_recovery_window_s, self.upstream_outages)
         return any(first_time_s <= time_s <= last_time_s for first_time_s, last_time_s in windows_s)
 
+    def is_cut_off_throughout(self, first_time_s: float, last_time_s: float) -> bool:
+        faults, offset_s = self.observations.faults, self.observations.clock_offset_s
+        outages = faults.select_lasting_outages(first_time_s - offset_s, last_time_s + offset_s)
+        return bool(outages) and faults.is_cut_off(self.channel, self.edge, outages)
+
     def describe_last_fault(self, time_s: float) -> str:
         outages = [outage for outage in self.upstream_outages if outage.start_time_s <= time_s]
         if not outages:
@@ -82,6 +87,7 @@ class Stream:
             self.send_times_s = np.where(self.is_intact, send_times_s, self.receive_times_s)
         self.delays_s: NDArray[np.float64] = self.receive_times_s - self.send_times_s
         self.first_frame_time_s = float(self.receive_times_s[0]) if len(frames) else math.inf
+        self.first_record_time_s = min([self.first_frame_time_s, *(gap.time_s for gap in request.gaps[:1])])
         self.previous_stream = pair.streams[-1] if request.is_retry and pair.streams else None
         # The last frame that the same viewer received on an earlier request.
         self.resumed_frame: FrameIdentity | None = (
@@ -99,11 +105,12 @@ class Stream:
         return self.resumed_frame
 
     def get_idle_keepalive_times_s(self) -> NDArray[np.float64]:
-        """Return the keepalives that were truthful: the publisher had been silent when the edge sent them."""
+        """Return the keepalives that were truthful: the publisher had been silent, and the edge was not cut off."""
         times_s = np.array(self.request.keepalive_times_s)
         last_times_s = times_s - self.pair.delay_bound_s
         frame_counts = self.pair.publication.count_frames(last_times_s - 2 * self.pair.frame_period_s, last_times_s)
-        idle_times_s: NDArray[np.float64] = times_s[frame_counts == 0]
+        is_cut_off = np.array(list(map(self.pair.is_cut_off_throughout, last_times_s, times_s)), bool)
+        idle_times_s: NDArray[np.float64] = times_s[(frame_counts == 0) & ~is_cut_off]
         return idle_times_s
 
     def count_lost_frames(self, gap: GapRecord) -> int:

@@ -1,5 +1,6 @@
 """Each request gets a timely and truthful answer, and an edge serves again within 2 s of a heal."""
 
+import math
 from collections.abc import Iterator
 
 from relaytree.testbed.checker.streams import Stream
@@ -51,12 +52,12 @@ def _find_wrong_answer(stream: Stream) -> str | None:
     for pause in pair.pauses:
         if pause.overlaps(read_time_s, read_time_s + RECOVERY_LIMIT_S) and pause.end_time_s < stream.first_frame_time_s:
             read_time_s = min(pause.end_time_s, request.end_time_s)
-    first_time_s = request.start_time_s - RECOVERY_LIMIT_S - pair.observations.clock_offset_s
-    last_time_s = min(request.end_time_s, read_time_s + RECOVERY_LIMIT_S) + pair.observations.clock_offset_s
-    outages = faults.select_outages(first_time_s, last_time_s)
-    lasting_outages = faults.select_lasting_outages(first_time_s, last_time_s)
-    if request.status == 200 and lasting_outages and faults.is_cut_off(pair.channel, pair.edge, lasting_outages):
+    last_time_s = min(request.end_time_s, read_time_s + RECOVERY_LIMIT_S)
+    if request.status == 200 and pair.is_cut_off_throughout(request.start_time_s - RECOVERY_LIMIT_S, last_time_s):
         return f"{answer} from an edge that had been cut off for over {RECOVERY_LIMIT_S:g} s; expected 503"
+    first_time_s = request.start_time_s - RECOVERY_LIMIT_S - pair.observations.clock_offset_s
+    last_time_s += pair.observations.clock_offset_s
+    outages = faults.select_outages(first_time_s, last_time_s)
     has_publisher = any(
         each.start_time_s <= last_time_s and first_time_s <= each.end_time_s for each in pair.publication.connections
     )
@@ -74,16 +75,21 @@ def check_heal(stream: Stream) -> Iterator[Violation]:
     if stream.previous_stream is None or not len(stream.sequences):
         return
     outages = faults.select_outages(request.start_time_s - RECOVERY_LIMIT_S, stream.first_frame_time_s)
-    if not faults.is_cut_off(pair.channel, pair.edge, outages):
+    if not outages or not faults.is_cut_off(pair.channel, pair.edge, outages):
         return
-    if faults.is_majority_recovering(request.start_time_s - RECOVERY_LIMIT_S, stream.first_frame_time_s):
+    times_s = [connection.start_time_s for connection in pair.publication.connections]
+    # Running nodes join without planners, but a restarted node waits for a majority.
+    is_restarted = faults.is_cut_off(pair.channel, pair.edge, tuple(each for each in outages if each.is_kill))
+    if is_restarted and faults.is_majority_recovering(
+        request.start_time_s - RECOVERY_LIMIT_S, stream.first_frame_time_s
+    ):
         return
+    for outage in outages:
+        if is_restarted or not outage.is_planner_fault:
+            times_s += [outage.start_time_s, *outage.heal_times_s]
+    change_time_s = max((time_s for time_s in times_s if time_s <= stream.first_frame_time_s), default=math.inf)
     # The viewer's own wait before the retry is not the edge's time.
-    limit_s = RECOVERY_LIMIT_S + request.start_time_s - stream.previous_stream.request.end_time_s
-    limit_s += pair.observations.clock_offset_s
-    times_s = [time_s for outage in outages for time_s in (outage.start_time_s, *outage.heal_times_s)]
-    times_s += [connection.start_time_s for connection in pair.publication.connections]
-    change_time_s = max(time_s for time_s in times_s if time_s <= stream.first_frame_time_s) if outages else None
-    if change_time_s is not None and stream.first_frame_time_s > change_time_s + limit_s:
+    wait_s = max(0.0, request.start_time_s - max(stream.previous_stream.request.end_time_s, change_time_s))
+    if stream.first_frame_time_s > change_time_s + RECOVERY_LIMIT_S + wait_s + pair.observations.clock_offset_s:
         message = f"the first frame came {stream.first_frame_time_s - change_time_s:.3f} s after the heal"
         yield stream.create_violation(Kind.SLOW_HEAL, stream.first_frame_time_s, message)

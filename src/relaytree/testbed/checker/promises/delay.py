@@ -57,9 +57,10 @@ def _is_bound_applicable(stream: Stream) -> NDArray[np.bool_]:
     if not len(mask):
         return mask
     if stream.request.after_sequence is not None:
-        # Output is in order, so the cached frames that the viewer asked for also delay the live frames behind them.
+        # A frame is cached if it was published before the request, or before the stream began and replayed at once.
         mask &= stream.send_times_s >= stream.request.start_time_s
-        mask &= (times_s > stream.first_frame_time_s + RECOVERY_LIMIT_S) | (stream.delays_s < stream.pair.delay_bound_s)
+        is_cached = stream.send_times_s < stream.first_record_time_s + stream.pair.observations.clock_offset_s
+        mask &= ~is_cached | (times_s > stream.first_frame_time_s + RECOVERY_LIMIT_S)
     for first_time_s, last_time_s in map(stream.pair.get_recovery_window_s, stream.pair.upstream_outages):
         mask &= (times_s < first_time_s) | (last_time_s < times_s)
     return mask

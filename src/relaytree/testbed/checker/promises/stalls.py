@@ -12,7 +12,7 @@ from relaytree.testbed.checker.violations import Kind, Violation
 RESUME_LIMIT_S = 0.5
 # A stream of reduced frame rate has nothing to deliver between its frames, so longer periods extend the deadline.
 _NORMAL_FRAME_PERIOD_S = 0.05
-# A process can be stopped between its clock check and its write, so frames of that instant are not a backlog.
+# A process can be stopped between its clock check and its write, so the frames of that one write are not a backlog.
 _PAUSE_ONSET_S = 0.1
 
 
@@ -25,7 +25,7 @@ def check_stalls(stream: Stream) -> Iterator[Violation]:
     if request.keepalive_times_s:
         keepalive_times_s = stream.get_idle_keepalive_times_s()
         times_s = np.sort(np.concatenate([times_s, keepalive_times_s]))
-        send_times_s = np.sort(np.concatenate([send_times_s, keepalive_times_s]))
+        send_times_s = np.sort(np.concatenate([send_times_s, keepalive_times_s - pair.delay_bound_s]))
     if not len(times_s):
         return
     next_times_s = np.append(times_s[1:], request.end_time_s)
@@ -40,14 +40,24 @@ def check_stalls(stream: Stream) -> Iterator[Violation]:
 
 
 def _compute_deadline_s(pair: Pair, send_time_s: float, receive_time_s: float) -> float:
-    """Return the deadline after a live frame: 2 s from the faults that follow its publication, or from its arrival."""
-    deadline_s, has_fault = receive_time_s + RECOVERY_LIMIT_S, False
-    for outage in pair.upstream_outages:
-        first_time_s, last_time_s = pair.get_recovery_window_s(outage)
-        is_paused = outage in pair.pauses and send_time_s < outage.end_time_s
-        if (send_time_s < first_time_s or is_paused) and first_time_s <= deadline_s:
-            deadline_s, has_fault = max(deadline_s, last_time_s) if has_fault else last_time_s, True
-    return deadline_s + max(0.0, pair.frame_period_s - _NORMAL_FRAME_PERIOD_S)
+    """Return the deadline after a live frame: 2 s from the fault that stopped the stream, or else from its arrival.
+
+    A fault that begins during the stall does not extend it, unless it pauses the edge.
+    """
+    extension_s = max(0.0, pair.frame_period_s - _NORMAL_FRAME_PERIOD_S)
+    next_frame_time_s = receive_time_s + extension_s + _NORMAL_FRAME_PERIOD_S
+    times_s = sorted(
+        outage.start_time_s
+        for outage in pair.upstream_outages
+        if send_time_s < outage.start_time_s <= next_frame_time_s + pair.delay_bound_s
+    )
+    fault_time_s = max(times_s[:1] + [each for each in times_s if each <= next_frame_time_s], default=receive_time_s)
+    deadline_s = fault_time_s + RECOVERY_LIMIT_S + extension_s + pair.observations.clock_offset_s
+    for pause in pair.pauses:
+        first_time_s, last_time_s = pair.get_recovery_window_s(pause)
+        if send_time_s < pause.end_time_s and first_time_s <= deadline_s:
+            deadline_s = max(deadline_s, last_time_s + extension_s)
+    return deadline_s
 
 
 def check_interruption(stream: Stream) -> Iterator[Violation]:
@@ -75,8 +85,10 @@ def check_resumption(stream: Stream) -> Iterator[Violation]:
             continue
         if request.after_sequence is None or request.start_time_s < pause.start_time_s:
             is_stale = stream.delays_s > RECOVERY_LIMIT_S + stream.pair.observations.clock_offset_s
-            is_stale &= stream.send_times_s > max(pause.start_time_s + _PAUSE_ONSET_S, request.start_time_s)
-            is_stale &= stream.send_times_s < pause.end_time_s
+            is_stale &= (request.start_time_s < stream.send_times_s) & (stream.send_times_s < pause.end_time_s)
+            is_stale &= stream.receive_times_s > pause.start_time_s
+            write_end_time_s = np.min(stream.send_times_s[is_stale], initial=np.inf) + _NORMAL_FRAME_PERIOD_S
+            is_stale &= stream.send_times_s > min(write_end_time_s, pause.start_time_s + _PAUSE_ONSET_S)
             if is_stale.any():
                 message = (
                     f"after its pause the edge emitted {np.count_nonzero(is_stale)} frames "

@@ -37,6 +37,10 @@ class Outage:
     def overlaps(self, first_time_s: float, last_time_s: float) -> bool:
         return self.start_time_s <= last_time_s and first_time_s <= self.end_time_s
 
+    def has_change(self, first_time_s: float, last_time_s: float) -> bool:
+        """Return whether the fault began or ended within the interval."""
+        return any(first_time_s <= time_s <= last_time_s for time_s in (self.start_time_s, self.end_time_s))
+
 
 class FaultTimeline:
     def __init__(self, history: RunHistory) -> None:
