@@ -220,8 +220,7 @@ class ForwardingCore:
                 )
         parents = self.plan.get_parents(channel.index)
         if parents != channel.parents or channel.is_detoured or not channel.is_healthy:
-            channel.parents = parents
-            self._upstreams.allow_retry(channel)
+            self._upstreams.set_parents(channel, parents)
 
     def _run_checks(self, now_s: float) -> None:
         node = self.state

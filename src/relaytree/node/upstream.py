@@ -38,6 +38,8 @@ REPAIR_OVERLAP_TIMEOUT_S = 1.5
 REPAIR_DURATION_S = 1.3
 # With less of that time left, a replay would not finish, and would only take rate from those that can.
 MIN_REPLAY_DURATION_S = 0.55
+# A repair that is still pending this long after the loss yields to a new primary parent, whose path is shorter.
+BACKUP_REPAIR_TIMEOUT_S = 0.4
 MIN_RETRY_DELAY_S = 0.1
 MAX_BLOCKED_RETRY_DELAY_S = 0.4
 MAX_MOVE_RETRY_DELAY_S = 10.0
@@ -103,6 +105,15 @@ class UpstreamManager:
             channel.tried_parents.add(upstream.link.source)
         self.close_upstream(upstream, is_known_to_parent)
         self._node.mark_changed(channel)
+
+    def set_parents(self, channel: Channel, parents: tuple[int, int]) -> None:
+        """Adopt the route of an epoch."""
+        candidate, loss_time_s = channel.candidate, channel.loss_time_s
+        is_overdue = loss_time_s is not None and self._node.clock() >= loss_time_s + BACKUP_REPAIR_TIMEOUT_S
+        if is_overdue and candidate is not None and parents[0] not in (channel.parents[0], candidate.link.source):
+            self.close_upstream(candidate)
+        channel.parents = parents
+        self.allow_retry(channel)
 
     def allow_retry(self, channel: Channel) -> None:
         """Let the channel ask every parent again, because an epoch or a connection has changed what is possible."""

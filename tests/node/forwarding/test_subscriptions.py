@@ -194,6 +194,20 @@ def test_repair_after_an_epoch_follows_the_new_primary_path():
     assert_uninterrupted(overlay, sinks)
 
 
+def test_slow_repair_on_the_backup_plane_yields_to_a_new_primary_parent():
+    backup_chain = {node: (NO_NODE, node - 1 if node > 3 else 0) for node in range(3, 9)}
+    overlay = create_overlay(backup_chain | {1: (0, 0), 2: (0, 0), 9: (1, 8)})
+    sinks = add_viewers(overlay, [(9, 0)])
+    for node in range(4, 9):
+        overlay.network.delays_s[node - 1, node] = overlay.network.delays_s[node, node - 1] = 0.07
+    overlay.network.kill_process(1)
+    overlay.network.run_for(0.45)
+    overlay.set_plan([backup_chain | {2: (0, 0), 9: (2, 8)}], AMPLE_KBPS)
+    overlay.network.run_for(0.2)
+    assert overlay.get_parents(9) == [2]
+    assert_uninterrupted(overlay, sinks)
+
+
 def test_repair_that_is_too_late_for_a_replay_is_live_with_one_gap():
     overlay = create_overlay({1: (0, 0), 2: (0, 0), 3: (1, 1)})
     (sink,) = add_viewers(overlay, [(3, 0)])
