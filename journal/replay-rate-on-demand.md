@@ -34,3 +34,17 @@ on a full trunk, a replay has only the standing spare, and the viewer gets what 
 
 The same request now drains standing backlogs, and carries frames that an origin demoted: see
 [envelopes.md](envelopes.md).
+
+## A shorter target
+
+With 350 ms, the epoch and the path, a publisher's burst after a stall of 0.5 s could not be on time. One run of each, side
+by side on 8 loaded vCPUs:
+
+| target | `start=keyframe`: p50, p99 | `after` 2 s old: p50, p99 | stalling publisher: p99, keyframes, worst |
+| --- | --- | --- | --- |
+| 350 ms | 373, 744 ms | 468, 741 ms | 351, 288, 531 ms |
+| 150 ms | 299, 617 ms | 285, 617 ms | 264, 238, 299 ms |
+
+The second row has two more changes, which I did not separate. A sender did not ask for rate if its limit still included
+the grant for an earlier replay, and then lost that rate halfway; it now asks when the limit falls. And a join on the backup
+plane no longer moves to its primary parent in the middle of a viewer's replay. The cost is a temporary reservation 2.3 times as large.

@@ -40,3 +40,21 @@ is under 200 ms within 2 s; without one there is one gap, and the delay is under
 [silent connections were closed after 1 s](silent-failures.md). On 300 real nodes the next run had no gap and no
 standing delay; 18 pairs still had a late keyframe, for [another reason](tick-batching.md). That run also had full buckets on
 new links, so the two gains were not measured separately there.
+
+## Second round: keep the burst out of the buckets
+
+Traces of random faults without a planner showed that the remedies above came too late: the tokens were already spent.
+
+| trace | cause | change |
+| --- | --- | --- |
+| A keyframe 536 ms late, 3.3 s after a kill | The repair's replay emptied the bucket of a link with 3% spare. | A repair borrows only what the spare refills in 0.5 s. Without any spare a killed relay now loses 0.3 frames per channel instead of none; planned backup links have 15%. |
+| Gaps in channels that no fault touched | An origin was isolated for 0.95 s. Its burst passed a relay as live frames, and the backlog that was then demoted held every channel of the link. | The first node behind a silence, and a resumed origin, forward the late frames at low priority and announce them at once. In simulation the other channel then keeps every frame, within 150 ms. |
+
+Policing each channel with a token bucket at every relay would keep the oldest frames live and demote the newest, and
+would be on the hot path. The rule by origin time costs nothing until a silence.
+
+My first threshold was 0.2 s of silence. A busy host stalls that long without any fault. The demoted frames then waited
+up to 0.7 s for the planner, and a 300-node run had three gaps. The threshold is now 0.4 s, above which the frames are late in any
+case. So a fault of 0.2 to 0.4 s without a planner can still delay the other channels of a link without spare.
+
+Low-priority frames may now also use the tokens that no keyframe needs. On a thin link that is about half of the bucket.

@@ -34,7 +34,8 @@ saturated the machine, and made 84 pairs late instead of 18.
 
 The long tick has its own cost. A keyframe that waits for tokens crosses each hop in two or three ticks, so one took 465 ms over
 six hops. A node now uses the short tick while it has a backlog, a partial frame or an unanswered request. That left 1 late
-pair of about 20, for 65 µs per frame instead of 60.
+pair of about 20, for 65 µs per frame instead of 60. "A partial frame" covered only replayed fragments at first. It now also
+covers a live keyframe whose end waits for the parent's tokens; I did not measure that change by itself.
 
 ## A longer tick on a busy node
 

@@ -53,3 +53,29 @@ The feed runs in virtual time under random schedules of loss, replay, pauses, re
 schedules passed. A run of 30,000 found one bug: a replay limit above the newest frame started a resumed viewer with
 nothing to send, so its answer came after the deadline. 30,000 mutated inputs for the record parser and the MPEG-TS
 parser each found nothing.
+
+## Second round: no exemption for replays, and slack
+
+The independent check failed on these timers ([findings C to G](independent-check.md)).
+
+| finding | options | choice |
+| --- | --- | --- |
+| A stream that started on a projection got a gap in mid-stream, or live frames up to 0.94 s late | a better projection; more rate; never start early | Never start early. Any projection is wrong when the planner disappears halfway. The catch-up state and its four constants are gone, and the first frame comes no later than the viewer used to be live. |
+| Refusals at 2.00 to 2.05 s | | 1.5 s instead of 1.75 s; `end` at 1.7 s instead of 1.85 s; gaps at 1.5 and 1.65 s. The cost is 0.15 s less time for a repair before `end`. |
+| Frames 4.8 s old after SIGCONT | the age of each response's queue; a check of the feed before each write | The second. The first misses a pause between the feed's clock check and the queueing. Only the instant between the check and `writev` remains. |
+| After an origin's pause, a stream was neither live nor ended at 2 s | lower the 200 ms tolerance everywhere; only after a silence | Only after a silence. The edge took frames 400 to 600 ms late for progress, and a resumed origin's first keepalive too. Everywhere, it would end streams whose wall clocks are offset. |
+
+I first applied the stricter limit to the first frames of every subscription. That delayed each join on a 390 ms path by
+0.5 s, so it now needs an earlier live frame of the channel to compare with.
+
+**Expired resumptions.** After a long fault every viewer resumes with an `after` that has expired. Each got its gap at
+once, but had already asked for a replay, so every link was raised to about 25 times its rate to carry 3 s that nobody
+read. The grant now names the oldest available frame, and the edge asks only afterwards. That costs a valid resumption
+one round trip to the first node that has the channel. Estimating the age from the declared frame rate needs no new field, but
+gives a wrong gap to a stream with more frames than declared.
+
+**Not built: replay over the backup plane without a planner.** In five planner outages of the independent check, 5 of 73
+requests for cached frames were refused for their replay, which the promises allow. In each trace that I read, the join had
+reached its standby, and the tight link was on the standby's primary path. So the standby itself would have to change
+parents, and its watermark is frozen while it does. It would then grant no repair, in exactly the outage in which it is
+the only protection. A subscription for replay alone would avoid that, and is a larger change of the protocol.
