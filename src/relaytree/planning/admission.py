@@ -5,6 +5,9 @@ Placement only proposes routes. This module alone activates branches, so it is w
 
 import math
 
+import numpy as np
+from numpy.typing import NDArray
+
 from relaytree.model.node_plan import NO_NODE
 from relaytree.planning.links import (
     change_branch,
@@ -20,6 +23,7 @@ from relaytree.planning.state import (
     QUEUE_CHANGE_COUNT,
     REQUESTED,
     STAMP,
+    TOGGLED,
     UNUSABLE,
     Record,
     State,
@@ -36,7 +40,7 @@ _MAX_UNALLOCATED_SLACK_MS = 120.0
 
 @kernel
 def order_routes(state: State, channel_index: int, mask: int) -> int:
-    """List the routes of the active nodes and of those with a flag in `mask`, parents first, and return their number.
+    """List the routes of the nodes with a flag in `mask`, parents first, and return their number.
 
     Sets each listed node's `delay_ms`, without queueing, and `weight`. A broken route has infinite delay.
     """
@@ -46,7 +50,7 @@ def order_routes(state: State, channel_index: int, mask: int) -> int:
     stamp, origin = state.counters[STAMP], state.channels[channel_index].origin
     work[origin].stamp, work[origin].weight = stamp, 0.0
     work[origin].delay_ms = math.inf if nodes[origin].rank == UNUSABLE else 0.0
-    count, flagged_count = 0, list_flagged_nodes(state, channel_index, mask | ACTIVE)
+    count, flagged_count = 0, list_flagged_nodes(state, channel_index, mask)
     for node in state.flagged_nodes[:flagged_count]:
         prefetch(parents, node)
         prefetch(work, node)
@@ -105,14 +109,15 @@ def _resize_link(
 
 
 @kernel
-def admit_channel(state: State, channel_index: int, mask: int, is_restoring: bool) -> None:
+def admit_channel(state: State, channel_index: int, mask: int, options: Record) -> None:
     """Activate the branches of every edge with a flag in `mask` that fits, and deactivate all others.
 
-    With `is_restoring`, the links of the saved plan keep their queue delays, so that what fitted then fits again.
+    With `is_restoring`, the links of the saved plan keep their queue delays, so that what fitted then fits again. With
+    `is_incremental`, only the paths of `TOGGLED` edges are visited; every other requested edge must be active.
     """
     work, channel = state.node_work, state.channels[channel_index]
     parents, flags = state.parents[channel_index], state.flags[channel_index]
-    count = order_routes(state, channel_index, mask)
+    count = order_routes(state, channel_index, TOGGLED if options.is_incremental else mask | ACTIVE)
     _divide_slack(state, channel_index, mask, count)
     for position in range(count):
         node = work[position].order
@@ -132,7 +137,7 @@ def admit_channel(state: State, channel_index: int, mask: int, is_restoring: boo
         link.allowed_queue_ms = min(link.allowed_queue_ms, allowance_ms) if link.branch_count > 0 else allowance_ms
         old_queue_ms, rate_kbps, burst_kbit = to_float(link.queue_delay_ms), channel.rate_kbps, channel.burst_kbit
         queue_ms = min(allowance_ms, old_queue_ms) if link.branch_count > 0 else allowance_ms
-        if is_restoring and state.ledger[state.link_indexes[parent, node]].reserved_kbps > 0:
+        if options.is_restoring and state.ledger[state.link_indexes[parent, node]].reserved_kbps > 0:
             queue_ms = old_queue_ms
         if is_new:
             # Where capacity is short, the link keeps its longer queue, and the path's unallocated slack covers it.
@@ -152,7 +157,7 @@ def admit_channel(state: State, channel_index: int, mask: int, is_restoring: boo
         is_allowance_exceeded |= link.queue_delay_ms > allowance_ms
         hop_delay_ms = sender.scheduling_ms + hop.delay_ms + link.extra_delay_ms + link.queue_delay_ms
         item.delay_ms = work[parent].delay_ms + hop_delay_ms
-    _prune_tree(state, channel_index, mask, count)
+    _prune_tree(state, channel_index, mask, count, options.is_incremental)
     # A link above its allowance has used the slack of the others, so their queues must not grow.
     for position in range(count * is_allowance_exceeded):
         node = work[position].order
@@ -161,24 +166,34 @@ def admit_channel(state: State, channel_index: int, mask: int, is_restoring: boo
             link.allowed_queue_ms = min(link.allowed_queue_ms, link.queue_delay_ms)
 
 
+@inline_kernel
+def _has_active_child(parents: NDArray[np.uint16], flags: NDArray[np.uint8], node: int) -> bool:
+    found_flags = np.uint8(0)
+    for child in range(len(parents)):  # Without an early exit, the loop runs in vectors.
+        found_flags |= flags[child] * (parents[child] == np.uint16(node))
+    return bool(found_flags & ACTIVE)
+
+
 @kernel
-def _prune_tree(state: State, channel_index: int, mask: int, count: int) -> None:
+def _prune_tree(state: State, channel_index: int, mask: int, count: int, is_incremental: bool) -> None:
     work, channel = state.node_work, state.channels[channel_index]
     parents, flags = state.parents[channel_index], state.flags[channel_index]
-    channel.branch_count = channel.trunk_branch_count = channel.served_count = channel.unserved_count = 0
+    channel.unserved_count, served_count = 0, np.int32(0)
     for position in range(count - 1, -1, -1):
         node = work[position].order
         item, parent = work[node], to_int(parents[node])
-        if item.is_needed or (flags[node] & mask and item.delay_ms <= channel.delay_bound_ms):
+        flags[node] &= ~TOGGLED
+        is_needed = item.is_needed or (flags[node] & mask != 0 and item.delay_ms <= channel.delay_bound_ms)
+        if is_needed or (is_incremental and flags[node] & ACTIVE and _has_active_child(parents, flags, to_int(node))):
             work[parent].is_needed = True
-            channel.branch_count += 1
-            channel.trunk_branch_count += state.nodes[parent].site != state.nodes[node].site
-            channel.served_count += flags[node] & REQUESTED != 0
             continue
         channel.unserved_count += flags[node] & mask != 0 and state.nodes[node].rank != UNUSABLE
         if flags[node] & ACTIVE:
             flags[node] ^= ACTIVE
             change_branch(state, channel_index, parent, node, -1)
+    for node in range(len(flags)):
+        served_count = np.int32(served_count + ((flags[node] & ACTIVE != 0) & (flags[node] & REQUESTED != 0)))
+    channel.served_count = served_count
 
 
 @kernel

@@ -5,7 +5,7 @@ import numpy as np
 from relaytree.planning.admission import order_routes
 from relaytree.planning.network import Network
 from relaytree.planning.prefetch import prefetch
-from relaytree.planning.state import REQUESTED, Positions, Records, State, entry_kernel
+from relaytree.planning.state import ACTIVE, REQUESTED, Positions, Records, State, entry_kernel
 
 _BRANCH_DTYPE = np.dtype(
     [
@@ -33,7 +33,7 @@ def list_branches(network: Network) -> Records:
 def _write_branches(state: State, channels: Positions, offsets: Positions, branches: Records) -> None:
     work = state.node_work
     for channel_index in channels:
-        count, origin = order_routes(state, channel_index, 0), state.channels[channel_index].origin
+        count, origin = order_routes(state, channel_index, ACTIVE), state.channels[channel_index].origin
         for position in range(count):
             node = work[position].order
             work[node].slot_count = 1

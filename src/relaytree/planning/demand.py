@@ -9,7 +9,7 @@ from relaytree.model.directives import AudienceEvent
 from relaytree.planning.forecast import Forecast
 from relaytree.planning.network import Network
 from relaytree.planning.prefetch import prefetch
-from relaytree.planning.state import ADMITTED, EXPECTED, WATCHED, Indexes, entry_kernel
+from relaytree.planning.state import ADMITTED, EXPECTED, TOGGLED, WATCHED, Indexes, entry_kernel
 
 # Capacity for an audience event is reserved this long before it starts.
 EVENT_LEAD_TIME_S = 60.0
@@ -30,7 +30,7 @@ def _set_viewer_counts(
     flags: NDArray[np.uint8],
     site_viewers: Indexes,
     node_sites: Indexes,
-    is_changed: NDArray[np.bool_],
+    has_toggled_pairs: NDArray[np.bool_],
     channels: Indexes,
     edges: Indexes,
     new_counts: Indexes,
@@ -46,8 +46,8 @@ def _set_viewer_counts(
         old_counts[row], viewer_counts[channel, edge] = viewer_counts[channel, edge], new_counts[row]
         site_viewers[channel, node_sites[edge]] += new_counts[row] - old_counts[row]
         if (new_counts[row] > 0) != (old_counts[row] > 0):
-            flags[channel, edge] = (flags[channel, edge] ^ WATCHED) & ~ADMITTED
-            is_changed[channel] = True
+            flags[channel, edge] = (flags[channel, edge] ^ WATCHED) & ~ADMITTED | TOGGLED
+            has_toggled_pairs[channel] = True
             changed_count += 1
     return changed_count
 
@@ -62,7 +62,8 @@ class Demand:
         self._forecast = Forecast(self._node_sites, channel_count)
         self._active_events: tuple[AudienceEvent, ...] = ()
         self.site_viewers = np.zeros((channel_count, site_count), np.int32)
-        self.is_changed = np.zeros(channel_count, np.bool_)
+        self.is_changed = np.zeros(channel_count, np.bool_)  # The channel's whole tree must be admitted again.
+        self.has_toggled_pairs = np.zeros(channel_count, np.bool_)
         self.pair_count = self.changed_pair_count = 0
         self.last_viewer_times_s = np.full(site_count, -np.inf)
 
@@ -81,7 +82,7 @@ class Demand:
         channels, edges = channels[is_valid].astype(np.int32), edges[is_valid].astype(np.int32)
         new_counts = viewer_counts[is_valid].astype(np.int64).clip(0, _MAX_VIEWER_COUNT).astype(np.int32)
         old_counts = np.empty_like(new_counts)
-        tables = (state.viewer_counts, state.flags, self.site_viewers, self._node_sites, self.is_changed)
+        tables = (state.viewer_counts, state.flags, self.site_viewers, self._node_sites, self.has_toggled_pairs)
         self.changed_pair_count += _set_viewer_counts(*tables, channels, edges, new_counts, old_counts)
         self.pair_count += int(np.count_nonzero(new_counts) - np.count_nonzero(old_counts))
         self._forecast.record_changes(channels, edges, old_counts, new_counts)
@@ -96,10 +97,16 @@ class Demand:
         sorted_channels: NDArray[Any] = channels[np.argsort(-values, kind="stable")]
         return sorted_channels
 
-    def pop_changed_channels(self) -> Indexes:
-        channels = np.flatnonzero(self.is_changed).astype(np.int32)
-        self.is_changed[:] = False
-        return channels
+    def check_pending(self, channels: Any) -> NDArray[np.bool_]:
+        """Return whether each of `channels` has changed since it was last planned."""
+        return np.asarray(self.is_changed[channels] | self.has_toggled_pairs[channels])
+
+    def pop_changed_channels(self) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
+        """Return the pending channels, and by channel, whether only its `TOGGLED` pairs require admission."""
+        channels, records = np.flatnonzero(self.is_changed | self.has_toggled_pairs), self._network.state.channels
+        is_incremental = ~self.is_changed & (records["branch_count"] > 0) & (records["unserved_count"] == 0)
+        self.is_changed[:] = self.has_toggled_pairs[:] = False
+        return channels, is_incremental
 
     def update_events(self, events: tuple[AudienceEvent, ...], now_s: float) -> float:
         """Flag the edges of the events that are active at `now_s`, and return the time of the next change."""

@@ -41,10 +41,10 @@ _CAUSE_DELAYS_S = {
     "slow": 1.0,
 }
 _URGENT_CAUSES = frozenset(cause for cause, delay_s in _CAUSE_DELAYS_S.items() if delay_s < 0.1)
-# Above this size, sizing the headroom would delay an urgent epoch, so it follows in an epoch of its own.
+# Above this size, sizing the headroom would delay an epoch's routes, so it follows in an epoch of its own.
 _LARGE_BRANCH_COUNT, _LARGE_ROUTE_COUNT = 50_000, 1_000_000
-# A large plan's headroom is sized again when this share of its pairs has changed.
-_MAX_DRIFT_FRACTION = 0.01
+# A large plan's headroom is sized again when this share of its pairs has changed, at most at this mean rate.
+_MAX_DRIFT_FRACTION, _SIZED_BRANCHES_PER_S = 0.01, 1e6
 # A surging channel's tree is solved again after this time, when its first viewers have been served.
 _SURGE_DELAY_S = 3.0
 # Then the limits are renewed too, if the number of pairs has grown by this share since they last were.
@@ -78,7 +78,7 @@ class PlanningEngine:
         self._replay_kbps: dict[int, dict[int, int]] = {}
         self._causes = {"availability"}
         self._full_plan_steps: Iterator[None] | None = None
-        self._last_run_s = -math.inf
+        self._last_run_s = self._next_sizing_s = -math.inf
         self._full_plan_s = self._event_s = self._surge_s = self._refill_s = math.inf
         self._relief_end_s, self._next_relief_s = math.inf, -math.inf
         self._renewed_pair_count = 0
@@ -123,7 +123,7 @@ class PlanningEngine:
         old_count = demand.changed_pair_count
         demand.update(channels, edges, viewer_counts)
         if demand.changed_pair_count > old_count:
-            is_provisional = demand.is_changed[list(self._planner.envelope_grants.provisional_channels)].any()
+            is_provisional = demand.check_pending(list(self._planner.envelope_grants.provisional_channels)).any()
             self._causes.add("envelope" if is_provisional else "demand")
 
     def report_blocked(self, channels: NDArray[Any], edges: NDArray[Any]) -> None:
@@ -137,7 +137,7 @@ class PlanningEngine:
         )
         channels, edges = channels[is_known], edges[is_known]
         # The plan already serves or refuses the pairs of an unchanged channel.
-        if (self._planner.demand.is_changed[channels] & (flags[channels, edges] & ACTIVE == 0)).any():
+        if (self._planner.demand.check_pending(channels) & (flags[channels, edges] & ACTIVE == 0)).any():
             self._causes.add("blocked")
 
     def acknowledge_epoch(self, epoch: int, excess_kbps: dict[tuple[int, int], int] | None = None) -> None:
@@ -324,15 +324,17 @@ class PlanningEngine:
         planner = self._planner
         branch_count = planner.network.state.channels["branch_count"].sum()
         is_large = branch_count > _LARGE_BRANCH_COUNT or planner.network.state.parents.size > _LARGE_ROUTE_COUNT
-        self._is_headroom_stale |= planner.demand.changed_pair_count > is_large * _MAX_DRIFT_FRACTION * branch_count
+        has_drifted = planner.demand.changed_pair_count > is_large * _MAX_DRIFT_FRACTION * branch_count
+        self._is_headroom_stale |= has_drifted and now_s >= self._next_sizing_s
         self._is_headroom_stale |= is_full or bool(causes & {"availability", "envelope"})
         if not self._is_headroom_stale:
             return
-        if is_large and causes & _URGENT_CAUSES and not is_full:
+        if is_large and not is_full and (causes & _URGENT_CAUSES or "headroom" not in causes):
             self._causes.add("headroom")
         else:
             planner.compute_headroom(now_s, is_full)
             self._is_headroom_stale = False
+            self._next_sizing_s = now_s + is_large * branch_count / _SIZED_BRANCHES_PER_S
 
     def _find_unheard_nodes(self) -> NDArray[np.bool_]:
         is_unheard = ~self._planner.network.is_node_removed

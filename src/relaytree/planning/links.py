@@ -128,7 +128,9 @@ def change_exposure(state: State, channel_index: int, node: int, site: int, sign
 def change_branch(state: State, channel_index: int, source: int, target: int, sign: int) -> None:
     channel = state.channels[channel_index]
     change_load(state, state.link_indexes[source, target], channel.rate_kbps, channel.burst_kbit, sign)
+    channel.branch_count += sign
     if state.nodes[source].site != state.nodes[target].site:
+        channel.trunk_branch_count += sign
         for node in (to_int(source), to_int(target)):
             change_exposure(state, channel_index, node, to_int(state.nodes[target].site), sign)
 

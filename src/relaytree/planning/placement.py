@@ -329,14 +329,22 @@ def _estimate_branch_kbps(state: State, channel: Record, options: Record) -> flo
 
 @kernel
 def propose_relays(state: State, channel_index: int, site_tree: Indexes, relays: Indexes, options: Record) -> bool:
-    """Write the relay of each site of `site_tree`, and return whether an ingress would change. No load changes."""
+    """Write the relay of each site of `site_tree`, and return whether an ingress would change. No load changes.
+
+    With `is_incremental`, the sites that have the channel keep their relays, and the others get their routes at once.
+    """
     sites, channel = state.site_work, state.channels[channel_index]
     find_ingresses(state, channel_index)
     branch_kbps, is_changed = _estimate_branch_kbps(state, channel, options), False
     for position in range(_index_sites(state, channel_index, site_tree)):
         site = to_int(sites[position].order)
         sender = to_int(relays[sites[site].parent] if position else channel.origin)
-        relay = _select_relay(state, channel_index, site, sender, branch_kbps, options)
+        relay = to_int(sites[site].relay)
+        if relay == NO_NODE or not options.is_incremental:
+            relay = _select_relay(state, channel_index, site, sender, branch_kbps, options)
+        if options.is_incremental and relay != sites[site].relay:
+            state.parents[channel_index, relay] = sender
+            _build_star(state, channel_index, site, relay)
         relays[site] = channel.origin if relay == NO_NODE else relay
         is_changed |= relay != sites[site].relay or (position > 0 and sender != sites[site].sender)
     return is_changed

@@ -118,7 +118,7 @@ class Planner:
         self.demand.is_changed |= (network.state.flags[:, returned_nodes] & REQUESTED).any(axis=1)
         self.demand.is_changed |= channels["unserved_count"] > 0
         self.router.serve_channels(damaged_channels, is_damaged=True)
-        self.demand.is_changed[damaged_channels] = False
+        self.demand.is_changed[damaged_channels] = self.demand.has_toggled_pairs[damaged_channels] = False
         other_channels = np.setdiff1d(np.flatnonzero(~self.demand.is_changed), damaged_channels)
         self.serve_changed_demand()
         if is_plane_changed:
@@ -139,11 +139,12 @@ class Planner:
         state.flags[refused_pairs] |= refused_flags
         state.nodes["rank"], self.network.trunks["is_usable"] = ranks, is_usable
         state.channels["is_live"] = True
-        self.demand.is_changed[:] = False
+        self.demand.is_changed[:] = self.demand.has_toggled_pairs[:] = False
         self.demand.is_changed[refused_pairs[0]] = True
 
     def serve_changed_demand(self) -> None:
-        self.router.serve_channels(self.demand.pop_changed_channels())
+        channels, is_incremental = self.demand.pop_changed_channels()
+        self.router.serve_channels(channels, is_incremental=is_incremental)
 
     def refine_first_plan(self) -> None:
         """Improve channels that no epoch has carried, so that moves are free."""

@@ -53,6 +53,7 @@ OPTIONS_DTYPE = np.dtype(
         ("is_rebuilding", "?"),  # Local trees are built anew, also where the relay stays.
         ("is_gain_required", "?"),  # A change must serve more edges.
         ("is_restoring", "?"),
+        ("is_incremental", "?"),  # Only `TOGGLED` edges changed, and the site trees only add sites to the current ones.
         ("is_protected", "?"),
         ("is_relay_hashed", "?"),
         ("mask", "i8"),  # The flags of the edges to admit.
@@ -117,10 +118,10 @@ def _update_channel(
 ) -> None:
     work, channel, mask = state.node_work, state.channels[channel_index], options.mask
     if not is_placing:
-        admit_channel(state, channel_index, mask, options.is_restoring)
+        admit_channel(state, channel_index, mask, options)
         return
     old_count, old_served_count = _save_tree(state, channel_index), channel.served_count
-    order_routes(state, channel_index, 0)
+    order_routes(state, channel_index, ACTIVE)
     intact_count = _count_admitted(state, channel_index, old_count, True)
     for position in range(old_count):
         item = work[work[position].old_node]
@@ -134,20 +135,20 @@ def _update_channel(
     _clear_routes(state, channel_index)
     place_channel(state, channel_index, site_tree, relays, options)
     if channel.is_live:
-        order_routes(state, channel_index, mask)
+        order_routes(state, channel_index, mask | ACTIVE)
         _overlap_moved_branches(state, channel_index, old_count, options)
     is_accepted = (
         options.moved_count <= options.max_moved_count and options.moved_trunk_count <= options.max_moved_trunk_count
     )
     options.rejected_count += not is_accepted
     if is_accepted:
-        admit_channel(state, channel_index, mask, options.is_restoring)
+        admit_channel(state, channel_index, mask, options)
         if channel.unserved_count > 0:
             # New edges may have taken the capacity that admitted ones require.
             deactivate_channel(state, channel_index)
             undo_queue_changes(state)
-            admit_channel(state, channel_index, ADMITTED, options.is_restoring)
-            admit_channel(state, channel_index, mask, options.is_restoring)
+            admit_channel(state, channel_index, ADMITTED, options)
+            admit_channel(state, channel_index, mask, options)
             is_accepted = _count_admitted(state, channel_index, old_count, False) >= intact_count
             is_accepted &= not options.is_gain_required or channel.served_count > old_served_count
     if not is_accepted:
@@ -161,9 +162,9 @@ def _update_channel(
             state.parents[channel_index, node] = work[node].old_parent
             state.flags[channel_index, node] |= ACTIVE
             change_branch(state, channel_index, to_int(work[node].old_parent), to_int(node), 1)
-        admit_channel(state, channel_index, ADMITTED, options.is_restoring)
+        admit_channel(state, channel_index, ADMITTED, options)
         write_default_routes(state, channel_index)
-        admit_channel(state, channel_index, mask, options.is_restoring)
+        admit_channel(state, channel_index, mask, options)
     for position in range(old_count):
         work[work[position].old_node].was_active = False
 
@@ -183,11 +184,11 @@ def propose_placements(
     is_placing: NDArray[np.bool_],
     options_array: Records,
 ) -> None:
-    """Write the `relays` of `update_channels`. If moves have a cost, clear `is_placing` of the trees that stay."""
+    """Write the `relays` of `update_channels`. Clears `is_placing` where the current routes only require admission."""
     options = options_array[0]
     for row in positions:
         is_changed = propose_relays(state, to_int(channels[row]), site_trees[row], relays[row], options)
-        is_placing[row] = is_changed or options.move_cost == math.inf
+        is_placing[row] = (is_changed or options.move_cost == math.inf) and not options.is_incremental
 
 
 @entry_kernel
@@ -240,7 +241,7 @@ def describe_channels(
         channel_index = to_int(channels[position])
         flags = state.flags[channel_index]
         work[state.channels[channel_index].origin].cost = 0.0
-        for index in range(order_routes(state, channel_index, REQUESTED)):
+        for index in range(order_routes(state, channel_index, REQUESTED | ACTIVE)):
             node = work[index].order
             item, site = work[node], state.nodes[node].site
             is_terminal[position, site] |= flags[node] & REQUESTED != 0 and state.nodes[node].rank != UNUSABLE

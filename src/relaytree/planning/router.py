@@ -16,6 +16,10 @@ from relaytree.planning.tree_editor import Batch, TreeEditor
 # A channel whose sites have grown by this share and this number since its tree was solved gets a new tree.
 _SURGE_FRACTION, _MIN_SURGE_SITE_COUNT = 0.3, 2
 _MINIMUM_GAIN = 0.02
+# In a large network an epoch follows each step of a full plan, so a step there has several batches.
+_MAX_STEP_COUNT = 12
+# The sites of a smaller extension are placed without the rest of their tree, and do not see each other's load.
+_MIN_SITES_PER_ADDED_SITE = 4
 # A small network's share of moves would round to none.
 _MIN_MOVE_LIMIT = 8
 # The rest of the limit is for the joins of the same epoch, and for a branch count that falls meanwhile.
@@ -28,6 +32,14 @@ _SURGE_MOVE_THRESHOLD = 0.03
 _MAX_SURGE_BRANCH_COUNT, _SURGE_SEARCH_DIVISOR = 600_000, 8
 
 
+def _check_small_extensions(batch: Batch, trees: Tree) -> NDArray[np.bool_]:
+    """Return whether each of `trees` moves no site of the batch's tree, and adds few. The root must be no terminal."""
+    is_old, is_new = batch.trees != NO_ARC, trees != NO_ARC
+    is_small = _MIN_SITES_PER_ADDED_SITE * (is_new & ~is_old).sum(axis=1) <= is_old.sum(axis=1)
+    is_moved = (is_old & is_new & (trees != batch.trees)).any(axis=1)
+    return np.asarray(is_small & ~is_moved & ~batch.is_terminal[np.arange(len(trees)), batch.roots])
+
+
 class Router:
     def __init__(
         self, network: Network, graph: SiteGraph, demand: Demand, editor: TreeEditor, resolver: CongestionResolver
@@ -38,14 +50,28 @@ class Router:
         self._solved_site_counts = np.zeros(channel_count, np.int64)
         self.is_surging = np.zeros(channel_count, np.bool_)
 
-    def serve_channels(self, channels: NDArray[Any], is_damaged: bool = False) -> None:
-        """Serve the requested edges of `channels`. With `is_damaged`, also move them off what is unavailable."""
-        for batch in self._editor.iterate_batches(self._demand.sort_by_value(channels)):
+    def serve_channels(
+        self, channels: NDArray[Any], is_damaged: bool = False, is_incremental: NDArray[np.bool_] | None = None
+    ) -> None:
+        """Serve the requested edges of `channels`. With `is_damaged`, also move them off what is unavailable.
+
+        `is_incremental` says, by channel, that only its `TOGGLED` pairs have changed.
+        """
+        editor = self._editor
+        for batch in editor.iterate_batches(self._demand.sort_by_value(channels)):
             missing_counts = (batch.is_terminal & (batch.trees == NO_ARC)).sum(axis=1)
             is_replanned = (missing_counts > 0) | is_damaged
-            self._editor.admit_channels(batch.channels[~is_replanned])
+            is_toggled = np.zeros_like(is_replanned) if is_incremental is None else is_incremental[batch.channels]
+            editor.admit_channels(batch.channels[~is_replanned & is_toggled], is_incremental=True)
+            editor.admit_channels(batch.channels[~is_replanned & ~is_toggled])
             if is_replanned.any():
-                self._extend_trees(batch.select_rows(is_replanned), missing_counts[is_replanned])
+                rows = batch.select_rows(is_replanned)
+                trees = self._extend_trees(rows, missing_counts[is_replanned])
+                is_extended = is_toggled[is_replanned] & _check_small_extensions(rows, trees)
+                editor.apply_trees(rows.channels[is_extended], trees[is_extended], is_incremental=True)
+                # A sender may lack egress, which a full placement solves with a deeper local tree.
+                is_extended &= self._network.state.channels["unserved_count"][rows.channels] == 0
+                editor.apply_trees(rows.channels[~is_extended], trees[~is_extended])
             self._resolver.route_around_full_resources(batch.channels)
 
     def refine_relays(self, channels: NDArray[Any]) -> None:
@@ -71,7 +97,7 @@ class Router:
         self.is_surging[channels] = False
 
     def optimize_trees(self, channels: NDArray[Any], max_moved_fraction: float) -> Iterator[None]:
-        """Move branches to lower the bill, within the move limit. Yields after each batch; admits every channel."""
+        """Move branches to lower the bill, within the move limit. Yields after each step; admits every channel."""
         editor, records = self._editor, self._network.state.channels
         # Each of these arrays has a value for all branches and one for trunk branches.
         branch_counts = np.array([records["branch_count"].sum(), records["trunk_branch_count"].sum()])
@@ -80,6 +106,7 @@ class Router:
         moved_counts, visited_count = np.zeros(2, np.int64), 0
         move_cost = self._compute_move_cost(self._move_threshold)
         start_count, search_count = min(max(self._graph.start_count // 3, 1), 4), self._graph.search_count
+        finished_count = 0
         for batch in editor.iterate_batches(channels):
             limit, trunk_limit = limits - moved_counts
             if min(limit, trunk_limit) > 0:
@@ -98,7 +125,10 @@ class Router:
             else:
                 editor.admit_channels(batch.channels)
             self._resolver.route_around_full_resources(batch.channels)
-            yield
+            finished_count += len(batch.channels)
+            if finished_count >= len(channels) // _MAX_STEP_COUNT:
+                finished_count = 0
+                yield
         editor.moved_count += int(moved_counts[0])
         editor.moved_trunk_count += int(moved_counts[1])
         # The threshold is right if the limit is reached at the last channel.
@@ -106,7 +136,7 @@ class Router:
         threshold = self._move_threshold * min(max(pressure**_THRESHOLD_GAIN, 0.6), 1.6)
         self._move_threshold = min(max(threshold, _MIN_MOVE_THRESHOLD), _MAX_MOVE_THRESHOLD)
 
-    def _extend_trees(self, batch: Batch, missing_counts: NDArray[Any]) -> None:
+    def _extend_trees(self, batch: Batch, missing_counts: NDArray[Any]) -> Tree:
         """Solve new trees, and only extend or repair the others, so that their new viewers do not wait for moves."""
         is_new, site_counts = (batch.trees == NO_ARC).all(axis=1), batch.is_terminal.sum(axis=1)
         solved_counts = np.minimum(self._solved_site_counts[batch.channels], site_counts)
@@ -117,7 +147,7 @@ class Router:
         is_drained = np.append(self._graph.is_avoided, False)[batch.trees].any(axis=1)
         start_counts = np.maximum((is_new | is_drained) * self._graph.start_count, is_drained)
         costs = self._graph.update_costs()
-        self._editor.apply_trees(batch.channels, self._editor.solve_trees(costs, batch, start_counts, _MINIMUM_GAIN)[0])
+        return self._editor.solve_trees(costs, batch, start_counts, _MINIMUM_GAIN)[0]
 
     def _improve_trees(self, batch: Batch, move_cost: float, start_count: int) -> Tree:
         """Return the old trees, or new ones that are worth their moves. Without a start, new trees are greedy."""

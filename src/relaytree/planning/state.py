@@ -50,6 +50,7 @@ PINNED = 16  # The saved plan made the edge a relay, and the demand of its site 
 INTERRUPTED = 32  # A failure broke the pair's route, and its new path has no room to catch up yet.
 REQUESTED = WATCHED | EXPECTED | PINNED
 ACTIVE = 4  # The branch into the node is part of its link's load.
+TOGGLED = 64  # The edge gained its first viewer or lost its last one since the pair was last admitted or pruned.
 ADMITTED = 8  # The pair was served when its channel was last planned, so it precedes new pairs.
 
 # The values of NODE_DTYPE's `rank`, in descending order of preference as a relay.
@@ -139,10 +140,9 @@ CHANNEL_DTYPE = create_dtype(
     keyframe_interval_s="f8",
     origin="i4",
     origin_slot="i4",  # The origin's row in State.standby_sources.
-    # The next four fields describe the channel's tree as of its last admission.
     branch_count="i4",
     trunk_branch_count="i4",
-    served_count="i4",
+    served_count="i4",  # This and the next field are as of the channel's last admission.
     unserved_count="i4",
     is_live="?",  # An epoch has carried its branches, so moving one requires overlap.
     is_changed="?",  # Its routes may differ from the last epoch's.

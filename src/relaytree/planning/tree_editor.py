@@ -88,9 +88,9 @@ class TreeEditor:
             )
         return trees, tree_costs
 
-    def admit_channels(self, channels: NDArray[Any], mask: int = REQUESTED, is_restoring: bool = False) -> None:
-        """Admit the edges with a flag in `mask` along the current routes, and rewrite the default routes."""
-        self.apply_trees(channels, None, mask=mask, is_restoring=is_restoring)
+    def admit_channels(self, channels: NDArray[Any], **changes: float) -> None:
+        """Admit edges along the current routes, and rewrite the default routes."""
+        self.apply_trees(channels, None, **changes)
 
     def restore_routes(self, channels: NDArray[Any], parents: NDArray[np.uint16]) -> None:
         """Admit `channels`, which are inactive, along rows that were copied from `State.parents`."""
@@ -100,6 +100,8 @@ class TreeEditor:
     def apply_trees(self, channels: NDArray[Any], trees: Tree | None, **changes: float) -> Record:
         """Place `channels` along `trees`, if any, and admit them. `changes` are fields of `OPTIONS_DTYPE`."""
         options = np.zeros(1, OPTIONS_DTYPE)
+        if len(channels) == 0:
+            return options[0]
         defaults = {
             "move_cost": math.inf,
             "burst_share": 1.0,
@@ -117,8 +119,9 @@ class TreeEditor:
         trees = np.empty((len(channels), 0), np.int32) if trees is None else np.ascontiguousarray(trees, np.int32)
         tables = channels, trees, np.full_like(trees, NO_NODE), is_placing
         group_size = len(self._network.state.channels) // _GROUP_COUNT
-        is_proposing = trees.size > 0 and min(group_size, len(channels)) >= _MIN_GROUP_SIZE
-        group_size = group_size if is_proposing else max(len(channels), 1)
+        is_grouped = trees.size > 0 and min(group_size, len(channels)) >= _MIN_GROUP_SIZE
+        is_proposing = is_grouped or (trees.size > 0 and bool(options["is_incremental"][0]))
+        group_size = group_size if is_grouped else len(channels)
         for start in range(0, len(channels), group_size):
             group = tuple(table[start : start + group_size] for table in tables)
             # The call without items lets `compile_kernels` compile this kernel too.
