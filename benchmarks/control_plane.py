@@ -1,9 +1,9 @@
 """Measure the control plane with real planners and frontends, and simulated nodes that speak the real protocol.
 
-    python -m benchmarks.control_plane curlew-10x --frontend-count 6 --node-process-count 8
+    python -m benchmarks.control_plane curlew-10x --frontend-count 8 --node-process-count 6
 
-The nodes play the scenario's demand, and report one blocked join after another. After
- `--duration-s` the leader and one frontend get `--fault` together.
+The nodes play the scenario's demand, and report one blocked join after another. After `--duration-s`, and at least
+one full plan, the leader and one frontend get `--fault` together.
 Delays count from the leader's proposal of an epoch, which precedes its saving.
 """
 
@@ -34,7 +34,7 @@ from relaytree.testbed.builtin_scenarios import load_scenario
 
 MIB = 1 << 20
 START_TIMEOUT_S = 600
-BLOCKED_JOIN_TIMEOUT_S = 3
+BLOCKED_JOIN_TIMEOUT_S = 15
 BLOCKED_JOIN_PAUSE_S = 0.1
 
 
@@ -120,14 +120,16 @@ def report_blocked_joins(
     """Return the time, the edge and the answering epoch of each join for which the planner saved one."""
     generator, topology, joins = random.Random(1), scenario.topology, []
     edges = [index for index, node in enumerate(topology.nodes) if node.role == "edge"]
-    end_time_s = time.time() + duration_s
-    while time.time() < end_time_s:
-        previous_epoch = json.loads(control_plane.fetch_text(leader, "/v1/status"))["saved_epoch"]
+    end_time_s, has_full_plan = time.time() + duration_s, False
+    while time.time() < end_time_s or not has_full_plan:
+        status = json.loads(control_plane.fetch_text(leader, "/v1/status"))
+        previous_epoch, has_full_plan = status["saved_epoch"], has_full_plan or status["statistics"]["is_full"]
         edge, time_s = generator.choice(edges), time.time()
         channel = generator.randrange(len(topology.channels) // 2, len(topology.channels))
         connections[edge % len(connections)].send((edge, channel))
         while time.time() < time_s + BLOCKED_JOIN_TIMEOUT_S:
             status = json.loads(control_plane.fetch_text(leader, "/v1/status"))
+            has_full_plan |= status["statistics"]["is_full"]
             if status["saved_epoch"] > previous_epoch and "blocked" in status["statistics"]["causes"]:
                 joins.append((time_s, edge, status["saved_epoch"]))
                 break
@@ -210,6 +212,7 @@ def run_benchmark(
         results = {"node_count": node_count, "pair_count": len(demand), "start_s": time.time() - start_time_s}
         print_progress(f"waiting for a plan of {len(demand)} pairs")
         control_plane.wait_for_leader(lambda status: status["statistics"]["pair_count"] >= len(demand))
+        results["ingest_s"] = time.time() - start_time_s
         time.sleep(3)
         leader, status = control_plane.wait_for_leader(bool)
         for connection in connections:
@@ -240,6 +243,7 @@ def run_benchmark(
     delays_s = np.percentile(times_s, 99, axis=1, method="higher") - [*(row["time_s"] for row in records), fault_time_s]
     results |= {"p99_delay_median_s": np.median(delays_s[:-1]), "p99_delay_max_s": delays_s[:-1].max()}
     results |= failover_results | {"failover_adopted_s": delays_s[-1], "leader_changes": int(leader != last_leader)}
+    print_progress(f"delay of each epoch in s: {delays_s[:-1].round(2).tolist()}")
     print(json.dumps({name: round(float(value), 3) for name, value in results.items()}, indent=1))
 
 
