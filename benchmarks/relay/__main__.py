@@ -23,11 +23,12 @@ from functools import partial
 from pathlib import Path
 
 import structlog
-from load import START_TIMEOUT_S, Result, Run, build_programs, generate_load
+from load import START_TIMEOUT_S, Result, Run, build_programs, generate_load, prefault_memory
 from node import prepare_node
 from peers import prepare_nats, prepare_nginx, prepare_roofline
 from profiles import PROFILES, parse_profile
 
+PREFAULTED_SIZE = 3 << 30
 RELAYS = {
     "node": prepare_node,
     "node-tls": partial(prepare_node, uses_tls=True),
@@ -80,7 +81,7 @@ def main() -> None:
     results: dict[tuple[str, str], list[Result]] = defaultdict(list)
     failure_count = 0
     print(" | ".join(["profile", "relay", *(title for title, _, _ in COLUMNS)]))
-    with tempfile.TemporaryDirectory() as directory:
+    with tempfile.TemporaryDirectory() as directory, prefault_memory(PREFAULTED_SIZE):
         build_programs(Path(directory))
         for profile in options.profiles:
             for relay in options.relays * options.repeats:

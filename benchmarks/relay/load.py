@@ -1,6 +1,7 @@
 """Building the C programs, and driving a prepared relay with load_generator.c."""
 
 import asyncio
+import mmap
 import socket
 import subprocess
 from collections.abc import Iterable, Sequence
@@ -18,6 +19,7 @@ HOST = "127.0.0.1"
 WARM_UP_S = 5  # Longer than the replay duration, so that the measurement includes eviction.
 SINK_COUNT = 2
 START_TIMEOUT_S = 30
+PREFAULT_STRIDE = 256 << 10
 
 
 class Protocol(IntEnum):
@@ -87,6 +89,18 @@ class Run:
 def build_programs(build_directory: Path) -> None:
     for source in Path(__file__).parent.glob("*.c"):
         subprocess.run(["cc", "-O2", "-Wall", "-pthread", "-o", build_directory / source.stem, source], check=True)
+
+
+def prefault_memory(size: int) -> mmap.mmap:
+    """Make a VM's host back `size` bytes of free memory for as long as the result exists.
+
+    A guest returns free 2 MiB ranges to its host, which can take longer to back one again than a full edge takes to
+    fill it. The result keeps one page in each range.
+    """
+    memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE | mmap.MAP_POPULATE)
+    for offset in range(0, size, PREFAULT_STRIDE):
+        memory.madvise(mmap.MADV_DONTNEED, offset + mmap.PAGESIZE, PREFAULT_STRIDE - mmap.PAGESIZE)
+    return memory
 
 
 def allocate_port() -> int:

@@ -8,8 +8,9 @@ import subprocess
 
 from load import HOST, Protocol, Run, Subscriber, allocate_port, encode_parameters, read_exactly, read_until, write_all
 
+from relaytree.node.connections import avoid_pacing
 from relaytree.node.interface import REPLAY_DURATION_S
-from relaytree.node.tick import MIN_TICK_S
+from relaytree.node.tick import EXTENDED_TICK_S
 
 # One scheduler thread on the one CPU, and a collection only when the heap has grown by 400%.
 NATS_ENVIRONMENT = {"GOMAXPROCS": "1", "GOGC": "400"}
@@ -23,6 +24,7 @@ RTMP_SET_CHUNK_SIZE, RTMP_COMMAND = 1, 20
 async def prepare_roofline(run: Run) -> None:
     profile = run.profile
     with socket.create_server((HOST, 0)) as listener:
+        avoid_pacing(listener)
         pairs = [
             (await run.connect(listener.getsockname()[1]), run.adopt_connection(listener.accept()[0]))
             for _ in range(profile.parent_count + len(profile.children))
@@ -31,7 +33,7 @@ async def prepare_roofline(run: Run) -> None:
         connection.setblocking(True)
     descriptors = [connection.fileno() for _, connection in pairs]
     ring_size = profile.channel_count * profile.bitrate_kbps * 125 * REPLAY_DURATION_S / profile.parent_count
-    parameters = [MIN_TICK_S * 1e6, ring_size, profile.channel_count, profile.parent_count]
+    parameters = [EXTENDED_TICK_S * 1e6, ring_size, profile.channel_count, profile.parent_count]
     parameters += [*descriptors[: profile.parent_count], len(profile.children)]
     for (connection, relay_connection), channels in zip(pairs[profile.parent_count :], profile.children, strict=True):
         parameters += [relay_connection.fileno(), len(channels), *channels]

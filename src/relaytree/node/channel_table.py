@@ -41,7 +41,7 @@ class ChannelTable:
 
     def __init__(self) -> None:
         self.slots = array("I")  # By channel index. Valid only together with `steady_sources`.
-        self.steady_sources = array("I", [NO_NODE])  # The hot path forwards the channel's frames from this parent.
+        self.steady_sources = [NO_NODE]  # The hot path forwards the channel's frames from this parent.
         self.receivers = [NO_RECEIVERS]  # Valid only while the channel has a steady source.
         self.watermarks = array("q", [0])
         self.last_sequences = array("q", [0])

@@ -4,6 +4,8 @@ They bypass asyncio's transports because the shaper must know exactly when, and 
 """
 
 import asyncio
+import contextlib
+import os
 import select
 import socket
 import ssl
@@ -14,6 +16,7 @@ from typing import cast
 from relaytree.node.interface import Buffer
 from relaytree.node.receive_arena import StreamProgress
 from relaytree.node.splicer import MIN_SPLICE_SIZE, Splicer
+from relaytree.runtime.messages import TLS_RECORD_SIZE_BYTES
 
 READ_EVENTS = select.EPOLLIN | select.EPOLLRDHUP
 TCP_KEEPALIVE_IDLE_S = 60
@@ -22,7 +25,6 @@ TCP_NOTSENT_LOWAT = 25
 MAX_UNPACED_ROUND_TRIP_US = 200
 _TCP_INFO_ROUND_TRIP = struct.Struct("=148xI")  # tcpi_min_rtt
 TLS_HEADER_SIZE = 5
-TLS_RECORD_SIZE = 16384
 TLS_RECORD_OVERHEAD = 22
 
 
@@ -54,6 +56,9 @@ def restore_pacing(tcp_socket: socket.socket, congestion_control: bytes) -> None
 class PlainConnection:
     """Implements `shaper.Connection`. An error in a write is not reported, because the next read repeats it."""
 
+    __slots__ = ("close_callback", "epoll", "progress", "socket", "splicer")
+    FULL_READ_DIVISOR = 1  # A read that yields less than the buffer's size divided by this has emptied the socket.
+
     def __init__(self, tcp_socket: socket.socket) -> None:
         self.socket = tcp_socket
         self.close_callback: Callable[[], None] = lambda: None
@@ -66,6 +71,19 @@ class PlainConnection:
         tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, TCP_KEEPALIVE_IDLE_S)
 
+    async def connect(self, address: tuple[str, int]) -> None:
+        """`address` has an IP address. The event loop's own method would pass it to a resolver thread."""
+        loop, is_writable = asyncio.get_running_loop(), asyncio.Event()
+        with contextlib.suppress(BlockingIOError):
+            self.socket.connect(address)
+        loop.add_writer(self.socket.fileno(), is_writable.set)
+        try:
+            await is_writable.wait()
+        finally:
+            loop.remove_writer(self.socket.fileno())
+        if error_number := self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            raise OSError(error_number, os.strerror(error_number))
+
     async def read_exactly(self, size: int) -> bytes:
         data = b""
         while len(data) < size:
@@ -75,9 +93,9 @@ class PlainConnection:
     async def write_all(self, data: bytes) -> None:
         await asyncio.get_running_loop().sock_sendall(self.socket, data)
 
-    def receive_into(self, buffer: memoryview) -> int:
-        """Return the byte count, or 0 at the end of the stream. Raises `BlockingIOError` if nothing has arrived."""
-        return self.socket.recv_into(buffer)
+    def get_reader(self) -> Callable[[memoryview], int]:
+        """Return a function with the contract of `socket.recv_into`."""
+        return self.socket.recv_into
 
     def send_buffers(self, buffers: Sequence[Buffer]) -> int:
         progress, splicer = self.progress, self.splicer
@@ -119,6 +137,8 @@ class PlainConnection:
 class TlsConnection(PlainConnection):
     """Encrypts in memory, so that the size of each write is known before it is made."""
 
+    FULL_READ_DIVISOR = 4  # A full read yields under half of the buffer.
+
     def __init__(self, tcp_socket: socket.socket, context: ssl.SSLContext, is_server: bool) -> None:
         super().__init__(tcp_socket)
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
@@ -138,7 +158,10 @@ class TlsConnection(PlainConnection):
                 await write(self._outgoing.read())
                 return
 
-    def receive_into(self, buffer: memoryview) -> int:
+    def get_reader(self) -> Callable[[memoryview], int]:
+        return self._receive_into
+
+    def _receive_into(self, buffer: memoryview) -> int:
         # Half of the buffer leaves room for a record that earlier reads began, so no plaintext stays behind.
         size = self.socket.recv_into(buffer, len(buffer) // 2)
         if not size:
@@ -146,7 +169,7 @@ class TlsConnection(PlainConnection):
         self._incoming.write(buffer[:size])
         size = 0
         try:
-            while record_size := cast(int, self.tls.read(TLS_RECORD_SIZE, cast(bytearray, buffer[size:]))):
+            while record_size := cast(int, self.tls.read(TLS_RECORD_SIZE_BYTES, cast(bytearray, buffer[size:]))):
                 size += record_size
         except ssl.SSLWantReadError:
             if not size:
@@ -173,4 +196,4 @@ class TlsConnection(PlainConnection):
             self.epoll.modify(self.socket, READ_EVENTS)
 
     def compute_wire_size(self, size: int) -> int:
-        return size + (size + TLS_RECORD_SIZE - 1) // TLS_RECORD_SIZE * TLS_RECORD_OVERHEAD
+        return size + (size + TLS_RECORD_SIZE_BYTES - 1) // TLS_RECORD_SIZE_BYTES * TLS_RECORD_OVERHEAD

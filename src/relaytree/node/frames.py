@@ -27,7 +27,8 @@ def forward_steady_frames(table: ChannelTable, source: int, data: Buffer, offset
 
     A steady channel has one healthy upstream and no waiting request, so no state depends on its frames.
     """
-    slots, last_sequences, watermarks = table.slots, table.last_sequences, table.watermarks
+    slots, sources, all_receivers = table.slots, table.steady_sources, table.receivers
+    last_sequences, watermarks = table.last_sequences, table.watermarks
     position = table.store_buffer(data)
     last_offset, channel_count = end - FRAME_HEADER_SIZE, len(slots)
     receivers, run_offset = NO_RECEIVERS, offset  # The frames from `run_offset` on are not yet queued for `receivers`.
@@ -37,18 +38,18 @@ def forward_steady_frames(table: ChannelTable, source: int, data: Buffer, offset
         if kind or frame_end > end or index >= channel_count or length > MAX_FRAME_SIZE_BYTES:
             break
         slot = slots[index]
-        if table.steady_sources[slot] != source or sequence != last_sequences[slot] + 1 or watermark < watermarks[slot]:
+        if sources[slot] != source or sequence != last_sequences[slot] + 1 or watermark < watermarks[slot]:
             break
         last_sequences[slot], watermarks[slot] = sequence, watermark
         table.tails[slot].append(position + offset)
         if flags & KEYFRAME_FLAG:
             table.keyframe_sequences[slot] = sequence
-        if table.receivers[slot] is not receivers:
+        if all_receivers[slot] is not receivers:
             if receivers.queues:
                 run = data[run_offset:offset]
                 for queue in receivers.queues:
                     queue.append(run)
-            receivers, run_offset = table.receivers[slot], offset
+            receivers, run_offset = all_receivers[slot], offset
             if (listener := receivers.listener) is not None:
                 frame = data[offset:frame_end]
                 for queue in receivers.queues:

@@ -10,28 +10,32 @@ import math
 import select
 import time
 from collections.abc import Callable
-from typing import NamedTuple
+from dataclasses import dataclass
+from select import EPOLLOUT, EPOLLRDHUP
 
 import structlog
 
 from relaytree.node.connections import READ_EVENTS, PlainConnection
 from relaytree.node.core import ForwardingCore
 from relaytree.node.links import SUSPICION_TIMEOUT_S
-from relaytree.node.receive_arena import ReceiveArena
+from relaytree.node.receive_arena import BLOCK_SIZE, ReceiveArena
 from relaytree.node.splicer import Splicer
 from relaytree.node.tick import MIN_TICK_S, TickController, read_scheduler_times_ns
 from relaytree.node.wire import LinkProtocolError
 
 # This many polls may follow each other without a tick between them.
 POLL_BURST_COUNT = 4
-_READ_ATTEMPTS = range(8)  # Per connection and poll.
+MAX_MEAN_READ_COUNT = 8  # Per connection and poll.
 TIMER_RESOLUTION_S = 0.001
 
 _logger = structlog.get_logger()
 
 
-class _Registration(NamedTuple):
+@dataclass(slots=True)
+class _Registration:
     connection: PlainConnection
+    receive_into: Callable[[memoryview], int]
+    full_read_divisor: int
     handle_data: Callable[[memoryview, int, int, float], None]
     handle_failure: Callable[[], None]  # Must close the connection.
 
@@ -64,7 +68,9 @@ class Poller:
             self._epoll.unregister(descriptor)
             del self._registrations[descriptor]
 
-        self._registrations[descriptor] = _Registration(connection, handle_data, handle_failure)
+        self._registrations[descriptor] = _Registration(
+            connection, connection.get_reader(), connection.FULL_READ_DIVISOR, handle_data, handle_failure
+        )
         self._epoll.register(descriptor, READ_EVENTS)
         connection.epoll, connection.close_callback = self._epoll, unregister_connection
         connection.splicer = self._splicer
@@ -96,7 +102,7 @@ class Poller:
         if time.monotonic() > now_s + SUSPICION_TIMEOUT_S:  # The process was paused, and children may have left.
             self._handle_events(self._core.observe_time())
         deadline_s = self._core.process_events()
-        tick_s = self._ticks.tick_s
+        tick_s = self._ticks.compute_tick_s(time.monotonic() - now_s)
         if tick_s > MIN_TICK_S and (self._core.is_awaiting_answer() or self._core.is_awaiting_tokens()):
             tick_s = MIN_TICK_S
         is_ticking = False
@@ -131,28 +137,26 @@ class Poller:
 
     def _read_connections(self, events: list[tuple[int, int]], now_s: float) -> list[tuple[int, memoryview, int, int]]:
         """Return the descriptor, block, offset and end of each read. An empty read is the stream's end, or an error."""
-        arena = self._arena
+        arena, registrations = self._arena, self._registrations
         reads: list[tuple[int, memoryview, int, int]] = []
-        for descriptor, event_mask in events:
-            connection = self._registrations[descriptor].connection
-            if event_mask & select.EPOLLOUT:
-                connection.handle_writable()
-            for _ in _READ_ATTEMPTS:
-                data, offset = arena.view, arena.offset
-                try:
-                    size = connection.receive_into(data[offset:])
-                except BlockingIOError:
-                    break
-                except OSError:
-                    size = 0
-                reads.append((descriptor, data, offset, offset + size))
-                if not size:
-                    break
-                arena.take_data(size, now_s)
-                # A short read has emptied the socket (a full TLS read yields under half), but leaves the end of the
-                # stream unread. That must be seen at once, because a closed link's reservation may be released.
-                if size < (len(data) - offset) // 4 and not event_mask & select.EPOLLRDHUP:
-                    break
+        max_read_count = len(events) * MAX_MEAN_READ_COUNT
+        for descriptor, event_mask in events:  # A connection that may have more data is appended.
+            registration, data, offset = registrations[descriptor], arena.view, arena.offset
+            if event_mask & EPOLLOUT:
+                registration.connection.handle_writable()
+            try:
+                size = registration.receive_into(data[offset:])
+            except BlockingIOError:
+                continue
+            except OSError:
+                size = 0
+            reads.append((descriptor, data, offset, offset + size))
+            arena.take_data(size, now_s)
+            # A short read has emptied the socket, but leaves the end of the stream unread. That must be seen at once,
+            # because a closed link's reservation may be released.
+            is_full_read = size * registration.full_read_divisor >= BLOCK_SIZE - offset
+            if (is_full_read or (event_mask & EPOLLRDHUP and size)) and len(events) < max_read_count:
+                events.append((descriptor, event_mask & EPOLLRDHUP))
         return reads
 
     def _set_watching(self, is_watching: bool) -> None:
@@ -167,7 +171,7 @@ class Poller:
             self._timer.cancel()
         self._timer, self._timer_time_s = None, time_s
         if time_s < math.inf:
-            # The loop rounds to its resolution; the added half makes that a rounding up.
+            # The loop rounds the delay and floors its start; with the added half, it is on time on average.
             delay_s = time_s - time.monotonic()
             self._timer = self._loop.call_later(
                 delay_s + TIMER_RESOLUTION_S / 2 if delay_s > 0 else 0, self._handle_timer

@@ -166,11 +166,10 @@ class Shaper:
         """Send what the bucket allows. Return the delay until the next flush, which is infinite if nothing is left."""
         connection, queue = self.connection, self.queue
         assert connection is not None
-        tokens = self.bucket.refill_tokens(now_s)
         size = sum(map(len, queue))
-        if not self.has_backlog and size <= tokens and len(queue) <= MAX_BUFFER_COUNT:
+        if not self.has_backlog and len(queue) <= MAX_BUFFER_COUNT:
             wire_size = connection.compute_wire_size(size)
-            if wire_size <= tokens:
+            if wire_size <= self.bucket.tokens or wire_size <= self.bucket.refill_tokens(now_s):
                 sent_size = connection.send_buffers(queue)
                 if sent_size == size:
                     self.charge_bytes(wire_size)
@@ -180,6 +179,7 @@ class Shaper:
                 self._finish_write(connection, sent_size, size)
                 return 0.0
         self._move_queue_to_backlog(size)
+        tokens = self.bucket.refill_tokens(now_s)
         budget = 2 * int(tokens) - connection.compute_wire_size(int(tokens)) if tokens > 0 else 0
         for overdue_queue in [queue for queue in self._repair_queues if queue.repair_deadline_s <= now_s]:
             del self._repair_queues[overdue_queue]

@@ -6,6 +6,10 @@ longer tick therefore costs less delay than the run queue that it avoids. See jo
 
 MIN_TICK_S = 0.005
 MAX_TICK_S = 0.025
+# A frame waits for the next poll, and then for that poll's work. The shortest tick is extended, up to the first of
+# these durations, as far as the sum stays within the second.
+EXTENDED_TICK_S = 0.006
+TICK_AND_WORK_DURATION_S = 0.0082
 ADJUSTMENT_INTERVAL_S = 0.5
 # Thresholds of the time in the run queue, divided by the time on a CPU.
 HIGH_WAIT_RATIO = 0.5
@@ -29,6 +33,9 @@ class TickController:
         self.tick_s = MIN_TICK_S
         self.adjustment_time_s = 0.0
         self._run_time_ns = self._wait_time_ns = 0
+
+    def compute_tick_s(self, work_duration_s: float) -> float:
+        return max(self.tick_s, min(EXTENDED_TICK_S, TICK_AND_WORK_DURATION_S - work_duration_s))
 
     def adjust_tick(self, now_s: float, run_time_ns: int, wait_time_ns: int) -> None:
         run_duration_ns = max(0, run_time_ns - self._run_time_ns)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ipaddress
 import random
 import socket
 import time
@@ -95,13 +96,13 @@ class NetworkNode(ForwardingCore):
         address = self.plan.directory.nodes[node].address
         if address is None:
             raise ConnectionError(f"node {self.state.get_node_name(node)!r} has no address")
-        host, port = split_address(address)
-        connection = PlainConnection(socket.socket(_get_address_family(host)))
+        family, socket_address = await _resolve_address(address)
+        connection = PlainConnection(socket.socket(family))
         with contextlib.ExitStack() as stack:
             stack.callback(connection.close)
             if self._options.source_host is not None:
                 connection.socket.bind((self._options.source_host, 0))
-            await asyncio.get_running_loop().sock_connect(connection.socket, (host, port))
+            await connection.connect(socket_address)
             stack.pop_all()
         return connection
 
@@ -199,6 +200,18 @@ class NetworkNode(ForwardingCore):
 
 def _get_address_family(host: str) -> socket.AddressFamily:
     return socket.AF_INET6 if ":" in host else socket.AF_INET
+
+
+async def _resolve_address(address: str) -> tuple[socket.AddressFamily, Any]:
+    """Only a host name takes the event loop's resolver thread. It gets the family on which the peer listens."""
+    host, port = split_address(address)
+    family = _get_address_family(host)
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        results = await asyncio.get_running_loop().getaddrinfo(host, port, family=family, type=socket.SOCK_STREAM)
+        return family, results[0][4]
+    return family, (host, port)
 
 
 def _create_listener(address: str) -> socket.socket:

@@ -144,6 +144,11 @@ def test_replay_leaves_the_tokens_for_a_keyframe(repair_duration_s, live_kbps):
     assert connection.get_frames() == ([keyframe], [])
 
 
+def test_tick_is_extended_only_while_the_work_of_a_poll_is_short():
+    controller = tick.TickController()
+    assert [controller.compute_tick_s(work_s) for work_s in (0.001, 0.01)] == [tick.EXTENDED_TICK_S, tick.MIN_TICK_S]
+
+
 def test_tick_grows_only_while_the_process_waits_for_a_cpu():
     controller, run_time_ns, wait_time_ns = tick.TickController(), 0, 0
     for wait_duration_ns, expected_tick_s in ((10, tick.MIN_TICK_S), (2000, tick.MAX_TICK_S), (10, tick.MIN_TICK_S)):

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import random
+import socket
 
 import pytest
 
@@ -147,6 +148,20 @@ async def test_invalid_message_closes_only_its_link(addresses):
         await assert_delivery(nodes[0], edge_listener)
         await assert_delivery(nodes[0], relay_listener)
         assert [node.get_status().counters.link_failure_count for node in nodes] == [0, 0, 1]
+
+
+async def test_only_a_host_name_is_resolved(addresses, monkeypatch):
+    loop, resolved_hosts = asyncio.get_running_loop(), []
+
+    async def resolve_host(host, port, **_):
+        resolved_hosts.append(host)
+        return socket.getaddrinfo(*split_address(addresses[1]), type=socket.SOCK_STREAM)
+
+    monkeypatch.setattr(loop, "getaddrinfo", resolve_host)
+    planned_addresses = [addresses[0], "relay.invalid:1", addresses[2]]
+    async with serve_nodes([create_node(index, addresses) for index in range(3)], planned_addresses) as nodes:
+        await assert_delivery(nodes[0], await watch_channel(nodes[2]))
+    assert set(resolved_hosts) == {"relay.invalid"}
 
 
 async def test_probe_reaches_a_node_that_has_no_epoch(addresses):
