@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import random
 import socket
+import time
 
 import pytest
 
@@ -13,7 +15,9 @@ from relaytree.model.node_plan import NO_NODE
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES
 from relaytree.model.topology import Channel, Node, Site, Topology
 from relaytree.node import handshake, transport
-from relaytree.node.wire import FRAME_HEADER_SIZE
+from relaytree.node.interface import REPLAY_DURATION_S
+from relaytree.node.parser import MessageParser
+from relaytree.node.wire import FRAME_HEADER, FRAME_HEADER_SIZE, MessageKind
 from relaytree.runtime.config import Endpoint
 from relaytree.runtime.identity import create_cluster_directory
 from relaytree.runtime.tls import load_credentials
@@ -87,6 +91,32 @@ async def test_child_confirms_the_bytes_that_it_has_read(addresses):
         sent_size = progress.sent_size
         await wait_until(lambda: progress.consumed_size >= sent_size)
         assert progress.consumed_size <= nodes[2].get_status().counters.received_bytes
+
+
+async def test_paused_child_reads_intact_frames_after_the_relay_has_reused_its_memory(addresses):
+    async with serve_nodes([create_node(index, addresses) for index in range(2)], addresses) as (origin, relay):
+        async with serve_nodes([create_node(2, addresses)], addresses) as (child,):
+            await watch_channel(child)
+            paused_socket = child.state.incoming_links[1].connection.socket.dup()
+        relay_listener, end_time_s = await watch_channel(relay), time.monotonic() + REPLAY_DURATION_S + 1.5
+        for seed in itertools.count(step=20):
+            for origin_time_us in range(seed, seed + 20):
+                origin.publish_frame(0, random.Random(origin_time_us).randbytes(20_000), 0, origin_time_us)
+            await asyncio.sleep(0.05)
+            relay_listener.frames.clear()  # A view would prevent the reuse.
+            if time.monotonic() > end_time_s:
+                break
+    with paused_socket, paused_socket.makefile("rb") as stream:
+        paused_socket.settimeout(5)
+        data = stream.read()
+    parser, offset, frame_count = MessageParser(), 0, 0
+    while offset < len(data):
+        message, offset = parser.read_message(data, offset, len(data))
+        if message is not None and message[0] == MessageKind.FRAME:
+            assert FRAME_HEADER.unpack_from(message)[-1] == frame_count
+            assert message[FRAME_HEADER_SIZE:] == random.Random(frame_count).randbytes(20_000)
+            frame_count += 1
+    assert frame_count >= 10
 
 
 async def test_every_tree_changes_in_every_epoch_without_a_lost_frame():
