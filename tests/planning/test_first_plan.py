@@ -29,6 +29,13 @@ def test_builtin_scenario_is_served_protected_and_joinable(name: str) -> None:
     assert components_kbps.sum(axis=1) == pytest.approx(driver.plan.links["reserved_kbps"], rel=1e-5)
 
 
+@pytest.mark.parametrize("seed", [1, 11])
+def test_path_on_a_shared_host_has_at_most_five_hops(seed: int) -> None:
+    scenario = load_scenario("curlew-300", seed=seed)
+    inspector = EngineDriver(scenario.topology, scenario.get_demand_at(0)[["channel", "edge"]].tolist()).settle(0)
+    assert max(len(path) - 1 for path in inspector.paths.values()) <= 5
+
+
 def test_plan_without_demand_admits_any_first_join() -> None:
     topology = load_scenario("curlew-24").topology
     inspector = EngineDriver(topology).settle(0)

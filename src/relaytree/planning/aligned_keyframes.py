@@ -14,7 +14,7 @@ from relaytree.planning.state import NO_INDEX, Indexes, Records, entry_kernel, k
 
 # To allow for a busy machine, an edge should be earlier than its bound by a fixed time plus a time for each hop, but
 # by at most this share of its slack.
-_MARGIN_MS, _HOP_MARGIN_MS, _MARGIN_FRACTION = 60.0, 26.0, 0.85
+_MARGIN_MS, _HOP_MARGIN_MS, _MARGIN_FRACTION = 60.0, 38.0, 0.85
 # An edge may use this share of its margin. Corrections aim at the whole margin, so that few rounds are required.
 _TOLERATED_FRACTION = 0.1
 # Frames are played from this long before the keyframe to this long after it. A token bucket refills so slowly that

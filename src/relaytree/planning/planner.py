@@ -41,7 +41,7 @@ class Planner:
         self._settings, self._rng = settings, np.random.default_rng(_SHUFFLE_SEED)
         self.network = Network(topology, saved_plan.envelopes)
         self.demand = Demand(self.network)
-        self.graph = SiteGraph(self.network, settings.protection == Protection.EDGE)
+        self.graph = SiteGraph(self.network, settings)
         self.editor = TreeEditor(self.network, self.graph, settings, strategy)
         self.resolver = CongestionResolver(self.network, self.graph, self.demand, self.editor)
         self.router = Router(self.network, self.graph, self.demand, self.editor, self.resolver)

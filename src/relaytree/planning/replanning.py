@@ -16,7 +16,6 @@ from relaytree.planning.links import (
     undo_queue_changes,
 )
 from relaytree.planning.placement import find_ingresses, place_channel, propose_relays, write_default_routes
-from relaytree.planning.site_graph import HOP_MARGIN_MS
 from relaytree.planning.state import (
     ACTIVE,
     ADMITTED,
@@ -231,10 +230,11 @@ def describe_channels(
     site_trees: Indexes,
     is_terminal: NDArray[np.bool_],
     delays_ms: NDArray[np.float64],
+    hop_margin_ms: float,
 ) -> None:
     """Write each channel's site tree, its sites with requested edges, and the latest arrival at one of its relays.
 
-    The columns of `delays_ms` are that arrival without queueing, and the same with `HOP_MARGIN_MS` on each trunk.
+    The columns of `delays_ms` are that arrival without queueing, and the same with `hop_margin_ms` on each trunk.
     """
     work = state.node_work
     for position in positions:
@@ -251,7 +251,7 @@ def describe_channels(
             hop, item.cost = state.hop_indexes[state.nodes[parent].site, site], work[parent].cost
             if state.nodes[parent].site != site and state.hops[hop].is_usable:
                 site_trees[position, site] = hop
-                item.cost += HOP_MARGIN_MS
+                item.cost += hop_margin_ms
                 if item.delay_ms < math.inf:
                     delays_ms[position, 0] = max(delays_ms[position, 0], item.delay_ms)
                     delays_ms[position, 1] = max(delays_ms[position, 1], item.delay_ms + item.cost)

@@ -22,3 +22,5 @@ class PlannerSettings:
     # Plans up to this size are checked frame by frame with aligned keyframes, and their late paths get more rate.
     # The check takes seconds for a larger plan and would delay its joins; see journal/aligned-keyframes.md.
     max_aligned_branch_count: int = 20_000
+    # Up to this many nodes may all run on one host, so their paths get fewer hops and a margin for CPU contention.
+    max_shared_host_node_count: int = 1000

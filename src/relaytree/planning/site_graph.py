@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.planning.network import Network
+from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.state import DRAINED, PREFERRED_RELAY, UNUSABLE, Indexes
 from relaytree.planning.steiner import compute_fastest_arrivals_ms
 from relaytree.planning.steiner_graph import Floats, Graph, create_graph
@@ -19,7 +20,9 @@ _FULL_COST_FACTOR = 3.0
 _TRANSIT_WEIGHT = 1.0
 # On a busy host a hop takes up to this much longer than planned. A channel with enough slack gets a tree that has
 # that margin on every hop and still leaves an allowance for queueing. This limits its depth.
-HOP_MARGIN_MS = 20.0
+_HOP_MARGIN_MS = 20.0
+# On a host that hundreds of nodes share, the 99th percentile of a hop is about 50 ms.
+_SHARED_HOST_HOP_MARGIN_MS = 35.0
 _MIN_SLACK_FOR_MARGIN_MS = 250.0
 _QUEUEING_ALLOWANCE_MS = 200.0
 # Any other tree leaves this share of its bound for queueing, or this share of the slack if that is less.
@@ -35,8 +38,10 @@ _MIN_DETOUR_MS = 15.0
 class SiteGraph:
     """Arc i is `Topology.trunks[i]`. Call `refresh` after a change of availability or of scheduling delays."""
 
-    def __init__(self, network: Network, is_protected: bool) -> None:
-        self._network, self._is_protected = network, is_protected
+    def __init__(self, network: Network, settings: PlannerSettings) -> None:
+        self._network, self._is_protected = network, settings.protection == Protection.EDGE
+        self.is_host_shared = len(network.topology.nodes) <= settings.max_shared_host_node_count
+        self.hop_margin_ms = _SHARED_HOST_HOP_MARGIN_MS if self.is_host_shared else _HOP_MARGIN_MS
         self.sources, self.targets = network.trunks["source_site"].copy(), network.trunks["target_site"].copy()
         self.roots = network.state.nodes["site"][network.origins]
         self.search_count = int(_START_BUDGET / max(len(self.sources), 1))  # The starts that one pass can afford.
@@ -66,7 +71,7 @@ class SiteGraph:
         self._local_delay_ms = float(local_delays_ms.max(initial=0))
         self.relay_counts = network.sum_by_site(nodes["is_edge"] & (nodes["rank"] == PREFERRED_RELAY))
         self.fastest_ms = self._compute_fastest_ms(0.0, local_delays_ms)
-        self._fastest_with_margin_ms = self._compute_fastest_ms(HOP_MARGIN_MS, local_delays_ms)
+        self.fastest_with_margin_ms = self._compute_fastest_ms(self.hop_margin_ms, local_delays_ms)
 
     def _compute_fastest_ms(self, hop_margin_ms: float, local_delays_ms: Floats) -> Floats:
         """Return the earliest arrival at an edge, without queueing, by [origin slot, site]."""
@@ -111,13 +116,13 @@ class SiteGraph:
         required_ms = np.where(is_feasible, fastest_ms, 0).max(axis=1, initial=0)
         slack_ms = (bounds_ms - self._local_delay_ms - required_ms).clip(0)
         queueing_ms = np.minimum(_QUEUEING_BOUND_FRACTION * bounds_ms, _QUEUEING_SLACK_FRACTION * slack_ms)
-        margin_ms = np.where(is_feasible, self._fastest_with_margin_ms[records["origin_slot"]], 0).max(
-            axis=1, initial=0
-        )
+        margin_ms = np.where(is_feasible, self.fastest_with_margin_ms[records["origin_slot"]], 0).max(axis=1, initial=0)
         has_margin = (slack_ms >= _MIN_SLACK_FOR_MARGIN_MS) & (margin_ms + _MIN_DETOUR_MS <= bounds_ms)
         allowance_ms = _QUEUEING_ALLOWANCE_MS if self.start_count else _UNSEARCHED_QUEUEING_ALLOWANCE_MS
         margin_bounds_ms = np.maximum(bounds_ms - allowance_ms, margin_ms + _MIN_DETOUR_MS)
-        return has_margin * HOP_MARGIN_MS, np.where(has_margin, margin_bounds_ms, required_ms + slack_ms - queueing_ms)
+        return has_margin * self.hop_margin_ms, np.where(
+            has_margin, margin_bounds_ms, required_ms + slack_ms - queueing_ms
+        )
 
     def check_feasible(self, channels: NDArray[Any], sites: NDArray[Any]) -> NDArray[np.bool_]:
         """Return whether each (channel, site) pair has a path within its delay bound, whatever the capacities."""

@@ -24,6 +24,7 @@ _STATE_VERSION = 1
 _MAX_GROUP_SIZE = 48
 # A repair's request and its first frames each cross the tree once, which limits the tree's delay.
 _MAX_TREE_DELAY_MS = 90.0
+_MAX_SHARED_HOST_DELAY_MS = 230.0  # With the margin of each hop.
 _MIN_TREE_SLACK_MS = 20.0
 # Origins that use the same trunk share its spare.
 _SHARED_COST_FACTOR = 0.7
@@ -110,9 +111,16 @@ class StandbyPlane:
         """Repair or improve the trees, and return whether any backup route changed since the last call."""
         state, graph = self._network.state, self._graph
         is_terminal = np.tile(state.main_standbys != NO_NODE, (len(self._roots), 1))
-        fastest_ms = graph.fastest_ms[np.unique(self._root_indexes, return_index=True)[1]]
+        margin_ms, max_delay_ms, fastest_ms = 0.0, _MAX_TREE_DELAY_MS, graph.fastest_ms
+        if graph.is_host_shared:
+            margin_ms, max_delay_ms, fastest_ms = (
+                graph.hop_margin_ms,
+                _MAX_SHARED_HOST_DELAY_MS,
+                graph.fastest_with_margin_ms,
+            )
+        fastest_ms = fastest_ms[np.unique(self._root_indexes, return_index=True)[1]]
         required_ms = np.where(is_terminal & np.isfinite(fastest_ms), fastest_ms, 0).max(axis=1, initial=0)
-        bounds_ms = np.maximum(required_ms + _MIN_TREE_SLACK_MS, _MAX_TREE_DELAY_MS)
+        bounds_ms = np.maximum(required_ms + _MIN_TREE_SLACK_MS, max_delay_ms)
         bounds_ms[~np.isfinite(fastest_ms).any(axis=1)] = np.inf
         # The failure of a standby that also relays interrupts both planes.
         is_shared = (self._network.sum_by_site(state.nodes["rank"] == STANDBY) == 0) & (graph.relay_counts > 0)
@@ -122,7 +130,7 @@ class StandbyPlane:
             is_used = np.bincount(self._trees[self._trees != NO_ARC], minlength=len(costs)) > 1
             arguments = (self._roots, is_terminal, bounds_ms, self._trees, start_count, _MINIMUM_GAIN)
             self._trees = solve_trees(
-                graph.create_graph(costs * np.where(is_used, _SHARED_COST_FACTOR, 1)), *arguments
+                graph.create_graph(costs * np.where(is_used, _SHARED_COST_FACTOR, 1), margin_ms), *arguments
             )[0]
         trees, origins = self._trees[self._root_indexes], self._network.origins[:, None]
         parent_sites = np.append(graph.sources, 0)[trees]

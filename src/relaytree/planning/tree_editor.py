@@ -65,7 +65,8 @@ class TreeEditor:
         state, channels = self._network.state, channels.astype(np.int32)
         trees = np.full((len(channels), len(state.main_standbys)), NO_ARC, np.int32)
         is_terminal, delays_ms = np.zeros(trees.shape, np.bool_), np.zeros((len(channels), 2))
-        self._network.run_kernel(describe_channels, len(channels), channels, trees, is_terminal, delays_ms)
+        arguments = channels, trees, is_terminal, delays_ms, self._graph.hop_margin_ms
+        self._network.run_kernel(describe_channels, len(channels), *arguments)
         records = state.channels[channels]
         is_terminal[state.nodes["rank"][records["origin"]] == UNUSABLE] = False
         margins_ms, bounds_ms = self._graph.compute_tree_bounds_ms(channels, is_terminal)
