@@ -44,12 +44,8 @@ def check_epochs(record: Record, timeline: Timeline) -> Iterator[Violation]:
             )
 
 
-def compute_save_times(timeline: Timeline) -> dict[int, float]:
-    return {event["epoch"]: event["time_s"] for event in reversed(timeline.events["epoch_saved"])}
-
-
 def check_recovery(record: Record, timeline: Timeline) -> Iterator[Violation]:
-    observations, save_times_s = record.observations, compute_save_times(timeline).values()
+    observations, save_times_s = record.observations, timeline.save_times_s.values()
     for fault in timeline.faults:
         deadline_s = fault.start_time_s + FAILOVER_DEADLINE_S
         has_majority = not any(
@@ -163,7 +159,7 @@ def check_byte_limits(record: Record, timeline: Timeline) -> Iterator[Violation]
     for event, changes in replay_reservations(timeline):
         for link, rate_kbps in changes.items():
             changes_by_link[link].append((event["epoch"], rate_kbps * 125))
-    saves = sorted(compute_save_times(timeline).items())
+    saves = sorted(timeline.save_times_s.items())
     adoptions = defaultdict(list)
     for event in timeline.events["epoch_adopted"]:
         adoptions[event["process"]].append((event["epoch"], event["time_s"]))

@@ -5,7 +5,7 @@ from collections import Counter
 
 import numpy as np
 
-from .check_cluster import check_cluster, compute_save_times
+from .check_cluster import check_cluster
 from .check_machine import check_machine, get_max_lag_s, summarize_machine
 from .check_streams import check_streams, classify_refusal, compute_pair_delays
 from .record import FRAME, GAP, Fault, Record, Violation
@@ -66,7 +66,7 @@ def create_report(record: Record) -> dict:
             ),
             "joins_without_planners": Counter(request.error.get("reason", request.outcome) for request in outage_joins),
             "worst_p99_delay_s": {name: max(d for kind, d in delays_s if kind == name) for name in dict(delays_s)},
-            "epoch_count": len(compute_save_times(timeline)),
+            "epoch_count": len(timeline.save_times_s),
             "subscription_count": len(timeline.events["subscription_granted"]),
             "link_read_count": len(record.link_rows),
             "machine": summarize_machine(record),

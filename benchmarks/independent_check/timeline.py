@@ -22,6 +22,7 @@ class Timeline:
         for event in record.events:
             self.events[event["event"]].append(event)
         self.planners = {event["process"] for event in self.events["epoch_stored"]}
+        self.save_times_s = {event["epoch"]: event["time_s"] for event in reversed(self.events["epoch_saved"])}
         self.data_faults = [fault for fault in self.faults if not fault.target.startswith("planner")]
         self.outages = [
             (fault.start_time_s, self.compute_outage_end(fault))
@@ -45,10 +46,16 @@ class Timeline:
             self.numberings[channel] = frames[np.r_[True, frames[1:] != frames[:-1]][: len(frames)]]
 
     def compute_outage_end(self, fault: Fault) -> float:
-        """Restarted replicas can plan once their workers have loaded, which may take MAX_WORKER_START_S."""
-        limit_s = fault.end_time_s + MAX_WORKER_START_S
+        """Restarted replicas can plan once all have run together and their workers have loaded."""
+        if fault.action != "kill":
+            return fault.end_time_s
         times_s = [event["time_s"] for event in self.events["worker_ready"] if event["time_s"] > fault.start_time_s]
-        return min([limit_s, *times_s[2:3]]) if fault.action == "kill" else fault.end_time_s
+        end_s = min([fault.end_time_s + MAX_WORKER_START_S, *times_s[2:3]])
+        save_time_s = min((t for t in self.save_times_s.values() if t > fault.end_time_s), default=INFINITY)
+        for other in self.faults:
+            if self.planners.intersection(other.processes) and fault.start_time_s < other.start_time_s < end_s:
+                end_s = other.end_time_s + MAX_WORKER_START_S
+        return min(end_s, save_time_s)
 
     def find_heal_times(self, fault: Fault) -> dict[str, float]:
         """Return when `fault` ended for each of its processes. A kill ends with the next start that it logged."""
