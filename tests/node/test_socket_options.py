@@ -4,7 +4,9 @@ import pytest
 
 from relaytree.node import connections
 from relaytree.node.connections import (
+    MIN_RETRANSMISSION_TIMEOUT_US,
     TCP_NOTSENT_LOWAT,
+    TCP_RTO_MIN_US,
     PlainConnection,
     avoid_pacing,
     get_congestion_control,
@@ -18,6 +20,16 @@ def test_unsent_limit_is_set_on_a_python_without_the_constant(monkeypatch: pytes
     with socket.socket() as tcp_socket:
         PlainConnection(tcp_socket).set_unsent_limit(12_345)
         assert tcp_socket.getsockopt(socket.IPPROTO_TCP, kernel_option) == 12_345
+
+
+def test_link_retransmits_sooner_than_the_kernel_default() -> None:
+    with socket.socket() as tcp_socket:
+        PlainConnection(tcp_socket)
+        try:
+            timeout_us = tcp_socket.getsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US)
+        except OSError:
+            pytest.skip("the kernel has no TCP_RTO_MIN_US")
+        assert timeout_us == MIN_RETRANSMISSION_TIMEOUT_US
 
 
 @pytest.mark.parametrize("is_near", [False, True])

@@ -22,6 +22,9 @@ READ_EVENTS = select.EPOLLIN | select.EPOLLRDHUP
 TCP_KEEPALIVE_IDLE_S = 60
 # From linux/tcp.h. A Python that was built against old headers, as conda-forge's is, lacks it in `socket`.
 TCP_NOTSENT_LOWAT = 25
+TCP_RTO_MIN_US = 45  # Since Linux 6.15. It also bounds the socket's own delayed acknowledgements.
+# With the default of 200 ms, two lost packets on a thin link exceed the delay bound. See journal/many-machines.md.
+MIN_RETRANSMISSION_TIMEOUT_US = 20_000
 MAX_UNPACED_ROUND_TRIP_US = 200
 _TCP_INFO_ROUND_TRIP = struct.Struct("=148xI")  # tcpi_min_rtt
 TLS_HEADER_SIZE = 5
@@ -70,6 +73,8 @@ class PlainConnection:
         # An idle standby link carries no heartbeat. The kernel's probes keep it in the tables of firewalls.
         tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, TCP_KEEPALIVE_IDLE_S)
+        with contextlib.suppress(OSError):  # docs/deployment.md has the equivalent for older kernels.
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US, MIN_RETRANSMISSION_TIMEOUT_US)
 
     async def connect(self, address: tuple[str, int]) -> None:
         """`address` has an IP address. The event loop's own method would pass it to a resolver thread."""
