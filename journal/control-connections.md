@@ -59,7 +59,7 @@ epochs itself until a worker is ready.
 
 **Epoch storms.** After the loss of a 114-edge site on many machines, requests for replay rate caused 25 epochs a second
 for 4 s, while the nodes were busiest. The leader now saves one per 0.15 s after a burst of four, except to repair a new
-loss. The effect on that run was not measured again.
+loss. `many-machines.md` has the later runs.
 
 **The planner's main process imported numba**, through the worker's module. On 2 busy cores a restarted replica needed
 2.7 s before it could vote, and a trunk cut in that time left no majority. Only the worker imports it now.

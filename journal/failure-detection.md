@@ -30,7 +30,8 @@ now probes the suspect as well.
 **Detection on followers was not worth it.** At first every replica ran the detector, so that a new leader would have its
 verdicts at once. The election ends 0.42 s after the fault and the first suspicions arrive at about 0.3 s, so it gained
 about 0.1 s. It tripled the probes, and needed extra rules so that a follower in an isolated site would not take over with
-the belief that everybody else is lost. Only the leader probes now; followers only record.
+the belief that everybody else is lost. Only the leader decides now; a follower probes during an election
+(`many-machines.md`).
 
 **Overload fed itself.** An overloaded curlew-300 run changed its verdicts 1,150 times, and each false suspicion pinged a
 whole site from three replicas. Three changes followed together, so their separate gains were not measured: the leader alone

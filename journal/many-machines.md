@@ -1,0 +1,85 @@
+# The cluster on many machines
+
+## Problem
+
+The link emulator has no packet loss, no retransmission backoff and one clock, and all its processes share the CPUs. The
+many-machine run exists to find what that hides. `docs/performance.md` has the current figures.
+
+## Layout
+
+604 nodes run on 41 machines with 4 vCPUs: chicago 8, dallas 7, houston 6, atlanta 5, miami 5, detroit 4, minneapolis 3 and
+tampa 3. Three machines in chicago, dallas and atlanta run a planner and a frontend each. One more plays the load of the
+machine that will be destroyed, and receives a copy of its event logs every 5 ms. The round trips are those that
+`many_machines.py prepare --local-delay-ms 1` prints. Traffic passes through tunnels that use the machines' own CPUs, with
+an MTU of 60,000, so most frames are one packet.
+
+## Runs
+
+| commit | load | CPU | result |
+| --- | --- | --- | --- |
+| `809cda0` | 25.7 M frames, no fault | | Passed: bill 1.446 of the bound, p99 279 ms, first frame 351 ms. Keyframes took 415 ms, which passed only within a clock tolerance of 30 ms. |
+| `3a70b59` | all faults | 80% | Failed. Packet loss and the planners' power loss (next epoch after 10.8 s) did no harm. The destroyed machine ended 16 streams, with a stall of 2.6 s. The partition ended 173, with gaps until 4.6 s after it, a stall of 3.7 s and a storm of epochs. One clock was 50 ms off, which gave a false `unsaved_epoch`. |
+| `d48ef57` | a quarter of the channels, at half rate and size | 31% | Passed, with epoch pacing and faster repair replay. No reachable stream ended, but the partition stalled them for 1.73 s, and `end` comes at 1.7 s after the last live frame. |
+| `627e7e1` | half of the channels, at half rate and size | 43% | Failed: one keyframe took 410 ms at 7 edges during the packet loss. The partition ended 3 of 1,803 streams. |
+
+One attempt was void because its load was started less than 30 s before its start time.
+
+## Measuring
+
+**Clocks.** Fresh machines were up to 44 ms apart, and drifted by up to 8 ms in three minutes. Each machine now steps its
+clock once, from the fastest of 60 UDP exchanges with one reference, and then slews it every 2 s. All stay within 3 ms, so
+the tolerance fell from 30 to 5 ms.
+
+**The time of a fault.** A fault took effect up to 1 s after its scheduled time, which is half of the promised 2 s. Every
+machine therefore exchanges a UDP timestamp with two others every 25 ms, and `faults.json` has the last one that got through.
+A partition begins within 65 ms on all paths, and ends within 171 ms.
+
+## The leader's site was repaired too late
+
+| seconds after the partition | `d48ef57` | `627e7e1`, with twice the pairs |
+| --- | --- | --- |
+| a new leader | 0.51 | 0.57 |
+| the site is declared lost | 1.03 | 0.74 |
+| the repair epoch is saved | 1.12 | 0.83 |
+| frames lost for each pair below the site | 26 | 7 |
+
+The new leader began its probes only after its election, although it had held the suspicions for 0.25 s.
+`failure-detection.md` had rejected detection on followers for a gain of 0.1 s, which I had underestimated: the repair
+arrives close to the viewers' timeout, and a stream that ends releases its branch and takes another second to return.
+A follower now probes only while its leader has been silent for 0.2 to 1 s, and discards every verdict, so the earlier
+objections (three times the probes, and the beliefs of an isolated follower) do not apply.
+
+The cheap reproduction is curlew-300 in 8 metros on one machine with 8 vCPUs, with an eighth of the channels and the three
+largest sites isolated in turn. That machine is near saturation, so only the comparison counts. The longest stall after
+isolating the second site, which usually had the leader, fell from 3.8, 3.2 and 3.1 s to 1.5, 1.5 and 1.6 s for three seeds.
+The first site's stall stayed at 2.2 to 2.3 s, because its repairs climbed the whole backup plane; a pending repair now
+yields to a new primary parent.
+
+In the first run the wait for a likely verdict also expired 7 ms before the verdict, so the repair waited 37 ms for another
+step. That wait is now 0.5 s instead of 0.4 s.
+
+I considered ending an investigation once a whole site misses its pings. It would gain 60 to 90 ms and drop the probe from
+a third site, so I did not build it.
+
+The 3 ended streams were cycles of three pending requests, from a relay to its standby nodes and back, which lasted for the
+subscription timeout of 1 s. The same yielding breaks them.
+
+## Packet loss broke the delay bound
+
+With 0.5% loss, the p99.99 delay of all frames rose from 110 to 285 ms. The late keyframe had met two stalls of 200 ms or
+more in succession. A thin link has too few packets in flight for a fast retransmission, so it waits for the retransmission
+timeout, whose minimum is 200 ms on Linux.
+
+Options on 40 plain TCP connections each, with 15 frames a second and 3% loss, in one run of 18,000 frames per row. The
+values are the added delay in ms, as p99 / p99.9 / maximum.
+
+| socket options | round trip 16 ms, loss both ways | same location, loss one way |
+| --- | --- | --- |
+| none | 113 / 695 / 1,514 | 69 / 273 / 711 |
+| `TCP_RTO_MIN_US` 50 ms | 149 / 157 / 226 | 61 / 68 / 132 |
+| the same with `TCP_THIN_LINEAR_TIMEOUTS` | 149 / 221 / 650 | 61 / 68 / 128 |
+| **`TCP_RTO_MIN_US` 20 ms** | 41 / 82 / 183 | 28 / 53 / 68 |
+
+The cost appears against a peer that delays its acknowledgements for the default 40 ms, as an older kernel and the link
+emulator do: 0.35% of curlew-24's segments were retransmitted needlessly, and there were 10% more segments. Node CPU per
+frame was 382 and 378 µs with the option, and 391 and 335 µs without it.
