@@ -9,7 +9,7 @@ from relaytree.model.node_plan import OriginStart
 from relaytree.model.plan import Plan
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, Envelope
-from relaytree.model.topology import Node
+from relaytree.model.topology import Channel, Node
 from relaytree.planning.settings import PlannerSettings
 from relaytree.testbed.builtin_scenarios import load_scenario
 from tests.support.plan_validation import PlanInspector, validate_plan
@@ -199,6 +199,20 @@ def test_link_of_a_lost_sender_is_deleted_only_after_its_bucket_has_refilled(dri
     assert key in get_limits(driver.plan)
     driver.run_for(1, is_acknowledging=False)
     assert key not in get_limits(driver.plan)
+
+
+def test_large_plan_reserves_for_aligned_keyframes_only_while_they_are_reported() -> None:
+    channels = [Channel(f"channel-{index}", ORIGIN, 6000.0, 30.0, 2.0, 9.0) for index in range(8)]
+    topology, settings = (
+        create_topology([2], [create_trunk(0, 1)], channels),
+        PlannerSettings(max_aligned_branch_count=0),
+    )
+    driver = EngineDriver(topology, [(channel, 1) for channel in range(8)], settings)
+    old_limit = get_limits(driver.settle().plan)[ORIGIN, 1]
+    send_report(driver, ORIGIN, has_aligned_keyframes=True)
+    assert get_limits(driver.settle(0.1).plan)[ORIGIN, 1] > 1.1 * old_limit
+    send_report(driver, ORIGIN)
+    assert get_limits(driver.settle(31).plan)[ORIGIN, 1] == old_limit
 
 
 def test_topology_change_keeps_the_routes_and_serves_additions(driver: EngineDriver) -> None:

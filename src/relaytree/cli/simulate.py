@@ -34,6 +34,7 @@ def command(
     outage_start: Annotated[float | None, typer.Option(min=0, help="Stop the planner at this time.")] = None,
     outage_duration: Annotated[float, typer.Option(min=0, help="Seconds until the planner resumes.")] = 30.0,
     delay_checks: Annotated[int, typer.Option(min=0, help="Number of frame-level delay checks.")] = 2,
+    aligned_keyframes: Annotated[bool, typer.Option(help="The origins report aligned keyframes.")] = False,
     seed: Seed = 1,
 ) -> None:
     """Play the demand in virtual time through the real forecast, planner and admission code."""
@@ -47,6 +48,8 @@ def command(
         progress.show_status("Planning the first epoch; the first run also compiles the planner")
         compile_kernels()
         engine = PlanningEngine(create_empty_plan(loaded_scenario.topology), PlannerSettings(protection=protection))
+        if aligned_keyframes:
+            engine.set_aligned_origins(frozenset(channel.origin for channel in loaded_scenario.topology.channels))
         report = Simulator(loaded_scenario, engine, settings).run_scenario(
             lambda time_s: progress.show_status(f"Simulating: {time_s:.0f} of {duration_s:.0f} s")
         )

@@ -32,6 +32,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True):
     slow_sources_ms: dict[int, float] = {}
     # Origins only: envelopes that the measured streams require, where they differ from the plan's.
     requested_envelopes: dict[int, Envelope] = {}
+    # Origins only: many of the node's channels have recently sent a keyframe at the same time.
+    has_aligned_keyframes: bool = False
     # The node received SIGTERM and asks to be relieved of its children.
     is_draining: bool = False
     child_subscription_count: int = 0

@@ -190,6 +190,7 @@ class ForwardingCore:
             report.viewer_counts = self._changed_viewer_counts
         self._changed_viewer_counts = {}
         report.requested_envelopes = dict(self._requested_envelopes)
+        report.has_aligned_keyframes = self._origin.alignment.is_aligned(self.state.clock())
         report.child_subscription_count = self.count_child_subscriptions()
         return report
 

@@ -9,6 +9,7 @@ from relaytree.model.sizing import RATE_MARGIN, Envelope
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node import frames, replay_demand
 from relaytree.node.interface import KEEPALIVE_INTERVAL_S, REPLAY_DURATION_S
+from relaytree.node.keyframe_alignment import AlignmentDetector
 from relaytree.node.stale_frames import MAX_LIVE_LATENESS_S, MIN_SILENCE_S
 from relaytree.node.state import Channel, NodeState
 from relaytree.node.wire import EXCESS_WATERMARK, FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, encode_frame
@@ -70,7 +71,7 @@ def _estimate_socket_wait_s(stream: _Stream, now_s: float) -> float:
 
 class Origin:
     def __init__(self, node: NodeState) -> None:
-        self._node = node
+        self._node, self.alignment = node, AlignmentDetector()
         self._streams: dict[int, _Stream] = {}  # Never removed, so that counters continue.
 
     def is_started(self) -> bool:
@@ -131,6 +132,8 @@ class Origin:
             index, channel.watermark if is_conforming else EXCESS_WATERMARK, flags, sequence, origin_time_us, payload
         )
         channel.buffer.add_frame(sequence, frame, bool(flags & KEYFRAME_FLAG))
+        if flags & KEYFRAME_FLAG and now_s >= stream.credit_end_s and self._is_large_frame(index, size):
+            self.alignment.record_keyframe(now_s, len(self._streams))
         if is_conforming:
             stream.keepalive_time_s = now_s + KEEPALIVE_INTERVAL_S
             frames.forward_live_frame(channel, sequence, frame)
@@ -156,6 +159,10 @@ class Origin:
             channel.keepalive_watermark = channel.watermark
             self._streams[channel.index].keepalive_time_s = self._node.clock() + KEEPALIVE_INTERVAL_S
             frames.forward_keepalive(self._node, channel, frames.create_keepalive(channel))
+
+    def _is_large_frame(self, index: int, size: int) -> bool:
+        """Return False for the keyframes of a stream, such as audio, in which every frame is one."""
+        return size > 2 * (FRAME_HEADER_SIZE + self._node.plan.directory.channels[index].frame_size_bytes)
 
     def _announce_excess(self, stream: _Stream, size: int, now_s: float) -> None:
         """Make every link of the tree ask for rate, because a link without spare would never send an excess frame."""

@@ -2,6 +2,7 @@
 
 A link's requirement assumes independent keyframe phases. Aligned keyframes queue on every hop, by an amount that
 depends on the neighbouring links, so this module plays the frames around one common keyframe through all trees.
+A plan that is too large for that is sized by a formula instead, and only while its origins report such keyframes.
 See journal/aligned-keyframes.md.
 """
 
@@ -26,6 +27,10 @@ _TICK_S, _TICK_COUNT = 0.002, 2000
 _MAX_ROUND_COUNT = 6
 _MAX_CORRECTION = 0.8
 _MAX_RATE_FACTOR = 6.0
+
+# The formula: the standard deviations of the backlog on links between edges, and the longest queue on any link.
+_ALIGNED_DEVIATION_COUNT, _ALIGNED_QUEUE_S = 1.3, 0.16
+_BURST_SIZE_KBIT = BURST_SIZE_BYTES * 0.008
 
 _STREAM_DTYPE = np.dtype(
     [
@@ -64,6 +69,20 @@ _RESULT_DTYPE = np.dtype(
 )
 
 
+def compute_aligned_rates_kbps(network: Network) -> NDArray[np.float64]:
+    """Return the rate that aligned keyframes require on each link, which may be below its `required_kbps`."""
+    links = network.links
+    rates_kbps: NDArray[np.float64] = links["aligned_factor"] * links["rate_kbps"]
+    if network.has_aligned_keyframes:
+        backlogs_kbit = _ALIGNED_DEVIATION_COUNT * np.sqrt(links["squared_burst"].clip(0)) - _BURST_SIZE_KBIT
+        backlogs_kbit *= network.state.nodes["is_edge"][links["source"]]
+        rates_kbps = np.maximum(
+            backlogs_kbit / (BURST_DURATION_S + links["queue_delay_ms"] / 1000),
+            (links["burst_kbit"] - _BURST_SIZE_KBIT) / (BURST_DURATION_S + _ALIGNED_QUEUE_S),
+        )
+    return np.ceil(rates_kbps)
+
+
 def correct_aligned_delays(network: Network, branches: Records) -> None:
     """Raise the links' `aligned_factor` until no edge is late."""
     links, was_on_time = network.links, False
@@ -73,7 +92,7 @@ def correct_aligned_delays(network: Network, branches: Records) -> None:
     for round_index in range(_MAX_ROUND_COUNT):
         rates_kbps = np.maximum(links["required_kbps"], links["aligned_factor"] * links["rate_kbps"]).clip(1)
         shapers["rate_kbps"], shapers["full_time_s"] = rates_kbps, -np.inf
-        shapers["burst_s"] = BURST_DURATION_S + BURST_SIZE_BYTES * 0.008 / rates_kbps
+        shapers["burst_s"] = BURST_DURATION_S + _BURST_SIZE_KBIT / rates_kbps
         results, factors = np.zeros(len(branches), _RESULT_DTYPE), np.ones(len(links), np.float32)
         # The keyframe that leaves an origin last is the latest, so the rounds alternate between two orders.
         ordered_streams = streams if round_index % 2 else streams[::-1].copy()

@@ -34,6 +34,7 @@ _CAUSE_DELAYS_S = {
     "blocked": 0.02,
     "replay": 0.02,
     "envelope": 0.05,
+    "alignment": 0.05,
     "capacity": 0.02,  # A release that a raise is waiting for.
     "headroom": 0.1,
     "release": 0.5,
@@ -73,6 +74,7 @@ class PlanningEngine:
         self._lost_nodes, self._lost_trunks = saved_plan.lost_nodes, saved_plan.lost_trunks
         self._directives = saved_plan.directives
         self._draining_nodes: set[int] = set()
+        self._aligned_origins: frozenset[int] = frozenset()
         self._incarnations: dict[int, int] = {}
         self._requested_envelopes: dict[int, Envelope] = {}
         self._replay_kbps: dict[int, dict[int, int]] = {}
@@ -110,6 +112,8 @@ class PlanningEngine:
         if report.is_draining != (node in self._draining_nodes):
             self._draining_nodes ^= {node}
             self._causes.add("availability")
+        if report.has_aligned_keyframes != (node in self._aligned_origins):
+            self.set_aligned_origins(self._aligned_origins ^ {node})
         for channel, envelope in report.requested_envelopes.items():
             is_own = 0 <= channel < len(state.channels) and state.channels["origin"][channel] == node
             is_valid = 0 < envelope.rate_kbps < 1e9 and 0 < envelope.burst_bytes < 1e12
@@ -152,6 +156,11 @@ class PlanningEngine:
         if (nodes, trunks) != (self._lost_nodes, self._lost_trunks):
             self._lost_nodes, self._lost_trunks = nodes, trunks
             self._causes.add("availability")
+
+    def set_aligned_origins(self, nodes: frozenset[int]) -> None:
+        """Replace the origins that report `has_aligned_keyframes`."""
+        self._aligned_origins = nodes
+        self._causes.add("alignment")
 
     def set_directives(self, directives: Directives) -> None:
         """Replace the operator's directives."""
@@ -225,6 +234,7 @@ class PlanningEngine:
         is_renewing = is_full or ("surge" in causes and is_grown)
         if is_renewing:
             self._renewed_pair_count = planner.demand.pair_count
+        planner.update_alignment(self._aligned_origins)
         self._update_headroom(causes, is_renewing, now_s)
         return self._create_result(causes | {"interval"} if is_full else causes, is_full, is_renewing)
 

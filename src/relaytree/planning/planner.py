@@ -32,6 +32,7 @@ _REFINEMENT_COUNT, _MAX_REFINED_PAIR_COUNT = 2, 100_000
 _MAX_SHORTAGE_ROUND_COUNT = 3
 # A full plan keeps this share of the links' extra rate for aligned keyframes, and raises it again where required.
 _ALIGNED_RETENTION = 0.8
+_MIN_ALIGNED_SHARE = 0.2
 _SHUFFLE_SEED = 1
 
 
@@ -141,6 +142,13 @@ class Planner:
         state.channels["is_live"] = True
         self.demand.is_changed[:] = self.demand.has_toggled_pairs[:] = False
         self.demand.is_changed[refused_pairs[0]] = True
+
+    def update_alignment(self, aligned_origins: frozenset[int]) -> None:
+        """Size all links for aligned keyframes if these origins have enough of the channels, and the plan is large."""
+        channels = self.network.state.channels
+        is_played = channels["branch_count"].sum() <= self._settings.max_aligned_branch_count
+        aligned_count = np.isin(channels["origin"], list(aligned_origins)).sum()
+        self.network.has_aligned_keyframes = not is_played and aligned_count > _MIN_ALIGNED_SHARE * len(channels)
 
     def serve_changed_demand(self) -> None:
         channels, is_incremental = self.demand.pop_changed_channels()

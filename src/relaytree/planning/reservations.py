@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.plan import LINK_DTYPE, Table, compute_pair_keys
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES
+from relaytree.planning.aligned_keyframes import compute_aligned_rates_kbps
 from relaytree.planning.network import Network
 from relaytree.planning.state import UNUSABLE
 from relaytree.planning.steiner_graph import Floats
@@ -69,7 +70,7 @@ def find_short_links(network: Network) -> NDArray[np.bool_]:
     """Return whether each link's failure spare exceeds what the capacities leave."""
     requests_kbps = network.state.headrooms["protection_kbps"][: network.link_count].astype(np.float64)
     links = network.links
-    used_kbps = np.maximum(links["required_kbps"], np.ceil(links["aligned_factor"] * links["rate_kbps"]))
+    used_kbps = np.maximum(links["required_kbps"], compute_aligned_rates_kbps(network))
     return _Capacities(network, links["source"], links["hop"], used_kbps).grant(requests_kbps) < requests_kbps
 
 
@@ -139,7 +140,7 @@ def issue_reservations(
     is_only_overlap = np.bincount(network.overlaps["link"], minlength=len(links)) == links["branch_count"]
     overlap_kbps = np.where(is_only_overlap, required_kbps, overlap_kbps)
     capacities = _Capacities(network, sources, hops, required_kbps)
-    aligned_kbps = capacities.grant(np.ceil(links["aligned_factor"] * rates_kbps) * is_usable - required_kbps)
+    aligned_kbps = capacities.grant(compute_aligned_rates_kbps(network) * is_usable - required_kbps)
     protection_kbps = capacities.grant(np.ceil(headrooms["protection_kbps"] * is_usable, dtype=np.float64))
     join_kbps = capacities.grant(np.ceil(headrooms["join_kbps"] * is_usable, dtype=np.float64))
     join_share = (join_kbps + 1) / (np.ceil(headrooms["join_kbps"]) + 1)
