@@ -61,10 +61,20 @@ had not looked at.
 
 The first end-to-end test of an oversized publisher failed: twice the origin's egress was granted, and another channel
 got gaps. The planner checked only that known viewers stay served, and these had joined on headroom 100 ms earlier and
-were not yet reported. It now also requires that one copy can leave the origin. A smaller raise in that first second can
-still exceed a link further down; only the rate on demand covers that.
+were not yet reported. It now also requires that one copy can leave the origin. A smaller raise in that first second could
+still exceed a link further down. A grant is now provisional for 2 s: edges report at once when an envelope changes,
+and the grant is revoked if the previous envelope serves more of the channel's edges.
 
 The planner grants a request whole or not at all. Headroom could therefore get a stream refused that fits, so a request
 that is not granted in 1 s is repeated with 2% headroom. The publisher gets an error when its excess exceeds 1 s of the
 granted rate and has lasted 2.5 s. The origin cannot tell a refusal from a planner outage, so a stream that rises far
 above its envelope during an outage gets the same error.
+
+## Pauses of the origin
+
+The soak test had a link that required 51 Mbit/s. The meter allowed 5 s of lag, and only 0.5 s for a new publisher, so
+frames that had waited longer in the socket counted as one burst. For a 4 Mbit/s stream and a pause of 8 s it requested
+12.8 Mbit/s, and 20.9 Mbit/s with a 5.7 MB burst if the publisher had connected during the pause. Now any number of
+frames may arrive in the 0.5 s after the first one, or after a stall above the allowed lag. An encoder that dropped
+pictures while it was blocked also seemed to send two keyframes in a row, so a periodic stream's keyframes keep their
+declared distance as far as the lag allows.

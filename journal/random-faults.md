@@ -55,4 +55,9 @@ Neither run passed the checker, and both used code from before most of the fixes
 the 1,216-node runs. It also found that a link which was deleted with an empty bucket came back with a full one, 844 s
 later; that had been fixed meanwhile. The second had three incidents in 234 faults: the paused origin above, a link that
 was 4.8 KB over the latest saved epoch in 6.6 s, and refusals for some seconds because a link required 51 Mbit/s, far more
-than its channels' declared rates. I did not find the causes of the last two, and the run was not repeated.
+than its channels' declared rates. The last was the [envelope meter](envelopes.md#pauses-of-the-origin).
+
+The record of the byte limit was not kept, so its cause is inferred. Only the saved epochs were exceeded, for about the
+length of a restart. A killed sender's links were deleted 0.3 s after its death, and the new process started them with
+full buckets: two bursts with almost no reserved time between them. The planner now deletes a link only after the
+time that refills its bucket. The one exception is a running sender's link whose capacity another link waits for.

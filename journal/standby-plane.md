@@ -21,16 +21,8 @@ for replay. It takes about 0.15 s on curlew. The test validator repeats the repl
 A repair's request and its first frames each cross the tree, and a crash may stall viewers for only 300 ms, so I kept
 90 ms. The discount gains nothing here; it remains because it also keeps an existing tree from flipping.
 
-**Joins may use the failure spare.** New viewers outrank protection, and separate headroom for the whole horizon on every
-standby link would cost several points. An eighth of the horizon is kept on top of the spare, so the spare is intact
-while the planner runs. During a planner outage, joins consume it.
-
-The independent check found the cost of that: on curlew-24 with every planner stopped, one cold join used a standby
-trunk's spare, and a relay crash 2 s later ended 4 and 12 admitted streams in two runs. The floor below was additional
-to the spare only inside sites. It now is on trunks too, which raised curlew-24 at time 0 from 1.45 to 1.66 and left
-curlew at 1.185. More joins than the floor can still use the spare. A lower `join_limit_kbps` would stop that, but it
-would refuse every join that follows a repair, because a node compares the link's whole load with it. The full fix is
-for nodes to count joins and repairs separately. The 600 s curlew figures in the manual were measured just before this change.
+**Joins first shared the failure spare**, with an eighth of the horizon on top. That broke a promise during planner
+outages; see [the join limit](join-limit.md).
 
 **A floor.** Every edge's standby link has room for two of the largest channels, and every other join path for one, so
 that a join succeeds without a planner even where the forecast is zero. This is the price of small scenarios: 13 points
@@ -42,4 +34,11 @@ count as such. Otherwise a 1,000-node graph with ten watchers would pay for 1,00
 primary link where the parent has a detour. This greedy method is not complete; the pairs that it misses are reported
 as unprotected. On 200 one-node sites, 3,592 of 4,039 pairs were unprotected. Leaving inherited links open to later
 detours lowered that to 2,905. Letting a detour only descend inside the failed subtree gave 2,873, so I dropped it. In
-the cases I traced, the backup path ran into the failed node, often through sites without the channel; I did not find out why.
+the cases I traced, the backup path ran into the failed node, often through sites without the channel.
+
+The reason is the nodes' rule: a request follows backup parents until it reaches a healthy copy. One backup parent per
+node is known to cover every failure of an arbitrary tree only if traffic returns to primary parents after one crossing.
+Here two sibling subtrees can each take their detour through the other, which covers the failure of either root and is
+a cycle when their common ancestor fails. Sites without the channel add conflicts, because their single parent serves
+the detours of several failures. Full protection needs two independent trees, so the primary tree would have to follow
+an st-numbering. I did not build that. This is an argument, not a trace of each unprotected pair.

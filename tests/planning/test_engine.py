@@ -1,5 +1,7 @@
 """Successive epochs: joins, releases, repairs, directives and a change of leader."""
 
+from itertools import pairwise
+
 import msgspec
 import numpy as np
 import pytest
@@ -21,7 +23,7 @@ ALL_PAIRS = [(channel, edge) for channel in range(CHANNEL_COUNT) for edge in ran
 
 @pytest.fixture
 def driver() -> EngineDriver:
-    """Three sites of four edges in a cheap chain, with dear trunks from the origin to the last two."""
+    """Three sites of four edges in a cheap chain, with expensive trunks from the origin to the last two."""
     trunks = [create_trunk(0, 1, 0.5), create_trunk(0, 2, 2.0), create_trunk(0, 3, 2.0)]
     trunks += [create_trunk(1, 2), create_trunk(2, 3), create_trunk(3, 2), create_trunk(1, 3, 0.4)]
     driver = EngineDriver(create_topology([4, 4, 4], trunks, map(create_channel, range(CHANNEL_COUNT))), ALL_PAIRS)
@@ -242,7 +244,7 @@ def test_new_leader_moves_nothing(driver: EngineDriver) -> None:
     assert np.array_equal(successor.plan.routes, driver.plan.routes)
 
 
-def test_new_leader_keeps_routes_and_limits_of_unheard_nodes(driver: EngineDriver) -> None:
+def test_new_leader_keeps_routes_and_limits_of_unreported_nodes(driver: EngineDriver) -> None:
     successor = EngineDriver(driver.plan)
     successor.run_for(100, is_acknowledging=False)
     assert validate_plan(successor.plan, ALL_PAIRS).paths == PlanInspector(driver.plan, ALL_PAIRS).paths
@@ -274,7 +276,7 @@ def test_new_viewer_never_displaces_an_admitted_one() -> None:
     assert driver.settle().served_pairs == {(1, 1), (1, 2)}
 
 
-def test_live_channel_moves_to_make_room_before_a_refusal() -> None:
+def test_live_channel_moves_to_free_capacity_before_a_refusal() -> None:
     trunks = [create_trunk(0, 2, 0.1, capacity_mbps=1.9), create_trunk(0, 1, 1, 30), create_trunk(1, 2, 1, 30)]
     topology = create_topology([1, 1], trunks, [create_channel(0), create_channel(1, delay_bound_ms=40)])
     driver = EngineDriver(topology, [(0, 2)])
@@ -284,12 +286,31 @@ def test_live_channel_moves_to_make_room_before_a_refusal() -> None:
     assert not any(len(result.plan.refusals) for result in driver.results)
 
 
-def test_planned_pair_that_stays_blocked_gets_more_room(driver: EngineDriver) -> None:
+def test_planned_pair_that_stays_blocked_gets_more_headroom(driver: EngineDriver) -> None:
     path = driver.settle().paths[0, 12]
     old_limit = get_limits(driver.plan)[path[1], 12]
     send_report(driver, 12, blocked_channels=[0])
     driver.run_for(0.7)
     assert get_limits(driver.plan)[path[1], 12] > old_limit + 900
+
+
+def test_blocked_pairs_of_one_channel_widen_a_common_link_once(driver: EngineDriver) -> None:
+    key = tuple(driver.settle().paths[0, 12][:-3:-1])
+    old_limit = get_limits(driver.plan)[key]
+    for edge in range(1, 13):
+        send_report(driver, edge, blocked_channels=[0])
+    driver.run_for(0.7)
+    assert 900 < get_limits(driver.plan)[key] - old_limit < 1100
+
+
+def test_first_epoch_for_a_blocked_pair_also_admits_a_racing_join() -> None:
+    topology = create_topology([3], [create_trunk(0, 1)], map(create_channel, range(3)))
+    driver = EngineDriver(topology, [(0, 1)], PlannerSettings(join_horizon_s=0))
+    driver.settle()
+    driver.set_viewers([(1, 1)], 1, is_blocked=True)
+    inspector = driver.settle(0.05)
+    path = inspector.paths[1, 1]
+    assert all(inspector.can_admit((source, target), [2]) for target, source in pairwise(path))
 
 
 def report_slow_links(driver: EngineDriver, keys: list[tuple[int, int]]) -> None:
@@ -322,7 +343,7 @@ def test_report_with_unknown_indexes_is_ignored(driver: EngineDriver) -> None:
     assert driver.run_for(10) == []
 
 
-def test_repaired_paths_get_room_to_catch_up_for_a_few_seconds(driver: EngineDriver) -> None:
+def test_repaired_paths_get_extra_rate_to_catch_up_for_a_few_seconds(driver: EngineDriver) -> None:
     driver.settle()
     driver.engine.set_lost(frozenset([1, 2, 3, 4]), frozenset())
     inspector = driver.settle(0)

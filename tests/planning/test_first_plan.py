@@ -24,7 +24,7 @@ def test_builtin_scenario_is_served_protected_and_joinable(name: str) -> None:
     edges = [index for index, node in enumerate(topology.nodes) if node.role == "edge"]
     assert all(inspector.can_join(channel, edge) for channel in range(0, len(topology.channels), 5) for edge in edges)
     bound = compute_lower_bound(topology, demand["channel"], demand["edge"])
-    assert bound < compute_bill(topology, driver.plan.links).total < 2 * bound
+    assert bound < compute_bill(topology, driver.plan.links).total < 1.7 * bound
     components_kbps = driver.results[0].link_components_kbps
     assert components_kbps.sum(axis=1) == pytest.approx(driver.plan.links["reserved_kbps"], rel=1e-5)
 
@@ -43,6 +43,13 @@ def test_plan_without_demand_admits_any_first_join() -> None:
     assert all(inspector.can_join(channel, edge) for channel in range(len(topology.channels)) for edge in edges)
 
 
+def test_join_horizon_of_zero_reserves_no_join_headroom() -> None:
+    scenario, settings = load_scenario("curlew-24"), PlannerSettings(join_horizon_s=0)
+    driver = EngineDriver(scenario.topology, scenario.get_demand_at(0)[["channel", "edge"]].tolist(), settings)
+    assert not driver.settle(0).find_unprotected_pairs()
+    assert driver.results[0].link_components_kbps[:, 3].sum() == 0
+
+
 def test_protection_none_reserves_no_failure_spare() -> None:
     scenario = load_scenario("curlew-24")
     (result,) = EngineDriver(
@@ -53,7 +60,7 @@ def test_protection_none_reserves_no_failure_spare() -> None:
 
 
 @pytest.mark.parametrize(("delay_bound_ms", "expected_path"), [(400.0, [2, 1, ORIGIN]), (60.0, [2, ORIGIN])])
-def test_dearer_path_is_taken_only_if_the_cheap_one_is_too_slow(
+def test_expensive_path_is_taken_only_if_the_cheap_one_is_too_slow(
     delay_bound_ms: float, expected_path: list[int]
 ) -> None:
     trunks = [create_trunk(0, 1, 0.1, 40), create_trunk(1, 2, 0.1, 40), create_trunk(0, 2, 1.0, 20)]

@@ -77,10 +77,10 @@ def check_random_schedule(seed: int) -> None:
             assert served_pairs & driver.pairs <= inspector.served_pairs, "an admitted viewer was displaced"
         assert is_tight or "capacity" not in driver.get_refusal_reasons().values()
         served_pairs = inspector.served_pairs
-        check_default_routes(inspector)
+        find_default_routes(inspector)
 
 
-def check_default_routes(inspector: PlanInspector) -> None:
+def find_default_routes(inspector: PlanInspector) -> None:
     """Assert that each route, also of an edge without viewers, leads to the origin without a loop."""
     for channel, edge in np.argwhere(inspector.primary_parents < len(inspector.topology.nodes)).tolist():
         inspector.get_path(channel, edge)

@@ -91,7 +91,7 @@ class PlanInspector:
             assert delay_ms <= bound_ms + _DELAY_TOLERANCE_MS, f"channel {channel} takes {delay_ms} ms to edge {edge}"
 
     def find_unprotected_pairs(self) -> set[Pair]:
-        """Return the served pairs that have no backup path with room after the failure of some other edge."""
+        """Return the served pairs that have no backup path with capacity after the failure of some other edge."""
         affected_pairs: dict[int, set[Pair]] = defaultdict(set)
         for (channel, _), path in self.paths.items():
             for position in range(1, len(path) - 1):

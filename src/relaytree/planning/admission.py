@@ -98,7 +98,7 @@ def _divide_slack(state: State, channel_index: int, mask: int, count: int) -> No
 def _resize_link(
     link: Record, sender: Record, hop: Record, rate_kbps: float, burst_kbit: float, queue_ms: float
 ) -> bool:
-    """Size `link` for this queue delay and added load if the sender and the hop have room, and return whether so."""
+    """Size `link` for this queue delay and added load if its sender and hop have capacity, and return whether so."""
     required_kbps = size_link_with(link, rate_kbps, burst_kbit, queue_ms)
     available_kbps = min(sender.egress_kbps - sender.used_kbps, hop.capacity_kbps - hop.used_kbps)
     if required_kbps - link.required_kbps > max(available_kbps, 0.0):

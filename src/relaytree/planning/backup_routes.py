@@ -8,7 +8,7 @@ import math
 from relaytree.model.node_plan import NO_NODE
 from relaytree.planning.state import NO_INDEX, State, kernel
 
-_UNKNOWN, _VISITING, _ESCAPES, _TRAPPED = range(4)
+_UNKNOWN, _VISITING, _REPAIRABLE, _UNREPAIRABLE = range(4)
 # Spare on the standby plane's trunks is shared with other channels, so a detour prefers them.
 _SHARED_PRICE_FACTOR = 0.6
 
@@ -24,19 +24,19 @@ def _has_healthy_copy(state: State, site: int, root: int) -> bool:
 
 
 @kernel
-def _check_escape(state: State, channel_index: int, start: int, root: int) -> bool:
+def _check_backup_path(state: State, channel_index: int, start: int, root: int) -> bool:
     """Return whether the backup sources lead from site `start` to a healthy copy, and record that along the path."""
     sites, sources, site = state.site_work, state.backup_sources[channel_index], start
     while sites[site].status == _UNKNOWN and not _has_healthy_copy(state, site, root) and sources[site] != NO_NODE:
         sites[site].status = _VISITING
         site = state.nodes[sources[site]].site
-    is_escaping = sites[site].status == _ESCAPES or _has_healthy_copy(state, site, root)
+    is_repairable = sites[site].status == _REPAIRABLE or _has_healthy_copy(state, site, root)
     site = start
     while sites[site].status == _VISITING:
-        sites[site].status = _ESCAPES if is_escaping else _UNKNOWN
-        sites[site].is_fixed |= is_escaping and sources[site] != sites[site].sender
+        sites[site].status = _REPAIRABLE if is_repairable else _UNKNOWN
+        sites[site].is_fixed |= is_repairable and sources[site] != sites[site].sender
         site = state.nodes[sources[site]].site
-    return bool(is_escaping)
+    return bool(is_repairable)
 
 
 @kernel
@@ -47,9 +47,9 @@ def _add_detour(state: State, channel_index: int, start: int, root: int) -> None
     """
     sites, sources, channel = state.site_work, state.backup_sources[channel_index], state.channels[channel_index]
     for site in range(len(sites)):
-        sites[site].distance, sites[site].is_settled = math.inf, sites[site].status == _TRAPPED
+        sites[site].distance, sites[site].is_settled = math.inf, sites[site].status == _UNREPAIRABLE
     site, sites[start].distance = start, 0.0
-    while site != NO_INDEX and not _check_escape(state, channel_index, site, root):
+    while site != NO_INDEX and not _check_backup_path(state, channel_index, site, root):
         sites[site].is_settled = True
         nearest_site, nearest_distance = NO_INDEX, math.inf
         for source_site in range(len(sites)):
@@ -71,13 +71,13 @@ def _add_detour(state: State, channel_index: int, start: int, root: int) -> None
                 nearest_site, nearest_distance = source_site, item.distance
         site = nearest_site
     if site == NO_INDEX:
-        for trapped_site in range(len(sites)):
-            if sites[trapped_site].distance < math.inf:
-                sites[trapped_site].status = _TRAPPED
+        for reached_site in range(len(sites)):
+            if sites[reached_site].distance < math.inf:
+                sites[reached_site].status = _UNREPAIRABLE
         return
     while site != start:
         source, site = channel.origin if site == root else state.main_standbys[site], sites[site].next_site
-        sources[site], sites[site].is_fixed, sites[site].status = source, source != sites[site].sender, _ESCAPES
+        sources[site], sites[site].is_fixed, sites[site].status = source, source != sites[site].sender, _REPAIRABLE
 
 
 @kernel
@@ -117,12 +117,12 @@ def write_backup_sources(state: State, channel_index: int, is_protected: bool) -
             continue
         for site in range(len(sites)):
             sites[site].status, sites[site].is_affected = _UNKNOWN, False
-        sites[failed_site].status, sites[failed_site].is_affected = _TRAPPED, True
+        sites[failed_site].status, sites[failed_site].is_affected = _UNREPAIRABLE, True
         for index in range(position + 1, count):
             item = sites[sites[index].order]
             item.is_affected = sites[state.nodes[item.sender].site].is_affected
         for index in range(position + 1, count):
             site = sites[index].order
             is_unchecked = sites[site].is_affected and sites[site].status == _UNKNOWN
-            if is_unchecked and not _check_escape(state, channel_index, site, root):
+            if is_unchecked and not _check_backup_path(state, channel_index, site, root):
                 _add_detour(state, channel_index, site, root)

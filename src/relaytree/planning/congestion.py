@@ -16,22 +16,22 @@ from relaytree.planning.state import ACTIVE, REQUESTED, UNUSABLE, Record
 from relaytree.planning.steiner_graph import NO_ARC
 from relaytree.planning.tree_editor import Batch, TreeEditor
 
-# Attempt 0 expects a lone channel's burst headroom on each new branch, 1 expects none, and 2 rebuilds the whole tree.
+# Attempt 0 expects a single channel's burst headroom on each new branch, 1 expects none, and 2 rebuilds the whole tree.
 _CAUTIOUS, _OPTIMISTIC, _REBUILDING = range(3)
 _MAX_RETRY_COUNT = 12
 _TYPICAL_QUEUE_DELAY_MS = 30.0
 # This many congested channels are first routed together, for as long as each round leaves at most this share of them.
 _MIN_BATCH_SIZE, _MAX_REMAINING_FRACTION = 16, 0.9
-_FULL_COST_FACTOR = 100.0  # Of the dearest trunk's price.
-# Each round adds this share of the dearest trunk's price to the resources that an unserved channel would require.
+_FULL_COST_FACTOR = 100.0  # Of the highest trunk price.
+# Each round adds this share of the highest trunk price to the resources that an unserved channel would require.
 _SURCHARGE_FRACTION = 0.15
 _MAX_ROUND_COUNT, _MAX_IDLE_ROUND_COUNT = 300, 80
-_MAX_VICTIM_COUNT = 2  # Per resource and round.
+_MAX_REROUTED_COUNT = 2  # Per resource and round.
 # Channels that are routed one by one, in all rounds of one negotiation and in one relief.
 _MAX_NEGOTIATED_CHANNEL_COUNT, _MAX_RELIEVED_CHANNEL_COUNT = 4000, 40
 # The time for one channel grows with the number of trunks, so their product has a limit too.
 _MAX_NEGOTIATED_TRUNK_COUNT = 1_000_000
-# The moves that make room for a waiting viewer must end well before the viewer's timeout.
+# The moves that free capacity for a waiting viewer must end well before the viewer's timeout.
 _RELIEF_OVERLAP_DURATION_S = 0.4
 _SEED = 1
 
@@ -42,7 +42,7 @@ class CongestionResolver:
         self._rng = np.random.default_rng(_SEED)
 
     def route_around_full_resources(self, channels: NDArray[Any]) -> None:
-        """Route each of `channels` that lacks only capacity over the resources that have room for it."""
+        """Route each of `channels` that lacks only capacity over the resources that have capacity for it."""
         channels = self.find_congested_channels(channels)
         while len(channels) >= _MIN_BATCH_SIZE:
             self._extend_trees(channels)
@@ -90,8 +90,8 @@ class CongestionResolver:
             if unserved_count == 0 or is_exhausted:
                 break
             channels = self._demand.sort_by_value(channels)[: remaining_count // _MAX_IDLE_ROUND_COUNT + 1]
-            victims = self._rng.permutation(self._select_victims(channels))
-            channels = np.concatenate([self._rng.permutation(np.setdiff1d(channels, victims)), victims])
+            rerouted = self._rng.permutation(self._select_rerouted_channels(channels))
+            channels = np.concatenate([self._rng.permutation(np.setdiff1d(channels, rerouted)), rerouted])
             for channel in channels.tolist():
                 best_parents.setdefault(
                     channel,
@@ -118,19 +118,21 @@ class CongestionResolver:
         channels, moved_count = self._demand.sort_by_value(self.find_congested_channels()), self._editor.moved_count
         if len(channels) == 0:
             return False
-        victims = self._select_victims(channels[:_MAX_RELIEVED_CHANNEL_COUNT], _MAX_RELIEVED_CHANNEL_COUNT, 20.0)
+        rerouted = self._select_rerouted_channels(
+            channels[:_MAX_RELIEVED_CHANNEL_COUNT], _MAX_RELIEVED_CHANNEL_COUNT, 20.0
+        )
         required_count = len(channels)
-        for channel in victims[:_MAX_RELIEVED_CHANNEL_COUNT]:
+        for channel in rerouted[:_MAX_RELIEVED_CHANNEL_COUNT]:
             expiry_s = self._editor.now_s + _RELIEF_OVERLAP_DURATION_S
             result = self._reroute_channel(channel, _OPTIMISTIC, start_count=1, overlap_expiry_s=expiry_s)
-            required_count -= (result["moved_count"] > 0) / _MAX_VICTIM_COUNT
+            required_count -= (result["moved_count"] > 0) / _MAX_REROUTED_COUNT
             if required_count <= 0:
                 break
         self._clear_surcharges()
         return self._editor.moved_count > moved_count
 
     def _extend_trees(self, channels: NDArray[Any]) -> None:
-        """Extend the trees of `channels` over the resources that have room for the one with the largest keyframes."""
+        """Extend the trees of `channels` over the resources with capacity for the one with the largest keyframes."""
         graph, batch = self._graph, self._editor.describe_channels(channels)
         largest_channel = channels[self._network.state.channels["burst_kbit"][channels].argmax()]
         has_capacity, has_egress = self._find_open_resources(largest_channel, _CAUTIOUS)
@@ -139,8 +141,8 @@ class CongestionResolver:
         costs = graph.update_costs() + is_full * _FULL_COST_FACTOR * graph.price_scale
         self._editor.apply_trees(channels, self._editor.solve_trees(costs, batch, 0)[0], is_gain_required=True)
 
-    def _select_victims(
-        self, channels: NDArray[Any], max_count: int = _MAX_VICTIM_COUNT, weight: float = 1.0
+    def _select_rerouted_channels(
+        self, channels: NDArray[Any], max_count: int = _MAX_REROUTED_COUNT, weight: float = 1.0
     ) -> NDArray[np.intp]:
         """Surcharge the full resources on the paths that `channels` require, and return channels that use them."""
         network, graph = self._network, self._graph
@@ -169,14 +171,14 @@ class CongestionResolver:
         resources += [(np.flatnonzero(nodes["site"] == site), no_indexes) for site in np.flatnonzero(is_site_full)]
         if len(resources) > _MAX_RELIEVED_CHANNEL_COUNT:
             resources = [resources[row] for row in self._rng.permutation(len(resources))[:_MAX_RELIEVED_CHANNEL_COUNT]]
-        victims = [self._rng.permutation(network.find_channels_on(*resource))[:max_count] for resource in resources]
-        return self._rng.permutation(np.unique(np.concatenate([no_indexes, *victims])))
+        rerouted = [self._rng.permutation(network.find_channels_on(*resource))[:max_count] for resource in resources]
+        return self._rng.permutation(np.unique(np.concatenate([no_indexes, *rerouted])))
 
     def _clear_surcharges(self) -> None:
         self._graph.trunk_surcharges[:] = self._graph.site_surcharges[:] = 0
 
     def _find_open_resources(self, channel: int, attempt: int) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-        """Return whether each trunk, and some sender of each site, has room for one more branch of `channel`."""
+        """Return whether each trunk, and some sender of each site, has capacity for one more branch of `channel`."""
         network = self._network
         nodes, trunks, record = network.state.nodes, network.trunks, network.state.channels[channel]
         rate_kbps, burst_kbit = record["rate_kbps"], record["burst_kbit"]

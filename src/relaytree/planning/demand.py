@@ -67,7 +67,7 @@ class Demand:
         self.pair_count = self.changed_pair_count = 0
         self.last_viewer_times_s = np.full(site_count, -np.inf)
 
-    def update(self, channels: NDArray[Any], edges: NDArray[Any], viewer_counts: NDArray[Any]) -> None:
+    def set_viewer_counts(self, channels: NDArray[Any], edges: NDArray[Any], viewer_counts: NDArray[Any]) -> None:
         """Set viewer counts. Rows for a removed or unknown channel, or for a node that is no edge, are ignored."""
         for start in range(0, len(channels), _ROWS_PER_BATCH):
             rows = slice(start, start + _ROWS_PER_BATCH)
@@ -137,7 +137,7 @@ class Demand:
         arrivals = (rates * horizon_s).astype(np.float32)
         self.last_viewer_times_s[self.site_viewers.any(axis=0)] = now_s
         arrivals[:, self.last_viewer_times_s < now_s - SITE_IDLE_TIMEOUT_S] = -1
-        arrivals[self._network.is_channel_removed] = -1
+        arrivals[self._network.is_channel_removed | (horizon_s == 0)] = -1
         shares = self._forecast.get_edge_shares(nodes["is_edge"] & ~self._network.is_node_removed)
         # A standby below the main standby passes on the joins of its group.
         has_parent = nodes["local_backup"] < len(nodes)

@@ -23,7 +23,7 @@ from relaytree.planning.route_tables import encode_routes
 from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.state import ACTIVE, ADMITTED, WATCHED
 from relaytree.planning.strategy import Strategy
-from relaytree.planning.stuck_pairs import StuckPairs
+from relaytree.planning.unadmitted_pairs import UnadmittedPairs
 
 # The causes of an epoch, each with the shortest time after the previous planning run at which it is served.
 _CAUSE_DELAYS_S = {
@@ -84,7 +84,8 @@ class PlanningEngine:
         self._full_plan_s = self._event_s = self._surge_s = self._refill_s = math.inf
         self._relief_end_s, self._next_relief_s = math.inf, -math.inf
         self._renewed_pair_count = 0
-        self._stuck_pairs = StuckPairs()
+        self._unadmitted_pairs = UnadmittedPairs()
+        self._new_blocked_pairs: list[tuple[int, int]] = []
         self._is_started = self._is_headroom_stale = self._is_raise_waiting = self._has_unreleased_links = False
 
     def handle_report(self, report: NodeReport) -> None:
@@ -101,13 +102,13 @@ class PlanningEngine:
             self.update_demand(channels, np.full(len(channels), node), counts)
         if report.blocked_channels:
             self.report_blocked(np.array(report.blocked_channels), np.full(len(report.blocked_channels), node))
-        self._stuck_pairs.record(node, report.blocked_channels, report.detoured_channels)
+        self._unadmitted_pairs.record_report(node, report.blocked_channels, report.detoured_channels)
         excess_kbps = {target: rate for target, rate in report.excess_kbps.items() if 0 <= target < node_count}
         closed_sources = [source for source in report.closed_sources if 0 <= source < node_count]
-        if self._acknowledgements.record(node, report.epoch, excess_kbps, closed_sources):
+        if self._acknowledgements.record_report(node, report.epoch, excess_kbps, closed_sources):
             self._note_acknowledgement()
         self._update_replay_rates(node, {t: rate for t, rate in report.replay_kbps.items() if 0 <= t < node_count})
-        if self._planner.slow_links.record(node, report.slow_sources_ms):
+        if self._planner.slow_links.record_report(node, report.slow_sources_ms):
             self._causes.add("slow")
         if report.is_draining != (node in self._draining_nodes):
             self._draining_nodes ^= {node}
@@ -125,7 +126,7 @@ class PlanningEngine:
         """Set the viewer count of each (channel, edge) pair; the last row of a pair wins."""
         demand = self._planner.demand
         old_count = demand.changed_pair_count
-        demand.update(channels, edges, viewer_counts)
+        demand.set_viewer_counts(channels, edges, viewer_counts)
         if demand.changed_pair_count > old_count:
             is_provisional = demand.check_pending(list(self._planner.envelope_grants.provisional_channels)).any()
             self._causes.add("envelope" if is_provisional else "demand")
@@ -141,7 +142,9 @@ class PlanningEngine:
         )
         channels, edges = channels[is_known], edges[is_known]
         # The plan already serves or refuses the pairs of an unchanged channel.
-        if (self._planner.demand.check_pending(channels) & (flags[channels, edges] & ACTIVE == 0)).any():
+        is_new = self._planner.demand.check_pending(channels) & (flags[channels, edges] & ACTIVE == 0)
+        if is_new.any():
+            self._new_blocked_pairs += zip(channels[is_new].tolist(), edges[is_new].tolist(), strict=True)
             self._causes.add("blocked")
 
     def acknowledge_epoch(self, epoch: int, excess_kbps: dict[tuple[int, int], int] | None = None) -> None:
@@ -173,7 +176,7 @@ class PlanningEngine:
         viewer_counts = self._planner.network.state.viewer_counts
         channels, edges = np.nonzero(viewer_counts)
         self._planner = Planner(topology, self.plan, self._settings, self._strategy)
-        self._planner.demand.update(channels, edges, viewer_counts[channels, edges])
+        self._planner.demand.set_viewer_counts(channels, edges, viewer_counts[channels, edges])
         self._causes |= {"topology", "availability"}
         self._is_started, self._full_plan_steps = False, None
 
@@ -196,7 +199,7 @@ class PlanningEngine:
         expiry_s = self._planner.network.overlaps["expiry_s"].min(initial=math.inf)
         overlap_s = max(expiry_s, self._last_run_s + _CAUSE_DELAYS_S["headroom"])
         timers_s = [self._full_plan_s, self._event_s, self._surge_s, self._relief_end_s, overlap_s]
-        timers_s += [self._stuck_pairs.get_deadline_s(), self._planner.slow_links.deadline_s]
+        timers_s += [self._unadmitted_pairs.get_deadline_s(), self._planner.slow_links.deadline_s]
         timers_s.append(max(self._refill_s, self._get_cause_deadline_s({self._get_release_cause()})))
         return float(min(self._get_cause_deadline_s(self._causes), *timers_s))
 
@@ -215,7 +218,7 @@ class PlanningEngine:
         # A stream of blocked joins must not starve the full plan, so each of their epochs includes one step.
         if not any(_CAUSE_DELAYS_S[cause] < 0 for cause in self._causes):
             if self._full_plan_steps is None and now_s >= self._full_plan_s:
-                self._full_plan_steps, self._full_plan_s = planner.optimize(), math.inf
+                self._full_plan_steps, self._full_plan_s = planner.iterate_full_plan(), math.inf
             if self._full_plan_steps is not None:
                 planner.serve_changed_demand()
                 if next(self._full_plan_steps, True):
@@ -278,7 +281,7 @@ class PlanningEngine:
         remove_overlaps(planner.network.state, 0, now_s)
         if len(planner.network.overlaps) < overlap_count:
             causes.add("overlap")
-        planner.pin_relays(self._find_unheard_nodes())
+        planner.pin_relays(self._find_unreported_nodes())
         if (slowed_channels := planner.slow_links.update_delays(now_s)) is not None:
             planner.demand.is_changed[slowed_channels] = True
             causes |= {"slow", "availability"}
@@ -297,9 +300,12 @@ class PlanningEngine:
             planner.router.settle_surges()
             causes.add("surge")
         self._surge_s = min(self._surge_s, now_s + _SURGE_DELAY_S) if planner.router.is_surging.any() else math.inf
-        for channel, node in self._stuck_pairs.pop_expired(now_s, len(planner.network.state.channels)):
-            planner.editor.widen_path(channel, node)
-            causes.add("stuck")
+        expired_pairs = self._unadmitted_pairs.pop_expired(now_s, len(planner.network.state.channels))
+        if expired_pairs:
+            causes.add("unadmitted")
+        for pairs, is_repeated in ((self._new_blocked_pairs, False), (expired_pairs, True)):
+            planner.editor.widen_blocked_paths(np.array(pairs, np.intp).reshape(-1, 2), is_repeated)
+        self._new_blocked_pairs = []
         if self._requested_envelopes:
             planner.envelope_grants.grant_envelopes(self._requested_envelopes, now_s)
             self._requested_envelopes = {}
@@ -322,7 +328,7 @@ class PlanningEngine:
         refusals = create_refusals(network, self._planner.graph, channels, edges)
         _, rows, old_rows = np.intersect1d(compute_table_keys(refusals), compute_table_keys(old_refusals), True, True)
         if not is_full and self._planner.network.topology is self.plan.topology:
-            # The values of a refusal change with every join, which is not worth an epoch.
+            # The values of a refusal change with every join, which does not justify an epoch.
             is_same = refusals["resource"][rows] == old_refusals["resource"][old_rows]
             refusals[rows[is_same]] = old_refusals[old_rows[is_same]]
         is_published = (refusals["resource"] < Resource.TRUNK) | (self._relief_end_s == math.inf)
@@ -346,10 +352,10 @@ class PlanningEngine:
             self._is_headroom_stale = False
             self._next_sizing_s = now_s + is_large * branch_count / _SIZED_BRANCHES_PER_S
 
-    def _find_unheard_nodes(self) -> NDArray[np.bool_]:
-        is_unheard = ~self._planner.network.is_node_removed
-        is_unheard[[*self._acknowledgements.epochs, *self._lost_nodes]] = False
-        return is_unheard
+    def _find_unreported_nodes(self) -> NDArray[np.bool_]:
+        is_unreported = ~self._planner.network.is_node_removed
+        is_unreported[[*self._acknowledgements.epochs, *self._lost_nodes]] = False
+        return is_unreported
 
     def _create_result(self, causes: set[str], is_full: bool, is_renewing: bool) -> PlanResult | None:
         planner, old_plan, epoch = self._planner, self.plan, self.plan.epoch + 1
@@ -359,7 +365,7 @@ class PlanningEngine:
             causes.add("release")
         self._refill_s = release_reservations(network, self._acknowledgements, editor.now_s, self._is_raise_waiting)
         # The demand of a node that has not reported is unknown, so no limit may fall.
-        is_renewing &= not self._find_unheard_nodes().any()
+        is_renewing &= not self._find_unreported_nodes().any()
         links, components_kbps, self._is_raise_waiting = issue_reservations(
             network, epoch, is_renewing, self._replay_kbps
         )

@@ -1,7 +1,7 @@
 """The headroom of each link: spare for the worst single edge failure, and beside it the rate of the forecast joins.
 
 A failure is replayed with the nodes' own rule. Each edge below the failed relay asks its backup parent, and the request
-climbs the backup plane to the first node with a healthy copy. Edges without viewers and the standby of the failed
+follows the backup plane to the first node with a healthy copy. Edges without viewers and the standby of the failed
 relay's site do so too, because they may have admitted joins that the plan does not know.
 """
 

@@ -161,7 +161,7 @@ class Network:
         nodes["max_copy_count"] = copy_counts.clip(1, len(nodes))
 
     def reserve_rows(self, row_count: int) -> None:
-        """Make room for `row_count` more links and as many more overlaps."""
+        """Allocate rows for `row_count` more links and as many more overlaps."""
         state, link_count = self.state, self.link_count
         if link_count + row_count > len(state.links):
             tables = {name: getattr(state, name) for name in ("links", "headrooms", "ledger")}

@@ -34,7 +34,7 @@ from relaytree.planning.state import (
 
 # A relay is chosen from the best tier that has a node; see _get_tier.
 _FULL_TIER, _PARTIAL_TIER, _STANDBY_TIER, _EXHAUSTED_TIER, _DRAINED_TIER, _NO_TIER = range(2, 8)
-_COMFORTABLE_UTILIZATION = 0.85
+_MAX_PREFERRED_UTILIZATION = 0.85
 _ESTIMATED_QUEUE_DELAY_MS = 15.0
 # At the default bound a channel tolerates a queue of this share of it. The tolerance falls with the bound's square.
 _MAX_QUEUE_FRACTION = 0.1
@@ -55,7 +55,7 @@ def _get_tier(node: Record, rank: int, branch_kbps: float, child_count: int) -> 
         return _EXHAUSTED_TIER
     if rank == STANDBY:
         return _STANDBY_TIER
-    if node.used_kbps + branch_kbps * child_count <= _COMFORTABLE_UTILIZATION * node.egress_kbps:
+    if node.used_kbps + branch_kbps * child_count <= _MAX_PREFERRED_UTILIZATION * node.egress_kbps:
         return rank
     return _FULL_TIER if available_kbps >= branch_kbps * child_count else _PARTIAL_TIER
 
@@ -169,7 +169,7 @@ def _select_relay(state: State, channel_index: int, site: int, sender: int, bran
             rest_kbps = size_link(*rest, link.squared_burst - channel.burst_kbit**2, queue_ms)
             growth_kbps = link.required_kbps - rest_kbps * (link.branch_count > 1)
         elif options.move_cost == math.inf and channel.is_live:
-            # Between two full plans, the room that a departed channel has left is paid for already.
+            # Between two full plans, the rate that a departed channel has left is paid for already.
             growth_kbps -= max(state.ledger[link_index].lease_kbps - link.required_kbps, 0.0)
         cost += price * max(growth_kbps, 0.0)
         cost += price * channel.rate_kbps * (link.extra_delay_ms > 0) * _SLOW_LINK_COST_FACTOR
@@ -204,7 +204,7 @@ def _build_local_tree(
 ) -> None:
     """Attach the requested edges of `site` and its child sites below `relay`, breadth-first within each egress.
 
-    With `is_kept`, the site's old branches stay. An edge for which no member has room takes its own trunk branch.
+    With `is_kept`, the site's old branches stay. An edge for which no member has capacity takes its own trunk branch.
     """
     work, sites, nodes = state.node_work, state.site_work, state.nodes
     parents, flags = state.parents[channel_index], state.flags[channel_index]

@@ -58,11 +58,11 @@ class Planner:
             self.network.restore_scheduling_delays(saved_plan.links)
             decode_routes(saved_plan, self.network.state.parents)
 
-    def pin_relays(self, is_unheard: NDArray[np.bool_]) -> None:
-        """Keep the saved relays of each site with an unheard edge. Call this before the first `update_availability`."""
+    def pin_relays(self, is_unreported: NDArray[np.bool_]) -> None:
+        """Keep the saved relays of each site with an unreported edge. Precedes the first `update_availability`."""
         state, saved_plan = self.network.state, self._saved_plan
         sites = state.nodes["site"]
-        is_pinned = (self.network.sum_by_site(is_unheard & state.nodes["is_edge"]) > 0)[sites]
+        is_pinned = (self.network.sum_by_site(is_unreported & state.nodes["is_edge"]) > 0)[sites]
         if saved_plan is None:
             for node in np.flatnonzero(self._is_pinned & ~is_pinned).tolist():
                 self.demand.is_changed |= state.flags[:, node] & PINNED != 0
@@ -75,7 +75,7 @@ class Planner:
             parent_sites = sites.take(parents, mode="clip")
             is_relay = (parents != NO_NODE) & (parent_sites != sites[node]) & ~self.network.is_channel_removed
             # A route along the standby plane is only a default.
-            is_relay &= ~self.standby_plane.check_default_routes(node, parent_sites)
+            is_relay &= ~self.standby_plane.find_default_routes(node, parent_sites)
             state.flags[is_relay, node] |= PINNED
 
     def update_availability(
@@ -106,7 +106,7 @@ class Planner:
         network, graph = self.network, self.graph
         old_ranks = network.state.nodes["rank"].copy()
         self.standby_plane.assign_roles(self._is_lost, self._is_drained)
-        graph.refresh()
+        graph.update_arcs()
         is_plane_changed = self.standby_plane.update_trees(is_optimizing)
         ranks, channels = network.state.nodes["rank"], network.state.channels
         if self._saved_plan is not None:
@@ -166,7 +166,7 @@ class Planner:
         relax_queue_delays(self.network.state)
         self.router.serve_channels(self.resolver.find_congested_channels())
 
-    def optimize(self) -> Iterator[None]:
+    def iterate_full_plan(self) -> Iterator[None]:
         """Run a full plan's routing in steps. Other stages may run between two steps."""
         self.network.remove_unused_links()
         self._prepare_full_pass()
@@ -179,7 +179,7 @@ class Planner:
 
     def _prepare_full_pass(self) -> None:
         self.network.update_scheduling_delays()
-        self.graph.refresh()
+        self.graph.update_arcs()
         self.network.links["allowed_queue_ms"] = np.inf
 
     def compute_headroom(self, now_s: float, is_full: bool) -> None:

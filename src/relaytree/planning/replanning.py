@@ -41,7 +41,10 @@ from relaytree.planning.state import (
 OPTIONS_DTYPE = np.dtype(
     [
         ("move_cost", "f8"),  # Of one moved trunk branch. Infinite: a usable relay is never replaced.
-        ("burst_share", "f8"),  # The share of a lone channel's burst headroom that placement expects a branch to need.
+        (
+            "burst_share",
+            "f8",
+        ),  # The share of a single channel's burst headroom that placement expects a branch to need.
         ("departure_probability", "f8"),  # That one viewer leaves before its edge can be replaced as the relay.
         ("overlap_expiry_s", "f8"),
         ("max_moved_count", "i8"),
@@ -258,10 +261,10 @@ def describe_channels(
 
 
 @entry_kernel
-def widen_paths(state: State, channels: Indexes, expiry_s: float) -> None:
-    """Until `expiry_s`, give each branch above an `INTERRUPTED` node room for a second copy. Clears the flag."""
-    for channel_index in channels:
-        flags, rate_kbps = state.flags[channel_index], state.channels[channel_index].rate_kbps
+def widen_paths(state: State, channels: Indexes, added_channels: Indexes, expiry_s: float) -> None:
+    """Until `expiry_s`, add a load of `added_channels` to each branch above an `INTERRUPTED` node. Clears the flag."""
+    for row, channel_index in enumerate(channels):
+        flags, rate_kbps = state.flags[channel_index], state.channels[added_channels[row]].rate_kbps
         state.counters[STAMP] += 1
         for position in range(list_flagged_nodes(state, to_int(channel_index), INTERRUPTED)):
             node = to_int(state.flagged_nodes[position])
@@ -272,5 +275,5 @@ def widen_paths(state: State, channels: Indexes, expiry_s: float) -> None:
                 available_kbps = _MAX_WIDENED_UTILIZATION * sender.egress_kbps - sender.used_kbps
                 available_kbps = min(available_kbps, _MAX_WIDENED_UTILIZATION * hop.capacity_kbps - hop.used_kbps)
                 if available_kbps > _WIDENING_RESERVE * rate_kbps:
-                    add_overlap(state, to_int(channel_index), parent, node, expiry_s)
+                    add_overlap(state, to_int(added_channels[row]), parent, node, expiry_s)
                 node = parent

@@ -29,7 +29,7 @@ class Acknowledgements:
     excess_kbps: dict[int, dict[int, int]] = field(default_factory=dict)  # By source, then by target.
     closed_sources: dict[int, list[int]] = field(default_factory=dict)  # By target.
 
-    def record(self, node: int, epoch: int, excess_kbps: dict[int, int], closed_sources: list[int]) -> bool:
+    def record_report(self, node: int, epoch: int, excess_kbps: dict[int, int], closed_sources: list[int]) -> bool:
         """Replace the promises of `node`, and return whether they changed."""
         old_values = (self.epochs.get(node), self.excess_kbps.pop(node, {}), self.closed_sources.pop(node, []))
         self.epochs[node] = epoch
@@ -52,7 +52,7 @@ class _Capacities:
             )
         ]
 
-    def grant(self, requests_kbps: Floats) -> Floats:
+    def grant_rates(self, requests_kbps: Floats) -> Floats:
         """Return each positive request, reduced in proportion on a resource that cannot hold them all."""
         rows = np.flatnonzero(requests_kbps > 0)
         granted_kbps, amounts_kbps, shares = np.zeros(len(requests_kbps)), requests_kbps[rows], np.ones(len(rows))
@@ -71,7 +71,7 @@ def find_short_links(network: Network) -> NDArray[np.bool_]:
     requests_kbps = network.state.headrooms["protection_kbps"][: network.link_count].astype(np.float64)
     links = network.links
     used_kbps = np.maximum(links["required_kbps"], compute_aligned_rates_kbps(network))
-    return _Capacities(network, links["source"], links["hop"], used_kbps).grant(requests_kbps) < requests_kbps
+    return _Capacities(network, links["source"], links["hop"], used_kbps).grant_rates(requests_kbps) < requests_kbps
 
 
 def restore_reservations(network: Network, links: Table, epoch: int) -> None:
@@ -140,28 +140,28 @@ def issue_reservations(
     is_only_overlap = np.bincount(network.overlaps["link"], minlength=len(links)) == links["branch_count"]
     overlap_kbps = np.where(is_only_overlap, required_kbps, overlap_kbps)
     capacities = _Capacities(network, sources, hops, required_kbps)
-    aligned_kbps = capacities.grant(compute_aligned_rates_kbps(network) * is_usable - required_kbps)
-    protection_kbps = capacities.grant(np.ceil(headrooms["protection_kbps"] * is_usable, dtype=np.float64))
-    join_kbps = capacities.grant(np.ceil(headrooms["join_kbps"] * is_usable, dtype=np.float64))
+    aligned_kbps = capacities.grant_rates(compute_aligned_rates_kbps(network) * is_usable - required_kbps)
+    protection_kbps = capacities.grant_rates(np.ceil(headrooms["protection_kbps"] * is_usable, dtype=np.float64))
+    join_kbps = capacities.grant_rates(np.ceil(headrooms["join_kbps"] * is_usable, dtype=np.float64))
     join_share = (join_kbps + 1) / (np.ceil(headrooms["join_kbps"]) + 1)
     join_limits_kbps = np.ceil(rates_kbps + join_share * headrooms["join_rate_kbps"])
     target_kbps = required_kbps + aligned_kbps + protection_kbps + join_kbps
     steady_kbps = np.floor(target_kbps - overlap_kbps).clip(0)
     ledger["lease_kbps"] = steady_kbps if is_renewing else np.maximum(ledger["lease_kbps"] * is_usable, steady_kbps)
-    target_kbps += capacities.grant(ledger["lease_kbps"] - target_kbps)
+    target_kbps += capacities.grant_rates(ledger["lease_kbps"] - target_kbps)
     # Without failure spare, joins may use all but the temporary rate for replay.
     join_limits_kbps = np.where(protection_kbps > 0, join_limits_kbps, target_kbps)
     if replay_kbps:
         requested_kbps = np.zeros(len(links))
         for source, by_target in replay_kbps.items():
             requested_kbps[state.link_indexes[source, list(by_target)]] = list(by_target.values())
-        target_kbps += capacities.grant(requested_kbps * is_usable * (old_limits_kbps > 0) - target_kbps)
+        target_kbps += capacities.grant_rates(requested_kbps * is_usable * (old_limits_kbps > 0) - target_kbps)
 
     reserved_kbps = ledger["reserved_kbps"].copy()
     capacities = _Capacities(network, sources, hops, reserved_kbps)
-    reserved_kbps += capacities.grant(required_kbps - reserved_kbps)
+    reserved_kbps += capacities.grant_rates(required_kbps - reserved_kbps)
     is_waiting = reserved_kbps < required_kbps
-    reserved_kbps += capacities.grant(target_kbps - reserved_kbps)
+    reserved_kbps += capacities.grant_rates(target_kbps - reserved_kbps)
     limits_kbps = np.minimum(target_kbps, reserved_kbps)
     # A new queue delay changes the sender's requirement, so its earlier promise no longer holds either.
     # A shorter one waits for the rate that it requires.
@@ -172,7 +172,7 @@ def issue_reservations(
     growth = (_BURST_DURATION_MS + old_queue_delays_ms[rows]) / (_BURST_DURATION_MS + queue_delays_ms[rows])
     requests_kbps = np.zeros(len(links))
     requests_kbps[rows] = np.ceil(growth * old_limits_kbps[rows] - reserved_kbps[rows]).clip(0)
-    reserved_kbps += capacities.grant(requests_kbps)
+    reserved_kbps += capacities.grant_rates(requests_kbps)
     is_lowered = (limits_kbps < old_limits_kbps) | (queue_delays_ms != old_queue_delays_ms)
     ledger["lowered_epoch"][is_lowered], ledger["queue_delay_ms"] = epoch, queue_delays_ms
     ledger["refill_time_s"][is_lowered] = 0

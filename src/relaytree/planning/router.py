@@ -108,7 +108,8 @@ class Router:
         start_count, search_count = min(max(self._graph.start_count // 3, 1), 4), self._graph.search_count
         finished_count = 0
         for batch in editor.iterate_batches(channels):
-            limit, trunk_limit = limits - moved_counts
+            # The editor has counted the moves for new demand and new roles, which the same epoch reports.
+            limit, trunk_limit = limits - moved_counts - (editor.moved_count, editor.moved_trunk_count)
             if min(limit, trunk_limit) > 0:
                 # A network that is too large to search every tree searches some, which differ from pass to pass.
                 is_searched = np.arange(len(batch.channels)) * len(channels) < len(batch.channels) * search_count
@@ -150,7 +151,7 @@ class Router:
         return self._editor.solve_trees(costs, batch, start_counts, _MINIMUM_GAIN)[0]
 
     def _improve_trees(self, batch: Batch, move_cost: float, start_count: int) -> Tree:
-        """Return the old trees, or new ones that are worth their moves. Without a start, new trees are greedy."""
+        """Return the old trees, or new ones whose gain exceeds the move cost. Without a start, new ones are greedy."""
         costs = self._graph.update_costs()
         old_trees, old_costs = self._editor.solve_trees(costs, batch, 0)
         batch = batch if start_count else batch._replace(trees=np.full_like(batch.trees, NO_ARC))

@@ -17,7 +17,7 @@ class PlannerSettings:
     max_moved_fraction: float = 0.01
     # More relays divide a failure's load further, but open more links. Others are used when these are full.
     max_relays_per_site: int = 32
-    # Standing headroom admits the joins that are forecast for this time without a new epoch.
+    # Standing headroom admits the joins that are forecast for this time without a new epoch. 0 reserves none.
     join_horizon_s: float = 20.0
     # Plans up to this size are checked frame by frame with aligned keyframes, and their late paths get more rate.
     # The check takes seconds for a larger plan and would delay its joins; see journal/aligned-keyframes.md.

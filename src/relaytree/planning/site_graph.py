@@ -11,7 +11,7 @@ from relaytree.planning.state import DRAINED, PREFERRED_RELAY, UNUSABLE, Indexes
 from relaytree.planning.steiner import compute_fastest_arrivals_ms
 from relaytree.planning.steiner_graph import Floats, Graph, create_graph
 
-# A drained trunk or site costs this many times the dearest trunk, so only a site with no other path uses it.
+# A drained trunk or site costs this many times the highest trunk price, so only a site with no other path uses it.
 _DRAINED_COST_FACTOR = 1000.0
 # Above this utilization a trunk or a site's egress costs more, up to the factor at which it is full.
 _CONGESTION_THRESHOLD = 0.75
@@ -28,7 +28,7 @@ _QUEUEING_ALLOWANCE_MS = 200.0
 # Any other tree leaves this share of its bound for queueing, or this share of the slack if that is less.
 _QUEUEING_BOUND_FRACTION, _QUEUEING_SLACK_FRACTION = 0.25, 0.6
 # A new tree gets as many starts as this budget, in channels times trunks, allows for all channels. A network too large
-# for one start has many sites and only greedy trees, which a tight bound makes dear, so its trees may be deeper.
+# for one start has many sites and only greedy trees, which a tight bound makes expensive, so its trees may be deeper.
 _START_BUDGET, _MAX_START_COUNT = 24e6, 16
 _UNSEARCHED_QUEUEING_ALLOWANCE_MS = 80.0
 # Every tree may be this much slower than the fastest path, if its bound allows that.
@@ -36,7 +36,7 @@ _MIN_DETOUR_MS = 15.0
 
 
 class SiteGraph:
-    """Arc i is `Topology.trunks[i]`. Call `refresh` after a change of availability or of scheduling delays."""
+    """Arc i is `Topology.trunks[i]`. Call `update_arcs` after a change of availability or of scheduling delays."""
 
     def __init__(self, network: Network, settings: PlannerSettings) -> None:
         self._network, self._is_protected = network, settings.protection == Protection.EDGE
@@ -51,9 +51,9 @@ class SiteGraph:
         # Added to the costs of resources for which refused channels compete.
         self.trunk_surcharges = np.zeros(len(self.sources))
         self.site_surcharges = np.zeros(len(network.topology.sites))
-        self.refresh()
+        self.update_arcs()
 
-    def refresh(self) -> None:
+    def update_arcs(self) -> None:
         network, nodes, trunks = self._network, self._network.state.nodes, self._network.trunks
         is_usable_edge = nodes["is_edge"] & (nodes["rank"] < UNUSABLE)
         has_edge = network.sum_by_site(is_usable_edge) > 0

@@ -41,7 +41,7 @@ class SlowLinks:
         self.slowness = Slowness()
         self.deadline_s = math.inf
 
-    def record(self, target: int, delays_ms: dict[int, float]) -> bool:
+    def record_report(self, target: int, delays_ms: dict[int, float]) -> bool:
         """Record `NodeReport.slow_sources_ms`, and return whether it names a new slow link."""
         state, excesses_ms = self._network.state, {}
         for source, delay_ms in delays_ms.items():

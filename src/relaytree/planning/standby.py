@@ -46,6 +46,7 @@ class StandbyPlane:
         self._roots, self._root_indexes = np.unique(graph.roots, return_inverse=True)
         self._trees = np.full((len(self._roots), site_count), NO_ARC, np.int32)
         self._standbys: list[list[int]] = [[] for _ in range(site_count)]
+        self._has_new_backups = False
         self._cost_factors = np.ones(len(network.trunks))
         saved = msgspec.msgpack.decode(zlib.decompress(saved_state)) if saved_state else [None]
         if saved[0] == _STATE_VERSION:
@@ -65,7 +66,7 @@ class StandbyPlane:
         }
         return zlib.compress(msgspec.msgpack.encode(_SavedPlane(_STATE_VERSION, self._standbys, trees)))
 
-    def check_default_routes(self, node: int, parent_sites: NDArray[Any]) -> NDArray[np.bool_]:
+    def find_default_routes(self, node: int, parent_sites: NDArray[Any]) -> NDArray[np.bool_]:
         """Return, by channel, whether the branch into `node` from `parent_sites` is that of the saved standby plane."""
         state = self._network.state
         site = state.nodes["site"][node]

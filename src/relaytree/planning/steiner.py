@@ -24,7 +24,7 @@ from relaytree.planning.steiner_search import Workspace, copy_tree, create_works
 _MIN_ARCS_PER_THREAD = 16_000  # Trees times arcs.
 # A perturbed start multiplies the cost of entering each site by a random factor of 1 to 1 + this value.
 _MAX_COST_PERTURBATION = 1.0
-# A greedy tree uses up the bound early and then needs dear paths. In a cold start, the whole bound therefore weighs as
+# A greedy tree uses up the bound early, so later paths cost more. In a cold start, the whole bound therefore weighs as
 # much as this many of the sites' cheapest incoming arcs.
 _COLD_DELAY_WEIGHT = 7.5
 _IN_TREE = -1.0

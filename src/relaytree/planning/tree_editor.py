@@ -144,15 +144,23 @@ class TreeEditor:
             channels, trees, relays, is_placing = (table[done_count:] for table in tables)
             done_count += update_channels(self._network.state, channels, trees, relays, is_placing, options)
 
-    def widen_path(self, channel: int, node: int) -> None:
-        """Make room on the path of a planned pair that the nodes do not admit.
+    def widen_blocked_paths(self, pairs: NDArray[np.intp], is_repeated: bool) -> None:
+        """Add headroom on the paths of these (channel, node) rows, for subscriptions that the plan does not have.
 
-        The cause is a subscription that the plan does not have, such as a join that is passing through.
+        Joins that race with the epoch can take a planned pair's rate. Each branch gets one more copy of its channel,
+        or with `is_repeated` one of the largest channel.
         """
-        self._network.state.flags[channel, node] |= INTERRUPTED
-        self.widen_interrupted_paths(np.array([channel]), OVERLAP_DURATION_S)
+        state, channels = self._network.state, np.unique(pairs[:, 0])
+        if len(channels):
+            state.flags[pairs[:, 0], pairs[:, 1]] |= INTERRUPTED
+            largest_channels = np.full_like(channels, state.channels["rate_kbps"].argmax())
+            self._widen_paths(channels, largest_channels if is_repeated else channels, OVERLAP_DURATION_S)
 
-    def widen_interrupted_paths(self, channels: NDArray[Any], duration_s: float = _CATCH_UP_DURATION_S) -> None:
-        """Give each branch above an `INTERRUPTED` pair twice its rate for `duration_s`, where capacity allows."""
+    def widen_interrupted_paths(self, channels: NDArray[Any]) -> None:
+        """Give each branch above an `INTERRUPTED` pair twice its rate for a few seconds, where capacity allows."""
+        self._widen_paths(channels, channels, _CATCH_UP_DURATION_S)
+
+    def _widen_paths(self, channels: NDArray[Any], added_channels: NDArray[Any], duration_s: float) -> None:
         self._network.reserve_overlaps(int(self._network.state.channels["branch_count"][channels].sum()))
-        widen_paths(self._network.state, channels.astype(np.int32), self.now_s + duration_s)
+        arguments = channels.astype(np.int32), added_channels.astype(np.int32), self.now_s + duration_s
+        widen_paths(self._network.state, *arguments)

@@ -1,4 +1,4 @@
-"""Finds the pairs that nodes keep reporting as blocked or detoured, although the plan has room for them."""
+"""Finds the pairs that nodes keep reporting as blocked or detoured, although the plan has capacity for them."""
 
 import math
 
@@ -9,7 +9,7 @@ DETOUR_TIMEOUT_S = 4.0
 _MAX_TIMEOUT_S = 30.0
 
 
-class StuckPairs:
+class UnadmittedPairs:
     """A timeout starts at the first `pop_expired` after the report, because reports carry no time."""
 
     def __init__(self) -> None:
@@ -18,7 +18,7 @@ class StuckPairs:
         self._deadline_s = math.inf
         self._last_time_s = -math.inf
 
-    def record(self, node: int, blocked_channels: list[int], detoured_channels: list[int]) -> None:
+    def record_report(self, node: int, blocked_channels: list[int], detoured_channels: list[int]) -> None:
         old_timers = self._timers.pop(node, {})
         timers = {(channel, False): (math.nan, DETOUR_TIMEOUT_S) for channel in detoured_channels}
         timers |= {(channel, True): (math.nan, BLOCKED_TIMEOUT_S) for channel in blocked_channels}
