@@ -124,6 +124,8 @@ class Origin:
         if not self._advance_watermark(channel):
             return Refusal("unreachable", f"the sequence numbers of epoch {self._node.plan.epoch} are exhausted")
         stream.peak_bucket.tokens -= size
+        if channel.waiting_downstreams:  # They wait for a higher watermark.
+            self._node.mark_changed(channel)
         sequence = channel.buffer.last_sequence + 1
         wait_s = _estimate_socket_wait_s(stream, now_s)
         origin_time_us, is_stale = max(0, origin_time_us - int(wait_s * 1e6)), wait_s > MAX_LIVE_LATENESS_S
@@ -155,9 +157,12 @@ class Origin:
                 self.send_keepalive(stream.channel)
 
     def send_keepalive(self, channel: Channel) -> None:
-        if self._advance_watermark(channel):
+        stream, now_s = self._streams[channel.index], self._node.clock()
+        if now_s < stream.backdating_end_s:  # Older frames may wait in the publisher's socket, so it is not idle.
+            self._node.channel_deadlines_s[channel] = stream.backdating_end_s
+        elif self._advance_watermark(channel):
             channel.keepalive_watermark = channel.watermark
-            self._streams[channel.index].keepalive_time_s = self._node.clock() + KEEPALIVE_INTERVAL_S
+            stream.keepalive_time_s = now_s + KEEPALIVE_INTERVAL_S
             frames.forward_keepalive(self._node, channel, frames.create_keepalive(channel))
 
     def _is_large_frame(self, index: int, size: int) -> bool:

@@ -250,6 +250,9 @@ class UpstreamManager:
         demand = compute_demand(channel)
         if channel.loss_time_s is None and channel.last_parent != NO_NODE:
             channel.loss_time_s, channel.repair_deadline_s = now_s, now_s + REPAIR_DURATION_S
+            if now_s >= channel.viewer_replay_deadline_s:  # Replay is in ascending order, so old holes would go first.
+                frame_count = int(node.plan.directory.channels[channel.index].fps * REPAIR_DURATION_S)
+                channel.buffer.skip_frames_through(channel.buffer.last_sequence - frame_count)
             self.allow_retry(channel)
             if not demand.requires_backup:
                 self._probe_link(node.incoming_links.get(channel.parents[1]), now_s)

@@ -184,6 +184,20 @@ def test_second_interruption_of_one_outage_does_not_postpone_the_gap(late_count:
     assert sink.times_s[sink.items.index(Gap(lost[0], lost[-1]))] - fault_time_s < 1.8
 
 
+@pytest.mark.parametrize("is_replayed", [True, False])
+def test_second_fault_during_a_replay_does_not_postpone_the_end(is_replayed: bool) -> None:
+    edge = Edge()
+    sink = edge.add_viewer()
+    edge.create_frames(5)
+    fault_time_s = edge.clock.now_s
+    lost = edge.create_frames(8, is_delivered=False)
+    edge.create_frames(12)
+    edge.create_frames(12, is_delivered=False)
+    edge.deliver_frames(lost if is_replayed else [])
+    edge.clock.advance(3)
+    assert sink.close_time_s - fault_time_s < 1.75
+
+
 def test_continuous_reordering_within_the_delay_bound_causes_no_gap() -> None:
     edge = Edge()
     sink = edge.add_viewer()
@@ -254,10 +268,19 @@ def test_stream_survives_an_outage_whatever_the_offset_of_the_wall_clocks(clock_
     edge = Edge()
     edge.clock.wall_offset_s += clock_offset_s
     sink = edge.add_viewer()
-    expected = edge.create_frames(5) + edge.create_frames(20, is_delivered=False)
-    edge.deliver_frames(expected[5:])
+    expected = edge.create_frames(20) + edge.create_frames(20, is_delivered=False)
+    edge.deliver_frames(expected[20:])
     expected += edge.create_frames(100)
-    assert (sink.items, sink.refusal) == (expected, None)
+    # Until 0.5 s after a channel's first frame, a clock that is ahead looks like a backlog.
+    assert (sink.items, sink.refusal) == (expected[13 if clock_offset_s > 0 else 0 :], None)
+
+
+def test_first_subscription_does_not_start_inside_a_stale_burst() -> None:
+    edge = Edge()
+    sink = edge.add_viewer()
+    stale = edge.create_frames(20, is_delivered=False)
+    edge.deliver_frames(stale[:2])
+    assert edge.create_frames(60) == sink.items
 
 
 def test_clock_step_back_while_the_channel_is_not_watched_delays_the_start_only() -> None:

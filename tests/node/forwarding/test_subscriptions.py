@@ -402,6 +402,32 @@ def test_frames_that_waited_for_a_paused_origin_are_not_sent_as_live():
     assert list(create_report(overlay, 0).replay_kbps) == [1]
 
 
+def test_resumed_origin_sends_no_keepalive_before_it_has_read_its_publisher():
+    overlay = create_overlay({1: (0, 0)}, channels=[VIDEO_CHANNEL])
+    add_viewers(overlay, [(1, 0)])
+    channel = overlay.get_process(1).core.state.channels[0]
+    keepalive_watermark = channel.keepalive_watermark
+    overlay.network.pause_process(0, 0.8)
+    overlay.size_factors[0] = 0.0
+    overlay.network.run_for(0.95)
+    assert channel.keepalive_watermark == keepalive_watermark
+    overlay.network.run_for(0.25)
+    assert channel.keepalive_watermark > keepalive_watermark
+
+
+def test_repair_does_not_replay_a_hole_that_no_viewer_waits_for():
+    limits_kbps = {(0, 1): compute_limit_kbps(VIDEO_CHANNEL), (1, 2): AMPLE_KBPS, (0, 2): AMPLE_KBPS}
+    overlay = create_overlay({1: (0, 0), 2: (1, 0)}, limits_kbps, [VIDEO_CHANNEL])
+    (sink,) = add_viewers(overlay, [(2, 0)])
+    for size_factor, duration_s in ((20.0, 0.04), (1.0, 2.4)):  # Excess frames, for which the link has no spare.
+        overlay.size_factors[0] = size_factor
+        overlay.network.run_for(duration_s)
+    assert sink.gaps
+    overlay.network.kill_process(1)
+    overlay.network.run_for(0.3)
+    assert overlay.get_process(0).core.get_status().counters.replayed_frame_count < 45
+
+
 def test_pause_of_the_whole_machine_causes_no_suspicion():
     overlay = create_overlay(TWO_PLANES)
     sinks = add_viewers(overlay, [(5, 0)])

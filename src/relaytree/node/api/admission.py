@@ -41,7 +41,7 @@ class Admission:
         contiguous_sequence = self.last_sequence + 1  # The edge has every frame from this one on.
         while contiguous_sequence - 1 in frames:
             contiguous_sequence -= 1
-        is_live, starts = self.has_publisher and self._liveness.is_fresh(now_s), []
+        is_live, starts = self._is_live(now_s), []
         for viewer in viewers:
             sequence = self._get_first_sequence(viewer, live_sequence)
             if sequence is None:
@@ -57,14 +57,14 @@ class Admission:
 
     def find_refusal(self, viewer: Viewer, now_s: float) -> Refusal | None:
         """Return the answer for a viewer that could not start, or None if it waits on."""
-        waiting_time_s, is_fresh = now_s - viewer.request_time_s, self._liveness.is_fresh(now_s)
-        if is_fresh and self.has_publisher is False:
+        waiting_time_s = now_s - viewer.request_time_s
+        if self.has_publisher is False and self._liveness.is_fresh(now_s):
             is_due = waiting_time_s >= NO_PUBLISHER_TIMEOUT_S
             return Refusal("no_publisher", f"{self._definition.name} has no publisher") if is_due else None
         if waiting_time_s < ADMISSION_TIMEOUT_S:
             return None
         timeout_s = viewer.keyframe_timeout_s if viewer.after_sequence is None else ADMISSION_TIMEOUT_S
-        if timeout_s is None or not (is_fresh and self.has_publisher):
+        if timeout_s is None or not self._is_live(now_s):
             return self.describe_outage(ADMISSION_TIMEOUT_S)
         return self._describe_missing_start(viewer, timeout_s) if waiting_time_s >= timeout_s else None
 
@@ -72,6 +72,9 @@ class Admission:
         plan, name = self._data_plane.plan, self._definition.name
         message = f"{plan.name} has received no live data of {name} from its origin for {timeout_s:g} s"
         return plan.refusals.get(self._channel) or self.upstream_refusal or Refusal("unreachable", message)
+
+    def _is_live(self, now_s: float) -> bool:
+        return bool(self.has_publisher) and self._liveness.is_fresh(now_s) and not self._liveness.is_late
 
     def _get_first_sequence(self, viewer: Viewer, live_sequence: int | None) -> int | None:
         if viewer.after_sequence is not None:

@@ -95,7 +95,7 @@ class ChannelFeed:
             self._liveness.record_frame(origin_time_us, wall_delay_s, now_s)
             admission.last_sequence, admission.has_publisher = sequence, True
         for viewer, buffer in self._streaming.items():
-            if is_newest and buffer.next_sequence == sequence:
+            if is_newest and buffer.next_sequence == sequence and viewer.gap_deadline_s == math.inf:
                 buffer.next_sequence = sequence + 1
                 viewer.sink.write_frame(frame)
             else:
@@ -138,8 +138,10 @@ class ChannelFeed:
         for viewer in list(self._waiting):
             if (refusal := self._admission.find_refusal(viewer, now_s)) is not None:
                 self._close_viewer(viewer, refusal)
-        for viewer, buffer in self._streaming.items():
-            if buffer.next_sequence <= self._admission.last_sequence:
+        for viewer, buffer in list(self._streaming.items()):
+            if now_s >= viewer.stall_deadline_s:  # A second fault has interrupted its recovery from the first.
+                self._close_viewer(viewer, self._admission.describe_outage(STALL_TIMEOUT_S))
+            elif buffer.next_sequence <= self._admission.last_sequence or viewer.gap_deadline_s < math.inf:
                 self._write_output(viewer, buffer, now_s, send_time_s)
         if self._waiting:
             self._set_timer(now_s + _POLL_INTERVAL_S)
@@ -173,9 +175,10 @@ class ChannelFeed:
                 viewer.sink.write_frame(frames[sequence])
 
     def _write_output(self, viewer: Viewer, buffer: ReorderBuffer, now_s: float, live_send_time_s: float) -> None:
-        """Write what is in order or overdue. A viewer that was not behind was live until `live_send_time_s`."""
+        """Write what is in order or overdue. Before this event, the channel was live until `live_send_time_s`."""
         if viewer.gap_deadline_s == math.inf:
             viewer.gap_deadline_s = self._compute_gap_deadline(live_send_time_s)
+            viewer.stall_deadline_s = live_send_time_s + STALL_TIMEOUT_S
         last_sequence = self._admission.last_sequence
         is_overdue = now_s >= viewer.gap_deadline_s
         replay_limit = last_sequence + 1 if is_overdue else self._data_plane.get_replay_limit(self._channel)
@@ -186,15 +189,17 @@ class ChannelFeed:
             else:
                 viewer.sink.write_frame(item)
                 last_frame = item
-        if buffer.next_sequence > last_sequence:
-            viewer.gap_deadline_s = math.inf
+        is_behind = buffer.next_sequence <= last_sequence
+        if not is_behind and self._liveness.live_time_s > live_send_time_s:
+            viewer.gap_deadline_s = viewer.stall_deadline_s = math.inf
             return
         if last_frame is not None:
             # Frames that are reordered but on time keep the viewer live. A slow replay does not.
             send_time_s = self._liveness.estimate_send_time(*_ORIGIN_TIME.unpack_from(last_frame, _ORIGIN_TIME_OFFSET))
             if now_s - send_time_s < MAX_PATH_DELAY_S:
                 viewer.gap_deadline_s = max(viewer.gap_deadline_s, self._compute_gap_deadline(send_time_s))
-        self._set_timer(viewer.gap_deadline_s)
+                viewer.stall_deadline_s = max(viewer.stall_deadline_s, send_time_s + STALL_TIMEOUT_S)
+        self._set_timer(viewer.gap_deadline_s if is_behind else viewer.stall_deadline_s)
 
     def _compute_gap_deadline(self, live_send_time_s: float) -> float:
         outage_start_s = self._liveness.find_outage_start(live_send_time_s)

@@ -32,7 +32,7 @@ _LONG_OUTAGE_DURATION_S = 1.65
 
 
 class LivenessEstimator:
-    """`live_time_s` is the send time of the newest data that was not late."""
+    """`live_time_s` is the send time of the newest data that was not late. `is_late` is of the newest data."""
 
     __slots__ = (
         "_arrival_time_s",
@@ -47,6 +47,7 @@ class LivenessEstimator:
         "_recovery_end_s",
         "_resynchronization_time_s",
         "_send_time_s",
+        "is_late",
         "live_time_s",
     )
 
@@ -55,7 +56,8 @@ class LivenessEstimator:
         self._arrival_time_s = self._max_silence_s = math.inf
         self._origin_time_us: int | None = None
         self._path_delay_s = self._late_delay_s = self._delay_bound_s = 0.0
-        self._live_wall_delay_s = math.inf  # Of the latest live frame, also of an earlier subscription.
+        self.is_late = False
+        self._live_wall_delay_s = MAX_PATH_DELAY_S  # Of the latest live frame, also of an earlier subscription.
         self._recovery_end_s = -math.inf  # In the future while no live frame has followed a silence.
         self._resynchronization_time_s: float | None = None  # None until the subscription's first frame.
 
@@ -89,9 +91,10 @@ class LivenessEstimator:
             send_time_s = min(send_time_s, self._send_time_s + interval_s)
         self._origin_time_us = origin_time_us
         self._send_time_s = send_time_s = max(self._send_time_s, send_time_s)
-        if now_s - send_time_s < self._late_delay_s and (
-            now_s >= self._recovery_end_s or wall_delay_s < self._get_recovery_delay_s()
-        ):
+        self.is_late = now_s - send_time_s >= self._late_delay_s or (
+            now_s < self._recovery_end_s and wall_delay_s >= self._get_recovery_delay_s()
+        )
+        if not self.is_late:
             self.live_time_s, self._resynchronization_time_s = send_time_s, math.inf
             self._recovery_end_s, self._live_wall_delay_s = -math.inf, wall_delay_s
 
@@ -103,7 +106,7 @@ class LivenessEstimator:
         # An origin that resumes may send keepalives before it reads the frames that waited for it.
         if now_s < self._recovery_end_s and abs(silence_s - KEEPALIVE_INTERVAL_S) > _OUTAGE_SILENCE_S:
             return
-        self._origin_time_us, self._recovery_end_s = None, -math.inf
+        self._origin_time_us, self._recovery_end_s, self.is_late = None, -math.inf, False
         self.live_time_s = self._send_time_s = max(self._send_time_s, now_s - self._path_delay_s)
 
     def find_outage_start(self, send_time_s: float) -> float:

@@ -42,4 +42,6 @@ class Viewer:
     keyframe_timeout_s: float | None = None
     request_time_s: float = field(default=0.0, init=False)
     replay_sequence: int | None = field(default=None, init=False)  # The first frame of its latest replay request.
-    gap_deadline_s: float = field(default=math.inf, init=False)  # Finite exactly while the viewer is behind.
+    # Both are finite from the time at which the viewer is behind until it has live data in order again.
+    gap_deadline_s: float = field(default=math.inf, init=False)
+    stall_deadline_s: float = field(default=math.inf, init=False)
