@@ -8,13 +8,13 @@ import heapq
 from typing import Any
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 from scipy.sparse.csgraph import shortest_path
 
 from relaytree.model.scenario import Scenario
 from relaytree.model.topology import Topology
 from relaytree.planning.bill import LinkPricing
+from relaytree.planning.compilation import njit
 from relaytree.planning.demand_counts import count_by_site, iterate_watching_edge_counts
 from relaytree.planning.parallel import map_batches
 from relaytree.planning.steiner_graph import Floats, Graph, create_graph

@@ -8,11 +8,11 @@ from collections.abc import Callable
 from typing import Any, NamedTuple, Protocol, TypeVar, cast
 
 import numpy as np
-from numba import njit
 from numba.extending import register_jitable
 from numpy.typing import NDArray
 
 from relaytree.model.sizing import compute_required_kbps
+from relaytree.planning.compilation import njit
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 
@@ -23,7 +23,7 @@ class _Decorator(Protocol):
 
 # Kernels allocate nothing, so they need no reference counting, which would double their run and compilation time.
 _OPTIONS: dict[str, Any] = {"_nrt": False, "error_model": "numpy", "no_cfunc_wrapper": True}
-# Python calls an entry kernel. The others are compiled into it, so its cache is stale after an edit to their files.
+# Python calls an entry kernel. The others are compiled into it.
 entry_kernel: _Decorator = njit(cache=True, nogil=True, **_OPTIONS)
 kernel: _Decorator = register_jitable(**_OPTIONS)
 # A call copies every array descriptor of `State`, which costs more than these small kernels' own work.

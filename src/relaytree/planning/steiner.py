@@ -6,9 +6,9 @@
 from typing import Any
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from relaytree.planning.compilation import njit
 from relaytree.planning.parallel import map_batches
 from relaytree.planning.steiner_graph import (
     NO_ARC,

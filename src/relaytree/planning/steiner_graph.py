@@ -6,9 +6,9 @@ A tree is an int32 array with each site's incoming arc; the root and the sites o
 from typing import Any, NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from relaytree.planning.compilation import njit
 from relaytree.planning.steiner_heap import compile_without_allocation
 
 NO_ARC = -1

@@ -8,7 +8,8 @@ from collections.abc import Callable
 from typing import Any, TypeVar, cast
 
 import numpy as np
-from numba import njit
+
+from relaytree.planning.compilation import njit
 
 # `key` and `item` are indexed by heap position, `position` by item.
 HEAP_DTYPE = np.dtype([("key", "f8"), ("item", "i8"), ("position", "i8")])

@@ -7,9 +7,9 @@ its interior. Every move keeps every deadline.
 from typing import Any, NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from relaytree.planning.compilation import njit
 from relaytree.planning.steiner_graph import NO_ARC, SITE_STATE_DTYPE, TOLERANCE, Graph, SiteStates, Tree, index_tree
 from relaytree.planning.steiner_heap import (
     HEAP_DTYPE,
