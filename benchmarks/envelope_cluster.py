@@ -7,12 +7,13 @@ The delay of one shows whether the others disturb it; the publisher of the other
 See envelope_traces.py for the traces and their declarations.
 """
 
-import argparse
 import asyncio
 import tempfile
 from pathlib import Path
+from typing import Annotated
 
 import numpy as np
+import typer
 import uvloop
 from envelope_traces import FPS, read_trace
 from msgspec.structs import replace
@@ -68,15 +69,14 @@ async def run_benchmark(trace_directory: Path, duration_s: float, offset_s: floa
         print(f"{channel.name:28}{p99_ms:9.0f}{keyframe_p99_ms:9.0f}{max_ms:9.0f}{gap_count:6d}{ratio:32.2f}")
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("trace_directory", type=Path)
-    parser.add_argument("--duration", type=float, default=120)
-    parser.add_argument("--offset", type=float, default=0, help="seconds to skip in each trace")
-    arguments = parser.parse_args()
+def main(
+    trace_directory: Path,
+    duration: float = 120,
+    offset: Annotated[float, typer.Option(help="Seconds to skip in each trace.")] = 0,
+) -> None:
     with tempfile.TemporaryDirectory() as directory:
-        uvloop.run(run_benchmark(arguments.trace_directory, arguments.duration, arguments.offset, Path(directory)))
+        uvloop.run(run_benchmark(trace_directory, duration, offset, Path(directory)))
 
 
 if __name__ == "__main__":
-    main()
+    typer.run(main)

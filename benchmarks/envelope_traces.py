@@ -7,16 +7,16 @@ with the trace's mean rate and keyframe ratio, and carried as MPEG-TS, which is 
 a *full* link that has nothing to spare beyond the envelope, and a link on which the channel is *alone*.
 """
 
-import argparse
 import csv
 import gzip
 import math
 from collections import deque
 from dataclasses import replace
 from pathlib import Path
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import numpy as np
+import typer
 
 from relaytree.model import sizing
 from relaytree.model.topology import Channel
@@ -97,20 +97,19 @@ def evaluate_envelopes(trace: Trace, envelopes: list[sizing.Envelope]) -> list[f
     ]
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("trace_directory", type=Path)
-    parser.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="a field of MeterSettings")
-    parser.add_argument("--declared", action="store_true", help="keep the declared envelope, for comparison")
-    arguments = parser.parse_args()
-    overrides = {name: float(value) for name, value in (item.split("=") for item in arguments.set)}
+def main(
+    trace_directory: Path,
+    assignments: Annotated[list[str] | None, typer.Option("--set", help="NAME=VALUE of MeterSettings.")] = None,
+    declared: Annotated[bool, typer.Option(help="Keep the declared envelope, for comparison.")] = False,
+) -> None:
+    overrides = {name: float(value) for name, value in (item.split("=") for item in assignments or [])}
     settings = replace(MeterSettings(), **overrides)
     print(f"{'':28}{'full link, ms':>27}{'alone, ms':>27}{'reserved / mean':>18}")
     titles = ["p99", "max", "key p99"] * 2 + ["rate", "alone", "changes"]
     print(f"{'trace':28}" + "".join(f"{title:>9}" for title in titles))
-    for path in sorted(arguments.trace_directory.glob("*.csv*")):
+    for path in sorted(trace_directory.glob("*.csv*")):
         trace = read_trace(path)
-        if arguments.declared:
+        if declared:
             envelopes = [sizing.compute_declared_envelope(trace.channel)] * len(trace.sizes_bytes)
         else:
             envelopes = measure_envelopes(trace, settings)
@@ -120,4 +119,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    typer.run(main)

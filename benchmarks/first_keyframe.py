@@ -6,15 +6,16 @@ Every channel is published at its declared rate and has no other viewer. A viewe
 less than 400 ms old. The start modes are the next live frame, `start=keyframe`, and `after` a frame 2 s old.
 """
 
-import argparse
 import asyncio
 import random
 import tempfile
 import time
 from collections import Counter, defaultdict
 from pathlib import Path
+from typing import Annotated
 
 import numpy as np
+import typer
 import uvloop
 from viewer_load import create_periodic_frames, publish_frames
 
@@ -86,17 +87,16 @@ async def run_benchmark(scenario_name: str, join_count: int, directory: Path) ->
     return results
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("scenario", nargs="?", default="curlew-24")
-    parser.add_argument("--joins", type=int, default=100, help="per start mode")
-    arguments = parser.parse_args()
+def main(
+    scenario: Annotated[str, typer.Argument()] = "curlew-24",
+    joins: Annotated[int, typer.Option(help="Per start mode.")] = 100,
+) -> None:
     with tempfile.TemporaryDirectory() as directory:
-        results = uvloop.run(run_benchmark(arguments.scenario, arguments.joins, Path(directory)))
+        results = uvloop.run(run_benchmark(scenario, joins, Path(directory)))
     for mode in MODES:
         first_ms, live_ms = np.percentile(results.times_ms[mode], [50, 99, 100], axis=0).round().astype(int).T.tolist()
         print(f"{mode:9} p50/p99/max ms: first frame {first_ms}, live {live_ms}; {dict(results.failure_counts[mode])}")
 
 
 if __name__ == "__main__":
-    main()
+    typer.run(main)

@@ -5,7 +5,6 @@
 The cluster is a chain: origin, loaded edge, child edge. Each channel has 4 Mbit/s, 30 fps and a keyframe every 2 s.
 """
 
-import argparse
 import asyncio
 import itertools
 import multiprocessing
@@ -15,10 +14,12 @@ import tempfile
 import time
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
+from typing import Annotated
 from urllib.parse import urlsplit
 
 import numpy as np
 import psutil
+import typer
 import uvloop
 from viewer_load import DelayProbe, create_periodic_frames, publish_frames
 
@@ -116,15 +117,12 @@ async def run_benchmark(viewer_count: int, channel_count: int, duration_s: float
             task.cancel()
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--viewers", type=int, default=2100)
-    parser.add_argument("--channels", type=int, default=20)
-    parser.add_argument("--duration", type=float, default=20, help="seconds per phase")
-    arguments = parser.parse_args()
+def main(
+    viewers: int = 2100, channels: int = 20, duration: Annotated[float, typer.Option(help="Seconds per phase.")] = 20
+) -> None:
     with tempfile.TemporaryDirectory() as directory:
-        uvloop.run(run_benchmark(arguments.viewers, arguments.channels, arguments.duration, Path(directory)))
+        uvloop.run(run_benchmark(viewers, channels, duration, Path(directory)))
 
 
 if __name__ == "__main__":
-    main()
+    typer.run(main)

@@ -71,3 +71,7 @@ def test_unusable_output_path_is_bad_input(arguments: str, tmp_path: Path) -> No
     result = run_command(*arguments.split(), tmp_path / "file" / "output")
     assert result.returncode == 2, result.stderr
     assert result.stderr.splitlines()[-1].startswith(f"error: {tmp_path / 'file'}")
+
+
+def test_version_needs_no_command() -> None:
+    assert run_command("--version").stdout.startswith("relaytree 0.")

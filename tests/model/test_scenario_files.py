@@ -1,8 +1,10 @@
+import dataclasses
 import gzip
 import re
 import subprocess
 import sys
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -11,6 +13,7 @@ from relaytree.model.errors import InputError
 from relaytree.model.scenario import Fault
 from relaytree.model.scenario_files import read_scenario, write_scenario
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
+from relaytree.testbed.builtin_scenarios import load_scenario
 
 FILES = {
     "sites": "site,local_delay_ms,local_price_per_mbps\ncloud,0.5,0.01\nMünchen,0.25,0.02\n",
@@ -149,3 +152,18 @@ def test_unusable_node_address_is_rejected(tmp_path, address):
     write_files(tmp_path, nodes=f"node,site,role,egress_mbps,address\norigin,cloud,origin,400,{address}\n")
     with pytest.raises(InputError, match=re.escape(f"nodes.csv:2: column 'address' has value '{address}'")):
         read_scenario(tmp_path)
+
+
+def test_headers_in_words_and_capitalized_keywords_give_the_same_scenario(tmp_path):
+    scenario = load_scenario("curlew-24")
+    channels = tuple(msgspec.structs.replace(channel, delay_bound_ms=300.0) for channel in scenario.topology.channels)
+    topology = msgspec.structs.replace(scenario.topology, channels=channels)
+    write_scenario(dataclasses.replace(scenario, topology=topology), tmp_path)
+    for name, old_text, new_text in (
+        ("channels.csv", "delay_bound_ms", "Delay bound (ms)"),
+        ("nodes.csv", ",edge,", ",Edge,"),
+        ("faults.csv", ",kill,", ",Kill,"),
+    ):
+        (tmp_path / name).write_text((tmp_path / name).read_text().replace(old_text, new_text))
+    result = read_scenario(tmp_path)
+    assert (result.topology, result.faults) == (topology, scenario.faults)

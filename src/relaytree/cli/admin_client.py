@@ -11,8 +11,10 @@ from urllib.parse import quote
 import aiohttp
 import msgspec
 import typer
+from rich.console import Console
 from yarl import URL
 
+from relaytree.cli.process_options import CONFIG_DIRECTORY_OPTION
 from relaytree.model.errors import InputError, OperationError
 from relaytree.model.refusal import Refusal
 from relaytree.runtime.config import load_config, load_tokens
@@ -24,10 +26,7 @@ LEADER_TIMEOUT_S = 5.0  # Longer than an election.
 RETRY_DELAY_S = 0.1
 CALL_TIMEOUT_S = 600.0
 
-ConfigDirectory = Annotated[
-    Path | None,
-    typer.Option("--config-directory", envvar="RELAYTREE_CONFIG_DIRECTORY", help="The output of `relaytree init`."),
-]
+ConfigDirectory = Annotated[Path | None, CONFIG_DIRECTORY_OPTION]
 LocalStateDirectory = Annotated[
     Path | None, typer.Option("--state-directory", help="Instead: the directory of `relaytree cluster up`.")
 ]
@@ -54,7 +53,8 @@ class AdminClient:
     def call_leader(self, method: str, *segments: str, query: Mapping[str, str] = {}, body: object = None) -> bytes:
         """Return the response body of the leader's /v1/SEGMENTS."""
         path = "/".join(quote(segment, safe="") for segment in segments)
-        return asyncio.run(self._call_leader(method, path, query, body))
+        with Console(stderr=True).status("Waiting for the leading planner"):
+            return asyncio.run(self._call_leader(method, path, query, body))
 
     def fetch_json(self, method: str, *segments: str, query: Mapping[str, str] = {}, body: object = None) -> Any:
         return msgspec.json.decode(self.call_leader(method, *segments, query=query, body=body))

@@ -3,14 +3,9 @@
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any
 
-from rich.console import Console
-from rich.table import Column, Table
-from rich.text import Text
+from rich.cells import cell_len
 
 from relaytree.model.json_files import format_json
-
-# Output that goes to a pipe is never wrapped or cut.
-_PIPE_WIDTH = 10_000
 
 
 def print_json(document: object) -> None:
@@ -18,13 +13,12 @@ def print_json(document: object) -> None:
 
 
 def print_table(columns: Sequence[str], rows: Iterable[Sequence[object]], has_header: bool = True) -> None:
-    table = Table(
-        *(Column(name, overflow="fold") for name in columns), box=None, show_header=has_header, pad_edge=False
-    )
-    for row in rows:
-        table.add_row(*(Text(_format_value(value)) for value in row))
-    console = Console()
-    (console if console.is_terminal else Console(width=_PIPE_WIDTH)).print(table)
+    """Align the columns directly, because rich.table takes a minute for the 50,000 links of a large bill."""
+    lines = [columns] * has_header + [[_format_value(value) for value in row] for row in rows]
+    widths = [max(map(cell_len, column)) for column in zip(*lines, strict=True)]
+    for line in lines:
+        cells = (text + " " * (width - cell_len(text)) for text, width in zip(line, widths, strict=True))
+        print("  ".join(cells).rstrip())
 
 
 def print_records(records: Sequence[Mapping[str, object]]) -> None:
@@ -48,5 +42,5 @@ def print_saved_epoch(epoch: int | None) -> None:
 
 def _format_value(value: object) -> str:
     if isinstance(value, float):
-        return f"{value:,.2f}" if abs(value) >= 10 else f"{value:.4f}"
+        return f"{value:,.2f}" if abs(value) >= 10 else f"{value:z.4f}"
     return "-" if value is None else str(value)

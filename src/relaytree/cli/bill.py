@@ -1,6 +1,7 @@
 """`relaytree bill`."""
 
 import sys
+from enum import StrEnum
 from pathlib import Path
 from typing import Annotated
 
@@ -12,8 +13,15 @@ from relaytree.cli.admin_output import print_json, print_records
 from relaytree.model.errors import InputError
 
 
+class Grouping(StrEnum):
+    LINK = "link"
+    TRUNK = "trunk"
+    CHANNEL = "channel"
+    INTERVAL = "interval"
+
+
 def command(
-    by: Annotated[str, typer.Option(help="link, trunk, channel or interval.")] = "trunk",
+    by: Annotated[Grouping, typer.Option(help="What one row stands for.")] = Grouping.TRUNK,
     month: Annotated[str | None, typer.Option(help="YYYY-MM in UTC.", show_default="the latest")] = None,
     interval_s: Annotated[int, typer.Option(help="With `--by interval`; a multiple of 60.")] = 3600,
     backup: Annotated[Path | None, typer.Option(help="Compute the bill from this backup, with no cluster.")] = None,
@@ -25,7 +33,7 @@ def command(
     """Show a month's time-averaged bill, as the saved epochs determine it."""
     if is_csv and is_json:
         raise InputError("expected only one of --csv and --json")
-    query = {"by": by, "interval_s": str(interval_s), "format": "csv" if is_csv else "json"}
+    query = {"by": by.value, "interval_s": str(interval_s), "format": "csv" if is_csv else "json"}
     query |= {"month": month} if month else {}
     if backup is None:
         content = AdminClient(config_directory, state_directory).call_leader("GET", "bill", query=query)

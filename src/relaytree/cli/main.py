@@ -3,6 +3,7 @@
 import importlib
 import sys
 from collections.abc import Collection
+from typing import Annotated
 
 import typer
 
@@ -48,10 +49,24 @@ COMMAND_SUMMARIES = {
 }
 
 
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version  # Its import would delay every other command.
+
+        print(f"relaytree {version('relaytree')}")
+        raise typer.Exit
+
+
+def _declare_global_options(
+    _version: Annotated[bool, typer.Option("--version", callback=_print_version, help="Show the version.")] = False,
+) -> None:
+    """Carry live channels over cheap, delay-bounded relay trees."""
+
+
 def create_application(loaded_names: Collection[str]) -> typer.Typer:
     """Return an application that lists every command, and can run those of `loaded_names`."""
     application = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
-    application.callback(help="Carry live channels over cheap, delay-bounded relay trees.")(lambda: None)
+    application.callback()(_declare_global_options)
     for heading, summaries in COMMAND_SUMMARIES.items():
         for name, summary in summaries.items():
             command = importlib.import_module(f"relaytree.cli.{name}").command if name in loaded_names else lambda: None

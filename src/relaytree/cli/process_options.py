@@ -9,8 +9,11 @@ from relaytree.model.addresses import split_address
 from relaytree.model.errors import InputError
 from relaytree.runtime.config import ProcessOptions, ProcessRole, load_config, load_process_config
 
+CONFIG_DIRECTORY_OPTION = typer.Option(
+    "--config-directory", envvar="RELAYTREE_CONFIG_DIRECTORY", help="The output of `relaytree init`."
+)
 Name = Annotated[str, typer.Argument(help="The process's name, as given to `relaytree init`.")]
-ConfigDirectory = Annotated[Path, typer.Option("--config-directory", help="The output of `relaytree init`.")]
+ConfigDirectory = Annotated[Path, CONFIG_DIRECTORY_OPTION]
 ListenAddress = Annotated[
     str | None, typer.Option("--listen-address", help="HOST:PORT for other processes. Default: the configured address.")
 ]

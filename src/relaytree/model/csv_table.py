@@ -7,7 +7,7 @@ import math
 import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import Any, NoReturn, TypeVar, cast
 
 import numpy as np
 import pyarrow as pa
@@ -24,6 +24,7 @@ _NUMBER_PATTERN = r"^[+-]?(\d+\.?\d*|\.\d+)([eE][+-]?\d+)?$"
 _AMBIGUOUS_NUMBER_PATTERN = r"^[1-9]\d{0,2}[.,]\d{3}$"
 _CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
+_Keyword = TypeVar("_Keyword", bound=str)
 
 
 def escape_cell(value: object) -> object:
@@ -61,6 +62,12 @@ class CsvTable:
         indexes = pc.index_in(self._get_column(column), value_set=pa.array(names, pa.string()))
         self.require(column, pc.is_valid(indexes), f"expected {description}")
         return np.asarray(indexes, np.int32)
+
+    def get_keywords(self, column: str, keywords: Sequence[_Keyword]) -> list[_Keyword]:
+        """Return each value as one of the lower-case `keywords`; spreadsheets capitalize what is typed."""
+        texts = [text.lower() for text in self.get_texts(column)]
+        self.require(column, [text in keywords for text in texts], f"expected one of {', '.join(keywords)}")
+        return cast(list[_Keyword], texts)
 
     def get_numbers(
         self, column: str, minimum: float, maximum: float, default: float | None = None
@@ -118,7 +125,7 @@ class CsvTable:
         """Return the line number, delimiter and column names of the line that has the most `required_columns`."""
         lines = list(itertools.islice(self._open_text(), _HEADER_SEARCH_LINE_COUNT)) or [""]
         candidates = [
-            (line_number, delimiter, [name.strip(' "\t\r\n').lower() for name in line.split(delimiter)])
+            (line_number, delimiter, [_normalize_header(name) for name in line.split(delimiter)])
             for line_number, line in enumerate(lines, 1)
             for delimiter in ",;\t"
         ]
@@ -128,7 +135,7 @@ class CsvTable:
                 expected = ", ".join(required_columns)
                 raise InputError(f"{self.path}:{line_number}: column {column!r} is missing; expected {expected}")
         _, names = next(self._iterate_rows(line_number - 1, delimiter))
-        return line_number, delimiter, [name.strip().lower() for name in names]
+        return line_number, delimiter, [_normalize_header(name) for name in names]
 
     def _parse_rows(self) -> Any:
         names = [str(index) for index in range(len(self._header))]
@@ -168,6 +175,11 @@ class CsvTable:
                     yield skipped_line_count + reader.line_num, fields
         except csv.Error as error:
             raise InputError(f"{self.path}:{skipped_line_count + reader.line_num}: {error}") from error
+
+
+def _normalize_header(name: str) -> str:
+    """Turn `Delay bound (ms)` into `delay_bound_ms`, so that an optional column is not ignored for its spelling."""
+    return re.sub(r"\W+", "_", name.lower()).strip("_")
 
 
 def _read_content(path: Path) -> bytes:

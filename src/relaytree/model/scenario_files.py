@@ -134,7 +134,6 @@ def _read_sites(table: CsvTable) -> tuple[Site, ...]:
 
 def _read_nodes(table: CsvTable, site_names: list[str]) -> tuple[Node, ...]:
     table.require_row_count(1, MAX_NODE_COUNT)
-    roles = get_args(NodeRole)
     addresses = table.get_texts("address")
     table.require(
         "address", [not text or is_valid_address(text, min_port=1) for text in addresses], "expected host:port"
@@ -145,7 +144,7 @@ def _read_nodes(table: CsvTable, site_names: list[str]) -> tuple[Node, ...]:
             Node,
             table.get_unique_names("node"),
             table.get_indexes("site", site_names, _SITE_DESCRIPTION).tolist(),
-            [roles[index] for index in table.get_indexes("role", roles, "'origin' or 'edge'")],
+            table.get_keywords("role", get_args(NodeRole)),
             table.get_numbers("egress_mbps", 0, _MAX_CAPACITY_MBPS).tolist(),
             [text or None for text in addresses],
         )
@@ -213,9 +212,7 @@ def _read_demand(table: CsvTable, topology: Topology) -> NDArray[Any]:
 
 def _read_faults(table: CsvTable, topology: Topology) -> tuple[Fault, ...]:
     table.require_row_count(0, _MAX_FAULT_COUNT)
-    action_names = get_args(FaultAction)
-    action_indexes = table.get_indexes("action", action_names, f"one of {', '.join(action_names)}")
-    actions = [action_names[index] for index in action_indexes]
+    actions = table.get_keywords("action", get_args(FaultAction))
     trunk_targets = {
         f"trunk:{topology.sites[first].name}/{topology.sites[second].name}"
         for trunk in topology.trunks

@@ -103,15 +103,17 @@ class ViewerStatistics:
             effect.downstream_pair_count += outage in pair.upstream_outages
             stall_s = np.diff(nearby_times_s).max()
             effect.max_stall_ms = max(effect.max_stall_ms, round(float(stall_s) * 1000, 1))
+            is_interrupted = False  # The viewer lost its stream to this fault, and has had no frame since.
             for stream in streams:
                 request = stream.request
                 if request.outcome == "ended" and first_time_s <= request.end_time_s <= last_time_s:
                     effect.ended_stream_count += 1
                 # A resumed request reports the frames that were lost while the viewer had no stream.
-                is_resumed = request.is_retry and first_time_s <= request.start_time_s <= outage.end_time_s
                 for gap in request.gaps:
-                    if first_time_s <= gap.time_s <= last_time_s or (is_resumed and not gap.frame_count):
+                    if first_time_s <= gap.time_s <= last_time_s or (is_interrupted and not gap.frame_count):
                         effect.lost_frame_count += stream.count_lost_frames(gap)
+                is_interrupted &= not len(stream.receive_times_s)
+                is_interrupted |= first_time_s <= request.end_time_s <= last_time_s
 
     def _create_fault_effect(self, outage: Outage) -> FaultEffect:
         fault = outage.fault

@@ -77,3 +77,11 @@ def test_verify_exits_with_2_for_event_that_names_unknown_node(history, monkeypa
     history.subscribe("east-1", "north-1", 5)
     assert run_verify(history.write(), monkeypatch) == 2
     assert "north-1" in capsys.readouterr().err
+
+
+def test_long_fault_is_not_charged_with_the_resumption_after_a_later_one(history):
+    history.add_fault("pause", "planner:leader", 2, 17)
+    history.add_fault("pause", "node:east-1", 8, 1)
+    history.east.end(8, 9.5)
+    history.resume(history.east, 12)
+    assert [effect.lost_frame_count > 0 for effect in create_report(history.write()).faults] == [False, True]

@@ -18,6 +18,8 @@ from relaytree.planning.settings import PlannerSettings
 
 # After the second full plan, the overlap of the change's moves has expired and the unused reservations are released.
 _FULL_PLAN_COUNT = 2
+# A join is served or refused within this time.
+_JOIN_DURATION_S = 2.0
 _NICENESS = 5
 
 
@@ -44,7 +46,7 @@ async def estimate_change(
     plan: Plan, demand: Demand, change: Change, settings: PlannerSettings
 ) -> tuple[Preview, Plan]:
     """Return the preview, and the plan that would follow the change."""
-    arguments = plan, demand, settings, time.time()
+    arguments = plan, demand, settings, _FULL_PLAN_COUNT
     async with start_worker() as first_worker, start_worker() as second_worker:
         (before, _), (after, changed_plan) = await asyncio.gather(
             first_worker.call(_estimate_in_worker, Change(), *arguments),
@@ -54,27 +56,27 @@ async def estimate_change(
 
 
 async def estimate_plan(plan: Plan, demand: Demand, change: Change, settings: PlannerSettings) -> Plan:
-    """Return only the plan that would follow the change, for half the work."""
+    """Return the plan that would answer the change at once, before any full plan."""
     async with start_worker() as worker:
-        _, changed_plan = await worker.call(_estimate_in_worker, change, plan, demand, settings, time.time())
+        _, changed_plan = await worker.call(_estimate_in_worker, change, plan, demand, settings, 0)
     return changed_plan
 
 
 def _estimate_in_worker(
-    _state: WorkerState, change: Change, plan: Plan, demand: Demand, settings: PlannerSettings, start_time_s: float
+    _state: WorkerState, change: Change, plan: Plan, demand: Demand, settings: PlannerSettings, full_plan_count: int
 ) -> tuple[Outcome, Plan]:
     os.nice(_NICENESS)
-    result = _plan_until_settled(plan, demand, change, settings, start_time_s)
+    result = _plan_until_settled(plan, demand, change, settings, full_plan_count)
     return _describe_outcome(result), result.plan
 
 
 def _plan_until_settled(
-    plan: Plan, demand: Demand, change: Change, settings: PlannerSettings, now_s: float
+    plan: Plan, demand: Demand, change: Change, settings: PlannerSettings, full_plan_count: int
 ) -> PlanResult:
     """Run the engine in virtual time, with nodes that acknowledge every epoch at once."""
     from relaytree.planning.engine import PlanningEngine  # It loads numba, which would delay a replica's start.
 
-    engine = PlanningEngine(plan, settings)
+    engine, now_s = PlanningEngine(plan, settings), time.time()
     engine.update_demand(*demand)
     engine.acknowledge_epoch(plan.epoch)
     engine.compute_plan(now_s)
@@ -82,12 +84,12 @@ def _plan_until_settled(
         engine.set_topology(change.topology)
     if change.added_demand is not None:
         engine.update_demand(*change.added_demand)
-    full_plan_count = 0
-    while full_plan_count < _FULL_PLAN_COUNT:
+    end_time_s = now_s + _JOIN_DURATION_S
+    while full_plan_count > 0 or engine.get_deadline_s() <= end_time_s:
         engine.acknowledge_epoch(engine.plan.epoch)
         now_s = max(now_s, engine.get_deadline_s())
         result = engine.compute_plan(now_s)
-        full_plan_count += result is not None and result.statistics.is_full
+        full_plan_count -= result is not None and result.statistics.is_full
     engine.acknowledge_epoch(engine.plan.epoch)
     engine.request_epoch()
     result = engine.compute_plan(now_s)
