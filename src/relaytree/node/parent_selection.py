@@ -60,6 +60,16 @@ def select_parent(node: NodeState, channel: Channel, demand: Demand) -> Incoming
     return None
 
 
+def is_replacing_failed_relay(node: NodeState, channel: Channel, parent: int) -> bool:
+    """Return whether `parent` is the backup in another site, and the link from the primary parent has failed.
+
+    The failure spare of that trunk covers every channel of the failed relay, so a join may use it as a repair does.
+    """
+    nodes, primary_link = node.plan.directory.nodes, node.incoming_links.get(channel.parents[0])
+    is_remote_backup = parent == channel.parents[1] and nodes[parent].site != nodes[node.plan.index].site
+    return is_remote_backup and primary_link is not None and not primary_link.is_reachable
+
+
 def has_alternative(node: NodeState, channel: Channel, parent: int, demand: Demand) -> bool:
     """Return whether `parent` may leave the repair of a lost path to this node or to its descendants."""
     if not demand.requires_backup:

@@ -36,8 +36,9 @@ MIN_UNSENT_BYTES = 16384
 SPARE_DURATION_S = 0.015
 SPARE_BYTES = 8192
 JITTER_DURATION_S = 0.1
-# A repair also takes what the spare rate refills in this time. More would make keyframes late long after the failure.
-REFILL_DURATION_S = 0.5
+# A repair leaves only the typical keyframe backlog, less what the spare rate refills until this long after its
+# deadline. Taking more would make keyframes late long after the failure.
+REFILL_DURATION_S = 0.3
 MIN_FRAGMENT_BYTES = 1024
 
 
@@ -91,11 +92,12 @@ class Shaper:
         self._fragmented_queue: BackgroundQueue | None = None  # Its frame `_fragmented_sequence` is partly sent.
         self._fragmented_sequence = self._fragment_offset = 0
         self._unsent_limit = MIN_UNSENT_BYTES
-        self._live_rate, self._live_burst_bytes = 0.0, math.inf
+        self._live_rate, self._live_burst_bytes, self._typical_burst_bytes = 0.0, math.inf, math.inf
 
     def set_load(self, load: Load) -> None:
         """Set the summed load of the live channels, for which low-priority frames leave tokens."""
         self._live_rate = load[0] * 125
+        self._typical_burst_bytes = math.sqrt(max(load[2], 0.0)) * 125
         self._live_burst_bytes = load[1] * 125 + self._live_rate * JITTER_DURATION_S
 
     def set_rate(self, rate_kbps: int) -> None:
@@ -143,7 +145,7 @@ class Shaper:
             self._fragmented_queue = None
 
     def is_bucket_nearly_full(self, now_s: float) -> bool:
-        return self.bucket.refill_tokens(now_s) >= self._compute_reserve_bytes(is_repair=False) - SPARE_BYTES
+        return self.bucket.refill_tokens(now_s) >= self._compute_spare_reserve_bytes() - SPARE_BYTES
 
     def send_first(self, message: bytes) -> None:
         """Queue a control message behind only the first message of the backlog, which may be partly sent."""
@@ -225,17 +227,22 @@ class Shaper:
             self.bucket.tokens = min(self.bucket.tokens, max(ceiling, MIN_FRAGMENT_BYTES))
         return sent_size == size
 
-    def _compute_reserve_bytes(self, is_repair: bool) -> float:
-        """Return the balance that low-priority frames leave in the bucket."""
-        bucket = self.bucket
-        reserve_bytes = min(self._live_burst_bytes, bucket.capacity - bucket.rate * SPARE_DURATION_S - SPARE_BYTES)
-        refill_bytes = max(0.0, bucket.rate - self._live_rate) * REFILL_DURATION_S if is_repair else 0.0
-        return max(0.0, reserve_bytes - refill_bytes)
+    def _compute_spare_reserve_bytes(self) -> float:
+        return min(self._live_burst_bytes, self.bucket.capacity - self.bucket.rate * SPARE_DURATION_S - SPARE_BYTES)
+
+    def _compute_reserve_bytes(self) -> float:
+        """Return the balance that the next low-priority frame leaves in the bucket."""
+        reserve_bytes = self._compute_spare_reserve_bytes()
+        if not self._repair_queues:
+            return reserve_bytes
+        refill_s = next(iter(self._repair_queues)).repair_deadline_s + REFILL_DURATION_S - self._clock()
+        refill_bytes = max(0.0, self.bucket.rate - self._live_rate) * refill_s
+        return max(0.0, min(reserve_bytes, self._typical_burst_bytes) - refill_bytes)
 
     def _add_fragments(self, budget: int) -> None:
         """Append low-priority frames to the backlog, as far as `budget` covers the whole backlog."""
         while queues := self._repair_queues or self._spare_queues:
-            reserve = int(self._compute_reserve_bytes(is_repair=queues is self._repair_queues))
+            reserve = int(self._compute_reserve_bytes())
             room = budget - reserve - self.backlog_bytes - FRAGMENT_HEADER.size
             if room < MIN_FRAGMENT_BYTES:
                 return
@@ -272,7 +279,7 @@ class Shaper:
         if self._backlog:
             return min(self.bucket.compute_wait_s(len(self._backlog[0])), MAX_TOKEN_WAIT_S)
         if self._repair_queues or self._spare_queues:
-            reserve = self._compute_reserve_bytes(is_repair=bool(self._repair_queues))
+            reserve = self._compute_reserve_bytes()
             return min(self.bucket.compute_wait_s(reserve + SPARE_BYTES), MAX_TOKEN_WAIT_S)
         self.has_backlog = False
         return math.inf

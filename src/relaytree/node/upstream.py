@@ -9,7 +9,14 @@ import math
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.refusal import Refusal
 from relaytree.node import frames
-from relaytree.node.parent_selection import Demand, compute_demand, get_usable_link, has_alternative, select_parent
+from relaytree.node.parent_selection import (
+    Demand,
+    compute_demand,
+    get_usable_link,
+    has_alternative,
+    is_replacing_failed_relay,
+    select_parent,
+)
 from relaytree.node.state import Channel, IncomingLink, NodeState, Phase, Upstream
 from relaytree.node.wire import (
     Grant,
@@ -274,6 +281,8 @@ class UpstreamManager:
         if channel.candidate is None and not is_repaired_above:
             link = select_parent(node, channel, demand)
             if link is not None:
+                if demand.kind is RequestKind.JOIN and is_replacing_failed_relay(node, channel, link.source):
+                    demand = demand._replace(kind=RequestKind.REPAIR)
                 self._open_upstream(channel, link, demand, now_s)
         self._update_alternatives(channel, demand)
         if channel.candidate is not None or is_repaired_above:

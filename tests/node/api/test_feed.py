@@ -318,6 +318,16 @@ def test_refusal_comes_within_two_seconds_and_names_the_resource() -> None:
     assert sink.close_time_s - request_time_s < 1.55
 
 
+def test_stream_whose_repair_is_refused_ends_as_unreachable() -> None:
+    edge = Edge()
+    sink = edge.add_viewer()
+    edge.create_frames(5)
+    edge.feed.handle_refusal(Refusal("capacity", "link a/b: 8 Mbit/s required, 5 Mbit/s available"))
+    edge.clock.advance(3)
+    assert sink.refusal.reason == "unreachable"
+    assert sink.refusal.message.endswith("link a/b: 8 Mbit/s required, 5 Mbit/s available")
+
+
 def test_grant_after_a_refusal_serves_the_waiting_viewer() -> None:
     edge = Edge()
     sink = edge.add_viewer()

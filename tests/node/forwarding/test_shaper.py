@@ -131,11 +131,11 @@ def test_large_replayed_frame_does_not_delay_a_live_frame():
     assert connection.get_frames() == ([live_frame], [])
 
 
-@pytest.mark.parametrize(("repair_duration_s", "live_kbps"), [(0.0, 1000), (1.0, 1000), (1.0, 900)])
-def test_replay_leaves_the_tokens_for_a_keyframe(repair_duration_s, live_kbps):
+@pytest.mark.parametrize("repair_duration_s", [0.0, 1.0])
+def test_replay_leaves_the_tokens_for_a_keyframe(repair_duration_s):
     connection, keyframe = AuditedConnection(), encode_frame(0, 0, 1, 2, 0, bytes(30_000))
     shaper = create_shaper(connection, 1000)
-    shaper.set_load((live_kbps, len(keyframe) / 125, 0.0))
+    shaper.set_load((1000, len(keyframe) / 125, (len(keyframe) / 125) ** 2))
     shaper.add_background_frame(BackgroundQueue({1: encode_frame(0, 0, 0, 1, 0, bytes(1 << 20))}), 1, repair_duration_s)
     shaper.flush(0.0)
     assert len(connection.data) > 25_000  # The rest of the bucket is not left unused.

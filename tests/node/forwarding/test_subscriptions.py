@@ -151,6 +151,36 @@ def test_relay_with_200_children_fails_without_frame_loss(fault, max_stall_s):
     assert max(sink.max_stall_s for sink in sinks) <= max_stall_s
 
 
+@pytest.mark.parametrize("kill_delay_s", [0.0, 0.5, 1.0, 1.5])
+def test_killed_relay_loses_no_frame_on_a_backup_link_that_the_repair_fills(kill_delay_s):
+    channels = create_channels(2, msgspec.structs.replace(VIDEO_CHANNEL, bitrate_kbps=1500, keyframe_ratio=5))
+    overlay = Overlay(4, channels, max_delay_s=0.005)
+    routes = [{2: (0, 0), 3: (2, 2)}, {1: (0, 0), 2: (0, 0), 3: (1, 2)}]
+    limits_kbps = dict.fromkeys(get_route_links(routes), AMPLE_KBPS) | {(2, 3): compute_limit_kbps(channels[0], 2)}
+    overlay.set_plan(routes, limits_kbps)
+    overlay.start_publishers()
+    overlay.network.run_for(1.0)
+    sinks = add_viewers(overlay, [(3, 0), (3, 1)])
+    overlay.network.run_for(kill_delay_s)
+    overlay.network.pause_process(1, 0.12)
+    overlay.network.run_for(0.119)
+    overlay.network.kill_process(1)
+    overlay.network.run_for(5.0)
+    assert_uninterrupted(overlay, sinks)
+    assert max(sink.max_stall_s for sink in sinks) < 0.3
+
+
+def test_join_uses_the_failure_spare_only_while_the_primary_parent_has_failed():
+    overlay = create_overlay({1: (0, 0), 2: (1, 0)}, {(0, 1): 100, (1, 2): AMPLE_KBPS, (0, 2): AMPLE_KBPS})
+    overlay.links[0, 2] = overlay.links[0, 2]._replace(join_limit_kbps=0)
+    overlay.save_epoch()
+    overlay.network.run_for(0.1)
+    assert add_viewers(overlay, [(2, 0)])[0].refusal.reason == "capacity"
+    overlay.network.kill_process(1)
+    overlay.network.run_for(0.1)
+    assert_uninterrupted(overlay, add_viewers(overlay, [(2, 0)]))
+
+
 def test_epoch_repairs_the_loss_of_a_relay_and_its_backup():
     overlay = create_overlay(TWO_PLANES)
     sinks = add_viewers(overlay, [(5, 0)])

@@ -65,13 +65,20 @@ class Admission:
             return None
         timeout_s = viewer.keyframe_timeout_s if viewer.after_sequence is None else ADMISSION_TIMEOUT_S
         if timeout_s is None or not self._is_live(now_s):
-            return self.describe_outage(ADMISSION_TIMEOUT_S)
+            return self._describe_outage(ADMISSION_TIMEOUT_S)
         return self._describe_missing_start(viewer, timeout_s) if waiting_time_s >= timeout_s else None
 
-    def describe_outage(self, timeout_s: float) -> Refusal:
+    def _describe_outage(self, timeout_s: float) -> Refusal:
         plan, name = self._data_plane.plan, self._definition.name
         message = f"{plan.name} has received no live data of {name} from its origin for {timeout_s:g} s"
         return plan.refusals.get(self._channel) or self.upstream_refusal or Refusal("unreachable", message)
+
+    def describe_stall(self, timeout_s: float) -> Refusal:
+        """Explain the end of a stream. A full backup link is only a consequence of the lost path."""
+        refusal = self._describe_outage(timeout_s)
+        if refusal is self.upstream_refusal and refusal.reason != "unreachable":
+            return Refusal("unreachable", f"the path has failed, and its repair was refused: {refusal.message}")
+        return refusal
 
     def _is_live(self, now_s: float) -> bool:
         return bool(self.has_publisher) and self._liveness.is_fresh(now_s) and not self._liveness.is_late

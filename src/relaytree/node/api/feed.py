@@ -140,7 +140,7 @@ class ChannelFeed:
                 self._close_viewer(viewer, refusal)
         for viewer, buffer in list(self._streaming.items()):
             if now_s >= viewer.stall_deadline_s:  # A second fault has interrupted its recovery from the first.
-                self._close_viewer(viewer, self._admission.describe_outage(STALL_TIMEOUT_S))
+                self._close_viewer(viewer, self._admission.describe_stall(STALL_TIMEOUT_S))
             elif buffer.next_sequence <= self._admission.last_sequence or viewer.gap_deadline_s < math.inf:
                 self._write_output(viewer, buffer, now_s, send_time_s)
         if self._waiting:
@@ -208,7 +208,7 @@ class ChannelFeed:
     def _end_stalled_viewers(self) -> bool:
         """End every stream, and return whether the channel is still watched."""
         for viewer in list(self._streaming):
-            self._close_viewer(viewer, self._admission.describe_outage(STALL_TIMEOUT_S))
+            self._close_viewer(viewer, self._admission.describe_stall(STALL_TIMEOUT_S))
         return bool(self._waiting)
 
     def _close_viewer(self, viewer: Viewer, refusal: Refusal) -> None:
