@@ -1,8 +1,9 @@
 # The node's hot path
 
-The goal was twice the Gbit/s per core of nats-server and nginx, and at most 1.25 times the CPU time of a C relay. It is not
-met: the node reaches 1.6 times nginx on the edge profile and 1.8 times on fan-out. [The manual](../docs/performance.md) has the
-current figures. Times below are µs of CPU per input frame on the edge profile, unless stated otherwise.
+The goal was twice the Gbit/s per core of nats-server and nginx, and at most 1.25 times the CPU time of a C relay.
+[The manual](../docs/performance.md) has the current figures. The first pass, described first, reached 1.6 times nginx on the edge
+profile and 1.8 times on fan-out. [The second](#the-second-pass) replaced its replay buffer. Times below are µs of CPU per input
+frame on the edge profile, unless stated otherwise.
 
 ## The problem
 
@@ -66,15 +67,43 @@ slower than on a busy node, which points to cold caches. The changes above gave 
 simultaneous cluster runs (81.9, 81.3 and 84.7 µs per delivered frame, against 84.9, 80.0 and 79.2; all on an overloaded machine).
 It is kept because its cost grew with the link count. The remaining lever is the number of wake-ups, which the tick controls.
 
-## What limits it now
+## What limited it after the first pass
 
 The C relay itself has only 2.4 times nginx's throughput per core on the edge profile, and 2.1 times on fan-out. Twice nginx would
 need the node within 20% and 5% of C; it is within 54% and 20%. On the edge profile, `sendmsg` takes 43% of the node's time, `recv`
 22%, per-frame Python 15%, and per-link Python and the event loop the rest. The per-frame time is spread evenly over the lines that first touch a
 channel's objects, so it is probably cache misses: each channel is visited once per 12 MB of traffic.
 
-Not tried: per-channel state in dense arrays (estimated at 5%), `splice` from blocks that are never reused, and a newer
-nats-server than Debian's. I expected the prototype's lead of 1.8 to 2.0 to be a floor. It was nearer a ceiling.
+I expected the prototype's lead of 1.8 to 2.0 to be a floor. It was nearer a ceiling.
+
+## The second pass
+
+Separate runs on a loaded machine differed by 30%, so I switched between variants every three ticks within one run, and compared the
+medians of CPU time per byte. That resolves about 1%.
+
+| change | gain by itself | kept |
+| --- | --- | --- |
+| one array per field for all channels; positions in place of views; adjacent frames queued as one buffer | parsing from 5.2 to 3.6 µs, expiry from 0.85 to 0.1; timers, in separate runs | yes |
+| [Reno on near links](zero-copy-output.md) | about 11%, from `perf`'s shares | yes |
+| [`vmsplice` for large writes](zero-copy-output.md) | 7 to 10%; 11% on fan-out | yes |
+| [a 6 ms tick while polls are short](tick-batching.md) | 3 and 7%; 5 and 7% on fan-out | yes |
+| a read loop with fewer calls | -1 to 6%, by a coarser comparison | yes |
+| all small writes in one `map`, with the shaper's accounting before and after | none | no |
+| no per-channel list of positions at all, as a bound for a shared log with back pointers | 2% | no |
+| Debian's optimized interpreter, on the parsing loop alone | 15% of that loop | not ours to choose |
+
+- The parsing loop takes 1.1 µs per frame with warm caches and 3.6 in a node. Each poll copies 2 MB through a 1 MB cache, so the
+  interpreter's own code and data are cold too. Dense arrays cannot help with that.
+- **Memory** fell from 206 to about 105 MiB above 3 s of input. Each channel used to keep its own checkpoints and was visited every
+  0.25 s, so a block lived up to 3.5 s. One copy of the array of sequence numbers, every 50 ms, now expires all channels.
+- **A changed channel leaves the hot path at once.** The arrays hold a copy of its receivers, which would otherwise be stale between
+  an unsubscription and the next update.
+- **Cold starts** failed on a loaded machine, before and after this pass, when the VM's host had to back new memory. The benchmark
+  now keeps 3 GiB backed.
+- **Viewers and light nodes** gained 3% and 9%, both within the noise. Their profiles are flat apart from the system calls: `writev`
+  and `recv` are 55% of the time with 400 viewers, and no line of Python has 4%.
+
+What is left on the edge profile is two thirds kernel: `recv` 30%, the 30 small writes 20%, and the large write 15%.
 
 ## Scheduling delay
 

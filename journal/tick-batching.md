@@ -50,3 +50,8 @@ on the edge profile of `benchmarks/relay`, beside three other benchmarks:
 
 Any gain is within the noise, and the delay passes the 10 ms target, so the tick stays at 5 ms. The p99 is about the tick, plus
 0.7 ms from the event loop's timer resolution, plus the time that one tick's work takes.
+
+That comparison was too coarse. Switching the tick within one run gave 3 and 7% for 6 ms, and 5 and 10% for 7 ms; on fan-out, 5 and 7%,
+and 4 and 11%. The polls had also become a fifth shorter, which left room under the 10 ms target. A constant 6 ms would still pass it
+during a cold start, when page faults add 1 ms to each poll. So the tick is 6 ms only as far as it and the last poll's work stay within
+8.2 ms, and never below 5 ms. This is a trade: a node that ticks adds up to 1 ms more delay, which the planner's model already covered.

@@ -3,7 +3,7 @@
 ## Problem
 
 `sendmsg` was 43% of a full edge's time, and even the C relay had only 2.1 to 2.4 times nginx's throughput per core. I expected
-`vmsplice` and `splice` to remove most of that 43%. They remove about a tenth of it, and only on sockets that are not paced.
+`vmsplice` and `splice` to remove most of that 43%. They save about a tenth of the total, and only on sockets that are not paced.
 
 ## The C prototype
 
@@ -29,18 +29,21 @@ in two or three runs on a loaded machine. The receive copy stays in all of them,
 
 ## In the node
 
-Measured in the same way, by switching within a run.
+Measured by switching within a run. The rows marked * compare medians of single ticks. The others compare means, which varied by 3%.
 
 | change | `edge` | `fan-out` | kept |
 | --- | --- | --- | --- |
-| splice writes of 128 KiB or more | gains 0 to 9%, median 2.5% of six runs | gains 0 and 4% | yes |
+| splice writes of 128 KiB or more * | gains 7 to 10% in four runs | gains 11% in two | yes |
+| the same by means, partly on a quieter machine | gains 0 to 9% in six runs | gains 0 and 4% | |
+| splice from 256 KiB * | as from 128 | as from 128 | no |
 | splice from 64 KiB | 3% slower than from 128 | 0 to 2% slower | no |
 | splice from 24 KiB | 8% slower than from 128 | 0 to 5% slower | no |
-| huge pages, faulted in beforehand | gains 3 and 4% | none | no |
-| `TCP_QUICKACK` off on incoming links | gains 1 and 2% | none | no |
+| `tee` for equal queues * | none | gains 5 and 9% | no |
+| huge pages, faulted in beforehand * | gains 3 and 4% | none | no |
+| `TCP_QUICKACK` off on incoming links * | none | | no |
 
-The interpreter takes back more than half of C's gain: a ctypes call and the address of each buffer cost about 7 µs per write with
-cold caches. For the same reason I did not port `tee`.
+A ctypes call and the address of each buffer cost about 7 µs per write with cold caches, so small writes stay copies. `tee` helps
+only children that take exactly the same channels at a high rate, which the benchmark has and a plan rarely does.
 
 - **Huge pages** failed three cold starts of three. The VM returns free 2 MiB ranges to its host, and faulting one back in took
   8 ms, against 0.1 ms for one that was still backed and 1 ms for 512 small pages. A full edge fills a block in 5.6 ms. A

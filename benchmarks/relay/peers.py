@@ -1,11 +1,13 @@
 """Starting and connecting the relays that the node is compared with."""
 
 import asyncio
+import ctypes
 import os
 import socket
 import struct
 import subprocess
 
+import psutil
 from load import HOST, Protocol, Run, Subscriber, allocate_port, encode_parameters, read_exactly, read_until, write_all
 
 from relaytree.node.connections import avoid_pacing
@@ -19,6 +21,7 @@ NGINX_RTMP_MODULE = "/usr/lib/nginx/modules/ngx_rtmp_module.so"
 RTMP_CHUNK_SIZE = 131072
 RTMP_HANDSHAKE_SIZE = 1536
 RTMP_SET_CHUNK_SIZE, RTMP_COMMAND = 1, 20
+SYS_PIDFD_GETFD = 438
 
 
 async def prepare_roofline(run: Run) -> None:
@@ -50,6 +53,7 @@ async def prepare_nats(run: Run, executable: str = "nats-server") -> None:
     profile, port = run.profile, allocate_port()
     command = [executable, "--addr", HOST, "--port", port, "--log", run.directory / "nats.log"]
     run.start_relay(command, env=NATS_ENVIRONMENT | dict(os.environ))
+    await _tune_listener(run)
 
     async def connect_client(channels: range) -> socket.socket:
         connection = await run.connect(port)
@@ -86,6 +90,7 @@ async def prepare_nginx(run: Run) -> None:
         }}
     """)
     run.start_relay(["nginx", "-e", "stderr", "-p", run.directory, "-c", path])
+    await _tune_listener(run)
     run.publisher_protocol = Protocol.RTMP
     run.publishers = [await _open_rtmp_stream(run, port, "publish", index) for index in range(profile.channel_count)]
     for channels in (*profile.children, range(profile.viewer_count)):
@@ -93,6 +98,20 @@ async def prepare_nginx(run: Run) -> None:
             connection = await _open_rtmp_stream(run, port, "play", channel)
             run.subscribers.append(Subscriber(connection, Protocol.RTMP, [channel]))
     await asyncio.sleep(0.5)  # The answers to `play` stay unread, because the load generator parses the chunk stream.
+
+
+async def _tune_listener(run: Run) -> None:
+    """Give the relay's connections the congestion control of the node's links. Neither peer has an option for it."""
+    while not (descriptors := [each.fd for each in run.relay.net_connections() if each.status == psutil.CONN_LISTEN]):
+        await asyncio.sleep(0.05)
+    process_descriptor = os.pidfd_open(run.relay.pid)
+    run.resources.callback(os.close, process_descriptor)
+    descriptor = ctypes.CDLL(None, use_errno=True).syscall(SYS_PIDFD_GETFD, process_descriptor, descriptors[0], 0)
+    if descriptor < 0:
+        print(f"The peer keeps the default congestion control: pidfd_getfd: {os.strerror(ctypes.get_errno())}")
+        return
+    with socket.socket(fileno=descriptor) as listener:
+        avoid_pacing(listener)
 
 
 async def _open_rtmp_stream(run: Run, port: int, command: str, channel: int) -> socket.socket:
