@@ -1,6 +1,6 @@
 """Measure the control plane with real planners and frontends, and simulated nodes that speak the real protocol.
 
-    python -m benchmarks.control_plane curlew-10x --frontend-count 8 --node-process-count 6
+    python -m benchmarks.control_plane curlew-10x --frontend-count 8 --node-process-count 10
 
 The nodes play the scenario's demand, and report one blocked join after another. After `--duration-s`, and at least
 one full plan, the leader and one frontend get `--fault` together.
@@ -211,6 +211,9 @@ def run_benchmark(
             connection.recv()
         results = {"node_count": node_count, "pair_count": len(demand), "start_s": time.time() - start_time_s}
         print_progress(f"waiting for a plan of {len(demand)} pairs")
+        start_time_s = time.time()
+        for connection in connections:
+            connection.send("ingest")
         control_plane.wait_for_leader(lambda status: status["statistics"]["pair_count"] >= len(demand))
         results["ingest_s"] = time.time() - start_time_s
         time.sleep(3)

@@ -18,6 +18,7 @@ from relaytree.runtime.logs import configure_logging
 from tests.support.simulated_node import SimulatedNode
 
 DEMAND_INTERVAL_S = 0.1
+INGEST_DURATION_S = 5.0  # The first viewers arrive in random order. A node has none until it has an epoch.
 
 
 class EpochOnlyPlan(NodePlan):
@@ -43,8 +44,8 @@ class BlockingNode(SimulatedNode):
 class NodeHost:
     """One process that runs the nodes in `indexes`.
 
-    It sends "ready" when all have an epoch. It then receives "play", any number of blocked (edge, channel) joins and
-    "stop", which it answers with the adoption times of its nodes.
+    It sends "ready" when all have an epoch. It then receives "ingest", "play", any number of blocked (edge,
+    channel) joins and "stop", which it answers with the adoption times of its nodes.
     """
 
     config_directory: Path
@@ -61,8 +62,8 @@ class NodeHost:
         topology, config = self.scenario.topology, load_config(self.config_directory)
         directory = Directory(topology.nodes, topology.channels)
         nodes = {index: BlockingNode(EpochOnlyPlan(directory, index)) for index in self.indexes}
-        for _, channel, edge, viewer_count in self._select_rows(self.initial_demand).tolist():
-            nodes[edge].set_viewer_count(channel, viewer_count)
+        initial_rows = np.random.default_rng(1).permutation(self._select_rows(self.initial_demand))
+        initial_rows["time_s"] = np.linspace(0, INGEST_DURATION_S, len(initial_rows))
         rows = self._select_rows(self.scenario.demand[np.searchsorted(self.scenario.demand["time_s"], 0, "right") :])
         tasks = []
         for node in nodes.values():
@@ -73,6 +74,8 @@ class NodeHost:
         while any(node.plan.epoch is None for node in nodes.values()):
             await asyncio.sleep(0.1)
         connection.send("ready")
+        await asyncio.to_thread(connection.recv)
+        await self._play_demand(nodes, initial_rows)
         await asyncio.to_thread(connection.recv)
         tasks.append(asyncio.create_task(self._play_demand(nodes, rows)))
         while (command := await asyncio.to_thread(connection.recv)) != "stop":
