@@ -42,3 +42,12 @@ def test_edge_shares_follow_channel_counts_and_exclude_origins():
     forecast = Forecast(np.array([0, 0, 0, 1]), 2)
     forecast.record_changes(np.array([0, 1]), np.array([1, 1]), np.array([0, 0]), np.array([1, 500]))
     assert forecast.get_edge_shares(np.array([False, True, True, True])).tolist() == [0, 0.75, 0.25, 1]
+
+
+def test_start_rate_equals_the_rate_at_which_empty_sites_gain_a_viewer():
+    rng, forecast, mean_audience = np.random.default_rng(1), Forecast(np.arange(SITE_COUNT), 2000), 0.3
+    counts = rng.poisson(mean_audience, (2000, SITE_COUNT))
+    forecast.record_changes(*np.indices(counts.shape).reshape(2, -1), np.zeros(counts.size), counts.ravel())
+    rates = forecast.compute_start_rates(counts)
+    assert rates[counts > 0].max() == 0
+    assert rates[counts == 0].mean() == pytest.approx(mean_audience / forecast.session_duration_s, rel=0.1)

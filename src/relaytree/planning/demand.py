@@ -19,6 +19,8 @@ SITE_IDLE_TIMEOUT_S = 3600.0
 # always covers the time in which a join is reported, planned and moved to its primary parent.
 _MAX_TURNOVER = 0.025
 _MIN_HORIZON_S = 2.0
+# A site's first viewer loads several trunks, so that headroom covers only the time until a large plan has its branch.
+_START_HORIZON_S = 4.0
 _ROWS_PER_BATCH = 100_000  # The temporary arrays of a batch stay in the cache.
 _PREFETCH_DISTANCE = 8
 _MAX_VIEWER_COUNT = np.iinfo(np.uint16).max
@@ -134,7 +136,9 @@ class Demand:
         nodes = self._network.state.nodes
         rates = self._forecast.compute_arrival_rates(self.site_viewers, now_s)
         horizon_s = min(horizon_s, max(_MAX_TURNOVER * self._forecast.session_duration_s, _MIN_HORIZON_S))
-        arrivals = (rates * horizon_s).astype(np.float32)
+        arrivals = np.multiply(rates, np.float32(horizon_s), out=rates)
+        start_rates = self._forecast.compute_start_rates(self.site_viewers)
+        arrivals += np.multiply(start_rates, np.float32(min(horizon_s, _START_HORIZON_S)), out=start_rates)
         self.last_viewer_times_s[self.site_viewers.any(axis=0)] = now_s
         arrivals[:, self.last_viewer_times_s < now_s - SITE_IDLE_TIMEOUT_S] = -1
         arrivals[self._network.is_channel_removed | (horizon_s == 0)] = -1

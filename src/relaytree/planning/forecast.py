@@ -57,6 +57,18 @@ class Forecast:
         self._departure_counts[:] = 0
         return site_viewers.astype(np.float32) / np.float32(self.session_duration_s)
 
+    def compute_start_rates(self, site_viewers: NDArray[Any]) -> NDArray[np.float32]:
+        """Return the same for the sites without a viewer, and 0 for the others.
+
+        In equilibrium a channel gains sites as fast as it loses those with one viewer. Large sites get most of them.
+        """
+        site_sizes = np.bincount(self._node_sites, self._edge_pair_counts, site_viewers.shape[1]).astype(np.float32)
+        rates: NDArray[np.float32] = (site_viewers == 0) * site_sizes
+        rates *= (np.count_nonzero(site_viewers == 1, axis=1) / rates.sum(axis=1).clip(1)).astype(np.float32)[:, None]
+        rates.clip(max=1, out=rates)
+        rates /= np.float32(self.session_duration_s)
+        return rates
+
     def _update_session_duration(self, elapsed_s: float, mean_audiences: NDArray[np.float64]) -> None:
         weights = 1 / (mean_audiences + _MAX_WEIGHTED_AUDIENCE)
         retention = math.exp(-elapsed_s / _HISTORY_DURATION_S)
