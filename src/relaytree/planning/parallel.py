@@ -25,12 +25,16 @@ os.register_at_fork(after_in_child=_get_executor.cache_clear)
 
 def run_threads(function: Callable[[int], object], thread_count: int) -> None:
     """Call `function`, which should release the GIL, with each index below `thread_count` in parallel."""
-    futures = [_get_executor().submit(function, index) for index in range(1, thread_count)]
+    futures = {index: _get_executor().submit(function, index) for index in range(1, thread_count)}
     try:
         function(0)
+        for index in reversed(range(1, thread_count)):
+            if futures[index].cancel():  # On a busy machine, a thread can take longer to wake than its call takes.
+                del futures[index]
+                function(index)
     finally:
-        wait(futures)
-    for future in futures:
+        wait(futures.values())
+    for future in futures.values():
         future.result()
 
 
