@@ -57,6 +57,7 @@ def summarize_machine(record: Record) -> dict:
         "process_count": sum(not name.startswith("client") for name in observations.cpu_samples[-1].usage),
         "core_count": observations.core_count,
         "mean_busy_core_count": round(observations.core_count - idle_core_count, 1),
+        "mean_stolen_core_count": round(np.mean([sample.stolen_core_count for sample in observations.cpu_samples]), 1),
         "frames_per_second": {"mean": round(np.mean(frame_rates)), "max": int(np.max(frame_rates))},
         "max_node_wait_share": round(compute_wait_shares(record).max(), 3),
         "worst_p99_lag_s": round(

@@ -7,6 +7,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import numpy as np
+
 from .record import CpuSample
 
 SAMPLE_PERIOD_S = 0.25
@@ -18,19 +20,20 @@ def raise_priority(pid: int = 0) -> None:
         os.sched_setscheduler(pid, os.SCHED_RR | os.SCHED_RESET_ON_FORK, os.sched_param(1))
 
 
-def read_idle_time_s() -> float:
-    """Return the idle time of the CPUs that this run may use."""
+def read_unused_times_s() -> np.ndarray:
+    """Return the idle time of the CPUs that this run may use, and the time that the hypervisor stole from them."""
     names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
     rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
-    return sum(int(row[4]) + int(row[5]) for row in rows if row[0] in names) / os.sysconf("SC_CLK_TCK")
+    ticks = [(int(row[4]) + int(row[5]), int(row[8])) for row in rows if row[0] in names]
+    return np.sum(ticks, axis=0) / os.sysconf("SC_CLK_TCK")
 
 
 async def sample_cpu(get_pids: Callable[[], dict[str, int]], samples: list[CpuSample]) -> None:
     previous_counters: dict[int, list[int]] = {}
-    previous_time_s, previous_idle_time_s = time.time(), read_idle_time_s()
+    previous_time_s, previous_unused_times_s = time.time(), read_unused_times_s()
     while True:
         await asyncio.sleep(SAMPLE_PERIOD_S)
-        time_s, idle_time_s, usage = time.time(), read_idle_time_s(), {}
+        time_s, unused_times_s, usage = time.time(), read_unused_times_s(), {}
         for name, pid in get_pids().items():
             with (
                 contextlib.suppress(FileNotFoundError, ProcessLookupError),
@@ -42,5 +45,6 @@ async def sample_cpu(get_pids: Callable[[], dict[str, int]], samples: list[CpuSa
                     usage[name] = run_ns * 1e-9, wait_ns * 1e-9, slice_count
                 previous_counters[pid] = counters
         duration_s = time_s - previous_time_s
-        samples.append(CpuSample(time_s, duration_s, (idle_time_s - previous_idle_time_s) / duration_s, usage))
-        previous_time_s, previous_idle_time_s = time_s, idle_time_s
+        idle_core_count, stolen_core_count = (unused_times_s - previous_unused_times_s) / duration_s
+        samples.append(CpuSample(time_s, duration_s, idle_core_count, usage, stolen_core_count))
+        previous_time_s, previous_unused_times_s = time_s, unused_times_s

@@ -62,7 +62,7 @@ def mutate_stream(name: str, record: Record, request: Request) -> None:
         case "feasible_refusal:failover":
             time_s = request.close_time_s
             record.observations.faults.insert(
-                0, Fault("pause", "planner:follower", ["planner-1"], None, time_s - 1, time_s)
+                0, Fault("pause", "planner:leader", ["planner-1"], None, time_s - 1, time_s)
             )
             request.outcome, request.status, request.error = (
                 "refused",

@@ -65,6 +65,7 @@ class CpuSample:
     duration_s: float
     idle_core_count: float
     usage: dict[str, tuple[float, float, int]]  # By process: seconds on a CPU, seconds in a run queue, time slices.
+    stolen_core_count: float = 0.0
 
 
 @dataclass

@@ -1,6 +1,7 @@
 """Derives from a record what was true at each time: faults, subscriptions, reachability and publishers."""
 
 import functools
+import itertools
 from collections import Counter, defaultdict
 
 import numpy as np
@@ -8,7 +9,7 @@ import numpy as np
 from .record import FRAME, Fault, Record
 
 DEADLINE_S = 2.0
-MAX_WORKER_START_S = 10.0
+MAX_RECOVERY_S = 10.0
 EPSILON_S = 1e-5
 INFINITY = float("inf")
 
@@ -24,12 +25,7 @@ class Timeline:
         self.planners = {event["process"] for event in self.events["epoch_stored"]}
         self.save_times_s = {event["epoch"]: event["time_s"] for event in reversed(self.events["epoch_saved"])}
         self.data_faults = [fault for fault in self.faults if not fault.target.startswith("planner")]
-        self.outages = [
-            (fault.start_time_s, self.compute_outage_end(fault))
-            for fault in self.faults
-            if fault.target == "planner:all"
-        ]
-        self.outages += self.find_replica_cuts()
+        self.outages = self.find_outages()
         self.heal_times_s = {fault: self.find_heal_times(fault) for fault in self.data_faults}
         self.subscriptions = self.collect_subscriptions()
         self.get_upstream_faults = functools.cache(self.find_upstream_faults)
@@ -45,17 +41,39 @@ class Timeline:
             frames = frames[np.lexsort((frames["number"], frames["sequence"]))][["sequence", "number"]]
             self.numberings[channel] = frames[np.r_[True, frames[1:] != frames[:-1]][: len(frames)]]
 
-    def compute_outage_end(self, fault: Fault) -> float:
-        """Restarted replicas can plan once all have run together and their workers have loaded."""
-        if fault.action != "kill":
-            return fault.end_time_s
-        times_s = [event["time_s"] for event in self.events["worker_ready"] if event["time_s"] > fault.start_time_s]
-        end_s = min([fault.end_time_s + MAX_WORKER_START_S, *times_s[2:3]])
-        save_time_s = min((t for t in self.save_times_s.values() if t > fault.end_time_s), default=INFINITY)
-        for other in self.faults:
-            if self.planners.intersection(other.processes) and fault.start_time_s < other.start_time_s < end_s:
-                end_s = other.end_time_s + MAX_WORKER_START_S
-        return min(end_s, save_time_s)
+    def find_recovery_time(self, planner: str, kill: Fault, kind: str) -> float:
+        """Return when the restarted replica logged `kind`, at most MAX_RECOVERY_S after the faults that hindered it."""
+        limit_s = kill.end_time_s + MAX_RECOVERY_S
+        for fault in self.faults:
+            if (fault.trunk or self.planners.intersection(fault.processes)) and fault.start_time_s < limit_s:
+                limit_s = max(limit_s, fault.end_time_s + MAX_RECOVERY_S)
+        times_s = (event["time_s"] for event in self.events[kind] if event["process"] == planner)
+        # The old process can still log between the fault's start time and the signal.
+        return min([limit_s, *(time_s for time_s in times_s if time_s > kill.start_time_s + 0.1)])
+
+    def find_outages(self) -> list[tuple[float, float]]:
+        """Return the periods without two connected replicas that have caught up, one of which can plan."""
+        # planner-K is in the site with the K-th most edges.
+        site_counts = Counter(self.network.node_sites[edge] for edge in self.network.edges).most_common(3)
+        sites = {f"planner-{index + 1}": site for index, (site, _) in enumerate(site_counts)}
+        periods = []  # (start, end, what is unavailable)
+        for fault in self.faults:
+            periods.append((fault.start_time_s, fault.end_time_s, frozenset(fault.trunk or ())))
+            for name in self.planners.intersection(fault.processes):
+                periods.append((fault.start_time_s, fault.end_time_s, name))
+                if fault.action.startswith("kill"):
+                    periods.append((fault.start_time_s, self.find_recovery_time(name, fault, "epoch_saved"), name))
+                    ready_time_s = self.find_recovery_time(name, fault, "worker_ready")
+                    periods.append((fault.start_time_s, ready_time_s, f"{name} worker"))
+        outages: list[tuple[float, float]] = []
+        for start_s, end_s in itertools.pairwise(sorted({time_s for period in periods for time_s in period[:2]})):
+            unavailable = {what for first_s, last_s, what in periods if first_s <= start_s < last_s}
+            if all(
+                unavailable & {leader, f"{leader} worker", other, frozenset((sites[leader], sites[other]))}
+                for leader, other in itertools.permutations(sites, 2)
+            ):
+                outages.append((outages.pop()[0] if outages and outages[-1][1] == start_s else start_s, end_s))
+        return outages
 
     def find_heal_times(self, fault: Fault) -> dict[str, float]:
         """Return when `fault` ended for each of its processes. A kill ends with the next start that it logged."""
@@ -64,19 +82,6 @@ class Timeline:
             if event["process"] in times_s and fault.start_time_s < event["time_s"] < fault.end_time_s:
                 times_s[event["process"]] = event["time_s"]
         return times_s
-
-    def find_replica_cuts(self) -> list[tuple[float, float]]:
-        """Return the periods in which one of three replicas has a fault and a cut trunk separates the other two."""
-        # planner-K is in the site with the K-th most edges.
-        sites = Counter(self.network.node_sites[edge] for edge in self.network.edges).most_common(3)
-        planner_sites = {f"planner-{index + 1}": site for index, (site, _) in enumerate(sites)}
-        periods = [
-            (max(cut.start_time_s, fault.start_time_s), min(cut.end_time_s, fault.end_time_s))
-            for cut in self.faults
-            for fault in self.faults
-            if cut.trunk and set(cut.trunk) == {s for name, s in planner_sites.items() if name not in fault.processes}
-        ]
-        return [(start_s, end_s) for start_s, end_s in periods if start_s < end_s]
 
     def collect_subscriptions(self) -> dict[tuple[str, str], list[tuple[str, float, float]]]:
         """Return (parent, grant time, close time) by (channel, child). The death of either end also closes."""
@@ -165,11 +170,9 @@ class Timeline:
         return any(start_s <= time_s <= end_s for start_s, end_s in self.list_recovery_windows(channel, edge))
 
     def list_planner_absences(self) -> list[tuple[float, float]]:
-        """Return the periods without a majority, and the instants at which the leader may have changed."""
-        faults = [fault for fault in self.faults if self.planners.intersection(fault.processes)]
-        return self.outages + [
-            (time_s, time_s) for fault in faults for time_s in (fault.start_time_s, fault.end_time_s)
-        ]
+        """Return the periods without a majority, and the instants at which the leader failed."""
+        times_s = [fault.start_time_s for fault in self.faults if fault.target.endswith(":leader")]
+        return self.outages + [(time_s, time_s) for time_s in times_s]
 
     def list_faults(self, name: str, action: str) -> list[Fault]:
         return [fault for fault in self.faults if fault.action == action and name in fault.processes]
