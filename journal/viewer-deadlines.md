@@ -79,3 +79,11 @@ requests for cached frames were refused for their replay, which the promises all
 reached its standby, and the tight link was on the standby's primary path. So the standby itself would have to change
 parents, and its watermark is frozen while it does. It would then grant no repair, in exactly the outage in which it is
 the only protection. A subscription for replay alone would avoid that, and is a larger change of the protocol.
+
+**Found by the stricter checkers afterwards.**
+
+| symptom | cause | change |
+| --- | --- | --- |
+| No live frame and no `end` for 2.5 s | The stall timer was the channel's. A viewer still waited for a replay while the edge had live frames, and a second fault stopped those. | A viewer that is behind has its own deadline. |
+| A gap 2.3 s after an origin's pause | The resumed origin sent a keepalive before it read its publisher, so a new stream started inside the stale burst. | That keepalive waits 0.25 s, and no stream starts on a late frame. A first join whose edge clock is over 0.48 s ahead now waits 0.5 s. |
+| A retry took 0.4 to 1.2 s although the repair had just arrived | `end` released the channel, and the whole path was torn down. A join that needs over 1.5 s on a starved host could never finish. | The channel stays watched for 0.5 s. |

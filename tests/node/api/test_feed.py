@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from relaytree.model.records import RECORD_HEADER
 from relaytree.model.refusal import Refusal
 from relaytree.node.api.admission import ADMISSION_TIMEOUT_S
-from relaytree.node.api.feed import ChannelFeed
+from relaytree.node.api.feed import RETRY_GRACE_S, ChannelFeed
 from relaytree.node.api.ordering import Gap
 from relaytree.node.api.viewer import Viewer
 from relaytree.node.interface import RECORD_OFFSET
@@ -328,6 +328,29 @@ def test_stream_whose_repair_is_refused_ends_as_unreachable() -> None:
     assert sink.refusal.message.endswith("link a/b: 8 Mbit/s required, 5 Mbit/s available")
 
 
+def test_retry_after_a_refusal_continues_the_join() -> None:
+    edge = Edge()
+    refused_sink = edge.add_viewer()
+    edge.clock.advance(ADMISSION_TIMEOUT_S + 0.25)
+    assert (refused_sink.refusal.reason, edge.data_plane.viewer_count) == ("unreachable", 1)
+    edge.grant()
+    sink = edge.add_viewer()
+    assert edge.create_frames(30) == sink.items
+
+
+def test_clock_step_back_during_an_outage_delays_a_retrying_viewer_only() -> None:
+    edge = Edge()
+    edge.add_viewer()
+    edge.create_frames(5)
+    for _ in range(10):
+        edge.clock.advance(1)
+        edge.add_viewer()
+    edge.origin_offset_s -= 5
+    sink = edge.add_viewer()
+    frames = edge.create_frames(100)
+    assert (sink.items, sink.refusal) == (frames[13:], None)
+
+
 def test_grant_after_a_refusal_serves_the_waiting_viewer() -> None:
     edge = Edge()
     sink = edge.add_viewer()
@@ -525,7 +548,7 @@ def test_every_schedule_gives_each_sequence_number_once_and_a_timely_answer(acti
             after = edge.next_sequence + 10 - 2 * value
             sink = edge.add_viewer(after if action == "after" else None, start_at_keyframe=action == "key")
             requests.append((sink, action, after, edge.clock.now_s))
-    edge.clock.advance(2)
+    edge.clock.advance(2 + RETRY_GRACE_S)
     assert edge.data_plane.listener is None
     for sink, action, after, request_time_s in requests:
         ranges = [item if isinstance(item, Gap) else (item, item) for item in sink.items]

@@ -21,6 +21,8 @@ GAP_TIMEOUT_S = 1.5
 STALL_TIMEOUT_S = 1.7
 # From the start of an outage, also if some live frames arrived after it.
 OUTAGE_GAP_TIMEOUT_S = 1.65
+# The channel stays watched this long after a refusal or an end, so that a retry continues the join or the repair.
+RETRY_GRACE_S = 0.5
 
 _POLL_INTERVAL_S = 0.025
 _ORIGIN_TIME = struct.Struct("!Q")
@@ -28,7 +30,7 @@ _ORIGIN_TIME_OFFSET = RECORD_OFFSET + 14
 
 
 class ChannelFeed:
-    """The `ChannelListener` of `channel`, which it watches while it has viewers.
+    """The `ChannelListener` of `channel`, which it watches while it has viewers or expects a retry.
 
     `record_delay` receives the wall-clock delay of each live frame, in seconds.
     """
@@ -40,6 +42,8 @@ class ChannelFeed:
         self._waiting: dict[Viewer, None] = {}
         self._streaming: dict[Viewer, ReorderBuffer] = {}
         self._viewer_count = 0
+        self._is_watched = False
+        self._grace_end_s = -math.inf
         self._liveness = LivenessEstimator()
         self._timer_deadline_s = math.inf
         self._cancel_timer: Callable[[], None] | None = None
@@ -47,7 +51,8 @@ class ChannelFeed:
 
     def add_viewer(self, viewer: Viewer) -> None:
         viewer.request_time_s = now_s = self._clock.get_time_s()
-        if not self._viewer_count:
+        if not self._is_watched:
+            self._is_watched = True
             self._data_plane.watch_channel(self._channel, self)
             self._admission = Admission(self._channel, self._data_plane, self._liveness)
             definition = self._data_plane.plan.directory.channels[self._channel]
@@ -147,6 +152,8 @@ class ChannelFeed:
             self._set_timer(now_s + _POLL_INTERVAL_S)
         elif self._streaming:
             self._set_timer(send_time_s + STALL_TIMEOUT_S)
+        else:
+            self._release_channel()
 
     def _set_timer(self, deadline_s: float) -> None:
         """Make `_handle_timer` run at `deadline_s` or earlier."""
@@ -161,6 +168,13 @@ class ChannelFeed:
         if self._viewer_count:
             self._data_plane.set_viewer_count(self._channel, self._viewer_count)
         else:
+            self._release_channel()
+
+    def _release_channel(self) -> None:
+        if self._clock.get_time_s() < self._grace_end_s:
+            self._set_timer(self._grace_end_s)
+        elif self._is_watched:
+            self._is_watched = False
             self._data_plane.unwatch_channel(self._channel)
 
     def _admit_viewers(self, viewers: Iterable[Viewer], now_s: float, live_sequence: int | None = None) -> None:
@@ -209,10 +223,12 @@ class ChannelFeed:
         """End every stream, and return whether the channel is still watched."""
         for viewer in list(self._streaming):
             self._close_viewer(viewer, self._admission.describe_stall(STALL_TIMEOUT_S))
-        return bool(self._waiting)
+        return self._is_watched
 
     def _close_viewer(self, viewer: Viewer, refusal: Refusal) -> None:
         viewer.sink.close(refusal)
+        if refusal.reason in ("capacity", "unreachable"):
+            self._grace_end_s = self._clock.get_time_s() + RETRY_GRACE_S
         self.remove_viewer(viewer)
 
 

@@ -125,7 +125,9 @@ class LivenessEstimator:
 
     def _record_outage(self, now_s: float) -> None:
         silence_s = now_s - self._arrival_time_s
-        if self._origin_time_us is not None:  # Otherwise the channel was idle, and has no backlog.
+        if silence_s > _MAX_RECOVERY_DURATION_S:  # As if the channel had not been watched.
+            self._resynchronization_time_s = None
+        elif self._origin_time_us is not None:  # Otherwise the channel was idle, and has no backlog.
             self._recovery_end_s = now_s + _MAX_RECOVERY_DURATION_S
         if self.live_time_s >= self._outage_end_s:
             self._outage_start_s = self.live_time_s
