@@ -1,6 +1,7 @@
 """A frontend's delivery of saved epochs to its nodes."""
 
 import asyncio
+import time
 from dataclasses import dataclass
 
 from relaytree.controller.update_builder import UpdateBuilder
@@ -10,7 +11,10 @@ from relaytree.runtime.messages import MessageConnection
 
 # Nodes that an epoch does not affect learn its number in a pass over all nodes, which runs at most at this interval.
 FULL_PASS_INTERVAL_S = 0.4
-_SEND_DURATION_S = 0.003  # The longest time for which sending holds the event loop.
+# How long sending holds the event loop. Urgent updates get as much time as the loop's other work took meanwhile: a
+# repair epoch is due just when the nodes of a lost frontend arrive with their TLS handshakes.
+_MIN_SEND_DURATION_S = 0.003
+_MAX_SEND_DURATION_S = 0.05
 
 
 @dataclass(eq=False, slots=True)
@@ -110,18 +114,20 @@ class Distributor:
             self._has_work.set()
 
     async def run(self) -> None:
-        loop = asyncio.get_running_loop()
         while True:
             await self._has_work.wait()
-            end_time_s = loop.time() + _SEND_DURATION_S
-            while (sessions := self._urgent_sessions or self._other_sessions) and loop.time() < end_time_s:
-                session = next(iter(sessions))
-                del sessions[session]
-                self._send_update(session)
-            if sessions:
+            duration_s = _MIN_SEND_DURATION_S
+            while sessions := self._urgent_sessions or self._other_sessions:
+                end_time_s = time.monotonic() + duration_s
+                while sessions and time.monotonic() < end_time_s:
+                    session = next(iter(sessions))
+                    del sessions[session]
+                    self._send_update(session)
+                yield_time_s = time.monotonic()
                 await asyncio.sleep(0)
-            else:
-                self._has_work.clear()
+                elapsed_s = time.monotonic() - yield_time_s if self._urgent_sessions else 0.0
+                duration_s = min(max(elapsed_s, _MIN_SEND_DURATION_S), _MAX_SEND_DURATION_S)
+            self._has_work.clear()
 
     def _request_start(self, session: NodeSession) -> None:
         self._start_request_ids[session] = self._next_request_id
