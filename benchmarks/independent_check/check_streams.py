@@ -202,12 +202,21 @@ def classify_refusal(request: Request, timeline: Timeline) -> str | None:
     reason = request.error.get("reason")
     if timeline.is_cut_off(channel, request.edge, start_time_s) or timeline.is_cut_off(channel, request.edge, time_s):
         return "cut_off"
-    history_s = {"no_publisher": 0.4, "no_keyframe": REPLAY_BUFFER_S}.get(reason)
-    if history_s and timeline.get_longest_silence_s(channel, start_time_s - history_s, time_s) > PUBLISHER_SILENCE_S:
+    publication = timeline.publications[channel]
+    open_indexes = [
+        index for index, each in enumerate(publication.connections) if each.start_time_s <= time_s <= each.close_time_s
+    ]
+    if reason == "no_publisher" and (
+        not open_indexes or timeline.get_longest_silence_s(channel, start_time_s - 0.4, time_s) > PUBLISHER_SILENCE_S
+    ):
         return "no_publisher"
-    connections = timeline.publications[channel].connections
-    if reason == "no_publisher" and not any(each.start_time_s <= time_s <= each.close_time_s for each in connections):
-        return "no_publisher"
+    if reason == "no_keyframe":
+        # Earlier connections may have been rejected, or have ended with the origin's buffer.
+        rows = publication.rows[
+            (publication.rows["flags"] == 1) & np.isin(publication.rows["connection"], open_indexes)
+        ]
+        if not ((time_s - REPLAY_BUFFER_S < rows["time_s"]) & (rows["time_s"] < time_s - 0.4)).any():
+            return "no_keyframe"
     if select_changed_faults(timeline, time_s - DEADLINE_S, time_s):
         return "within_2_s_of_fault_or_heal"
     for begin_s, end_s in timeline.list_planner_absences():

@@ -47,7 +47,10 @@ class Timeline:
         for fault in self.faults:
             if (fault.trunk or self.planners.intersection(fault.processes)) and fault.start_time_s < limit_s:
                 limit_s = max(limit_s, fault.end_time_s + MAX_RECOVERY_S)
-        times_s = (event["time_s"] for event in self.events[kind] if event["process"] == planner)
+        # A replica logs its old epochs again while it applies them.
+        epoch = max(epoch for epoch, time_s in self.save_times_s.items() if time_s < kill.start_time_s)
+        events = (event for event in self.events[kind] if event["process"] == planner)
+        times_s = (event["time_s"] for event in events if event.get("epoch", epoch) >= epoch)
         # The old process can still log between the fault's start time and the signal.
         return min([limit_s, *(time_s for time_s in times_s if time_s > kill.start_time_s + 0.1)])
 
