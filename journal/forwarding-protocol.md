@@ -72,3 +72,13 @@ gap only for single faults. Overload and late gaps were found only on real proce
 One real-socket test, in which every tree changes in every epoch, once timed out with frames missing on a heavily loaded
 machine. I could not reproduce it in about 100 runs, also with injected stalls of up to 0.5 s. A stall of over 1 s would explain it,
 and the test now prints the counters that would show one.
+
+## Requests that wait in a cycle
+
+After an origin's heal, a join was refused 2.3 s later. Relays had asked their standbys and standbys their relays, across
+three sites, and each request waited for the next until its 1 s timeout, twice. The hop count did not end it, because a node
+merges requests, and only cycles of two were detected.
+
+A shorter timeout would also abort a repair that climbs seven trunks. Sending the path with each request fails for the same
+reason as the hop count. So a relay that has waited 150 ms sends a probe along the waiting requests, and tries its other parent
+if the probe returns. A request that is answered sooner costs nothing.

@@ -48,3 +48,7 @@ by side on 8 loaded vCPUs:
 The second row has two more changes, which I did not separate. A sender did not ask for rate if its limit still included
 the grant for an earlier replay, and then lost that rate halfway; it now asks when the limit falls. And a join on the backup
 plane no longer moves to its primary parent in the middle of a viewer's replay. The cost is a temporary reservation 2.3 times as large.
+
+One resumption on curlew-300 was refused with 66 of 67 frames. A relay lowers a `ReplayLimit` to the first frame that it still
+has to send, and never sent the real limit afterwards, so the edge waited for an expired frame. That explanation fits the event log
+and is reproduced in a test; the log itself does not name the frame.

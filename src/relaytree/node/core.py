@@ -45,7 +45,7 @@ class ForwardingCore:
         self.state = node = NodeState(name, clock, environment, generator)
         self._origin = Origin(node)
         self._upstreams = UpstreamManager(node)
-        self._downstreams = DownstreamManager(node, self._origin)
+        self._downstreams = DownstreamManager(node, self._origin, self._upstreams)
         self.links = LinkManager(node, self._upstreams, self._downstreams)
         self._check_time_s = math.inf
         self._running_time_s = math.inf  # The node has stalled if it finds the clock far past this time.

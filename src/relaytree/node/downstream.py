@@ -9,8 +9,10 @@ from relaytree.node.origin import Origin
 from relaytree.node.replay_demand import request_replay_rate
 from relaytree.node.shaper import BackgroundQueue
 from relaytree.node.state import Channel, Downstream, NodeState, OutgoingLink, Phase
+from relaytree.node.upstream import MAX_HOP_COUNT, UpstreamManager
 from relaytree.node.wire import (
     ChildMessage,
+    CycleProbe,
     Grant,
     Heartbeat,
     LinkProtocolError,
@@ -26,8 +28,6 @@ from relaytree.node.wire import (
     Subscribe,
 )
 
-# Ends a request that circulates among nodes whose epochs disagree.
-MAX_HOP_COUNT = 64
 # Smaller changes of the predicted delay are not passed on. A stale value that is too high could refuse a feasible join.
 DELAY_DECREASE_THRESHOLD_MS = 0.005
 DELAY_INCREASE_THRESHOLD_MS = 2.0
@@ -36,8 +36,8 @@ REPAIR_PLANNING_DURATION_S = 2.0
 
 
 class DownstreamManager:
-    def __init__(self, node: NodeState, origin: Origin) -> None:
-        self._node, self._origin = node, origin
+    def __init__(self, node: NodeState, origin: Origin, upstreams: UpstreamManager) -> None:
+        self._node, self._origin, self._upstreams = node, origin, upstreams
 
     def handle_message(self, link: OutgoingLink, message: ChildMessage) -> None:
         if isinstance(message, Ping):
@@ -46,6 +46,9 @@ class DownstreamManager:
         downstream = link.downstreams.get(message.channel)
         if isinstance(message, Prepare | Subscribe):
             self._handle_request(link, downstream, message)
+        elif isinstance(message, CycleProbe):
+            if downstream is not None:
+                self._upstreams.handle_cycle_probe(downstream.channel, message)
         elif downstream is None:  # The message crossed a refusal, or it cancels a deferred request.
             link.deferred_prepares.pop(message.channel, None)
         elif isinstance(message, SetAlternative):

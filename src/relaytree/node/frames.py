@@ -185,7 +185,7 @@ def announce_expired_frames(node: NodeState, channel: Channel) -> None:
     """Tell each child whose queued replay has lost its first frames that they will not arrive."""
     for downstream in channel.get_granted_downstreams():
         sequences = downstream.background.sequences
-        if sequences and sequences[0] - 1 <= channel.buffer.expired_sequence:
+        if downstream.is_limit_withheld or (sequences and sequences[0] - 1 <= channel.buffer.expired_sequence):
             downstream.background.drop_expired_sequences()
             _send_replay_limit(node, downstream)
 
@@ -193,5 +193,6 @@ def announce_expired_frames(node: NodeState, channel: Channel) -> None:
 def _send_replay_limit(node: NodeState, downstream: Downstream) -> None:
     # The message overtakes the frames that wait at low priority, so it must not exclude them.
     first_sequence = min([downstream.channel.buffer.replay_limit, *downstream.background.sequences[:1]])
+    downstream.is_limit_withheld = first_sequence < downstream.channel.buffer.replay_limit
     if (downstream.after_sequence or 0) + 1 < first_sequence:
         node.send_to_child(downstream.link, ReplayLimit(downstream.channel.index, first_sequence))

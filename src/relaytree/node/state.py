@@ -117,6 +117,7 @@ class Upstream:
     kind: RequestKind
     phase: Phase
     deadline_s: float  # For the answer to a request; for the end of the overlap once it is the previous upstream.
+    probe_time_s: float = math.inf  # Of the next `CycleProbe`, while the request is pending.
     has_alternative: bool = True  # As last told to the parent.
     after_sequence: int | None = None  # The parent sends every frame above this one.
     grant_sequence: int = 0  # The parent sends the frames above this one as live frames.
@@ -153,6 +154,7 @@ class Downstream:
     watermark: int = 0
     after_sequence: int | None = None
     notified_delay_ms: float = 0.0
+    is_limit_withheld: bool = False  # The last `ReplayLimit` was lowered to a frame that was still queued.
     repair_time_s: float = -math.inf  # When it was admitted, if it is a repair.
 
 

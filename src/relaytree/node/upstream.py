@@ -19,6 +19,7 @@ from relaytree.node.parent_selection import (
 )
 from relaytree.node.state import Channel, IncomingLink, NodeState, Phase, Upstream
 from relaytree.node.wire import (
+    CycleProbe,
     Grant,
     Keepalive,
     LinkProtocolError,
@@ -38,6 +39,9 @@ from relaytree.node.wire import (
 
 SUBSCRIBE_TIMEOUT_S = 1.0
 PREPARE_TIMEOUT_S = 3.0
+CYCLE_PROBE_INTERVAL_S = 0.15
+# Ends a request or a probe that circulates among nodes whose epochs disagree.
+MAX_HOP_COUNT = 64
 # How long a node keeps its previous parent. A working path is not later than the delay bound; a suspected one may be.
 MOVE_OVERLAP_TIMEOUT_S = 0.5
 REPAIR_OVERLAP_TIMEOUT_S = 1.5
@@ -85,6 +89,17 @@ class UpstreamManager:
             channel.buffer.abandon_frames_before(message.first_sequence)
             frames.forward_replay_limit(self._node, channel)
             self._node.mark_changed(channel)
+
+    def handle_cycle_probe(self, channel: Channel, probe: CycleProbe) -> None:
+        """Requests that alternate between the two planes can wait for each other in a cycle, until they time out."""
+        node, upstream = self._node, channel.candidate or channel.active
+        if channel.is_healthy or upstream is None or probe.hop_count > MAX_HOP_COUNT:
+            return
+        if probe.initiator != node.plan.index:
+            node.send_to_parent(upstream.link, CycleProbe(channel.index, probe.initiator, probe.hop_count + 1))
+        elif upstream is channel.candidate:
+            name = node.get_node_name(upstream.link.source)
+            self.fail_upstream(upstream, Refusal("unreachable", f"{name} waits for {node.plan.name}"))
 
     def close_upstream(self, upstream: Upstream, is_known_to_parent: bool = False) -> None:
         """End a subscription at once: its frames are discarded from now on, so no acknowledgement is required."""
@@ -148,6 +163,8 @@ class UpstreamManager:
         deadlines_s = [
             upstream.deadline_s for upstream in (channel.candidate, channel.previous) if upstream is not None
         ]
+        if channel.candidate is not None and not channel.is_healthy:
+            deadlines_s.append(channel.candidate.probe_time_s)
         if channel.retry_time_s > now_s:
             deadlines_s.append(channel.retry_time_s)
         return min(deadlines_s, default=math.inf)
@@ -272,6 +289,10 @@ class UpstreamManager:
             self.close_upstream(candidate)
         elif candidate is not None and candidate.phase is Phase.READY:
             self._send_subscribe(candidate, demand.hop_count, now_s)
+        elif candidate is not None and now_s >= candidate.probe_time_s:
+            candidate.probe_time_s = now_s + CYCLE_PROBE_INTERVAL_S
+            if channel.downstreams:
+                node.send_to_parent(candidate.link, CycleProbe(channel.index, node.plan.index, 0))
         is_repaired_above = (
             active is not None
             and active.path_state is PathState.LOST
@@ -341,6 +362,7 @@ class UpstreamManager:
     def _send_subscribe(self, upstream: Upstream, hop_count: int, now_s: float) -> None:
         channel = upstream.channel
         upstream.phase, upstream.deadline_s = Phase.PENDING, now_s + SUBSCRIBE_TIMEOUT_S
+        upstream.probe_time_s = now_s + CYCLE_PROBE_INTERVAL_S
         is_backup = upstream.link.source == channel.parents[1]
         fields = upstream.subscription_id, hop_count, upstream.kind, is_backup, upstream.has_alternative
         self._node.send_to_parent(upstream.link, Subscribe(channel.index, *fields, channel.watermark))

@@ -158,7 +158,15 @@ class CatchUp(Message, tag=13):
     duration_ms: ShortDuration
 
 
-ChildMessage: TypeAlias = Prepare | Subscribe | SetAlternative | RequestReplay | Unsubscribe | Ping
+class CycleProbe(Message, tag=14):
+    """Follows unanswered requests upwards. If it returns to `initiator`, they wait for each other."""
+
+    channel: ChannelIndex
+    initiator: Counter
+    hop_count: Counter
+
+
+ChildMessage: TypeAlias = Prepare | Subscribe | SetAlternative | RequestReplay | Unsubscribe | Ping | CycleProbe
 ParentMessage: TypeAlias = Ready | Keepalive | Grant | Refuse | PathNotice | ReplayLimit | Heartbeat | CatchUp
 
 _encoder = msgspec.msgpack.Encoder()

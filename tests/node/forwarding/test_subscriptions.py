@@ -102,6 +102,13 @@ def test_crossed_joins_do_not_wait_for_each_other():
     assert_uninterrupted(overlay, sinks)
 
 
+def test_joins_that_wait_in_a_cycle_do_not_wait_for_their_timeout():
+    overlay = create_overlay({1: (2, 0), 2: (3, NO_NODE), 3: (4, NO_NODE), 4: (1, NO_NODE)})
+    sinks = [overlay.add_viewer(node) for node in (1, 3)]
+    overlay.network.run_for(0.6)
+    assert_uninterrupted(overlay, sinks)
+
+
 @pytest.mark.parametrize("rejoin_delay_s", [0.0, 0.001, 0.005, 0.01, 0.02, 0.04])
 def test_viewer_rejoins_while_the_branch_is_released(rejoin_delay_s):
     overlay = create_overlay(TWO_PLANES, ONE_CHANNEL_KBPS)
@@ -325,6 +332,21 @@ def test_burst_after_a_short_outage_does_not_delay_another_channel(fault):
     assert_uninterrupted(overlay, [other_sink])
     assert other_sink.max_delay_s < 0.15
     assert (len(interrupted_sink.gaps), interrupted_sink.refusal) == (1, None)
+
+
+def test_relay_passes_on_a_replay_limit_once_it_has_sent_the_frames_below_it():
+    overlay = create_overlay({1: (0, 0), 2: (1, 1)}, ONE_CHANNEL_KBPS)
+    overlay.network.run_for(3.0)
+    after_sequence = max(overlay.published[0]) - 25
+    overlay.add_viewer(2, after_sequence=after_sequence)
+    relay_bucket = overlay.get_process(1).core.state.outgoing_links[2].shaper.bucket
+    for _ in range(100):  # The relay has tokens for live frames only, while the origin's queued replay expires.
+        relay_bucket.tokens = min(relay_bucket.tokens, 35_000)
+        overlay.network.run_for(0.01)
+    overlay.set_plan(overlay.routes, AMPLE_KBPS)
+    overlay.network.run_for(0.25)
+    limits = [overlay.get_process(node).core.get_replay_limit(0) for node in (1, 2)]
+    assert limits[0] == limits[1] > after_sequence + 2
 
 
 def test_short_stall_without_spare_or_planner_loses_no_frame():

@@ -33,6 +33,7 @@ def draw_message(generator: random.Random, is_from_parent: bool, identifier: int
         wire.SetAlternative(channel, is_set),
         wire.RequestReplay(channel, draw_counter(), 10_000),
         wire.Unsubscribe(channel),
+        wire.CycleProbe(channel, draw_counter(), draw_counter()),
         wire.Ping(draw_counter(), draw_counter()),
     ]
     parent_messages = [
