@@ -34,6 +34,7 @@ from relaytree.testbed.builtin_scenarios import load_scenario
 
 MIB = 1 << 20
 START_TIMEOUT_S = 600
+FULL_PLAN_TIMEOUT_S = 70
 BLOCKED_JOIN_TIMEOUT_S = 15
 BLOCKED_JOIN_PAUSE_S = 0.1
 
@@ -121,7 +122,7 @@ def report_blocked_joins(
     generator, topology, joins = random.Random(1), scenario.topology, []
     edges = [index for index, node in enumerate(topology.nodes) if node.role == "edge"]
     end_time_s, has_full_plan = time.time() + duration_s, False
-    while time.time() < end_time_s or not has_full_plan:
+    while time.time() < end_time_s + FULL_PLAN_TIMEOUT_S * (not has_full_plan):
         status = json.loads(control_plane.fetch_text(leader, "/v1/status"))
         previous_epoch, has_full_plan = status["saved_epoch"], has_full_plan or status["statistics"]["is_full"]
         edge, time_s = generator.choice(edges), time.time()
@@ -135,6 +136,7 @@ def report_blocked_joins(
                 break
             time.sleep(0.02)
         time.sleep(BLOCKED_JOIN_PAUSE_S)
+    print_progress(f"the measurement includes {'a' if has_full_plan else 'no'} full plan")
     return joins
 
 
@@ -231,6 +233,7 @@ def run_benchmark(
         last_leader, last_status = control_plane.wait_for_leader(bool)
         epochs = list(range(status["saved_epoch"] + 1, last_status["saved_epoch"] + 1))
         records = [json.loads(control_plane.fetch_text(last_leader, f"/v1/epochs/{epoch}")) for epoch in epochs]
+        print_progress(f"so far: {results}")
         print_progress(f"injecting the fault: {fault}")
         time.sleep(1)
         failover_results, fault_time_s, failover_epoch = measure_failover(control_plane, last_leader, fault)
@@ -240,7 +243,7 @@ def run_benchmark(
             connection.send("stop")
         adoptions = dict(item for connection in connections for item in connection.recv().items())
     times_s = compute_adoption_times_s([adoptions[node] for node in range(node_count)], [*epochs, failover_epoch])
-    join_delays_s = [times_s[epochs.index(epoch), edge] - time_s for time_s, edge, epoch in joins]
+    join_delays_s = [times_s[epochs.index(epoch), edge] - time_s for time_s, edge, epoch in joins] or [np.nan]
     results |= {"blocked_join_count": len(joins), "blocked_join_median_s": np.median(join_delays_s)}
     results |= {"blocked_join_p90_s": np.percentile(join_delays_s, 90), "blocked_join_max_s": max(join_delays_s)}
     delays_s = np.percentile(times_s, 99, axis=1, method="higher") - [*(row["time_s"] for row in records), fault_time_s]

@@ -18,6 +18,7 @@ from relaytree.runtime.logs import configure_logging
 from tests.support.simulated_node import SimulatedNode
 
 DEMAND_INTERVAL_S = 0.1
+START_BATCH_SIZE = 50  # More concurrent handshakes would time out in this process, which real nodes do not share.
 INGEST_DURATION_S = 5.0  # The first viewers arrive in random order. A node has none until it has an epoch.
 
 
@@ -65,14 +66,13 @@ class NodeHost:
         initial_rows = np.random.default_rng(1).permutation(self._select_rows(self.initial_demand))
         initial_rows["time_s"] = np.linspace(0, INGEST_DURATION_S, len(initial_rows))
         rows = self._select_rows(self.scenario.demand[np.searchsorted(self.scenario.demand["time_s"], 0, "right") :])
-        tasks = []
-        for node in nodes.values():
-            options = ProcessOptions(self.config_directory, node.plan.name, "", "")
-            tasks.append(asyncio.create_task(run_control_connection(node, config, options)))
-            if len(tasks) % 20 == 0:
-                await asyncio.sleep(0.1)
-        while any(node.plan.epoch is None for node in nodes.values()):
-            await asyncio.sleep(0.1)
+        tasks, all_nodes = [], list(nodes.values())
+        for start in range(0, len(all_nodes), START_BATCH_SIZE):
+            for node in (batch := all_nodes[start : start + START_BATCH_SIZE]):
+                options = ProcessOptions(self.config_directory, node.plan.name, "", "")
+                tasks.append(asyncio.create_task(run_control_connection(node, config, options)))
+            while any(node.plan.epoch is None for node in batch):
+                await asyncio.sleep(0.02)
         connection.send("ready")
         await asyncio.to_thread(connection.recv)
         await self._play_demand(nodes, initial_rows)

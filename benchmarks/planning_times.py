@@ -34,11 +34,13 @@ def create_engine(plan: Plan, demand: np.ndarray) -> PlanningEngine:
 
 def measure_later_epochs(scenario: Scenario, engine: PlanningEngine) -> None:
     row_times_s = scenario.demand["time_s"]
-    for start_s, end_s in ((0, 1), (1, 29)):
+    for start_s, end_s in ((0, 1), (1, 5), (5, 29)):
         rows = scenario.demand[(row_times_s > start_s) & (row_times_s <= end_s)]
         engine.update_demand(rows["channel"], rows["edge"], rows["viewers"])
         with measure_time(f"incremental epoch for {end_s - start_s} s of demand"):
             engine.compute_plan(end_s)
+    with measure_time("headroom epoch"):
+        engine.compute_plan(29.5)
     with measure_time("full plan, all steps"):
         while (result := engine.compute_plan(30)) is None or not result.statistics.is_full:
             pass
