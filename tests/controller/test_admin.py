@@ -16,7 +16,7 @@ from relaytree.controller.admin.ledger import MAX_INTERVAL_COUNT, MAX_MONTH_COUN
 from relaytree.controller.admin.live_demand import select_present_pairs
 from relaytree.controller.admin.topology_changes import list_differences, merge_topology
 from relaytree.controller.dashboard.view import SiteTraffic
-from relaytree.controller.report_table import Demand
+from relaytree.controller.report_table import DemandRows
 from relaytree.model.errors import InputError
 from relaytree.model.plan import LINK_DTYPE, Plan, create_empty_plan
 from relaytree.model.plan_delta import compute_snapshot, encode_delta
@@ -173,5 +173,5 @@ async def test_plan_entry_of_another_version_is_bad_input(monkeypatch):
 
 
 def test_dashboard_ignores_the_demand_of_a_later_topology():
-    demand = Demand(channels=np.array([0, 2, 1]), edges=np.array([1, 1, 4]), viewer_counts=np.array([5, 6, 7]))
+    demand = DemandRows(channels=np.array([0, 2, 1]), edges=np.array([1, 1, 4]), viewer_counts=np.array([5, 6, 7]))
     assert SiteTraffic(create_plan(1, {}), select_present_pairs(demand, TOPOLOGY)).viewer_counts.sum() == 5

@@ -6,9 +6,9 @@ from relaytree.planning.steiner_graph import NO_ARC, compute_arrivals_ms, create
 from tests.support.exact_trees import compute_optimal_cost
 
 
-def build_graph(site_count, arcs, terminal_delays_ms=None):
+def build_graph(site_count, arcs):
     """Each arc is (source, target, cost, delay_ms)."""
-    return create_graph(site_count, *np.array(arcs, float).T, terminal_delays_ms)
+    return create_graph(site_count, *np.array(arcs, float).T)
 
 
 def draw_graph(rng, site_count):
@@ -17,14 +17,12 @@ def draw_graph(rng, site_count):
         (rng.random((site_count, site_count)) < rng.uniform(0.1, 0.9)) & ~np.eye(site_count, dtype=bool)
     )
     costs = rng.choice([0, 1, 2, 3, 5, 8, 13, np.inf], len(sources))
-    return create_graph(
-        site_count, sources, targets, costs, rng.integers(0, 10, len(sources)), rng.integers(0, 6, site_count)
-    )
+    return create_graph(site_count, sources, targets, costs, rng.integers(0, 10, len(sources)))
 
 
 def solve_parents(graph, terminals, delay_bound_ms, initial_arcs=None, **options):
     """Return the parent of each site of the tree rooted at site 0."""
-    is_terminal = np.isin(np.arange(len(graph.terminal_delays_ms)), terminals)[None]
+    is_terminal = np.isin(np.arange(graph.site_count), terminals)[None]
     initial_trees = None if initial_arcs is None else np.array([initial_arcs], np.int32)
     tree = solve_trees(graph, np.array([0]), is_terminal, delay_bound_ms, initial_trees, **options)[0][0]
     return {site: graph.arcs["source"][arc] for site, arc in enumerate(tree) if arc != NO_ARC}
@@ -36,11 +34,6 @@ CHEAP_AND_FAST_PATHS = [(0, 1, 1, 10), (1, 2, 1, 10), (0, 2, 5, 5)]
 @pytest.mark.parametrize(("delay_bound_ms", "expected_parents"), [(20, {1: 0, 2: 1}), (19, {2: 0}), (4, {})])
 def test_delay_bound_selects_path(delay_bound_ms, expected_parents):
     assert solve_parents(build_graph(3, CHEAP_AND_FAST_PATHS), [2], delay_bound_ms) == expected_parents
-
-
-def test_terminal_delay_does_not_apply_to_transit():
-    assert solve_parents(build_graph(3, CHEAP_AND_FAST_PATHS, [0, 15, 0]), [2], 20) == {1: 0, 2: 1}
-    assert solve_parents(build_graph(3, CHEAP_AND_FAST_PATHS, [0, 0, 1]), [2], 20) == {2: 0}
 
 
 @pytest.mark.parametrize(("minimum_gain", "expected_parents"), [(0.59, {1: 0, 2: 1}), (0.61, {2: 0})])
@@ -72,10 +65,10 @@ def test_trees_serve_every_feasible_terminal_from_arbitrary_warm_start(start_cou
         initial_trees = np.array([rng.choice(arcs, 8) for arcs in choices], np.int32).T
         trees, costs = solve_trees(graph, roots, is_terminal, bounds_ms, initial_trees, start_count)
         for row, (tree, root) in enumerate(zip(trees, roots, strict=True)):
-            deadlines_ms, is_member = bounds_ms[row] - graph.terminal_delays_ms, tree != NO_ARC
-            is_required = is_terminal[row] & (compute_fastest_arrivals_ms(graph, root) <= deadlines_ms)
+            bound_ms, is_member = bounds_ms[row], tree != NO_ARC
+            is_required = is_terminal[row] & (compute_fastest_arrivals_ms(graph, root) <= bound_ms)
             arrivals_ms, arcs = compute_arrivals_ms(graph, tree, root), graph.arcs[tree[is_member]]
-            assert (arrivals_ms <= deadlines_ms)[is_required].all(), seed
+            assert (arrivals_ms <= bound_ms)[is_required].all(), seed
             assert np.isfinite(arrivals_ms[is_member]).all(), seed
             assert is_required[np.setdiff1d(arcs["target"], arcs["source"])].all(), seed
             assert costs[row] == arcs["cost"].sum() < np.inf, seed

@@ -25,7 +25,7 @@ def compute_optimal_cost(graph: Graph, root: int, is_terminal: np.ndarray, delay
             [entering, None],
         ]
     )
-    deadlines_ms = delay_bound_ms - graph.terminal_delays_ms[terminals]
+    deadlines_ms = np.full(len(terminals), delay_bound_ms)
     upper = np.concatenate([balances, np.zeros(flow_count), deadlines_ms, np.ones(site_count)])
     lower = np.concatenate([balances, np.full(len(upper) - len(balances), -np.inf)])
     result = optimize.milp(

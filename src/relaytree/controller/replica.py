@@ -16,7 +16,7 @@ from relaytree.controller.failure_detector import FailureDetector
 from relaytree.controller.frontend_peer import FrontendPeer
 from relaytree.controller.planning_loop import EpochLog, PlanningLoop
 from relaytree.controller.probe_router import ProbeRouter
-from relaytree.controller.report_table import Demand, compute_current_demand
+from relaytree.controller.report_table import DemandRows, compute_current_demand
 from relaytree.controller.saved_epochs import SavedEntry, SavedEpochs
 from relaytree.model.control_messages import FrontendMessage, FrontendState, ProbeBatch
 from relaytree.model.delay_histogram import add_histograms
@@ -65,7 +65,7 @@ class PlannerReplica:
         """Return each node's latest report, without viewer counts; `NodeReport.epoch` is the epoch that it adopted."""
         return {node: report.state for node, report in self.planning.reports.reports.items()}
 
-    async def get_demand(self) -> Demand:
+    async def get_demand(self) -> DemandRows:
         """Return the (channel, edge) pairs that have viewers, without those of lost nodes."""
         lost_nodes = self.saved.plan.lost_nodes if self.saved.plan else frozenset()
         reports = [report for node, report in self.planning.reports.reports.items() if node not in lost_nodes]

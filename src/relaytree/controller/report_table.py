@@ -19,7 +19,7 @@ _MAX_INTEGER = (1 << 31) - 1
 _MAX_EPOCH = 1 << 62
 
 
-class Demand(NamedTuple):
+class DemandRows(NamedTuple):
     """Parallel arrays in the order of `PlanningEngine.update_demand`'s parameters."""
 
     channels: NDArray[np.int32]
@@ -60,20 +60,20 @@ class ReportTable:
         return list(reports.values())
 
 
-def collect_demand(reports: Collection[SequencedReport]) -> Demand:
+def collect_demand(reports: Collection[SequencedReport]) -> DemandRows:
     """Return the viewer counts of `reports` in order; a pair may occur more than once, and its last row counts."""
     pairs = np.frombuffer(b"".join(report.viewer_counts for report in reports), np.int32).reshape(-1, 2)
     nodes = np.array([report.state.node for report in reports], np.int32)
     edges = np.repeat(nodes, [len(report.viewer_counts) // _PAIR_SIZE_BYTES for report in reports])
-    return Demand(pairs[:, 0].copy(), edges, pairs[:, 1].copy())
+    return DemandRows(pairs[:, 0].copy(), edges, pairs[:, 1].copy())
 
 
-def compute_current_demand(reports: Collection[SequencedReport]) -> Demand:
+def compute_current_demand(reports: Collection[SequencedReport]) -> DemandRows:
     """Return one row for each pair that has viewers; `reports` are the snapshots of a `ReportTable`."""
     demand = collect_demand(reports)
     rows = find_last_rows(compute_pair_keys(demand.edges, demand.channels))
     rows = rows[demand.viewer_counts[rows] > 0]
-    return Demand(*(column[rows] for column in demand))
+    return DemandRows(*(column[rows] for column in demand))
 
 
 def find_report_error(report: SequencedReport, node: int, topology: Topology) -> str | None:

@@ -169,7 +169,7 @@ def _select_relay(state: State, channel_index: int, site: int, sender: int, bran
             rest_kbps = size_link(*rest, link.squared_burst - channel.burst_kbit**2, queue_ms)
             growth_kbps = link.required_kbps - rest_kbps * (link.branch_count > 1)
         elif options.move_cost == math.inf and channel.is_live:
-            # Between two full plans, the rate that a departed channel has left is paid for already.
+            # Between two full plans, the rate that a departed channel has left is already billed.
             growth_kbps -= max(state.ledger[link_index].lease_kbps - link.required_kbps, 0.0)
         cost += price * max(growth_kbps, 0.0)
         cost += price * channel.rate_kbps * (link.extra_delay_ms > 0) * _SLOW_LINK_COST_FACTOR
@@ -234,7 +234,7 @@ def _build_local_tree(
     slot_count = 0
     for position in range(member_count):
         slot_count += max(work[work[position].member].slot_count, 0)
-    feeder_position = 0
+    local_source_position = 0
     while missing_count > sites[site].child_count or slot_count < missing_count:
         # While slots are short, the edge with the most slots comes first, and it may be one without viewers.
         is_short, new_member, best_score = slot_count < missing_count, NO_NODE, -1
@@ -255,10 +255,10 @@ def _build_local_tree(
                     break
         if new_member == NO_NODE:
             break
-        while feeder_position < member_count and work[work[feeder_position].member].slot_count <= 0:
-            feeder_position += 1
-        if feeder_position < member_count:
-            parents[new_member] = work[feeder_position].member
+        while local_source_position < member_count and work[work[local_source_position].member].slot_count <= 0:
+            local_source_position += 1
+        if local_source_position < member_count:
+            parents[new_member] = work[local_source_position].member
             work[parents[new_member]].slot_count -= 1
             slot_count -= 1
         else:
@@ -355,7 +355,7 @@ def place_channel(state: State, channel_index: int, site_tree: Indexes, relays: 
     """Write the routes of an inactive channel along `site_tree`, which has each site's incoming hop.
 
     `was_active` of the nodes, and `sender` and `relay` of the sites, describe the channel's previous tree. `relays`
-    has NO_NODE or a proposal for each site, which is used if that edge still has ample egress.
+    has NO_NODE or a proposal for each site, which is used if that edge is still below the utilization threshold.
     """
     sites, channel, nodes = state.site_work, state.channels[channel_index], state.nodes
     branch_kbps = _estimate_branch_kbps(state, channel, options)
@@ -400,11 +400,11 @@ def write_default_routes(state: State, channel_index: int) -> None:
     channel, parents, flags = state.channels[channel_index], state.parents[channel_index], state.flags[channel_index]
     for site in range(len(state.site_work)):
         item, source = state.site_work[site], state.standby_sources[channel.origin_slot, site]
-        feeder = item.sender if item.sender == NO_NODE or state.nodes[item.relay].rank >= DRAINED else item.relay
+        local_source = item.sender if item.sender == NO_NODE or state.nodes[item.relay].rank >= DRAINED else item.relay
         edges = state.site_edges[state.site_offsets[site] : state.site_offsets[site + 1]]
-        if feeder != NO_NODE or source == NO_NODE:
+        if local_source != NO_NODE or source == NO_NODE:
             for edge in edges:
-                parents[edge] = to_int(parents[edge]) if flags[edge] & ACTIVE else feeder
+                parents[edge] = to_int(parents[edge]) if flags[edge] & ACTIVE else local_source
         else:
             for edge in edges:
                 local_backup = state.nodes[edge].local_backup

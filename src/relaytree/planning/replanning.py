@@ -243,7 +243,7 @@ def describe_channels(
     for position in positions:
         channel_index = to_int(channels[position])
         flags = state.flags[channel_index]
-        work[state.channels[channel_index].origin].cost = 0.0
+        work[state.channels[channel_index].origin].margin_ms = 0.0
         for index in range(order_routes(state, channel_index, REQUESTED | ACTIVE)):
             node = work[index].order
             item, site = work[node], state.nodes[node].site
@@ -251,13 +251,13 @@ def describe_channels(
             if not flags[node] & ACTIVE:
                 continue
             parent = state.parents[channel_index, node]
-            hop, item.cost = state.hop_indexes[state.nodes[parent].site, site], work[parent].cost
+            hop, item.margin_ms = state.hop_indexes[state.nodes[parent].site, site], work[parent].margin_ms
             if state.nodes[parent].site != site and state.hops[hop].is_usable:
                 site_trees[position, site] = hop
-                item.cost += hop_margin_ms
+                item.margin_ms += hop_margin_ms
                 if item.delay_ms < math.inf:
                     delays_ms[position, 0] = max(delays_ms[position, 0], item.delay_ms)
-                    delays_ms[position, 1] = max(delays_ms[position, 1], item.delay_ms + item.cost)
+                    delays_ms[position, 1] = max(delays_ms[position, 1], item.delay_ms + item.margin_ms)
 
 
 @entry_kernel

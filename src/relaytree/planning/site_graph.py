@@ -44,7 +44,7 @@ class SiteGraph:
         self.hop_margin_ms = _SHARED_HOST_HOP_MARGIN_MS if self.is_host_shared else _HOP_MARGIN_MS
         self.sources, self.targets = network.trunks["source_site"].copy(), network.trunks["target_site"].copy()
         self.roots = network.state.nodes["site"][network.origins]
-        self.search_count = int(_START_BUDGET / max(len(self.sources), 1))  # The starts that one pass can afford.
+        self.search_count = int(_START_BUDGET / max(len(self.sources), 1))  # The tree searches of one pass.
         self.start_count = min(self.search_count // max(len(network.state.channels), 1), _MAX_START_COUNT)
         self.is_trunk_drained = np.zeros(len(self.sources), np.bool_)
         self.trunk_spare_kbps = np.zeros(len(self.sources))  # The failure spare, which trees should leave free.

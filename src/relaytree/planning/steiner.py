@@ -93,14 +93,14 @@ def _grow_tree(
 
 def _find_fastest_paths(graph: Graph, root: int) -> tuple[Tree, Floats]:
     """Return the tree that reaches every site as early as possible, and its arrival times."""
-    site_count = len(graph.terminal_delays_ms)
+    site_count = graph.site_count
     tree, arrivals_ms = np.full(site_count, NO_ARC, np.int32), np.where(np.arange(site_count) == root, 0, np.inf)
     deadlines_ms, is_missing = np.full(site_count, np.inf), np.zeros(site_count, np.bool_)
     return _grow_tree(graph, tree, arrivals_ms, deadlines_ms, is_missing, np.zeros(site_count), 1.0), arrivals_ms
 
 
 def compute_fastest_arrivals_ms(graph: Graph, root: int) -> Floats:
-    """Return each site's smallest delay from `root`, without its terminal delay; infinite if it is unreachable."""
+    """Return each site's smallest delay from `root`; infinite if it is unreachable."""
     return _find_fastest_paths(graph, root)[1]
 
 
@@ -172,10 +172,9 @@ def _solve_tree(
     trial = np.full(site_count, NO_ARC, np.int32)
     workspace, has_warm_start = create_workspace(site_count), False
     for site, state in enumerate(workspace.states):
-        deadline_ms = delay_bound_ms - graph.terminal_delays_ms[site]
         state.fastest_ms, state.label_latest_ms = fastest_arrivals_ms[site], fastest_arrivals_ms[site] - TOLERANCE
-        state.is_terminal = is_terminal[site] and state.fastest_ms <= deadline_ms and state.fastest_ms < np.inf
-        state.deadline_ms = deadline_ms if state.is_terminal else max(delay_bound_ms, 0.0)
+        state.is_terminal = is_terminal[site] and state.fastest_ms <= delay_bound_ms and state.fastest_ms < np.inf
+        state.deadline_ms = max(delay_bound_ms, 0.0)
         has_warm_start |= tree[site] != NO_ARC
     cost_factors = np.ones(site_count)
     delay_weight = 0.0 if has_warm_start else _COLD_DELAY_WEIGHT * graph.typical_cost / max(delay_bound_ms, TOLERANCE)
@@ -246,7 +245,7 @@ def solve_trees(
     trees = np.full(is_terminal.shape, NO_ARC, np.int32)
     if initial_trees is not None:
         trees[:] = initial_trees
-    costs, shape = np.empty(len(roots)), (roots.max(initial=0) + 1, len(graph.terminal_delays_ms))
+    costs, shape = np.empty(len(roots)), (roots.max(initial=0) + 1, graph.site_count)
     fastest_trees, arrivals_ms = np.empty(shape, np.int32), np.empty(shape)  # By root.
     for root in set(roots.tolist()):
         fastest_trees[root], arrivals_ms[root] = _find_fastest_paths(graph, root)

@@ -61,7 +61,7 @@ class Graph(NamedTuple):
     outgoing_arcs: NDArray[Any]  # _OUTGOING_ARC_DTYPE
     incoming_offsets: NDArray[np.int32]
     incoming_arcs: NDArray[np.int32]
-    terminal_delays_ms: Floats  # By site: added to the arrival time of a terminal, but not of transit traffic.
+    site_count: int
     typical_cost: float  # The median of the sites' cheapest incoming arcs.
 
 
@@ -71,7 +71,6 @@ def create_graph(
     targets: NDArray[Any],
     costs: NDArray[Any],
     delays_ms: NDArray[Any],
-    terminal_delays_ms: NDArray[Any] | None = None,
 ) -> Graph:
     """Return the directed graph with these arcs. Costs are non-negative; an infinite cost disables an arc."""
     arcs = np.zeros(len(sources), ARC_DTYPE)
@@ -86,7 +85,6 @@ def create_graph(
         grouped_arcs = usable_arcs[np.argsort(arcs[field][usable_arcs].astype(np.uint16), kind="stable")]
         return np.searchsorted(arcs[field][grouped_arcs], np.arange(site_count + 1)).astype(np.int32), grouped_arcs
 
-    terminal_delays = np.zeros(site_count) if terminal_delays_ms is None else np.array(terminal_delays_ms, np.float64)
     outgoing_offsets, indexes = group_arcs("source")
     outgoing_arcs = np.empty(len(indexes), _OUTGOING_ARC_DTYPE)
     outgoing_arcs["index"] = indexes
@@ -95,7 +93,7 @@ def create_graph(
     incoming_offsets, incoming_arcs = group_arcs("target")
     min_costs = np.sort(arcs["cost"][incoming_arcs[incoming_offsets[:-1][np.diff(incoming_offsets) > 0]]])
     typical_cost = float(min_costs[len(min_costs) // 2]) if len(min_costs) else 0.0
-    return Graph(arcs, outgoing_offsets, outgoing_arcs, incoming_offsets, incoming_arcs, terminal_delays, typical_cost)
+    return Graph(arcs, outgoing_offsets, outgoing_arcs, incoming_offsets, incoming_arcs, int(site_count), typical_cost)
 
 
 @compile_without_allocation

@@ -15,7 +15,7 @@ from relaytree.controller.admin.ledger import Ledger
 from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.planning_loop import EpochLog
 from relaytree.controller.replica import PlannerReplica
-from relaytree.controller.report_table import Demand
+from relaytree.controller.report_table import DemandRows
 from relaytree.model.errors import InputError
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import (
@@ -133,7 +133,7 @@ def replay_log(log: Log) -> tuple[Ledger, Plan | None]:
     return ledger, plan
 
 
-def compute_channel_shares(plan: Plan, demand: Demand) -> NDArray[np.float32]:
+def compute_channel_shares(plan: Plan, demand: DemandRows) -> NDArray[np.float32]:
     """Divide each link's cost among its channels by their rates. Links that carry none belong to no channel."""
     topology, link_count = plan.topology, len(plan.links)
     rates_kbps = np.array([plan.get_envelope(channel).rate_kbps for channel in range(len(topology.channels))])

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from relaytree.controller.report_table import Demand
+from relaytree.controller.report_table import DemandRows
 from relaytree.controller.worker import WorkerState
 from relaytree.controller.worker_process import start_worker
 from relaytree.model.plan import Plan
@@ -26,7 +26,7 @@ _NICENESS = 5
 @dataclass(frozen=True)
 class Change:
     topology: Topology | None = None
-    added_demand: Demand | None = None
+    added_demand: DemandRows | None = None
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -43,7 +43,7 @@ class Preview(msgspec.Struct, frozen=True):
 
 
 async def estimate_change(
-    plan: Plan, demand: Demand, change: Change, settings: PlannerSettings
+    plan: Plan, demand: DemandRows, change: Change, settings: PlannerSettings
 ) -> tuple[Preview, Plan]:
     """Return the preview, and the plan that would follow the change."""
     arguments = plan, demand, settings, _FULL_PLAN_COUNT
@@ -55,7 +55,7 @@ async def estimate_change(
     return Preview(before, after), changed_plan
 
 
-async def estimate_plan(plan: Plan, demand: Demand, change: Change, settings: PlannerSettings) -> Plan:
+async def estimate_plan(plan: Plan, demand: DemandRows, change: Change, settings: PlannerSettings) -> Plan:
     """Return the plan that would answer the change at once, before any full plan."""
     async with start_worker() as worker:
         _, changed_plan = await worker.call(_estimate_in_worker, change, plan, demand, settings, 0)
@@ -63,7 +63,7 @@ async def estimate_plan(plan: Plan, demand: Demand, change: Change, settings: Pl
 
 
 def _estimate_in_worker(
-    _state: WorkerState, change: Change, plan: Plan, demand: Demand, settings: PlannerSettings, full_plan_count: int
+    _state: WorkerState, change: Change, plan: Plan, demand: DemandRows, settings: PlannerSettings, full_plan_count: int
 ) -> tuple[Outcome, Plan]:
     os.nice(_NICENESS)
     result = _plan_until_settled(plan, demand, change, settings, full_plan_count)
@@ -71,7 +71,7 @@ def _estimate_in_worker(
 
 
 def _plan_until_settled(
-    plan: Plan, demand: Demand, change: Change, settings: PlannerSettings, full_plan_count: int
+    plan: Plan, demand: DemandRows, change: Change, settings: PlannerSettings, full_plan_count: int
 ) -> PlanResult:
     """Run the engine in virtual time, with nodes that acknowledge every epoch at once."""
     from relaytree.planning.engine import PlanningEngine  # It loads numba, which would delay a replica's start.

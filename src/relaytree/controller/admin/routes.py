@@ -19,7 +19,7 @@ from relaytree.controller.admin.explanation import explain_pair
 from relaytree.controller.admin.export import create_scenario_archive
 from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.replica import PlannerReplica
-from relaytree.controller.report_table import Demand
+from relaytree.controller.report_table import DemandRows
 from relaytree.controller.worker import WorkerState
 from relaytree.model.directives import Directives
 from relaytree.model.errors import InputError, OperationError
@@ -74,7 +74,7 @@ class AdminApi:
             raise HttpError(503, "no_epoch", "no epoch is saved yet")
         return self._replica.saved.plan
 
-    async def _get_plan_and_demand(self) -> tuple[Plan, Demand]:
+    async def _get_plan_and_demand(self) -> tuple[Plan, DemandRows]:
         plan = await self._get_confirmed_plan()
         return plan, await get_live_demand(self._replica, plan.topology)
 
@@ -91,7 +91,7 @@ class AdminApi:
         # If the client disconnects, the next change must still wait until this one is in the saved plan.
         return await asyncio.shield(save_exclusively())
 
-    async def _estimate_change(self, plan: Plan, demand: Demand, change: Change) -> tuple[Preview, Plan]:
+    async def _estimate_change(self, plan: Plan, demand: DemandRows, change: Change) -> tuple[Preview, Plan]:
         async with self._estimate_lock:
             return await estimate_change(plan, demand, change, self._settings)
 
@@ -228,10 +228,10 @@ def _set_engine_inputs(state: WorkerState, topology: Topology | None, directives
     state.engine.set_directives(directives)
 
 
-def _create_first_viewers(demand: Demand, channel: int, edges: list[int]) -> Demand:
+def _create_first_viewers(demand: DemandRows, channel: int, edges: list[int]) -> DemandRows:
     """Return one viewer for each of `edges` that has none; an edge pulls one copy, whatever its audience."""
     new_edges = np.setdiff1d(edges, demand.edges[demand.channels == channel]).astype(np.int32)
-    return Demand(np.full_like(new_edges, channel), new_edges, np.ones_like(new_edges))
+    return DemandRows(np.full_like(new_edges, channel), new_edges, np.ones_like(new_edges))
 
 
 def _parse_dry_run(request: web.Request) -> bool:

@@ -16,7 +16,7 @@ from relaytree.controller.admin.names import find_channel
 from relaytree.controller.dashboard import view
 from relaytree.controller.dashboard.history import SAMPLE_INTERVAL_S, History
 from relaytree.controller.replica import RECOVERING_MESSAGE, PlannerReplica
-from relaytree.controller.report_table import Demand
+from relaytree.controller.report_table import DemandRows
 from relaytree.controller.worker import WorkerState
 from relaytree.controller.worker_process import WorkerError, start_worker
 from relaytree.model.plan import Plan
@@ -127,7 +127,7 @@ class Dashboard:
         return web.Response(text=render_template("panels.html", panels=panels), content_type="text/html")
 
 
-def _compute_lower_bound(_state: WorkerState, topology: Topology, demand: Demand) -> float:
+def _compute_lower_bound(_state: WorkerState, topology: Topology, demand: DemandRows) -> float:
     os.setpriority(os.PRIO_PROCESS, 0, 19)
     from relaytree.planning.lower_bound import compute_lower_bound  # It loads numba, which only workers may.
 

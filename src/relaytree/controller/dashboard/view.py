@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.controller.dashboard.history import History
-from relaytree.controller.report_table import Demand
+from relaytree.controller.report_table import DemandRows
 from relaytree.model.node_plan import NO_NODE, PRIMARY_SOURCE
 from relaytree.model.plan import Plan
 from relaytree.model.refusal import describe_refusal
@@ -30,7 +30,7 @@ _LISTED_ROW_COUNT = 12
 class SiteTraffic:
     """What the primary routes of `plan` carry between sites for `demand`."""
 
-    def __init__(self, plan: Plan, demand: Demand) -> None:
+    def __init__(self, plan: Plan, demand: DemandRows) -> None:
         topology, (site_count, channel_count) = plan.topology, plan.routes.shape[:2]
         self.plan = plan
         self.node_sites = np.array([node.site for node in topology.nodes])

@@ -50,7 +50,7 @@ _FULL_TIME_PER_PAIR_S = 1e-6  # Of the last step, which returns the epoch.
 @dataclass(frozen=True)
 class SimulationSettings:
     duration_s: float
-    outage_start_s: float = math.inf  # The planner neither hears reports nor plans from then on ...
+    outage_start_s: float = math.inf  # The planner neither receives reports nor plans from then on ...
     outage_duration_s: float = 30.0  # ... for this long.
     delay_check_count: int = 2  # Evenly spaced; the last one is at the end.
     seed: int = 1  # Of the keyframe phases.
