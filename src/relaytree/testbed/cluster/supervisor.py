@@ -31,6 +31,7 @@ from relaytree.testbed.cluster.entry_points import run_process
 from relaytree.testbed.cluster.layout import ProcessLayout, StateDirectory
 from relaytree.testbed.cluster.supervisor_protocol import ProcessExit, Reply, Request
 from relaytree.testbed.cluster_file import ClusterFile, ProcessRecord, write_cluster_file
+from relaytree.testbed.priority import raise_session_priority
 
 POLL_INTERVAL_S = 0.05
 REQUEST_TIMEOUT_S = 2
@@ -124,6 +125,8 @@ class Supervisor:
                 os.setpgid(0, 0)
             else:
                 os.setsid()
+            if process.node is None:
+                raise_session_priority()
             _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
             _prctl(_PR_SET_NAME, process.name.encode())
             signal.signal(signal.SIGTERM, signal.SIG_DFL)

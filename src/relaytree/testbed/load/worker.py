@@ -22,6 +22,7 @@ from relaytree.testbed.load.jobs import WorkerJob
 from relaytree.testbed.load.publisher import Publisher
 from relaytree.testbed.load.timing import PUBLISHER_LEAD_S, sleep_until
 from relaytree.testbed.load.viewer import follow_demand
+from relaytree.testbed.priority import raise_session_priority
 
 # A full collection visits every open connection, and its pause would be measured as delay.
 _GC_THRESHOLDS = (20_000, 20, 1_000)
@@ -67,6 +68,7 @@ async def _run_until_stdin_closes(job: WorkerJob, start_time_s: float) -> None:
 
 def main() -> None:
     raise_descriptor_limit()
+    raise_session_priority()
     job = msgspec.json.decode(sys.stdin.buffer.readline(), type=WorkerJob)
     gc.freeze()
     gc.set_threshold(*_GC_THRESHOLDS)
