@@ -61,6 +61,30 @@ The load had its own faults. It played one demand row per loop iteration, and fe
 the checker's rule "there is demand but no request" found that. A worker with 20,000 frames per second ran 40 ms late at
 p99, which counts as delay; with 12,000 it is 9 ms on a quiet machine.
 
+## Equal shares starve the instruments
+
+On a new seed, `relaytree run curlew-300 --seed 11` failed 13 of 15 times on an otherwise idle machine with 32 vCPUs, over
+four commits. Every late frame that I looked at was in the warm-up; afterwards the p99 was 150 to 200 ms. Twice, on a host
+that took CPU time away, the cluster never recovered: it saved about one epoch a second or fewer, and the nodes' retries
+kept the machine saturated.
+
+My first guesses were the plan's margin and the planners' CPU share. Fewer hops lowered the steady p99 from 190 to 150 ms,
+and a larger share for planners and frontends alone changed nothing: 0 of 3 runs passed with it and without it. The lag
+records showed the cause. While 500 viewers join per second, the nodes' tick is still short and the machine saturates for a
+moment. A viewer worker needs half a core and a node a twentieth, but each session has the same weight, so the workers wait.
+
+Alternately, four runs each with `--duration 6`:
+
+| weight of emulators, load, planners and frontends | passed | worst keyframe p99, ms | worst timer lag, ms | first frame p99, ms |
+| --- | --- | --- | --- | --- |
+| that of a node | 0 of 4 | 408, 527, 527, 2,043 | 136 to 978 | 795 to 3,143 |
+| nine times that (autogroup nice -10) | 4 of 4 | 288, 305, 310, 325 | 32 to 43 | 514 to 637 |
+
+Raising a weight requires CAP_SYS_NICE. Lowering the nodes' weights does not, but the kernel allows an unprivileged user
+one such write per 100 ms, which is two minutes for 1,216 nodes. Grouping nodes into shared sessions would need an
+intermediate parent for each group, and was not tried. Timers that no longer wait also no longer show an overloaded
+machine, so the checker needs the nodes' own time in the run queue.
+
 ## The warm-up is a choice
 
 The demand of time 0 has to be requested somehow. At first all 3,000 pairs of curlew-300 joined within 1.5 s. That is
