@@ -90,6 +90,7 @@ def create_report(directory: Path) -> Report:
     costs_by_second = np.diff(_integrate_costs(observations, save_times_s, boundaries_s), axis=0)
     played_scenario = Scenario(observations.topology, manifest.load.select_played_demand(history.scenario))
     node_cpu_time_s = sum(manifest.cpu_time_s_by_role.get(role, 0.0) for role in ("origin", "edge"))
+    timed_frame_count = int(viewers.frames_by_second.sum())  # Like the CPU time, it excludes the warm-up.
     report = Report(
         verdict="invalid" if Kind.OVERLOAD in violation_counts else "failed" if violations else "passed",
         duration_s=round(duration_s, 3),
@@ -111,7 +112,7 @@ def create_report(directory: Path) -> Report:
             max((rows["lag_s"].max(initial=0) for rows in read_lag_samples(observations).values()), default=0)
         ),
         node_cpu_us_per_frame=(
-            round(node_cpu_time_s * 1e6 / viewers.frame_count, 1) if node_cpu_time_s and viewers.frame_count else None
+            round(node_cpu_time_s * 1e6 / timed_frame_count, 1) if node_cpu_time_s and timed_frame_count else None
         ),
         load=manifest.load,
         has_link_records=manifest.has_link_records,
