@@ -58,3 +58,7 @@ up to 0.7 s for the planner, and a 300-node run had three gaps. The threshold is
 case. So a fault of 0.2 to 0.4 s without a planner can still delay the other channels of a link without spare.
 
 Low-priority frames may now also use the tokens that no keyframe needs. On a thin link that is about half of the bucket.
+
+A delay of 150 ms before the origin, 0.6 s before a keyframe, was followed by a keyframe that took 1.3 s during a planner outage.
+The origin tolerated 100 ms of jitter and refills at the envelope's rate, so such a delay makes the next keyframe an excess frame.
+It now tolerates 200 ms. I inferred this cause from the record and reproduced it in a test.

@@ -61,7 +61,7 @@ The independent check failed on these timers ([findings C to G](independent-chec
 | finding | options | choice |
 | --- | --- | --- |
 | A stream that started on a projection got a gap in mid-stream, or live frames up to 0.94 s late | a better projection; more rate; never start early | Never start early. Any projection is wrong when the planner disappears halfway. The catch-up state and its four constants are gone, and the first frame comes no later than the viewer used to be live. |
-| Refusals at 2.00 to 2.05 s | | 1.5 s instead of 1.75 s; `end` at 1.7 s instead of 1.85 s; gaps at 1.5 and 1.65 s. The cost is 0.15 s less time for a repair before `end`. |
+| Refusals at 2.00 to 2.05 s | 1.5 s, which refused 93 of a mass join's requests 0.1 s before their grants; 1.65 s | 1.65 s instead of 1.75 s; `end` at 1.7 s instead of 1.85 s; gaps at 1.5 and 1.65 s. The cost is 0.15 s less time for a repair before `end`. |
 | Frames 4.8 s old after SIGCONT | the age of each response's queue; a check of the feed before each write | The second. The first misses a pause between the feed's clock check and the queueing. Only the instant between the check and `writev` remains. |
 | After an origin's pause, a stream was neither live nor ended at 2 s | lower the 200 ms tolerance everywhere; only after a silence | Only after a silence. The edge took frames 400 to 600 ms late for progress, and a resumed origin's first keepalive too. Everywhere, it would end streams whose wall clocks are offset. |
 
@@ -86,4 +86,4 @@ the only protection. A subscription for replay alone would avoid that, and is a 
 | --- | --- | --- |
 | No live frame and no `end` for 2.5 s | The stall timer was the channel's. A viewer still waited for a replay while the edge had live frames, and a second fault stopped those. | A viewer that is behind has its own deadline. |
 | A gap 2.3 s after an origin's pause | The resumed origin sent a keepalive before it read its publisher, so a new stream started inside the stale burst. | That keepalive waits 0.25 s, and no stream starts on a late frame. A first join whose edge clock is over 0.48 s ahead now waits 0.5 s. |
-| A retry took 0.4 to 1.2 s although the repair had just arrived | `end` released the channel, and the whole path was torn down. A join that needs over 1.5 s on a starved host could never finish. | The channel stays watched for 0.5 s. |
+| A retry took 0.4 to 1.2 s although the repair had just arrived | `end` released the channel, and the whole path was torn down. A join that outlasts the refusal timer on a starved host could never finish. | The channel stays watched for 0.5 s. |

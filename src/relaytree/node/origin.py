@@ -15,8 +15,9 @@ from relaytree.node.state import Channel, NodeState
 from relaytree.node.wire import EXCESS_WATERMARK, FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, encode_frame
 
 EPOCH_SHIFT = 32
-# Frames that the publisher's network delays by up to this much still conform to the envelope.
+# The usual variation of a publisher's delay, and the largest after which its frames still conform to the envelope.
 PUBLISHER_JITTER_S = 0.1
+MAX_PUBLISHER_JITTER_S = 0.2
 # After a stall of the origin: how long the publishers' queued frames may take to be read.
 CREDIT_DURATION_S = 0.5
 BACKDATING_DURATION_S = 0.25
@@ -196,7 +197,7 @@ class Origin:
 
     def _set_envelope(self, stream: _Stream, envelope: Envelope) -> None:
         now_s, rate, bucket = self._node.clock(), envelope.rate_kbps * 125, stream.committed_bucket
-        capacity = envelope.burst_bytes + rate * PUBLISHER_JITTER_S
+        capacity = envelope.burst_bytes + rate * MAX_PUBLISHER_JITTER_S
         added_capacity = max(0.0, capacity - bucket.capacity)
         bucket.set_rate(now_s, rate * RATE_MARGIN, capacity)
         bucket.tokens += added_capacity

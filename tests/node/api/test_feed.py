@@ -230,7 +230,7 @@ def test_cut_off_edge_ends_streams_and_refuses_requests_within_two_seconds(path_
     edge.clock.advance(3)
     assert streaming.refusal.reason == waiting.refusal.reason == "unreachable"
     assert 1.65 < streaming.close_time_s - fault_time_s < 1.75
-    assert waiting.close_time_s - request_time_s < 1.55
+    assert waiting.close_time_s - request_time_s < 1.7
     assert waiting.items == []
     assert edge.data_plane.listener is None
     assert not edge.clock.timers
@@ -315,7 +315,7 @@ def test_refusal_comes_within_two_seconds_and_names_the_resource() -> None:
     edge.feed.handle_refusal(Refusal("capacity", "link a/b: 8 Mbit/s required, 5 Mbit/s available"))
     edge.clock.advance(3)
     assert sink.refusal == Refusal("capacity", "link a/b: 8 Mbit/s required, 5 Mbit/s available")
-    assert sink.close_time_s - request_time_s < 1.55
+    assert sink.close_time_s - request_time_s < 1.7
 
 
 def test_stream_whose_repair_is_refused_ends_as_unreachable() -> None:
@@ -452,17 +452,17 @@ def test_resume_older_than_the_buffer_begins_with_one_gap(is_limit_reported: boo
     assert sink.times_s[0] - request_time_s < (0.1 if is_limit_reported else 1.8)
 
 
-@pytest.mark.parametrize("replayed_count", [2, 9])
+@pytest.mark.parametrize("replayed_count", [2, 5])
 @pytest.mark.parametrize("start_at_keyframe", [True, False])
 def test_request_within_the_buffer_is_refused_if_its_replay_stops(replayed_count: int, start_at_keyframe: bool) -> None:
     edge = Edge()
-    cached = edge.create_frames(10, is_delivered=False)
+    cached = edge.create_frames(6, is_delivered=False)
     sink = edge.add_viewer(None if start_at_keyframe else BASE - 1, start_at_keyframe)
     edge.grant()
     edge.deliver_frames(cached[:replayed_count])
     edge.create_frames(50)
     assert (sink.items, sink.refusal.reason) == ([], "capacity")
-    assert f"48 frames required, {38 + replayed_count} received" in sink.refusal.message
+    assert f"47 frames required, {41 + replayed_count} received" in sink.refusal.message
 
 
 def test_later_viewer_asks_again_for_a_keyframe_whose_replay_was_lost() -> None:
@@ -560,4 +560,4 @@ def test_every_schedule_gives_each_sequence_number_once_and_a_timely_answer(acti
             assert (sink.items[0] & 0xFFFFFFFF) % KEYFRAME_PERIOD == 0
         assert sink.refusal is not None
         if not sink.keepalive_count:
-            assert [*sink.times_s, sink.close_time_s][0] - request_time_s < 1.55 + pause_duration_s
+            assert [*sink.times_s, sink.close_time_s][0] - request_time_s < 1.7 + pause_duration_s

@@ -557,6 +557,16 @@ def test_channel_above_its_envelope_does_not_delay_another():
     assert delays_s[1] < delays_s[0] + origin.PUBLISHER_JITTER_S
 
 
+def test_keyframe_conforms_after_a_short_stall_of_its_publisher():
+    overlay = create_overlay({1: (0, 0)}, channels=[VIDEO_CHANNEL])
+    core = overlay.get_process(0).core
+    overlay.size_factors[0] = 0.0
+    overlay.network.run_for(1.0)
+    for size_bytes in [VIDEO_CHANNEL.frame_size_bytes] * 5 + [VIDEO_CHANNEL.keyframe_size_bytes]:
+        core.publish_frame(0, bytes(int(size_bytes)), 0, 0)
+    assert core.get_status().counters.excess_frame_count == 0
+
+
 def test_publisher_far_above_its_envelope_is_refused():
     core = create_overlay({1: (0, 0)}).get_process(0).core
     results = [core.publish_frame(0, bytes(4 << 20), 0, 0) for _ in range(5)]

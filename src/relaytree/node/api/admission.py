@@ -11,8 +11,8 @@ from relaytree.node.api.liveness import LivenessEstimator
 from relaytree.node.api.viewer import Viewer
 from relaytree.node.interface import REPLAY_DURATION_S, DataPlane
 
-# These count from the request. The first leaves 0.5 s of the promised 2 s to a busy machine and to the connection.
-ADMISSION_TIMEOUT_S = 1.5
+# These count from the request. The first leaves 0.35 s of the promised 2 s to a busy machine and to the connection.
+ADMISSION_TIMEOUT_S = 1.65
 NO_PUBLISHER_TIMEOUT_S = 0.5  # A publisher that connected just before the request is not yet known at the edge.
 EXPIRING_REPLAY_TIMEOUT_S = 0.8  # For frames older than `REPLAY_DURATION_S`, which a node may buffer a little longer.
 

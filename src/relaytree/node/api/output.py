@@ -153,13 +153,13 @@ class RecordResponse:
 
     def flush(self) -> int:
         """Write the queued output, and return its size."""
-        self._check_stall()
         transport, parts = self._transport, self._parts
         if not parts or transport is None or transport.is_closing():
             return 0
         backlog_bytes = transport.get_write_buffer_size()
-        size_bytes = sum(map(len, parts))
+        self._check_stall()  # As late as possible, because a pause after it lets `parts` through.
         sent_bytes = 0 if backlog_bytes or self._descriptor is None else _write_parts(self._descriptor, parts)
+        size_bytes = sum(map(len, parts))
         if sent_bytes < size_bytes:
             # A backlog must hold no view of a received frame. From here on it holds copies that viewers share.
             transport.writelines([b"".join(parts)[sent_bytes:]] if self._is_direct or sent_bytes else parts)
