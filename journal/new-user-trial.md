@@ -46,12 +46,28 @@ The gain is small and within the noise of that machine.
 A wrong guess: a 3-node plan on a full trunk took 0.3 to 0.6 s, which looked like a kernel that `compile_kernels` had
 missed. A profile showed the rounds of capacity negotiation instead.
 
-## Read, with no mismatch
+[platform-assumptions.md](platform-assumptions.md) compares the code with the documentation of what it runs on.
 
-- tcp(7): `TCP_USER_TIMEOUT` is in milliseconds, covers a zero window and overrides the keepalive count, as assumed.
-- SQLite's WAL mode with `synchronous = FULL` syncs at each commit.
+## A second trial
 
-The MPEG-TS parser and the use of uvloop were read and exercised, but not compared with the standard or the manual.
+Another model that had written none of the code repeated the trial from a fresh clone: the demo, a hand-written network
+of 6 nodes as 12 separate processes with both kinds of TLS, and every operator command. Two ffmpeg players decoded
+consecutive pictures without a warning through three drains, a relay's SIGKILL, an `apply`, and in a second run through
+`renew` and a rolling restart. VLC 3.0.24 played the first minute over HTTPS with no demuxer or decoder error.
+
+| finding | change |
+| --- | --- |
+| `bill --by link` took 55 s on `curlew`; the same rows as CSV took 1.9 s. | The time was in `rich.table`. Six lines align the columns instead: 4.1 s. |
+| `explain` of a pair without viewers took 8.3 s on `curlew`. | It ran two full plans, for which no join waits. It now plans only the next 2 s: 4.6 s. |
+| `apply` and `event` printed nothing for 9 s. | A spinner. The rest is a new worker that restores the plan and runs two full plans. |
+| Of 372 variants of the six scenario files, none crashed or was misread, but headers in words were refused. An optional column so spelled would have been ignored. | Headers are normalized, and roles and actions ignore case. |
+| `replace`, `restore` and `renew` ignored `RELAYTREE_CONFIG_DIRECTORY`; there was no `--version`. | Added. |
+| An unwritable path exited 1 in some commands and 2 in others. | One rule by errno, in one function; four local handlers are gone. |
+| The version of the epoch log was checked after its header and tables were decoded. A later layout would have counted as damage, and the replica would have set its log aside. | Every stored format checks its version before any other field. |
+| A follower's dashboard answered 500 just after `apply`. | Nodes reported indexes that its plan did not have yet. One function limits demand to a topology; `export` and the bill had their own copies, and previews had none. |
+| A step of the leader's wall clock by a year billed a year, evicted the history, and then billed nothing for a year. | A proposal carries the monotonic time since the leader's previous one. Clamping the wall-clock difference was rejected: it cannot tell a step from an outage of the planners. |
+| Certificates could not be renewed. | `renew` keeps the authority's key, so old and new certificates overlap. A new key needs two rolling restarts and changes the link secret. |
+| `init` synced nothing. | Each file and directory is synced, from 16 threads: 4.5 s for 1,216 nodes. |
 
 ## Left
 

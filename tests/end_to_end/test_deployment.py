@@ -121,6 +121,8 @@ async def test_event_is_reserved_and_what_cannot_be_served_is_explained(deployme
     assert refusal["reason"] == "capacity"
     assert refusal["required"] > 5 > 2 >= refusal["available"]
 
+    estimate = await operator.fetch_json("explain", "news", "far-1")
+    assert (estimate["is_estimate"], estimate["path"][-1]["target"]) == (True, "far-1")
     await operator.run_command("event", "remove", "final")
     assert "0 of 2 edges" in await operator.run_command(
         "event", "add", "a/b", "--channel", "film", "--site", "hub", "--dry-run", *period

@@ -18,7 +18,7 @@ from relaytree.consensus.replica import TICK_INTERVAL_S, Replica
 from relaytree.consensus.state import DurableState
 from relaytree.consensus.storage import DamagedStorageError, Storage
 from relaytree.consensus.transport import PROTOCOL, Transport
-from relaytree.model.errors import InputError
+from relaytree.model.errors import InputError, unwrap_expected_errors
 from relaytree.runtime.config import ProcessOptions, load_config
 from relaytree.runtime.logs import EventLog
 from relaytree.runtime.messages import Handler, MessageProtocol
@@ -101,15 +101,12 @@ class ReplicaService:
     async def run(self) -> None:
         """Run until cancelled."""
         try:
-            async with asyncio.TaskGroup() as tasks:
-                tasks.create_task(self._transport.run())
-                tasks.create_task(self._run_ticks())
-                tasks.create_task(self._run_incarnations())
-                tasks.create_task(self._deliver_epochs(tasks))
-        except ExceptionGroup as errors:  # On Python 3.11.2, `except*` would wrap the error in a new group.
-            if isinstance(errors.exceptions[0], InputError):
-                raise errors.exceptions[0] from None
-            raise
+            with unwrap_expected_errors():
+                async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(self._transport.run())
+                    tasks.create_task(self._run_ticks())
+                    tasks.create_task(self._run_incarnations())
+                    tasks.create_task(self._deliver_epochs(tasks))
         finally:
             self._replica = None
             self._notify_change()

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import uvloop
 
-from relaytree.model.errors import InputError, OperationError
+from relaytree.model.errors import unwrap_expected_errors
 
 # A full collection walks every connection and report, and stalls the event loop; this makes it rare.
 _GARBAGE_COLLECTION_THRESHOLDS = (50_000, 10, 20)
@@ -26,12 +26,5 @@ def run_until_terminated(coroutine: Coroutine[None, None, None]) -> None:
 
     gc.freeze()
     gc.set_threshold(*_GARBAGE_COLLECTION_THRESHOLDS)
-    try:
+    with unwrap_expected_errors():
         uvloop.run(run_with_signal_handlers())
-    except ExceptionGroup as errors:  # On Python 3.11.2, `except*` would wrap the error in a new group.
-        if errors.split((InputError, OperationError))[1] is not None:
-            raise
-        error: BaseException = errors
-        while isinstance(error, BaseExceptionGroup):
-            error = error.exceptions[0]
-        raise error from None

@@ -22,6 +22,20 @@ class OperationError(Exception):
 
 
 @contextmanager
+def unwrap_expected_errors() -> Iterator[None]:
+    """Raise the first error of a task group by itself, if the group holds only the two kinds above."""
+    try:
+        yield
+    except ExceptionGroup as errors:  # On Python 3.11.2, `except*` would wrap the error in a new group.
+        if errors.split((InputError, OperationError))[1] is not None:
+            raise
+        error: BaseException = errors
+        while isinstance(error, BaseExceptionGroup):
+            error = error.exceptions[0]
+        raise error from None
+
+
+@contextmanager
 def exit_on_error() -> Iterator[None]:
     try:
         yield

@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 
 from relaytree.model.node_plan import NO_NODE, Link
-from relaytree.model.plan import Plan, compute_parents
+from relaytree.model.plan import Plan, compute_pair_keys, compute_parents
 from relaytree.model.plan_delta import select_rows
 from relaytree.model.refusal import describe_refusal
 from relaytree.planning.bill import LinkPricing
@@ -42,7 +42,7 @@ class Explanation(msgspec.Struct, frozen=True):
 def explain_pair(plan: Plan, channel: int, edge: int, viewer_count: int, epoch: int) -> Explanation:
     """`plan` is the saved `epoch`, or an estimate that started from it."""
     topology, refusal = plan.topology, None
-    rows, is_refused = select_rows(plan.refusals, np.array([edge << 16 | channel], np.uint32))
+    rows, is_refused = select_rows(plan.refusals, compute_pair_keys(np.array([edge]), np.array([channel])))
     if is_refused[0]:
         _, _, resource, resource_index, required, available = rows[0].tolist()
         description = describe_refusal(topology, edge, channel, resource, resource_index, required, available)
@@ -72,7 +72,7 @@ def _trace_path(plan: Plan, channel: int, edge: int, is_backup: bool) -> list[Ho
     while node != topology.channels[channel].origin:
         if parents[node] == NO_NODE or len(hops) > len(parents):
             return []
-        rows, is_reserved = select_rows(plan.links, np.array([parents[node] << 16 | node], np.uint32))
+        rows, is_reserved = select_rows(plan.links, compute_pair_keys(np.array([parents[node]]), np.array([node])))
         if not is_reserved[0]:
             return []
         link = Link(*rows[0].tolist())
