@@ -21,6 +21,8 @@ an MTU of 60,000, so most frames are one packet.
 | `3a70b59` | all faults | 80% | Failed. Packet loss and the planners' power loss (next epoch after 10.8 s) did no harm. The destroyed machine ended 16 streams, with a stall of 2.6 s. The partition ended 173, with gaps until 4.6 s after it, a stall of 3.7 s and a storm of epochs. One clock was 50 ms off, which gave a false `unsaved_epoch`. |
 | `d48ef57` | a quarter of the channels, at half rate and size | 31% | Passed, with epoch pacing and faster repair replay. No reachable stream ended, but the partition stalled them for 1.73 s, and `end` comes at 1.7 s after the last live frame. |
 | `627e7e1` | half of the channels, at half rate and size | 43% | Failed: one keyframe took 410 ms at 7 edges during the packet loss. The partition ended 3 of 1,803 streams. |
+| `bf27222` | the same | 43% | Passed, but the partition ended 380 of 1,342 streams, with a stall of 2.6 s. The new leader's machine lost 30 to 40% of its 2 vCPUs to other tenants. |
+| `e5384c6` | the same | 42% | Passed. The partition lost no frame at a reachable edge, with a stall of 1.03 s. |
 
 One attempt was void because its load was started less than 30 s before its start time.
 
@@ -64,6 +66,15 @@ a third site, so I did not build it.
 The 3 ended streams were cycles of three pending requests, from a relay to its standby nodes and back, which lasted for the
 subscription timeout of 1 s. The same yielding breaks them.
 
+## A busy frontend delayed the repair
+
+At `bf27222` the repair epoch was saved after 1.03 s, but 175 of 476 nodes skipped it, and many of them got a later one
+only 0.7 s afterwards. Their only frontend left shared the starved machine, and served about 5 of them per 100 ms. It sent for
+3 ms in each iteration of its event loop; I infer that the rest went to the TLS handshakes of the lost frontend's nodes.
+Urgent updates now get as much time as the previous iteration took, up to 50 ms. In a model with 40 ms of other work per
+iteration, 200 updates of 1 ms take under 0.5 s instead of over 2 s. The next run had no starved machine, so it does not
+measure this gain.
+
 ## Packet loss broke the delay bound
 
 With 0.5% loss, the p99.99 delay of all frames rose from 110 to 285 ms. The late keyframe had met two stalls of 200 ms or
@@ -83,3 +94,5 @@ values are the added delay in ms, as p99 / p99.9 / maximum.
 The cost appears against a peer that delays its acknowledgements for the default 40 ms, as an older kernel and the link
 emulator do: 0.35% of curlew-24's segments were retransmitted needlessly, and there were 10% more segments. Node CPU per
 frame was 382 and 378 µs with the option, and 391 and 335 µs without it.
+
+On the cluster, the p99.99 delay during the loss fell from 285 to 157 ms, and the maximum from 410 to 212 ms.
