@@ -112,3 +112,12 @@ children (8 against 9.4 ms) and for 750 channels with one child (7 against 8.6).
 and the edge profile, and then measured eight fan-outs, six of them new. All were below the prediction, except that 25.6 Gbit/s overloaded the
 core in two runs of three. One of the fitting runs, the first on a new VM, had 249 ms while the host backed its memory; no model of
 the relay covers that.
+
+## An overloaded warm-up
+
+I sampled all 304 nodes of curlew-300 during two warm-ups that overloaded 22 shared cores. The tick reached 25 ms within 4 s, so a faster
+growth would not have helped. But 80 to 90% of the polls awaited an answer, which selects the short tick. The run queue still held a node
+to 37 to 60 polls a second, so keeping the long tick would remove at most a third of them, and delay every join; I left it.
+
+The profile was flat but for one function. Each frame and each 25 ms timer of a channel with a waiting viewer scanned the replay buffer
+frame by frame, which grew to 10% of the nodes' time as more viewers waited. The buffer now skips its consecutive frames in one step.

@@ -76,6 +76,11 @@ class FakeDataPlane:
         assert self.listener is not None
         return self.frames
 
+    def find_contiguous_start(self, channel: int, last_sequence: int) -> int:
+        while last_sequence in self.get_buffered_frames(channel):
+            last_sequence -= 1
+        return last_sequence + 1
+
     def get_keyframe_sequence(self, channel: int) -> int | None:
         assert self.listener is not None
         return self.keyframe_sequence

@@ -137,6 +137,9 @@ class ForwardingCore:
     def get_buffered_frames(self, channel: int) -> Mapping[int, Buffer]:
         return self.state.channels[channel].buffer
 
+    def find_contiguous_start(self, channel: int, last_sequence: int) -> int:
+        return self.state.channels[channel].buffer.find_contiguous_start(last_sequence)
+
     def get_keyframe_sequence(self, channel: int) -> int | None:
         state = self.state.channels[channel]
         sequence = state.buffer.keyframe_sequence or 0

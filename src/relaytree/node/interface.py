@@ -122,6 +122,12 @@ class DataPlane(Protocol):
     def get_buffered_frames(self, channel: int) -> Mapping[int, Buffer]:
         """Return the replay buffer of a watched channel by sequence number: a live view, unordered and with holes."""
 
+    def find_contiguous_start(self, channel: int, last_sequence: int) -> int:
+        """Return the lowest sequence number from which every frame through `last_sequence` is buffered.
+
+        That is `last_sequence + 1` if its frame is not buffered.
+        """
+
     def get_keyframe_sequence(self, channel: int) -> int | None:
         """Return the latest keyframe of a granted channel. It may be buffered only upstream; see `request_replay`."""
 

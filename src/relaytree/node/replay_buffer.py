@@ -106,6 +106,14 @@ class ReplayBuffer(Mapping[int, Buffer]):
         self._floor = self.last_sequence if sequence + 1 in self._get_tail_sequences() else sequence
         return self._floor
 
+    def find_contiguous_start(self, last_sequence: int) -> int:
+        """Return the lowest sequence number from which every frame through `last_sequence` is buffered."""
+        tail_sequences = self._get_tail_sequences()
+        sequence = tail_sequences.start if last_sequence in tail_sequences else last_sequence + 1
+        while sequence - 1 in self._earlier_positions:
+            sequence -= 1
+        return min(max(sequence, self.expired_sequence + 1), last_sequence + 1)
+
     def is_complete_through(self, sequence: int) -> bool:
         return (self.get_contiguous_sequence() or 0) >= sequence
 

@@ -80,6 +80,8 @@ def test_replay_buffer_behaves_like_a_dictionary(operations):
         assert all((key in buffer) == (key in expected_frames) for key in range(last_sequence + 2))
         missing_sequences = set(range(expired_sequence + 1, last_sequence + 2)) - expected_frames.keys()
         assert buffer.get_contiguous_sequence() == min(missing_sequences) - 1
+        for key in range(last_sequence + 2):
+            assert buffer.find_contiguous_start(key) == max(set(range(key + 1)) - expected_frames.keys()) + 1
         if offset % 2:  # Iteration trims the positions, on which no other result may depend.
             assert sorted(buffer) == sorted(expected_frames)
 

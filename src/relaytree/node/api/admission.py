@@ -37,10 +37,7 @@ class Admission:
         """
         if self.last_sequence < 0:  # The grant tells which frames have expired.
             return []
-        frames = self._data_plane.get_buffered_frames(self._channel)
-        contiguous_sequence = self.last_sequence + 1  # The edge has every frame from this one on.
-        while contiguous_sequence - 1 in frames:
-            contiguous_sequence -= 1
+        contiguous_sequence = self._data_plane.find_contiguous_start(self._channel, self.last_sequence)
         is_live, starts = self._is_live(now_s), []
         for viewer in viewers:
             sequence = self._get_first_sequence(viewer, live_sequence)
