@@ -74,11 +74,11 @@ the relay's kill fell into the same outage.
 | --- | --- | --- | --- |
 | A | A restarted replica answered as a follower with `saved_epoch` 25 after 45, for about 100 ms. | It stopped recovering when its log was complete, but before it had applied it. | Fixed in 7ec1816, with a test. |
 | B | With every planner dead, one cold join and then a relay kill ended 4 and 12 admitted viewers with `capacity`. | Joins and repairs shared one spare on the standby link. | Reduced in 01205da: room for one join beside the spare, which raises curlew-24 from 1.45 to 1.66 times the bound. More joins on one link can still take the spare. |
-| C | A resume whose `after` was about 3 s old waited 1.75 s, or got part of a replay and then a gap 4.4 s after the fault. | The stream started although the missing frames were expiring upstream. | Fixed for an `after` over 3 s old, which now gets one gap after 0.8 s; with a test. A younger one can still get a gap in mid-stream: `relaytree run curlew-24 --random-faults 209 --seed 209 --duration 45 --fault-interval 2` has 3 at 9b6bf8c. Seeds 201, 204 and 207 failed like that at dfc2f37 and passed once at 9b6bf8c, which also has 31c0478. Run 8 has two such gaps, without planners and about 2 s after the request. |
-| D | Live frames of a `start=keyframe` or `after` stream were 0.56 to 0.94 s late, during or just after a planner outage. | They wait behind a replay that has only the link's spare rate. | Open. guarantees.md exempts late frames in a replay's first 2 s; the promise exempts only cached frames. |
-| E | Refusals after 2.00 s, and 22 pairs with one keyframe at 400 to 540 ms while 600 viewers resumed. | The viewers' own timers were 100 to 200 ms late at those moments. | Not attributed. The refusal timer of 1.75 s leaves only 250 ms for a loaded machine. |
-| F | A resumed edge wrote two 4.8 s old frames to each of two viewers, 10 ms before `end`. | The frames were sent just before the pause, so they were probably already queued for writing. | Open. |
-| G | After an origin's pause of 1.0 s, which overlapped a site's heal, streams were live up to 19 ms after the 2 s, and keyframes were up to 470 ms late. | The backlog takes about 1 s to drain, and the viewers' timers were up to 180 ms late. | Open; the overruns are smaller than the client's own lag. |
+| C | A resume whose `after` was about 3 s old waited 1.75 s, or got part of a replay and then a gap 4.4 s after the fault. | The stream started although the missing frames were expiring upstream. | Fixed in 0e2ffff: a stream starts only when its replay is complete. See [viewer-deadlines.md](viewer-deadlines.md). |
+| D | Live frames of a `start=keyframe` or `after` stream were 0.56 to 0.94 s late, during or just after a planner outage. | They wait behind a replay that has only the link's spare rate. | Fixed in 0e2ffff, by the same rule. The exemption is gone. |
+| E | Refusals after 2.00 s, and 22 pairs with one keyframe at 400 to 540 ms while 600 viewers resumed. | The viewers' own timers were 100 to 200 ms late at those moments. | The refusal timer is 1.65 s, and `end` comes at 1.7 s. The late keyframes were not attributed; mass resumes no longer replay expired frames (4ac3deb). |
+| F | A resumed edge wrote two 4.8 s old frames to each of two viewers, 10 ms before `end`. | The frames were sent just before the pause, so they were probably already queued for writing. | Fixed in 0e2ffff, except for a pause that begins between the edge's clock check and its `writev`. |
+| G | After an origin's pause of 1.0 s, which overlapped a site's heal, streams were live up to 19 ms after the 2 s, and keyframes were up to 470 ms late. | The backlog takes about 1 s to drain, and the viewers' timers were up to 180 ms late. | Fixed in 00f278a, 4ac3deb and 9a7ccf0: the burst has low priority and is replayed in 150 ms, and a stream that stays late is ended. See [standing-backlog.md](standing-backlog.md). |
 
 ## Errors of this checker
 

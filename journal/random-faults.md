@@ -28,10 +28,11 @@ curlew-300 ran the same 20 seeds twice at reduced load. First 19 passed, and one
 | `not_ready` for 5 s beside a healthy majority | A starting node had one connection, to a paused frontend. | It opens a second after 0.4 s. |
 | A gap without any fault, in the warm-up of curlew-300 | A node moved to a path that was 4 hops shorter. It forwarded the one frame in between at replay priority, which starves on a link with 3% spare. | Such frames are forwarded as live frames. |
 
-**Not confirmed as fixed.** A viewer resumes with `after`, usually at an edge that has just restarted, and the replay gets too little
+**Incomplete replays.** A viewer resumes with `after`, usually at an edge that has just restarted, and the replay gets too little
 rate. It then stops midway with a gap, or the request is refused. Seeds 201, 204, 207 and 209 of
 `relaytree run curlew-24 --duration 45 --fault-interval 2 --random-faults N --seed N` showed it. Two fixes followed, for a
-resumption across an origin restart and for a replay that expires in its queue; these seeds were not run again.
+resumption across an origin restart and for a replay that expires in its queue; they were not enough. A stream now
+[starts only when its replay is complete](viewer-deadlines.md), and the four seeds pass at 7d52087.
 
 ## Faults of the checker
 
