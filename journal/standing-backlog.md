@@ -47,7 +47,7 @@ Traces of random faults without a planner showed that the remedies above came to
 
 | trace | cause | change |
 | --- | --- | --- |
-| A keyframe 536 ms late, 3.3 s after a kill | The repair's replay emptied the bucket of a link with 3% spare. | A repair leaves the typical keyframe backlog, less what the spare refills within 2 s of the failure. My first rule left every keyframe and 100 ms of jitter. It cost a frame and a 1.1 s stall after a kill, on a backup link that a join had filled. |
+| A keyframe 536 ms late, 3.3 s after a kill | The repair's replay emptied the bucket of a link with 3% spare. | A repair leaves the typical keyframe backlog, less what the spare refills within 2 s of the failure. My first rule left every keyframe and 100 ms of jitter. It cost a frame and a 1.1 s stall after a kill, on a backup link that a join had filled. A missed keyframe then still crawled, so it may use the tokens that are left for it. |
 | Gaps in channels that no fault touched | An origin was isolated for 0.95 s. Its burst passed a relay as live frames, and the backlog that was then demoted held every channel of the link. | The first node behind a silence, and a resumed origin, forward the late frames at low priority and announce them at once. In simulation the other channel then keeps every frame, within 150 ms. |
 
 Policing each channel with a token bucket at every relay would keep the oldest frames live and demote the newest, and

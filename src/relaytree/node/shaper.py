@@ -10,12 +10,14 @@ from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from typing import Protocol
 
+from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, Load
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.interface import Buffer
 from relaytree.node.wire import (
     FIRST_FRAGMENT_FLAG,
     FRAGMENT_HEADER,
+    FRAME_ROUTING_HEADER,
     LAST_FRAGMENT_FLAG,
     MessageKind,
     encode_fragment_header,
@@ -93,6 +95,8 @@ class Shaper:
         self._fragmented_sequence = self._fragment_offset = 0
         self._unsent_limit = MIN_UNSENT_BYTES
         self._live_rate, self._live_burst_bytes, self._typical_burst_bytes = 0.0, math.inf, math.inf
+        # A keyframe that a failure missed may use the tokens that are left for it, until the end of its repair.
+        self._missed_keyframe_bytes, self._missed_keyframe_end_s = 0, 0.0
 
     def set_load(self, load: Load) -> None:
         """Set the summed load of the live channels, for which low-priority frames leave tokens."""
@@ -131,7 +135,13 @@ class Shaper:
         queue.drop_expired_sequences()
         heapq.heappush(queue.sequences, sequence)
         queue.repair_deadline_s = repair_deadline_s
-        if repair_deadline_s > self._clock():
+        if repair_deadline_s > (now_s := self._clock()):
+            if now_s >= self._missed_keyframe_end_s:
+                self._missed_keyframe_bytes = 0
+            frame = queue.frames.get(sequence)
+            if frame is not None and FRAME_ROUTING_HEADER.unpack_from(frame)[3] & KEYFRAME_FLAG:
+                self._missed_keyframe_bytes += len(frame)
+                self._missed_keyframe_end_s = repair_deadline_s
             self._spare_queues.pop(queue, None)
             self._repair_queues[queue] = None
         elif queue not in self._repair_queues:
@@ -237,7 +247,7 @@ class Shaper:
             return reserve_bytes
         refill_s = next(iter(self._repair_queues)).repair_deadline_s + REFILL_DURATION_S - self._clock()
         refill_bytes = max(0.0, self.bucket.rate - self._live_rate) * refill_s
-        return max(0.0, min(reserve_bytes, self._typical_burst_bytes) - refill_bytes)
+        return max(0.0, min(reserve_bytes, self._typical_burst_bytes) - refill_bytes - self._missed_keyframe_bytes)
 
     def _add_fragments(self, budget: int) -> None:
         """Append low-priority frames to the backlog, as far as `budget` covers the whole backlog."""

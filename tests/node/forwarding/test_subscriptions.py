@@ -158,9 +158,9 @@ def test_relay_with_200_children_fails_without_frame_loss(fault, max_stall_s):
     assert max(sink.max_stall_s for sink in sinks) <= max_stall_s
 
 
-@pytest.mark.parametrize("kill_delay_s", [0.0, 0.5, 1.0, 1.5])
-def test_killed_relay_loses_no_frame_on_a_backup_link_that_the_repair_fills(kill_delay_s):
-    channels = create_channels(2, msgspec.structs.replace(VIDEO_CHANNEL, bitrate_kbps=1500, keyframe_ratio=5))
+@pytest.mark.parametrize("frames_before_keyframe", [2, 15, 30, 45])
+def test_killed_relay_loses_no_frame_on_a_backup_link_that_the_repair_fills(frames_before_keyframe):
+    channels = create_channels(2, msgspec.structs.replace(VIDEO_CHANNEL, bitrate_kbps=1500, keyframe_ratio=9))
     overlay = Overlay(4, channels, max_delay_s=0.005)
     routes = [{2: (0, 0), 3: (2, 2)}, {1: (0, 0), 2: (0, 0), 3: (1, 2)}]
     limits_kbps = dict.fromkeys(get_route_links(routes), AMPLE_KBPS) | {(2, 3): compute_limit_kbps(channels[0], 2)}
@@ -168,7 +168,9 @@ def test_killed_relay_loses_no_frame_on_a_backup_link_that_the_repair_fills(kill
     overlay.start_publishers()
     overlay.network.run_for(1.0)
     sinks = add_viewers(overlay, [(3, 0), (3, 1)])
-    overlay.network.run_for(kill_delay_s)
+    core, period = overlay.get_process(0).core, channels[1].frames_per_keyframe
+    while core.get_keyframe_sequence(1) + period - max(overlay.published[1]) != frames_before_keyframe:
+        overlay.network.run_for(0.01)
     overlay.network.pause_process(1, 0.12)
     overlay.network.run_for(0.119)
     overlay.network.kill_process(1)
