@@ -105,6 +105,10 @@ medians of CPU time per byte. That resolves about 1%.
 
 What is left on the edge profile is two thirds kernel: `recv` 30%, the 30 small writes 20%, and the large write 15%.
 
+The result is twice nginx on fan-out in every series, but on edge only while the host is quiet, and then without margin: 1.9, 2.2, 1.7
+and 2.2 in four pairs of runs. Beside other load it was 1.2 to 1.4. A saturated nginx reads several frames per call, and its figure
+stops falling, while the node's cache misses cost more. The node then used 1.3 times the C relay's time on both profiles.
+
 ## Scheduling delay
 
 The planner's first guess, 6 ms + 0.3 per Gbit/s + 0.015 per child, was below the worst measured p99 for 10 channels with 64
