@@ -90,10 +90,11 @@ class Worker:
 
     async def run_viewer(self, plan: ViewerPlan) -> None:
         await self.sleep_until(plan.start_time_s)
-        after = close_time_s = None
+        after = None
         for edge, end_time_s in zip(
             plan.edges, np.linspace(plan.start_time_s, plan.end_time_s, len(plan.edges) + 1)[1:], strict=True
         ):
+            close_time_s = None
             while self.get_time_s() < end_time_s - 0.01:
                 is_keyframe_start = plan.behavior == "keyframe" and after is None
                 request = Request(plan.channel, edge, plan.behavior, after, is_keyframe_start, time.time())

@@ -60,6 +60,7 @@ class Report(msgspec.Struct):
     p99_first_frame_ms: float
     max_stall_ms: float
     max_scheduling_lag_ms: float
+    max_cpu_wait_share: float
     node_cpu_us_per_frame: float | None
     load: LoadSettings
     has_link_records: bool
@@ -108,6 +109,7 @@ def create_report(directory: Path) -> Report:
         worst_keyframe_p99_delay_ms=_convert_to_ms(viewers.worst_keyframe_p99_delay_s),
         p99_first_frame_ms=_convert_to_ms(compute_p99(np.array(viewers.first_frame_delays_s))),
         max_stall_ms=_convert_to_ms(viewers.max_stall_s),
+        max_cpu_wait_share=round(observations.manifest.peak_cpu_wait.share, 3),
         max_scheduling_lag_ms=_convert_to_ms(
             max((rows["lag_s"].max(initial=0) for rows in read_lag_samples(observations).values()), default=0)
         ),

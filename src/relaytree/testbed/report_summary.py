@@ -50,6 +50,7 @@ def _create_totals_table(report: Report) -> Table:
     if report.node_cpu_us_per_frame is not None:
         table.add_row("Node CPU", f"{report.node_cpu_us_per_frame:.0f} us per delivered frame")
     table.add_row("Test bed lag", f"at most {report.max_scheduling_lag_ms:.0f} ms")
+    table.add_row("Nodes' CPU wait", f"at most {report.max_cpu_wait_share:.0%} of the time")
     return table
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from relaytree.model.errors import InputError
 from relaytree.model.scenario import Scenario
+from relaytree.testbed.cluster.cpu_wait import CpuWaitMonitor
 from relaytree.testbed.cluster.handle import LocalCluster
 from relaytree.testbed.cluster.launcher import check_not_running, start_cluster
 from relaytree.testbed.cluster.provisioning import ClusterSettings
@@ -59,6 +60,7 @@ async def record_run(
     ) as cluster:
         progress.show_status("Starting publishers and viewers")
         injector, monitor = FaultInjector(cluster), ResourceMonitor(cluster)
+        wait_monitor = CpuWaitMonitor(cluster)
         node_urls = {node.name: cluster.urls[node.name] for node in scenario.topology.nodes}
         tokens = cluster.tokens["publish"], cluster.tokens["view"]
         async with start_load(directory, scenario, settings.duration_s, node_urls, *tokens, settings.load) as load:
@@ -72,6 +74,7 @@ async def record_run(
                 ],
                 background=[
                     play_faults(injector, faults, load.start_time_s, progress.show_event),
+                    wait_monitor.record_peak(load.start_time_s - settings.load.warm_up_s, load.end_time_s),
                     _show_elapsed_time(load, progress),
                 ],
             )
@@ -83,6 +86,7 @@ async def record_run(
             load=settings.load,
             unexpected_exits=tuple(await cluster.describe_unexpected_exits()),
             cpu_time_s_by_role=dict(monitor.cpu_time_s_by_role),
+            peak_cpu_wait=wait_monitor.peak,
         )
         manifest.write_manifest(directory, run_manifest)
         progress.show_status("Stopping the cluster")

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from relaytree.model.scenario import Fault
 from relaytree.testbed.history.clients import PublisherConnection
+from relaytree.testbed.history.manifest import CpuWait
 from tests.support.history import START_TIME_S, check_directory
 
 EVIDENCE_FILES = [
@@ -76,4 +77,10 @@ def test_publisher_that_is_disconnected_without_fault_fails(history):
 )
 def test_scheduling_lag_makes_run_invalid(history, lag_s, sample_count, expected):
     history.lag_samples += [(10, lag_s)] * sample_count
+    assert history.check() == expected
+
+
+@pytest.mark.parametrize(("share", "expected"), [(0.59, set()), (0.61, {"overload"})])
+def test_nodes_that_wait_for_a_cpu_make_run_invalid(history, share, expected):
+    history.manifest = replace(history.manifest, peak_cpu_wait=CpuWait(share, history.manifest.start_time_s))
     assert history.check() == expected

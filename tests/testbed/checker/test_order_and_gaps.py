@@ -170,6 +170,15 @@ def test_connection_to_killed_edge_may_be_lost(history):
     assert history.check() == set()
 
 
+@pytest.mark.parametrize(("pause_time_s", "expected"), [(4, set()), (7, {"interruption"})])
+def test_edge_that_restarts_during_pause_may_not_listen(history, pause_time_s, expected):
+    history.add_fault("pause", "node:east-1", pause_time_s, 8)
+    history.add_fault("kill", "node:east-1", 5, 1)
+    request = history.refuse("east-1", 10, status=None).request
+    request.outcome, request.reason = "lost", ""
+    assert history.check() == expected
+
+
 @pytest.mark.parametrize(("end_time_s", "expected"), [(6.8, set()), (7.2, {"stall"})])
 def test_cut_off_edge_ends_its_streams_and_serves_after_heal(history, end_time_s, expected):
     history.add_fault("isolate", "site:east", 5, 6)

@@ -33,6 +33,7 @@ _STREAM_CHECKS = (
     answers.check_heal,
 )
 _RUN_CHECKS = (
+    overload.check_cpu_wait,
     epochs.check_saved_epochs,
     epochs.check_adoptions,
     capacity.check_capacities,

@@ -18,6 +18,7 @@ from relaytree.model.topology import Channel
 
 FORMAT_VERSION = 1
 DEFAULT_WARM_UP_S = 3.0
+CPU_WAIT_WINDOW_S = 2.0
 _SUBDIRECTORY_NAMES = ("scenario", "events", "load", "links", "lag")
 
 
@@ -52,6 +53,13 @@ class LoadSettings(msgspec.Struct, frozen=True):
         return 1 / (channel.fps * self.frame_rate_scale)
 
 
+class CpuWait(msgspec.Struct, frozen=True):
+    """The share of the CPU_WAIT_WINDOW_S after `start_time_s` in which the mean node waited for a CPU."""
+
+    share: float = 0.0
+    start_time_s: float = 0.0
+
+
 class RunManifest(msgspec.Struct, frozen=True):
     start_time_s: float  # Time 0 of the scenario.
     end_time_s: float  # The load stops at this time.
@@ -61,6 +69,7 @@ class RunManifest(msgspec.Struct, frozen=True):
     clock_offset_s: float = 0.0  # The largest difference between the clocks of two machines.
     unexpected_exits: tuple[str, ...] = ()  # A description of each process exit that no fault caused.
     cpu_time_s_by_role: dict[str, float] = {}  # Used by the cluster's processes while the load ran.
+    peak_cpu_wait: CpuWait = CpuWait()  # Measured only in a local cluster.
     format_version: int = FORMAT_VERSION
 
 

@@ -1,4 +1,4 @@
-"""A run that overloads its machine is invalid: the observers' own timestamps then cannot be trusted."""
+"""A run that overloads its machine is invalid: its timestamps, or its nodes' timing, then cannot be trusted."""
 
 from collections.abc import Iterator
 from typing import Any
@@ -9,11 +9,14 @@ from numpy.typing import NDArray
 from relaytree.testbed.checker.observations import Observations
 from relaytree.testbed.checker.promises.delay import compute_p99
 from relaytree.testbed.checker.violations import Kind, Violation
+from relaytree.testbed.history.manifest import CPU_WAIT_WINDOW_S
 from relaytree.testbed.history.tables import SCHEDULING_LAG
 
 # A quarter of the default delay bound, and the whole of it.
 MAX_P99_LAG_S = 0.1
 MAX_LAG_S = 0.4
+# Runs kept every promise at up to 0.45, and had late frames from 0.68. See journal/independent-check.md.
+MAX_CPU_WAIT_SHARE = 0.6
 
 
 def read_lag_samples(observations: Observations) -> dict[str, NDArray[Any]]:
@@ -38,3 +41,12 @@ def check_overload(lag_samples: dict[str, NDArray[Any]]) -> Iterator[Violation]:
                 f"{MAX_LAG_S * 1000:.0f} ms",
                 f"lag/{name}.bin",
             )
+
+
+def check_cpu_wait(observations: Observations) -> Iterator[Violation]:
+    if (peak := observations.manifest.peak_cpu_wait).share > MAX_CPU_WAIT_SHARE:
+        message = (
+            f"the machine was overloaded: the nodes waited for a CPU for {peak.share:.0%} of {CPU_WAIT_WINDOW_S:g} s; "
+            f"the limit is {MAX_CPU_WAIT_SHARE:.0%}"
+        )
+        yield Violation(Kind.OVERLOAD, peak.start_time_s, message, "run.json")

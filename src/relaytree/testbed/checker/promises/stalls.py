@@ -66,7 +66,12 @@ def check_interruption(stream: Stream) -> Iterator[Violation]:
     time_s = request.end_time_s
     recent_outages = faults.select_outages(time_s - RECOVERY_LIMIT_S, time_s + pair.observations.clock_offset_s)
     if request.outcome == "lost":
-        is_excused = any(outage.is_kill and pair.edge in outage.nodes for outage in recent_outages)
+        # A process that is restarted during a pause may be stopped before it listens.
+        is_excused = any(
+            kill in recent_outages
+            or any(each in recent_outages and each.overlaps(kill.end_time_s, kill.end_time_s) for each in pair.pauses)
+            for kill in faults.select_kills(pair.edge)
+        )
         description = "the connection was lost"
     elif request.outcome == "ended" and not stream.is_refused:
         is_excused = pair.is_recovering(time_s) or faults.is_cut_off(pair.channel, pair.edge, recent_outages)
