@@ -35,7 +35,8 @@ from relaytree.testbed.builtin_scenarios import load_scenario
 MIB = 1 << 20
 START_TIMEOUT_S = 600
 FULL_PLAN_TIMEOUT_S = 70
-BLOCKED_JOIN_TIMEOUT_S = 15
+# The planner ignores a join whose pair it serves already, so the wait for its epoch has two limits.
+BLOCKED_JOIN_TIMEOUT_S, MAX_JOIN_EPOCHS = 15, 5
 BLOCKED_JOIN_PAUSE_S = 0.1
 
 
@@ -128,7 +129,9 @@ def report_blocked_joins(
         edge, time_s = generator.choice(edges), time.time()
         channel = generator.randrange(len(topology.channels) // 2, len(topology.channels))
         connections[edge % len(connections)].send((edge, channel))
-        while time.time() < time_s + BLOCKED_JOIN_TIMEOUT_S:
+        while (
+            time.time() < time_s + BLOCKED_JOIN_TIMEOUT_S and status["saved_epoch"] < previous_epoch + MAX_JOIN_EPOCHS
+        ):
             status = json.loads(control_plane.fetch_text(leader, "/v1/status"))
             has_full_plan |= status["statistics"]["is_full"]
             if status["saved_epoch"] > previous_epoch and "blocked" in status["statistics"]["causes"]:
@@ -233,7 +236,7 @@ def run_benchmark(
         last_leader, last_status = control_plane.wait_for_leader(bool)
         epochs = list(range(status["saved_epoch"] + 1, last_status["saved_epoch"] + 1))
         records = [json.loads(control_plane.fetch_text(last_leader, f"/v1/epochs/{epoch}")) for epoch in epochs]
-        print_progress(f"so far: {results}")
+        print_progress(json.dumps(results))
         print_progress(f"injecting the fault: {fault}")
         time.sleep(1)
         failover_results, fault_time_s, failover_epoch = measure_failover(control_plane, last_leader, fault)
