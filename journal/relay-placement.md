@@ -62,10 +62,7 @@ CPU time for all 3,000 channels of curlew, on a loaded machine:
 The machine's load differed between the rows, so part of that gain may be noise. Compilation took 51 s at first. Most of
 it was the same kernel compiled for several integer widths and literals; `register_jitable` and explicit widening gave 33 s.
 
-curlew-10x misses its 15 s by far. Placement changes shared link loads channel by channel, so it runs on one core, as
-does the join headroom. Threads with private accumulators cut the failure replay from 7 s to 2.5 s. Of the remaining 42 s,
-placement takes 16, first writes to the dense tables 6, join headroom 5 and trees 5. Parallel placement would need
-batches that see stale loads; I did not build it.
+curlew-10x took 42 s at this point, 16 of them in placement. [Planning speed](planning-speed.md) continues from there.
 
 ## A bug worth knowing
 

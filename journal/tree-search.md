@@ -76,3 +76,23 @@ The first version made `plan curlew-10x` look hung. CPU time for its 30,000 chan
 I guessed twice where the time went, and was wrong twice. Lazy arcs lost, probably because the origin's high price opens
 nearly all of them in the end, and the last component was only a third of the time. Phases remove the rescan of a large
 cut after every step, whichever component it belongs to.
+
+## Cold trees without local search
+
+curlew-10x grew two greedy trees per channel, the second with a weight on delay that was scaled by the first one's cost.
+A scan of constant weights showed that the first tree was not needed. Cost and CPU time for all 30,000 channels,
+extrapolated from 600:
+
+| method | cost | CPU time |
+| --- | ---: | ---: |
+| no weight | 467,000 | 7.7 s |
+| the better of two trees | 376,700 | 12.6 s |
+| one tree; the bound weighs 4, 7 or 14 cheapest arcs | 382,000; 375,300; 419,300 | 4 to 5 s |
+| weight 7, then single-arc exchanges that index the tree after each move | 354,900 | 11.8 s |
+| **weight 7.5; exchanges that walk the ancestors instead** | about 355,000 | 4.7 s |
+| the same and one start of the local search | about 345,000 | 197 s |
+
+The last two costs are scaled from the trees' prices, 342,600 and 332,900 against 362,600 before. The weight was tuned on
+this scenario. On the benchmark's instances with a binding bound, the mean excess fell from 5.5% to 4.6% with no start,
+from 1.35% to 0.91% with one and from 0.72% to 0.46% with four. It did not change from 16 starts on. Single constrained
+paths with no start became worse, from 1.2% to 26%, and are still exact with one.

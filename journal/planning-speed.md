@@ -1,0 +1,73 @@
+# Planning at ten times the size
+
+**Problem.** The first plan of curlew-10x took 37 to 43 s against a target of 15 s. A running cluster of that size never
+caught up: the step that took in its 6.4 million pairs ran for minutes.
+
+**Method.** `perf` with a symbol map of the numba objects, and `cProfile` for each kind of epoch. The machine ran other
+work throughout, and the same binary's times varied by a factor of two with that load. The rows below are single runs
+on 6 vCPUs, so small differences mean nothing; the last section has the alternating runs.
+
+## First plan: what each change gains
+
+| stage | before | after | change |
+| --- | ---: | ---: | --- |
+| relay selection | 13.8 s | 2.0 s | threads propose the relays of 75 channels at a time |
+| trees, CPU time | 20 s | 12 s | fastest paths once per root; arcs copied into adjacency order |
+| trees, CPU time | 12 s | 4.7 s | one greedy tree instead of two; see `tree-search.md` |
+| join headroom | 5.5 s | 0.8 s | compact sums by edge, in 8 fixed groups of channels |
+| one failure replay | 2.6 s | 0.9 s | compact tables; no private copy of 1.1 million link rows |
+| default routes | 2.7 s | 0.4 s | a parallel pass after admission |
+| route encoding | 2.9 s | 0.4 s | parallel by site, with prefetching |
+| branch list | 1.8 s | 0.25 s | parallel by channel |
+| creating the tables and importing the demand | 7.0 s | 3.0 s | page faults on all threads; demand in batches |
+| exposures after a change of the standby plane | 1.1 s | 0.6 s | parallel by site, from the branch list |
+| rounds against a shortage of spare | 2 | 1 | a round adds all the standbys that a site requires, and avoids every trunk that is too full |
+
+This virtual machine takes 4 s per GiB of first-touched memory, so page faults are 14 CPU-seconds of the plan.
+
+**Parallel placement.** A relay's cost depends on the loads that earlier channels left. I considered one thread per site,
+level by level. It is exact, but it needs tentative loads and a second admission. Instead, the channels of a group all see
+the same loads. Admission stays sequential, and selects again if a proposed relay has filled up. With groups of 1/400 of
+the channels the bill rose by 0.07%. Networks below 6,400 channels keep the sequential order, and their plans stayed
+identical. A live channel's own load is still on its links when it is proposed, so its old relay is priced by what its
+removal would save.
+
+**What remains** is sequential admission: 5 s on a quiet machine and 10 s on a busy one, most of it cache misses. The
+first plan admits every channel twice, because scheduling delays are known only after placement. In single runs, prefetching
+the link rows took the second pass from 2.5 to 2.0 s, and prefetching the node rows to 1.4 s. I did not overlap the
+tree search with admission, because the trees would see trunk loads that are one batch older, and trunks fill up at this
+size.
+
+## A running cluster
+
+| cause | evidence | change |
+| --- | --- | --- |
+| A surge searched every tree. | 42 s for a sixth of the demand | Searches have a budget, and the other trees are greedy. One epoch settles at most 600,000 branches. |
+| Congested channels were rerouted one at a time. | 26 s in the same step; 6.4 s after | They are first extended together, with a high but finite cost on full trunks. |
+| Each changed channel was admitted again in full. | 1 s of demand took 0.9 to 1.5 s of admission, so epochs grew to 19 s | Only the paths of changed pairs are admitted, and a small extension places only its new sites. At curlew's size that stage fell from 11 to 4 ms. |
+| A full plan had 61 steps, each followed by an epoch. | | At most 12 steps for the trees. |
+| A repair's overlaps grew the link tables too. | 41 ms of a relay's repair on curlew, 260 ms of a site's | They have their own call. |
+
+With all pairs arriving in random order within 5 s, the plan has them after 42 s. If whole sites arrive one after
+another, as in my first test, they crowd the same trunks, and steps of 30 to 50 s still occur.
+
+An incremental epoch still costs 1.5 to 3 s at this size. Reservations are recomputed for all 1.1 million links (0.3 to
+0.9 s), and each changed channel is described, completed and encoded over all nodes. Larger `malloc` thresholds took
+about a third off the reservations in one run; I did not adopt them.
+
+**Blocked joins.** Once joins could no longer use the failure spare, a fifth of them waited for an epoch, and 25,817 in
+30 s timed out. The forecast for a site without a viewer was zero, so standby trunks had headroom for one join. In equilibrium a channel
+gains sites as fast as it loses those with one viewer, which gives their rate.
+
+| horizon for a site's first viewer | blocked, of 6,462 joins | join headroom |
+| --- | ---: | ---: |
+| none | 18% (of 7,500) | 15,600 |
+| **4 s** | 82 | 32,900 |
+| 15 s, as for other joins | 81 | 75,100 |
+
+On curlew it adds 0.15% to the bill. A fifth of the remaining 82 have a standby path that is longer than the delay bound.
+
+## Not done
+
+A repair deactivates and admits the whole tree of each damaged channel. That is half of a relay's repair on curlew, and
+the loss of a large site damages every channel. Changing only the moved branches should remove most of it.
