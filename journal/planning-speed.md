@@ -71,3 +71,22 @@ On curlew it adds 0.15% to the bill. A fifth of the remaining 82 have a standby 
 
 A repair deactivates and admits the whole tree of each damaged channel. That is half of a relay's repair on curlew, and
 the loss of a large site damages every channel. Changing only the moved branches should remove most of it.
+
+## Old and new, alternately
+
+`benchmarks/planning_times.py` on a busy machine. "Old" is commit 6e52720. It is slower than the 37 to 43 s above, because
+the machine was busier, and because its first plan runs rounds against a shortage of spare that the earlier one did not need.
+
+| | old | new |
+| --- | --- | --- |
+| curlew-10x, first plan, 6 cores | 115, 116, 114 s | 35, 32, 34 s |
+| its bill | 698,223 | 689,135, of which 17,300 is the new join headroom |
+| curlew, 4 cores: first plan | 1.95, 1.92, 2.05 s | 1.57, 1.23, 1.58 s |
+| full plan | 0.77, 0.91, 0.74 s | 0.36, 0.34, 0.42 s |
+| 1 s of demand | 119, 111, 99 ms | 68, 57, 53 ms |
+| 24 s of demand, and the headroom | 0.68, 0.69, 0.48 s in one epoch | 0.19, 0.18, 0.22 s, then 0.12, 0.10, 0.20 s |
+| repair of the busiest relay | 0.27, 0.24, 0.21 s | 0.16, 0.13, 0.14 s |
+| repair of the largest site | 0.80, 0.68, 0.65 s | 0.50, 0.46, 0.44 s |
+
+One run of curlew-10x on 8 cores, two of which other work shared, took 32 s. The fastest run of an intermediate version, on
+6 cores of a nearly idle machine, took 24 s. **The 15 s are missed.**
