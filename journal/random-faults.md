@@ -62,3 +62,11 @@ The record of the byte limit was not kept, so its cause is inferred. Only the sa
 length of a restart. A killed sender's links were deleted 0.3 s after its death, and the new process started them with
 full buckets: two bursts with almost no reserved time between them. The planner now deletes a link only after the
 time that refills its bucket. The one exception is a running sender's link whose capacity another link waits for.
+
+## Open: a move during a loss of the planners
+
+Seed 226 of curlew-24 failed at 7359f76. An origin had just restarted, a relay moved to a link with an empty bucket and no spare,
+and the planners lost their majority 20 ms later. Four frames never arrived, and the gap came 3.4 s after the origin's kill.
+My reading of the event log, not reproduced: they were queued at low priority at the old parent, which the relay closes as soon as the
+frames around the grant are contiguous. Keeping that parent until older holes are filled would freeze the watermark for up to
+0.5 s, and delay grants to other children. I did not try it.

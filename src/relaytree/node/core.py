@@ -295,7 +295,8 @@ class ForwardingCore:
         if channel.watcher is not None and channel.is_healthy and channel.listener is None:
             channel.listener = channel.watcher
             channel.listener.handle_grant(channel.buffer.last_sequence)
-        if channel.watcher is not None and channel.is_blocked:
+        # During a retry, `refusal` is only the first parent's answer.
+        if channel.watcher is not None and channel.is_blocked and channel.candidate is None:
             refusal = self.plan.refusals.get(channel.index, channel.refusal)
             if refusal is not None and refusal != channel.notified_refusal:
                 channel.notified_refusal = refusal

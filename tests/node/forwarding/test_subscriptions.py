@@ -78,6 +78,17 @@ def test_refusal_names_the_link_and_displaces_no_viewer():
     assert_uninterrupted(overlay, admitted_sinks)
 
 
+def test_refusal_names_the_full_backup_link_also_during_a_retry():
+    overlay = create_overlay({1: (NO_NODE, NO_NODE), 2: (1, 0)}, {(1, 2): AMPLE_KBPS, (0, 2): 100})
+    overlay.network.delays_s[0, 2] = overlay.network.delays_s[2, 0] = 0.06
+    sinks = []
+    for _ in range(20):
+        sinks.append(overlay.add_viewer(2))
+        overlay.network.run_for(0.05)
+    overlay.network.run_for(2.0)
+    assert {sink.refusal.reason for sink in sinks} == {"capacity"}
+
+
 def test_blocked_join_succeeds_when_an_epoch_raises_the_limit():
     overlay = create_overlay({1: (0, NO_NODE)}, 100)
     sink = overlay.add_viewer(1)
