@@ -53,3 +53,30 @@ that timeout after a slow failure, and pauses its second connection.
 
 The 12,160 nodes then started in 48 s. It is no general cure: with 1,216 nodes, the
 planners and the frontends all on one vCPU, neither the old nor the new version started within 170 s (two runs each).
+
+## With the real planner
+
+The planning step that never returned is fixed; see `planning-speed.md`. The benchmark still has no result at 12,160 nodes.
+
+| attempt | outcome |
+| --- | --- |
+| nodes start with their viewers; 6 cores | saturated at 9,000 nodes, with two changes of leader |
+| the same on 22 cores, with 8 frontends and 6 node processes | 12,151 nodes connected. A start waits for a planned epoch, and steps took up to 30 s, so thousands of snapshots were released at once. The node processes saturated, connections timed out, and the run never recovered. |
+| nodes start without viewers, 50 at a time per process; 6 cores | saturated at 3,900 nodes, by 4 epochs per second to all of them |
+
+The last version was not run on 22 cores, because the machine was not free. Real nodes share no process, but the frontends
+were at 97% of a core in that burst too. Granting an edge's start without waiting for a planning step would remove the
+burst; I did not build it.
+
+The parts, measured in one process on the epochs of curlew-10x, on a busy machine:
+
+| for one epoch | time |
+| --- | ---: |
+| a replica decodes and applies it | 0.02 to 0.16 s |
+| its ledger charges the previous one | 0.12 to 0.36 s |
+| a frontend applies it, and encodes 3,000 nodes' updates | 0.03 to 0.14 s |
+| a snapshot: 24 MB, of which one step holds the interpreter's lock for 0.18 s | 1.4 s |
+
+The largest of these epochs changed 149,000 links. Full plans and surges change up to all 1.1 million, in 6 to 23 MB, and
+were not timed. From 304 to 1,216 nodes the pairs grow 170 times, the leader's CPU 1.6 times, its memory 1.8 times, an
+epoch 27 times and the log 25 times.
