@@ -123,6 +123,18 @@ def test_lost_origin_makes_its_channels_unreachable_until_it_returns(driver: Eng
     assert driver.plan.origin_starts == {ORIGIN: OriginStart(77, driver.plan.epoch)}
 
 
+def test_lost_origin_keeps_its_trees_for_a_minute_although_its_viewers_end(driver: EngineDriver) -> None:
+    old_paths = driver.settle().paths
+    driver.engine.set_lost(frozenset([ORIGIN]), frozenset())
+    driver.run_for(1)
+    driver.set_viewers(ALL_PAIRS, 0)
+    driver.run_for(40)
+    inspector = PlanInspector(driver.plan, ALL_PAIRS)
+    assert inspector.paths == old_paths and all(map(inspector.can_admit, inspector.link_channels))
+    driver.run_for(25)
+    assert ORIGIN not in driver.plan.links["source"][driver.plan.links["limit_kbps"] > 0]
+
+
 def test_drained_relay_keeps_its_viewers_and_its_old_limits_during_the_move(driver: EngineDriver) -> None:
     old_inspector = driver.settle()
     relay = min(get_relays(old_inspector) - {ORIGIN})

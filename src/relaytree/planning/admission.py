@@ -42,7 +42,7 @@ _MAX_UNALLOCATED_SLACK_MS = 120.0
 def order_routes(state: State, channel_index: int, mask: int) -> int:
     """List the routes of the nodes with a flag in `mask`, parents first, and return their number.
 
-    Sets each listed node's `delay_ms`, without queueing, and `weight`. A broken route has infinite delay.
+    Sets each listed node's `delay_ms`, without queueing, and `weight`, its depth. A broken route has infinite delay.
     """
     work, nodes = state.node_work, state.nodes
     parents = state.parents[channel_index]
@@ -73,13 +73,13 @@ def order_routes(state: State, channel_index: int, mask: int) -> int:
                 item.delay_ms = work[parent].delay_ms + nodes[parent].scheduling_ms + hop.delay_ms
                 if nodes[parent].has_slow_link:
                     item.delay_ms += state.links[state.link_indexes[parent, node]].extra_delay_ms
-                item.weight = work[parent].weight + hop.queue_weight
+                item.weight = work[parent].weight + 1
     return count
 
 
 @kernel
 def _divide_slack(state: State, channel_index: int, mask: int, count: int) -> None:
-    """Set each node's `scale`: the queue delay per unit of weight that every requested edge below it can afford."""
+    """Set each node's `scale`: the queue delay per hop that every requested edge below it can afford."""
     work, bound_ms = state.node_work, state.channels[channel_index].delay_bound_ms
     for position in range(count - 1, -1, -1):
         node = work[position].order
@@ -133,7 +133,7 @@ def admit_channel(state: State, channel_index: int, mask: int, options: Record) 
             continue
         link, hop = state.links[get_or_create_link(state, parent, node)], state.hops[item.hop]
         sender, is_new = state.nodes[parent], not flags[node] & ACTIVE
-        allowance_ms = to_float(math.floor(min(item.scale * hop.queue_weight, hop.max_queue_delay_ms)))
+        allowance_ms = to_float(math.floor(min(item.scale, hop.max_queue_delay_ms)))
         link.allowed_queue_ms = min(link.allowed_queue_ms, allowance_ms) if link.branch_count > 0 else allowance_ms
         old_queue_ms, rate_kbps, burst_kbit = to_float(link.queue_delay_ms), channel.rate_kbps, channel.burst_kbit
         queue_ms = min(allowance_ms, old_queue_ms) if link.branch_count > 0 else allowance_ms

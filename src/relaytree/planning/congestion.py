@@ -80,6 +80,8 @@ class CongestionResolver:
         remaining_count = min(_MAX_NEGOTIATED_CHANNEL_COUNT, _MAX_NEGOTIATED_TRUNK_COUNT // len(state.hops))
         best_parents: dict[int, NDArray[np.uint16]] = {}  # Of the channels that changed since the best round.
         touched_channels: set[int] = set()
+        # Shallow trees need more capacity, and serving a viewer precedes the margin for a busy host.
+        hop_margin_ms, self._graph.hop_margin_ms = self._graph.hop_margin_ms, 0.0
         for round_index in range(_MAX_ROUND_COUNT + 1):
             channels = self.find_congested_channels()
             pair_channels, edges = find_unserved_pairs(self._network, channels, REQUESTED)
@@ -106,6 +108,7 @@ class CongestionResolver:
             editor.admit_channels(np.array(list(best_parents)), mask=0)
             editor.restore_routes(np.array(list(best_parents)), np.array(list(best_parents.values())))
         self._clear_surcharges()
+        self._graph.hop_margin_ms = hop_margin_ms
         for channel in touched_channels:
             self._reroute_channel(channel, _OPTIMISTIC, start_count=2)
         self.route_around_full_resources(np.array(sorted(touched_channels), np.intp))

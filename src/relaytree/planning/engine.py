@@ -200,6 +200,7 @@ class PlanningEngine:
         overlap_s = max(expiry_s, self._last_run_s + _CAUSE_DELAYS_S["headroom"])
         timers_s = [self._full_plan_s, self._event_s, self._surge_s, self._relief_end_s, overlap_s]
         timers_s += [self._unadmitted_pairs.get_deadline_s(), self._planner.slow_links.deadline_s]
+        timers_s.append(self._planner.lost_origins.get_deadline_s())
         timers_s.append(max(self._refill_s, self._get_cause_deadline_s({self._get_release_cause()})))
         return float(min(self._get_cause_deadline_s(self._causes), *timers_s))
 
@@ -285,6 +286,8 @@ class PlanningEngine:
         if (slowed_channels := planner.slow_links.update_delays(now_s)) is not None:
             planner.demand.is_changed[slowed_channels] = True
             causes |= {"slow", "availability"}
+        if planner.lost_origins.update_origins(self._lost_nodes, now_s):
+            causes.add("availability")
         if "availability" in causes:
             drained_nodes = directives.drained_nodes | self._draining_nodes | planner.slow_links.slowness.nodes
             drained_trunks = directives.drained_trunks | planner.slow_links.slowness.trunks
@@ -304,7 +307,9 @@ class PlanningEngine:
         if expired_pairs:
             causes.add("unadmitted")
         for pairs, is_repeated in ((self._new_blocked_pairs, False), (expired_pairs, True)):
-            planner.editor.widen_blocked_paths(np.array(pairs, np.intp).reshape(-1, 2), is_repeated)
+            rows = np.array(pairs, np.intp).reshape(-1, 2)
+            has_origin = ~np.isin(rows[:, 0], planner.lost_origins.find_retained_channels())
+            planner.editor.widen_blocked_paths(rows[has_origin], is_repeated)
         self._new_blocked_pairs = []
         if self._requested_envelopes:
             planner.envelope_grants.grant_envelopes(self._requested_envelopes, now_s)
@@ -325,7 +330,8 @@ class PlanningEngine:
         network, old_refusals = self._planner.network, self.plan.refusals
         channels, edges = find_unserved_pairs(network, np.arange(len(network.state.channels)), WATCHED)
         network.state.flags[channels, edges] &= ~np.uint8(ADMITTED)
-        refusals = create_refusals(network, self._planner.graph, channels, edges)
+        retained_channels = self._planner.lost_origins.find_retained_channels()
+        refusals = create_refusals(network, self._planner.graph, channels, edges, retained_channels)
         _, rows, old_rows = np.intersect1d(compute_table_keys(refusals), compute_table_keys(old_refusals), True, True)
         if not is_full and self._planner.network.topology is self.plan.topology:
             # The values of a refusal change with every join, which does not justify an epoch.

@@ -15,8 +15,6 @@ from relaytree.planning.parallel import MAX_THREAD_COUNT, count_threads, create_
 from relaytree.planning.scheduling import IDLE_SCHEDULING_DELAY_MS, compute_scheduling_delays_ms
 from relaytree.planning.state import ACTIVE, LINK_COUNT, NO_INDEX, NO_LINK, OVERLAP_COUNT, UNUSABLE, Records, State
 
-# The shares of a path's slack that its hops may spend on queueing.
-_LOCAL_QUEUE_WEIGHT, _TRUNK_QUEUE_WEIGHT, _ORIGIN_QUEUE_WEIGHT = 1.0, 1.0, 2.0
 # A link with a long queue is useless to a later join whose path is longer.
 _MAX_LOCAL_QUEUE_DELAY_MS, _MAX_TRUNK_QUEUE_DELAY_MS = 60.0, 150.0
 _ORIGIN_COPY_UTILIZATION = 0.7
@@ -33,18 +31,16 @@ def _create_nodes(topology: Topology) -> Records:
     return nodes
 
 
-def _create_hops(topology: Topology, nodes: Records) -> Records:
+def _create_hops(topology: Topology) -> Records:
     trunk_count, site_count = len(topology.trunks), len(topology.sites)
     hops = np.zeros(trunk_count + site_count + 1, layout.HOP_DTYPE)
     trunks, local_hops = hops[:trunk_count], hops[trunk_count:-1]
-    hops["capacity_kbps"], hops["queue_weight"] = np.inf, _LOCAL_QUEUE_WEIGHT
+    hops["capacity_kbps"] = np.inf
     hops["max_queue_delay_ms"], trunks["max_queue_delay_ms"] = _MAX_LOCAL_QUEUE_DELAY_MS, _MAX_TRUNK_QUEUE_DELAY_MS
     for field in ("source_site", "target_site", "delay_ms"):
         trunks[field] = [getattr(trunk, field) for trunk in topology.trunks]
     trunks["price"] = [trunk.price_per_mbps for trunk in topology.trunks]
     trunks["capacity_kbps"] = np.floor([trunk.capacity_mbps * 1000 for trunk in topology.trunks])
-    has_edges = np.bincount(nodes["site"], nodes["is_edge"], site_count) > 0
-    trunks["queue_weight"] = np.where(has_edges[trunks["source_site"]], _TRUNK_QUEUE_WEIGHT, _ORIGIN_QUEUE_WEIGHT)
     local_hops["source_site"] = local_hops["target_site"] = np.arange(site_count)
     local_hops["price"] = [site.local_price_per_mbps for site in topology.sites]
     local_hops["delay_ms"] = [site.local_delay_ms for site in topology.sites]
@@ -66,7 +62,7 @@ class Network:
         self.topology, self.has_aligned_keyframes = topology, False
         node_count, site_count, channel_count = len(topology.nodes), len(topology.sites), len(topology.channels)
         nodes = _create_nodes(topology)
-        hops = _create_hops(topology, nodes)
+        hops = _create_hops(topology)
         hop_indexes = np.full((site_count, site_count), len(hops) - 1, np.int32)
         hop_indexes[hops["source_site"][:-1], hops["target_site"][:-1]] = np.arange(len(hops) - 1)
         edges = np.flatnonzero(nodes["is_edge"]).astype(np.int32)

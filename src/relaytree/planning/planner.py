@@ -15,6 +15,7 @@ from relaytree.planning.demand import Demand
 from relaytree.planning.envelope_grants import EnvelopeGrants
 from relaytree.planning.headroom import compute_join_headroom, compute_protection
 from relaytree.planning.links import relax_queue_delays
+from relaytree.planning.lost_origins import LostOrigins
 from relaytree.planning.network import Network
 from relaytree.planning.reservations import find_short_links, restore_reservations
 from relaytree.planning.route_tables import decode_routes
@@ -47,6 +48,7 @@ class Planner:
         self.resolver = CongestionResolver(self.network, self.graph, self.demand, self.editor)
         self.router = Router(self.network, self.graph, self.demand, self.editor, self.resolver)
         self.envelope_grants = EnvelopeGrants(self.network, self.editor, self.router, saved_plan.envelopes)
+        self.lost_origins = LostOrigins(self.network, self.demand, saved_plan)
         self.slow_links = SlowLinks(self.network)
         self.standby_plane = StandbyPlane(self.network, self.graph, settings, saved_plan.planner_state)
         self.unprotected_pair_count = 0
@@ -88,7 +90,7 @@ class Planner:
         """Move every channel off what is newly lost or drained, and serve what has become possible."""
         network, graph = self.network, self.graph
         nodes = np.arange(len(network.state.nodes))
-        self._is_lost = np.isin(nodes, list(lost_nodes)) | network.is_node_removed
+        self._is_lost = np.isin(nodes, list(lost_nodes - self.lost_origins.retained_origins)) | network.is_node_removed
         self._is_drained = np.isin(nodes, list(drained_nodes))
         was_usable = network.trunks["is_usable"] & ~graph.is_avoided
         network.trunks["is_usable"] = ~self._select_trunks(lost_trunks)
@@ -131,7 +133,7 @@ class Planner:
         state = self.network.state
         ranks, is_usable = state.nodes["rank"].copy(), self.network.trunks["is_usable"].copy()
         state.nodes["rank"] = ranks.clip(max=DRAINED)
-        state.nodes["rank"][list(saved_plan.lost_nodes)] = UNUSABLE
+        state.nodes["rank"][list(saved_plan.lost_nodes - self.lost_origins.retained_origins)] = UNUSABLE
         self.network.trunks["is_usable"] = ~self._select_trunks(saved_plan.lost_trunks)
         refused_pairs = saved_plan.refusals["channel"], saved_plan.refusals["edge"]
         refused_flags = state.flags[refused_pairs]

@@ -11,7 +11,7 @@ from relaytree.model.plan import REFUSAL_DTYPE, Table, compute_table_keys
 from relaytree.model.refusal import Resource
 from relaytree.planning.network import Network
 from relaytree.planning.site_graph import SiteGraph
-from relaytree.planning.state import ACTIVE, UNUSABLE
+from relaytree.planning.state import ACTIVE, UNUSABLE, WATCHED
 
 _BOTTLENECK_DTYPE = np.dtype([("resource", "u1"), ("index", "u4"), ("free_kbps", "f8")])
 
@@ -50,11 +50,17 @@ def _find_bottlenecks(network: Network, graph: SiteGraph, origin: int) -> NDArra
     return bottlenecks
 
 
-def create_refusals(network: Network, graph: SiteGraph, channels: NDArray[Any], edges: NDArray[Any]) -> Table:
-    """Return the sorted `Plan.refusals` rows for these unserved pairs."""
-    state, refusals = network.state, np.zeros(len(channels), REFUSAL_DTYPE)
+def create_refusals(
+    network: Network, graph: SiteGraph, channels: NDArray[Any], edges: NDArray[Any], unreachable_channels: NDArray[Any]
+) -> Table:
+    """Return the sorted `Plan.refusals` rows for these unserved pairs, and for all of `unreachable_channels`."""
+    state = network.state
+    rows, served_edges = np.nonzero(state.flags[unreachable_channels] & (WATCHED | ACTIVE) == WATCHED | ACTIVE)
+    channels, edges = np.append(channels, unreachable_channels[rows]), np.append(edges, served_edges)
+    refusals = np.zeros(len(channels), REFUSAL_DTYPE)
     records, sites = state.channels[channels], state.nodes["site"][edges]
     fastest_ms = graph.fastest_ms[records["origin_slot"], sites]
+    fastest_ms[np.isin(channels, unreachable_channels)] = np.inf
     refusals["channel"], refusals["edge"] = channels, edges
     is_late = np.isfinite(fastest_ms) & (fastest_ms > records["delay_bound_ms"])
     refusals["resource"] = np.where(is_late, Resource.DELAY, Resource.PATH)

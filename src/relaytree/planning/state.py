@@ -46,7 +46,7 @@ FLAGS_PER_WORD = 8
 # The bits of State.flags.
 WATCHED = 1  # The edge has viewers.
 EXPECTED = 2  # An audience event lists the edge.
-PINNED = 16  # The saved plan made the edge a relay, and the demand of its site is not known yet.
+PINNED = 16  # The edge keeps its branch while the demand is unknown: for a new leader, or without the origin.
 INTERRUPTED = 32  # A failure broke the pair's route, and its new path has no extra rate to catch up yet.
 REQUESTED = WATCHED | EXPECTED | PINNED
 ACTIVE = 4  # The branch into the node is part of its link's load.
@@ -87,7 +87,6 @@ HOP_DTYPE = create_dtype(
     delay_ms="f8",
     capacity_kbps="f8",
     used_kbps="f8",
-    queue_weight="f8",  # The hop's share of a path's slack.
     max_queue_delay_ms="f8",
     source_site="i4",
     target_site="i4",
