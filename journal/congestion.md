@@ -18,6 +18,24 @@ Rip-up displaces viewers, so only the first plan may use it. A live cluster inst
 resource, make-before-break, and withholds the new refusal for 1.2 s meanwhile. That is weaker, and I did not measure it
 on the planted networks.
 
+The margin of 35 ms per hop for [busy hosts](aligned-keyframes.md) made this worse, because shallow trees need more
+capacity. On 45 networks at slack 1.05:
+
+| version | refused pairs | networks |
+| --- | ---: | ---: |
+| before that margin | 33 | 10 |
+| with it | 68 | 19 |
+| with it, and three times the rounds | 64 | 17 |
+| with it, and surcharges that decay by 3%, 10% or 30% per round | 69, 76, 88 | 15, 16, 20 |
+| **with it, but not during rip-up** | 20 | 9 |
+
+## A lost origin
+
+The planner removed a lost origin's trees, although they have no alternative. When the planners died before a paused
+origin resumed, its channels stayed `unreachable` until they were back. Its branches are now pinned for 60 s, since the
+viewers that end meanwhile would otherwise take them along, and its pairs are still refused. An edge or a trunk that
+returns without a planner still has no links; I did not change that.
+
 ## Displacement bugs that random schedules found
 
 A test applies random joins, losses, drains and leader changes to random tight networks, and asserts that no served pair

@@ -68,3 +68,25 @@ curlew-10x took 42 s at this point, 16 of them in placement. [Planning speed](pl
 
 In numba, `float(x)` of a 32-bit value stays 32 bits. The eighth power of an exposure overflowed above 65 Mbit/s, costs
 became NaN, and curlew came out at 11.6 times the bound while both small scenarios looked right.
+
+## A second pass over the parameters
+
+curlew at time 0, after [the join limit](join-limit.md); 1.199 without a change. Single deterministic runs.
+
+| change alone | bill / bound |
+| --- | ---: |
+| the origin's link gets 1, 0.75 or 0.5 times a trunk's queue delay, instead of 2 | **1.195**, 1.196, 1.198 |
+| local links get half of a trunk's queue delay | 1.201 |
+| half or twice the surcharge on transit through small sites | 1.202, 1.200 |
+| 8 or 16 starts of the tree search instead of 4 | 1.197, 1.194 |
+| 64, 18, 12 or 8 relays per site instead of 32 | 1.209, 1.209, 1.222, 1.262 |
+| one standby per 100 edges | 1.202 |
+
+So splitting the delay budget by price loses: an origin's links are full and need little burst headroom, and the thin
+trunks below them need the time. An equal split also gained 0.2 to 0.4 points on curlew-300 and two backbones, lost 0.3
+with an egress price of 2, and removed the weights from the code. More starts multiply the time of a first plan, so I
+left them. The goal of 1.15 is out of this design's reach: traffic is 105.5 points, the spare for one relay in about 20 is
+8, and bursts and joins are 6. I did not try a Lagrangian pass over the reservations.
+
+With 60 s sessions, a least join horizon of 3 or 5 s instead of 2 cost 0.7 and 1.8 points of join headroom, and did not
+lower the number of blocked joins.
