@@ -23,6 +23,12 @@ def command(
     full_plan_interval_s: Annotated[
         float, typer.Option(min=0.1, help="The time between full plans.")
     ] = PlannerSettings.full_plan_interval_s,
+    join_horizon_s: Annotated[
+        float, typer.Option(min=0, help="Reserve for the joins of this time; 0 reserves no join headroom.")
+    ] = PlannerSettings.join_horizon_s,
+    max_shared_host_node_count: Annotated[
+        int, typer.Option(min=0, help="Networks up to this size get a delay margin for a busy host.")
+    ] = PlannerSettings.max_shared_host_node_count,
     listen_address: options.ListenAddress = None,
     http_address: options.HttpAddress = None,
     source_host: options.SourceHost = None,
@@ -32,5 +38,10 @@ def command(
     process_options = options.resolve_process_options(
         ("planner",), name, config_directory, listen_address, http_address, source_host, event_log_path
     )
-    settings = PlannerSettings(max_moved_fraction=max_moved_fraction, full_plan_interval_s=full_plan_interval_s)
+    settings = PlannerSettings(
+        max_moved_fraction=max_moved_fraction,
+        full_plan_interval_s=full_plan_interval_s,
+        join_horizon_s=join_horizon_s,
+        max_shared_host_node_count=max_shared_host_node_count,
+    )
     run_planner(process_options, data_directory, is_first_start, settings)
