@@ -8,15 +8,16 @@ from numpy.typing import NDArray
 from relaytree.model.plan import Plan
 from relaytree.planning.demand import Demand
 from relaytree.planning.network import Network
-from relaytree.planning.state import ACTIVE, PINNED
+from relaytree.planning.state import ACTIVE, INTERRUPTED, PINNED
+from relaytree.planning.tree_editor import TreeEditor
 
 _RETENTION_S = 60.0
 _RETURN_DURATION_S = 4.0  # For the viewers whose streams ended to request them again.
 
 
 class LostOrigins:
-    def __init__(self, network: Network, demand: Demand, saved_plan: Plan) -> None:
-        self._network, self._demand = network, demand
+    def __init__(self, network: Network, demand: Demand, editor: TreeEditor, saved_plan: Plan) -> None:
+        self._network, self._demand, self._editor = network, demand, editor
         senders = set(saved_plan.links["source"][saved_plan.links["limit_kbps"] > 0].tolist())
         self._origins = frozenset(network.origins.tolist())
         self._lost_origins = (saved_plan.lost_nodes & self._origins) - senders
@@ -37,6 +38,10 @@ class LostOrigins:
         flags, lost_origins = self._network.state.flags, lost_nodes & self._origins
         for origin in (self._lost_origins - lost_origins).intersection(self._expiry_times_s):
             self._expiry_times_s[origin] = now_s + _RETURN_DURATION_S
+            # A restarted origin's links start with empty token buckets, and its viewers ask for replays.
+            channels = self._find_channels(frozenset([origin]))
+            flags[channels] |= (flags[channels] & ACTIVE != 0) * np.uint8(INTERRUPTED)
+            self._editor.widen_interrupted_paths(channels)
         self._expiry_times_s |= dict.fromkeys(lost_origins - self._lost_origins, now_s + _RETENTION_S)
         channels = self._find_channels(lost_origins - self._lost_origins)
         flags[channels] |= (flags[channels] & ACTIVE != 0) * np.uint8(PINNED)

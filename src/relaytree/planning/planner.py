@@ -48,7 +48,7 @@ class Planner:
         self.resolver = CongestionResolver(self.network, self.graph, self.demand, self.editor)
         self.router = Router(self.network, self.graph, self.demand, self.editor, self.resolver)
         self.envelope_grants = EnvelopeGrants(self.network, self.editor, self.router, saved_plan.envelopes)
-        self.lost_origins = LostOrigins(self.network, self.demand, saved_plan)
+        self.lost_origins = LostOrigins(self.network, self.demand, self.editor, saved_plan)
         self.slow_links = SlowLinks(self.network)
         self.standby_plane = StandbyPlane(self.network, self.graph, settings, saved_plan.planner_state)
         self.unprotected_pair_count = 0
