@@ -126,7 +126,7 @@ class Supervisor:
             else:
                 os.setsid()
             if process.node is None:
-                raise_session_priority()
+                raise_session_priority(sum(each.node is not None for each in self._processes.values()))
             _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
             _prctl(_PR_SET_NAME, process.name.encode())
             signal.signal(signal.SIGTERM, signal.SIG_DFL)

@@ -68,8 +68,8 @@ async def _run_until_stdin_closes(job: WorkerJob, start_time_s: float) -> None:
 
 def main() -> None:
     raise_descriptor_limit()
-    raise_session_priority()
     job = msgspec.json.decode(sys.stdin.buffer.readline(), type=WorkerJob)
+    raise_session_priority(len(job.edge_urls))
     gc.freeze()
     gc.set_threshold(*_GC_THRESHOLDS)
     print(flush=True)
