@@ -23,6 +23,7 @@ an MTU of 60,000, so most frames are one packet.
 | `627e7e1` | half of the channels, at half rate and size | 43% | Failed: one keyframe took 410 ms at 7 edges during the packet loss. The partition ended 3 of 1,803 streams. |
 | `bf27222` | the same | 43% | Passed, but the partition ended 380 of 1,342 streams, with a stall of 2.6 s. The new leader's machine lost 30 to 40% of its 2 vCPUs to other tenants. |
 | `e5384c6` | the same | 42% | Passed. The partition lost no frame at a reachable edge, with a stall of 1.03 s. |
+| `729b53f` | the same | 41% | Passed. The partition ended no stream and lost 448 frames of 1,506 pairs, with a stall of 1.46 s. |
 
 One attempt was void because its load was started less than 30 s before its start time.
 

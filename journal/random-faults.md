@@ -18,6 +18,22 @@ Each run of curlew-24 lasts 45 s. The rows differ in code, seeds and machine, so
 curlew-300 ran the same 20 seeds twice at reduced load. First 19 passed, and one had late frames in its warm-up. At
 `dfc2f37` 18 passed, seed 10 had one wrong refusal, and seed 20 was invalid because of overload (a repetition passed).
 
+Later campaigns, one run at a time on machines with 8 vCPUs. The independent check played curlew-24 with
+`--duration 70 --fault-interval 3`. Both checkers changed between the rows.
+
+| commit | curlew-24 | curlew-300, seeds 1 to 20 | independent check | failures other than curlew-300's warm-up |
+| --- | --- | --- | --- | --- |
+| `6e52720` | 29 of 30 | 17 | | 223: a healed origin's burst delayed other channels |
+| `627e7e1` | 25 of 26, new seeds | | | 249: a stream started inside a resumed origin's burst |
+| `1d89837` | 20 of 21, new seeds | | | 313: a second fault during a replay |
+| `9b748a6` | 31 of 32, new seeds | 17 | 27 of 32 | 336: a lost origin returned while all planners restarted. Slow replays, stalls over 300 ms, and one error of the independent check. |
+| `7359f76` | 28 of 30 | 18 | 10 of 12 | 226: see below. 201: an error of the checker. One wrong refusal reason, and one invalid run. |
+| `729b53f` | 30 of 30 | 18 | 12 of 12 | curlew-300 seed 14: late answers and refusals while 15 processes restarted on the saturated machine; not diagnosed further |
+
+Most of curlew-300's failures are frames of 400 to 600 ms in the warm-up, where about 200 joins a second saturate the machine.
+A profile of the nodes showed no single cause. As a diagnosis, `--warm-up 8` passed all 20 seeds at `7359f76`; the table keeps
+the default.
+
 ## Faults of the product
 
 | symptom | cause | fix |
@@ -62,6 +78,9 @@ The record of the byte limit was not kept, so its cause is inferred. Only the sa
 length of a restart. A killed sender's links were deleted 0.3 s after its death, and the new process started them with
 full buckets: two bursts with almost no reserved time between them. The planner now deletes a link only after the
 time that refills its bucket. The one exception is a running sender's link whose capacity another link waits for.
+
+Five later runs: seed 2 passed at `d48ef57` and `26dae95`, and seed 3 at `1d89837`. Seed 1 failed at `6e52720`, where 7 viewers
+resumed 2.4 to 2.6 s after a heal because their replay was too slow, and passed at `9c55c38` with the faster replay.
 
 ## Open: a move during a loss of the planners
 
