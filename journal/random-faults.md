@@ -29,6 +29,7 @@ Later campaigns, one run at a time on machines with 8 vCPUs. The independent che
 | `9b748a6` | 31 of 32, new seeds | 17 | 27 of 32 | 336: a lost origin returned while all planners restarted. Slow replays, stalls over 300 ms, and one error of the independent check. |
 | `7359f76` | 28 of 30 | 18 | 10 of 12 | 226: see below. 201: an error of the checker. One wrong refusal reason, and one invalid run. |
 | `729b53f` | 30 of 30 | 18 | 12 of 12 | curlew-300 seed 14: late answers and refusals while 15 processes restarted on the saturated machine; not diagnosed further |
+| `6ba71de` | 28 of 30 | 20 | 10 of 12 | Open: 216, late frames after an origin's pause; 204, one late keyframe; in the independent check, 302 and 311, a stall of 1.48 s and lost frames after a kill |
 
 Most of curlew-300's failures are frames of 400 to 600 ms in the warm-up, where about 200 joins a second saturate the machine.
 A profile of the nodes showed no single cause. As a diagnosis, `--warm-up 8` passed all 20 seeds at `7359f76`; the table keeps
