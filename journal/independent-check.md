@@ -37,15 +37,48 @@ everything else rests on what the clients and the status polls saw.
 | guarantees.md | Only a fault of its origin disconnects a publisher; a new publisher replaces a half-open one | `publisher` |
 | guarantees.md | No process exits by itself, and all are ready after the last fault | `process` |
 | http-api.md | `start=keyframe` begins at a keyframe | `keyframe_start` |
-| fault targets | One killed edge costs other edges no frame; the next epoch is saved within 1.5 s of a leader fault | `relay_repair`, `failover` |
+| fault targets | One killed edge costs other edges no frame and at most 300 ms; the next epoch is saved within 1.5 s of a leader fault | `relay_repair`, `relay_stall`, `failover` |
 
-Not checked here: that an acknowledgement follows a real fsync (no power loss), corrupt or full disks, five replicas,
-that the bill includes every reservation, MPEG-TS, tokens and limits, and drains and other operator calls.
+The manual also promises the following, which this check does not test. Only the project's own tests do.
 
-`mutate` inserts 30 violations, at least one of each kind, into a real record, one at a time. All 30 are detected. The
-byte limit rejects a record whose reads are 10% larger.
+| source | promise |
+| --- | --- |
+| 3, epoch-log.md | An acknowledgement follows a real fsync; damaged and full disks; power loss; five replicas; skipped epoch numbers; a follower never deposes the leader |
+| 2, 4 | Refusals of infeasible requests (every request here is feasible); the bill includes every reservation |
+| guarantees.md | A `capacity` refusal without planners comes only after the headroom is used up. Both checkers accept any such refusal. |
+| operations.md | Drains, rolling restarts and topology changes lose no frame; backups |
+| http-api.md, security.md | Tokens, limits, error statuses other than 503, TLS, and the exact timers that lie inside the 2 s |
+| forwarding.md, video.md | A publisher above its envelope harms no other channel; invalid bytes close one connection; branches are released; MPEG-TS |
+| control-plane.md | Every node has a new epoch within 0.4 s; the epoch rate |
 
-## Runs
+`mutate` inserts 34 violations, at least one of each kind, into a real record, one at a time. The byte limit rejects a
+record whose reads are 10% larger.
+
+## The instrument
+
+In the first nine runs the viewers' timers were 100 to 400 ms late in mass resumes. Garbage collection was already off.
+
+| cause | change |
+| --- | --- |
+| All workers shared one session. Linux divides a busy machine between sessions, so together they weighed as much as one node. | A session for each worker, and `SCHED_RR` for workers, emulators and the fault player |
+| A frame was stamped when aiohttp had delivered it, and a request before it had waited its turn in the event loop. | Raw sockets polled every 4 ms, also between new requests; `SO_TIMESTAMPNS`; a request is stamped at `connect` |
+| The machine was full: all of curlew-300 leaves 1.3 of 22 cores idle, and none in a mass join or resume. | `--load-share`, which gives every seed the same load. `--channel-share 0.5` had played 65% of the frames. |
+
+The changes were made together, so their separate gains are unknown. The lag is now 1.2 ms at p99 and 35 ms at worst (run 13).
+
+A wrong guess: that a timer at the nodes' priority would show their starvation. In run 11 it was 14 ms late at p99, and
+the run counted as valid, while the nodes spent up to 72% of their time in run queues. The scheduler serves an idle
+process first. The check now reads `/proc/PID/schedstat`. Its limit, 25% of any second, was set before run 12 between
+that run's healthy (7 to 20%) and saturated (30 to 72%) seconds, and was not moved when run 13 missed it by 3 points.
+
+The project's checker got the same rule when its emulators and load got priority. Its limit is 60% of any 2 s, because
+the tests must be valid on 2 cores: there, six fault tests kept every promise at 16 to 45%, and three runs of curlew-24
+had late frames at 68 to 79%.
+
+The usable load depends on the host. 22 cores were just too few for 40% of curlew-300 (57,000 frames per second, 14.3
+cores busy). With the other 10 vCPUs busy, the hypervisor stole 1.9 cores, each frame cost twice as much, and 22% was too much.
+
+## Runs of the first check
 
 All on one shared 32-vCPU machine. curlew-24 has 34 processes, and curlew-300 has 326. "Half" plays 51 of the 100
 channels, at full frame rate and size. Every run is listed, apart from one that was stopped during its start.
@@ -68,7 +101,7 @@ busiest relay lost no frame and stalled at most 0.21 s, one of them with every p
 40 join requests were served; the others were refused as `unreachable` or `delay`, which the check excuses because
 the relay's kill fell into the same outage.
 
-## Findings
+## Findings of the first check
 
 | | what the record showed | cause | state |
 | --- | --- | --- | --- |
@@ -80,27 +113,65 @@ the relay's kill fell into the same outage.
 | F | A resumed edge wrote two 4.8 s old frames to each of two viewers, 10 ms before `end`. | The frames were sent just before the pause, so they were probably already queued for writing. | Fixed in 0e2ffff, except for a pause that begins between the edge's clock check and its `writev`. |
 | G | After an origin's pause of 1.0 s, which overlapped a site's heal, streams were live up to 19 ms after the 2 s, and keyframes were up to 470 ms late. | The backlog takes about 1 s to drain, and the viewers' timers were up to 180 ms late. | Fixed in 00f278a, 4ac3deb and 9a7ccf0: the burst has low priority and is replayed in 150 ms, and a stream that stays late is ended. See [standing-backlog.md](standing-backlog.md). |
 
-## Errors of this checker
+## Review of both checkers
 
-Both corrections make it accept more, and nobody else has reviewed them.
+A second reader, who wrote neither the product nor the first check, compared every excuse with the promises.
 
-- Run 3 also had a `failover`. The trunk between the two remaining replicas was cut, so there was no majority.
-- Run 7 first had 9 `stall`s. A later fault upstream shortened the deadline of an edge that was still paused.
+| earlier change | as strict as the promise? |
+| --- | --- |
+| No `failover` while a cut separates the last two replicas (this check; c405b7a) | Yes. They have no majority. |
+| a31739d: a later fault does not shorten a paused edge's deadline | Yes. A stopped process cannot write. |
+| b26e5f4: a paused edge's answer counts from its resumption | Yes. |
+| b26e5f4, cc15ec8, 46a7221: a recovering majority is judged like none | Yes, but the rule for no majority was too lax; see below. |
+| 2818a4e, be3a2e4, d759439, 29afc6f, 321b1ae: heals of killed sites, requests at a dead edge, closed links, a statistic | Yes, by the first check's review. |
 
-The limit of 400 ms on the clients' worst lag is too wide to attribute overruns of 20 ms. Doubling the viewer workers
-after run 5 did not remove the lag during mass resumes.
-
-Two of run 4's gaps were for frames 4.7 s old, which the promise exempts. The check accepts such a marker only as a
-stream's first record, and was left that strict.
-
-## Review of the changes that made the project's checker or emulator less strict
-
-| commit | change | as strict as the promise? |
+| excuse that the promises do not have | in | now |
 | --- | --- | --- |
-| cc15ec8, 46a7221 | A restarted replica counts once it can plan | No. It excused every refusal for up to 10 s, although running nodes must keep joining. b26e5f4 now applies the rule for no majority. `slow_heal` is still skipped in that period, also for edges that did not restart. |
-| 2818a4e, be3a2e4 | A killed site heals at each process's restart | Yes, up to the spread of the restarts: each one renews the 2 s for the whole site. |
-| d759439 | A request ends at its edge's death | Yes. A stall before the kill still counts. |
-| 29afc6f | The emulator ends a link that its target closes during a partition | Yes. Later bytes never cross the link, though the sender's `sent_bytes` counts them. |
-| 321b1ae | No stall of a cut-off pair is attributed to a later fault | Yes. It changes a statistic and no violation. |
-| c405b7a | A cut between the last two replicas is an outage | Yes. They have no majority in the emulator. |
-| b26e5f4 | A paused edge's answer is judged from its resumption | Yes. It cannot read the request earlier. |
+| Late frames in the first 2 s of a replay | project | Only frames published before the stream's first record are exempt. |
+| No `slow_heal` for 10 s after a planner restart | project | Only a restarted node waits for a majority. |
+| Each later fault upstream renewed a stall's 2 s | both | Only the edge's own pause does. `end` is always possible. |
+| Any refusal within 2 s of a planner fault, or without a majority and with any other fault | both | Only an exhausted resource, a restart, or a loss larger than one edge |
+| Keepalives of a cut-off edge whose publisher is silent | both | They do not count. |
+| A gap in mid-replay although `after` was buffered when the stream began | project | A violation |
+| Any number of stale frames from just before a pause | project | One interrupted write. This check accepts none. |
+| The viewer's wait before a heal added to the 2 s; retries later than 1 s after it not judged | project; this | Only the wait after the heal is added. |
+| `end`, and late frames at a faulty edge or origin, for the whole fault | this | 2 s from its start, or `end` while cut off |
+| Every gap that touches an origin's kill; no `failover` after a save in the first 50 ms | this | One marker for each restart; removed |
+
+These corrections accept more. Each had reported something that did not happen or that the promises allow.
+
+| correction | read by a second reader |
+| --- | --- |
+| `no_publisher` is right as soon as the publisher has closed | yes |
+| Each process of a killed site heals at its own start; a grant logged during a kill ends at once | yes |
+| A restarted origin waits for a majority | yes; narrowed after an objection, so that followers' faults excuse nothing |
+| A restarted replica counts once it has applied the last epoch, as in guarantees.md | REVIEW_STATE |
+| `no_keyframe` is right if the open connection has sent none; a roaming viewer's first request at an edge is no retry | proposed by the author of the product code concerned |
+| Project: an edge that is restarted during its pause may refuse connections | proposed by the author of the product code concerned |
+
+## Runs of the second check
+
+"Wait" is the largest share of a second in which the mean node waited for a CPU; above 25% the run is invalid. Runs 10
+to 19 shared the machine with other work. curlew-300 has 321 processes on 22 cores, and 326 on 32.
+
+| run | commit | scenario, load share, seed, duration | faults | wait | result |
+| --- | --- | --- | --- | --- | --- |
+| 10 | d48ef57 | curlew-24, 1, 101, 60 s | 8 | | failed: 1 `relay_stall` (H); 3 errors of the checker |
+| 11 | d48ef57 | curlew-300, 1, 102, 60 s | 13 | 72% | saturated; over 10,000 violations of timing |
+| 12 | d48ef57 | curlew-24, 1, 103, 70 s | 16 | 15% | passed |
+| 13 | d48ef57 | curlew-300, 0.4, 104, 100 s | 16 | 28% | invalid; otherwise only one error of the checker |
+| 14 | 40999c6 | curlew-24, 1, 111, 80 s | 30 | 44% | invalid; no other violation |
+| 15 | 40999c6 | curlew-24, 1, 112, 80 s | 28 | 41% | invalid; 11 `relay_stall`, 5 `relay_repair` (H), 1 `slow_heal`; 219 errors of the checker |
+| 16 | 9b748a6 | curlew-300, 0.33, 113, 100 s | 32 | 55% | invalid; 1,083 violations of timing |
+| 17 | 943b88b | curlew-300, 0.22, 114, 90 s | 25 | 42% | invalid; 162 violations of timing (F, I, J) |
+| 18 | c229e76 | curlew-24, 0.6, 115, 80 s | 21 | 30% | invalid; no other violation |
+| 19 | c229e76 | curlew-24, 0.6, 116, 80 s | 25 | 28% | invalid; 2 `relay_stall`, 1 `relay_repair` (H) |
+
+| | what the record showed | cause |
+| --- | --- | --- |
+| H | Without planners, a relay's kill stalled a channel for 0.7 to 1.3 s, and lost a frame. | A missed keyframe could use only the top of the link's bucket. |
+| I | A gap at 29 edges with only the planners paused. | The origin had waited 150 ms for a CPU, and then policed the next keyframe as an excess. |
+| J | 93 refusals at 1.5 s in the initial join, with grants at 1.55 to 1.6 s. | The join needed three epochs, and the refusal timer had been lowered from 1.75 s. |
+| K | In a run of the project's checker, channels stayed dead after an origin's pause until a planner returned. | The planner deletes the routes of a lost origin. |
+
+FINAL
