@@ -145,14 +145,14 @@ These corrections accept more. Each had reported something that did not happen o
 | `no_publisher` is right as soon as the publisher has closed | yes |
 | Each process of a killed site heals at its own start; a grant logged during a kill ends at once | yes |
 | A restarted origin waits for a majority | yes; narrowed after an objection, so that followers' faults excuse nothing |
-| A restarted replica counts once it has applied the last epoch, as in guarantees.md | REVIEW_STATE |
+| A restarted replica counts once it has applied the last epoch, as in guarantees.md | yes, except the later change from the first applied epoch to the last |
 | `no_keyframe` is right if the open connection has sent none; a roaming viewer's first request at an edge is no retry | proposed by the author of the product code concerned |
-| Project: an edge that is restarted during its pause may refuse connections | proposed by the author of the product code concerned |
+| Project: an edge that is restarted during its pause may refuse connections | yes |
 
 ## Runs of the second check
 
 "Wait" is the largest share of a second in which the mean node waited for a CPU; above 25% the run is invalid. Runs 10
-to 19 shared the machine with other work. curlew-300 has 321 processes on 22 cores, and 326 on 32.
+to 23 shared the machine with other work. curlew-300 has 321 processes on 22 cores, 322 on 24, and 326 on 32.
 
 | run | commit | scenario, load share, seed, duration | faults | wait | result |
 | --- | --- | --- | --- | --- | --- |
@@ -174,4 +174,45 @@ to 19 shared the machine with other work. curlew-300 has 321 processes on 22 cor
 | J | 93 refusals at 1.5 s in the initial join, with grants at 1.55 to 1.6 s. | The join needed three epochs, and the refusal timer had been lowered from 1.75 s. |
 | K | In a run of the project's checker, channels stayed dead after an origin's pause until a planner returned. | The planner deletes the routes of a lost origin. |
 
-FINAL
+H, I, J and K were each changed in the product before the final runs. For K, links into a lost edge or over a lost trunk
+still need a new epoch after the heal.
+
+## Final runs
+
+e862d74 differs from e9a6983 only in the priorities of the test bed. Each run has a new seed. After an invalid run the
+load was lowered, and in runs 23, 25, 26 and 28 the mean fault interval was 4 or 5 s instead of 3.
+
+| run | commit, cores | scenario, load share, seed, duration | frames/s | faults | wait | result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20 | e9a6983, 24 | curlew-300, 0.25, 201, 100 s | 37,600 | 23 | 38% | invalid; 215 `relay_stall` up to 0.41 s, 1 `feasible_refusal`, 1 `delay` |
+| 21 | e9a6983, 24 | curlew-300, 0.15, 202, 100 s | 24,900 | 32 | 41% | invalid; 8 `stall` (L), 91 `relay_stall`, 9 `relay_repair`, 3 `delay`, 7 `keyframe_delay` |
+| 22 | e9a6983, 24 | curlew-300, 0.2, 203, 60 s, aligned | 31,000 | 0 | 10% | **passed**; worst p99 203 ms, and 211 ms for keyframes |
+| 23 | e9a6983, 24 | curlew-300, 0.08, 204, 100 s | 16,900 | 24 | 19% | **passed** |
+| 24 | e862d74, 32 | curlew-300, 0.2, 205, 100 s | 30,500 | 36 | 33% | invalid; no other violation |
+| 25 | e862d74, 32 | curlew-300, 0.12, 206, 100 s | 22,200 | 27 | 10% | **passed**; worst p99 176 ms, and 189 ms for keyframes |
+| 26 | e862d74, 32 | curlew-300, 0.12, 207, 100 s | 20,400 | 37 | 16% | **passed**; worst p99 214 ms, and 273 ms for keyframes |
+| 27 | e862d74, 22 | curlew-24, 1, 209, 70 s | 3,200 | 24 | 1% | **passed** |
+| 28 | e862d74, 32 | curlew-300, 0.25, 208, 100 s | 37,100 | 26 | 35% | invalid; 20 `relay_stall` up to 0.34 s |
+
+Every valid run passed, but only at 12% of the scenario's initial frames, plus the flash crowds. The hypervisor stole 1.4 to
+3.5 cores during the curlew-300 runs. No run of either table had a violation of order, payload, numbering, epochs, capacity, byte
+limits or loops. `mutate` on run 27: all 34 detected. It first failed to start, because no stream had lasted the whole run.
+
+Open:
+
+- L: an edge renews its timer for `end` on frames up to 200 ms above the delay bound. In run 21 a relay's kill made frames
+  405 to 603 ms late, their site was isolated 0.45 s later, and `end` came up to 2.12 s after the kill. This does not depend on
+  overload. It was found after the last change to the product.
+- Without planners, the busiest relay's kill stalled viewers for 0.18 to 0.29 s in valid runs, so the 300 ms have little
+  margin. Invalid runs exceeded it, and run 21 lost frames at 9 viewers.
+
+## Changes to the fault tests since b837f35
+
+No limit, timing, workload, seed or assertion of the end-to-end fault tests, the fault injector or the load was loosened.
+
+| change | assessment |
+| --- | --- |
+| 28a72cc turns off the hop margin of a shared host in the switchover test | It restores the test's five-hop chain. Local clusters otherwise plan with that margin, and so with fewer hops than a deployment. |
+| Emulators, load, planners and frontends get a larger CPU share | Favourable to the planners, and effective only with `CAP_SYS_NICE`. The rule on CPU wait replaces the timers that it blinds. |
+| `test_feed.py`: a slow resume replays 35 frames instead of 60, and a replay that stops is refused instead of ending in a gap | The behaviour changed: a stream starts only when its replay is complete. |
+| `test_resume_asks_for_rate_on_every_hop` no longer restarts the origin | It covers less than before. |

@@ -109,6 +109,14 @@ def mutate_cluster(name: str, record: Record, request: Request) -> None:
                 event["time_s"] += 1.6 * (event["time_s"] > fault.start_time_s)
         case "unconfirmed_start":
             fault = next(fault for fault in observations.faults if fault.target == "planner:all")
+            times_s = fault.start_time_s, fault.start_time_s + 2
+            request = next(
+                each
+                for each in observations.requests
+                if each.behavior == "steady"
+                and len(each.rows)
+                and each.rows["time_s"][0] < times_s[0] < times_s[1] < each.rows["time_s"][-1]
+            )
             record.events.append(
                 {"event": "process_started", "process": request.edge, "time_s": fault.start_time_s + 1}
             )
@@ -142,7 +150,7 @@ def check_mutations(original: Record) -> bool:
         for index, request in enumerate(observations.requests)
         if request.behavior == "steady"
         and request.start_time_s < observations.start_time_s + 1
-        and request.close_time_s > observations.end_time_s - 1
+        and len(request.rows) > 200
         and (request.rows["kind"][:200] == FRAME).all()
         and request.rows["time_s"][200] < observations.start_time_s + FIRST_FAULT_TIME_S
     )
