@@ -8,7 +8,7 @@ Run from the repository root: `python -m benchmarks.forwarding_failures`.
 import msgspec
 
 from relaytree.model.topology import Channel
-from relaytree.node import links
+from relaytree.node import incoming_links
 from tests.support.forwarding.overlay import Overlay, compute_limit_kbps
 
 CHANNEL = Channel("channel", 0, bitrate_kbps=2000, fps=30, keyframe_interval_s=2, keyframe_ratio=6)
@@ -21,7 +21,7 @@ TIMEOUTS_S = (None, 0.1, 0.2, 0.3, 0.5)  # None: the relay is killed, so its con
 
 def simulate_failure(timeout_s: float | None, spare_share: float, seed: int) -> tuple[float, float]:
     """Return the lost frames per channel and the longest stall."""
-    links.SUSPICION_TIMEOUT_S = timeout_s or 1.0
+    incoming_links.SUSPICION_TIMEOUT_S = timeout_s or 1.0
     channels = [msgspec.structs.replace(CHANNEL, name=f"channel-{index}") for index in range(CHANNEL_COUNT)]
     overlay = Overlay(6, channels, seed, max_delay_s=0.01)
     overlay.set_plan([PARENTS] * CHANNEL_COUNT, int(compute_limit_kbps(CHANNEL, CHANNEL_COUNT) * (1 + spare_share)))

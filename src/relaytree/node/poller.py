@@ -17,7 +17,7 @@ import structlog
 
 from relaytree.node.connections import READ_EVENTS, PlainConnection
 from relaytree.node.core import ForwardingCore
-from relaytree.node.links import SUSPICION_TIMEOUT_S
+from relaytree.node.incoming_links import SUSPICION_TIMEOUT_S
 from relaytree.node.receive_arena import BLOCK_SIZE, ReceiveArena
 from relaytree.node.splicer import Splicer
 from relaytree.node.tick import MIN_TICK_S, TickController, read_scheduler_times_ns

@@ -29,6 +29,7 @@ Clock = Callable[[], float]
 MAX_BUFFER_COUNT = 1024  # IOV_MAX
 # A link that waits for tokens sends at least this often, so that its receiver never takes it for silent.
 MAX_TOKEN_WAIT_S = 0.02
+TOKEN_WAIT_DURATION_S = 1.25 * MAX_TOKEN_WAIT_S  # Outlasts the pause between two fragments.
 # Not used by the bucket: it covers the TLS record headers of one write.
 BURST_MARGIN_BYTES = 512
 # The kernel holds about this much unsent data, which leaves as one burst when the path or the receiver resumes.

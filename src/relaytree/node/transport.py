@@ -115,9 +115,10 @@ class NetworkNode(ForwardingCore):
             _logger.warning("link_handshake_failed", source=self.state.get_node_name(source), error=str(error))
         except OSError:
             pass  # The core retries, and reports the source if a channel requires it.
-        link = self.links.attach_source(source, epoch, connection)
+        links = self.links.incoming
+        link = links.attach_source(source, epoch, connection)
         if link is not None and connection is not None:
-            handlers = partial(self.links.receive_from_source, link), partial(self.links.close_incoming_link, link)
+            handlers = partial(links.receive_from_source, link), partial(links.close_link, link)
             self._poller.register_connection(connection, *handlers)
         self.schedule_processing()
 
@@ -173,7 +174,7 @@ class NetworkNode(ForwardingCore):
             return False
 
         async def write_within_reservation(data: bytes) -> None:
-            while not self.links.reserve_handshake_bytes(hello.target, hello.epoch, len(data)):
+            while not self.links.outgoing.reserve_handshake_bytes(hello.target, hello.epoch, len(data)):
                 await asyncio.sleep(HANDSHAKE_POLL_INTERVAL_S)
             await connection.write_all(data)
 
@@ -185,9 +186,10 @@ class NetworkNode(ForwardingCore):
             self._verify_identity(connection, hello.target)
         if self._congestion_control is not None:
             restore_pacing(connection.socket, self._congestion_control)
-        link = self.links.attach_target(hello.target, hello.epoch, connection)
+        links = self.links.outgoing
+        link = links.attach_target(hello.target, hello.epoch, connection)
         if link is not None:
-            handlers = partial(self.links.receive_from_target, link), partial(self.links.close_outgoing_link, link)
+            handlers = partial(links.receive_from_target, link), partial(links.close_link, link)
             self._poller.register_connection(connection, *handlers)
             self.schedule_processing()
         return link is not None

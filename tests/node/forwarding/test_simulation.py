@@ -3,8 +3,9 @@
 import pytest
 
 from relaytree.model.token_bucket import TokenBucket
-from relaytree.node import downstream, frames, links, origin, shaper, upstream
+from relaytree.node import downstream, frames, incoming_links, origin, shaper, upstream
 from relaytree.node.downstream import DownstreamManager
+from relaytree.node.outgoing_links import OutgoingLinkManager
 from relaytree.node.replay_buffer import ReplayBuffer
 from relaytree.node.state import Channel
 from relaytree.node.wire import LinkProtocolError
@@ -78,8 +79,10 @@ def send_at_reserved_rate(monkeypatch):
 
 
 def ignore_epoch_in_handshake(monkeypatch):
-    original = links.LinkManager.can_accept_target
-    monkeypatch.setattr(links.LinkManager, "can_accept_target", lambda self, target, _epoch: original(self, target, 0))
+    original = OutgoingLinkManager.can_accept_target
+    monkeypatch.setattr(
+        OutgoingLinkManager, "can_accept_target", lambda self, target, _epoch: original(self, target, 0)
+    )
 
 
 def drop_rate_to_limit(monkeypatch):
@@ -97,7 +100,7 @@ def reuse_sequence_numbers(monkeypatch):
 
 
 def remove_failure_detection(monkeypatch):
-    monkeypatch.setattr(links, "SUSPICION_TIMEOUT_S", 1e9)
+    monkeypatch.setattr(incoming_links, "SUSPICION_TIMEOUT_S", 1e9)
 
 
 def remove_unsubscribe(monkeypatch):
