@@ -28,3 +28,24 @@ Caveats:
 - CPU per frame is mostly the cost of waking up, so it falls as the load per node rises or the CPU gets scarce. Compare it
   only between runs of the same scenario on the same cores.
 - The first-frame time includes the warm-up, in which nearly every request waits for an epoch.
+
+## Comparison with `07ac02d`
+
+`relaytree run curlew-300 --seed 12 --duration 86`, which includes the relay crash. The two commits ran alternately, three times each.
+
+| | `baseline` | `07ac02d` |
+| --- | --- | --- |
+| verdict | failed, passed, failed | passed, passed, passed |
+| bill / lower bound | 1.434, 1.426, 1.430 | 1.573, 1.581, 1.578 |
+| the same for the first plan of curlew | 1.183 | 1.200 |
+| worst pair's p99 delay, ms | 315, 346, 338 | 245, 188, 273 |
+| the same, keyframes only | 412, 385, 445 | 312, 269, 324 |
+| p99 time to the first frame, ms | 553, 554, 449 | 468, 455, 458 |
+| stall after the relay crash, ms | 514, 232, 1,221 | 276, 244, 442 |
+| planning time of curlew, s | 2.84, 2.28, 2.47 | 0.80, 0.69, 0.86 |
+| node CPU per delivered frame, µs | 109, 102, 105 | 107, 103, 105 |
+| CPU time that the host withheld, s | 57, 9, 13 | 56, 8, 53 |
+
+The bill got worse on purpose. The baseline's cheaper plan breaks the delay promise on this seed; the
+[join limit](join-limit.md) and a limit of five hops for networks of up to 1,000 nodes keep it. CPU per frame did not move,
+because at this load it is the cost of waking up.

@@ -85,6 +85,10 @@ one such write per 100 ms, which is two minutes for 1,216 nodes. Grouping nodes 
 intermediate parent for each group, and was not tried. Timers that no longer wait also no longer show an overloaded
 machine, so the checker needs the nodes' own time in the run queue.
 
+The weights do not help when the VM's host takes the CPUs. Of four full runs of `curlew-300 --seed 12` at `07ac02d`, the two on
+a quiet host passed (worst keyframe p99 300 and 268 ms). The host withheld 485 and 226 s of CPU time from the other two, and
+both failed: 210 and 248 pairs had late keyframes, of up to 734 ms, and there were 8 and 7 gap violations.
+
 ## The warm-up is a choice
 
 The demand of time 0 has to be requested somehow. At first all 3,000 pairs of curlew-300 joined within 1.5 s. That is
