@@ -198,6 +198,58 @@ def test_second_fault_during_a_replay_does_not_postpone_the_end(is_replayed: boo
     assert sink.close_time_s - fault_time_s < 1.75
 
 
+def deliver_with_growing_delay(edge: Edge, frame_count: int, max_increase_s: float) -> list[int]:
+    """Delay each frame 0.1 s more than the previous one, which is no silence, up to `max_increase_s` in all."""
+    sequences, increase_s = [], 0.0
+    for _ in range(frame_count):
+        step_s = min(0.1, max_increase_s - increase_s)
+        increase_s += step_s
+        edge.clock.advance(step_s)
+        edge.origin_offset_s -= step_s
+        sequences += edge.create_frames(1)
+    return sequences
+
+
+@pytest.mark.parametrize("delay_s", [0.405, 0.5, 0.59])
+@pytest.mark.parametrize(("is_repaired", "late_count"), [(False, 12), (False, 25), (True, 12), (True, 100)])
+def test_frames_slightly_over_the_bound_do_not_postpone_the_end(
+    delay_s: float, is_repaired: bool, late_count: int
+) -> None:
+    edge = Edge()
+    sink = edge.add_viewer()
+    edge.create_frames(5)
+    fault_time_s = edge.clock.now_s
+    if is_repaired:
+        edge.grant()
+    deliver_with_growing_delay(edge, late_count, delay_s - 0.05)
+    edge.clock.advance(3)
+    assert sink.close_time_s - fault_time_s < 1.8
+
+
+def test_replay_after_frames_over_the_bound_does_not_postpone_the_next_live_frame() -> None:
+    edge = Edge()
+    sink = edge.add_viewer()
+    edge.create_frames(5)
+    fault_time_s = edge.clock.now_s
+    deliver_with_growing_delay(edge, 15, 0.4)
+    edge.origin_offset_s += 0.4
+    lost = edge.create_frames(6, is_delivered=False)
+    edge.create_frames(50)
+    assert sink.times_s[sink.items.index(Gap(lost[0], lost[-1]))] - fault_time_s < 1.8
+
+
+@pytest.mark.parametrize("clock_offset_s", [-5, 0, 0.3, 5])
+@pytest.mark.parametrize("increase_s", [0.1, 0.19])
+def test_frames_slightly_over_the_bound_end_no_stream_without_a_fault(clock_offset_s: float, increase_s: float) -> None:
+    edge = Edge(path_delay_s=0.31)
+    edge.clock.wall_offset_s += clock_offset_s
+    sink = edge.add_viewer()
+    edge.grant()
+    edge.create_frames(20)
+    expected = deliver_with_growing_delay(edge, 200, increase_s)
+    assert (sink.items[-200:], sink.refusal) == (expected, None)
+
+
 def test_continuous_reordering_within_the_delay_bound_causes_no_gap() -> None:
     edge = Edge()
     sink = edge.add_viewer()

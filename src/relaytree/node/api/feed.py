@@ -82,12 +82,16 @@ class ChannelFeed:
 
     def handle_grant(self, live_sequence: int) -> None:
         # A grant is not progress: the parent may be cut off from the origin too.
+        if self._streaming:
+            self._liveness.record_fault(self._clock.get_time_s())
         self._admission.upstream_refusal = None
         self._admission.last_sequence = max(self._admission.last_sequence, live_sequence)
         self._admit_viewers(self._waiting, self._clock.get_time_s())
 
     def handle_frame(self, sequence: int, frame: Buffer) -> None:
         now_s = self._clock.get_time_s()
+        if now_s >= self._liveness.silence_deadline_s:
+            self._liveness.record_fault(now_s)
         previous_send_time_s = self._liveness.live_time_s
         if now_s >= previous_send_time_s + STALL_TIMEOUT_S and not self._end_stalled_viewers():
             return
@@ -135,8 +139,10 @@ class ChannelFeed:
 
     def _handle_timer(self) -> None:
         self._timer_deadline_s, self._cancel_timer = math.inf, None
-        now_s = self._clock.get_time_s()
-        send_time_s = self._liveness.live_time_s
+        now_s, liveness = self._clock.get_time_s(), self._liveness
+        if now_s >= liveness.silence_deadline_s:
+            liveness.record_fault(now_s)
+        send_time_s = liveness.live_time_s
         self.check_stall()
         if self._waiting:
             self._admit_viewers(self._waiting, now_s)
@@ -151,7 +157,8 @@ class ChannelFeed:
         if self._waiting:
             self._set_timer(now_s + _POLL_INTERVAL_S)
         elif self._streaming:
-            self._set_timer(send_time_s + STALL_TIMEOUT_S)
+            silence_deadline_s = max(liveness.silence_deadline_s, liveness.timely_time_s + STALL_TIMEOUT_S)
+            self._set_timer(min(send_time_s + STALL_TIMEOUT_S, silence_deadline_s))
         else:
             self._release_channel()
 

@@ -29,14 +29,47 @@ _OUTAGE_DURATION_S = 1.2
 # A longer silence is certainly a fault and not jitter, and its backlog causes losses for longer.
 _LONG_SILENCE_S = 0.6
 _LONG_OUTAGE_DURATION_S = 1.65
+# The part of the bound that the connections of the publisher and the viewer take.
+_CONNECTION_DELAY_S = 0.02
+_MIN_CLOCK_STEP_S = 0.02
+_MAX_CLOCK_DRIFT = 0.001
+
+
+class _DelayBaseline:
+    """The lowest recent wall-clock delay. It includes the offset between the origin's clock and this node's."""
+
+    __slots__ = ("_baseline_s", "_previous_delay_s", "_reset_time_s")
+
+    def __init__(self) -> None:
+        self._baseline_s = self._previous_delay_s = 0.0
+        self._reset_time_s = -math.inf
+
+    def record_delay(self, wall_delay_s: float, limit_s: float, silence_s: float, now_s: float) -> bool:
+        """Return whether `wall_delay_s` exceeds `limit_s` for another reason than the clocks' offset."""
+        self._baseline_s += silence_s * _MAX_CLOCK_DRIFT
+        # Only a clock step raises the delay by more than the time since the previous arrival.
+        is_step = wall_delay_s - self._previous_delay_s > silence_s + _MIN_CLOCK_STEP_S
+        if is_step or wall_delay_s < self._baseline_s or now_s >= self._reset_time_s:
+            self._baseline_s = wall_delay_s
+        self._previous_delay_s = wall_delay_s
+        if wall_delay_s > limit_s and wall_delay_s > self._baseline_s + _RECOVERY_MARGIN_S:
+            return True
+        self._reset_time_s = now_s + _MAX_RECOVERY_DURATION_S
+        return False
 
 
 class LivenessEstimator:
-    """`live_time_s` is the send time of the newest data that was not late. `is_late` is of the newest data."""
+    """`live_time_s` is the send time of the newest data that was not late. `is_late` is of the newest data.
+
+    `timely_time_s` also leaves out the frames that exceeded the bound by less than `_LATENESS_TOLERANCE_S`. Overload
+    causes those too, so they count as late only around a fault. Call `record_fault` once `silence_deadline_s` passes.
+    """
 
     __slots__ = (
         "_arrival_time_s",
+        "_baseline",
         "_delay_bound_s",
+        "_fault_end_s",
         "_late_delay_s",
         "_live_wall_delay_s",
         "_max_silence_s",
@@ -49,11 +82,15 @@ class LivenessEstimator:
         "_send_time_s",
         "is_late",
         "live_time_s",
+        "silence_deadline_s",
+        "timely_time_s",
     )
 
     def __init__(self) -> None:
         self.live_time_s = self._send_time_s = self._outage_start_s = self._outage_end_s = -math.inf
-        self._arrival_time_s = self._max_silence_s = math.inf
+        self._arrival_time_s = self._max_silence_s = self.silence_deadline_s = math.inf
+        self.timely_time_s = self._fault_end_s = -math.inf
+        self._baseline = _DelayBaseline()
         self._origin_time_us: int | None = None
         self._path_delay_s = self._late_delay_s = self._delay_bound_s = 0.0
         self.is_late = False
@@ -73,7 +110,8 @@ class LivenessEstimator:
 
     def record_frame(self, origin_time_us: int, wall_delay_s: float, now_s: float) -> None:
         """Account for the newest frame, whose delay is `wall_delay_s` according to the two wall clocks."""
-        if now_s - self._arrival_time_s > self._max_silence_s:
+        silence_s = now_s - self._arrival_time_s
+        if silence_s > self._max_silence_s:
             self._record_outage(now_s)
         self._arrival_time_s = now_s
         self._path_delay_s = min(max(wall_delay_s, 0.0), MAX_PATH_DELAY_S)
@@ -91,12 +129,25 @@ class LivenessEstimator:
             send_time_s = min(send_time_s, self._send_time_s + interval_s)
         self._origin_time_us = origin_time_us
         self._send_time_s = send_time_s = max(self._send_time_s, send_time_s)
-        self.is_late = now_s - send_time_s >= self._late_delay_s or (
-            now_s < self._recovery_end_s and wall_delay_s >= self._get_recovery_delay_s()
+        limit_s = self._delay_bound_s - _CONNECTION_DELAY_S
+        is_over_bound = self._baseline.record_delay(wall_delay_s, limit_s, silence_s, now_s)
+        self.is_late = (
+            now_s - send_time_s >= self._late_delay_s
+            or (now_s < self._recovery_end_s and wall_delay_s >= self._get_recovery_delay_s())
+            or (is_over_bound and now_s < self._fault_end_s)
         )
         if not self.is_late:
             self.live_time_s, self._resynchronization_time_s = send_time_s, math.inf
             self._recovery_end_s, self._live_wall_delay_s = -math.inf, wall_delay_s
+            if is_over_bound:
+                self.silence_deadline_s = now_s + self._max_silence_s
+            else:
+                self.timely_time_s, self.silence_deadline_s = send_time_s, math.inf
+
+    def record_fault(self, now_s: float) -> None:
+        """Account for a silence or a repair: the frames over the bound, before and after it, are no progress."""
+        self.live_time_s, self.silence_deadline_s = self.timely_time_s, math.inf
+        self._fault_end_s = now_s + _MAX_RECOVERY_DURATION_S
 
     def record_keepalive(self, now_s: float) -> None:
         silence_s = now_s - self._arrival_time_s
@@ -108,6 +159,7 @@ class LivenessEstimator:
             return
         self._origin_time_us, self._recovery_end_s, self.is_late = None, -math.inf, False
         self.live_time_s = self._send_time_s = max(self._send_time_s, now_s - self._path_delay_s)
+        self.timely_time_s, self.silence_deadline_s = self.live_time_s, math.inf
 
     def find_outage_start(self, send_time_s: float) -> float:
         """Return the start of the outage to which a loss after `send_time_s` belongs, or infinity."""
@@ -128,7 +180,7 @@ class LivenessEstimator:
         if silence_s > _MAX_RECOVERY_DURATION_S:  # As if the channel had not been watched.
             self._resynchronization_time_s = None
         elif self._origin_time_us is not None:  # Otherwise the channel was idle, and has no backlog.
-            self._recovery_end_s = now_s + _MAX_RECOVERY_DURATION_S
+            self._recovery_end_s = self._fault_end_s = now_s + _MAX_RECOVERY_DURATION_S
         if self.live_time_s >= self._outage_end_s:
             self._outage_start_s = self.live_time_s
         duration_s = _LONG_OUTAGE_DURATION_S if silence_s > _LONG_SILENCE_S else _OUTAGE_DURATION_S
