@@ -264,6 +264,15 @@ def test_new_leader_moves_nothing(driver: EngineDriver) -> None:
     assert np.array_equal(successor.plan.routes, driver.plan.routes)
 
 
+def test_new_leader_serves_an_edge_that_returned_before_its_first_plan(driver: EngineDriver) -> None:
+    driver.engine.set_lost(frozenset([ALL_PAIRS[-1][1]]), frozenset())
+    driver.run_for(3)
+    successor = EngineDriver(driver.plan, ALL_PAIRS)
+    successor.engine.acknowledge_epoch(driver.plan.epoch)
+    successor.engine.set_lost(frozenset(), frozenset())
+    assert successor.settle(0).served_pairs == set(ALL_PAIRS)
+
+
 def test_new_leader_keeps_routes_and_limits_of_unreported_nodes(driver: EngineDriver) -> None:
     successor = EngineDriver(driver.plan)
     successor.run_for(100, is_acknowledging=False)

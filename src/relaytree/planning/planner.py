@@ -144,6 +144,8 @@ class Planner:
         state.channels["is_live"] = True
         self.demand.is_changed[:] = self.demand.has_toggled_pairs[:] = False
         self.demand.is_changed[refused_pairs[0]] = True
+        returned_nodes = [node for node in saved_plan.lost_nodes if ranks[node] < UNUSABLE]
+        self.demand.is_changed |= (state.flags[:, returned_nodes] & REQUESTED).any(axis=1)
 
     def update_alignment(self, aligned_origins: frozenset[int]) -> None:
         """Size all links for aligned keyframes if these origins have enough of the channels, and the plan is large."""
