@@ -78,7 +78,7 @@ class ForwardingCore:
                 if node.channels.get(channel.index) is channel:
                     self._update_channel(channel, now_s)
         flush_delay_s = self.links.flush_links(node.clock())
-        if self._check_time_s == math.inf and (node.channels or node.active_outgoing_links):
+        if self._check_time_s == math.inf and (node.channels or node.active_outgoing_links or self._may_be_origin()):
             self._check_time_s = self._running_time_s = now_s + CHECK_INTERVAL_S
         return min(now_s + flush_delay_s, self._check_time_s, *self.links.reconnect_times_s.values())
 
@@ -107,10 +107,7 @@ class ForwardingCore:
         return self.state.incarnation
 
     def is_ready(self) -> bool:
-        plan = self.plan
-        return plan.epoch is not None and (
-            plan.directory.nodes[plan.index].role != "origin" or self._origin.is_started()
-        )
+        return not self._may_be_origin() or self._origin.is_started()
 
     def get_status(self) -> NodeStatus:
         return reporting.create_status(self.state)
@@ -155,6 +152,7 @@ class ForwardingCore:
         self._schedule_update(state)
 
     def set_publisher_state(self, channel: int, has_publisher: bool) -> None:
+        self.observe_time()
         self._origin.set_publisher_state(channel, has_publisher)
         self.state.environment.schedule_processing()
 
@@ -226,9 +224,14 @@ class ForwardingCore:
         if parents != channel.parents or channel.is_detoured or not channel.is_healthy:
             self._upstreams.set_parents(channel, parents)
 
+    def _may_be_origin(self) -> bool:
+        """An idle origin runs checks too, because they detect a stall, during which a publisher may start."""
+        plan = self.plan
+        return plan.epoch is None or plan.directory.nodes[plan.index].role == "origin"
+
     def _run_checks(self, now_s: float) -> None:
         node = self.state
-        is_check_required = self.links.check_links(now_s) or bool(node.channels)
+        is_check_required = self.links.check_links(now_s) or bool(node.channels) or self._may_be_origin()
         self._check_time_s = self._running_time_s = now_s + CHECK_INTERVAL_S if is_check_required else math.inf
         self._origin.send_due_keepalives(now_s)
         for channel, deadline_s in node.channel_deadlines_s.items():

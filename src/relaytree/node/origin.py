@@ -45,6 +45,7 @@ class _Stream:
     backdating_end_s: float = 0.0
     excess_bytes: int = 0  # In the interval that ends at `excess_end_s`.
     excess_end_s: float = 0.0
+    has_unannounced_limit: bool = False  # The children do not know yet that the latest frames have expired.
 
 
 def _consume_committed_tokens(stream: _Stream, size: int, now_s: float) -> bool:
@@ -70,10 +71,23 @@ def _estimate_socket_wait_s(stream: _Stream, now_s: float) -> float:
     return 0.0
 
 
+def _expect_burst(stream: _Stream, stall_s: float, resume_time_s: float) -> None:
+    """What the publisher sent during a stall of the origin arrives as one burst, which is no excess."""
+    replay_s = min(stall_s, REPLAY_DURATION_S)
+    unused_bytes = stream.credit_bytes if resume_time_s < stream.credit_end_s else 0.0
+    stream.credit_bytes = unused_bytes + stream.committed_bucket.rate * replay_s
+    stream.credit_end_s = resume_time_s + CREDIT_DURATION_S
+    if stall_s >= MIN_SILENCE_S:
+        stream.backdating_end_s = resume_time_s + BACKDATING_DURATION_S
+        if stream.frame_time_s <= resume_time_s - stall_s - 2 * stream.frame_interval_s - PUBLISHER_JITTER_S:
+            stream.frame_time_s = resume_time_s - replay_s  # The stream was idle, and may have started at any time.
+
+
 class Origin:
     def __init__(self, node: NodeState) -> None:
         self._node, self.alignment = node, AlignmentDetector()
         self._streams: dict[int, _Stream] = {}  # Never removed, so that counters continue.
+        self._long_stall: tuple[float, float] | None = None  # The duration and the end of the latest one.
 
     def is_started(self) -> bool:
         start = self._node.plan.origin_start
@@ -93,21 +107,19 @@ class Origin:
         stream = self._streams[channel.index] = _Stream(channel, *buckets)
         stream.frame_interval_s = 1 / self._node.plan.directory.channels[channel.index].fps
         self._set_envelope(stream, self._node.plan.get_envelope(channel.index))
+        if self._long_stall is not None:
+            _expect_burst(stream, *self._long_stall)
 
     def handle_epoch(self) -> None:
         for index, stream in self._streams.items():
             self._set_envelope(stream, self._node.plan.get_envelope(index))
 
     def handle_own_stall(self, stall_s: float) -> None:
-        """What the publishers sent meanwhile arrives as one burst, which is no excess of theirs."""
         now_s = self._node.clock()
+        if stall_s >= MIN_SILENCE_S:
+            self._long_stall = stall_s, now_s
         for stream in self._streams.values():
-            unused_bytes = stream.credit_bytes if now_s < stream.credit_end_s else 0.0
-            stream.credit_bytes = unused_bytes + stream.committed_bucket.rate * min(stall_s, REPLAY_DURATION_S)
-            stream.credit_end_s = now_s + CREDIT_DURATION_S
-            was_flowing = stream.frame_time_s > now_s - stall_s - 2 * stream.frame_interval_s - PUBLISHER_JITTER_S
-            if was_flowing and stall_s >= MIN_SILENCE_S:
-                stream.backdating_end_s = now_s + BACKDATING_DURATION_S
+            _expect_burst(stream, stall_s, now_s)
 
     def set_publisher_state(self, index: int, has_publisher: bool) -> None:
         channel = self._get_stream(index).channel
@@ -129,6 +141,13 @@ class Origin:
             self._node.mark_changed(channel)
         sequence = channel.buffer.last_sequence + 1
         wait_s = _estimate_socket_wait_s(stream, now_s)
+        if wait_s > REPLAY_DURATION_S:  # Resuming viewers would otherwise request a replay of the whole stall.
+            channel.buffer.abandon_frames_before(sequence + 1)
+            stream.has_unannounced_limit = True
+            return sequence
+        if stream.has_unannounced_limit:
+            stream.has_unannounced_limit = False
+            frames.forward_replay_limit(self._node, channel)
         origin_time_us, is_stale = max(0, origin_time_us - int(wait_s * 1e6)), wait_s > MAX_LIVE_LATENESS_S
         is_conforming = not is_stale and _consume_committed_tokens(stream, size, now_s)
         frame = encode_frame(

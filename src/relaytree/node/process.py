@@ -43,6 +43,7 @@ async def _serve_until_signal(options: ProcessOptions, event_log: EventLog) -> N
         loop.add_signal_handler(signal_number, signal_received.set)
     event_log.record_event("process_started")
     node = NetworkNode(options, process_config.link_secret, credentials, event_log)
+    node.schedule_processing()
     async with node.serve_links(), serve_api(node, config, options) as api, asyncio.TaskGroup() as tasks:
         control_task = tasks.create_task(run_control_connection(node, config, options, api.take_delay_histogram))
         gc.set_threshold(GC_THRESHOLD)

@@ -1,0 +1,39 @@
+"""The frames that waited in a publisher's socket for a paused origin."""
+
+import pytest
+
+from relaytree.node.interface import REPLAY_DURATION_S
+from relaytree.node.wire import FRAME_HEADER
+from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay
+
+
+def create_overlay() -> Overlay:
+    overlay = Overlay(2, [DEFAULT_CHANNEL], max_delay_s=0.01)
+    overlay.set_plan([{1: (0, 0)}], 10_000)
+    return overlay
+
+
+def test_frames_of_a_publisher_that_started_during_the_pause_are_backdated() -> None:
+    overlay = create_overlay()
+    overlay.network.run_for(1.0)
+    overlay.network.pause_process(0, 1.0)
+    overlay.network.run_for(1.01)
+    core = overlay.get_process(0).core
+    assert not core.state.channels
+    core.set_publisher_state(0, True)
+    sequence = core.publish_frame(0, b"", 0, 10_000_000)
+    assert FRAME_HEADER.unpack_from(core.get_buffered_frames(0)[sequence])[-1] / 1e6 == pytest.approx(9.1, abs=0.1)
+
+
+def test_frames_that_waited_longer_than_the_replay_buffer_lasts_are_expired() -> None:
+    overlay, pause_duration_s = create_overlay(), REPLAY_DURATION_S + 2
+    overlay.start_publishers()
+    overlay.network.run_for(1.0)
+    overlay.network.pause_process(0, pause_duration_s)
+    overlay.network.run_for(pause_duration_s - 0.001)
+    core, fps = overlay.get_process(0).core, DEFAULT_CHANNEL.fps
+    sequences = [core.publish_frame(0, b"", 0, 10_000_000) for _ in range(round(pause_duration_s * fps))]
+    assert sequences == list(range(sequences[0], sequences[-1] + 1))
+    buffered_sequences = [sequence for sequence in sequences if sequence in core.get_buffered_frames(0)]
+    assert buffered_sequences == list(range(core.get_replay_limit(0), sequences[-1] + 1))
+    assert REPLAY_DURATION_S <= len(buffered_sequences) / fps < REPLAY_DURATION_S + 0.2
