@@ -8,7 +8,7 @@ from relaytree.node import frames
 from relaytree.node.origin import Origin
 from relaytree.node.replay_demand import request_replay_rate
 from relaytree.node.shaper import BackgroundQueue
-from relaytree.node.state import Channel, Downstream, NodeState, OutgoingLink, Phase
+from relaytree.node.state import Channel, Downstream, NodeState, OutgoingLink, Phase, lower_sequence
 from relaytree.node.upstream import MAX_HOP_COUNT, UpstreamManager
 from relaytree.node.wire import (
     ChildMessage,
@@ -85,6 +85,7 @@ class DownstreamManager:
             self._record_event("subscription_closed", downstream)
             channel.queues = [queue for queue in channel.queues if queue is not link.shaper.queue]
             link.shaper.remove_background_queue(downstream.background)
+            link.shaper.remove_background_queue(downstream.viewer_replay)
         else:
             del channel.waiting_downstreams[link.target]
         link.load = admission.add_load(link.load, downstream.load, -1) if link.downstreams else admission.NO_LOAD
@@ -158,9 +159,9 @@ class DownstreamManager:
         channel = node.get_or_create_channel(request.channel)
         if channel.is_origin:
             self._origin.start_channel(channel)
-        background = BackgroundQueue(channel.buffer)
+        queues = BackgroundQueue(channel.buffer), BackgroundQueue(channel.buffer)
         downstream = Downstream(
-            channel, link, request.subscription_id, kind, Phase.PREPARING, request.hop_count, load, background
+            channel, link, request.subscription_id, kind, Phase.PREPARING, request.hop_count, load, *queues
         )
         if kind is RequestKind.REPAIR:
             downstream.repair_time_s = node.clock()
@@ -238,8 +239,8 @@ class DownstreamManager:
         fields = downstream.subscription_id, state, buffer.keyframe_sequence, buffer.replay_limit, delay_ms
         node.send_to_child(link, Grant(channel.index, *fields))
         downstream.grant_sequence = state.last_sequence
-        if downstream.after_sequence is None or downstream.after_sequence > state.last_sequence:
-            downstream.after_sequence = state.last_sequence
+        downstream.after_sequence = lower_sequence(downstream.after_sequence, state.last_sequence)
+        downstream.repair_sequence = lower_sequence(downstream.repair_sequence, state.last_sequence)
         frames.start_replay(node, downstream, downstream.after_sequence, state.last_sequence)
 
     def _handle_replay_request(self, downstream: Downstream, request: RequestReplay) -> None:
@@ -248,10 +249,14 @@ class DownstreamManager:
         if request.repair_duration_ms:
             channel.repair_deadline_s = max(channel.repair_deadline_s, now_s + request.repair_duration_ms / 1000)
             channel.buffer.require_frames_after(request.after_sequence)
+            # Frames that were requested for a viewer may still wait at the lowest priority, so they change queues.
+            sent_sequence = downstream.repair_sequence
+            downstream.repair_sequence = lower_sequence(sent_sequence, request.after_sequence)
+            queue = downstream.viewer_replay
+            queue.sequences = sorted(sequence for sequence in queue.sequences if sequence <= request.after_sequence)
         else:
             channel.record_viewer_replay(request.after_sequence, now_s)
-        if sent_sequence is None or request.after_sequence < sent_sequence:
-            downstream.after_sequence = request.after_sequence
+        downstream.after_sequence = lower_sequence(downstream.after_sequence, request.after_sequence)
         if downstream.phase is Phase.GRANTED and sent_sequence is not None:
             frames.start_replay(self._node, downstream, request.after_sequence, sent_sequence)
             if request.after_sequence >= sent_sequence:

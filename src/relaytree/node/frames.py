@@ -120,7 +120,7 @@ def forward_background_frame(channel: Channel, sequence: int, frame: Buffer, liv
         if live_frame is not None and sequence > downstream.grant_sequence:
             downstream.link.shaper.queue.append(live_frame)
         elif sequence > (downstream.after_sequence or 0):
-            downstream.link.shaper.add_background_frame(downstream.background, sequence, channel.repair_deadline_s)
+            downstream.queue_background_frame(sequence)
     if channel.listener is not None:
         channel.listener.handle_frame(sequence, frame)
 
@@ -164,11 +164,11 @@ def forward_keepalive(node: NodeState, channel: Channel, keepalive: Keepalive) -
 
 def start_replay(node: NodeState, downstream: Downstream, after_sequence: int, last_sequence: int) -> None:
     """Queue the buffered frames above `after_sequence` through `last_sequence` for a granted child."""
-    channel, buffer = downstream.channel, downstream.channel.buffer
+    buffer = downstream.channel.buffer
     request_replay_rate(node, downstream, last_sequence - max(after_sequence, buffer.replay_limit - 1))
     for sequence in buffer:
         if after_sequence < sequence <= last_sequence:
-            downstream.link.shaper.add_background_frame(downstream.background, sequence, channel.repair_deadline_s)
+            downstream.queue_background_frame(sequence)
             node.counters.replayed_frame_count += 1
     _send_replay_limit(node, downstream)
 
@@ -184,15 +184,20 @@ def forward_replay_limit(node: NodeState, channel: Channel) -> None:
 def announce_expired_frames(node: NodeState, channel: Channel) -> None:
     """Tell each child whose queued replay has lost its first frames that they will not arrive."""
     for downstream in channel.get_granted_downstreams():
-        sequences = downstream.background.sequences
-        if downstream.is_limit_withheld or (sequences and sequences[0] - 1 <= channel.buffer.expired_sequence):
+        sequences = _get_first_queued_sequences(downstream)
+        if downstream.is_limit_withheld or (sequences and min(sequences) - 1 <= channel.buffer.expired_sequence):
             downstream.background.drop_expired_sequences()
+            downstream.viewer_replay.drop_expired_sequences()
             _send_replay_limit(node, downstream)
+
+
+def _get_first_queued_sequences(downstream: Downstream) -> list[int]:
+    return downstream.background.sequences[:1] + downstream.viewer_replay.sequences[:1]
 
 
 def _send_replay_limit(node: NodeState, downstream: Downstream) -> None:
     # The message overtakes the frames that wait at low priority, so it must not exclude them.
-    first_sequence = min([downstream.channel.buffer.replay_limit, *downstream.background.sequences[:1]])
+    first_sequence = min([downstream.channel.buffer.replay_limit, *_get_first_queued_sequences(downstream)])
     downstream.is_limit_withheld = first_sequence < downstream.channel.buffer.replay_limit
     if (downstream.after_sequence or 0) + 1 < first_sequence:
         node.send_to_child(downstream.link, ReplayLimit(downstream.channel.index, first_sequence))

@@ -47,7 +47,8 @@ def request_replay_rate(node: NodeState, downstream: Downstream, frame_count: in
         return
     rate_kbps, burst_kbit, _ = downstream.load
     size_kbit = rate_kbps * min(duration_s, REPLAY_DURATION_S)
-    if now_s >= channel.repair_deadline_s:  # A viewer's replay often begins with a keyframe.
+    has_viewer_replay = downstream.after_sequence != downstream.repair_sequence
+    if has_viewer_replay or now_s >= channel.repair_deadline_s:  # A viewer's replay often begins with a keyframe.
         size_kbit += burst_kbit
     request_link_rate(node, downstream.link, size_kbit)
 

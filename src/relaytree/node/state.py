@@ -22,6 +22,10 @@ from relaytree.node.wire import ChildMessage, ParentMessage, PathState, Prepare,
 MIN_REPLAY_REPEAT_INTERVAL_S = 0.3
 
 
+def lower_sequence(current_sequence: int | None, sequence: int) -> int:
+    return sequence if current_sequence is None else min(current_sequence, sequence)
+
+
 class Environment(Protocol):
     """The effects of the core, other than writes to a `Connection`. No method calls back into the core."""
 
@@ -120,6 +124,7 @@ class Upstream:
     probe_time_s: float = math.inf  # Of the next `CycleProbe`, while the request is pending.
     has_alternative: bool = True  # As last told to the parent.
     after_sequence: int | None = None  # The parent sends every frame above this one.
+    repair_sequence: int | None = None  # It sends the frames above this one before any replay for viewers.
     grant_sequence: int = 0  # The parent sends the frames above this one as live frames.
     overlap_sequence: int = 0  # The first frame that the previous parent had not sent at the grant.
     requires_replay: bool = True  # False while the previous parent is expected to send the frames before the grant.
@@ -135,6 +140,9 @@ class Upstream:
     def is_healthy(self) -> bool:
         return self.path_state is PathState.HEALTHY
 
+    def has_requested_frames_after(self, sequence: int) -> bool:
+        return self.after_sequence is not None and self.after_sequence <= sequence
+
 
 @dataclass(slots=True, eq=False)
 class Downstream:
@@ -147,15 +155,23 @@ class Downstream:
     phase: Phase
     hop_count: int
     load: Load
-    background: BackgroundQueue
+    background: BackgroundQueue  # The frames above `repair_sequence`.
+    viewer_replay: BackgroundQueue  # The older frames, which never have repair priority.
     has_alternative: bool = True
     is_backup: bool = False
     grant_sequence: int = 0  # The child expects the frames above this one as live frames.
     watermark: int = 0
     after_sequence: int | None = None
+    repair_sequence: int | None = None
     notified_delay_ms: float = 0.0
     is_limit_withheld: bool = False  # The last `ReplayLimit` was lowered to a frame that was still queued.
     repair_time_s: float = -math.inf  # When it was admitted, if it is a repair.
+
+    def queue_background_frame(self, sequence: int) -> None:
+        if sequence > (self.repair_sequence or 0):
+            self.link.shaper.add_background_frame(self.background, sequence, self.channel.repair_deadline_s)
+        else:
+            self.link.shaper.add_background_frame(self.viewer_replay, sequence, 0.0)
 
 
 @dataclass(slots=True, eq=False)
@@ -184,6 +200,8 @@ class Channel:
     loss_time_s: float | None = None  # Set while a channel that the node received has no healthy upstream.
     repair_deadline_s: float = 0.0  # Until this time, its low-priority frames count as a repair.
     viewer_replay_deadline_s: float = 0.0  # Until this time, a viewer here or below waits for older frames.
+    # Those viewers wait for the frames above this one. `buffer` awaits only the frames that running streams lack.
+    viewer_replay_sequence: int = 0
     is_replay_repeat_due: bool = False
     outage_sequence: int = 0  # The last frame of the latest outage.
     stale_times_us: range = range(0)  # The origin times of the frames that count as stale until `stale_end_s`.
@@ -234,9 +252,20 @@ class Channel:
 
     def record_viewer_replay(self, after_sequence: int, now_s: float) -> None:
         """Require the frames above `after_sequence`, even those that an ancestor gave up after an outage."""
-        self.buffer.require_frames_after(after_sequence)
+        if now_s >= self.viewer_replay_deadline_s or after_sequence < self.viewer_replay_sequence:
+            self.viewer_replay_sequence = after_sequence
         if now_s + REPLAY_DURATION_S >= self.viewer_replay_deadline_s + MIN_REPLAY_REPEAT_INTERVAL_S:
             self.viewer_replay_deadline_s, self.is_replay_repeat_due = now_s + REPLAY_DURATION_S, True
+
+    def advance_viewer_replay(self, now_s: float) -> int | None:
+        """Return the sequence number before the first frame that a viewer's replay lacks, or None if none is recent."""
+        if now_s >= self.viewer_replay_deadline_s:
+            return None
+        sequence = max(self.viewer_replay_sequence, self.buffer.replay_limit - 1)
+        while sequence + 1 in self.buffer:
+            sequence += 1
+        self.viewer_replay_sequence = sequence
+        return sequence
 
     def get_upstreams(self) -> list[Upstream]:
         return [upstream for upstream in (self.active, self.previous, self.candidate) if upstream is not None]

@@ -17,7 +17,7 @@ from relaytree.node.parent_selection import (
     is_replacing_failed_relay,
     select_parent,
 )
-from relaytree.node.state import Channel, IncomingLink, NodeState, Phase, Upstream
+from relaytree.node.state import Channel, IncomingLink, NodeState, Phase, Upstream, lower_sequence
 from relaytree.node.wire import (
     CycleProbe,
     Grant,
@@ -183,7 +183,8 @@ class UpstreamManager:
         node, channel, now_s = self._node, upstream.channel, self._node.clock()
         live_sequence = upstream.grant_sequence = grant.state.last_sequence
         upstream.phase, upstream.delay_ms = Phase.GRANTED, grant.delay_ms
-        upstream.after_sequence = min(live_sequence, upstream.after_sequence or live_sequence)
+        upstream.after_sequence = lower_sequence(upstream.after_sequence, live_sequence)
+        upstream.repair_sequence = lower_sequence(upstream.repair_sequence, live_sequence)
         channel.active, channel.previous, channel.candidate = upstream, channel.active, None
         if channel.previous is not None:
             is_move = upstream.kind is RequestKind.MOVE
@@ -261,22 +262,26 @@ class UpstreamManager:
             self._schedule_retry(channel, now_s, MAX_MOVE_RETRY_DELAY_S)
         if channel.active.link.source == primary or channel.previous is not None or now_s < channel.retry_time_s:
             return
-        is_on_backup = channel.active.link.source == channel.parents[1]
-        is_replaying = not channel.buffer.is_complete_through(channel.active.grant_sequence)
-        if is_on_backup and is_replaying and now_s < max(channel.repair_deadline_s, channel.viewer_replay_deadline_s):
+        if channel.active.link.source == channel.parents[1] and self._is_awaiting_replay(channel.active, now_s):
             channel.retry_time_s = now_s + MIN_RETRY_DELAY_S  # The backup link has the rate for the replay.
         elif (link := get_usable_link(node, channel, primary)) is not None:
             channel.move_parent, channel.move_time_s = primary, now_s
             self._open_upstream(channel, link, Demand(RequestKind.MOVE, 0, False), now_s)
+
+    def _is_awaiting_replay(self, upstream: Upstream, now_s: float) -> bool:
+        channel, sequence = upstream.channel, upstream.channel.advance_viewer_replay(now_s)
+        if sequence is not None and sequence < upstream.grant_sequence:
+            return True
+        return now_s < channel.repair_deadline_s and not channel.buffer.is_complete_through(upstream.grant_sequence)
 
     def _advance_acquisition(self, channel: Channel, now_s: float) -> PathState:
         node, active = self._node, channel.active
         demand = compute_demand(channel)
         if channel.loss_time_s is None and channel.last_parent != NO_NODE:
             channel.loss_time_s, channel.repair_deadline_s = now_s, now_s + REPAIR_DURATION_S
-            if now_s >= channel.viewer_replay_deadline_s:  # Replay is in ascending order, so old holes would go first.
-                frame_count = int(node.plan.directory.channels[channel.index].fps * REPAIR_DURATION_S)
-                channel.buffer.skip_frames_through(channel.buffer.last_sequence - frame_count)
+            # A repair is sent in ascending order, so holes that no stream waits for would go first.
+            frame_count = int(node.plan.directory.channels[channel.index].fps * REPAIR_DURATION_S)
+            channel.buffer.skip_frames_through(channel.buffer.last_sequence - frame_count)
             self.allow_retry(channel)
             if not demand.requires_backup:
                 self._probe_link(node.incoming_links.get(channel.parents[1]), now_s)
@@ -375,11 +380,9 @@ class UpstreamManager:
                 self._node.send_to_parent(upstream.link, SetAlternative(channel.index, is_available))
 
     def _abandon_expired_repair(self, channel: Channel, now_s: float) -> None:
-        """Stop asking for the frames of an outage once no viewer can still use them."""
-        if now_s < channel.viewer_replay_deadline_s:
-            return
+        """Stop asking for the frames of an outage once no running stream can still use them."""
         if channel.loss_time_s is not None:
-            has_request = channel.candidate is not None and channel.candidate.after_sequence is not None
+            has_request = channel.candidate is not None and channel.candidate.repair_sequence is not None
             if now_s > channel.repair_deadline_s - MIN_REPLAY_DURATION_S and not has_request:
                 channel.buffer.forget_missing_frames()
         elif channel.outage_sequence and now_s > channel.repair_deadline_s:
@@ -387,19 +390,28 @@ class UpstreamManager:
             channel.outage_sequence = 0
 
     def _request_missing_frames(self, channel: Channel, now_s: float) -> None:
-        sequence = channel.buffer.get_contiguous_sequence()
-        if sequence is None:
-            return
+        """Ask for the frames that running streams lack, and separately for older ones, which must not delay those."""
         upstream = channel.active if channel.is_healthy else channel.candidate
         if upstream is None or upstream.phase in (Phase.PREPARING, Phase.READY):
             return
         if not upstream.requires_replay and channel.previous is not None and channel.previous.is_healthy:
             return
-        is_repeat = channel.is_replay_repeat_due and sequence < channel.buffer.last_sequence
-        channel.is_replay_repeat_due = False
-        if upstream.after_sequence is None or sequence < upstream.after_sequence or is_repeat:
-            upstream.after_sequence = min(sequence, upstream.after_sequence or sequence)
+        sequence = channel.buffer.get_contiguous_sequence()
+        if sequence is not None and (upstream.repair_sequence is None or sequence < upstream.repair_sequence):
             if upstream.kind is RequestKind.MOVE and now_s < channel.move_end_s:
                 channel.repair_deadline_s = now_s + REPAIR_DURATION_S  # Without a fault, no gap is permitted.
             duration_ms = max(0, int((channel.repair_deadline_s - now_s) * 1000))
-            self._node.send_to_parent(upstream.link, RequestReplay(channel.index, sequence, duration_ms))
+            if duration_ms or not upstream.has_requested_frames_after(sequence):
+                self._send_replay_request(upstream, sequence, duration_ms)
+        if (sequence := channel.advance_viewer_replay(now_s)) is not None:
+            is_repeat = channel.is_replay_repeat_due and sequence < channel.buffer.last_sequence
+            channel.is_replay_repeat_due = False
+            if is_repeat or not upstream.has_requested_frames_after(sequence):
+                self._send_replay_request(upstream, sequence, 0)
+
+    def _send_replay_request(self, upstream: Upstream, after_sequence: int, repair_duration_ms: int) -> None:
+        upstream.after_sequence = lower_sequence(upstream.after_sequence, after_sequence)
+        if repair_duration_ms:
+            upstream.repair_sequence = after_sequence
+        request = RequestReplay(upstream.channel.index, after_sequence, repair_duration_ms)
+        self._node.send_to_parent(upstream.link, request)

@@ -20,6 +20,11 @@ def test_random_schedules_keep_every_promise():
         run_schedule(seed)
 
 
+@pytest.mark.parametrize("seed", [2472, 3066, 3648])
+def test_edge_serves_after_its_wall_clock_stepped_during_an_outage(seed):
+    run_schedule(seed)
+
+
 @pytest.mark.parametrize("seed", [2, 4, 46, 54, 64, 78])
 def test_moves_on_links_without_spare_delay_no_frame(seed):
     run_tight_moves(seed)

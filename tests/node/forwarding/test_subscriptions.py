@@ -1,5 +1,7 @@
 """Joins, repairs, moves and reservations in scripted situations, on the simulated network."""
 
+from functools import partial
+
 import msgspec
 import pytest
 
@@ -188,6 +190,30 @@ def test_killed_relay_loses_no_frame_on_a_backup_link_that_the_repair_fills(fram
     overlay.network.run_for(5.0)
     assert_uninterrupted(overlay, sinks)
     assert max(sink.max_stall_s for sink in sinks) < 0.3
+
+
+@pytest.mark.parametrize("replay_start_s", [-0.5, -0.05, 0.105, 0.12, 0.14, 0.17])
+@pytest.mark.parametrize("replay_node", [5, 4])
+def test_repair_precedes_a_starved_replay_for_a_viewer(replay_node, replay_start_s):
+    """Relay 2 stops at time 0 and is killed at 0.1 s. The replay of 2 s is at the edge or at its backup parent."""
+    parents = {1: (0, 0), 2: (1, 1), 3: (0, 0), 4: (3, 3), 5: (2, 4)}
+    limit_kbps = compute_limit_kbps(VIDEO_CHANNEL)
+    limits_kbps = dict.fromkeys(get_route_links([parents]), int(1.1 * limit_kbps)) | {(0, 1): limit_kbps}
+    overlay = create_overlay(parents, limits_kbps, [VIDEO_CHANNEL])
+    network = overlay.network
+    after_sequence = max(overlay.published[0])
+    network.run_for(1.5)
+    sink = overlay.add_viewer(5)
+    network.schedule(
+        network.now_s + 0.7 + replay_start_s, None, partial(overlay.add_viewer, replay_node, 0, after_sequence)
+    )
+    network.run_for(0.7)
+    network.pause_process(2, 1.0)
+    network.run_for(0.1)
+    network.kill_process(2)
+    network.run_for(3.0)
+    assert_uninterrupted(overlay, [sink])
+    assert sink.max_stall_s < 0.3
 
 
 def test_join_uses_the_failure_spare_only_while_the_primary_parent_has_failed():
@@ -642,6 +668,18 @@ def test_step_of_a_wall_clock_interrupts_nothing(step_s):
         overlay.get_process(node).wall_clock_offset_s += step_s
         overlay.network.run_for(2.5)
     assert_uninterrupted(overlay, sinks)
+
+
+@pytest.mark.parametrize("step_s", [-3600, 3600])
+@pytest.mark.parametrize("node", [0, 5])
+def test_step_of_a_wall_clock_during_a_repair_interrupts_nothing(node, step_s):
+    overlay = create_overlay(TWO_PLANES, channels=[VIDEO_CHANNEL])
+    sinks = add_viewers(overlay, [(5, 0)])
+    overlay.network.isolate_node(2, 9.0)
+    overlay.network.run_for(0.1)
+    overlay.get_process(node).wall_clock_offset_s += step_s
+    overlay.network.run_for(0.3)
+    assert_uninterrupted(overlay, sinks + add_viewers(overlay, [(5, 0)]))
 
 
 @pytest.mark.parametrize("has_later_epoch", [True, False])
