@@ -70,8 +70,8 @@ class ForwardingCore:
         node, now_s = self.state, self.observe_time()
         if now_s >= self._check_time_s - CHECK_ADVANCE_S:
             self._run_checks(now_s)
-        if self.links.reconnect_times_s:
-            self.links.reconnect_due_links(now_s)
+        if self.links.incoming.reconnect_times_s:
+            self.links.incoming.reconnect_due_links(now_s)
         while node.changed_channels:
             channels, node.changed_channels = node.changed_channels, {}
             for channel in channels:
@@ -80,14 +80,14 @@ class ForwardingCore:
         flush_delay_s = self.links.flush_links(node.clock())
         if self._check_time_s == math.inf and (node.channels or node.active_outgoing_links or self._may_be_origin()):
             self._check_time_s = self._running_time_s = now_s + CHECK_INTERVAL_S
-        return min(now_s + flush_delay_s, self._check_time_s, *self.links.reconnect_times_s.values())
+        return min(now_s + flush_delay_s, self._check_time_s, *self.links.incoming.reconnect_times_s.values())
 
     def is_awaiting_answer(self) -> bool:
         return any(channel.candidate is not None for channel in self.state.channel_deadlines_s)
 
     def is_awaiting_tokens(self) -> bool:
         """Return whether a frame waits for a token bucket, here or at a parent. A long tick would delay it twice."""
-        return bool(self.links.partial_links) or self.state.clock() < self.links.token_wait_end_s
+        return bool(self.links.incoming.partial_links) or self.state.clock() < self.links.token_wait_end_s
 
     def start_draining(self) -> None:
         self.state.is_draining = True

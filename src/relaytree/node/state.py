@@ -30,7 +30,7 @@ class Environment(Protocol):
     """The effects of the core, other than writes to a `Connection`. No method calls back into the core."""
 
     def connect_to_source(self, source: int, epoch: int) -> None:
-        """Start a connection. The result is one call of `LinkManager.attach_source`."""
+        """Start a connection. The result is one call of `IncomingLinkManager.attach_source`."""
 
     def schedule_processing(self) -> None:
         """Call `ForwardingCore.process_events` soon."""

@@ -79,12 +79,12 @@ def run_fuzz_case(seed: int) -> int:
         data = mutate_bytes(generator, data) if generator.random() < 0.3 else data
         try:
             if is_from_parent and incoming_link.connection is not None:
-                links.receive_from_source(incoming_link, data, 0, len(data), network.now_s)
+                links.incoming.receive_from_source(incoming_link, data, 0, len(data), network.now_s)
             elif not is_from_parent and outgoing_link.shaper.connection is not None:
-                links.receive_from_target(outgoing_link, data, 0, len(data), network.now_s)
+                links.outgoing.receive_from_target(outgoing_link, data, 0, len(data), network.now_s)
         except LinkProtocolError:
             error_count += 1
-            links.close_incoming_link(incoming_link) if is_from_parent else links.close_outgoing_link(outgoing_link)
+            links.incoming.close_link(incoming_link) if is_from_parent else links.outgoing.close_link(outgoing_link)
         relay.process_events()
         msgspec.msgpack.encode((relay.core.create_report(True), relay.core.get_status()))
         network.run_for(generator.random() * 0.05)

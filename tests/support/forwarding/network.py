@@ -245,7 +245,7 @@ class ConnectionAttempt:
         network, target = self._network, self._target.node
         if self._is_finished or self._target.resume_time_s == math.inf:
             return
-        if process.core.links.reserve_handshake_bytes(target, self._epoch, CHALLENGE_SIZE):
+        if process.core.links.outgoing.reserve_handshake_bytes(target, self._epoch, CHALLENGE_SIZE):
             self._answer_target(partial(self._finish_attempt, process))
         else:
             network.schedule(network.now_s + HANDSHAKE_POLL_INTERVAL_S, process, partial(self._send_challenge, process))
@@ -266,12 +266,16 @@ class ConnectionAttempt:
                 source_socket.close()
             time_s = network.compute_arrival_time_s(self._target.node, self._source)
             network.schedule(time_s, process, partial(self._attach_target, source_socket))
-        link = links.attach_source(self._source, self._epoch, socket)
+        link = links.incoming.attach_source(self._source, self._epoch, socket)
         if link is not None and socket is not None:
-            socket.start_reading(partial(links.receive_from_source, link), partial(links.close_incoming_link, link))
+            socket.start_reading(
+                partial(links.incoming.receive_from_source, link), partial(links.incoming.close_link, link)
+            )
         self._target.schedule_processing()
 
     def _attach_target(self, socket: Socket) -> None:
         links = socket.process.core.links
-        if (link := links.attach_target(self._target.node, self._epoch, socket)) is not None:
-            socket.start_reading(partial(links.receive_from_target, link), partial(links.close_outgoing_link, link))
+        if (link := links.outgoing.attach_target(self._target.node, self._epoch, socket)) is not None:
+            socket.start_reading(
+                partial(links.outgoing.receive_from_target, link), partial(links.outgoing.close_link, link)
+            )
