@@ -20,8 +20,8 @@ def test_random_schedules_keep_every_promise():
         run_schedule(seed)
 
 
-@pytest.mark.parametrize("seed", [2472, 3066, 3648])
-def test_edge_serves_after_its_wall_clock_stepped_during_an_outage(seed):
+@pytest.mark.parametrize("seed", [2472, 3066, 3648, 24882, 29462])
+def test_edge_whose_wall_clock_has_stepped_serves_after_an_outage(seed):
     run_schedule(seed)
 
 

@@ -682,6 +682,16 @@ def test_step_of_a_wall_clock_during_a_repair_interrupts_nothing(node, step_s):
     assert_uninterrupted(overlay, sinks + add_viewers(overlay, [(5, 0)]))
 
 
+def test_edge_whose_wall_clock_is_ahead_completes_a_join_that_an_outage_interrupts():
+    overlay = create_overlay(TWO_PLANES, channels=[VIDEO_CHANNEL])
+    overlay.get_process(5).wall_clock_offset_s += 3600
+    sink = overlay.add_viewer(5)
+    overlay.network.run_for(0.2)
+    overlay.network.isolate_node(2, 9.0)
+    overlay.network.run_for(2.0)
+    assert_uninterrupted(overlay, [sink])
+
+
 @pytest.mark.parametrize("has_later_epoch", [True, False])
 def test_counter_passes_32_bits_only_below_the_numbers_of_a_restart(has_later_epoch):
     overlay = create_overlay(TWO_PLANES)

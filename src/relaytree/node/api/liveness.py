@@ -71,7 +71,7 @@ class LivenessEstimator:
         "_delay_bound_s",
         "_fault_end_s",
         "_late_delay_s",
-        "_live_wall_delay_s",
+        "_live_clock_offset_s",
         "_max_silence_s",
         "_origin_time_us",
         "_outage_end_s",
@@ -94,7 +94,9 @@ class LivenessEstimator:
         self._origin_time_us: int | None = None
         self._path_delay_s = self._late_delay_s = self._delay_bound_s = 0.0
         self.is_late = False
-        self._live_wall_delay_s = MAX_PATH_DELAY_S  # Of the latest live frame, also of an earlier subscription.
+        # The monotonic arrival time minus the origin time of the latest live frame, also of an earlier subscription.
+        # Unlike a wall-clock delay, it is not changed by a step of this node's wall clock.
+        self._live_clock_offset_s: float | None = None
         self._recovery_end_s = -math.inf  # In the future while no live frame has followed a silence.
         self._resynchronization_time_s: float | None = None  # None until the subscription's first frame.
 
@@ -127,18 +129,21 @@ class LivenessEstimator:
         ):
             interval_s = (origin_time_us - previous_time_us) * (_CLOCK_RATE_TOLERANCE / 1e6)
             send_time_s = min(send_time_s, self._send_time_s + interval_s)
+        clock_offset_s = now_s - origin_time_us / 1e6
+        if previous_time_us is not None and origin_time_us < previous_time_us - _MIN_CLOCK_STEP_S * 1e6:
+            self._live_clock_offset_s = clock_offset_s  # The origin's clock has stepped back.
         self._origin_time_us = origin_time_us
         self._send_time_s = send_time_s = max(self._send_time_s, send_time_s)
         limit_s = self._delay_bound_s - _CONNECTION_DELAY_S
         is_over_bound = self._baseline.record_delay(wall_delay_s, limit_s, silence_s, now_s)
         self.is_late = (
             now_s - send_time_s >= self._late_delay_s
-            or (now_s < self._recovery_end_s and wall_delay_s >= self._get_recovery_delay_s())
+            or (now_s < self._recovery_end_s and self._exceeds_recovery_delay(wall_delay_s, clock_offset_s))
             or (is_over_bound and now_s < self._fault_end_s)
         )
         if not self.is_late:
             self.live_time_s, self._resynchronization_time_s = send_time_s, math.inf
-            self._recovery_end_s, self._live_wall_delay_s = -math.inf, wall_delay_s
+            self._recovery_end_s, self._live_clock_offset_s = -math.inf, clock_offset_s
             if is_over_bound:
                 self.silence_deadline_s = now_s + self._max_silence_s
             else:
@@ -171,13 +176,18 @@ class LivenessEstimator:
             return -math.inf
         return self._send_time_s - max(0, self._origin_time_us - origin_time_us) / 1e6
 
-    def _get_recovery_delay_s(self) -> float:
-        # The second limit applies where the wall clocks are offset, or the path is near its bound.
-        return max(self._delay_bound_s - _RECOVERY_MARGIN_S, self._live_wall_delay_s + _RECOVERY_MARGIN_S)
+    def _exceeds_recovery_delay(self, wall_delay_s: float, clock_offset_s: float) -> bool:
+        if wall_delay_s < self._delay_bound_s - _RECOVERY_MARGIN_S:
+            return False
+        # The wall clocks may be offset, or the path may be near its bound.
+        if self._live_clock_offset_s is None:
+            return wall_delay_s >= MAX_PATH_DELAY_S + _RECOVERY_MARGIN_S
+        return clock_offset_s >= self._live_clock_offset_s + _RECOVERY_MARGIN_S
 
     def _record_outage(self, now_s: float) -> None:
         silence_s = now_s - self._arrival_time_s
-        if silence_s > _MAX_RECOVERY_DURATION_S:  # As if the channel had not been watched.
+        # Without a recent live frame, a clock offset is not distinguishable from lateness, as in a new subscription.
+        if silence_s > _MAX_RECOVERY_DURATION_S or self._resynchronization_time_s != math.inf:
             self._resynchronization_time_s = None
         elif self._origin_time_us is not None:  # Otherwise the channel was idle, and has no backlog.
             self._recovery_end_s = self._fault_end_s = now_s + _MAX_RECOVERY_DURATION_S
