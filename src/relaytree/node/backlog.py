@@ -6,7 +6,7 @@ frame for minutes. The sender asks the planner for rate to drain it, and its des
 
 import math
 
-from relaytree.node.replay_demand import REQUEST_INTERVAL_S, create_notice, request_link_rate
+from relaytree.node.replay_demand import REQUEST_INTERVAL_S, create_notice, request_background_rate, request_link_rate
 from relaytree.node.state import NodeState, OutgoingLink, Phase
 from relaytree.node.upstream import REPAIR_DURATION_S
 from relaytree.node.wire import FRAME_ROUTING_HEADER, encode_message
@@ -24,6 +24,8 @@ KEYFRAME_MARGIN = 1.25
 
 def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:
     shaper, bucket = link.shaper, link.shaper.bucket
+    if shaper.has_backlog:
+        request_background_rate(node, link, now_s)
     if shaper.is_bucket_nearly_full(now_s) or not bucket.rate:
         link.full_bucket_time_s = link.short_backlog_time_s = now_s
         link.demoted_bytes = 0

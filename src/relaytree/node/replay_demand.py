@@ -66,6 +66,13 @@ def request_link_rate(node: NodeState, link: OutgoingLink, size_kbit: float) -> 
         node.report_callback()
 
 
+def request_background_rate(node: NodeState, link: OutgoingLink, now_s: float) -> None:
+    """Cover the low-priority frames that no notice announced, or that were requested before they existed."""
+    requested_kbit = TARGET_REPLAY_TIME_S * sum(rate_kbps for end_s, rate_kbps in link.replay_demands if end_s > now_s)
+    if (size_kbit := link.shaper.count_background_bytes() / 125) > requested_kbit:
+        request_link_rate(node, link, size_kbit - requested_kbit)
+
+
 def update_requested_rate_kbps(link: OutgoingLink, now_s: float) -> int:
     """Return the limit that a report asks for, or 0. A request stays once it is granted, until its replays end."""
     if not link.replay_demands or link.replay_demands[-1][0] <= now_s:

@@ -155,6 +155,10 @@ class Shaper:
         if queue is self._fragmented_queue:
             self._fragmented_queue = None
 
+    def count_background_bytes(self) -> int:
+        queues = (*self._repair_queues, *self._spare_queues)
+        return sum(len(queue.frames.get(sequence, b"")) for queue in queues for sequence in queue.sequences)
+
     def is_bucket_nearly_full(self, now_s: float) -> bool:
         return self.bucket.refill_tokens(now_s) >= self._compute_spare_reserve_bytes() - SPARE_BYTES
 

@@ -4,7 +4,7 @@ import pytest
 
 from relaytree.node.interface import REPLAY_DURATION_S
 from relaytree.node.wire import FRAME_HEADER
-from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay
+from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, compute_limit_kbps
 
 
 def create_overlay() -> Overlay:
@@ -37,3 +37,20 @@ def test_frames_that_waited_longer_than_the_replay_buffer_lasts_are_expired() ->
     buffered_sequences = [sequence for sequence in sequences if sequence in core.get_buffered_frames(0)]
     assert buffered_sequences == list(range(core.get_replay_limit(0), sequences[-1] + 1))
     assert REPLAY_DURATION_S <= len(buffered_sequences) / fps < REPLAY_DURATION_S + 0.2
+
+
+def test_link_that_was_granted_after_the_catch_up_notice_asks_for_rate() -> None:
+    overlay = Overlay(2, [DEFAULT_CHANNEL], max_delay_s=0.01)
+    overlay.set_plan([{1: (0, 0)}], compute_limit_kbps(DEFAULT_CHANNEL))
+    overlay.network.run_for(3.0)
+    overlay.network.pause_process(0, 2.0)
+    overlay.network.run_for(2.001)
+    core = overlay.get_process(0).core
+    core.publish_frame(0, b"", 0, 10_000_000)
+    overlay.add_viewer(1, 0)
+    overlay.network.run_for(0.1)
+    assert not core.create_report(is_snapshot=True).replay_kbps
+    for _ in range(10):
+        core.publish_frame(0, bytes(10_000), 0, 10_000_000)
+    overlay.network.run_for(0.1)
+    assert list(core.create_report(is_snapshot=True).replay_kbps) == [1]
