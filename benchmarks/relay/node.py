@@ -136,8 +136,8 @@ class NodeEnvironment:
         connection.send(ReportRequest())
         self._start_task(self._send_epochs(connection))
         while True:
+            connection.send(Acknowledgement(has_leader=True))  # The first one answers the hello.
             await connection.receive()
-            connection.send(Acknowledgement(has_leader=True))
 
     async def _send_epochs(self, connection: messages.MessageConnection[NodeMessage]) -> None:
         for epoch in itertools.count(2):
