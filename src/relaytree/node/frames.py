@@ -1,13 +1,15 @@
 """Forwarding of frames, keepalives and replay limits from parents to children and viewers."""
 
+from collections.abc import Iterable
+
 import msgspec
 
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
-from relaytree.node.channel_table import NO_RECEIVERS, ChannelTable
+from relaytree.node.channel_table import NO_RECEIVERS, ChannelTable, Receivers
 from relaytree.node.interface import Buffer
 from relaytree.node.replay_demand import create_notice, handle_catch_up, request_replay_rate
 from relaytree.node.stale_frames import measure_lateness_s
-from relaytree.node.state import Channel, Downstream, NodeState, Upstream
+from relaytree.node.state import Channel, Downstream, IncomingLink, NodeState, Upstream
 from relaytree.node.wire import (
     EXCESS_WATERMARK,
     FRAME_HEADER_SIZE,
@@ -19,49 +21,63 @@ from relaytree.node.wire import (
 
 MAX_REORDERED_AGE_S = 0.5
 
+Read = tuple[IncomingLink, Buffer, int, int]  # The link received the buffer's bytes from an offset to an end.
+
 _unpack_header = FRAME_ROUTING_HEADER.unpack_from
 
 
-def forward_steady_frames(table: ChannelTable, source: int, data: Buffer, offset: int, end: int) -> int:
-    """The hot path: forward the next live frames of steady channels. Return the offset of the first other message.
+def forward_steady_frames(table: ChannelTable, reads: Iterable[Read]) -> Read | None:
+    """The hot path: forward live frames of steady channels. At any other message, return the rest of its read.
 
     A steady channel has one healthy upstream and no waiting request, so no state depends on its frames.
     """
-    slots, sources, all_receivers = table.slots, table.steady_sources, table.receivers
-    last_sequences, watermarks = table.last_sequences, table.watermarks
-    position = table.store_buffer(data)
-    last_offset, channel_count = end - FRAME_HEADER_SIZE, len(slots)
-    receivers, run_offset = NO_RECEIVERS, offset  # The frames from `run_offset` on are not yet queued for `receivers`.
-    while offset <= last_offset:
-        kind, index, watermark, flags, length, sequence = _unpack_header(data, offset)
-        frame_end = offset + FRAME_HEADER_SIZE + length
-        if kind or frame_end > end or index >= channel_count or length > MAX_FRAME_SIZE_BYTES:
-            break
-        slot = slots[index]
-        if sources[slot] != source or sequence != last_sequences[slot] + 1 or watermark < watermarks[slot]:
-            break
-        last_sequences[slot], watermarks[slot] = sequence, watermark
-        table.tails[slot].append(position + offset)
-        if flags & KEYFRAME_FLAG:
-            table.keyframe_sequences[slot] = sequence
-        if all_receivers[slot] is not receivers:
-            if receivers.queues:
-                run = data[run_offset:offset]
-                for queue in receivers.queues:
-                    queue.append(run)
-            receivers, run_offset = all_receivers[slot], offset
-            if (listener := receivers.listener) is not None:
-                frame = data[offset:frame_end]
-                for queue in receivers.queues:
-                    queue.append(frame)
-                receivers = NO_RECEIVERS
-                listener.handle_frame(sequence, frame)
-        offset = frame_end
+    slots, sources, all_receivers, tails = table.slots, table.steady_sources, table.receivers, table.tails
+    last_sequences, watermarks, channel_count = table.last_sequences, table.watermarks, len(slots)
+    data: Buffer = b""
+    # The frames from `run_offset` to `offset` are not yet queued for `receivers`. A run can span adjacent reads.
+    receivers, run_offset, offset, position = NO_RECEIVERS, 0, 0, 0
+    for link, read_data, read_offset, end in reads:
+        if read_offset != offset or read_data is not data:
+            _queue_run(receivers, data, run_offset, offset)
+            receivers, data, offset, position = NO_RECEIVERS, read_data, read_offset, table.store_buffer(read_data)
+        source, last_offset = link.source, -1 if link.parser.missing_size else end - FRAME_HEADER_SIZE
+        while offset <= last_offset:
+            kind, index, watermark, flags, length, sequence = _unpack_header(data, offset)
+            frame_end = offset + FRAME_HEADER_SIZE + length
+            if kind or frame_end > end or index >= channel_count or length > MAX_FRAME_SIZE_BYTES:
+                break
+            slot = slots[index]
+            if sources[slot] != source or sequence != last_sequences[slot] + 1 or watermark < watermarks[slot]:
+                break
+            last_sequences[slot], watermarks[slot] = sequence, watermark
+            tails[slot].append(position + offset)
+            if flags and flags & KEYFRAME_FLAG:
+                table.keyframe_sequences[slot] = sequence
+            if all_receivers[slot] is not receivers:
+                if receivers.queues:  # `_queue_run`, without the cost of a call for each frame.
+                    run = data[run_offset:offset]
+                    for queue in receivers.queues:
+                        queue.append(run)
+                receivers, run_offset = all_receivers[slot], offset
+                if (listener := receivers.listener) is not None:
+                    frame = data[offset:frame_end]
+                    for queue in receivers.queues:
+                        queue.append(frame)
+                    receivers = NO_RECEIVERS
+                    listener.handle_frame(sequence, frame)
+            offset = frame_end
+        if offset < end:
+            _queue_run(receivers, data, run_offset, offset)
+            return link, data, offset, end
+    _queue_run(receivers, data, run_offset, offset)
+    return None
+
+
+def _queue_run(receivers: Receivers, data: Buffer, offset: int, end: int) -> None:
     if receivers.queues:
-        run = data[run_offset:offset]
+        run = data[offset:end]
         for queue in receivers.queues:
             queue.append(run)
-    return offset
 
 
 def receive_watermark(upstream: Upstream, watermark: int) -> None:

@@ -1,6 +1,7 @@
 """The links from parents: following the plan, connecting, receiving, pings and failure detection."""
 
 import statistics
+from collections.abc import Sequence
 
 from relaytree.model.refusal import Refusal
 from relaytree.node import frames, replay_demand, stale_frames
@@ -13,6 +14,7 @@ from relaytree.node.wire import (
     FRAME_ROUTING_HEADER,
     CatchUp,
     Heartbeat,
+    LinkProtocolError,
     MessageKind,
     Ping,
     decode_parent_message,
@@ -71,32 +73,58 @@ class IncomingLinkManager:
         self.reconnect_times_s[link] = node.clock() + delay_s * node.generator.uniform(0.75, 1.25)
 
     def receive_from_source(self, link: IncomingLink, data: Buffer, offset: int, end: int, now_s: float) -> None:
-        """Handle the bytes `data[offset:end]`, which must never change. Raises `LinkProtocolError`."""
-        silence_s = now_s - link.receive_time_s
+        self.receive_from_sources([(link, data, offset, end)], now_s)
+
+    def receive_from_sources(self, reads: Sequence[frames.Read], now_s: float) -> None:
+        """Handle the bytes of `reads`, which must never change.
+
+        A link with invalid bytes is closed. Its `LinkProtocolError` is raised after the other reads are handled.
+        """
+        recent_time_s, total_size = now_s - stale_frames.MIN_SILENCE_S, 0
+        for link, _, offset, end in reads:
+            if link.receive_time_s < recent_time_s or link.is_silent:
+                self._end_silence(link, now_s - link.receive_time_s)
+            link.receive_time_s, size = now_s, end - offset
+            link.received_size += size
+            total_size += size
+        self._node.counters.received_bytes += total_size
+        remaining_reads, errors = iter(reads), []
+        while (read := frames.forward_steady_frames(self._node.channel_table, remaining_reads)) is not None:
+            try:
+                self._parse_messages(read, now_s)
+            except LinkProtocolError as error:
+                self.close_link(read[0])
+                errors.append(f"{self._node.get_node_name(read[0].source)}: {error}")
+        if errors:
+            raise LinkProtocolError("; ".join(errors))
+
+    def _end_silence(self, link: IncomingLink, silence_s: float) -> None:
         if silence_s > stale_frames.MIN_SILENCE_S + link.extra_silence_s:
             stale_frames.expect_stale_frames(self._node, link, silence_s)
-        if link.is_silent and silence_s < SUSPICION_TIMEOUT_S + MAX_SUSPICION_EXTENSION_S:
-            self._stall_s = max(self._stall_s, min(silence_s, MAX_SUSPICION_EXTENSION_S))
-        link.receive_time_s = now_s
-        link.received_size += end - offset
-        self._node.counters.received_bytes += end - offset
         if link.is_silent:
+            if silence_s < SUSPICION_TIMEOUT_S + MAX_SUSPICION_EXTENSION_S:
+                self._stall_s = max(self._stall_s, min(silence_s, MAX_SUSPICION_EXTENSION_S))
             link.is_silent = False
             self._handle_reachable_source(link)
+
+    def _parse_messages(self, read: frames.Read, now_s: float) -> None:
+        """Handle a read whose first message is incomplete, or is not a live frame of a steady channel."""
+        link, data, offset, end = read
+        if link.connection is None:  # An earlier read was invalid.
+            return
         parser, table = link.parser, self._node.channel_table
         while offset < end:
-            if not parser.missing_size:
-                offset = frames.forward_steady_frames(table, link.source, data, offset, end)
-                if offset == end:
-                    break
             message, offset = parser.read_message(data, offset, end)
             if message is not None and (
-                message[0] or not frames.forward_steady_frames(table, link.source, message, 0, len(message))
+                message[0] or frames.forward_steady_frames(table, [(link, message, 0, len(message))])
             ):
                 self._handle_parent_message(link, message, now_s)
+            if offset < end:
+                rest = frames.forward_steady_frames(table, [(link, data, offset, end)])
+                offset = end if rest is None else rest[2]
         if parser.missing_size:
             self.partial_links.add(link)
-        elif self.partial_links:
+        else:
             self.partial_links.discard(link)
 
     def _handle_parent_message(self, link: IncomingLink, data: bytes, now_s: float) -> None:

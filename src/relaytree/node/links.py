@@ -3,7 +3,7 @@
 from relaytree.node.downstream import DownstreamManager
 from relaytree.node.incoming_links import CHECK_INTERVAL_S, IncomingLinkManager
 from relaytree.node.outgoing_links import OutgoingLinkManager
-from relaytree.node.state import NodeState
+from relaytree.node.state import IncomingLink, NodeState, OutgoingLink
 from relaytree.node.upstream import UpstreamManager
 
 __all__ = ["CHECK_INTERVAL_S", "LinkManager"]
@@ -31,6 +31,12 @@ class LinkManager:
         if have_rows_changed or have_envelopes_changed:
             self.incoming.update_links()
         self.outgoing.handle_epoch(have_rows_changed, have_envelopes_changed)
+
+    def close_link(self, link: IncomingLink | OutgoingLink) -> None:
+        if isinstance(link, IncomingLink):
+            self.incoming.close_link(link)
+        else:
+            self.outgoing.close_link(link)
 
     def flush_links(self, now_s: float) -> float:
         """Write what is queued. Return the delay until the next flush, which is infinite if nothing is left."""

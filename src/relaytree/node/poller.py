@@ -12,14 +12,17 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from select import EPOLLOUT, EPOLLRDHUP
+from typing import Any
 
 import structlog
 
 from relaytree.node.connections import READ_EVENTS, PlainConnection
 from relaytree.node.core import ForwardingCore
+from relaytree.node.frames import Read
 from relaytree.node.incoming_links import SUSPICION_TIMEOUT_S
-from relaytree.node.receive_arena import BLOCK_SIZE, ReceiveArena
+from relaytree.node.receive_arena import ReceiveArena
 from relaytree.node.splicer import Splicer
+from relaytree.node.state import IncomingLink, OutgoingLink
 from relaytree.node.tick import MIN_TICK_S, TickController, read_scheduler_times_ns
 from relaytree.node.wire import LinkProtocolError
 
@@ -36,8 +39,8 @@ class _Registration:
     connection: PlainConnection
     receive_into: Callable[[memoryview], int]
     full_read_divisor: int
-    handle_data: Callable[[memoryview, int, int, float], None]
-    handle_failure: Callable[[], None]  # Must close the connection.
+    link: IncomingLink | OutgoingLink
+    reads: list[Any]  # The poller's list for the direction of `link`.
 
 
 class Poller:
@@ -46,6 +49,9 @@ class Poller:
         self._loop = asyncio.get_running_loop()
         self._epoll = select.epoll()
         self._registrations: dict[int, _Registration] = {}
+        # The link, block, offset and end of each read of the current poll.
+        self._source_reads: list[Read] = []
+        self._target_reads: list[tuple[OutgoingLink, memoryview, int, int]] = []
         self._arena, self._splicer = ReceiveArena(), Splicer()
         self._timer: asyncio.Handle | None = None
         self._timer_time_s = math.inf
@@ -56,20 +62,16 @@ class Poller:
         self._is_closed = False
         self._set_watching(True)
 
-    def register_connection(
-        self,
-        connection: PlainConnection,
-        handle_data: Callable[[memoryview, int, int, float], None],
-        handle_failure: Callable[[], None],
-    ) -> None:
+    def register_connection(self, connection: PlainConnection, link: IncomingLink | OutgoingLink) -> None:
         descriptor = connection.socket.fileno()
 
         def unregister_connection() -> None:
             self._epoll.unregister(descriptor)
             del self._registrations[descriptor]
 
+        reads = self._source_reads if isinstance(link, IncomingLink) else self._target_reads
         self._registrations[descriptor] = _Registration(
-            connection, connection.get_reader(), connection.FULL_READ_DIVISOR, handle_data, handle_failure
+            connection, connection.get_reader(), connection.FULL_READ_DIVISOR, link, reads
         )
         self._epoll.register(descriptor, READ_EVENTS)
         connection.epoll, connection.close_callback = self._epoll, unregister_connection
@@ -120,44 +122,55 @@ class Poller:
     def _handle_events(self, now_s: float) -> bool:
         """Return whether any connection had an event."""
         events = self._epoll.poll(0)
+        if not events:
+            return False
         # All reads come first, because each system call displaces the interpreter from the CPU's caches.
-        for descriptor, data, offset, end in self._read_connections(events, now_s):
-            registration = self._registrations.get(descriptor)
-            if registration is None:  # Earlier data closed the connection.
-                continue
-            if end == offset:
-                registration.handle_failure()
-                continue
+        ended_registrations, links = self._read_connections(events, now_s), self._core.links
+        try:
+            links.incoming.receive_from_sources(self._source_reads, now_s)
+        except LinkProtocolError as error:
+            _logger.warning("link_protocol_error", error=str(error))
+        self._source_reads.clear()
+        for link, data, offset, end in self._target_reads:
             try:
-                registration.handle_data(data, offset, end, now_s)
+                if link.shaper.connection is not None:  # Earlier data may have closed it.
+                    links.outgoing.receive_from_target(link, data, offset, end, now_s)
             except LinkProtocolError as error:
                 _logger.warning("link_protocol_error", error=str(error))
-                registration.handle_failure()
-        return bool(events)
+                links.outgoing.close_link(link)
+        self._target_reads.clear()
+        for registration in ended_registrations:
+            if registration.connection.socket.fileno() >= 0:
+                links.close_link(registration.link)
+        return True
 
-    def _read_connections(self, events: list[tuple[int, int]], now_s: float) -> list[tuple[int, memoryview, int, int]]:
-        """Return the descriptor, block, offset and end of each read. An empty read is the stream's end, or an error."""
-        arena, registrations = self._arena, self._registrations
-        reads: list[tuple[int, memoryview, int, int]] = []
+    def _read_connections(self, events: list[tuple[int, int]], now_s: float) -> list[_Registration]:
+        """Read into the arena. Return the connections that have reached their end, or have an error."""
+        arena, registrations, ended_registrations = self._arena, self._registrations, []
         max_read_count = len(events) * MAX_MEAN_READ_COUNT
         for descriptor, event_mask in events:  # A connection that may have more data is appended.
             registration, data, offset = registrations[descriptor], arena.view, arena.offset
             if event_mask & EPOLLOUT:
                 registration.connection.handle_writable()
+            free_space = data[offset:]
             try:
-                size = registration.receive_into(data[offset:])
+                size = registration.receive_into(free_space)
             except BlockingIOError:
                 continue
             except OSError:
                 size = 0
-            reads.append((descriptor, data, offset, offset + size))
+            if not size:
+                ended_registrations.append(registration)
+                continue
+            registration.reads.append((registration.link, data, offset, offset + size))
             arena.take_data(size, now_s)
             # A short read has emptied the socket, but leaves the end of the stream unread. That must be seen at once,
             # because a closed link's reservation may be released.
-            is_full_read = size * registration.full_read_divisor >= BLOCK_SIZE - offset
-            if (is_full_read or (event_mask & EPOLLRDHUP and size)) and len(events) < max_read_count:
+            if (size * registration.full_read_divisor >= len(free_space) or event_mask & EPOLLRDHUP) and (
+                len(events) < max_read_count
+            ):
                 events.append((descriptor, event_mask & EPOLLRDHUP))
-        return reads
+        return ended_registrations
 
     def _set_watching(self, is_watching: bool) -> None:
         if is_watching and not self._is_watching:

@@ -11,8 +11,11 @@ from dataclasses import dataclass
 from relaytree.node.interface import REPLAY_DURATION_S
 
 BLOCK_SIZE = 2 << 20
+# The end of a block splits a frame, which is then copied and divides the writes to children. So a node that retains
+# `MAX_SMALL_BLOCK_COUNT` blocks adds large ones.
+LARGE_BLOCK_SIZE = 16 << 20
+MAX_SMALL_BLOCK_COUNT = 16
 MIN_READ_SIZE = 64 << 10
-CACHE_LINE_SIZE = 64
 # A block that is not reused within this time is surplus, or a slow consumer holds it. Its last view then unmaps it.
 MAX_IDLE_DURATION_S = REPLAY_DURATION_S + 0.5
 
@@ -33,16 +36,17 @@ class Block(mmap.mmap):
 class ReceiveArena:
     def __init__(self) -> None:
         self._full_blocks: deque[tuple[float, Block]] = deque()  # With the time at which each was filled.
-        self._block = _create_block()
+        self._block = _create_block(BLOCK_SIZE)
         self.view = memoryview(self._block)
         self.offset = 0  # The free space starts here, and has at least `MIN_READ_SIZE` bytes.
 
     def take_data(self, size: int, now_s: float) -> None:
         """Remove the first `size` bytes from the free space. They stay unchanged while the caller holds `view`."""
-        self.offset += size + -size % CACHE_LINE_SIZE
-        if self.offset > BLOCK_SIZE - MIN_READ_SIZE:
+        self.offset += size
+        if self.offset > len(self.view) - MIN_READ_SIZE:
             self._full_blocks.append((now_s, self._block))
-            self._block = self._take_reusable_block() or _create_block()
+            block_size = BLOCK_SIZE if len(self._full_blocks) < MAX_SMALL_BLOCK_COUNT else LARGE_BLOCK_SIZE
+            self._block = self._take_reusable_block() or _create_block(block_size)
             self.view, self.offset = memoryview(self._block), 0
 
     def release_idle_blocks(self, now_s: float) -> None:
@@ -62,15 +66,15 @@ class ReceiveArena:
         return block
 
 
-def _create_block() -> Block:
-    block = Block(-1, BLOCK_SIZE, mmap.MAP_PRIVATE)
+def _create_block(size: int) -> Block:
+    block = Block(-1, size, mmap.MAP_PRIVATE)
     block.spliced_streams = {}
     return block
 
 
 def _has_views(block: Block) -> bool:
     try:
-        block.resize(BLOCK_SIZE)
+        block.resize(len(block))
     except BufferError:
         return True
     return False

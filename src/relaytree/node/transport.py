@@ -7,7 +7,6 @@ import random
 import socket
 import time
 from collections.abc import AsyncIterator, Coroutine
-from functools import partial
 from typing import Any
 
 import structlog
@@ -115,11 +114,9 @@ class NetworkNode(ForwardingCore):
             _logger.warning("link_handshake_failed", source=self.state.get_node_name(source), error=str(error))
         except OSError:
             pass  # The core retries, and reports the source if a channel requires it.
-        links = self.links.incoming
-        link = links.attach_source(source, epoch, connection)
+        link = self.links.incoming.attach_source(source, epoch, connection)
         if link is not None and connection is not None:
-            handlers = partial(links.receive_from_source, link), partial(links.close_link, link)
-            self._poller.register_connection(connection, *handlers)
+            self._poller.register_connection(connection, link)
         self.schedule_processing()
 
     async def _run_target_handshake(self, source: int, epoch: int) -> PlainConnection:
@@ -186,11 +183,9 @@ class NetworkNode(ForwardingCore):
             self._verify_identity(connection, hello.target)
         if self._congestion_control is not None:
             restore_pacing(connection.socket, self._congestion_control)
-        links = self.links.outgoing
-        link = links.attach_target(hello.target, hello.epoch, connection)
+        link = self.links.outgoing.attach_target(hello.target, hello.epoch, connection)
         if link is not None:
-            handlers = partial(links.receive_from_target, link), partial(links.close_link, link)
-            self._poller.register_connection(connection, *handlers)
+            self._poller.register_connection(connection, link)
             self.schedule_processing()
         return link is not None
 
