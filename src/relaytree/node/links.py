@@ -14,14 +14,6 @@ class LinkManager:
         self._node = node
         self.incoming = IncomingLinkManager(node, upstreams)
         self.outgoing = OutgoingLinkManager(node, downstreams)
-        # Aliases for the callers that do not select a direction.
-        self.reconnect_times_s, self.partial_links = self.incoming.reconnect_times_s, self.incoming.partial_links
-        self.reconnect_due_links = self.incoming.reconnect_due_links
-        self.attach_source, self.attach_target = self.incoming.attach_source, self.outgoing.attach_target
-        self.close_incoming_link, self.close_outgoing_link = self.incoming.close_link, self.outgoing.close_link
-        self.receive_from_source = self.incoming.receive_from_source
-        self.receive_from_target = self.outgoing.receive_from_target
-        self.reserve_handshake_bytes = self.outgoing.reserve_handshake_bytes
 
     @property
     def token_wait_end_s(self) -> float:
