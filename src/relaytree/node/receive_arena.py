@@ -46,12 +46,19 @@ class ReceiveArena:
         if self.offset > len(self.view) - MIN_READ_SIZE:
             self._full_blocks.append((now_s, self._block))
             block_size = BLOCK_SIZE if len(self._full_blocks) < MAX_SMALL_BLOCK_COUNT else LARGE_BLOCK_SIZE
-            self._block = self._take_reusable_block() or _create_block(block_size)
-            self.view, self.offset = memoryview(self._block), 0
+            self._start_block(self._take_reusable_block() or _create_block(block_size))
 
     def release_idle_blocks(self, now_s: float) -> None:
-        while self._full_blocks and self._full_blocks[0][0] < now_s - MAX_IDLE_DURATION_S:
-            self._full_blocks.popleft()
+        """One idle block remains. Otherwise a node that fills a block in over 0.5 s would fault in each page anew."""
+        blocks, idle_time_s = self._full_blocks, now_s - MAX_IDLE_DURATION_S
+        while len(blocks) > 1 and blocks[1][0] < idle_time_s:
+            blocks.popleft()
+        if blocks and blocks[-1][0] < idle_time_s and LARGE_BLOCK_SIZE in (len(self._block), len(blocks[-1][1])):
+            blocks.clear()
+            self._start_block(_create_block(BLOCK_SIZE))
+
+    def _start_block(self, block: Block) -> None:
+        self._block, self.view, self.offset = block, memoryview(block), 0
 
     def _take_reusable_block(self) -> Block | None:
         blocks = self._full_blocks

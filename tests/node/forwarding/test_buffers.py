@@ -6,7 +6,14 @@ from hypothesis import strategies as st
 
 from relaytree.node.channel_table import ChannelTable
 from relaytree.node.interface import REPLAY_DURATION_S
-from relaytree.node.receive_arena import BLOCK_SIZE, MAX_IDLE_DURATION_S, MIN_READ_SIZE, ReceiveArena
+from relaytree.node.receive_arena import (
+    BLOCK_SIZE,
+    LARGE_BLOCK_SIZE,
+    MAX_IDLE_DURATION_S,
+    MAX_SMALL_BLOCK_COUNT,
+    MIN_READ_SIZE,
+    ReceiveArena,
+)
 from relaytree.node.replay_buffer import ReplayBuffer
 from relaytree.node.wire import encode_frame
 
@@ -26,8 +33,8 @@ def create_frame(sequence: int) -> bytes:
 def test_retained_frames_are_never_overwritten(reads):
     arena, frames = ReceiveArena(), {}
     for index, (size, is_retained) in enumerate(reads):
-        assert BLOCK_SIZE - arena.offset >= MIN_READ_SIZE
-        data = receive_data(arena, index, min(size, BLOCK_SIZE - arena.offset), now_s=index)
+        assert len(arena.view) - arena.offset >= MIN_READ_SIZE
+        data = receive_data(arena, index, min(size, len(arena.view) - arena.offset), now_s=index)
         arena.release_idle_blocks(now_s=index)
         if is_retained:
             frames[index] = data[-3:]
@@ -54,6 +61,24 @@ def test_frame_that_is_held_too_long_does_not_prevent_reuse(now_s):
     receive_data(arena, 3, BLOCK_SIZE, now_s + 0.1)
     assert arena.view.obj is second_block
     assert held_frame[0] == 1
+
+
+def test_slowly_filled_arena_reuses_its_idle_block():
+    arena = ReceiveArena()
+    first_block = receive_data(arena, 1, BLOCK_SIZE).obj
+    arena.release_idle_blocks(now_s=60.0)
+    receive_data(arena, 2, BLOCK_SIZE, now_s=60.0)
+    assert arena.view.obj is first_block
+
+
+def test_blocks_are_large_only_while_the_input_rate_is_high():
+    arena = ReceiveArena()
+    frames = [receive_data(arena, value, BLOCK_SIZE) for value in range(MAX_SMALL_BLOCK_COUNT + 1)]
+    arena.release_idle_blocks(now_s=MAX_IDLE_DURATION_S)
+    assert len(arena.view) == LARGE_BLOCK_SIZE
+    arena.release_idle_blocks(now_s=MAX_IDLE_DURATION_S + 0.1)
+    assert [len(receive_data(arena, 255, BLOCK_SIZE).obj) for _ in range(3)] == [BLOCK_SIZE] * 3
+    assert [frame[-1] for frame in frames] == list(range(len(frames)))
 
 
 @given(st.lists(st.tuples(st.sampled_from(["add", "add", "note", "expire"]), st.integers(-4, 3))))
