@@ -15,6 +15,8 @@ from relaytree.model.node_plan import NO_NODE
 from relaytree.node.interface import REPLAY_DURATION_S, Buffer, ChannelListener
 from relaytree.node.wire import FRAME_HEADER_SIZE, FRAME_ROUTING_HEADER
 
+STAGE_SIZE = 32  # A power of two.
+
 
 @dataclass(slots=True, weakref_slot=True, eq=False)
 class Receivers:
@@ -47,7 +49,11 @@ class ChannelTable:
         self.last_sequences = array("q", [0])
         self.keyframe_sequences = array("q", [0])
         self.expired_sequences = array("q", [0])
-        self.tails = [array("q")]  # The positions of the consecutive frames that end at the last sequence number.
+        # The hot path writes a frame's position to index `slot * STAGE_SIZE + sequence % STAGE_SIZE`, and calls
+        # `collect_tail` at the end of the slot's range.
+        self.staged_positions = array("q", [0] * STAGE_SIZE)
+        self._tails = [array("q")]
+        self._tail_sequences = array("q", [0])  # Of the last frame in each tail. Later frames are staged.
         self._free_slots: list[int] = []
         self._shared_receivers: WeakValueDictionary[frozenset[int], Receivers] = WeakValueDictionary()
         self._checkpoints: deque[_Checkpoint] = deque()
@@ -58,10 +64,11 @@ class ChannelTable:
 
     def allocate_slot(self, channel: int) -> int:
         if not self._free_slots:
-            self._free_slots.append(len(self.tails))
+            self._free_slots.append(len(self._tails))
             self.steady_sources.append(NO_NODE)
             self.receivers.append(NO_RECEIVERS)
-            self.tails.append(array("q"))
+            self._tails.append(array("q"))
+            self.staged_positions.extend([0] * STAGE_SIZE)
             for counters in self._get_counter_arrays():
                 counters.append(0)
         self.slots.extend([0] * (channel + 1 - len(self.slots)))
@@ -70,11 +77,11 @@ class ChannelTable:
 
     def release_slot(self, channel: int) -> None:
         slot, self.slots[channel] = self.slots[channel], 0
-        self.steady_sources[slot], self.receivers[slot], self.tails[slot] = NO_NODE, NO_RECEIVERS, array("q")
+        self.steady_sources[slot], self.receivers[slot], self._tails[slot] = NO_NODE, NO_RECEIVERS, array("q")
         for counters in self._get_counter_arrays():
             counters[slot] = 0
         self._free_slots.append(slot)
-        if len(self._free_slots) == len(self.tails) - 1:  # A node without channels has no timer to expire them.
+        if len(self._free_slots) == len(self._tails) - 1:  # A node without channels has no timer to expire them.
             self._checkpoints.clear()
             self._drop_buffers(self._end_position)
             self._last_buffer = None
@@ -86,6 +93,24 @@ class ChannelTable:
         if listener is None:
             receivers = self._shared_receivers.setdefault(frozenset(map(id, queues)), receivers)
         self.steady_sources[slot], self.receivers[slot] = source, receivers
+
+    def collect_tail(self, slot: int) -> "array[int]":
+        """Return the positions of the consecutive frames that end at the last sequence number."""
+        tail, tail_sequence, last_sequence = self._tails[slot], self._tail_sequences[slot], self.last_sequences[slot]
+        if last_sequence > tail_sequence:
+            index = slot * STAGE_SIZE + (tail_sequence + 1) % STAGE_SIZE
+            tail += self.staged_positions[index : index + last_sequence - tail_sequence]
+            self._tail_sequences[slot] = last_sequence
+        return tail
+
+    def advance_sequence(self, slot: int, sequence: int, frame: Buffer | None) -> None:
+        """Raise the last sequence number, by one with its `frame`. Without a frame, the tail becomes empty."""
+        tail = self.collect_tail(slot)
+        if frame is None:
+            del tail[:]
+        else:
+            tail.append(self.store_buffer(frame))
+        self.last_sequences[slot] = self._tail_sequences[slot] = sequence
 
     def store_buffer(self, buffer: Buffer) -> int:
         """Keep `buffer` until the frames that are known now have expired. Return the position of its first byte."""
@@ -117,4 +142,4 @@ class ChannelTable:
 
     def _get_counter_arrays(self) -> list["array[int]"]:
         arrays = [self.watermarks, self.last_sequences, self.keyframe_sequences, self.expired_sequences]
-        return arrays + [checkpoint.last_sequences for checkpoint in self._checkpoints]
+        return [*arrays, self._tail_sequences, *(checkpoint.last_sequences for checkpoint in self._checkpoints)]

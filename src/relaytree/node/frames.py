@@ -5,7 +5,7 @@ from collections.abc import Iterable
 import msgspec
 
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
-from relaytree.node.channel_table import NO_RECEIVERS, ChannelTable, Receivers
+from relaytree.node.channel_table import NO_RECEIVERS, STAGE_SIZE, ChannelTable, Receivers
 from relaytree.node.interface import Buffer
 from relaytree.node.replay_demand import create_notice, handle_catch_up, request_replay_rate
 from relaytree.node.stale_frames import measure_lateness_s
@@ -31,8 +31,9 @@ def forward_steady_frames(table: ChannelTable, reads: Iterable[Read]) -> Read | 
 
     A steady channel has one healthy upstream and no waiting request, so no state depends on its frames.
     """
-    slots, sources, all_receivers, tails = table.slots, table.steady_sources, table.receivers, table.tails
-    last_sequences, watermarks, channel_count = table.last_sequences, table.watermarks, len(slots)
+    slots, sources, all_receivers = table.slots, table.steady_sources, table.receivers
+    last_sequences, watermarks, staged_positions = table.last_sequences, table.watermarks, table.staged_positions
+    channel_count, stage_mask = len(slots), STAGE_SIZE - 1
     data: Buffer = b""
     # The frames from `run_offset` to `offset` are not yet queued for `receivers`. A run can span adjacent reads.
     receivers, run_offset, offset, position = NO_RECEIVERS, 0, 0, 0
@@ -50,7 +51,10 @@ def forward_steady_frames(table: ChannelTable, reads: Iterable[Read]) -> Read | 
             if sources[slot] != source or sequence != last_sequences[slot] + 1 or watermark < watermarks[slot]:
                 break
             last_sequences[slot], watermarks[slot] = sequence, watermark
-            tails[slot].append(position + offset)
+            stage_index = sequence & stage_mask
+            staged_positions[slot * STAGE_SIZE + stage_index] = position + offset
+            if stage_index == stage_mask:
+                table.collect_tail(slot)
             if flags and flags & KEYFRAME_FLAG:
                 table.keyframe_sequences[slot] = sequence
             if all_receivers[slot] is not receivers:

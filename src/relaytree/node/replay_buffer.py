@@ -41,14 +41,14 @@ class ReplayBuffer(Mapping[int, Buffer]):
         table, slot = self.table, self.slot
         if sequence <= table.expired_sequences[slot]:
             raise KeyError(sequence)
-        tail, index = table.tails[slot], sequence - table.last_sequences[slot] - 1
+        tail, index = table.collect_tail(slot), sequence - table.last_sequences[slot] - 1
         return table.get_frame(tail[index] if -len(tail) <= index < 0 else self._earlier_positions[sequence])
 
     def __contains__(self, sequence: object) -> bool:
         table, slot = self.table, self.slot
         if not isinstance(sequence, int) or sequence <= table.expired_sequences[slot]:
             return False
-        return 0 <= table.last_sequences[slot] - sequence < len(table.tails[slot]) or (
+        return 0 <= table.last_sequences[slot] - sequence < len(table.collect_tail(slot)) or (
             sequence in self._earlier_positions
         )
 
@@ -65,8 +65,7 @@ class ReplayBuffer(Mapping[int, Buffer]):
         table, slot = self.table, self.slot
         if sequence > table.last_sequences[slot]:
             self.note_sequence(sequence - 1)
-            table.tails[slot].append(table.store_buffer(frame))
-            table.last_sequences[slot] = sequence
+            table.advance_sequence(slot, sequence, frame)
         elif sequence <= self.expired_sequence or sequence in self:
             return False
         else:
@@ -79,9 +78,8 @@ class ReplayBuffer(Mapping[int, Buffer]):
         """Record that the frames through `sequence` exist."""
         table, slot = self.table, self.slot
         if sequence > table.last_sequences[slot]:
-            self._earlier_positions.update(zip(self._get_tail_sequences(), table.tails[slot], strict=True))
-            del table.tails[slot][:]
-            table.last_sequences[slot] = sequence
+            self._earlier_positions.update(zip(self._get_tail_sequences(), table.collect_tail(slot), strict=True))
+            table.advance_sequence(slot, sequence, None)
 
     def note_keyframe(self, sequence: int) -> None:
         self.table.keyframe_sequences[self.slot] = max(self.keyframe_sequence or 0, sequence)
@@ -128,7 +126,7 @@ class ReplayBuffer(Mapping[int, Buffer]):
         """Free the positions of expired frames, which no method returns."""
         table, slot = self.table, self.slot
         sequence = table.expired_sequences[slot]
-        del table.tails[slot][: sequence - table.last_sequences[slot] or None]
+        del table.collect_tail(slot)[: sequence - table.last_sequences[slot] or None]
         if self._earlier_positions:
             self._earlier_positions = {key: value for key, value in self._earlier_positions.items() if key > sequence}
 
@@ -142,4 +140,4 @@ class ReplayBuffer(Mapping[int, Buffer]):
     def _get_tail_sequences(self) -> range:
         """Includes the expired frames that are not yet trimmed."""
         end_sequence = self.last_sequence + 1
-        return range(end_sequence - len(self.table.tails[self.slot]), end_sequence)
+        return range(end_sequence - len(self.table.collect_tail(self.slot)), end_sequence)
