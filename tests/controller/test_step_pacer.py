@@ -24,6 +24,17 @@ def test_epochs_are_paced_after_a_burst():
     assert pacer.compute_delay_s(10.0) == pytest.approx(MIN_MEAN_EPOCH_INTERVAL_S)
 
 
+def test_blocked_joins_are_paced_only_by_each_other():
+    pacer = StepPacer()
+    for has_new_blocked_join in [False] * EPOCH_BURST_COUNT + [True] * EPOCH_BURST_COUNT:
+        pacer.has_new_blocked_join = has_new_blocked_join
+        assert pacer.compute_delay_s(10.0) == pytest.approx(0)
+        pacer.start_step()
+        pacer.record_epoch(10.0)
+    pacer.has_new_blocked_join = True
+    assert pacer.compute_delay_s(10.0) == pytest.approx(MIN_MEAN_EPOCH_INTERVAL_S)
+
+
 def test_many_repairs_delay_the_next_step_by_one_interval():
     pacer = StepPacer()
     for _ in range(100):

@@ -64,6 +64,10 @@ class PlanningLoop:
         """Take `report` unless it is a duplicate or outdated; return whether it was taken."""
         if not self.reports.is_next(report):
             return False
+        if blocked_channels := report.state.blocked_channels:
+            previous = self.reports.reports.get(report.state.node)
+            if previous is None or set(blocked_channels).difference(previous.state.blocked_channels):
+                self._pacer.has_new_blocked_join = True
         self.reports.add_report(report)
         if self._is_engine_running:
             self._new_reports.add_report(report)
@@ -201,6 +205,7 @@ class PlanningLoop:
             sent_lost = None
             while leadership_count == self._leadership_count:
                 await self._delay_step()
+                self._pacer.start_step()
                 self._has_input.clear()
                 lost, sent_lost = None if self._lost == sent_lost else self._lost, self._lost
                 inputs = PlanningInputs(

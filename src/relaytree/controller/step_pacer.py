@@ -11,21 +11,32 @@ MAX_VERDICT_WAIT_S = 0.5
 MIN_VERDICT_WAIT_INTERVAL_S = 1.5  # Between the starts of two waits.
 
 
+def _compute_next_time_s(next_time_s: float, now_s: float) -> float:
+    burst_start_time_s = now_s - (EPOCH_BURST_COUNT - 1) * MIN_MEAN_EPOCH_INTERVAL_S
+    # Repairs exceed the rate, and must not delay later steps by more than one interval.
+    return min(max(next_time_s, burst_start_time_s), now_s) + MIN_MEAN_EPOCH_INTERVAL_S
+
+
 class StepPacer:
+    """Steps for newly blocked joins count only each other, so that epochs for replays and releases delay no join."""
+
     def __init__(self) -> None:
-        self.is_verdict_likely = False
-        self._next_epoch_time_s = self._verdict_wait_start_s = -math.inf
+        self.is_verdict_likely = self.has_new_blocked_join = self._is_join_step = False
+        self._next_epoch_time_s = self._next_join_time_s = self._verdict_wait_start_s = -math.inf
+
+    def start_step(self) -> None:
+        self._is_join_step, self.has_new_blocked_join = self.has_new_blocked_join, False
 
     def record_epoch(self, now_s: float) -> None:
-        burst_start_time_s = now_s - (EPOCH_BURST_COUNT - 1) * MIN_MEAN_EPOCH_INTERVAL_S
-        # Repairs exceed the rate, and must not delay later steps by more than one interval.
-        self._next_epoch_time_s = min(max(self._next_epoch_time_s, burst_start_time_s), now_s)
-        self._next_epoch_time_s += MIN_MEAN_EPOCH_INTERVAL_S
+        self._next_epoch_time_s = _compute_next_time_s(self._next_epoch_time_s, now_s)
+        if self._is_join_step:
+            self._next_join_time_s = _compute_next_time_s(self._next_join_time_s, now_s)
 
     def compute_delay_s(self, now_s: float) -> float:
         """Return 0 if a step may start, and otherwise the time after which to ask again."""
-        if now_s < self._next_epoch_time_s:
-            return self._next_epoch_time_s - now_s
+        next_time_s = self._next_join_time_s if self.has_new_blocked_join else self._next_epoch_time_s
+        if now_s < next_time_s:
+            return next_time_s - now_s
         if not self.is_verdict_likely:
             return 0.0
         if now_s >= self._verdict_wait_start_s + MIN_VERDICT_WAIT_INTERVAL_S:
