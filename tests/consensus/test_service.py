@@ -9,7 +9,7 @@ import pytest
 
 from relaytree.consensus.storage import DAMAGED_SUFFIX, DATABASE_FILE
 from relaytree.model.errors import InputError
-from tests.support.replicas import ReplicaGroup
+from tests.support.replicas import RecordingApplication, ReplicaGroup
 from tests.support.waiting import wait_until
 
 # Longer than an election takes, so a replica that has not acted by then is waiting.
@@ -160,6 +160,27 @@ async def test_empty_replica_gets_a_large_snapshot_and_the_hashes_before_it(grou
     assert group.applications[follower].payloads[1:] == [entry.payload for entry in entries]
     for entry in entries:
         assert group.services[follower].get_epoch(entry.epoch).epoch_hash == entry.epoch_hash
+
+
+async def test_epochs_are_delivered_while_a_snapshot_is_encoded(
+    group: ReplicaGroup, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    create_snapshot, may_finish = RecordingApplication.create_snapshot, asyncio.Event()
+
+    async def create_slow_snapshot(application: RecordingApplication) -> bytes:
+        data = await create_snapshot(application)
+        await may_finish.wait()
+        return data
+
+    monkeypatch.setattr(RecordingApplication, "create_snapshot", create_slow_snapshot)
+    async with asyncio.timeout(20):
+        await group.save_payload(os.urandom(11_000_000))
+        await group.wait_for_convergence(2)
+        await group.save_payload(b"third")
+    await group.wait_for_convergence(3)
+    may_finish.set()
+    await wait_until(lambda: is_compacted(group), 20)
+    assert {service.get_saved_log().snapshot.last.epoch for service in group.services.values()} == {2}
 
 
 def is_compacted(group: ReplicaGroup) -> bool:

@@ -41,7 +41,8 @@ class Application(Protocol):
     async def load_snapshot(self, epoch: int, epoch_hash: str, data: bytes) -> None:
         """Replace the whole state. After a skip entry, `epoch` is higher than when `data` was created."""
 
-    async def create_snapshot(self) -> bytes: ...
+    async def create_snapshot(self) -> bytes:
+        """Capture the state before the first suspension. Later calls do not wait for the encoding."""
 
     def is_ready_to_lead(self) -> bool:
         """While this is False, the replica stands for election later than the others."""
@@ -311,7 +312,8 @@ class ReplicaService:
                 await self._set_leadership(self._get_leadership())
             elif replica is not None and not self._is_compacting and self._is_compaction_due(replica.state.log):
                 self._is_compacting = True
-                tasks.create_task(self._compact_log(self._applied.epoch, await self._application.create_snapshot()))
+                tasks.create_task(self._compact_log())
+                await asyncio.sleep(0)  # The task captures the state of the applied epoch.
             else:
                 await self._changed.wait()
 
@@ -345,7 +347,8 @@ class ReplicaService:
         size_bytes = sum(len(entry.payload) for entry in log.entries)
         return len(log.entries) > factor * MAX_ENTRY_COUNT or size_bytes > max_size_bytes
 
-    async def _compact_log(self, epoch: int, data: bytes) -> None:
+    async def _compact_log(self) -> None:
+        epoch, data = self._applied.epoch, await self._application.create_snapshot()
         await asyncio.sleep(COMPACTION_DELAY_S)
         self._is_compacting = False
         if self._replica is not None:

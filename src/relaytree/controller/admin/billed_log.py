@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
 import msgspec
@@ -55,6 +56,9 @@ class BilledLog:
     def __init__(self, replica: PlannerReplica) -> None:
         self._replica = replica
         self._ledger, self._ledger_lock = Ledger(), asyncio.Lock()
+        # This thread does all work on the ledger, in order, so that the next epoch is planned during a charge.
+        self._ledger_thread = ThreadPoolExecutor(1, "ledger")
+        self._charge: asyncio.Future[None] | None = None
         self._unsaved_shares: bytes | None = None
         self._proposed_epoch, self._proposal_time_s = -1, 0.0  # Of this replica's last saved proposal.
 
@@ -76,7 +80,7 @@ class BilledLog:
     async def read_ledger(self, function: Callable[[Ledger, Plan], Result]) -> Result:
         """Call `function` in a thread, with a copy of the ledger and the plan of the same epoch."""
         async with self._ledger_lock:
-            plan, encoded_ledger = self._replica.saved.plan, self._ledger.encode()
+            plan, encoded_ledger = self._replica.saved.plan, await self._encode_ledger()
         assert plan is not None
         return await asyncio.to_thread(lambda: function(Ledger.decode(encoded_ledger), plan))
 
@@ -85,7 +89,9 @@ class BilledLog:
         _check_entry_version(payload.delta)
         async with self._ledger_lock:
             await self._replica.apply_entry(msgspec.structs.replace(entry, payload=payload.delta))
-            await asyncio.to_thread(_record_entry, self._ledger, entry.time_s, payload, previous_plan)
+            await self._finish_charge()
+            arguments = self._ledger, entry.time_s, payload, previous_plan
+            self._charge = asyncio.get_running_loop().run_in_executor(self._ledger_thread, _record_entry, *arguments)
 
     async def load_snapshot(self, epoch: int, epoch_hash: str, data: bytes) -> None:
         snapshot = msgspec.msgpack.decode(data, type=_SnapshotData)
@@ -95,7 +101,10 @@ class BilledLog:
             self._ledger = Ledger.decode(snapshot.ledger)
 
     async def create_snapshot(self) -> bytes:
-        return msgspec.msgpack.encode(_SnapshotData(await self._replica.create_snapshot(), self._ledger.encode()))
+        encoded_ledger = self._encode_ledger()
+        snapshot = _SnapshotData(await self._replica.create_snapshot(), await encoded_ledger)
+        await self._finish_charge()
+        return msgspec.msgpack.encode(snapshot)
 
     def is_ready_to_lead(self) -> bool:
         return self._replica.planning.is_worker_ready
@@ -103,6 +112,14 @@ class BilledLog:
     async def handle_leadership(self, is_leader: bool) -> None:
         self._unsaved_shares = None
         await self._replica.handle_leadership(is_leader)
+
+    def _encode_ledger(self) -> asyncio.Future[bytes]:
+        return asyncio.get_running_loop().run_in_executor(self._ledger_thread, self._ledger.encode)
+
+    async def _finish_charge(self) -> None:
+        """Wait for the charge of the last entry, and raise its exception."""
+        if self._charge is not None:
+            await asyncio.shield(self._charge)
 
     async def _update_channel_shares(self) -> None:
         while True:
