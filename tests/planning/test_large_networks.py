@@ -1,14 +1,29 @@
 """The code paths of large networks, on small ones."""
 
+from dataclasses import replace
+from itertools import pairwise
 from unittest import mock
 
 import numpy as np
 import pytest
 
+from relaytree.model.node_plan import BACKUP_SOURCE
+from relaytree.model.plan import compute_parents
 from relaytree.model.plan_delta import compute_snapshot, encode_delta
-from relaytree.planning import engine, headroom, network, parallel, route_tables, router, tree_editor
+from relaytree.planning import (
+    engine,
+    headroom,
+    network,
+    parallel,
+    planner,
+    reservations,
+    route_tables,
+    router,
+    tree_editor,
+)
 from relaytree.planning.bill import compute_bill
 from relaytree.planning.congestion import CongestionResolver
+from relaytree.planning.state import STALE
 from relaytree.testbed.builtin_scenarios import load_scenario
 from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
 
@@ -35,6 +50,7 @@ def test_plans_do_not_depend_on_thread_count(monkeypatch: pytest.MonkeyPatch) ->
     monkeypatch.setattr(network, "_MIN_ROUTES_PER_THREAD", 1)
     monkeypatch.setattr(headroom, "_MIN_PARALLEL_BRANCH_COUNT", 1)
     monkeypatch.setattr(route_tables, "_MIN_PARALLEL_CHANNEL_COUNT", 1)
+    monkeypatch.setattr(reservations, "_MIN_LINKS_PER_THREAD", 1)
     snapshots = set()
     for thread_count in (1, 3, 8):
         monkeypatch.setattr(parallel, "THREAD_COUNT", thread_count)
@@ -98,3 +114,78 @@ def test_large_plan_sizes_its_headroom_in_an_epoch_of_its_own(monkeypatch: pytes
     first, second, *_ = driver.run_for(2)
     assert "demand" in first.statistics.causes and "headroom" in second.statistics.causes
     assert second.link_components_kbps[:, 2].sum() > first.link_components_kbps[:, 2].sum()
+
+
+def create_half_served_network() -> tuple[EngineDriver, list[tuple[int, int]]]:
+    """Return a driver whose plan serves every second pair, and the other pairs."""
+    scenario = load_scenario("curlew-300")
+    pairs = scenario.get_demand_at(0)[["channel", "edge"]].tolist()
+    driver = EngineDriver(scenario.topology, pairs[::2])
+    driver.settle(0)
+    return driver, pairs[1::2]
+
+
+@pytest.mark.parametrize("branches_per_step", [1000, planner.BRANCHES_PER_SIZING_STEP])
+def test_blocked_joins_starve_neither_headroom_nor_full_plan(
+    monkeypatch: pytest.MonkeyPatch, branches_per_step: int
+) -> None:
+    monkeypatch.setattr(engine, "_LARGE_BRANCH_COUNT", 0)
+    monkeypatch.setattr(planner, "BRANCHES_PER_SIZING_STEP", branches_per_step)
+    (driver, other_pairs), results = create_half_served_network(), []
+    for step, pair in enumerate(other_pairs[-200:], 1):
+        driver.set_viewers([pair], 1, is_blocked=True)
+        results.append(driver.engine.compute_plan(0.25 * step))
+        driver.engine.acknowledge_epoch(driver.plan.epoch)
+    assert all(first or second for first, second in pairwise(results))
+    assert any("headroom" in result.statistics.causes for result in results[:40] if result)
+    assert sum(result.statistics.is_full for result in results if result) == 1
+    driver.now_s = 50
+    assert driver.settle().served_pairs == driver.pairs
+
+
+def test_failure_spare_does_not_depend_on_step_count(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(engine, "_LARGE_BRANCH_COUNT", 0)
+    tables = set()
+    for branches_per_step in (planner.BRANCHES_PER_SIZING_STEP, 1000):
+        monkeypatch.setattr(planner, "BRANCHES_PER_SIZING_STEP", branches_per_step)
+        driver, other_pairs = create_half_served_network()
+        driver.set_viewers(other_pairs, 1)
+        *_, result = driver.run_for(2)
+        tables.add(result.link_components_kbps[:, 2].tobytes())
+    assert len(tables) == 1
+
+
+@pytest.mark.parametrize("step_count", [1, 3, 5, 7])
+def test_loss_between_sizing_steps_leaves_every_pair_protected(
+    monkeypatch: pytest.MonkeyPatch, step_count: int
+) -> None:
+    monkeypatch.setattr(engine, "_LARGE_BRANCH_COUNT", 0)
+    monkeypatch.setattr(planner, "BRANCHES_PER_SIZING_STEP", 1500)
+    driver, other_pairs = create_half_served_network()
+    driver.set_viewers(other_pairs, 1)
+    driver.engine.compute_plan(1)
+    assert not any(driver.engine.compute_plan(1) for _ in range(step_count))
+    standbys = np.unique(driver.plan.routes[:, 0, BACKUP_SOURCE])
+    nodes = driver.plan.topology.nodes
+    standby = next(node for node in standbys.tolist() if node < len(nodes) and nodes[node].role == "edge")
+    driver.engine.set_lost(frozenset([standby]), frozenset())
+    driver.now_s = 1
+    assert not driver.settle(1).find_unprotected_pairs()
+
+
+def test_incremental_epochs_leave_the_routes_of_a_whole_encoding() -> None:
+    driver = plan_growth_and_failure()
+    pairs, rng = sorted(driver.pairs), np.random.default_rng(1)
+    stages, channels = driver.engine._planner, np.arange(len(driver.plan.topology.channels))
+    for _ in range(20):
+        for viewer_count in (0, 1):
+            driver.set_viewers([pairs[row] for row in rng.permutation(len(pairs))[:200]], viewer_count)
+        driver.run_for(1)
+        driver.engine.set_lost(frozenset(pairs[row][1] for row in rng.integers(len(pairs), size=3)), frozenset())
+        driver.run_for(1)
+        stages.network.state.route_states[:] = STALE
+        stages.editor.complete_routes(channels)
+        routes, local_trees = route_tables.encode_routes(stages.network.state, driver.plan, channels.astype(np.int32))
+        expected = replace(driver.plan, routes=routes, local_trees=local_trees)
+        for is_backup in (False, True):
+            assert np.array_equal(*(compute_parents(plan, channels, is_backup) for plan in (driver.plan, expected)))

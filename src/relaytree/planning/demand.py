@@ -132,7 +132,7 @@ class Demand:
         return min((time_s for period_s in periods_s for time_s in period_s if time_s > now_s), default=np.inf)
 
     def forecast_arrivals(self, horizon_s: float, now_s: float) -> NDArray[np.float32]:
-        """Return the argument of `compute_join_headroom`, and write each node's `arrival_share`."""
+        """Return the argument of `iterate_join_headroom`, and write each node's `arrival_share`."""
         nodes = self._network.state.nodes
         rates = self._forecast.compute_arrival_rates(self.site_viewers, now_s)
         horizon_s = min(horizon_s, max(_MAX_TURNOVER * self._forecast.session_duration_s, _MIN_HORIZON_S))

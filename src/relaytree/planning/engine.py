@@ -46,6 +46,8 @@ _URGENT_CAUSES = frozenset(cause for cause, delay_s in _CAUSE_DELAYS_S.items() i
 _LARGE_BRANCH_COUNT, _LARGE_ROUTE_COUNT = 50_000, 1_000_000
 # A large plan's headroom is sized again when this share of its pairs has changed, at most at this mean rate.
 _MAX_DRIFT_FRACTION, _SIZED_BRANCHES_PER_S = 0.01, 1e6
+# Urgent epochs postpone that for at most this long.
+_MAX_SIZING_DELAY_S = 1.0
 # A surging channel's tree is solved again after this time, when its first viewers have been served.
 _SURGE_DELAY_S = 3.0
 # Then the limits are renewed too, if the number of pairs has grown by this share since they last were.
@@ -79,9 +81,10 @@ class PlanningEngine:
         self._requested_envelopes: dict[int, Envelope] = {}
         self._replay_kbps: dict[int, dict[int, int]] = {}
         self._causes = {"availability"}
-        self._full_plan_steps: Iterator[None] | None = None
+        self._steps: Iterator[None] | None = None  # Of a full plan, or of a very large plan's headroom.
+        self._has_new_step = self._has_new_headroom = self._is_renewal_due = False
         self._last_run_s = self._next_sizing_s = -math.inf
-        self._full_plan_s = self._event_s = self._surge_s = self._refill_s = math.inf
+        self._full_plan_s = self._event_s = self._surge_s = self._refill_s = self._sizing_deadline_s = math.inf
         self._relief_end_s, self._next_relief_s = math.inf, -math.inf
         self._renewed_pair_count = 0
         self._unadmitted_pairs = UnadmittedPairs()
@@ -178,7 +181,7 @@ class PlanningEngine:
         self._planner = Planner(topology, self.plan, self._settings, self._strategy)
         self._planner.demand.set_viewer_counts(channels, edges, viewer_counts[channels, edges])
         self._causes |= {"topology", "availability"}
-        self._is_started, self._full_plan_steps = False, None
+        self._is_started, self._steps = False, None
 
     def register_origin(self, node: int, incarnation: int) -> None:
         """Make the next plan name `incarnation` in `origin_starts`, unless the current plan does."""
@@ -194,7 +197,7 @@ class PlanningEngine:
 
     def get_deadline_s(self) -> float:
         """Return the time at which `compute_plan` is next due; any input can move it. It may be -inf."""
-        if self._full_plan_steps is not None:
+        if self._steps is not None:
             return -math.inf
         expiry_s = self._planner.network.overlaps["expiry_s"].min(initial=math.inf)
         overlap_s = max(expiry_s, self._last_run_s + _CAUSE_DELAYS_S["headroom"])
@@ -216,31 +219,55 @@ class PlanningEngine:
         planner.editor.now_s = now_s = float(now_s)
         is_full = self.plan.epoch == 0
         is_urgent = now_s >= self._get_cause_deadline_s(self._causes & _URGENT_CAUSES)
-        # A stream of blocked joins must not starve the full plan, so each of their epochs includes one step.
         if not any(_CAUSE_DELAYS_S[cause] < 0 for cause in self._causes):
-            if self._full_plan_steps is None and now_s >= self._full_plan_s:
-                self._full_plan_steps, self._full_plan_s = planner.iterate_full_plan(), math.inf
-            if self._full_plan_steps is not None:
-                planner.serve_changed_demand()
-                if next(self._full_plan_steps, True):
-                    self._full_plan_steps, is_full = None, True
-                elif not is_urgent and now_s < self._last_run_s + _CAUSE_DELAYS_S["demand"]:
+            if self._steps is None and now_s >= self._full_plan_s:
+                self._steps, self._full_plan_s = self._iterate_full_plan(), math.inf
+            # A stream of blocked joins must not starve the steps, so each of their epochs includes one. Long steps
+            # alternate with the epochs instead, so that an epoch answers the joins that were blocked during the step.
+            is_alternating = planner.count_sizing_steps() > 1
+            is_due = is_urgent or now_s >= self._last_run_s + _CAUSE_DELAYS_S["demand"]
+            if self._steps is not None and not (is_alternating and is_due and self._has_new_step):
+                self._has_new_step = True
+                if next(self._steps, True):
+                    self._steps, is_full = None, self._full_plan_s == math.inf
+                elif is_alternating or not is_due:
                     return None
+        self._has_new_step = False
         causes, self._causes, self._last_run_s = self._causes, set(), now_s
         self._update_routes(causes, is_full, now_s)
         if self.plan.epoch == 0:
             planner.refine_first_plan()
         else:
             self._relieve_congestion(is_full, now_s)
-        if is_full or (self._full_plan_s == math.inf and self._full_plan_steps is None):
+        if is_full or (self._full_plan_s == math.inf and self._steps is None):
             self._full_plan_s = now_s + self._settings.full_plan_interval_s
         is_grown = planner.demand.pair_count > (1 + _RENEWAL_GROWTH_FRACTION) * self._renewed_pair_count
-        is_renewing = is_full or ("surge" in causes and is_grown)
-        if is_renewing:
-            self._renewed_pair_count = planner.demand.pair_count
+        self._is_renewal_due |= is_full or ("surge" in causes and is_grown and self._surge_s == math.inf)
         planner.update_alignment(self._aligned_origins)
-        self._update_headroom(causes, is_renewing, now_s)
+        is_renewing = self._update_headroom(causes, is_full, now_s) and self._is_renewal_due
+        if is_renewing:
+            self._renewed_pair_count, self._is_renewal_due = planner.demand.pair_count, False
         return self._create_result(causes | {"interval"} if is_full else causes, is_full, is_renewing)
+
+    def _iterate_full_plan(self) -> Iterator[None]:
+        planner, editor = self._planner, self._planner.editor
+        planner.serve_changed_demand()
+        for _ in planner.iterate_full_plan():
+            yield
+            planner.serve_changed_demand()
+        if planner.count_sizing_steps() > 1:
+            # The moves are reported with the full plan's epoch, not with those that pass between these steps.
+            moved_count, moved_trunk_count = editor.moved_count, editor.moved_trunk_count
+            editor.moved_count = editor.moved_trunk_count = 0
+            yield from self._iterate_headroom(is_full=True)
+            editor.moved_count += moved_count
+            editor.moved_trunk_count += moved_trunk_count
+
+    def _iterate_headroom(self, is_full: bool) -> Iterator[None]:
+        self._is_headroom_stale = False
+        yield from self._planner.iterate_headroom(is_full)
+        yield
+        self._has_new_headroom = True
 
     def _get_cause_deadline_s(self, causes: set[str]) -> float:
         return (
@@ -306,10 +333,12 @@ class PlanningEngine:
         expired_pairs = self._unadmitted_pairs.pop_expired(now_s, len(planner.network.state.channels))
         if expired_pairs:
             causes.add("unadmitted")
-        for pairs, is_repeated in ((self._new_blocked_pairs, False), (expired_pairs, True)):
+        # The epochs of a very large plan are too far apart for a second attempt.
+        is_last_attempt = planner.count_sizing_steps() > 1
+        for pairs, is_largest_added in ((self._new_blocked_pairs, is_last_attempt), (expired_pairs, True)):
             rows = np.array(pairs, np.intp).reshape(-1, 2)
             has_origin = ~np.isin(rows[:, 0], planner.lost_origins.find_retained_channels())
-            planner.editor.widen_blocked_paths(rows[has_origin], is_repeated)
+            planner.editor.widen_blocked_paths(rows[has_origin], is_largest_added)
         self._new_blocked_pairs = []
         if self._requested_envelopes:
             planner.envelope_grants.grant_envelopes(self._requested_envelopes, now_s)
@@ -342,21 +371,37 @@ class PlanningEngine:
         published_refusals: Table = refusals[is_published]
         return published_refusals
 
-    def _update_headroom(self, causes: set[str], is_full: bool, now_s: float) -> None:
+    def _update_headroom(self, causes: set[str], is_full: bool, now_s: float) -> bool:
+        """Size the headroom or schedule that, if it is due. Returns whether the current epoch has new headroom."""
         planner = self._planner
         branch_count = planner.network.state.channels["branch_count"].sum()
         is_large = branch_count > _LARGE_BRANCH_COUNT or planner.network.state.parents.size > _LARGE_ROUTE_COUNT
         has_drifted = planner.demand.changed_pair_count > is_large * _MAX_DRIFT_FRACTION * branch_count
-        self._is_headroom_stale |= has_drifted and now_s >= self._next_sizing_s
-        self._is_headroom_stale |= is_full or bool(causes & {"availability", "envelope"})
-        if not self._is_headroom_stale:
-            return
-        if is_large and not is_full and (causes & _URGENT_CAUSES or "headroom" not in causes):
-            self._causes.add("headroom")
+        is_sized, self._has_new_headroom = self._has_new_headroom, False
+        if is_sized:
+            causes.add("headroom")
         else:
-            planner.compute_headroom(now_s, is_full)
-            self._is_headroom_stale = False
+            self._is_headroom_stale |= self._is_renewal_due or (has_drifted and now_s >= self._next_sizing_s)
+        self._is_headroom_stale |= bool(causes & {"availability", "envelope"})
+        may_wait = is_large and (is_sized or not is_full)
+        if self._is_headroom_stale and not (may_wait and self._postpone_sizing(causes, now_s)):
+            planner.compute_headroom(self._is_renewal_due)
+            self._is_headroom_stale, self._sizing_deadline_s, is_sized = False, math.inf, True
+        if is_sized:
             self._next_sizing_s = now_s + is_large * branch_count / _SIZED_BRANCHES_PER_S
+        return is_sized
+
+    def _postpone_sizing(self, causes: set[str], now_s: float) -> bool:
+        """Schedule the sizing of a large plan's headroom. Returns False if the current epoch must include it."""
+        if self._planner.count_sizing_steps() > 1:
+            self._steps = self._steps or self._iterate_headroom(self._is_renewal_due)
+            return True
+        self._sizing_deadline_s = min(self._sizing_deadline_s, now_s + _MAX_SIZING_DELAY_S)
+        is_overdue = now_s >= self._sizing_deadline_s and "availability" not in causes
+        if self._is_renewal_due or is_overdue or ("headroom" in causes and not causes & _URGENT_CAUSES):
+            return False
+        self._causes.add("headroom")
+        return True
 
     def _find_unreported_nodes(self) -> NDArray[np.bool_]:
         is_unreported = ~self._planner.network.is_node_removed

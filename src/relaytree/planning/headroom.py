@@ -6,6 +6,8 @@ relay's site do so too, because they may have admitted joins that the plan does 
 """
 
 import math
+from collections.abc import Iterator
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -69,18 +71,23 @@ _BACKUP_LINK_DTYPE = create_dtype(
 _EDGE_JOINS_DTYPE = create_dtype(**dict.fromkeys((*JOIN_SUM_FIELDS, *JOIN_MAX_FIELDS, "arrival_share"), "f4"))
 
 
-def compute_protection(state: State, branches: Records) -> int:
-    """Write each link's worst failure load, and return the number of served pairs that some failure interrupts.
+def iterate_protection(
+    network: Network, branches: Records, is_short: NDArray[np.bool_] | None, step_count: int
+) -> Iterator[None]:
+    """Set `is_unprotected` of `branches` in `step_count` steps. The last one writes each link's failure spare.
 
-    A backup path over a link with `is_short` counts as an interruption.
+    With `is_short`, a backup path over one of these links counts as an interruption, and the spare stays as it is.
     """
-    has_detours = np.zeros(len(state.channels), np.bool_)
+    _reserve_backup_links(network)
+    state, has_detours = network.state, np.zeros(len(network.state.channels), np.bool_)
+    old_rows = np.flatnonzero(state.headrooms["backup_index"][: network.link_count])
+    state.headrooms["backup_index"][old_rows] = 0
     _prepare_backup_links(state, has_detours)
     headrooms = state.headrooms[: state.counters[LINK_COUNT]]
     rows = np.append(NO_LINK, np.flatnonzero(headrooms["backup_index"]))
     headrooms["backup_index"][rows] = np.arange(len(rows))
     nodes, links = _create_backup_nodes(state), np.zeros(len(rows), _BACKUP_LINK_DTYPE)
-    links["is_short"] = headrooms["is_short"][rows]
+    links["is_short"] = is_short is not None and np.isin(rows, np.flatnonzero(is_short))
     # By [origin slot, site]: the link from `standby_sources`. The index of a missing link is never read.
     sources, standbys = (indexes.clip(max=len(nodes) - 1) for indexes in (state.standby_sources, state.main_standbys))
     trunk_links = headrooms["backup_index"][state.link_indexes[sources, standbys]]
@@ -89,17 +96,36 @@ def compute_protection(state: State, branches: Records) -> int:
     relay_branches = relay_branches[np.argsort(relays, kind="stable")]
     offsets, results = np.append(0, np.cumsum(np.bincount(relays, minlength=len(nodes)))), []
 
-    def replay_failures(failed_nodes: Positions) -> None:
+    def replay_failures(failed_nodes: Positions, positions: Positions) -> None:
         results.append(private_links := links.copy())
         path, touched_links = np.empty((len(nodes), 2), np.int32), np.empty(len(links), np.int32)
+        tables = offsets, relay_branches, branches, has_detours, trunk_links
         scratch = nodes.copy(), private_links, path, touched_links
-        _replay_failures(state, failed_nodes, offsets, relay_branches, branches, has_detours, trunk_links, *scratch)
+        _replay_failures(network.state, failed_nodes[positions], *tables, *scratch)
 
-    map_batches(replay_failures, len(nodes), 1 if len(branches) >= _MIN_PARALLEL_BRANCH_COUNT else len(nodes))
-    for field in FAILURE_FIELDS:
-        headrooms[field][rows] = np.max([result[field] for result in results], axis=0)
-    _size_protection(state, rows)
-    return int(np.count_nonzero(branches["is_unprotected"]))
+    min_batch_size = 1 if len(branches) >= _MIN_PARALLEL_BRANCH_COUNT else len(nodes)
+    for step in range(step_count):
+        yield
+        failed_nodes = np.arange(step, len(nodes), step_count)
+        map_batches(partial(replay_failures, failed_nodes), len(failed_nodes), min_batch_size)
+    if is_short is None:
+        _clear_headroom(network, (*FAILURE_FIELDS, "protection_kbps"))
+        for field in FAILURE_FIELDS:
+            network.state.headrooms[field][rows] = np.max([result[field] for result in results], axis=0)
+        _size_protection(network.state, rows)
+
+
+def _reserve_backup_links(network: Network) -> None:
+    """Allocate rows for backup links, trunks between standbys, links from origins, and links to main standbys."""
+    site_count, node_count = len(network.topology.sites), len(network.topology.nodes)
+    network.reserve_rows(3 * node_count + len(network.trunks) + len(network.origins) * site_count)
+
+
+def _clear_headroom(network: Network, fields: tuple[str, ...]) -> None:
+    """The other `fields` are zero where the first one is."""
+    rows = np.flatnonzero(network.state.headrooms[fields[0]][: network.link_count])
+    for field in fields:
+        network.state.headrooms[field][rows] = 0
 
 
 def _create_backup_nodes(state: State) -> Records:
@@ -266,7 +292,7 @@ def _get_load(channel: Record) -> tuple[Any, Any, Any]:
     )
 
 
-def compute_join_headroom(network: Network, arrivals: Rates) -> None:
+def iterate_join_headroom(network: Network, arrivals: Rates, step_count: int) -> Iterator[None]:
     """Write `join_kbps`. `arrivals` has the viewers expected in the horizon by [channel, site], negative to skip one.
 
     A join finds no headroom on its primary link, so it loads the edge's backup link and the standby's primary route.
@@ -274,22 +300,28 @@ def compute_join_headroom(network: Network, arrivals: Rates) -> None:
     state, sources = network.state, np.empty(arrivals.shape, np.uint16)
     joins = np.zeros((_JOIN_GROUP_COUNT, len(state.site_edges)), _EDGE_JOINS_DTYPE)
     joins["arrival_share"] = state.nodes["arrival_share"][state.site_edges]
-    group_size = len(arrivals) // _JOIN_GROUP_COUNT
-    network.run_kernel(_sum_joins, _JOIN_GROUP_COUNT, arrivals, sources, joins, channels_per_item=group_size)
+    for channels in np.array_split(np.arange(len(arrivals)), step_count):
+        arguments, group_size = (channels, arrivals, sources, joins), len(channels) // _JOIN_GROUP_COUNT
+        network.run_kernel(_sum_joins, _JOIN_GROUP_COUNT, *arguments, channels_per_item=group_size)
+        yield
     for field in JOIN_SUM_FIELDS + JOIN_MAX_FIELDS:
         joins[field][0] = joins[field].sum(axis=0) if field in JOIN_SUM_FIELDS else joins[field].max(axis=0)
-    _size_joins(state, arrivals, sources, joins[0])
+    _clear_headroom(network, (*JOIN_MAX_FIELDS, *JOIN_SUM_FIELDS, "join_rate_kbps", "join_kbps"))
+    _reserve_backup_links(network)
+    _size_joins(network.state, arrivals, sources, joins[0])
 
 
 @entry_kernel
-def _sum_joins(state: State, groups: Positions, arrivals: Rates, sources: NDArray[np.uint16], joins: Records) -> None:
+def _sum_joins(
+    state: State, groups: Positions, channels: Positions, arrivals: Rates, sources: NDArray[np.uint16], joins: Records
+) -> None:
     """Sum the joins of each edge in `joins[group, edge offset]`.
 
     Replaces `arrivals` by those that pass each main standby. `sources` gets its parent, or NO_NODE if none can.
     """
     sites, standbys = state.site_work, state.main_standbys
     for group in groups:
-        for channel_index in range(group, len(state.channels), _JOIN_GROUP_COUNT):
+        for channel_index in channels[group::_JOIN_GROUP_COUNT]:
             channel, flags, parents = (
                 state.channels[channel_index],
                 state.flags[channel_index],

@@ -12,6 +12,7 @@ from relaytree.planning.state import (
     NO_LINK,
     OVERLAP_COUNT,
     QUEUE_CHANGE_COUNT,
+    STALE,
     Record,
     State,
     entry_kernel,
@@ -129,6 +130,7 @@ def change_branch(state: State, channel_index: int, source: int, target: int, si
     channel = state.channels[channel_index]
     change_load(state, state.link_indexes[source, target], channel.rate_kbps, channel.burst_kbit, sign)
     channel.branch_count += sign
+    state.route_states[channel_index, state.nodes[target].site] = STALE
     if state.nodes[source].site != state.nodes[target].site:
         channel.trunk_branch_count += sign
         for node in (to_int(source), to_int(target)):

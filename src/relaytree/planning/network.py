@@ -98,6 +98,7 @@ class Network:
             viewer_counts=create_filled_array((channel_count, node_count), 0, np.uint16),
             standby_sources=np.full((len(self.origins), site_count), NO_NODE, np.uint16),
             backup_sources=np.full((channel_count, site_count), NO_NODE, np.uint16),
+            route_states=np.full((channel_count, site_count), layout.STALE, np.uint8),
             main_standbys=np.full(site_count, NO_NODE, np.int32),
             exposure_rows=np.full((len(self.origins), site_count), NO_INDEX, np.int32),
             exposures_kbps=np.zeros((0, node_count), np.float32),

@@ -4,7 +4,7 @@ import functools
 import os
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
-from typing import Any
+from typing import Any, TypeVar
 
 import numba
 import numpy as np
@@ -13,6 +13,8 @@ from numpy.typing import DTypeLike, NDArray
 MAX_THREAD_COUNT = 8
 THREAD_COUNT: int = min(MAX_THREAD_COUNT, numba.config.NUMBA_NUM_THREADS)  # type: ignore[attr-defined]
 _MIN_BYTES_PER_THREAD = 16 << 20
+
+_Result = TypeVar("_Result")
 
 
 @functools.cache
@@ -50,9 +52,25 @@ def map_batches(
     run_threads(lambda index: process_batch(np.arange(index, item_count, thread_count)), thread_count)
 
 
+def map_blocks(
+    process_block: Callable[[NDArray[Any]], _Result], items: NDArray[Any], min_block_size: int
+) -> list[_Result]:
+    """Return the results of `process_block` for consecutive blocks of `items`, which run in parallel."""
+    blocks, results = np.array_split(items, count_threads(len(items), min_block_size)), dict[int, _Result]()
+    run_threads(lambda index: results.setdefault(index, process_block(blocks[index])), len(blocks))
+    return [results[index] for index in range(len(blocks))]
+
+
 def create_filled_array(shape: tuple[int, ...], value: int, dtype: DTypeLike) -> NDArray[Any]:
     """Return `np.full(shape, value, dtype)`. The page faults of a large array take seconds on one thread."""
     array = np.empty(shape, dtype)
-    parts = np.array_split(array, count_threads(array.nbytes, _MIN_BYTES_PER_THREAD))
-    run_threads(lambda index: parts[index].fill(value), len(parts))
+    map_blocks(lambda block: block.fill(value), array.reshape(-1), _MIN_BYTES_PER_THREAD // array.itemsize)
     return array
+
+
+def copy_array(array: NDArray[Any]) -> NDArray[Any]:
+    """Return `array.copy()`, computed in parallel."""
+    copy, thread_count = np.empty_like(array), count_threads(array.nbytes, _MIN_BYTES_PER_THREAD)
+    sources, targets = np.array_split(array, thread_count), np.array_split(copy, thread_count)
+    run_threads(lambda index: np.copyto(targets[index], sources[index]), thread_count)
+    return copy

@@ -19,7 +19,9 @@ from relaytree.planning.state import (
     PREFERRED_RELAY,
     REQUESTED,
     RESERVE_RELAY,
+    STALE,
     STANDBY,
+    UNENCODED,
     UNUSABLE,
     Indexes,
     Rates,
@@ -343,7 +345,7 @@ def propose_relays(state: State, channel_index: int, site_tree: Indexes, relays:
         if relay == NO_NODE or not options.is_incremental:
             relay = _select_relay(state, channel_index, site, sender, branch_kbps, options)
         if options.is_incremental and relay != sites[site].relay:
-            state.parents[channel_index, relay] = sender
+            state.parents[channel_index, relay], state.route_states[channel_index, site] = sender, STALE
             _build_star(state, channel_index, site, relay)
         relays[site] = channel.origin if relay == NO_NODE else relay
         is_changed |= relay != sites[site].relay or (position > 0 and sender != sites[site].sender)
@@ -395,10 +397,13 @@ def find_ingresses(state: State, channel_index: int) -> None:
 
 @kernel
 def write_default_routes(state: State, channel_index: int) -> None:
-    """Route each inactive edge to its site's relay, or along the standby plane if the site lacks the channel."""
+    """Route each inactive edge of a `STALE` site to its relay, or along the standby plane if it has none."""
     find_ingresses(state, channel_index)
     channel, parents, flags = state.channels[channel_index], state.parents[channel_index], state.flags[channel_index]
     for site in range(len(state.site_work)):
+        if state.route_states[channel_index, site] != STALE:
+            continue
+        state.route_states[channel_index, site] = UNENCODED
         item, source = state.site_work[site], state.standby_sources[channel.origin_slot, site]
         local_source = item.sender if item.sender == NO_NODE or state.nodes[item.relay].rank >= DRAINED else item.relay
         edges = state.site_edges[state.site_offsets[site] : state.site_offsets[site + 1]]

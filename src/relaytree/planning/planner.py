@@ -1,6 +1,6 @@
 """The planning stages for one topology. `engine` decides when each of them runs."""
 
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,7 +13,7 @@ from relaytree.planning.branches import list_branches
 from relaytree.planning.congestion import CongestionResolver
 from relaytree.planning.demand import Demand
 from relaytree.planning.envelope_grants import EnvelopeGrants
-from relaytree.planning.headroom import compute_join_headroom, compute_protection
+from relaytree.planning.headroom import iterate_join_headroom, iterate_protection
 from relaytree.planning.links import relax_queue_delays
 from relaytree.planning.lost_origins import LostOrigins
 from relaytree.planning.network import Network
@@ -24,7 +24,7 @@ from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.site_graph import SiteGraph
 from relaytree.planning.slow_links import SlowLinks
 from relaytree.planning.standby import StandbyPlane
-from relaytree.planning.state import DRAINED, PINNED, REQUESTED, STANDBY, UNUSABLE, Records
+from relaytree.planning.state import DRAINED, PINNED, REQUESTED, STALE, STANDBY, UNUSABLE, Records
 from relaytree.planning.strategy import Strategy
 from relaytree.planning.tree_editor import TreeEditor
 
@@ -35,6 +35,9 @@ _MAX_SHORTAGE_ROUND_COUNT = 3
 _ALIGNED_RETENTION = 0.8
 _MIN_ALIGNED_SHARE = 0.2
 _SHUFFLE_SEED = 1
+# A plan with more branches sizes its headroom in steps of about 0.3 s, between which epochs pass.
+BRANCHES_PER_SIZING_STEP = 4_000_000
+_MAX_STEPPED_ATTEMPT_COUNT = 2
 
 
 class Planner:
@@ -52,6 +55,7 @@ class Planner:
         self.slow_links = SlowLinks(self.network)
         self.standby_plane = StandbyPlane(self.network, self.graph, settings, saved_plan.planner_state)
         self.unprotected_pair_count = 0
+        self._is_sizing_outdated = False
         self._all_channels = np.arange(len(topology.channels), dtype=np.int32)
         self._is_lost = self._is_drained = self._is_pinned = np.zeros(len(topology.nodes), np.bool_)
         self._saved_plan = saved_plan if saved_plan.epoch > 0 else None  # Until its routes are admitted.
@@ -89,7 +93,7 @@ class Planner:
     ) -> None:
         """Move every channel off what is newly lost or drained, and serve what has become possible."""
         network, graph = self.network, self.graph
-        nodes = np.arange(len(network.state.nodes))
+        nodes, self._is_sizing_outdated = np.arange(len(network.state.nodes)), True
         self._is_lost = np.isin(nodes, list(lost_nodes - self.lost_origins.retained_origins)) | network.is_node_removed
         self._is_drained = np.isin(nodes, list(drained_nodes))
         was_usable = network.trunks["is_usable"] & ~graph.is_avoided
@@ -106,11 +110,12 @@ class Planner:
 
     def _update_roles(self, was_trunk_usable: NDArray[np.bool_], is_optimizing: bool) -> None:
         network, graph = self.network, self.graph
-        old_ranks = network.state.nodes["rank"].copy()
+        old_nodes, old_sources = network.state.nodes.copy(), network.state.standby_sources.copy()
         self.standby_plane.assign_roles(self._is_lost, self._is_drained)
         graph.update_arcs()
         is_plane_changed = self.standby_plane.update_trees(is_optimizing)
-        ranks, channels = network.state.nodes["rank"], network.state.channels
+        old_ranks, ranks, channels = old_nodes["rank"], network.state.nodes["rank"], network.state.channels
+        self._invalidate_default_routes(old_nodes, old_sources)
         if self._saved_plan is not None:
             self._admit_saved_routes(self._saved_plan)
             self._saved_plan, is_plane_changed = None, False
@@ -127,6 +132,13 @@ class Planner:
         if is_plane_changed:
             self.editor.complete_routes(other_channels)
         self.editor.widen_interrupted_paths(damaged_channels)
+
+    def _invalidate_default_routes(self, old_nodes: Records, old_standby_sources: NDArray[np.uint16]) -> None:
+        state, nodes = self.network.state, self.network.state.nodes
+        has_new_role = (nodes["rank"] != old_nodes["rank"]) | (nodes["local_backup"] != old_nodes["local_backup"])
+        is_stale = (state.standby_sources != old_standby_sources) | (self.network.sum_by_site(has_new_role) > 0)
+        if is_stale.any():
+            state.route_states[is_stale[state.channels["origin_slot"]]] = STALE
 
     def _admit_saved_routes(self, saved_plan: Plan) -> None:
         """Activate the saved routes of the current demand, with the nodes and trunks that were usable then."""
@@ -186,14 +198,35 @@ class Planner:
         self.graph.update_arcs()
         self.network.links["allowed_queue_ms"] = np.inf
 
-    def compute_headroom(self, now_s: float, is_full: bool) -> None:
+    def count_sizing_steps(self) -> int:
+        """Return the number of steps of each pass over the plan. If it is 1, `compute_headroom` is short."""
+        return 1 + int(self.network.state.channels["branch_count"].sum()) // BRANCHES_PER_SIZING_STEP
+
+    def compute_headroom(self, is_full: bool) -> None:
         """Size the failure spare and join headroom. A full plan also moves the standby plane away from a shortage."""
-        branches = list_branches(self.network)
+        for _ in self._iterate_sizing_attempt(is_full, step_count=1):
+            pass
+        self._is_sizing_outdated = True
+
+    def iterate_headroom(self, is_full: bool) -> Iterator[None]:
+        """Run `compute_headroom` in steps. A change of availability between two steps restarts it."""
+        for _ in range(_MAX_STEPPED_ATTEMPT_COUNT):
+            self._is_sizing_outdated = False
+            for _ in self._iterate_sizing_attempt(is_full, self.count_sizing_steps()):
+                yield
+                if self._is_sizing_outdated:
+                    break
+            else:
+                return
+        self.compute_headroom(is_full)
+
+    def _iterate_sizing_attempt(self, is_full: bool, step_count: int) -> Iterator[None]:
+        branches, self.demand.changed_pair_count = list_branches(self.network), 0
         if is_full:
             self.network.links["aligned_factor"] = 1 + (self.network.links["aligned_factor"] - 1) * _ALIGNED_RETENTION
         if len(branches) <= self._settings.max_aligned_branch_count:
             correct_aligned_delays(self.network, branches)
-        is_short = self._compute_protection(branches, None)
+        is_short = yield from self._iterate_protection(branches, None, step_count)
         for _ in range(_MAX_SHORTAGE_ROUND_COUNT * is_full):
             if not is_short.any():
                 break
@@ -201,32 +234,29 @@ class Planner:
             if not (has_new_roles or has_new_costs):
                 break
             self._update_roles(np.zeros(len(self.network.trunks), np.bool_), is_optimizing=has_new_costs)
+            yield
             branches = list_branches(self.network)
-            is_short = self._compute_protection(branches, None)
+            is_short = yield from self._iterate_protection(branches, None, step_count)
         if is_short.any():
-            headrooms = self.network.state.headrooms[: len(is_short)].copy()
-            self._compute_protection(branches, is_short)
-            self.network.state.headrooms[: len(is_short)] = headrooms
+            yield from self._iterate_protection(branches, is_short, step_count)
+        if self._settings.protection == Protection.EDGE:
+            self.unprotected_pair_count = int(np.count_nonzero(branches["is_unprotected"]))
+        else:
+            self.unprotected_pair_count = int(self.network.state.channels["served_count"].sum())
         links = self.network.links
         spare_kbps = np.bincount(
             links["hop"], self.network.state.headrooms["protection_kbps"][: len(links)], len(self.network.state.hops)
         )
         self.graph.trunk_spare_kbps = spare_kbps[: len(self.network.trunks)].astype(np.float64)
-        compute_join_headroom(self.network, self.demand.forecast_arrivals(self._settings.join_horizon_s, now_s))
-        self.demand.changed_pair_count, self.editor.session_duration_s = 0, self.demand.session_duration_s
+        arrivals = self.demand.forecast_arrivals(self._settings.join_horizon_s, self.editor.now_s)
+        self.editor.session_duration_s = self.demand.session_duration_s
+        yield from iterate_join_headroom(self.network, arrivals, step_count)
 
-    def _compute_protection(self, branches: Records, is_short: NDArray[np.bool_] | None) -> NDArray[np.bool_]:
+    def _iterate_protection(
+        self, branches: Records, is_short: NDArray[np.bool_] | None, step_count: int
+    ) -> Generator[None, None, NDArray[np.bool_]]:
         """Replay every failure, without the links in `is_short`, and return the links whose spare does not fit."""
-        network = self.network
-        site_count, node_count = len(network.topology.sites), len(network.topology.nodes)
-        # Backup links, trunks between standbys, links from origins, and links from any edge to its main standby.
-        network.reserve_rows(3 * node_count + len(network.trunks) + len(network.origins) * site_count)
-        headrooms = network.state.headrooms[: network.link_count]
-        headrooms.view(np.uint8)[:] = 0
-        if is_short is not None:
-            headrooms["is_short"][: len(is_short)] = is_short
         if self._settings.protection == Protection.EDGE:
-            self.unprotected_pair_count = int(compute_protection(network.state, branches))
-        else:
-            self.unprotected_pair_count = int(network.state.channels["served_count"].sum())
-        return find_short_links(network)
+            yield from iterate_protection(self.network, branches, is_short, step_count)
+            yield
+        return find_short_links(self.network)

@@ -25,7 +25,10 @@ from relaytree.planning.state import (
     QUEUE_CHANGE_COUNT,
     REQUESTED,
     ROWS_PER_NODE,
+    STALE,
     STAMP,
+    TOGGLED,
+    UNENCODED,
     UNUSABLE,
     Indexes,
     Positions,
@@ -62,8 +65,8 @@ OPTIONS_DTYPE = np.dtype(
     ],
     align=True,
 )
-# A path is widened only up to this utilization, less this many copies of the channel, so that new viewers still fit.
-_MAX_WIDENED_UTILIZATION, _WIDENING_RESERVE = 0.85, 4
+# A widened path stays this many copies of the channel below its maximum utilization, so that new viewers still fit.
+_WIDENING_RESERVE = 4
 
 
 @kernel
@@ -174,6 +177,7 @@ def _update_channel(
 @kernel
 def _clear_routes(state: State, channel_index: int) -> None:
     state.parents[channel_index, :] = NO_NODE
+    state.route_states[channel_index, :] = STALE
 
 
 @entry_kernel
@@ -221,8 +225,27 @@ def update_channels(
 def complete_routes(state: State, positions: Positions, channels: Indexes, is_protected: bool) -> None:
     """Write the default routes and the backup sources, which follow from the active branches."""
     for position in positions:
-        write_default_routes(state, to_int(channels[position]))
-        write_backup_sources(state, to_int(channels[position]), is_protected)
+        channel_index = to_int(channels[position])
+        write_default_routes(state, channel_index)
+        for site, source in enumerate(state.backup_sources[channel_index]):
+            state.site_work[site].old_backup_source = source
+        write_backup_sources(state, channel_index, is_protected)
+        for site, source in enumerate(state.backup_sources[channel_index]):
+            if source != state.site_work[site].old_backup_source:
+                state.route_states[channel_index, site] = UNENCODED
+
+
+@entry_kernel
+def find_new_sites(state: State, positions: Positions, channels: Indexes, has_new_site: NDArray[np.bool_]) -> None:
+    """Write whether each channel may have a requested `TOGGLED` edge in a site that does not receive it."""
+    for position in positions:
+        channel_index = to_int(channels[position])
+        flags, parents = state.flags[channel_index], state.parents[channel_index]
+        for node in state.flagged_nodes[: list_flagged_nodes(state, channel_index, TOGGLED)]:
+            if flags[node] & REQUESTED and not flags[node] & ACTIVE:
+                parent = parents[node]
+                is_local = parent != NO_NODE and state.nodes[parent].site == state.nodes[node].site
+                has_new_site[position] |= not (is_local and flags[parent] & ACTIVE)
 
 
 @entry_kernel
@@ -261,7 +284,9 @@ def describe_channels(
 
 
 @entry_kernel
-def widen_paths(state: State, channels: Indexes, added_channels: Indexes, expiry_s: float) -> None:
+def widen_paths(
+    state: State, channels: Indexes, added_channels: Indexes, expiry_s: float, max_utilization: float
+) -> None:
     """Until `expiry_s`, add a load of `added_channels` to each branch above an `INTERRUPTED` node. Clears the flag."""
     for row, channel_index in enumerate(channels):
         flags, rate_kbps = state.flags[channel_index], state.channels[added_channels[row]].rate_kbps
@@ -272,8 +297,8 @@ def widen_paths(state: State, channels: Indexes, added_channels: Indexes, expiry
             while flags[node] & ACTIVE and state.node_work[node].stamp != state.counters[STAMP]:
                 state.node_work[node].stamp, parent = state.counters[STAMP], to_int(state.parents[channel_index, node])
                 sender, hop = state.nodes[parent], state.hops[state.links[state.link_indexes[parent, node]].hop]
-                available_kbps = _MAX_WIDENED_UTILIZATION * sender.egress_kbps - sender.used_kbps
-                available_kbps = min(available_kbps, _MAX_WIDENED_UTILIZATION * hop.capacity_kbps - hop.used_kbps)
+                available_kbps = max_utilization * sender.egress_kbps - sender.used_kbps
+                available_kbps = min(available_kbps, max_utilization * hop.capacity_kbps - hop.used_kbps)
                 if available_kbps > _WIDENING_RESERVE * rate_kbps:
                     add_overlap(state, to_int(added_channels[row]), parent, node, expiry_s)
                 node = parent

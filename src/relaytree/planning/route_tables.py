@@ -5,16 +5,17 @@ from numpy.typing import NDArray
 
 from relaytree.model.node_plan import BACKUP_SOURCE, BACKUP_TREE, INGRESS, NO_NODE, PRIMARY_SOURCE, PRIMARY_TREE
 from relaytree.model.plan import Plan, compute_parents
-from relaytree.planning.parallel import map_batches
+from relaytree.planning.parallel import copy_array, map_batches
 from relaytree.planning.prefetch import prefetch
-from relaytree.planning.state import Indexes, State, entry_kernel, to_int
+from relaytree.planning.state import ENCODED, NO_INDEX, STALE, Indexes, State, entry_kernel, to_int
 
 Matrix = NDArray[np.uint16]
 
 # A site's table is rebuilt when it has grown to twice its used rows plus this many.
 _MAX_UNUSED_TREE_COUNT = 64
+_COMPACTION_INTERVAL = 16  # That is tested whenever the table has grown by this many rows.
 _PARENTS_PER_CACHE_LINE, _PREFETCH_DISTANCE = 32, 8
-# Below this, a site's time is spent in the interpreter, and threads only contend for its lock.
+# With fewer changed channels, a site's time is spent in the interpreter, and threads only contend for its lock.
 _MIN_PARALLEL_CHANNEL_COUNT = 1000
 _CHANNELS_PER_BLOCK = 1000
 
@@ -24,7 +25,8 @@ def _find_local_trees(
     parents: Matrix,
     rows: Indexes,
     site_nodes: Indexes,
-    is_site_edge: NDArray[np.bool_],
+    edge_sites: Indexes,
+    site: int,
     trees: Matrix,
     hashes: NDArray[np.uint64],
     tree_count: int,
@@ -38,7 +40,7 @@ def _find_local_trees(
             prefetch(parents[rows[min(position + _PREFETCH_DISTANCE, len(rows) - 1)]], site_nodes[column])
         for column in range(len(site_nodes)):
             parent = to_int(row[site_nodes[column]])
-            if parent < INGRESS and not is_site_edge[parent]:
+            if parent < INGRESS and edge_sites[parent] != site:
                 source, parent = parent, INGRESS
             trees[tree_count, column] = parent
             is_routed |= parent != NO_NODE
@@ -66,30 +68,38 @@ def _write_backup_routes(backup_sources: Matrix, site: int, channels: Indexes, t
 
 
 def encode_routes(state: State, base: Plan, channels: Indexes) -> tuple[Matrix, tuple[Matrix, ...]]:
-    """Return the routes and local trees of `base`, which has the same topology, with those of `channels` replaced."""
+    """Return the routes and local trees of `base`, which has the same topology, with the changes of `channels`."""
     if len(channels) == 0:
         return base.routes, base.local_trees
-    routes, local_trees = np.empty_like(base.routes), list(base.local_trees)
+    routes, local_trees = copy_array(base.routes), list(base.local_trees)
     backup_parents = state.nodes["local_backup"].astype(np.uint16)[None]
-    node_sites, is_edge = state.nodes["site"].copy(), state.nodes["is_edge"].copy()
+    edge_sites = np.where(state.nodes["is_edge"], state.nodes["site"], np.int32(NO_INDEX))
+    sorted_nodes = np.argsort(state.nodes["site"], kind="stable").astype(np.int32)
+    offsets = np.searchsorted(state.nodes["site"][sorted_nodes], np.arange(len(local_trees) + 1)).tolist()
+    route_states = state.route_states[channels]
+    is_changed = (route_states != ENCODED).T.copy()
+    state.route_states[channels] = np.where(route_states == STALE, route_states, np.uint8(ENCODED))
 
     def encode_sites(sites: NDArray[np.int64]) -> None:
-        for site in sites:
-            old_trees, is_in_site, routes[site] = base.local_trees[site], node_sites == site, base.routes[site]
-            site_nodes = np.flatnonzero(is_in_site).astype(np.int32)
-            trees = np.empty((len(old_trees) + len(channels) + 2, len(site_nodes)), np.uint16)
+        for site in sites.tolist():
+            rows = channels[is_changed[site]]
+            if len(rows) == 0:
+                continue
+            old_trees, site_nodes = base.local_trees[site], sorted_nodes[offsets[site] : offsets[site + 1]]
+            trees = np.empty((len(old_trees) + len(rows) + 2, len(site_nodes)), np.uint16)
             trees[: len(old_trees)] = old_trees
-            table = (site_nodes, is_in_site & is_edge, trees, np.empty(len(trees), np.uint64))
+            table = (site_nodes, edge_sites, site, trees, np.empty(len(trees), np.uint64))
             backup_route, first_row = np.empty((1, 2), np.uint16), np.zeros(1, np.int32)
             tree_count = _find_local_trees(backup_parents, first_row, *table, len(old_trees), backup_route)
-            tree_count = _find_local_trees(state.parents, channels, *table, tree_count, routes[site])
-            _write_backup_routes(state.backup_sources, site, channels, backup_route[0, 0], routes[site])
-            if tree_count > len(old_trees):
+            tree_count = _find_local_trees(state.parents, rows, *table, tree_count, routes[site])
+            _write_backup_routes(state.backup_sources, site, rows, backup_route[0, 0], routes[site])
+            if tree_count // _COMPACTION_INTERVAL > len(old_trees) // _COMPACTION_INTERVAL:
                 local_trees[site] = _remove_unused_trees(routes[site], trees[:tree_count])
+            elif tree_count > len(old_trees):
+                local_trees[site] = trees[:tree_count].copy()
 
-    map_batches(
-        encode_sites, len(local_trees), 1 if len(channels) >= _MIN_PARALLEL_CHANNEL_COUNT else len(local_trees) + 1
-    )
+    is_parallel = np.count_nonzero(is_changed) >= _MIN_PARALLEL_CHANNEL_COUNT * len(local_trees)
+    map_batches(encode_sites, len(local_trees), 1 if is_parallel else len(local_trees) + 1)
     return routes, tuple(local_trees)
 
 

@@ -57,8 +57,15 @@ class Router:
 
         `is_incremental` says, by channel, that only its `TOGGLED` pairs have changed.
         """
-        editor = self._editor
-        for batch in editor.iterate_batches(self._demand.sort_by_value(channels)):
+        editor, channels = self._editor, self._demand.sort_by_value(channels)
+        if is_incremental is not None:
+            # These need no description of their trees, which are the largest ones.
+            is_local = is_incremental[channels]
+            is_local[is_local] = ~editor.check_new_sites(channels[is_local])
+            editor.admit_channels(channels[is_local], is_incremental=True)
+            self._resolver.route_around_full_resources(channels[is_local])
+            channels = channels[~is_local]
+        for batch in editor.iterate_batches(channels):
             missing_counts = (batch.is_terminal & (batch.trees == NO_ARC)).sum(axis=1)
             is_replanned = (missing_counts > 0) | is_damaged
             is_toggled = np.zeros_like(is_replanned) if is_incremental is None else is_incremental[batch.channels]

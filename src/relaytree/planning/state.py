@@ -56,6 +56,9 @@ ADMITTED = 8  # The pair was served when its channel was last planned, so it pre
 # The values of NODE_DTYPE's `rank`, in descending order of preference as a relay.
 PREFERRED_RELAY, RESERVE_RELAY, STANDBY, DRAINED, UNUSABLE = range(5)
 
+# The values of State.route_states. STALE: the default routes are outdated. UNENCODED: the last epoch's routes are.
+STALE, UNENCODED, ENCODED = range(3)
+
 # The fields of State.counters.
 LINK_COUNT, OVERLAP_COUNT, QUEUE_CHANGE_COUNT, STAMP = range(4)
 # One channel's change adds at most this many links, overlaps or queue changes for each node.
@@ -120,7 +123,6 @@ HEADROOM_DTYPE = create_dtype(
     protection_kbps="f4",
     join_kbps="f4",
     backup_index="i4",  # Among the links of the backup plane, from 1.
-    is_short="?",  # Capacity does not allow all of protection_kbps.
 )
 # By link: what the epochs have promised.
 LEDGER_DTYPE = create_dtype(
@@ -180,6 +182,7 @@ SITE_WORK_DTYPE = create_dtype(
     sender="i4",  # The node outside the site that feeds it.
     relay="i4",
     next_site="i4",
+    old_backup_source="i4",
     distance="f8",
     arrival_count="f8",
     status="i1",
@@ -209,6 +212,7 @@ class State(NamedTuple):
     viewer_counts: NDArray[np.uint16]  # [channel, node], saturating.
     standby_sources: NDArray[np.uint16]  # [origin slot, site]: the standby plane's source for the site.
     backup_sources: NDArray[np.uint16]  # [channel, site]: the same, with detours around standbys that relay.
+    route_states: NDArray[np.uint8]  # [channel, site]
     main_standbys: Indexes  # [site]
     # An exposure is the rate that the failure of one node would put on one trunk link of the standby plane.
     exposure_rows: Indexes  # [origin slot, site]: the row of the link that enters the site.

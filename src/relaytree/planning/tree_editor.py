@@ -13,13 +13,14 @@ from relaytree.planning.replanning import (
     OPTIONS_DTYPE,
     complete_routes,
     describe_channels,
+    find_new_sites,
     propose_placements,
     update_channels,
     widen_paths,
 )
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.site_graph import SiteGraph
-from relaytree.planning.state import INTERRUPTED, REQUESTED, ROWS_PER_NODE, UNUSABLE, Indexes, Record, Records
+from relaytree.planning.state import INTERRUPTED, REQUESTED, ROWS_PER_NODE, STALE, UNUSABLE, Indexes, Record, Records
 from relaytree.planning.steiner_graph import NO_ARC, Floats, Tree
 from relaytree.planning.strategy import Strategy
 
@@ -27,6 +28,8 @@ from relaytree.planning.strategy import Strategy
 OVERLAP_DURATION_S = 1.5
 # After a repair, the new paths carry replayed frames and the detours that the nodes found on their own.
 _CATCH_UP_DURATION_S = 4.0
+# The utilization up to which paths are widened. Placement fills many relays to the first value.
+_MAX_CATCH_UP_UTILIZATION, _MAX_BLOCKED_PATH_UTILIZATION = 0.85, 0.9
 # Trees of one batch see the same utilization, so a batch is a small share of the channels.
 _MIN_BATCH_SIZE, _MAX_BATCH_SIZE, _MIN_BATCH_COUNT = 8, 512, 12
 # In a large network, threads propose the relays of a group of channels, all of which see the same loads. A group is
@@ -75,6 +78,12 @@ class TreeEditor:
         bounds_ms = np.where(margins_ms > 0, bounds_ms, bounds_ms.clip(max=records["delay_bound_ms"]))
         return Batch(channels, state.nodes["site"][records["origin"]], trees, is_terminal, bounds_ms, margins_ms)
 
+    def check_new_sites(self, channels: NDArray[Any]) -> NDArray[np.bool_]:
+        """Return whether the `TOGGLED` edges of each of `channels` may require a larger site tree."""
+        has_new_site = np.zeros(len(channels), np.bool_)
+        self._network.run_kernel(find_new_sites, len(channels), channels.astype(np.int32), has_new_site)
+        return has_new_site
+
     def solve_trees(
         self, costs: Floats, batch: Batch, start_counts: Any, minimum_gain: float = 0.0
     ) -> tuple[Tree, Floats]:
@@ -95,7 +104,7 @@ class TreeEditor:
 
     def restore_routes(self, channels: NDArray[Any], parents: NDArray[np.uint16]) -> None:
         """Admit `channels`, which are inactive, along rows that were copied from `State.parents`."""
-        self._network.state.parents[channels] = parents
+        self._network.state.parents[channels], self._network.state.route_states[channels] = parents, STALE
         self.admit_channels(channels)
 
     def apply_trees(self, channels: NDArray[Any], trees: Tree | None, **changes: float) -> Record:
@@ -134,7 +143,7 @@ class TreeEditor:
         return options[0]
 
     def complete_routes(self, channels: NDArray[Any]) -> None:
-        """Rewrite the default and backup routes of `channels`."""
+        """Rewrite the backup routes of `channels`, and their default routes in `STALE` sites."""
         self._network.run_kernel(complete_routes, len(channels), channels.astype(np.int32), self._is_protected)
 
     def _update_channels(self, tables: tuple[NDArray[Any], ...], options: Records) -> None:
@@ -144,23 +153,26 @@ class TreeEditor:
             channels, trees, relays, is_placing = (table[done_count:] for table in tables)
             done_count += update_channels(self._network.state, channels, trees, relays, is_placing, options)
 
-    def widen_blocked_paths(self, pairs: NDArray[np.intp], is_repeated: bool) -> None:
+    def widen_blocked_paths(self, pairs: NDArray[np.intp], is_largest_added: bool) -> None:
         """Add headroom on the paths of these (channel, node) rows, for subscriptions that the plan does not have.
 
         Joins that race with the epoch can take a planned pair's rate. Each branch gets one more copy of its channel,
-        or with `is_repeated` one of the largest channel.
+        or with `is_largest_added` one of the largest channel.
         """
         state, channels = self._network.state, np.unique(pairs[:, 0])
         if len(channels):
             state.flags[pairs[:, 0], pairs[:, 1]] |= INTERRUPTED
             largest_channels = np.full_like(channels, state.channels["rate_kbps"].argmax())
-            self._widen_paths(channels, largest_channels if is_repeated else channels, OVERLAP_DURATION_S)
+            added_channels = largest_channels if is_largest_added else channels
+            self._widen_paths(channels, added_channels, OVERLAP_DURATION_S, _MAX_BLOCKED_PATH_UTILIZATION)
 
     def widen_interrupted_paths(self, channels: NDArray[Any]) -> None:
         """Give each branch above an `INTERRUPTED` pair twice its rate for a few seconds, where capacity allows."""
-        self._widen_paths(channels, channels, _CATCH_UP_DURATION_S)
+        self._widen_paths(channels, channels, _CATCH_UP_DURATION_S, _MAX_CATCH_UP_UTILIZATION)
 
-    def _widen_paths(self, channels: NDArray[Any], added_channels: NDArray[Any], duration_s: float) -> None:
+    def _widen_paths(
+        self, channels: NDArray[Any], added_channels: NDArray[Any], duration_s: float, max_utilization: float
+    ) -> None:
         self._network.reserve_overlaps(int(self._network.state.channels["branch_count"][channels].sum()))
         arguments = channels.astype(np.int32), added_channels.astype(np.int32), self.now_s + duration_s
-        widen_paths(self._network.state, *arguments)
+        widen_paths(self._network.state, *arguments, max_utilization)

@@ -25,6 +25,7 @@ from relaytree.node.upstream import RETURN_DELAY_S
 from relaytree.planning.demand_counts import count_by_site
 from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.lower_bound import LowerBound
+from relaytree.planning.planner import BRANCHES_PER_SIZING_STEP
 from relaytree.planning.result import PlanResult
 from relaytree.testbed.simulation.billing import BillMeter
 from relaytree.testbed.simulation.frame_delay import DelayConditions, summarize_delays
@@ -43,8 +44,8 @@ _DISTRIBUTION_LATENCY_S = 0.05
 _OVERLAP_DURATION_S = 0.2  # For which a moved branch keeps its old subscription.
 # Planning time is modelled, so that a run is reproducible: a fixed part, and a part per (channel, edge) pair.
 _BASE_PLANNING_TIME_S = 0.01
-_INCREMENTAL_TIME_PER_PAIR_S = 0.2e-6
-_FULL_TIME_PER_PAIR_S = 1e-6  # Of the last step, which returns the epoch.
+_STEP_TIME_PER_PAIR_S = 0.06e-6
+_SIZING_TIME_PER_PAIR_S = 0.2e-6  # Of a step that sizes all of the headroom.
 
 
 @dataclass(frozen=True)
@@ -197,7 +198,9 @@ class Simulator:
         result = self._engine.compute_plan(self._now_s)
         is_full = result is not None and result.statistics.is_full
         self._planning_times_s[is_full].append(time.perf_counter() - start_time_s)
-        time_per_pair_s = _FULL_TIME_PER_PAIR_S if is_full else _INCREMENTAL_TIME_PER_PAIR_S
+        is_sizing = is_full or (result is not None and "headroom" in result.statistics.causes)
+        is_sizing &= self._result.statistics.branch_count < BRANCHES_PER_SIZING_STEP
+        time_per_pair_s = _SIZING_TIME_PER_PAIR_S if is_sizing else _STEP_TIME_PER_PAIR_S
         planning_time_s = _BASE_PLANNING_TIME_S + time_per_pair_s * self._result.statistics.pair_count
         self._is_planning = True
         if result is None:  # Nothing changed, or this was one step of a full plan.
