@@ -1,4 +1,4 @@
-"""One plan on the nodes' forwarding code, with no later epoch: cold joins, then the failure of a relay."""
+"""One plan on the nodes' forwarding code, with no later epoch: cold joins, the failure of a relay, and heals."""
 
 import random
 from itertools import product
@@ -15,22 +15,30 @@ EDGES, CHANNEL_COUNT = range(1, 13), 12
 ALL_PAIRS = list(product(range(CHANNEL_COUNT), EDGES))
 
 
-def plan_random_demand(generator: random.Random) -> PlanInspector:
+def create_random_demand(generator: random.Random) -> EngineDriver:
     trunks = [create_trunk(0, 1, 0.5), create_trunk(0, 2, 2.0), create_trunk(1, 2), create_trunk(2, 3)]
     channels = [
         msgspec.structs.replace(DEFAULT_CHANNEL, name=f"channel-{index}", bitrate_kbps=generator.choice([300, 800]))
         for index in range(CHANNEL_COUNT)
     ]
     pairs = [pair for pair in generator.sample(ALL_PAIRS, 50) if pair[0] < 8]
-    return EngineDriver(create_topology([4, 4, 4], trunks, channels), pairs).settle(0)
+    return EngineDriver(create_topology([4, 4, 4], trunks, channels), pairs)
 
 
-def start_overlay(inspector: PlanInspector) -> Overlay:
-    overlay = Overlay(len(inspector.topology.nodes), list(inspector.topology.channels), max_delay_s=0.005)
+def plan_random_demand(generator: random.Random) -> PlanInspector:
+    return create_random_demand(generator).settle(0)
+
+
+def save_plan(overlay: Overlay, inspector: PlanInspector) -> None:
     parents = zip(inspector.primary_parents.tolist(), inspector.backup_parents.tolist(), strict=True)
     overlay.routes = [dict(enumerate(zip(*rows, strict=True))) for rows in parents]
     overlay.links = dict(inspector.links)
     overlay.save_epoch()
+
+
+def start_overlay(inspector: PlanInspector) -> Overlay:
+    overlay = Overlay(len(inspector.topology.nodes), list(inspector.topology.channels), max_delay_s=0.005)
+    save_plan(overlay, inspector)
     overlay.start_publishers()
     overlay.network.run_for(1.0)
     return overlay
@@ -72,4 +80,30 @@ def test_repairs_leave_the_join_headroom_free(seed: int) -> None:
     overlay.network.kill_process(relay)
     overlay.network.run_for(3.0)
     pairs = [(CHANNEL_COUNT - 1, edge) for edge in EDGES if edge != relay]
+    assert list(request_pairs(overlay, pairs)) == pairs
+
+
+@pytest.mark.parametrize("is_epoch_delivered", [True, False])
+@pytest.mark.parametrize(
+    ("lost_nodes", "lost_trunks"),
+    [([5], []), ([9, 10, 11, 12], []), ([*range(5, 13)], []), ([], [(2, 3), (3, 2)])],
+    ids=["edge", "leaf_site", "two_sites", "only_trunk"],
+)
+def test_edges_that_an_epoch_declared_lost_join_after_the_heal(
+    lost_nodes: list[int], lost_trunks: list[tuple[int, int]], is_epoch_delivered: bool
+) -> None:
+    driver = create_random_demand(random.Random(0))
+    overlay = start_overlay(driver.settle(0))
+    pairs = [(0, edge) for edge in EDGES]
+    sinks = request_pairs(overlay, pairs)
+    sites = [node.site for node in driver.plan.topology.nodes]
+    for source, target in product(range(len(sites)), repeat=2):
+        if (source in lost_nodes) != (target in lost_nodes) or (sites[source], sites[target]) in lost_trunks:
+            overlay.network.cut_path(source, target, 5.0)
+    overlay.draw_adoption_delay_s = lambda node: 0.0 if node not in lost_nodes else 5.0 if is_epoch_delivered else 60.0
+    driver.engine.set_lost(frozenset(lost_nodes), frozenset(lost_trunks))
+    driver.run_for(0, is_acknowledging=False)
+    save_plan(overlay, PlanInspector(driver.plan, ()))
+    overlay.network.run_for(5.0)
+    assert any(sink.refusal for sink in sinks.values())
     assert list(request_pairs(overlay, pairs)) == pairs

@@ -6,7 +6,7 @@ Elsewhere the standby plane shares no node with a channel's relays, so it avoids
 import math
 
 from relaytree.model.node_plan import NO_NODE
-from relaytree.planning.state import NO_INDEX, State, kernel
+from relaytree.planning.state import NO_INDEX, UNUSABLE, State, kernel
 
 _UNKNOWN, _VISITING, _REPAIRABLE, _UNREPAIRABLE = range(4)
 # Spare on the standby plane's trunks is shared with other channels, so a detour prefers them.
@@ -57,7 +57,8 @@ def _add_detour(state: State, channel_index: int, start: int, root: int) -> None
             if item.is_settled:
                 continue
             source = channel.origin if source_site == root else state.main_standbys[source_site]
-            if hop.is_usable and source != NO_NODE and (source == sources[site] or not sites[site].is_fixed):
+            is_usable = hop.is_usable and source != NO_NODE and state.nodes[source].rank != UNUSABLE
+            if is_usable and (source == sources[site] or not sites[site].is_fixed):
                 price = hop.price
                 if source == sites[site].sender and _is_standby_relay(state, site):
                     price = 0.0  # The link already carries the channel.

@@ -357,7 +357,7 @@ def _size_joins(state: State, arrivals: Rates, sources: NDArray[np.uint16], edge
     """Add the results of `_sum_joins` to the links, and size their headroom."""
     nodes, headrooms = state.nodes, state.headrooms
     for offset, edge in enumerate(state.site_edges):
-        if nodes[edge].local_backup < INGRESS and nodes[edge].rank != UNUSABLE:
+        if nodes[edge].local_backup < INGRESS:
             headroom, item = (
                 headrooms[_prepare_link(state, to_int(nodes[edge].local_backup), to_int(edge))],
                 edge_joins[offset],

@@ -106,12 +106,22 @@ def release_reservations(
     return float(refill_times_s[is_refilling].min(initial=math.inf))
 
 
+def _select_join_resources(network: Network) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Lost edges, sites and trunks keep their join headroom, because they may heal while no epoch can be saved."""
+    nodes, is_present, hop_count = network.state.nodes, ~network.is_node_removed, len(network.state.hops)
+    is_usable = nodes["rank"] < UNUSABLE
+    is_site_lost = network.sum_by_site(is_usable & nodes["is_edge"]) == 0
+    can_send = is_usable | (is_present & nodes["is_edge"] & is_site_lost[nodes["site"]])
+    has_hop = np.arange(hop_count) < hop_count - 1  # The last row stands for a missing trunk.
+    return np.append(can_send, has_hop), np.append(is_present, has_hop)
+
+
 def _create_rate_inputs(network: Network, is_renewing: bool, replay_kbps: dict[int, dict[int, int]]) -> RateInputs:
     state, link_count, overlaps = network.state, network.link_count, network.overlaps
     resources = np.zeros(len(state.nodes) + len(state.hops), RESOURCE_DTYPE)
     resources["delay_ms"] = np.append(state.nodes["scheduling_ms"], state.hops["delay_ms"])
     resources["is_usable"] = np.append(state.nodes["rank"] < UNUSABLE, state.hops["is_usable"])
-    resources["can_send_joins"] = resources["can_receive_joins"] = resources["is_usable"]
+    resources["can_send_joins"], resources["can_receive_joins"] = _select_join_resources(network)
     link_replay_kbps = np.zeros(link_count)
     for source, by_target in replay_kbps.items():
         link_replay_kbps[state.link_indexes[source, list(by_target)]] = list(by_target.values())

@@ -93,14 +93,16 @@ class StandbyPlane:
             standbys = [edge for edge in self._standbys[site] if edge in capable_edges][:count]
             candidates = [edge for edge in reversed(capable_edges[1:]) if edge not in standbys]
             candidates.sort(key=lambda edge: used_kbps[edge] - egress_kbps[edge])
-            self._standbys[site] = standbys = standbys + candidates[: count - len(standbys)]
+            standbys += candidates[: count - len(standbys)]
             ranks[[edge for edge in relays if edge not in standbys][self._settings.max_relays_per_site :]] = (
                 RESERVE_RELAY
             )
             if self._settings.protection == Protection.EDGE:
                 ranks[standbys] = STANDBY
-            # A site that cannot spare an edge uses its best relay.
-            standbys = standbys or usable_edges[:1]
+            if usable_edges:  # A site that cannot spare an edge uses its best relay.
+                self._standbys[site], standbys = standbys, standbys or usable_edges[:1]
+            else:
+                standbys = self._select_lost_standbys(site, edges)
             state.main_standbys[site] = standbys[0] if standbys else NO_NODE
             if standbys:
                 local_backups[edges] = np.resize(standbys, len(edges))
@@ -108,10 +110,18 @@ class StandbyPlane:
         self._has_new_backups = not np.array_equal(local_backups, state.nodes["local_backup"])
         state.nodes["rank"], state.nodes["local_backup"] = ranks, local_backups
 
+    def _select_lost_standbys(self, site: int, edges: NDArray[Any]) -> list[int]:
+        """A lost site keeps its standbys, so that its edges can join after a heal without a new epoch."""
+        edges = edges[~self._network.is_node_removed[edges]]
+        edges = edges[np.argsort(-self._network.state.nodes["egress_kbps"][edges], kind="stable")]
+        return [edge for edge in self._standbys[site] if edge in edges] or edges[:1].tolist()
+
     def update_trees(self, is_optimizing: bool) -> bool:
         """Repair or improve the trees, and return whether any backup route changed since the last call."""
         state, graph = self._network.state, self._graph
-        is_terminal = np.tile(state.main_standbys != NO_NODE, (len(self._roots), 1))
+        has_standby, old_trees = state.main_standbys != NO_NODE, self._trees.copy()
+        is_usable = state.nodes["rank"].take(state.main_standbys, mode="clip") < UNUSABLE
+        is_terminal = np.tile(has_standby & is_usable, (len(self._roots), 1))
         margin_ms, max_delay_ms, fastest_ms = 0.0, _MAX_TREE_DELAY_MS, graph.fastest_ms
         if graph.is_host_shared:
             margin_ms, max_delay_ms, fastest_ms = (
@@ -133,6 +143,8 @@ class StandbyPlane:
             self._trees = solve_trees(
                 graph.create_graph(costs * np.where(is_used, _SHARED_COST_FACTOR, 1), margin_ms), *arguments
             )[0]
+        # A site that is lost or cut off keeps its last trunk. No reachable site is below it.
+        self._trees = np.where((self._trees == NO_ARC) & has_standby, old_trees, self._trees)
         trees, origins = self._trees[self._root_indexes], self._network.origins[:, None]
         parent_sites = np.append(graph.sources, 0)[trees]
         sources = np.where(parent_sites == graph.roots[:, None], origins, state.main_standbys[parent_sites])
