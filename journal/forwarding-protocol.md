@@ -73,6 +73,41 @@ One real-socket test, in which every tree changes in every epoch, once timed out
 machine. I could not reproduce it in about 100 runs, also with injected stalls of up to 0.5 s. A stall of over 1 s would explain it,
 and the test now prints the counters that would show one.
 
+## Clock steps during an outage
+
+Later changes to the viewer's deadlines made 27 of the first 40,000 schedules fail liveness, the first at seed 2472. The 500
+schedules of the tests had none. I expected a fault in the subscriptions, but in the three traces that I read they were
+healthy, and the edge's wall clock had stepped forward by an hour.
+
+| cause | change | failures |
+| --- | --- | --- |
+| After a silence, a frame is late until its delay is near that of the last live frame. Both were wall-clock delays, so after a step every frame was late for 2 s. | The comparison uses the edge's monotonic clock, and starts again when the origin's time decreases. | 27 to 2 |
+| An edge whose clock is ahead takes the first 0.5 s of a subscription for a backlog. A silence in that time extended it to 2 s. | Without a live frame to compare with, a silence restarts only the 0.5 s. | 2 to 0 |
+
+If an origin's clock steps back during an outage, by less than the outage lasts, its times need not decrease. The step
+then looks like lateness, and the edge may end the stream.
+
+## A repair behind a viewer's replay
+
+The independent check lost frames when a relay was killed without planners (seeds 302 and 311). A channel had one lowest
+awaited frame, and one ascending queue per link. A replay for a viewer, starved on a link without spare, had lowered
+that bound by up to 3 s. The repair then sent those frames first, and the outage's frames missed their 1.3 s.
+
+Raising the bound at the loss does not cover a replay that starts afterwards, or one at the backup parent. So the two bounds
+are now separate, each with its own request and its own queue on every hop. The messages are unchanged. A replay for a viewer
+no longer gets repair priority from a repair of the same channel.
+
+I ran 400 variants of `test_repair_precedes_a_starved_replay_for_a_viewer`, with 1 to 3 channels, 15% spare and random times.
+
+| runs with lost frames / with a stall over 300 ms | replay before the kill (278) | after it (122) |
+| --- | --- | --- |
+| one queue | 205 / 208 | 6 / 8 |
+| two queues | 0 / 1 | 0 / 3 |
+| no replay at all | 0 / 3 | 0 / 3 |
+
+The remaining stalls, of up to 0.52 s, do not depend on the replay. They include 0.1 s in which the relay was paused before its kill.
+Seeds 302 and 311 then passed on real processes, once each, with `--duration 70` and the default fault interval.
+
 ## Requests that wait in a cycle
 
 After an origin's heal, a join was refused 2.3 s later. Relays had asked their standbys and standbys their relays, across

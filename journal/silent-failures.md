@@ -91,3 +91,17 @@ one had frames with a delay of up to 546 ms during its first joins, before any f
 | all paused | 155, 165, 181 ms | 354, 382, 409 ms | 343, 379, 413 ms |
 
 An earlier version, in one run with the planners paused, had 307 ms after a kill and 502 ms after an isolation.
+
+## On a saturated machine
+
+At full load, curlew-300 has had stalls of about 700 ms after a pause, against 250 ms after a kill. I logged every suspicion
+in one overloaded run (a tenth of the channels on 5 cores; it broke promises before its first fault). The silence at a suspicion
+was 265 ms at the median, 324 ms at p95 and 381 ms at most. The extension for recent stalls was 42, 97 and 143 ms of that.
+
+The longest stall belongs to the slowest of all children, so under load it is about 380 ms plus the time of a repair. Without
+any extension, 250 ms plus the repair would only just reach the goal. The same run had suspicions of healthy parents throughout,
+which a shorter timeout or finer checks would multiply. So I changed nothing, and the goal of 500 ms holds only while the nodes
+get a CPU promptly.
+
+4 of the 258 suspicions took 480 to 550 ms, on video links that had become sparse during an earlier interruption. That slows only
+the detection of a second failure within about 2 s.

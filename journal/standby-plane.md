@@ -42,3 +42,20 @@ Here two sibling subtrees can each take their detour through the other, which co
 a cycle when their common ancestor fails. Sites without the channel add conflicts, because their single parent serves
 the detours of several failures. Full protection needs two independent trees, so the primary tree would have to follow
 an st-numbering. I did not build that. This is an argument, not a trace of each unprotected pair.
+
+## A heal during a planner outage
+
+The epoch that declared an edge, a site or a site's only trunk lost deleted the links into it. If the planners lost their
+majority before the heal, those edges served nothing until it returned, although running nodes must join without one.
+
+| option | result |
+| --- | --- |
+| Keep the branches, as for a lost origin | Not built. It bills the lost edges' whole traffic while they serve nobody. |
+| **Keep the standby plane and its join headroom** | A lost site keeps its standbys and its last trunk, below which no reachable site lies. A healed edge joins like any other edge without a planner. |
+
+On curlew-24, a site and one more edge were isolated, and healed while every planner was paused. The single edge got all of its
+pairs back, and about half of the 15 pairs in all. The others were refused with `capacity`, mostly because a trunk link's join
+headroom is one channel. Plans without a lost node or trunk are unchanged.
+
+A healed node that reaches no frontend still has its old epoch. That works as long as its backup parent is the same. It does not
+for a lost main standby whose site chose another, or for a node with the new epoch below a node with the old one.

@@ -192,7 +192,7 @@ def test_killed_relay_loses_no_frame_on_a_backup_link_that_the_repair_fills(fram
     assert max(sink.max_stall_s for sink in sinks) < 0.3
 
 
-@pytest.mark.parametrize("replay_start_s", [-0.5, -0.05, 0.105, 0.12, 0.14, 0.17])
+@pytest.mark.parametrize("replay_start_s", [-0.5, -0.05, 0.04, 0.07, 0.105, 0.14])
 @pytest.mark.parametrize("replay_node", [5, 4])
 def test_repair_precedes_a_starved_replay_for_a_viewer(replay_node, replay_start_s):
     """Relay 2 stops at time 0 and is killed at 0.1 s. The replay of 2 s is at the edge or at its backup parent."""
