@@ -252,6 +252,7 @@ def run_benchmark(
     delays_s = np.percentile(times_s, 99, axis=1, method="higher") - [*(row["time_s"] for row in records), fault_time_s]
     results |= {"p99_delay_median_s": np.median(delays_s[:-1]), "p99_delay_max_s": delays_s[:-1].max()}
     results |= failover_results | {"failover_adopted_s": delays_s[-1], "leader_changes": int(leader != last_leader)}
+    print_progress(f"delay of each blocked join in s: {np.round(join_delays_s, 1).tolist()}")
     print_progress(f"delay of each epoch in s: {delays_s[:-1].round(2).tolist()}")
     print(json.dumps({name: round(float(value), 3) for name, value in results.items()}, indent=1))
 

@@ -64,6 +64,8 @@ def run_benchmark(scenario_name: str, host: str = "127.78.0.1") -> None:
         connections, _ = start_node_hosts([NodeHost(directory, scenario, demand, each) for each in index_ranges], stack)
         for connection in connections:
             connection.recv()
+        for connection in connections:
+            connection.send("ingest")
         leader, _ = control_plane.wait_for_leader(
             lambda status: (status.get("statistics") or {}).get("pair_count") == len(demand)
         )

@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import signal
+import sys
 from collections.abc import Coroutine
 from contextlib import suppress
 
@@ -12,6 +13,14 @@ from relaytree.model.errors import unwrap_expected_errors
 
 # A full collection walks every connection and report, and stalls the event loop; this makes it rare.
 _GARBAGE_COLLECTION_THRESHOLDS = (50_000, 10, 20)
+# The event loop and its threads each wait this long for the interpreter's lock after a system call or a numpy call.
+_SWITCH_INTERVAL_S = 0.0005
+
+
+def reduce_garbage_collection() -> None:
+    """Exclude all current objects from collections, and make those rare."""
+    gc.freeze()
+    gc.set_threshold(*_GARBAGE_COLLECTION_THRESHOLDS)
 
 
 def run_until_terminated(coroutine: Coroutine[None, None, None]) -> None:
@@ -24,7 +33,7 @@ def run_until_terminated(coroutine: Coroutine[None, None, None]) -> None:
         with suppress(asyncio.CancelledError):
             await task
 
-    gc.freeze()
-    gc.set_threshold(*_GARBAGE_COLLECTION_THRESHOLDS)
+    reduce_garbage_collection()
+    sys.setswitchinterval(_SWITCH_INTERVAL_S)
     with unwrap_expected_errors():
         uvloop.run(run_with_signal_handlers())

@@ -8,7 +8,7 @@ from typing import Protocol, TypeVar
 
 import structlog
 
-from relaytree.controller.report_table import ReportTable
+from relaytree.controller.report_table import ReportList, ReportTable
 from relaytree.controller.saved_epochs import SavedEpochs
 from relaytree.controller.step_pacer import StepPacer
 from relaytree.controller.worker import PlanningInputs, WorkerState
@@ -201,7 +201,7 @@ class PlanningLoop:
         self._new_reports, self._is_engine_running = ReportTable(), True
         included_requests: list[asyncio.Future[int | None]] = []
         try:
-            await worker.call(WorkerState.start_engine, list(self.reports.reports.values()))
+            await worker.call(WorkerState.start_engine, ReportList(self.reports.reports.values()))
             sent_lost = None
             while leadership_count == self._leadership_count:
                 await self._delay_step()

@@ -36,6 +36,7 @@ class UpdateBuilder:
         self.epoch_hash = epoch_hash
         self._history: deque[_ChangedKeys] = deque(maxlen=MAX_HISTORY_LENGTH)
         self._changes_by_base: dict[int | None, _Changes] = {}
+        self._directory, self._directory_epoch = b"", 0
         self._load_topology()
 
     def apply_delta(self, delta: PlanDelta, epoch_hash: str) -> set[int]:
@@ -84,8 +85,9 @@ class UpdateBuilder:
         topology = self.plan.topology
         self.node_indexes = {node.name: index for index, node in enumerate(topology.nodes) if not node.is_removed}
         self._site_nodes = topology.group_nodes_by_site()
-        self._directory = encode_directory(Directory(topology.nodes, topology.channels))
-        self._directory_epoch = self.plan.epoch
+        # A frontend that has fallen behind gets a snapshot with the same topology.
+        if (directory := encode_directory(Directory(topology.nodes, topology.channels))) != self._directory:
+            self._directory, self._directory_epoch = directory, self.plan.epoch
 
 
 class _Changes:
@@ -108,13 +110,13 @@ class _Changes:
             }
         node_bounds = np.arange(len(plan.topology.nodes) + 1)
         link_ends = np.concatenate([links["source"], links["target"]])
-        order = np.argsort(link_ends, kind="stable")
-        self._links = np.take(links, order, mode="wrap").tobytes() if len(links) else b""
-        self._link_offsets: list[int] = (np.searchsorted(link_ends[order], node_bounds) * links.itemsize).tolist()
+        self._links, self._link_order = links, np.argsort(link_ends, kind="stable")
+        self._link_offsets = [0, *np.bincount(link_ends, minlength=len(plan.topology.nodes)).cumsum().tolist()]
         self._refusal_offsets: list[int] = np.searchsorted(self._refusals["edge"], node_bounds).tolist()
 
     def get_links(self, node: int) -> bytes:
-        return self._links[self._link_offsets[node] : self._link_offsets[node + 1]]
+        start, end = self._link_offsets[node : node + 2]
+        return self._links.take(self._link_order[start:end], mode="wrap").tobytes() if start < end else b""
 
     def describe_refusals(self, node: int) -> dict[int, Refusal | None]:
         start, end = self._refusal_offsets[node : node + 2]

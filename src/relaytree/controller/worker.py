@@ -4,6 +4,7 @@ The parent imports this module too. Only the worker imports the engine, because 
 machine, and a restarted replica must vote before that.
 """
 
+import gc
 import math
 import os
 import pickle
@@ -20,6 +21,7 @@ from typing import TYPE_CHECKING, NamedTuple
 import msgspec
 import numpy as np
 
+from relaytree.controller.lifecycle import reduce_garbage_collection
 from relaytree.controller.report_table import collect_demand
 from relaytree.model.control_messages import SequencedReport
 from relaytree.model.errors import InputError
@@ -66,6 +68,7 @@ class WorkerState:
 
         self.settings = settings
         compile_kernels()
+        reduce_garbage_collection()
 
     def apply_entries(self, entries: list[bytes]) -> None:
         for entry in entries:
@@ -86,6 +89,7 @@ class WorkerState:
 
     def stop_engine(self) -> None:
         self.engine = None
+        gc.collect()  # An engine between two steps is part of a reference cycle, and its tables take gigabytes.
 
     def run_step(self, inputs: PlanningInputs) -> StepResult:
         engine, entry = self.engine, None

@@ -84,6 +84,12 @@ def find_keys(sorted_keys: NDArray[np.uint32], keys: NDArray[np.uint32]) -> tupl
 def compute_parents(plan: Plan, channels: NDArray[Any], is_backup: bool = False) -> NDArray[np.uint16]:
     """Return the matrix [position in `channels`, node] of parents in one plane; see `NodePlan.get_parents`."""
     parents = np.full((len(channels), len(plan.topology.nodes)), NO_NODE, np.uint16)
+    write_parents(plan, channels, parents, is_backup)
+    return parents
+
+
+def write_parents(plan: Plan, channels: NDArray[Any], parents: NDArray[np.uint16], is_backup: bool = False) -> None:
+    """Write the result of `compute_parents` to `parents`, which is filled with NO_NODE."""
     for site, nodes in enumerate(plan.topology.group_nodes_by_site()):
         trees, sources = plan.routes[site, channels, 2 * is_backup : 2 * is_backup + 2].T
         if nodes and len(plan.local_trees[site]):
@@ -92,7 +98,6 @@ def compute_parents(plan: Plan, channels: NDArray[Any], is_backup: bool = False)
             entries[trees == NO_NODE] = NO_NODE
             # A slice is ten times faster than a list of columns.
             parents[:, slice(nodes[0], nodes[-1] + 1) if nodes[-1] - nodes[0] < len(nodes) else nodes] = entries
-    return parents
 
 
 def find_refused_pairs(plan: Plan, channels: NDArray[Any], edges: NDArray[Any]) -> NDArray[np.bool_]:

@@ -4,6 +4,7 @@ An entry is one version byte and a checksummed Zstandard frame of a MessagePack 
 never increments them, so the union of several deltas' keys with the latest values is again a delta.
 """
 
+import struct
 from collections.abc import Mapping
 from typing import Any, TypeVar
 
@@ -21,6 +22,7 @@ from relaytree.model.topology import Topology
 ENTRY_VERSION = 1
 MAX_DECOMPRESSED_SIZE_BYTES = 2 << 30
 _COMPRESSION_LEVEL = 1
+_MAP_32_TYPE = 0xDF
 
 _Value = TypeVar("_Value")
 
@@ -99,8 +101,20 @@ def apply_delta(base: Plan | None, delta: PlanDelta, *, overwrite_routes: bool =
 
 
 def encode_delta(delta: PlanDelta) -> bytes:
-    compressor = zstandard.ZstdCompressor(_COMPRESSION_LEVEL, write_checksum=True)
-    return bytes([ENTRY_VERSION]) + compressor.compress(msgspec.msgpack.encode(delta))
+    parts = _encode_parts(delta)
+    compressor = zstandard.ZstdCompressor(_COMPRESSION_LEVEL, write_checksum=True).compressobj(sum(map(len, parts)))
+    return b"".join([bytes([ENTRY_VERSION]), *map(compressor.compress, parts), compressor.flush()])
+
+
+def _encode_parts(delta: PlanDelta) -> list[bytes]:
+    """Return the MessagePack encoding with one part for each site, because each call holds the interpreter's lock."""
+    fields = msgspec.msgpack.encode(msgspec.structs.replace(delta, sites={}))
+    if not delta.sites:
+        return [fields]
+    # A map with fewer than 16 keys has their number in its first byte.
+    header = [bytes([fields[0] + 1]), fields[1:], msgspec.msgpack.encode("sites")]
+    items = [msgspec.msgpack.encode(site) + msgspec.msgpack.encode(update) for site, update in delta.sites.items()]
+    return [*header, struct.pack("!BI", _MAP_32_TYPE, len(items)), *items]
 
 
 def decode_delta(entry: bytes) -> PlanDelta:
@@ -125,10 +139,11 @@ def get_changed_keys(table: Table, delta: TableDelta) -> NDArray[np.uint32]:
 def select_rows(table: Table, keys: NDArray[np.uint32]) -> tuple[Table, NDArray[np.bool_]]:
     """Return one row for each of `keys`, and whether `table` has it. A missing row is zero apart from its key."""
     positions, is_present = find_keys(compute_table_keys(table), keys)
-    rows = np.zeros(len(keys), table.dtype)
+    rows = table.take(positions, mode="clip") if len(table) else np.empty(len(keys), table.dtype)
+    missing_rows, missing_keys = np.zeros(np.count_nonzero(~is_present), table.dtype), keys[~is_present]
     first_field, second_field = (table.dtype.names or ())[:2]
-    rows[first_field], rows[second_field] = keys >> 16, keys & 0xFFFF
-    _view_opaque_rows(rows)[is_present] = _view_opaque_rows(table)[positions[is_present]]
+    missing_rows[first_field], missing_rows[second_field] = missing_keys >> 16, missing_keys & 0xFFFF
+    rows[~is_present] = missing_rows
     return rows, is_present
 
 
@@ -206,10 +221,9 @@ def _compute_table_delta(old_table: Table, new_table: Table) -> TableDelta:
         return TableDelta()
     old_keys, new_keys = compute_table_keys(old_table), compute_table_keys(new_table)
     old_rows, new_rows = _view_opaque_rows(old_table), _view_opaque_rows(new_table)
-    positions, is_unchanged = find_keys(old_keys, new_keys)
-    kept_positions = positions[is_unchanged]
-    is_unchanged[is_unchanged] = old_rows[kept_positions] == new_rows[is_unchanged]
-    return TableDelta(new_rows[~is_unchanged].tobytes(), np.delete(old_keys, kept_positions).tobytes())
+    positions, is_present = find_keys(old_keys, new_keys)
+    is_changed = old_rows.take(positions, mode="clip") != new_rows if len(old_rows) else ~is_present
+    return TableDelta(new_rows.compress(is_changed).tobytes(), np.delete(old_keys, positions[is_present]).tobytes())
 
 
 def _apply_table_delta(table: Table, delta: TableDelta) -> Table:

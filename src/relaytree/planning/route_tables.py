@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import BACKUP_SOURCE, BACKUP_TREE, INGRESS, NO_NODE, PRIMARY_SOURCE, PRIMARY_TREE
-from relaytree.model.plan import Plan, compute_parents
+from relaytree.model.plan import Plan, write_parents
 from relaytree.planning.parallel import copy_array, map_batches
 from relaytree.planning.prefetch import prefetch
 from relaytree.planning.state import ENCODED, NO_INDEX, STALE, Indexes, State, entry_kernel, to_int
@@ -17,7 +17,7 @@ _COMPACTION_INTERVAL = 16  # That is tested whenever the table has grown by this
 _PARENTS_PER_CACHE_LINE, _PREFETCH_DISTANCE = 32, 8
 # With fewer changed channels, a site's time is spent in the interpreter, and threads only contend for its lock.
 _MIN_PARALLEL_CHANNEL_COUNT = 1000
-_CHANNELS_PER_BLOCK = 1000
+_CHANNELS_PER_BLOCK = 4000
 
 
 @entry_kernel
@@ -105,12 +105,12 @@ def encode_routes(state: State, base: Plan, channels: Indexes) -> tuple[Matrix, 
 
 def decode_routes(plan: Plan, parents: Matrix) -> None:
     """Write the primary parents of `plan` to `parents`, which may have more channels and nodes."""
-    channel_count, node_count = len(plan.topology.channels), len(plan.topology.nodes)
+    channel_count = len(plan.topology.channels)
 
     def decode_blocks(blocks: NDArray[np.int64]) -> None:
         for start in blocks * _CHANNELS_PER_BLOCK:
             end = min(start + _CHANNELS_PER_BLOCK, channel_count)
-            parents[start:end, :node_count] = compute_parents(plan, np.arange(start, end))
+            write_parents(plan, np.arange(start, end), parents[start:end])
 
     map_batches(decode_blocks, -(-channel_count // _CHANNELS_PER_BLOCK), 1)
 
