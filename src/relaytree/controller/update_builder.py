@@ -36,7 +36,6 @@ class UpdateBuilder:
         self.epoch_hash = epoch_hash
         self._history: deque[_ChangedKeys] = deque(maxlen=MAX_HISTORY_LENGTH)
         self._changes_by_base: dict[int | None, _Changes] = {}
-        self._directory, self._directory_epoch = b"", 0
         self._load_topology()
 
     def apply_delta(self, delta: PlanDelta, epoch_hash: str) -> set[int]:
@@ -85,9 +84,9 @@ class UpdateBuilder:
         topology = self.plan.topology
         self.node_indexes = {node.name: index for index, node in enumerate(topology.nodes) if not node.is_removed}
         self._site_nodes = topology.group_nodes_by_site()
-        # A frontend that has fallen behind gets a snapshot with the same topology.
-        if (directory := encode_directory(Directory(topology.nodes, topology.channels))) != self._directory:
-            self._directory, self._directory_epoch = directory, self.plan.epoch
+        self._directory = encode_directory(Directory(topology.nodes, topology.channels))
+        # Also for an equal directory: a node may hold another one, from an epoch that the snapshot skipped.
+        self._directory_epoch = self.plan.epoch
 
 
 class _Changes:
