@@ -370,6 +370,15 @@ def test_refusal_comes_within_two_seconds_and_names_the_resource() -> None:
     assert sink.close_time_s - request_time_s < 1.7
 
 
+def test_request_that_the_plan_refuses_is_answered_sooner() -> None:
+    edge = Edge()
+    edge.data_plane.plan.refusals[0] = refusal = Refusal("unreachable", "no available path")
+    sink, request_time_s = edge.add_viewer(), edge.clock.now_s
+    edge.clock.advance(3)
+    assert sink.refusal == refusal
+    assert 1 < sink.close_time_s - request_time_s < 1.35
+
+
 def test_stream_whose_repair_is_refused_ends_as_unreachable() -> None:
     edge = Edge()
     sink = edge.add_viewer()

@@ -13,6 +13,8 @@ from relaytree.node.interface import REPLAY_DURATION_S, DataPlane
 
 # These count from the request. The first leaves 0.35 s of the promised 2 s to a busy machine and to the connection.
 ADMISSION_TIMEOUT_S = 1.65
+# For a pair that the plan refuses. After the loss of an origin all its viewers retry at once, and reach the edge late.
+PLANNED_REFUSAL_TIMEOUT_S = 1.3
 NO_PUBLISHER_TIMEOUT_S = 0.5  # A publisher that connected just before the request is not yet known at the edge.
 EXPIRING_REPLAY_TIMEOUT_S = 0.8  # For frames older than `REPLAY_DURATION_S`, which a node may buffer a little longer.
 
@@ -59,7 +61,8 @@ class Admission:
             is_due = waiting_time_s >= NO_PUBLISHER_TIMEOUT_S
             return Refusal("no_publisher", f"{self._definition.name} has no publisher") if is_due else None
         if waiting_time_s < ADMISSION_TIMEOUT_S:
-            return None
+            is_due = waiting_time_s >= PLANNED_REFUSAL_TIMEOUT_S and not self._liveness.is_fresh(now_s)
+            return self._data_plane.plan.refusals.get(self._channel) if is_due else None
         timeout_s = viewer.keyframe_timeout_s if viewer.after_sequence is None else ADMISSION_TIMEOUT_S
         if timeout_s is None or not self._is_live(now_s):
             return self._describe_outage(ADMISSION_TIMEOUT_S)
