@@ -18,6 +18,8 @@ from relaytree.testbed.history.manifest import DEFAULT_WARM_UP_S, LoadSettings
 _PUBLISHED_FRAMES_PER_WORKER_S = 3_000
 _RECEIVED_FRAMES_PER_WORKER_S = 12_000
 _DEMAND_ROWS_PER_WORKER_S = 800  # Each is an HTTP request.
+# After a fault all viewers may reconnect at once. A request's time counts from before it waits for the others.
+_PAIRS_PER_WORKER, _MAX_RECONNECTION_WORKER_COUNT = 150, 4
 _PEAK_SAMPLE_COUNT = 5
 # The mean rate of cold joins in a cluster of 1,200 edges. Four times as many overload the load workers themselves.
 _INITIAL_JOINS_PER_S = 500
@@ -70,12 +72,15 @@ def create_jobs(
     rows = settings.select_played_demand(scenario)
     rows = rows[np.isin(rows["edge"], list(urls)) & (rows["time_s"] < base_job.duration_s)]
     played_scenario = Scenario(topology, rows)
-    peak_rate = max(
-        frame_rates[played_scenario.get_demand_at(time_s)["channel"]].sum()
-        for time_s in np.linspace(0, base_job.duration_s, _PEAK_SAMPLE_COUNT)
-    )
+    sample_times_s = np.linspace(0, base_job.duration_s, _PEAK_SAMPLE_COUNT)
+    sampled_channels = [played_scenario.get_demand_at(time_s)["channel"] for time_s in sample_times_s]
+    peak_rate = max(frame_rates[channels].sum() for channels in sampled_channels)
     peak_row_rate = np.bincount(rows["time_s"][rows["time_s"] > 0].astype(np.intp)).max(initial=0)
-    required_count = max(peak_rate / _RECEIVED_FRAMES_PER_WORKER_S, peak_row_rate / _DEMAND_ROWS_PER_WORKER_S)
+    required_count = max(
+        peak_rate / _RECEIVED_FRAMES_PER_WORKER_S,
+        peak_row_rate / _DEMAND_ROWS_PER_WORKER_S,
+        min(max(map(len, sampled_channels)) / _PAIRS_PER_WORKER, _MAX_RECONNECTION_WORKER_COUNT),
+    )
     viewer_worker_count = _compute_worker_count(required_count) or min(1, len(rows))
     # One worker has all of an edge's viewers, so that it reads all that the edge wrote in a tick on one wake-up.
     edge_ranks = np.unique(rows["edge"], return_inverse=True)[1]
