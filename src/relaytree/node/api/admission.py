@@ -17,6 +17,14 @@ ADMISSION_TIMEOUT_S = 1.65
 PLANNED_REFUSAL_TIMEOUT_S = 1.3
 NO_PUBLISHER_TIMEOUT_S = 0.5  # A publisher that connected just before the request is not yet known at the edge.
 EXPIRING_REPLAY_TIMEOUT_S = 0.8  # For frames older than `REPLAY_DURATION_S`, which a node may buffer a little longer.
+_TIMEOUTS_S = (NO_PUBLISHER_TIMEOUT_S, EXPIRING_REPLAY_TIMEOUT_S, PLANNED_REFUSAL_TIMEOUT_S, ADMISSION_TIMEOUT_S)
+_PLAYER_POLL_INTERVAL_S = 0.1  # For a viewer that waits for a keyframe beyond `ADMISSION_TIMEOUT_S`.
+
+
+def compute_next_deadline_s(viewer: Viewer, now_s: float) -> float:
+    """Return when the decision on `viewer` can next change without new data."""
+    deadlines_s = (viewer.request_time_s + timeout_s for timeout_s in _TIMEOUTS_S)
+    return min((each for each in deadlines_s if each > now_s), default=now_s + _PLAYER_POLL_INTERVAL_S)
 
 
 class Admission:
@@ -56,17 +64,17 @@ class Admission:
 
     def find_refusal(self, viewer: Viewer, now_s: float) -> Refusal | None:
         """Return the answer for a viewer that could not start, or None if it waits on."""
-        waiting_time_s = now_s - viewer.request_time_s
+        request_time_s = viewer.request_time_s
         if self.has_publisher is False and self._liveness.is_fresh(now_s):
-            is_due = waiting_time_s >= NO_PUBLISHER_TIMEOUT_S
+            is_due = now_s >= request_time_s + NO_PUBLISHER_TIMEOUT_S
             return Refusal("no_publisher", f"{self._definition.name} has no publisher") if is_due else None
-        if waiting_time_s < ADMISSION_TIMEOUT_S:
-            is_due = waiting_time_s >= PLANNED_REFUSAL_TIMEOUT_S and not self._liveness.is_fresh(now_s)
+        if now_s < request_time_s + ADMISSION_TIMEOUT_S:
+            is_due = now_s >= request_time_s + PLANNED_REFUSAL_TIMEOUT_S and not self._liveness.is_fresh(now_s)
             return self._data_plane.plan.refusals.get(self._channel) if is_due else None
         timeout_s = viewer.keyframe_timeout_s if viewer.after_sequence is None else ADMISSION_TIMEOUT_S
         if timeout_s is None or not self._is_live(now_s):
             return self._describe_outage(ADMISSION_TIMEOUT_S)
-        return self._describe_missing_start(viewer, timeout_s) if waiting_time_s >= timeout_s else None
+        return self._describe_missing_start(viewer, timeout_s) if now_s >= request_time_s + timeout_s else None
 
     def _describe_outage(self, timeout_s: float) -> Refusal:
         plan, name = self._data_plane.plan, self._definition.name

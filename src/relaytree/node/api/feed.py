@@ -9,7 +9,7 @@ import struct
 from collections.abc import Callable, Iterable
 
 from relaytree.model.refusal import Refusal
-from relaytree.node.api.admission import Admission
+from relaytree.node.api.admission import Admission, compute_next_deadline_s
 from relaytree.node.api.liveness import MAX_PATH_DELAY_S, LivenessEstimator
 from relaytree.node.api.ordering import Gap, ReorderBuffer
 from relaytree.node.api.viewer import Clock, Viewer
@@ -24,7 +24,6 @@ OUTAGE_GAP_TIMEOUT_S = 1.65
 # The channel stays watched this long after a refusal or an end, so that a retry continues the join or the repair.
 RETRY_GRACE_S = 0.5
 
-_POLL_INTERVAL_S = 0.025
 _ORIGIN_TIME = struct.Struct("!Q")
 _ORIGIN_TIME_OFFSET = RECORD_OFFSET + 14
 
@@ -61,7 +60,7 @@ class ChannelFeed:
         self._waiting[viewer] = None
         self._add_demand(viewer.viewer_count)
         self._admit_viewers([viewer], now_s)
-        self._set_timer(now_s + _POLL_INTERVAL_S)
+        self._set_timer(compute_next_deadline_s(viewer, now_s))
 
     def remove_viewer(self, viewer: Viewer) -> None:
         """Forget `viewer`, if it is still present."""
@@ -126,6 +125,8 @@ class ChannelFeed:
             self._admission.ended_sequence = last_sequence
         if self._waiting:
             self._admit_viewers(self._waiting, now_s, live_sequence=last_sequence + 1)
+            if not has_publisher:
+                self._set_timer(now_s)
         for viewer, buffer in self._streaming.items():
             self._write_output(viewer, buffer, now_s, previous_send_time_s)
             if buffer.next_sequence > last_sequence:
@@ -155,11 +156,11 @@ class ChannelFeed:
             elif buffer.next_sequence <= self._admission.last_sequence or viewer.gap_deadline_s < math.inf:
                 self._write_output(viewer, buffer, now_s, send_time_s)
         if self._waiting:
-            self._set_timer(now_s + _POLL_INTERVAL_S)
-        elif self._streaming:
+            self._set_timer(min(compute_next_deadline_s(viewer, now_s) for viewer in self._waiting))
+        if self._streaming:
             silence_deadline_s = max(liveness.silence_deadline_s, liveness.timely_time_s + STALL_TIMEOUT_S)
             self._set_timer(min(send_time_s + STALL_TIMEOUT_S, silence_deadline_s))
-        else:
+        elif not self._waiting:
             self._release_channel()
 
     def _set_timer(self, deadline_s: float) -> None:
