@@ -104,12 +104,14 @@ class PlainConnection:
 
     def send_buffers(self, buffers: Sequence[Buffer]) -> int:
         progress, splicer = self.progress, self.splicer
-        previous_size = progress.sent_size
+        previous_size, size = progress.sent_size, 0
+        for buffer in buffers:  # Faster than `sum` and `map` for a few buffers, with cold caches.
+            size += len(buffer)
         try:
-            if splicer is not None and sum(map(len, buffers)) >= MIN_SPLICE_SIZE and splicer.is_available:
+            if size >= MIN_SPLICE_SIZE and splicer is not None and splicer.is_available:
                 splicer.send_buffers(self.socket, progress, buffers)
             else:
-                progress.sent_size += self.socket.sendmsg(buffers)
+                progress.sent_size += os.writev(self.socket.fileno(), buffers)
         except OSError:
             pass
         return progress.sent_size - previous_size
