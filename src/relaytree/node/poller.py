@@ -57,6 +57,7 @@ class Poller:
         self._timer_time_s = math.inf
         self._next_poll_time_s = 0.0  # The earliest that the rate limit allows.
         self._ticks = TickController()
+        self._cpu_time_s = 0.0  # At the end of the previous poll.
         self._is_poll_requested = False
         self._is_watching = False
         self._is_closed = False
@@ -104,7 +105,9 @@ class Poller:
         if time.monotonic() > now_s + SUSPICION_TIMEOUT_S:  # The process was paused, and children may have left.
             self._handle_events(self._core.observe_time())
         deadline_s = self._core.process_events()
-        tick_s = self._ticks.compute_tick_s(time.monotonic() - now_s)
+        # The CPU time since the previous poll includes the writes to viewers, which follow each poll.
+        previous_cpu_time_s, self._cpu_time_s = self._cpu_time_s, time.thread_time()
+        tick_s = self._ticks.compute_tick_s(max(time.monotonic() - now_s, self._cpu_time_s - previous_cpu_time_s))
         if tick_s > MIN_TICK_S and (self._core.is_awaiting_answer() or self._core.is_awaiting_tokens()):
             tick_s = MIN_TICK_S
         is_ticking = False
