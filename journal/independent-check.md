@@ -202,7 +202,7 @@ Open:
 
 - L: an edge renews its timer for `end` on frames up to 200 ms above the delay bound. In run 21 a relay's kill made frames
   405 to 603 ms late, their site was isolated 0.45 s later, and `end` came up to 2.12 s after the kill. This does not depend on
-  overload. It was found after the last change to the product.
+  overload. It was found after the last change to the product, and [fixed later](viewer-deadlines.md#frames-slightly-over-the-bound).
 - Without planners, the busiest relay's kill stalled viewers for 0.18 to 0.29 s in valid runs, so the 300 ms have little
   margin. Invalid runs exceeded it, and run 21 lost frames at 9 viewers.
 

@@ -87,3 +87,34 @@ the only protection. A subscription for replay alone would avoid that, and is a 
 | No live frame and no `end` for 2.5 s | The stall timer was the channel's. A viewer still waited for a replay while the edge had live frames, and a second fault stopped those. | A viewer that is behind has its own deadline. |
 | A gap 2.3 s after an origin's pause | The resumed origin sent a keepalive before it read its publisher, so a new stream started inside the stale burst. | That keepalive waits 0.25 s, and no stream starts on a late frame. A first join whose edge clock is over 0.48 s ahead now waits 0.5 s. |
 | A retry took 0.4 to 1.2 s although the repair had just arrived | `end` released the channel, and the whole path was torn down. A join that outlasts the refusal timer on a starved host could never finish. | The channel stays watched for 0.5 s. |
+
+## Frames slightly over the bound
+
+The 200 ms tolerance let `end` come 2.12 s after a first fault ([finding L](independent-check.md)).
+
+| option | assessment |
+| --- | --- |
+| No tolerance | 1.3 s of overload would end streams without a fault, and their resumption adds load. Offset clocks would end every stream. Not built. |
+| A shorter timeout | The late frames can last for any time, so no timeout is short enough. |
+| **Keep both times, and fall back to the last frame within the bound on a silence or a repair** | Chosen. The tolerance is then also off for 2 s. |
+
+"Within the bound" is judged by the wall clocks, but a frame within 80 ms of the lowest recent delay always passes, which
+covers offsets. 13 new cases in `test_feed.py` fail without the change. It was not reproduced on real processes. One case remains:
+a fault that causes neither a silence nor a new grant at the edge, and keeps frames up to 200 ms late, looks like overload.
+
+## The first frame at a cold edge
+
+`benchmarks/first_keyframe.py` had a p99 of 356 ms, against a target of 250 ms. The event logs of the slowest joins showed:
+
+| step | ms |
+| --- | --- |
+| Both parents refuse, across up to three trunks | 25 to 100 |
+| Report, planning step and majority | 45 to 165 |
+| The edge adopts the epoch | 12 to 20 |
+| New connections, the request and the grants | 25 to 90 |
+| The next frame | 20 to 40 |
+
+The second row included the leader's rate limit, which epochs for replays and releases had used up. Steps for newly blocked
+joins now count only each other, so the epoch rate can at most double; it rose by 8% here. Alternating runs on 4 busy vCPUs gave
+a p99 of 327, 318 and 267 ms before, and 190, 265 and 261 ms after. An earlier pair, which also differed in other commits, gave 280 and 268 ms.
+The target is still missed in three of four runs. The rest is round trips, and only more standing headroom, which is billed, avoids them.
