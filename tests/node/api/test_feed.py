@@ -479,6 +479,18 @@ def test_incomplete_replay_older_than_the_buffer_is_one_gap_within_a_second(repl
     assert sink.times_s[-len(live)] - request_time_s < 1
 
 
+def test_replay_of_a_stream_below_its_declared_frame_rate_expires_by_origin_time() -> None:
+    edge, cached = Edge(), []
+    for _ in range(22):
+        edge.clock.advance(0.12)
+        cached += edge.create_frames(1, is_delivered=False)
+    sink = edge.add_viewer(after=cached[0] - 1)
+    edge.grant()
+    edge.deliver_frames(cached[1:])
+    live = edge.create_frames(45)
+    assert sink.items == [Gap(cached[0], cached[0]), *cached[1:], *live]
+
+
 def test_stream_without_keyframes_is_refused() -> None:
     edge = Edge(first_sequence=BASE + 1)
     sink = edge.add_viewer(start_at_keyframe=True)

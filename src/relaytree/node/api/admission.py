@@ -4,12 +4,13 @@ A stream starts only when the edge has every frame from its first one to the new
 replay that the viewer asked for, and a replay that stops causes no gap in mid-stream.
 """
 
+import struct
 from collections.abc import Iterable
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.api.liveness import LivenessEstimator
 from relaytree.node.api.viewer import Viewer
-from relaytree.node.interface import REPLAY_DURATION_S, DataPlane
+from relaytree.node.interface import RECORD_OFFSET, REPLAY_DURATION_S, Buffer, DataPlane
 
 # These count from the request. The first leaves 0.35 s of the promised 2 s to a busy machine and to the connection.
 ADMISSION_TIMEOUT_S = 1.65
@@ -19,6 +20,13 @@ NO_PUBLISHER_TIMEOUT_S = 0.5  # A publisher that connected just before the reque
 EXPIRING_REPLAY_TIMEOUT_S = 0.8  # For frames older than `REPLAY_DURATION_S`, which a node may buffer a little longer.
 _TIMEOUTS_S = (NO_PUBLISHER_TIMEOUT_S, EXPIRING_REPLAY_TIMEOUT_S, PLANNED_REFUSAL_TIMEOUT_S, ADMISSION_TIMEOUT_S)
 _PLAYER_POLL_INTERVAL_S = 0.1  # For a viewer that waits for a keyframe beyond `ADMISSION_TIMEOUT_S`.
+ORIGIN_TIME = struct.Struct("!Q")
+ORIGIN_TIME_OFFSET = RECORD_OFFSET + 14
+
+
+def read_origin_time_us(frame: Buffer) -> int:
+    origin_time_us: int = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)[0]
+    return origin_time_us
 
 
 def compute_next_deadline_s(viewer: Viewer, now_s: float) -> float:
@@ -105,8 +113,14 @@ class Admission:
             return False
         frames, sequence = self._data_plane.get_buffered_frames(self._channel), viewer.after_sequence + 1
         age_s = (self.last_sequence - sequence) / self._definition.fps
-        if age_s >= REPLAY_DURATION_S and now_s >= viewer.request_time_s + EXPIRING_REPLAY_TIMEOUT_S:
-            return True
+        if now_s >= viewer.request_time_s + EXPIRING_REPLAY_TIMEOUT_S:
+            # A stream may have fewer frames than it declares. A missing frame is older than those that follow it.
+            oldest_sequence = self._data_plane.find_contiguous_start(self._channel, self.last_sequence)
+            if sequence < oldest_sequence <= self.last_sequence:
+                span_us = read_origin_time_us(frames[self.last_sequence]) - read_origin_time_us(frames[oldest_sequence])
+                age_s = max(age_s, span_us / 1e6)
+            if age_s >= REPLAY_DURATION_S:
+                return True
         replay_limit = self._data_plane.get_replay_limit(self._channel)
         while sequence < replay_limit and sequence in frames:
             sequence += 1

@@ -5,15 +5,20 @@ starts or refuses it, and then *streaming*. A streaming viewer is *behind* while
 """
 
 import math
-import struct
 from collections.abc import Callable, Iterable
 
 from relaytree.model.refusal import Refusal
-from relaytree.node.api.admission import Admission, compute_next_deadline_s
+from relaytree.node.api.admission import (
+    ORIGIN_TIME,
+    ORIGIN_TIME_OFFSET,
+    Admission,
+    compute_next_deadline_s,
+    read_origin_time_us,
+)
 from relaytree.node.api.liveness import MAX_PATH_DELAY_S, LivenessEstimator
 from relaytree.node.api.ordering import Gap, ReorderBuffer
 from relaytree.node.api.viewer import Clock, Viewer
-from relaytree.node.interface import KEEPALIVE_INTERVAL_S, RECORD_OFFSET, Buffer, DataPlane
+from relaytree.node.interface import KEEPALIVE_INTERVAL_S, Buffer, DataPlane
 
 # Each timeout leaves at least 0.3 s of its promised 2 s to a busy machine and to the viewer's connection.
 # These two count from the send time of the last live data, which precedes the fault.
@@ -23,9 +28,6 @@ STALL_TIMEOUT_S = 1.7
 OUTAGE_GAP_TIMEOUT_S = 1.65
 # The channel stays watched this long after a refusal or an end, so that a retry continues the join or the repair.
 RETRY_GRACE_S = 0.5
-
-_ORIGIN_TIME = struct.Struct("!Q")
-_ORIGIN_TIME_OFFSET = RECORD_OFFSET + 14
 
 
 class ChannelFeed:
@@ -97,7 +99,7 @@ class ChannelFeed:
         admission = self._admission
         is_newest = sequence > admission.last_sequence
         if is_newest:
-            (origin_time_us,) = _ORIGIN_TIME.unpack_from(frame, _ORIGIN_TIME_OFFSET)
+            (origin_time_us,) = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)
             wall_delay_s = self._clock.get_wall_time_s() - origin_time_us / 1e6
             self._record_delay(wall_delay_s)
             self._liveness.record_frame(origin_time_us, wall_delay_s, now_s)
@@ -217,7 +219,7 @@ class ChannelFeed:
             return
         if last_frame is not None:
             # Frames that are reordered but on time keep the viewer live. A slow replay does not.
-            send_time_s = self._liveness.estimate_send_time(*_ORIGIN_TIME.unpack_from(last_frame, _ORIGIN_TIME_OFFSET))
+            send_time_s = self._liveness.estimate_send_time(read_origin_time_us(last_frame))
             if now_s - send_time_s < MAX_PATH_DELAY_S:
                 viewer.gap_deadline_s = max(viewer.gap_deadline_s, self._compute_gap_deadline(send_time_s))
                 viewer.stall_deadline_s = max(viewer.stall_deadline_s, send_time_s + STALL_TIMEOUT_S)
