@@ -243,6 +243,7 @@ class ReplicaService:
         self._replica.outbox.clear()
         if self._recovered_epoch is None and not self._replica.is_recovering:
             self._recovered_epoch = self._replica.state.log.last.epoch
+            self._event_log.record_event("replica_recovered")
         self._notify_change()
 
     # Disk.

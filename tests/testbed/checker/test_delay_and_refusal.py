@@ -158,3 +158,15 @@ def test_restarted_replica_counts_once_it_can_plan(history, target, ready_time_s
         history.log("worker_ready", ready_time_s, planner)
     history.refuse("east-1", refusal_time_s, reason)
     assert history.check() == expected
+
+
+@pytest.mark.parametrize(("recovery_time_s", "expected"), [(4, {"feasible_refusal"}), (8, set())])
+def test_replica_that_applied_its_old_log_counts_only_once_it_has_recovered(history, recovery_time_s, expected):
+    history.add_fault("kill", "planner:all", 1, 1)
+    history.save_epoch(2, 3)
+    for planner in history.faults[-1].planners:
+        history.log("epoch_saved", 3.5, planner, epoch=2, epoch_hash="hash-2")
+        history.log("worker_ready", 3.6, planner)
+        history.log("replica_recovered", recovery_time_s, planner)
+    history.refuse("east-1", 8.5, "capacity")
+    assert history.check() == expected

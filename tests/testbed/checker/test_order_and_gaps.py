@@ -212,6 +212,14 @@ def test_retry_that_is_served_too_long_after_heal_is_rejected(history, planner_t
     assert history.check() == {"slow_heal"}
 
 
+def test_frame_may_precede_the_recorded_end_of_a_heal(history):
+    history.add_fault("isolate", "site:east", 5, 6.2)
+    history.east.end(5, 6.8)
+    history.refuse("east-2", 9.8, "unreachable").request.is_retry = True
+    history.resume(history.east, 11).request.start_time_s -= 1
+    assert "slow_heal" not in history.check()
+
+
 def test_restarted_edge_waits_for_recovering_planners(history):
     history.add_fault("kill", "node:east-2", 5, 6)
     history.add_fault("kill", "planner:all", 11.5, 1)

@@ -77,6 +77,9 @@ def check_heal(stream: Stream) -> Iterator[Violation]:
     outages = faults.select_outages(request.start_time_s - RECOVERY_LIMIT_S, stream.first_frame_time_s)
     if not outages or not faults.is_cut_off(pair.channel, pair.edge, outages):
         return
+    # A heal is recorded when the last emulator confirms it, so a frame can precede that time.
+    if pair.is_cut_off_throughout(stream.first_frame_time_s, stream.first_frame_time_s):
+        return
     times_s = [connection.start_time_s for connection in pair.publication.connections]
     # Running nodes join without planners, but a restarted node waits for a majority.
     is_restarted = faults.is_cut_off(pair.channel, pair.edge, tuple(each for each in outages if each.is_kill))

@@ -145,11 +145,12 @@ class FaultTimeline:
 
     def _find_replica_recovery(self, planner: str, kill: Outage) -> Outage:
         """Return the period from the end of `kill` until the replica has caught up and can plan."""
-        events = [event for event in self._history.events.get(planner, []) if event.time_s > kill.start_time_s]
-        ready_time_s = max(
-            next((event.time_s for event in events if event.event == kind), math.inf)
-            for kind in ("epoch_saved", "worker_ready")
-        )
+        events, kinds = self._history.events.get(planner, []), ["epoch_saved", "worker_ready"]
+        # A recovering replica may apply its old log. Histories of earlier releases lack this event.
+        if any(event.event == "replica_recovered" for event in events):
+            kinds.append("replica_recovered")
+        events = [event for event in events if event.time_s > kill.start_time_s]
+        ready_time_s = max(next((event.time_s for event in events if event.event == kind), math.inf) for kind in kinds)
         limit_s = kill.end_time_s + REPLICA_RECOVERY_LIMIT_S
         for outage in sorted(self.outages, key=lambda outage: outage.start_time_s):
             if (outage.fault.planners or outage.fault.trunk) and outage.overlaps(kill.end_time_s, limit_s):
