@@ -1,6 +1,6 @@
 """Measure the control plane with real planners and frontends, and simulated nodes that speak the real protocol.
 
-    python -m benchmarks.control_plane curlew-10x --frontend-count 8 --node-process-count 10
+    python -m benchmarks.control_plane curlew-10x --frontend-count 9 --node-process-count 10 --warm-up-s 60
 
 The nodes play the scenario's demand, and report one blocked join after another. After `--duration-s`, and at least
 one full plan, the leader and one frontend get `--fault` together.
@@ -199,6 +199,7 @@ def run_benchmark(
     frontend_count: int = 3,
     node_process_count: int = 4,
     duration_s: float = 35,
+    warm_up_s: float = typer.Option(3, help="The pause between the first plan of all pairs and the measurement."),
     fault: Fault = Fault.PAUSE,
     host: str = typer.Option("127.77.0.1", help="A loopback address for the planners and frontends."),
 ) -> None:
@@ -221,7 +222,7 @@ def run_benchmark(
             connection.send("ingest")
         control_plane.wait_for_leader(lambda status: status["statistics"]["pair_count"] >= len(demand))
         results["ingest_s"] = time.time() - start_time_s
-        time.sleep(3)
+        time.sleep(warm_up_s)
         leader, status = control_plane.wait_for_leader(bool)
         for connection in connections:
             connection.send("play")

@@ -1,13 +1,15 @@
 import random
 from itertools import pairwise
+from unittest import mock
 
 import msgspec
 import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from relaytree.controller import update_builder
 from relaytree.controller.update_builder import MAX_HISTORY_LENGTH, UpdateBuilder
-from relaytree.model.node_plan import Link, NodePlan, NodeUpdate
+from relaytree.model.node_plan import Link, NodePlan, NodeUpdate, decompress_update
 from relaytree.model.plan import Plan, compute_parents
 from relaytree.model.plan_delta import PlanDelta, compute_delta, compute_snapshot
 from relaytree.model.refusal import describe_refusal
@@ -39,9 +41,12 @@ def test_update_from_any_earlier_base_gives_the_saved_plan(seed):
     for base, plan in pairwise(plans[1:]):
         builder.apply_delta(compute_delta(base, plan), f"hash-{plan.epoch}")
         for node in generator.sample(range(len(node_plans)), 3):
-            update = builder.create_update(node, generator.choice(adopted_epochs[node][-3:]))
+            may_compress = generator.random() < 0.5
+            with mock.patch.object(update_builder, "_MIN_COMPRESSED_ROUTE_BYTES", 0):
+                update = builder.create_update(node, generator.choice(adopted_epochs[node][-3:]), may_compress)
+            assert (update.site if may_compress else update.compressed_site) is None
             update = msgspec.msgpack.decode(msgspec.msgpack.encode(update), type=NodeUpdate)
-            node_plans[node].apply_update(update)
+            node_plans[node].apply_update(decompress_update(update))
             adopted_epochs[node].append(plan.epoch)
             assert (update.epoch, update.epoch_hash) == (plan.epoch, f"hash-{plan.epoch}")
             assert_node_holds_plan(node_plans[node], plan)

@@ -25,6 +25,7 @@ class NodeSession:
     last_message_time_s: float
     node: int | None = None  # None until a saved topology has the node's name.
     round_trip_s: float | None = None
+    accepts_compressed_site: bool = False
 
 
 class Distributor:
@@ -148,7 +149,7 @@ class Distributor:
         is_starting = session.epoch is None
         if is_starting and not self._complete_start(session):
             return
-        update = self.builder.create_update(session.node, session.epoch)
+        update = self.builder.create_update(session.node, session.epoch, session.accepts_compressed_site)
         session.connection.send(update)
         session.epoch = update.epoch
         self.sent_update_count += 1

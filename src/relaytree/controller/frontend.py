@@ -86,6 +86,7 @@ class Frontend:
         if not isinstance(hello, NodeHello):
             raise MessageError(f"the first message is {type(hello).__name__}; expected NodeHello")
         name, session = connection.peer.name, NodeSession(connection, hello.incarnation, hello.epoch, self._now_s)
+        session.accepts_compressed_site = hello.accepts_compressed_site
         if name in self._sessions:
             self._remove_session(self._sessions[name])
         self._sessions[name] = session

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.control_messages import SequencedReport
 from relaytree.model.plan import compute_pair_keys
+from relaytree.model.reports import NodeReport
 from relaytree.model.scenario import find_last_rows
 from relaytree.model.topology import Topology
 
@@ -17,6 +18,7 @@ _PAIR_SIZE_BYTES = 8
 _COMPACTION_INTERVAL_BYTES = 2048
 _MAX_INTEGER = (1 << 31) - 1
 _MAX_EPOCH = 1 << 62
+_EMPTY_LIST: list[int] = []  # Never modified.
 
 
 class DemandRows(NamedTuple):
@@ -54,7 +56,8 @@ class ReportTable:
         )
 
     def add_report(self, report: SequencedReport) -> None:
-        """Merge `report`, which stays unmodified, into its node's entry."""
+        """Merge `report`, whose value stays the same, into its node's entry."""
+        _share_empty_lists(report.state)
         previous = self.reports.get(report.state.node)
         if previous is not None and not report.state.is_snapshot:
             state = report.state
@@ -118,6 +121,14 @@ def find_report_error(report: SequencedReport, node: int, topology: Topology) ->
     if not all(0 <= value < _MAX_INTEGER for value in measurements):
         return f"a delay or an envelope is not a number from 0 to {_MAX_INTEGER}"
     return None
+
+
+def _share_empty_lists(state: NodeReport) -> None:
+    """The garbage collector visits every list. With 12,000 reports its pauses reached the election timeout."""
+    state.blocked_channels = state.blocked_channels or _EMPTY_LIST
+    state.detoured_channels = state.detoured_channels or _EMPTY_LIST
+    state.closed_sources = state.closed_sources or _EMPTY_LIST
+    state.suspected_sources = state.suspected_sources or _EMPTY_LIST
 
 
 def _compact_counts(counts: bytes, is_snapshot: bool) -> bytes:

@@ -8,13 +8,14 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.node_plan import Directory, NodeUpdate, SiteUpdate, encode_directory
+from relaytree.model.node_plan import Directory, NodeUpdate, SiteUpdate, compress_site_update, encode_directory
 from relaytree.model.plan import Plan, Table
 from relaytree.model.plan_delta import PlanDelta, apply_delta, get_changed_keys, select_rows, view_route_words
 from relaytree.model.refusal import Refusal, describe_refusal
 
 # A node that is more epochs behind than this receives a snapshot.
 MAX_HISTORY_LENGTH = 64
+_MIN_COMPRESSED_ROUTE_BYTES = 8 << 10
 
 
 @dataclass(frozen=True)
@@ -58,7 +59,7 @@ class UpdateBuilder:
         link_ends = _sort_distinct(keys.link_keys.view(np.uint16))
         return set(link_ends.tolist()).union(*(self._site_nodes[site] for site in delta.sites))
 
-    def create_update(self, node: int, base_epoch: int | None) -> NodeUpdate:
+    def create_update(self, node: int, base_epoch: int | None, may_compress: bool = False) -> NodeUpdate:
         """Return an update for a node that holds `base_epoch`. It is also valid for any later epoch of the node."""
         plan = self.plan
         has_directory = base_epoch is not None and base_epoch >= self._directory_epoch
@@ -68,12 +69,15 @@ class UpdateBuilder:
         if changes is None:
             history = None if base_epoch is None else list(islice(reversed(self._history), plan.epoch - base_epoch))
             changes = self._changes_by_base[base_epoch] = _Changes(plan, history)
+        site = plan.topology.nodes[node].site
+        compressed_site = changes.get_compressed_site_update(site) if may_compress else None
         return NodeUpdate(
             epoch=plan.epoch,
             epoch_hash=self.epoch_hash,
             base_epoch=base_epoch,
             directory=None if has_directory else self._directory,
-            site=changes.get_site_update(plan.topology.nodes[node].site),
+            site=None if compressed_site else changes.get_site_update(site),
+            compressed_site=compressed_site,
             links=changes.get_links(node),
             envelopes=changes.envelopes,
             refusals=changes.describe_refusals(node),
@@ -95,6 +99,7 @@ class _Changes:
     def __init__(self, plan: Plan, history: list[_ChangedKeys] | None) -> None:
         self._plan, self._history = plan, history
         self._site_updates: dict[int, SiteUpdate | None] = {}
+        self._compressed_site_updates: dict[int, bytes | None] = {}
         if history is None:
             links, self._refusals = plan.links, plan.refusals
             self._is_refused = np.ones(len(plan.refusals), np.bool_)
@@ -130,6 +135,15 @@ class _Changes:
         if site not in self._site_updates:
             self._site_updates[site] = self._create_site_update(site)
         return self._site_updates[site]
+
+    def get_compressed_site_update(self, site: int) -> bytes | None:
+        """Return None if the update is too small to gain from compression."""
+        if site not in self._compressed_site_updates:
+            self._compressed_site_updates[site] = None
+            if (update := self.get_site_update(site)) and len(update.routes) >= _MIN_COMPRESSED_ROUTE_BYTES:
+                self._compressed_site_updates[site] = compress_site_update(update)
+                del self._site_updates[site]
+        return self._compressed_site_updates[site]
 
     def _create_site_update(self, site: int) -> SiteUpdate | None:
         words, local_trees = view_route_words(self._plan.routes[site]), self._plan.local_trees[site]

@@ -35,9 +35,10 @@ class NodeHello(_Message):
 
     incarnation: Counter
     epoch: Counter | None
+    accepts_compressed_site: bool = False  # See `NodeUpdate.compressed_site`, which earlier releases ignore.
 
 
-class SequencedReport(_Message):
+class SequencedReport(_Message, gc=False):
     """(`start_epoch`, `sequence`) orders all reports of one node name, across its restarts."""
 
     start_epoch: Counter  # The first epoch that the process adopted, which was planned after its start.

@@ -11,6 +11,7 @@ from array import array
 from typing import NamedTuple
 
 import msgspec
+import zstandard
 
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Envelope, compute_declared_envelope
@@ -50,6 +51,10 @@ class SiteUpdate(msgspec.Struct, frozen=True, array_like=True):
     local_trees: bytes | None  # The whole table, or None if it is unchanged.
 
 
+def compress_site_update(update: SiteUpdate) -> bytes:
+    return zstandard.compress(msgspec.msgpack.encode(update), level=1)
+
+
 class Directory(msgspec.Struct, frozen=True):
     nodes: tuple[Node, ...]
     channels: tuple[Channel, ...]
@@ -71,6 +76,15 @@ class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     envelopes: dict[int, Envelope] = {}
     refusals: dict[int, Refusal | None] = {}  # By channel; None withdraws a refusal.
     origin_start: OriginStart | None = None  # Origins only; omitted if unchanged.
+    compressed_site: bytes | None = None  # Replaces a large `site`, if the node's hello allows that.
+
+
+def decompress_update(update: NodeUpdate) -> NodeUpdate:
+    """Return `update` with `site` instead of `compressed_site`."""
+    if update.compressed_site is None:
+        return update
+    site = msgspec.msgpack.decode(zstandard.decompress(update.compressed_site), type=SiteUpdate)
+    return msgspec.structs.replace(update, site=site, compressed_site=None)
 
 
 class NodePlan:

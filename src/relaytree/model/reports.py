@@ -5,7 +5,7 @@ import msgspec
 from relaytree.model.sizing import Envelope
 
 
-class NodeReport(msgspec.Struct, omit_defaults=True, tag=True):
+class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     """A node's state at the time it held `epoch`. Only `viewer_counts` is incremental; the rest is the whole state."""
 
     node: int

@@ -22,7 +22,7 @@ from relaytree.model.control_messages import (
     ReportRequest,
     SequencedReport,
 )
-from relaytree.model.node_plan import NodePlan, NodeUpdate
+from relaytree.model.node_plan import NodePlan, NodeUpdate, decompress_update
 from relaytree.model.reports import NodeReport
 from relaytree.node.control_sessions import Connect, Session, SessionPool
 from relaytree.runtime.config import ClusterConfig, Endpoint, ProcessOptions, load_process_config
@@ -106,7 +106,8 @@ class ControlClient:
         return len(self._node.plan.directory.nodes)
 
     def handle_connection(self, session: Session) -> None:
-        self._pool.send_request(session, encode_message(NodeHello(self._node.incarnation, self._node.plan.epoch)))
+        hello = NodeHello(self._node.incarnation, self._node.plan.epoch, accepts_compressed_site=True)
+        self._pool.send_request(session, encode_message(hello))
 
     def handle_message(self, session: Session, message: MessageToNode) -> None:
         if isinstance(message, NodeUpdate):
@@ -132,7 +133,7 @@ class ControlClient:
             # A delayed request of an earlier process of this origin must not renumber this process's frames.
             update = msgspec.structs.replace(update, origin_start=None)
         self._start_epoch = self._start_epoch or update.epoch
-        self._node.apply_update(update)
+        self._node.apply_update(decompress_update(update))
 
     async def _send_periodic_reports(self) -> None:
         await asyncio.sleep(random.uniform(0, REPORT_INTERVAL_S))
