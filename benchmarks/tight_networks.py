@@ -19,6 +19,7 @@ ORIGIN_COUNT = 2
 AMPLE_MBPS = 10_000.0
 PLANTED_QUEUE_DELAY_MS = 12.0
 SLACK_FACTORS = (1.05, 1.2, 1.5)
+BATCH_COUNT, BATCH_INTERVAL_S, EPOCH_DURATION_S = 10, 3.0, 0.01
 
 SitePair = tuple[int, int]
 
@@ -82,19 +83,38 @@ def create_network(seed: int, slack_factor: float) -> tuple[Topology, np.ndarray
     return Topology(sites, nodes, trunks, tuple(channels)), np.array(pairs, np.int64).reshape(-1, 2)
 
 
+def count_first_plan_refusals(topology: Topology, pairs: np.ndarray) -> int:
+    engine = PlanningEngine(create_empty_plan(topology))
+    engine.update_demand(*pairs.T, np.ones(len(pairs)))
+    engine.compute_plan(0)
+    return len(engine.plan.refusals)
+
+
+def count_running_refusals(topology: Topology, pairs: np.ndarray) -> int:
+    """Add `pairs` to an idle cluster in batches, and count the refusals one interval after the last batch."""
+    engine, now_s = PlanningEngine(create_empty_plan(topology)), 0.0
+    engine.compute_plan(now_s)
+    for batch_number, batch in enumerate(np.array_split(pairs, BATCH_COUNT), 1):
+        engine.update_demand(*batch.T, np.ones(len(batch)))
+        end_s = batch_number * BATCH_INTERVAL_S
+        while (now_s := max(now_s, min(engine.get_deadline_s(), end_s))) < end_s:
+            engine.compute_plan(now_s)
+            engine.acknowledge_epoch(engine.plan.epoch)
+            now_s += EPOCH_DURATION_S
+    return len(engine.plan.refusals)
+
+
 def main(first_seed: int = 1000, network_count: Annotated[int, typer.Option(min=1)] = 90) -> None:
-    print("| capacity / planted requirement | refused pairs | networks with a refusal |\n| ---: | ---: | ---: |")
+    print("Refused pairs, and in parentheses the networks with a refusal:\n")
+    print("| capacity / planted requirement | first plan | running cluster |\n| ---: | ---: | ---: |")
     for slack_factor in SLACK_FACTORS:
         pair_count, refusal_counts = 0, []
         for seed in range(first_seed, first_seed + network_count):
             topology, pairs = create_network(seed, slack_factor)
-            engine = PlanningEngine(create_empty_plan(topology))
-            engine.update_demand(*pairs.T, np.ones(len(pairs)))
-            engine.compute_plan(0)
-            pair_count += len(pairs)
-            refusal_counts.append(len(engine.plan.refusals))
-        failure_count = np.count_nonzero(refusal_counts)
-        print(f"| {slack_factor} | {sum(refusal_counts) / pair_count:.2%} | {failure_count} of {network_count} |")
+            pairs, pair_count = np.random.default_rng(seed).permutation(pairs), pair_count + len(pairs)
+            refusal_counts.append((count_first_plan_refusals(topology, pairs), count_running_refusals(topology, pairs)))
+        cells = [f"{sum(row) / pair_count:.2%} ({np.count_nonzero(row)})" for row in zip(*refusal_counts, strict=True)]
+        print(f"| {slack_factor} | {' | '.join(cells)} |", flush=True)
 
 
 if __name__ == "__main__":

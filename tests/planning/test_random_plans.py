@@ -86,6 +86,7 @@ def find_default_routes(inspector: PlanInspector) -> None:
         inspector.get_path(channel, edge)
 
 
-@pytest.mark.parametrize("seed", range(30))
+# 131 and 359 extend a tree whose old branches would not fit again. 379 and 405 lose a trunk that is drained but in use.
+@pytest.mark.parametrize("seed", [*range(30), 131, 359, 379, 405])
 def test_random_schedule_keeps_every_invariant(seed: int) -> None:
     check_random_schedule(seed)

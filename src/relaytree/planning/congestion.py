@@ -6,13 +6,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.node_plan import NO_NODE
 from relaytree.model.sizing import compute_required_kbps
 from relaytree.planning.demand import Demand
 from relaytree.planning.network import Network
-from relaytree.planning.refusals import find_unserved_pairs
+from relaytree.planning.packing import Packer
+from relaytree.planning.refusals import count_unserved_viewers, find_unserved_pairs
 from relaytree.planning.site_graph import SiteGraph
-from relaytree.planning.state import ACTIVE, REQUESTED, UNUSABLE, Record
+from relaytree.planning.state import REQUESTED, UNUSABLE, Record
 from relaytree.planning.steiner_graph import NO_ARC
 from relaytree.planning.tree_editor import Batch, TreeEditor
 
@@ -40,6 +40,7 @@ class CongestionResolver:
     def __init__(self, network: Network, graph: SiteGraph, demand: Demand, editor: TreeEditor) -> None:
         self._network, self._graph, self._demand, self._editor = network, graph, demand, editor
         self._rng = np.random.default_rng(_SEED)
+        self._packer = Packer(network, graph, demand, editor, np.random.default_rng(_SEED))
 
     def route_around_full_resources(self, channels: NDArray[Any]) -> None:
         """Route each of `channels` that lacks only capacity over the resources that have capacity for it."""
@@ -57,6 +58,10 @@ class CongestionResolver:
                 attempt += record["served_count"] == served_count
                 if record["unserved_count"] == 0 or attempt > _REBUILDING:
                     break
+        if len(channels):
+            channels = self.find_congested_channels(channels[self._network.state.channels["is_live"][channels]])
+        if len(channels):
+            self._packer.extend_trees(channels[:_MAX_RELIEVED_CHANNEL_COUNT])
 
     def find_congested_channels(self, channels: NDArray[Any] | None = None) -> NDArray[Any]:
         """Return those of `channels`, by default all, with an unserved edge that has a path within the bound."""
@@ -69,6 +74,7 @@ class CongestionResolver:
 
     def retry_congested_channels(self) -> None:
         """Give capacity that has become free to some unserved edges, those with the most viewers per kbit/s first."""
+        self._packer.advance_migration(self._editor.now_s + _RELIEF_OVERLAP_DURATION_S)
         channels = self._demand.sort_by_value(self.find_congested_channels())
         rows = np.sort(self._rng.permutation(len(channels))[:_MAX_RELIEVED_CHANNEL_COUNT])
         self.route_around_full_resources(channels[rows])
@@ -84,8 +90,7 @@ class CongestionResolver:
         hop_margin_ms, self._graph.hop_margin_ms = self._graph.hop_margin_ms, 0.0
         for round_index in range(_MAX_ROUND_COUNT + 1):
             channels = self.find_congested_channels()
-            pair_channels, edges = find_unserved_pairs(self._network, channels, REQUESTED)
-            unserved_count = int(state.viewer_counts[pair_channels, edges].clip(1).sum())
+            unserved_count = count_unserved_viewers(self._network, channels)
             if round_index == 0 or unserved_count < best_count:
                 best_count, best_round, best_parents = unserved_count, round_index, {}
             is_exhausted = round_index in (_MAX_ROUND_COUNT, best_round + _MAX_IDLE_ROUND_COUNT) or remaining_count <= 0
@@ -95,10 +100,7 @@ class CongestionResolver:
             rerouted = self._rng.permutation(self._select_rerouted_channels(channels))
             channels = np.concatenate([self._rng.permutation(np.setdiff1d(channels, rerouted)), rerouted])
             for channel in channels.tolist():
-                best_parents.setdefault(
-                    channel,
-                    np.where(state.flags[channel, : len(state.nodes)] & ACTIVE, state.parents[channel], NO_NODE),
-                )
+                best_parents.setdefault(channel, self._network.copy_active_routes(channel))
             editor.admit_channels(channels, mask=0)
             state.channels["unserved_count"][channels] = 1
             self.route_around_full_resources(channels)
@@ -112,6 +114,9 @@ class CongestionResolver:
         for channel in touched_channels:
             self._reroute_channel(channel, _OPTIMISTIC, start_count=2)
         self.route_around_full_resources(np.array(sorted(touched_channels), np.intp))
+        self._packer.extend_trees(self._demand.sort_by_value(self.find_congested_channels()))
+        if len(self.find_congested_channels()):
+            self._packer.pack_channels()
 
     def relieve_congestion(self) -> bool:
         """Move live channels off the resources that unserved edges require, and return whether any branch moved.
@@ -121,12 +126,15 @@ class CongestionResolver:
         channels, moved_count = self._demand.sort_by_value(self.find_congested_channels()), self._editor.moved_count
         if len(channels) == 0:
             return False
+        expiry_s = self._editor.now_s + _RELIEF_OVERLAP_DURATION_S
+        self._packer.start_migration(expiry_s)
+        if self._editor.moved_count > moved_count:
+            return True
         rerouted = self._select_rerouted_channels(
             channels[:_MAX_RELIEVED_CHANNEL_COUNT], _MAX_RELIEVED_CHANNEL_COUNT, 20.0
         )
         required_count = len(channels)
         for channel in rerouted[:_MAX_RELIEVED_CHANNEL_COUNT]:
-            expiry_s = self._editor.now_s + _RELIEF_OVERLAP_DURATION_S
             result = self._reroute_channel(channel, _OPTIMISTIC, start_count=1, overlap_expiry_s=expiry_s)
             required_count -= (result["moved_count"] > 0) / _MAX_REROUTED_COUNT
             if required_count <= 0:

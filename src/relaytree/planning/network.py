@@ -20,6 +20,7 @@ _MAX_LOCAL_QUEUE_DELAY_MS, _MAX_TRUNK_QUEUE_DELAY_MS = 60.0, 150.0
 _ORIGIN_COPY_UTILIZATION = 0.7
 _INITIAL_LINKS_PER_NODE = 160  # Unused rows take no physical memory, but growing the tables delays an epoch.
 _MIN_ROUTES_PER_THREAD = 30_000  # Channels times nodes.
+_LINK_TABLES = ("links", "headrooms", "ledger")
 
 
 def _create_nodes(topology: Topology) -> Records:
@@ -148,6 +149,23 @@ class Network:
 
         run_threads(run_batch, thread_count)
 
+    def copy_active_routes(self, channels: Any = slice(None)) -> NDArray[np.uint16]:
+        """Return `state.parents[channels]` with NO_NODE for every inactive node."""
+        is_active = self.state.flags[channels, : len(self.state.nodes)] & ACTIVE
+        return np.where(is_active, self.state.parents[channels], NO_NODE)
+
+    def create_snapshot(self) -> State:
+        """Return a copy of `state` without the unused rows of the link tables."""
+        tables = {name: getattr(self.state, name)[: self.link_count] for name in _LINK_TABLES}
+        return State._make(array.copy() for array in self.state._replace(**tables))
+
+    def restore_snapshot(self, snapshot: State) -> None:
+        """Undo the changes of routes since `create_snapshot`. The standby plane must be the same."""
+        for name in _LINK_TABLES:
+            getattr(self.state, name)[: self.link_count] = 0
+        for name, saved_array in snapshot._asdict().items():
+            getattr(self.state, name)[: len(saved_array)] = saved_array
+
     def set_envelopes(self, envelopes: Mapping[int, Envelope]) -> None:
         """Set the loads of channels that have no active branch."""
         channels, nodes = self.state.channels, self.state.nodes
@@ -161,7 +179,7 @@ class Network:
         """Allocate rows for `row_count` more links and as many more overlaps."""
         state, link_count = self.state, self.link_count
         if link_count + row_count > len(state.links):
-            tables = {name: getattr(state, name) for name in ("links", "headrooms", "ledger")}
+            tables = {name: getattr(state, name) for name in _LINK_TABLES}
             size = 2 * (link_count + row_count)
             self.state = state._replace(
                 **{name: _grow_table(table, link_count, size) for name, table in tables.items()}

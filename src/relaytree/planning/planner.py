@@ -96,11 +96,11 @@ class Planner:
         nodes, self._is_sizing_outdated = np.arange(len(network.state.nodes)), True
         self._is_lost = np.isin(nodes, list(lost_nodes - self.lost_origins.retained_origins)) | network.is_node_removed
         self._is_drained = np.isin(nodes, list(drained_nodes))
-        was_usable = network.trunks["is_usable"] & ~graph.is_avoided
+        old_trunk_ranks = self._rank_trunks()
         network.trunks["is_usable"] = ~self._select_trunks(lost_trunks)
         graph.is_trunk_drained = self._select_trunks(drained_trunks)
         is_first = self._saved_plan is None and bool((network.state.standby_sources == NO_NODE).all())
-        self._update_roles(was_usable, is_optimizing=is_first)
+        self._update_roles(old_trunk_ranks, is_optimizing=is_first)
 
     def _select_trunks(self, site_pairs: frozenset[tuple[int, int]]) -> NDArray[np.bool_]:
         state = self.network.state
@@ -108,7 +108,11 @@ class Planner:
         is_selected[[state.hop_indexes[pair] for pair in site_pairs]] = True
         return is_selected[: len(self.network.trunks)]
 
-    def _update_roles(self, was_trunk_usable: NDArray[np.bool_], is_optimizing: bool) -> None:
+    def _rank_trunks(self) -> NDArray[np.int64]:
+        """Return `UNUSABLE`, `DRAINED` or 0 for each trunk."""
+        return np.where(self.network.trunks["is_usable"], DRAINED * self.graph.is_avoided, UNUSABLE)
+
+    def _update_roles(self, old_trunk_ranks: NDArray[np.int64], is_optimizing: bool) -> None:
         network, graph = self.network, self.graph
         old_nodes, old_sources = network.state.nodes.copy(), network.state.standby_sources.copy()
         self.standby_plane.assign_roles(self._is_lost, self._is_drained)
@@ -120,7 +124,7 @@ class Planner:
             self._admit_saved_routes(self._saved_plan)
             self._saved_plan, is_plane_changed = None, False
         demoted_nodes = np.flatnonzero((ranks > old_ranks) & (ranks >= STANDBY))
-        closed_trunks = np.flatnonzero(was_trunk_usable & ~(network.trunks["is_usable"] & ~graph.is_avoided))
+        closed_trunks = np.flatnonzero(self._rank_trunks() > old_trunk_ranks)
         damaged_channels = network.find_channels_on(demoted_nodes, closed_trunks)
         returned_nodes = np.flatnonzero((old_ranks == UNUSABLE) & (ranks < UNUSABLE))
         self.demand.is_changed |= (network.state.flags[:, returned_nodes] & REQUESTED).any(axis=1)
@@ -186,7 +190,7 @@ class Planner:
         """Run a full plan's routing in steps. Other stages may run between two steps."""
         self.network.remove_unused_links()
         self._prepare_full_pass()
-        self._update_roles(np.zeros(len(self.network.trunks), np.bool_), is_optimizing=True)
+        self._update_roles(self._rank_trunks(), is_optimizing=True)
         yield
         yield from self.router.optimize_trees(
             self._rng.permutation(self._all_channels), self._settings.max_moved_fraction
@@ -233,7 +237,7 @@ class Planner:
             has_new_roles, has_new_costs = self.standby_plane.relieve_shortage(is_short)
             if not (has_new_roles or has_new_costs):
                 break
-            self._update_roles(np.zeros(len(self.network.trunks), np.bool_), is_optimizing=has_new_costs)
+            self._update_roles(self._rank_trunks(), is_optimizing=has_new_costs)
             yield
             branches = list_branches(self.network)
             is_short = yield from self._iterate_protection(branches, None, step_count)

@@ -11,7 +11,7 @@ from relaytree.model.plan import REFUSAL_DTYPE, Table, compute_table_keys
 from relaytree.model.refusal import Resource
 from relaytree.planning.network import Network
 from relaytree.planning.site_graph import SiteGraph
-from relaytree.planning.state import ACTIVE, UNUSABLE, WATCHED
+from relaytree.planning.state import ACTIVE, REQUESTED, UNUSABLE, WATCHED
 
 _BOTTLENECK_DTYPE = np.dtype([("resource", "u1"), ("index", "u4"), ("free_kbps", "f8")])
 
@@ -23,6 +23,11 @@ def find_unserved_pairs(network: Network, channels: NDArray[Any], mask: int) -> 
     flags = state.flags[channels, : len(state.nodes)]
     rows, edges = np.nonzero((flags & mask != 0) & (flags & ACTIVE == 0) & (state.nodes["rank"] < UNUSABLE))
     return channels[rows], edges
+
+
+def count_unserved_viewers(network: Network, channels: NDArray[Any]) -> int:
+    """Return the viewers of the requested pairs of `channels` that have no branch, and at least one for each pair."""
+    return int(network.state.viewer_counts[find_unserved_pairs(network, channels, REQUESTED)].clip(1).sum())
 
 
 def _find_bottlenecks(network: Network, graph: SiteGraph, origin: int) -> NDArray[Any]:

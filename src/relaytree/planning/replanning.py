@@ -59,6 +59,7 @@ OPTIONS_DTYPE = np.dtype(
         ("is_gain_required", "?"),  # A change must serve more edges.
         ("is_restoring", "?"),
         ("is_incremental", "?"),  # Only `TOGGLED` edges changed, and the site trees only add sites to the current ones.
+        ("has_node_routes", "?"),  # Each row of `relays` has the parent of every node, so nothing is placed.
         ("is_protected", "?"),
         ("is_relay_hashed", "?"),
         ("mask", "i8"),  # The flags of the edges to admit.
@@ -138,7 +139,11 @@ def _update_channel(
     first_overlap = state.counters[OVERLAP_COUNT]
     moved_count, moved_trunk_count = options.moved_count, options.moved_trunk_count
     _clear_routes(state, channel_index)
-    place_channel(state, channel_index, site_tree, relays, options)
+    if options.has_node_routes:
+        for node, parent in enumerate(relays):
+            state.parents[channel_index, node] = parent
+    else:
+        place_channel(state, channel_index, site_tree, relays, options)
     if channel.is_live:
         order_routes(state, channel_index, mask | ACTIVE)
         _overlap_moved_branches(state, channel_index, old_count, options)

@@ -1,0 +1,31 @@
+"""Networks whose capacities leave little more than a planted solution requires."""
+
+import numpy as np
+import pytest
+
+from benchmarks.tight_networks import create_network
+from tests.support.planning import EngineDriver
+
+
+@pytest.mark.parametrize("seed", [1002, 1005, 1007, 1016, 1019])
+def test_first_plan_serves_every_pair_with_five_percent_of_slack(seed: int) -> None:
+    topology, pairs = create_network(seed, 1.05)
+    inspector = EngineDriver(topology, map(tuple, pairs.tolist())).settle(0)
+    assert len(inspector.served_pairs) == len(pairs)
+
+
+def compute_refused_fraction(seed: int) -> float:
+    """Add the pairs to a running cluster in batches, and assert that no epoch refuses a pair that was served."""
+    topology, pairs = create_network(seed, 1.2)
+    driver = EngineDriver(topology)
+    served_pairs = driver.settle(0).served_pairs
+    for batch in np.array_split(np.random.default_rng(seed).permutation(pairs), 5):
+        driver.set_viewers(map(tuple, batch.tolist()), 1, is_blocked=True)
+        for result in driver.run_for(5):
+            assert served_pairs.isdisjoint(result.plan.refusals[["channel", "edge"]].tolist())
+        served_pairs = driver.settle(0).served_pairs
+    return 1 - len(served_pairs) / len(pairs)
+
+
+def test_running_cluster_migrates_to_serve_new_pairs_and_displaces_none() -> None:
+    assert np.mean([compute_refused_fraction(seed) for seed in range(1000, 1008)]) < 0.01
