@@ -26,7 +26,10 @@ class SimulatedNode:
             del self.viewer_counts[channel]
 
     def apply_update(self, update: NodeUpdate) -> None:
-        assert self.plan.can_apply(update), f"epoch {update.epoch} does not apply to epoch {self.plan.epoch}"
+        if update.base_epoch is None:
+            assert self.plan.epoch is None or update.epoch > self.plan.epoch
+        else:
+            assert update.base_epoch == self.plan.epoch
         self.plan.apply_update(update)
         self.adoption_times_s[update.epoch] = time.time()
 

@@ -106,13 +106,8 @@ class NodePlan:
         self._local_parents = array("H")  # This node's column of the local trees.
         self._site_position = self._site_node_count = 0
 
-    def can_apply(self, update: NodeUpdate) -> bool:
-        if update.base_epoch is None:
-            return self.epoch is None or update.epoch > self.epoch
-        return update.base_epoch == self.epoch
-
     def apply_update(self, update: NodeUpdate) -> None:
-        """Adopt `update`, for which `can_apply` must hold."""
+        """Adopt `update`: a snapshot of a later epoch, or a delta whose `base_epoch` is the current epoch."""
         if update.directory is not None:
             self._load_directory(update.directory)
         if update.base_epoch is None:

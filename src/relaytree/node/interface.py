@@ -158,7 +158,7 @@ class DataPlane(Protocol):
     # Control connection.
 
     def apply_update(self, update: NodeUpdate) -> None:
-        """Adopt a saved epoch, for which `plan.can_apply` must hold, and log `epoch_adopted`."""
+        """Adopt a saved epoch with `NodePlan.apply_update`, and log `epoch_adopted`."""
 
     def create_report(self, is_snapshot: bool) -> NodeReport:
         """Return the state, with the viewer counts that changed since the previous call. Requires an epoch."""
