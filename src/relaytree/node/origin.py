@@ -21,6 +21,8 @@ MAX_PUBLISHER_JITTER_S = 0.2
 # After a stall of the origin: how long the publishers' queued frames may take to be read.
 CREDIT_DURATION_S = 0.5
 BACKDATING_DURATION_S = 0.25
+# Edges count their timeouts from origin times, so the error of a shorter stall must fit the timeouts' slack.
+MIN_BACKDATED_STALL_S = 0.15
 INTERVAL_SMOOTHING_FACTOR = 0.05
 # The longest time for which conforming frames stay demoted after an excess.
 MAX_RECOVERY_S = 0.5
@@ -43,6 +45,7 @@ class _Stream:
     frame_time_s: float = -math.inf  # When the latest frame reached the machine.
     frame_interval_s: float = 0.0  # A moving average.
     backdating_end_s: float = 0.0
+    stale_end_s: float = 0.0  # Equals `backdating_end_s` after a stall whose frames are late in any case.
     excess_bytes: int = 0  # In the interval that ends at `excess_end_s`.
     excess_end_s: float = 0.0
     has_unannounced_limit: bool = False  # The children do not know yet that the latest frames have expired.
@@ -77,10 +80,13 @@ def _expect_burst(stream: _Stream, stall_s: float, resume_time_s: float) -> None
     unused_bytes = stream.credit_bytes if resume_time_s < stream.credit_end_s else 0.0
     stream.credit_bytes = unused_bytes + stream.committed_bucket.rate * replay_s
     stream.credit_end_s = resume_time_s + CREDIT_DURATION_S
+    was_flowing = stream.frame_time_s > resume_time_s - stall_s - 2 * stream.frame_interval_s - PUBLISHER_JITTER_S
     if stall_s >= MIN_SILENCE_S:
+        stream.backdating_end_s = stream.stale_end_s = resume_time_s + BACKDATING_DURATION_S
+        if not was_flowing:  # It may have started at any time.
+            stream.frame_time_s = resume_time_s - replay_s
+    elif was_flowing and stall_s >= MIN_BACKDATED_STALL_S:
         stream.backdating_end_s = resume_time_s + BACKDATING_DURATION_S
-        if stream.frame_time_s <= resume_time_s - stall_s - 2 * stream.frame_interval_s - PUBLISHER_JITTER_S:
-            stream.frame_time_s = resume_time_s - replay_s  # The stream was idle, and may have started at any time.
 
 
 class Origin:
@@ -148,7 +154,8 @@ class Origin:
         if stream.has_unannounced_limit:
             stream.has_unannounced_limit = False
             frames.forward_replay_limit(self._node, channel)
-        origin_time_us, is_stale = max(0, origin_time_us - int(wait_s * 1e6)), wait_s > MAX_LIVE_LATENESS_S
+        origin_time_us = max(0, origin_time_us - int(wait_s * 1e6))
+        is_stale = wait_s > MAX_LIVE_LATENESS_S and now_s < stream.stale_end_s
         is_conforming = not is_stale and _consume_committed_tokens(stream, size, now_s)
         frame = encode_frame(
             index, channel.watermark if is_conforming else EXCESS_WATERMARK, flags, sequence, origin_time_us, payload

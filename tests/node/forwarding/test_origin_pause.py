@@ -3,7 +3,7 @@
 import pytest
 
 from relaytree.node.interface import REPLAY_DURATION_S
-from relaytree.node.wire import FRAME_HEADER
+from relaytree.node.wire import EXCESS_WATERMARK, FRAME_HEADER
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, compute_limit_kbps
 
 
@@ -23,6 +23,19 @@ def test_frames_of_a_publisher_that_started_during_the_pause_are_backdated() -> 
     core.set_publisher_state(0, True)
     sequence = core.publish_frame(0, b"", 0, 10_000_000)
     assert FRAME_HEADER.unpack_from(core.get_buffered_frames(0)[sequence])[-1] / 1e6 == pytest.approx(9.1, abs=0.1)
+
+
+def test_frames_that_waited_for_a_short_pause_are_backdated_and_stay_live() -> None:
+    overlay = create_overlay()
+    overlay.start_publishers()
+    overlay.network.run_for(1.0)
+    overlay.network.pause_process(0, 0.33)
+    overlay.network.run_for(0.329)
+    core = overlay.get_process(0).core
+    sequence = core.publish_frame(0, b"", 0, 10_000_000)
+    _, _, watermark, *_, origin_time_us = FRAME_HEADER.unpack_from(core.get_buffered_frames(0)[sequence])
+    assert origin_time_us / 1e6 == pytest.approx(9.77, abs=0.06)
+    assert watermark > EXCESS_WATERMARK
 
 
 def test_frames_that_waited_longer_than_the_replay_buffer_lasts_are_expired() -> None:
@@ -54,3 +67,17 @@ def test_link_that_was_granted_after_the_catch_up_notice_asks_for_rate() -> None
         core.publish_frame(0, bytes(10_000), 0, 10_000_000)
     overlay.network.run_for(0.1)
     assert list(core.create_report(is_snapshot=True).replay_kbps) == [1]
+
+
+def test_isolation_right_after_a_short_pause_does_not_postpone_the_end() -> None:
+    overlay = create_overlay()
+    overlay.start_publishers()
+    overlay.network.run_for(1.0)
+    sink = overlay.add_viewer(1, 0)
+    overlay.network.run_for(1.0)
+    overlay.network.pause_process(0, 0.3)
+    overlay.size_factors[0] = 0.0  # The origin does not read its publisher before the isolation.
+    overlay.network.run_for(0.33)
+    overlay.network.cut_path(0, 1, 5.0)
+    overlay.network.run_for(1.5)
+    assert sink.refusal is not None
