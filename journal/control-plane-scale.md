@@ -56,7 +56,7 @@ planners and the frontends all on one vCPU, neither the old nor the new version 
 
 ## With the real planner
 
-The planning step that never returned is fixed; see `planning-speed.md`. The benchmark still has no result at 12,160 nodes.
+The planning step that never returned is fixed; see `planning-speed.md`. The first attempts gave no result at 12,160 nodes.
 
 | attempt | outcome |
 | --- | --- |
@@ -80,3 +80,36 @@ The parts, measured in one process on the epochs of curlew-10x, on a busy machin
 The largest of these epochs changed 149,000 links. Full plans and surges change up to all 1.1 million, in 6 to 23 MB, and
 were not timed. From 304 to 1,216 nodes the pairs grow 170 times, the leader's CPU 1.6 times, its memory 1.8 times, an
 epoch 27 times and the log 25 times.
+
+## The first results at 12,160 nodes
+
+One run each. All three measure from 3 s after the first plan of all pairs, so they include the surge epochs that follow it.
+The first ran on 10 saturated cores with 6 frontends for 35 s, the others on 32 idle cores with 9 frontends for 90 s.
+
+| | before | faster epochs, changes 1 and 2 | and changes 3 to 5 |
+| --- | ---: | ---: | ---: |
+| first viewer until an epoch has all pairs | 60 s | 22 s | 27 s |
+| epochs per second | 0.08 | 0.61 | 0.72 |
+| proposal until 99% hold an epoch: median; slowest | | 0.54 s; 5.0 s | 0.40 s; 3.2 s |
+| blocked join: median; slowest | | 1.3 s; 8.2 s | 0.87 s; 6.5 s |
+| fault until 99% hold the next epoch; until the first planned one | no result | 0.72 s; 15 s | 0.69 s; 10 s |
+
+I did not run the benchmark for each change alone. The evidence is from profiles, from timestamps in the processes, and from a
+thread that measures how long another one holds the interpreter's lock.
+
+| | evidence | change |
+| --- | --- | --- |
+| 1 | The log delivered no epoch during a snapshot's 1.4 s. | The snapshot captures the state at once, and is encoded beside later epochs. |
+| 2 | A proposal returned only after the ledger's charge, 0.12 to 0.36 s. | The charge runs during the next planning step. |
+| 3 | Pickling 12,000 reports held the leader's lock for 0.14 s in each step, and unpickling them was about 40% of the worker's time. | MessagePack inside the pickle; rare garbage collection in the worker; a switch interval of 0.5 ms. |
+| 4 | A snapshot's MessagePack held the lock for 0.10 s. | One call per site. |
+| 5 | A frontend took 0.45 s to prepare an epoch that changes all links. | It copies a node's rows only when it sends them. |
+| 6 | A full plan that changed the standby plane changed 57 MB of routes, and each node receives its site's part twice. This is the likely slowest epoch. | Large site updates are compressed once per site: 6.8 times smaller, at 1 ms each. |
+| 7 | On saturated cores, collections of the youngest generation paused the leader for up to 0.41 s, and elections followed. | Reports are untracked, and share their empty lists. |
+
+I also let a frontend keep its directory across a snapshot with an equal topology, and took that back: a node may hold
+another topology from an epoch that the snapshot skipped.
+
+**Not fixed.** A new leader fills 2.4 GB of tables and admits every saved route, which takes 10 s. Followers would have to
+run the engine too. In one saturated run the node processes delivered their demand unevenly, and one step took 64 s; an earlier
+profile of such a step was mostly the rerouting of congested channels one by one.

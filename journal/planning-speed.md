@@ -90,3 +90,58 @@ the machine was busier, and because its first plan runs rounds against a shortag
 
 One run of curlew-10x on 8 cores, two of which other work shared, took 32 s. The fastest run of an intermediate version, on
 6 cores of a nearly idle machine, took 24 s. **The 15 s are missed.**
+
+## Joins that timed out
+
+**Problem.** `simulate curlew-10x` refused 2,044 joins in 50 s. No epoch had a refusal, so all of them were feasible. They
+were among 12,492 blocked joins, and waited longer than 1.65 s: one epoch took 1.3 s in the model and 0.9 to 2.3 s on the
+machine, and a join waits for the running epoch and then for its own.
+
+My first guess was too little join headroom. Of the blocked joins, 70% met a link whose headroom was cut, mostly because a
+hub's main standby had no egress left, 18% had used up the headroom, and 11% had a standby path above the delay bound. No
+headroom helps the last group, so epochs had to become faster. The trace also showed a bug: with a blocked join in every
+epoch, the headroom was postponed each time, and was not sized again before the next full plan.
+
+Single runs; before on 6 cores, after on 8. The first plan stayed identical, byte for byte.
+
+| part of an epoch for 1 s of demand | before | after | change |
+| --- | ---: | ---: | --- |
+| describing trees | 170 ms | 18 ms | A channel whose new edges are in sites that have it is admitted at once. |
+| default routes | 185 ms | 23 ms | only in sites with a changed branch, role or standby source |
+| encoding routes, in the kernel | 120 ms | 27 ms | only those sites |
+| reservations | 240 to 1,050 ms | 70 to 170 ms | two parallel passes of a kernel instead of about 100 of numpy |
+
+I ran the old and new reservation code side by side in the planning tests. The results differ by rounding only, at most
+2 kbit/s, because one 32-bit division is now a 64-bit one.
+
+Sizing the headroom took 2.2 s in one piece. From 4 million branches on it now runs in steps, which alternate with the
+epochs. A change of availability restarts it, and the third attempt runs without a pause.
+
+| `simulate curlew-10x` | blocked | refused |
+| --- | ---: | ---: |
+| before, 50 s | 12,492 | 2,044 |
+| faster epochs and stepped headroom, 60 s | 5,050 | 9 |
+| and the three changes below | 5,081 | 0 |
+
+Two of the 9 needed a second epoch. For one, a racing join of a larger channel took the planned rate, so a very large plan
+now adds the largest channel at once. The other's relay was at the 85% to which placement fills it, and paths were widened
+only below 85%; blocked paths may now use 90%. The model also still charged 1.3 s for a full plan's last step, which now
+takes 0.37 s.
+
+The simulator does not measure the planner, so this result rests on its new constant of 0.06 µs per pair, or 0.39 s per
+step. The epochs of its first 16 s took 0.16 to 0.48 s on 4 cores. The first steps of a full plan take up to 0.75 s, which the
+model understates. `control-plane-scale.md` has the delays with real processes.
+
+## The first plan on 8 cores
+
+The 32 to 35 s above were mostly the busy machine: the same algorithm took 20.6 s on 6 cores under a profiler. After the
+changes above, none of which aimed at the first plan, it takes 13.9 and 15.6 s on 8 cores of one idle machine, and 13.1 to
+13.9 s in three runs on another. On a busy one it takes 13.9 to 17.5 s. Admission and route ordering are a third of
+the main thread's samples.
+
+Waking the threads costs 1.3 to 1.6 ms for each of the 400 groups of proposals, so I tried groups with equal numbers of
+relays instead of channels. About 200 groups raised the bill by 0.13% and about 100 by 0.16%, and the times (15.0 and
+16.2 s; 13.2 s) were within the noise of the others (17.5 and 13.9 s). I did not keep it.
+
+On curlew with 4 idle cores, 1 s of demand now takes 14 to 23 ms, a headroom epoch 65 to 70 ms, and the busiest relay's
+repair 80 to 86 ms. The largest site's repair takes 0.28 to 0.30 s, for the reason under "Not done".
