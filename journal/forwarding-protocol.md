@@ -108,6 +108,9 @@ I ran 400 variants of `test_repair_precedes_a_starved_replay_for_a_viewer`, with
 The remaining stalls, of up to 0.52 s, do not depend on the replay. They include 0.1 s in which the relay was paused before its kill.
 Seeds 302 and 311 then passed on real processes, once each, with `--duration 70` and the default fault interval.
 
+A resume on curlew-300 received 65 of its 66 frames, and was then refused. The cause, reproduced in a scripted test: a parent
+announced expired frames by the head of its queue, which no longer had the frame that was partly sent. It now includes that frame.
+
 ## Requests that wait in a cycle
 
 After an origin's heal, a join was refused 2.3 s later. Relays had asked their standbys and standbys their relays, across

@@ -205,19 +205,22 @@ def announce_expired_frames(node: NodeState, channel: Channel) -> None:
     """Tell each child whose queued replay has lost its first frames that they will not arrive."""
     for downstream in channel.get_granted_downstreams():
         sequences = _get_first_queued_sequences(downstream)
-        if downstream.is_limit_withheld or (sequences and min(sequences) - 1 <= channel.buffer.expired_sequence):
-            downstream.background.drop_expired_sequences()
-            downstream.viewer_replay.drop_expired_sequences()
+        if downstream.is_limit_withheld or (sequences and min(sequences) <= channel.buffer.expired_sequence):
             _send_replay_limit(node, downstream)
 
 
 def _get_first_queued_sequences(downstream: Downstream) -> list[int]:
-    return downstream.background.sequences[:1] + downstream.viewer_replay.sequences[:1]
+    shaper = downstream.link.shaper
+    return shaper.get_first_sequences(downstream.background) + shaper.get_first_sequences(downstream.viewer_replay)
 
 
 def _send_replay_limit(node: NodeState, downstream: Downstream) -> None:
+    downstream.background.drop_expired_sequences()
+    downstream.viewer_replay.drop_expired_sequences()
     # The message overtakes the frames that wait at low priority, so it must not exclude them.
-    first_sequence = min([downstream.channel.buffer.replay_limit, *_get_first_queued_sequences(downstream)])
-    downstream.is_limit_withheld = first_sequence < downstream.channel.buffer.replay_limit
+    buffer = downstream.channel.buffer
+    sequences = [sequence for sequence in _get_first_queued_sequences(downstream) if sequence > buffer.expired_sequence]
+    first_sequence = min([buffer.replay_limit, *sequences])
+    downstream.is_limit_withheld = first_sequence < buffer.replay_limit
     if (downstream.after_sequence or 0) + 1 < first_sequence:
         node.send_to_child(downstream.link, ReplayLimit(downstream.channel.index, first_sequence))

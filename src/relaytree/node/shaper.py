@@ -159,6 +159,10 @@ class Shaper:
         queues = (*self._repair_queues, *self._spare_queues)
         return sum(len(queue.frames.get(sequence, b"")) for queue in queues for sequence in queue.sequences)
 
+    def get_first_sequences(self, queue: BackgroundQueue) -> list[int]:
+        """Return the lowest queued sequence number of `queue`, and that of its partly sent frame, if they exist."""
+        return queue.sequences[:1] + ([self._fragmented_sequence] if queue is self._fragmented_queue else [])
+
     def is_bucket_nearly_full(self, now_s: float) -> bool:
         return self.bucket.refill_tokens(now_s) >= self._compute_spare_reserve_bytes() - SPARE_BYTES
 

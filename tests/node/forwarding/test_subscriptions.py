@@ -418,6 +418,22 @@ def test_child_is_told_when_its_queued_replay_expires():
     assert overlay.get_process(1).core.state.channels[0].buffer.replay_limit > after_sequence + 1
 
 
+def test_child_is_told_when_the_only_frame_of_its_replay_expires_partly_sent():
+    channel = msgspec.structs.replace(DEFAULT_CHANNEL, keyframe_interval_s=4, keyframe_ratio=5)
+    overlay = create_overlay({1: (0, 0)}, 10 * AMPLE_KBPS, [channel])
+    origin_core, edge_core = overlay.get_process(0).core, overlay.get_process(1).core
+    while (keyframe_sequence := origin_core.get_keyframe_sequence(0)) != max(overlay.published[0]) - 24:
+        overlay.network.run_for(0.01)
+    overlay.add_viewer(1, after_sequence=keyframe_sequence)
+    overlay.network.run_for(0.2)
+    overlay.set_plan(overlay.routes, compute_limit_kbps(channel))
+    overlay.network.run_for(0.05)
+    overlay.add_viewer(1, after_sequence=keyframe_sequence - 1)
+    overlay.network.run_for(1.0)
+    assert keyframe_sequence not in edge_core.get_buffered_frames(0)
+    assert edge_core.get_replay_limit(0) > keyframe_sequence
+
+
 def test_false_suspicion_loses_no_frame_without_spare_for_replay():
     limits_kbps = {
         (0, 1): AMPLE_KBPS,
