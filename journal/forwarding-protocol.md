@@ -108,6 +108,10 @@ I ran 400 variants of `test_repair_precedes_a_starved_replay_for_a_viewer`, with
 The remaining stalls, of up to 0.52 s, do not depend on the replay. They include 0.1 s in which the relay was paused before its kill.
 Seeds 302 and 311 then passed on real processes, once each, with `--duration 70` and the default fault interval.
 
+Seed 560258, one failure in about 1.3 million schedules, showed the same order problem in moves. Excess frames had left holes 2 s
+old, and each move asked its new parent for them at repair priority, which emptied the buckets of five hops. A move now skips
+holes older than 1.3 s, as a repair does, unless a repair is in progress.
+
 A resume on curlew-300 received 65 of its 66 frames, and was then refused. The cause, reproduced in a scripted test: a parent
 announced expired frames by the head of its queue, which no longer had the frame that was partly sent. It now includes that frame.
 

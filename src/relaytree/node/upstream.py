@@ -189,6 +189,8 @@ class UpstreamManager:
         if channel.previous is not None:
             is_move = upstream.kind is RequestKind.MOVE
             channel.previous.deadline_s = now_s + (MOVE_OVERLAP_TIMEOUT_S if is_move else REPAIR_OVERLAP_TIMEOUT_S)
+            if is_move and now_s >= channel.repair_deadline_s:
+                self._skip_old_holes(channel)
             received_sequence = max(channel.buffer, default=channel.previous.grant_sequence)
             upstream.overlap_sequence = received_sequence + 1
             is_complete = channel.buffer.is_complete_through(received_sequence)
@@ -279,9 +281,7 @@ class UpstreamManager:
         demand = compute_demand(channel)
         if channel.loss_time_s is None and channel.last_parent != NO_NODE:
             channel.loss_time_s, channel.repair_deadline_s = now_s, now_s + REPAIR_DURATION_S
-            # A repair is sent in ascending order, so holes that no stream waits for would go first.
-            frame_count = int(node.plan.directory.channels[channel.index].fps * REPAIR_DURATION_S)
-            channel.buffer.skip_frames_through(channel.buffer.last_sequence - frame_count)
+            self._skip_old_holes(channel)
             self.allow_retry(channel)
             if not demand.requires_backup:
                 self._probe_link(node.incoming_links.get(channel.parents[1]), now_s)
@@ -316,6 +316,11 @@ class UpstreamManager:
         self._block_channel(channel, now_s)
         is_failed = demand.requires_backup and (active is None or active.path_state is PathState.FAILED)
         return PathState.FAILED if is_failed else PathState.LOST
+
+    def _skip_old_holes(self, channel: Channel) -> None:
+        """A new parent sends missing frames in ascending order, so holes that no stream waits for would go first."""
+        frame_count = math.ceil(self._node.plan.directory.channels[channel.index].fps * REPAIR_DURATION_S)
+        channel.buffer.skip_frames_through(channel.buffer.last_sequence - frame_count)
 
     def _probe_link(self, link: IncomingLink | None, now_s: float) -> None:
         """Test the backup link while the children try theirs, so that silent backups are found at the same time."""

@@ -522,7 +522,8 @@ def test_resumed_origin_sends_no_keepalive_before_it_has_read_its_publisher():
     assert channel.keepalive_watermark > keepalive_watermark
 
 
-def test_repair_does_not_replay_a_hole_that_no_viewer_waits_for():
+@pytest.mark.parametrize("is_move", [False, True])
+def test_new_parent_does_not_replay_a_hole_that_no_viewer_waits_for(is_move):
     limits_kbps = {(0, 1): compute_limit_kbps(VIDEO_CHANNEL), (1, 2): AMPLE_KBPS, (0, 2): AMPLE_KBPS}
     overlay = create_overlay({1: (0, 0), 2: (1, 0)}, limits_kbps, [VIDEO_CHANNEL])
     (sink,) = add_viewers(overlay, [(2, 0)])
@@ -530,8 +531,11 @@ def test_repair_does_not_replay_a_hole_that_no_viewer_waits_for():
         overlay.size_factors[0] = size_factor
         overlay.network.run_for(duration_s)
     assert sink.gaps
-    overlay.network.kill_process(1)
-    overlay.network.run_for(0.3)
+    if is_move:
+        overlay.set_plan([{1: (0, 0), 2: (0, 1)}], limits_kbps)
+    else:
+        overlay.network.kill_process(1)
+    overlay.network.run_for(0.7 if is_move else 0.3)
     assert overlay.get_process(0).core.get_status().counters.replayed_frame_count < 45
 
 
