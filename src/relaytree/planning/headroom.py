@@ -68,6 +68,7 @@ _BACKUP_NODE_DTYPE = create_dtype(
 _BACKUP_LINK_DTYPE = create_dtype(
     **dict.fromkeys(("rate_kbps", "burst_kbit", "squared_burst", *FAILURE_FIELDS), "f4"), is_short="?"
 )
+_WORST_JOINS_DTYPE = create_dtype(rate_kbps="f8", squared_burst="f8", density="f8")
 _EDGE_JOINS_DTYPE = create_dtype(**dict.fromkeys((*JOIN_SUM_FIELDS, *JOIN_MAX_FIELDS, "arrival_share"), "f4"))
 
 
@@ -308,7 +309,27 @@ def iterate_join_headroom(network: Network, arrivals: Rates, step_count: int) ->
         joins[field][0] = joins[field].sum(axis=0) if field in JOIN_SUM_FIELDS else joins[field].max(axis=0)
     _clear_headroom(network, (*JOIN_MAX_FIELDS, *JOIN_SUM_FIELDS, "join_rate_kbps", "join_kbps"))
     _reserve_backup_links(network)
-    _size_joins(network.state, arrivals, sources, joins[0])
+    _size_joins(network.state, arrivals, sources, joins[0], _tabulate_worst_joins(state.channels))
+
+
+def _tabulate_worst_joins(channels: Records) -> Records:
+    """Return the running sums of the channels' loads, those with the most squared burst per rate first."""
+    densities = channels["burst_kbit"] ** 2 / channels["rate_kbps"]
+    order, table = np.argsort(-densities, kind="stable"), np.empty(len(channels), _WORST_JOINS_DTYPE)
+    table["rate_kbps"], table["density"] = np.cumsum(channels["rate_kbps"][order]), densities[order]
+    table["squared_burst"] = np.cumsum(channels["burst_kbit"][order] ** 2)
+    return table
+
+
+@inline_kernel
+def _bound_squared_burst(worst_joins: Records, rate_kbps: float) -> float:
+    """Return an upper bound for distinct channels with this summed rate: the optimum of the fractional knapsack."""
+    low, high = 0, len(worst_joins) - 1
+    while low < high:
+        middle = (low + high) // 2
+        low, high = (middle + 1, high) if worst_joins[middle].rate_kbps < rate_kbps else (low, middle)
+    row = worst_joins[low]
+    return to_float(row.squared_burst - row.density * (row.rate_kbps - rate_kbps))
 
 
 @entry_kernel
@@ -353,7 +374,9 @@ def _sum_joins(
 
 
 @entry_kernel
-def _size_joins(state: State, arrivals: Rates, sources: NDArray[np.uint16], edge_joins: Records) -> None:
+def _size_joins(
+    state: State, arrivals: Rates, sources: NDArray[np.uint16], edge_joins: Records, worst_joins: Records
+) -> None:
     """Add the results of `_sum_joins` to the links, and size their headroom."""
     nodes, headrooms = state.nodes, state.headrooms
     for offset, edge in enumerate(state.site_edges):
@@ -385,15 +408,16 @@ def _size_joins(state: State, arrivals: Rates, sources: NDArray[np.uint16], edge
         if headrooms[index].join_total_kbps > 0:
             link = state.links[index]
             is_edge_backup = nodes[link.target].local_backup == link.source
-            _size_join_headroom(link, headrooms[index], _MIN_EDGE_JOIN_COUNT if is_edge_backup else 1)
+            _size_join_headroom(link, headrooms[index], _MIN_EDGE_JOIN_COUNT if is_edge_backup else 1, worst_joins)
 
 
 @kernel
-def _size_join_headroom(link: Record, headroom: Record, min_count: int) -> None:
+def _size_join_headroom(link: Record, headroom: Record, min_count: int, worst_joins: Records) -> None:
     """Any channels with a summed rate of `join_rate_kbps` fit beside the worst failure, and share its replay rate."""
     rate_kbps = to_float(headroom.join_mean_kbps) + _JOIN_DEVIATIONS * math.sqrt(headroom.join_variance)
     rate_kbps = min(max(rate_kbps, min_count * headroom.join_max_rate_kbps), headroom.join_total_kbps)
     burst_kbit = rate_kbps * headroom.join_max_burst_s
-    required_kbps = _size_with_failure(link, headroom, rate_kbps, burst_kbit, burst_kbit * headroom.join_max_burst_kbit)
+    squared_burst = min(burst_kbit * headroom.join_max_burst_kbit, _bound_squared_burst(worst_joins, rate_kbps))
+    required_kbps = _size_with_failure(link, headroom, rate_kbps, burst_kbit, squared_burst)
     headroom.join_rate_kbps = rate_kbps
     headroom.join_kbps = max(math.ceil(required_kbps) + 1 - link.required_kbps - headroom.protection_kbps, 0.0)
