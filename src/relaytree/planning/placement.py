@@ -42,6 +42,8 @@ _ESTIMATED_QUEUE_DELAY_MS = 15.0
 _MAX_QUEUE_FRACTION = 0.1
 # A new link costs its endpoints CPU time, which is valued as this share of a local branch.
 _LINK_COST_FRACTION = 0.1
+# The norm grows with every load, but the spare only with the largest, so its full price would overstate the cost.
+_TRUNK_SPARE_WEIGHT = 0.5
 _SLOW_LINK_COST_FACTOR = 10.0
 _MAX_COUNTED_VIEWERS = 15
 _MAX_LOCAL_FAN_OUT = 128
@@ -93,7 +95,7 @@ def _compute_protection_costs(state: State, channel_index: int, site: int, loade
         source, source_site = state.standby_sources[channel.origin_slot, target_site], NO_INDEX
         if row != NO_INDEX:
             source_site = to_int(state.nodes[source].site)
-            price = state.hops[state.hop_indexes[source_site, target_site]].price
+            price = _TRUNK_SPARE_WEIGHT * state.hops[state.hop_indexes[source_site, target_site]].price
             exposures_kbps = state.exposures_kbps[row, first_offset:end_offset]
             _add_norm_increments(
                 costs, exposures_kbps, state.exposure_norms[row], channel.rate_kbps, price, loaded_position

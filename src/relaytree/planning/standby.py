@@ -26,9 +26,10 @@ _MAX_GROUP_SIZE = 48
 _MAX_TREE_DELAY_MS = 90.0
 _MAX_SHARED_HOST_DELAY_MS = 230.0  # With the margin of each hop.
 _MIN_TREE_SLACK_MS = 20.0
-# Origins that use the same trunk share its spare.
-_SHARED_COST_FACTOR = 0.7
-_START_COUNT = 8
+# Origins that use the same trunk share its spare and its join headroom.
+_SHARED_COST_FACTOR = 0.3
+_START_COUNT, _FIRST_START_COUNT = 8, 32
+_MAX_TREE_GROUP_COUNT = 8
 _MINIMUM_GAIN = 0.03
 _SHORT_TRUNK_COST_FACTOR = 4.0
 
@@ -137,11 +138,18 @@ class StandbyPlane:
         is_shared = (self._network.sum_by_site(state.nodes["rank"] == STANDBY) == 0) & (graph.relay_counts > 0)
         costs = graph.prices * self._cost_factors * (1 + is_shared[graph.sources])
         start_count = _START_COUNT * (is_optimizing or graph.is_avoided[self._trees[self._trees != NO_ARC]].any())
-        for _ in range(1 + is_optimizing):
-            is_used = np.bincount(self._trees[self._trees != NO_ARC], minlength=len(costs)) > 1
-            arguments = (self._roots, is_terminal, bounds_ms, self._trees, start_count, _MINIMUM_GAIN)
-            self._trees = solve_trees(
-                graph.create_graph(costs * np.where(is_used, _SHARED_COST_FACTOR, 1), margin_ms), *arguments
+        if is_optimizing and graph.start_count and (self._trees == NO_ARC).all():
+            start_count = _FIRST_START_COUNT
+        # Trees that are solved in turn converge on the same trunks. A large network solves all at once, in parallel.
+        group_count = min(len(self._roots), _MAX_TREE_GROUP_COUNT) if is_optimizing and graph.start_count else 1
+        for rows in np.array_split(np.arange(len(self._roots)), max(group_count, 1)) * (1 + is_optimizing):
+            tree_counts, group_counts = (
+                np.bincount(trees[trees != NO_ARC], minlength=len(costs)) for trees in (self._trees, self._trees[rows])
+            )
+            factors = np.where(tree_counts > group_counts.clip(max=1), _SHARED_COST_FACTOR, 1)
+            arguments = self._roots[rows], is_terminal[rows], bounds_ms[rows], self._trees[rows]
+            self._trees[rows] = solve_trees(
+                graph.create_graph(costs * factors, margin_ms), *arguments, start_count, _MINIMUM_GAIN
             )[0]
         # A site that is lost or cut off keeps its last trunk. No reachable site is below it.
         self._trees = np.where((self._trees == NO_ARC) & has_standby, old_trees, self._trees)
