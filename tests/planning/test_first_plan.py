@@ -36,6 +36,14 @@ def test_path_on_a_shared_host_has_at_most_five_hops(seed: int) -> None:
     assert max(len(path) - 1 for path in inspector.paths.values()) <= 5
 
 
+def test_tree_on_a_deep_backbone_keeps_a_margin_per_hop() -> None:
+    """The cheap chain has 24 hops, and the fastest path 12, which the whole margin would make late."""
+    trunks = [create_trunk(site, site + 1, 0.01, 1) for site in range(24)]
+    trunks += [create_trunk(site, site + 2, 0.1, 1) for site in range(0, 24, 2)]
+    inspector = EngineDriver(create_topology([1] * 24, trunks), [(0, 24)], UNPROTECTED).settle(0)
+    assert len(inspector.paths[0, 24]) - 1 == 13
+
+
 def test_plan_without_demand_admits_any_first_join() -> None:
     topology = load_scenario("curlew-24").topology
     inspector = EngineDriver(topology).settle(0)

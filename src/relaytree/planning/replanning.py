@@ -16,6 +16,7 @@ from relaytree.planning.links import (
     undo_queue_changes,
 )
 from relaytree.planning.placement import find_ingresses, place_channel, propose_relays, write_default_routes
+from relaytree.planning.site_graph import MARGIN_SHARES
 from relaytree.planning.state import (
     ACTIVE,
     ADMITTED,
@@ -265,7 +266,7 @@ def describe_channels(
 ) -> None:
     """Write each channel's site tree, its sites with requested edges, and the latest arrival at one of its relays.
 
-    The columns of `delays_ms` are that arrival without queueing, and the same with `hop_margin_ms` on each trunk.
+    The columns of `delays_ms` are that arrival without queueing, with `MARGIN_SHARES` of `hop_margin_ms` per trunk.
     """
     work = state.node_work
     for position in positions:
@@ -284,8 +285,9 @@ def describe_channels(
                 site_trees[position, site] = hop
                 item.margin_ms += hop_margin_ms
                 if item.delay_ms < math.inf:
-                    delays_ms[position, 0] = max(delays_ms[position, 0], item.delay_ms)
-                    delays_ms[position, 1] = max(delays_ms[position, 1], item.delay_ms + item.margin_ms)
+                    for level, share in enumerate(MARGIN_SHARES):
+                        arrival_ms = item.delay_ms + share * item.margin_ms
+                        delays_ms[position, level] = max(delays_ms[position, level], arrival_ms)
 
 
 @entry_kernel

@@ -23,8 +23,11 @@ _TRANSIT_WEIGHT = 1.0
 _HOP_MARGIN_MS = 20.0
 # On a host that hundreds of nodes share, the 99th percentile of a hop is about 50 ms.
 _SHARED_HOST_HOP_MARGIN_MS = 35.0
-_MIN_SLACK_FOR_MARGIN_MS = 250.0
+MARGIN_SHARES = (0.0, 0.5, 1.0)
+_MIN_SLACK_FOR_MARGIN_MS, _MIN_SLACK_FOR_HALF_MARGIN_MS = 250.0, 150.0
 _QUEUEING_ALLOWANCE_MS = 200.0
+# A channel whose fastest paths take this share of its bound with the whole margin gets half of the margin.
+_DEEP_BOUND_FRACTION = 0.88
 # Any other tree leaves this share of its bound for queueing, or this share of the slack if that is less.
 _QUEUEING_BOUND_FRACTION, _QUEUEING_SLACK_FRACTION = 0.25, 0.6
 # A new tree gets as many starts as this budget, in channels times trunks, allows for all channels. A network too large
@@ -32,7 +35,7 @@ _QUEUEING_BOUND_FRACTION, _QUEUEING_SLACK_FRACTION = 0.25, 0.6
 _START_BUDGET, _MAX_START_COUNT = 24e6, 16
 _UNSEARCHED_QUEUEING_ALLOWANCE_MS = 80.0
 # Every tree may be this much slower than the fastest path, if its bound allows that.
-_MIN_DETOUR_MS = 15.0
+_MIN_DETOUR_MS, _DEEP_DETOUR_MS = 15.0, 40.0
 
 
 class SiteGraph:
@@ -70,8 +73,10 @@ class SiteGraph:
         local_delays_ms = self.scheduling_ms + network.state.hops["delay_ms"][len(trunks) : -1]
         self._local_delay_ms = float(local_delays_ms.max(initial=0))
         self.relay_counts = network.sum_by_site(nodes["is_edge"] & (nodes["rank"] == PREFERRED_RELAY))
-        self.fastest_ms = self._compute_fastest_ms(0.0, local_delays_ms)
-        self.fastest_with_margin_ms = self._compute_fastest_ms(self.hop_margin_ms, local_delays_ms)
+        self._fastest_by_level_ms = [
+            self._compute_fastest_ms(share * self.hop_margin_ms, local_delays_ms) for share in MARGIN_SHARES
+        ]
+        self.fastest_ms, _, self.fastest_with_margin_ms = self._fastest_by_level_ms
 
     def _compute_fastest_ms(self, hop_margin_ms: float, local_delays_ms: Floats) -> Floats:
         """Return the earliest arrival at an edge, without queueing, by [origin slot, site]."""
@@ -108,21 +113,30 @@ class SiteGraph:
         trunks["cost"] = np.where(self.is_avoided | ~np.isfinite(costs), trunks["price"], costs)
         return costs
 
-    def compute_tree_bounds_ms(self, channels: Indexes, is_terminal: NDArray[np.bool_]) -> tuple[Floats, Floats]:
-        """Return each channel's margin per hop, and the time by which its tree should reach every relay with it."""
+    def compute_tree_bounds_ms(self, channels: Indexes, is_terminal: NDArray[np.bool_]) -> tuple[NDArray[Any], Floats]:
+        """Return each channel's index in `MARGIN_SHARES`, and its tree's delay bound with that margin."""
         records = self._network.state.channels[channels]
-        bounds_ms, fastest_ms = records["delay_bound_ms"], self.fastest_ms[records["origin_slot"]]
-        is_feasible = is_terminal & (fastest_ms <= bounds_ms[:, None])
-        required_ms = np.where(is_feasible, fastest_ms, 0).max(axis=1, initial=0)
+        bounds_ms, slots = records["delay_bound_ms"], records["origin_slot"]
+        is_feasible = is_terminal & (self.fastest_ms[slots] <= bounds_ms[:, None])
+        required_ms, half_ms, margin_ms = (
+            np.where(is_feasible, fastest_ms[slots], 0).max(axis=1, initial=0)
+            for fastest_ms in self._fastest_by_level_ms
+        )
         slack_ms = (bounds_ms - self._local_delay_ms - required_ms).clip(0)
         queueing_ms = np.minimum(_QUEUEING_BOUND_FRACTION * bounds_ms, _QUEUEING_SLACK_FRACTION * slack_ms)
-        margin_ms = np.where(is_feasible, self.fastest_with_margin_ms[records["origin_slot"]], 0).max(axis=1, initial=0)
+        # On a deep backbone, the whole margin allows only the fastest paths, and none gives trees of over 20 hops.
+        is_deep = margin_ms + _MIN_DETOUR_MS > _DEEP_BOUND_FRACTION * bounds_ms
+        is_deep &= self.start_count > 0  # Greedy trees require their looser bound.
+        has_half = is_deep & (slack_ms >= _MIN_SLACK_FOR_HALF_MARGIN_MS) & (half_ms + _DEEP_DETOUR_MS <= bounds_ms)
         has_margin = (slack_ms >= _MIN_SLACK_FOR_MARGIN_MS) & (margin_ms + _MIN_DETOUR_MS <= bounds_ms)
+        levels = np.where(has_margin & (self.is_host_shared | ~has_half), 2, has_half)
         allowance_ms = _QUEUEING_ALLOWANCE_MS if self.start_count else _UNSEARCHED_QUEUEING_ALLOWANCE_MS
-        margin_bounds_ms = np.maximum(bounds_ms - allowance_ms, margin_ms + _MIN_DETOUR_MS)
-        return has_margin * self.hop_margin_ms, np.where(
-            has_margin, margin_bounds_ms, required_ms + slack_ms - queueing_ms
+        tree_bounds_ms = (
+            required_ms + slack_ms - queueing_ms,
+            np.maximum(bounds_ms - allowance_ms, half_ms + _DEEP_DETOUR_MS),
+            np.maximum(bounds_ms - allowance_ms, margin_ms + _MIN_DETOUR_MS),
         )
+        return levels, np.choose(levels, tree_bounds_ms)
 
     def check_feasible(self, channels: NDArray[Any], sites: NDArray[Any]) -> NDArray[np.bool_]:
         """Return whether each (channel, site) pair has a path within its delay bound, whatever the capacities."""

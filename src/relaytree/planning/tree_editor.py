@@ -19,7 +19,7 @@ from relaytree.planning.replanning import (
     widen_paths,
 )
 from relaytree.planning.settings import PlannerSettings, Protection
-from relaytree.planning.site_graph import SiteGraph
+from relaytree.planning.site_graph import MARGIN_SHARES, SiteGraph
 from relaytree.planning.state import INTERRUPTED, REQUESTED, ROWS_PER_NODE, STALE, UNUSABLE, Indexes, Record, Records
 from relaytree.planning.steiner_graph import NO_ARC, Floats, Tree
 from relaytree.planning.strategy import Strategy
@@ -67,14 +67,15 @@ class TreeEditor:
     def describe_channels(self, channels: NDArray[Any]) -> Batch:
         state, channels = self._network.state, channels.astype(np.int32)
         trees = np.full((len(channels), len(state.main_standbys)), NO_ARC, np.int32)
-        is_terminal, delays_ms = np.zeros(trees.shape, np.bool_), np.zeros((len(channels), 2))
+        is_terminal, delays_ms = np.zeros(trees.shape, np.bool_), np.zeros((len(channels), len(MARGIN_SHARES)))
         arguments = channels, trees, is_terminal, delays_ms, self._graph.hop_margin_ms
         self._network.run_kernel(describe_channels, len(channels), *arguments)
         records = state.channels[channels]
         is_terminal[state.nodes["rank"][records["origin"]] == UNUSABLE] = False
-        margins_ms, bounds_ms = self._graph.compute_tree_bounds_ms(channels, is_terminal)
+        levels, bounds_ms = self._graph.compute_tree_bounds_ms(channels, is_terminal)
+        margins_ms = self._graph.hop_margin_ms * np.take(MARGIN_SHARES, levels)
         # A tree that required a slow path keeps it.
-        bounds_ms = np.maximum(bounds_ms, np.where(margins_ms > 0, delays_ms[:, 1], delays_ms[:, 0]))
+        bounds_ms = np.maximum(bounds_ms, np.choose(levels, delays_ms.T))
         bounds_ms = np.where(margins_ms > 0, bounds_ms, bounds_ms.clip(max=records["delay_bound_ms"]))
         return Batch(channels, state.nodes["site"][records["origin"]], trees, is_terminal, bounds_ms, margins_ms)
 
