@@ -1,6 +1,7 @@
 """Promises 3 and 4: epochs, reservations and loops, from polled statuses, event logs and link records."""
 
 import graphlib
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
@@ -130,6 +131,27 @@ def check_capacity(record: Record, timeline: Timeline) -> Iterator[Violation]:
                 )
 
 
+def check_bill(record: Record, timeline: Timeline) -> Iterator[Violation]:
+    """The bill that the leader reports after the last fault is the price of all reservations of its epoch."""
+    network, status, time_s = record.network, record.observations.final_cluster_status, record.observations.end_time_s
+    if status is None:  # Older records lack the field.
+        return
+    if not status:
+        yield Violation("bill", time_s, "the leader did not answer GET /v1/cluster")
+        return
+    rates_kbps: dict[tuple[str, str], int] = {}
+    for event, changes in replay_reservations(timeline):
+        if event["epoch"] <= status["saved_epoch"]:
+            rates_kbps |= changes
+    expected_total = sum(
+        rate_kbps / 1000 * network.prices_per_mbps[network.node_sites[source], network.node_sites[target]]
+        for (source, target), rate_kbps in rates_kbps.items()
+    )
+    if not math.isclose(total := status["bill"]["total"], expected_total, rel_tol=1e-6):
+        message = f"epoch {status['saved_epoch']} has the bill {total}, but its reservations cost {expected_total}"
+        yield Violation("bill", time_s, message)
+
+
 def find_excess_bytes(rows: np.ndarray, change_times_s: np.ndarray, rates: np.ndarray) -> tuple[float, float] | None:
     """Return the end and the excess of an interval over the byte limit. rates[i], in bytes/s, begins at change i."""
     integrals = np.r_[0, np.cumsum(np.diff(change_times_s) * rates[:-1])]
@@ -185,4 +207,5 @@ def check_cluster(record: Record, timeline: Timeline) -> Iterator[Violation]:
     yield from check_recovery(record, timeline)
     yield from check_loops(timeline)
     yield from check_capacity(record, timeline)
+    yield from check_bill(record, timeline)
     yield from check_byte_limits(record, timeline)

@@ -157,8 +157,13 @@ def check_heal(request: Request, timeline: Timeline) -> Iterator[Violation]:
     if not heals:
         return
     heal_s, fault = max(heals, key=lambda heal: heal[0])
+    bound_s, publication = timeline.network.channels[channel].delay_bound_s, timeline.publications[channel]
+    if previous_stream := timeline.streams_by_close.get((channel, edge, request.previous_close_time_s)):
+        frames, delays_s, _ = compute_delays(previous_stream, timeline)
+        if ((frames["time_s"] - delays_s > heal_s) & (delays_s <= bound_s)).any():
+            return  # The viewer was served after this heal, so the heal's deadline applies to that stream.
     changes_s = [heal_s, *(other.start_time_s for other in timeline.data_faults)]
-    changes_s += [connection.start_time_s for connection in timeline.publications[channel].connections]
+    changes_s += [connection.start_time_s for connection in publication.connections]
     if fault.action == "kill":  # A restarted node needs a planner majority.
         changes_s += [min(end_s, time_s) for start_s, end_s in timeline.list_planner_absences() if start_s < time_s]
     change_s = max(change_s for change_s in changes_s if change_s <= time_s)
@@ -167,6 +172,11 @@ def check_heal(request: Request, timeline: Timeline) -> Iterator[Violation]:
     else:
         pause_s = max(0.0, request.start_time_s - max(request.previous_close_time_s, change_s))
         is_late = request.previous_close_time_s < change_s + DEADLINE_S < time_s - pause_s
+    if is_late and request.is_keyframe_start and request.rows[0]["kind"] == FRAME:
+        # The stream cannot start before the first keyframe of the publisher's connection.
+        sent = publication.rows
+        sent = sent[(sent["connection"] == sent["connection"][request.rows[0]["number"]]) & (sent["flags"] == 1)]
+        is_late = (sent["time_s"] < time_s - bound_s).any()
     if is_late:
         yield create_violation("slow_heal", time_s, request, f"served {time_s - change_s:.2f} s after the heal")
 

@@ -71,6 +71,7 @@ class Cluster:
 
     async def record_final_state(self) -> None:
         leader = self.find_planner("leader")
+        self.observations.final_cluster_status = json.loads(await self.fetch_body(leader, "/v1/cluster") or "{}")
         for epoch in {epoch for _, _, epoch, _ in self.observations.polled_epochs}:
             body = await self.fetch_body(leader, f"/v1/epochs/{epoch}")
             self.observations.final_hashes[epoch] = body and json.loads(body)["epoch_hash"]

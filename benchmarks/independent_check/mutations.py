@@ -1,6 +1,7 @@
 """Shows that each check can fail: inserts one violation at a time into a copy of a record with faults."""
 
 import copy
+import dataclasses
 from collections import Counter
 
 import numpy as np
@@ -16,6 +17,7 @@ MUTATIONS = [
     *("slow_reader", "publisher", "epoch_conflict", "epoch_order", "unsaved_epoch", "lost_epoch", "failover"),
     *("unconfirmed_start", "process", "loop", "capacity", "byte_limit", "slow_heal", "relay_repair"),
     *("relay_stall", "stall:second_fault", "feasible_refusal:failover", "overload:lag", "overload:wait"),
+    *("slow_heal:retry", "slow_heal:keyframe", "bill"),
 ]
 
 
@@ -49,10 +51,15 @@ def mutate_stream(name: str, record: Record, request: Request) -> None:
             pause = Fault("pause", "edge", [request.edge], None, rows["time_s"][9], rows["time_s"][9] + 3)
             record.observations.faults.insert(0, pause)
             rows["time_s"][10:] = np.maximum(rows["time_s"][10:], pause.end_time_s)
-        case "slow_heal":
+        case "slow_heal" | "slow_heal:retry" | "slow_heal:keyframe":
             heal_time_s = request.start_time_s = record.observations.start_time_s + 9
             record.observations.faults.insert(0, Fault("isolate", "edge", [request.edge], None, 0, heal_time_s))
             request.rows = rows[rows["time_s"] > heal_time_s + 2]
+            request.is_keyframe_start = name == "slow_heal:keyframe"
+            if name == "slow_heal:retry":
+                request.previous_close_time_s = heal_time_s
+                previous_stream = dataclasses.replace(request, start_time_s=0, close_time_s=heal_time_s, rows=rows[:10])
+                record.observations.requests.append(previous_stream)
         case "stall:second_fault":
             origin, time_s = record.network.channels[request.channel].origin, rows["time_s"][9]
             record.observations.faults[:0] = [
@@ -129,6 +136,8 @@ def mutate_cluster(name: str, record: Record, request: Request) -> None:
         case "capacity":
             event = next(event for event in events["epoch_saved"] if event["links"])
             event["links"][0][2] = 1000 * record.network.egress_mbps[event["links"][0][0]] + 1
+        case "bill":
+            observations.final_cluster_status["bill"]["total"] *= 0.999
         case "byte_limit":
             record.link_rows["byte_count"] = record.link_rows["byte_count"] * 1.1
         case "overload:lag":

@@ -24,6 +24,7 @@ class Network:
     egress_mbps: dict[str, float]
     trunk_capacities_mbps: dict[tuple[str, str], float]
     channels: dict[str, Channel]
+    prices_per_mbps: dict[tuple[str, str], float]  # By (source site, target site), which are equal inside a site.
 
 
 def read_rows(directory: Path, name: str) -> list[dict[str, str]]:
@@ -50,4 +51,6 @@ def read_network(directory: Path) -> Network:
         {row["node"]: float(row["egress_mbps"]) for row in nodes},
         {(row["source_site"], row["target_site"]): float(row["capacity_mbps"]) for row in trunks},
         {channel.name: channel for channel in channels},
+        {(row["source_site"], row["target_site"]): float(row["price_per_mbps"]) for row in trunks}
+        | {(row["site"], row["site"]): float(row["local_price_per_mbps"]) for row in read_rows(directory, "sites")},
     )

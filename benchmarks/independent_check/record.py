@@ -80,6 +80,7 @@ class Observations:
     cpu_samples: list[CpuSample] = field(default_factory=list)
     polled_epochs: list[tuple[float, str, int, str]] = field(default_factory=list)  # time, process, epoch, hash
     final_hashes: dict[int, str | None] = field(default_factory=dict)  # GET /v1/epochs/N after the last fault.
+    final_cluster_status: dict | None = None  # GET /v1/cluster after the last fault; empty if the request failed.
     unready_processes: list[str] = field(default_factory=list)  # At the end of the run.
 
 

@@ -30,6 +30,11 @@ class Timeline:
         self.subscriptions = self.collect_subscriptions()
         self.get_upstream_faults = functools.cache(self.find_upstream_faults)
         self.get_reachable_edges = functools.cache(self.find_reachable_edges)
+        self.streams_by_close = {
+            (request.channel, request.edge, request.close_time_s): request
+            for request in record.observations.requests
+            if len(request.rows)
+        }
         # Per channel, the distinct (sequence, frame number) rows that any viewer received.
         parts = defaultdict(list)
         for request in record.observations.requests:
