@@ -1,5 +1,6 @@
 """The plan for a snapshot of demand."""
 
+import numpy as np
 import pytest
 
 from relaytree.model.refusal import describe_refusal
@@ -144,6 +145,22 @@ def test_ring_of_one_node_sites_is_protected() -> None:
     inspector = driver.settle(0)
     assert inspector.paths[0, 4] == [4, 3, 2, 1, ORIGIN]
     assert not inspector.find_unprotected_pairs()
+    assert driver.results[0].statistics.unprotected_pair_count == 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_mesh_of_one_node_sites_is_protected(seed: int) -> None:
+    rng = np.random.default_rng(seed)
+    positions = rng.random((31, 2))
+    trunks = [
+        create_trunk(source, target, float(np.hypot(*(positions[source] - positions[target]))) + (source == 0))
+        for source in range(31)
+        for target in range(1, 31)
+        if source != target
+    ]
+    topology = create_topology([1] * 30, trunks, [create_channel(index) for index in range(4)])
+    driver = EngineDriver(topology, [(c, edge) for c in range(4) for edge in range(1, 31) if rng.random() < 0.6])
+    assert not driver.settle(0).find_unprotected_pairs()
     assert driver.results[0].statistics.unprotected_pair_count == 0
 
 

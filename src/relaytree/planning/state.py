@@ -185,7 +185,6 @@ SITE_WORK_DTYPE = create_dtype(
     old_backup_source="i4",
     distance="f8",
     arrival_count="f8",
-    status="i1",
     is_fixed="?",
     is_affected="?",
     is_settled="?",
