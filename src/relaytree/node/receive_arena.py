@@ -14,7 +14,7 @@ BLOCK_SIZE = 2 << 20
 # The end of a block splits a frame, which is then copied and divides the writes to children. So a node that retains
 # `MAX_SMALL_BLOCK_COUNT` blocks adds large ones.
 LARGE_BLOCK_SIZE = 16 << 20
-MAX_SMALL_BLOCK_COUNT = 16
+MAX_SMALL_BLOCK_COUNT = 64
 MIN_READ_SIZE = 64 << 10
 # A block that is not reused within this time is surplus, or a slow consumer holds it. Its last view then unmaps it.
 MAX_IDLE_DURATION_S = REPLAY_DURATION_S + 0.5
