@@ -69,6 +69,13 @@ class Run:
         self.relay = psutil.Process(process.pid)
         return process
 
+    def reserve_port(self) -> int:
+        """Return a port that the kernel assigns to no other socket. A server with SO_REUSEADDR can listen on it."""
+        reservation = self.resources.enter_context(socket.socket())
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind((HOST, 0))
+        return int(reservation.getsockname()[1])
+
     def get_rss_mib(self) -> float:
         return self.relay.memory_info().rss / 2**20
 
@@ -101,11 +108,6 @@ def prefault_memory(size: int) -> mmap.mmap:
     for offset in range(0, size, PREFAULT_STRIDE):
         memory.madvise(mmap.MADV_DONTNEED, offset + mmap.PAGESIZE, PREFAULT_STRIDE - mmap.PAGESIZE)
     return memory
-
-
-def allocate_port() -> int:
-    with socket.create_server((HOST, 0)) as listener:
-        return int(listener.getsockname()[1])
 
 
 async def read_exactly(connection: socket.socket, size: int) -> bytes:

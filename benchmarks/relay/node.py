@@ -18,7 +18,7 @@ from collections.abc import Coroutine
 from typing import Any
 
 import tls_proxy
-from load import HOST, Protocol, Run, Subscriber, allocate_port, read_exactly, read_until, write_all
+from load import HOST, Protocol, Run, Subscriber, read_exactly, read_until, write_all
 
 from relaytree.model.admission import NO_LOAD, add_load
 from relaytree.model.control_messages import Acknowledgement, NodeMessage, ReportRequest
@@ -53,15 +53,15 @@ class NodeEnvironment:
         self._first_child = FIRST_PARENT + run.profile.parent_count
         node_count = self._first_child + len(run.profile.children)
         self._listeners = [run.resources.enter_context(socket.create_server((HOST, 0))) for _ in range(node_count)]
-        self._link_port, self._http_port = self._listeners[RELAY].getsockname()[1], allocate_port()
+        self._link_port, self._http_port = self._listeners[RELAY].getsockname()[1], run.reserve_port()
         nodes = tuple(
             Node(f"node-{index}", index, "edge" if index else "origin", 1e6, f"{HOST}:{listener.getsockname()[1]}")
             for index, listener in enumerate(self._listeners)
         )
-        self._listeners[RELAY].close()
         channels = tuple(map(run.profile.create_channel, range(run.profile.channel_count)))
         self._topology = Topology(tuple(Site(node.name, 0, 0) for node in nodes), nodes, (), channels)
-        self._frontend = create_endpoint("frontend", "frontend", f"{HOST}:{allocate_port()}")
+        self._frontend = create_endpoint("frontend", "frontend", f"{HOST}:{run.reserve_port()}")
+        self._listeners[RELAY].close()
         create_cluster_directory(
             run.directory, self._topology, [], [self._frontend], data_tls=uses_tls, http_tls=uses_tls
         )

@@ -8,7 +8,7 @@ import struct
 import subprocess
 
 import psutil
-from load import HOST, Protocol, Run, Subscriber, allocate_port, encode_parameters, read_exactly, read_until, write_all
+from load import HOST, Protocol, Run, Subscriber, encode_parameters, read_exactly, read_until, write_all
 
 from relaytree.node.connections import avoid_pacing
 from relaytree.node.interface import REPLAY_DURATION_S
@@ -50,7 +50,7 @@ async def prepare_roofline(run: Run) -> None:
 
 
 async def prepare_nats(run: Run, executable: str = "nats-server") -> None:
-    profile, port = run.profile, allocate_port()
+    profile, port = run.profile, run.reserve_port()
     command = [executable, "--addr", HOST, "--port", port, "--log", run.directory / "nats.log"]
     run.start_relay(command, env=NATS_ENVIRONMENT | dict(os.environ))
     await _tune_listener(run)
@@ -72,7 +72,7 @@ async def prepare_nats(run: Run, executable: str = "nats-server") -> None:
 
 async def prepare_nginx(run: Run) -> None:
     """RTMP carries one stream per connection, so each (child, channel) pair is a connection."""
-    profile, port, path = run.profile, allocate_port(), run.directory / "nginx.conf"
+    profile, port, path = run.profile, run.reserve_port(), run.directory / "nginx.conf"
     path.write_text(f"""
         load_module {NGINX_RTMP_MODULE};
         daemon off;
