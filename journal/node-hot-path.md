@@ -109,6 +109,61 @@ The result is twice nginx on fan-out in every series, but on edge only while the
 and 2.2 in four pairs of runs. Beside other load it was 1.2 to 1.4. A saturated nginx reads several frames per call, and its figure
 stops falling, while the node's cache misses cost more. The node then used 1.3 times the C relay's time on both profiles.
 
+## The third pass
+
+The edge profile stood at 1.85 times nginx, and I wanted twice with a margin. The pass saved about 7% of the CPU time, which is not
+enough: 1.9 times on a quiet host and 1.8 on a busy one.
+
+`perf` gave `recv` 25%, the 30 small writes 20%, the spliced write 19% and user space 35%. I switched between variants every seven
+ticks within one run, in random order, and compared CPU time per byte. Two identical variants differed by up to 1%, and once by 4%.
+Each figure is from one run, on `edge` unless stated otherwise.
+
+| change | gain by itself | kept |
+| --- | --- | --- |
+| reads adjacent in memory, so that a run of frames spans links | 2 and 5% | yes |
+| one parsing call for all reads of a poll, which that requires | not measured | yes |
+| 16 MiB blocks on a busy node | 1.5 and 2% | yes |
+| positions staged in one array, and moved to the channel's own every 32 frames | 1.2 and 1.4%; storing no position at all gains 4% | yes |
+| `writev` in place of `sendmsg` | none; 2% on `small`, 1 to 4% on `light` | yes |
+| one idle block is kept | none measurable; page faults were 2.4% of a cluster node's time | yes, for 2 MiB |
+| lists in place of the arrays; memory views of them; a copy of them as a prefetch | -2 to 2% | no |
+| the shaper and the connection inlined into one loop | 2%; 8 to 9% on `small` | no; it bypasses TLS and duplicates both |
+| the same order of work, with the calls kept | none | no |
+| a viewer's write path inlined | 2% on `viewers`, 3% on `light` | no |
+| huge pages, faulted in beforehand | 0, 0, 5 and 0% | no |
+| copies in place of `vmsplice` | -2 and -6% | no |
+| `SPLICE_F_MORE`; edge-triggered epoll; splicing from 400 KB | none | no |
+| a `timerfd` in place of the event loop's timer, at the same mean tick | none, nor on `light` | no |
+| a tick that is 1 ms longer | 1 to 3% | no; the cold p99 would reach 10 ms |
+
+- **A block's end** fell into every poll of a full edge. It cost a second `recv`, a copy of the split frame, and a `sendmsg` between
+  two splices. Large blocks cost up to 32 MiB. They first began after 16 small blocks, which took a node with 80 Mbit/s of input
+  from 81 to 107 MiB. I raised that to 64 after the measurements below.
+- **I expected 6% from the longer tick,** because `small` makes the same system calls and costs 60% of `edge`. Most of that cost
+  turned out to be per frame.
+- **Acknowledgements** are 10% of the node's time and 2.5% of nginx's, presumably because the kernel acknowledges nginx's single
+  frames on arrival, on the sender's CPU. Doing the same would pass the target without saving the machine anything, so I again left it.
+- **The tick ignored the writes to viewers,** which follow the poll. `viewers` had a p99 of 10.1 to 10.7 ms on a loaded machine. The
+  tick now counts all CPU time since the previous poll; I have no comparison on one host.
+- **The benchmark had two bugs.** Its frontend did not acknowledge the hello, so the node reconnected every 5 s. And it released
+  its ports before the node bound them, which failed 1 of 90 starts. That probably explains two start timeouts on the quiet host,
+  after which some profiles had only two runs.
+
+Together, alternately with the previous code, in Gbit/s per core:
+
+| host | runs | before, median (range) | after | nginx |
+| --- | --- | --- | --- | --- |
+| loaded by other tests | 10 | 11.9 (10.9-14.7) | 12.8 (11.9-14.6); ahead in 9 pairs | |
+| quiet; before `writev` and the tick's change | 6 | 15.3 (12.7-16.6) | 15.4 (11.0-16.5) | 8.0 |
+| busy | 6 | 10.8 (10.0-14.4) | 12.3 (10.0-19.6) | 6.9 |
+
+On the loaded machine `small` went from 13.0 to 12.3 µs, and `light` from 135 to 141, which is within the noise. In a slow run, kernel
+and interpreter are slower alike, and the C relay also ranged from 14.4 to 26.7. Debian's optimized interpreter gave 12.8 (12.0-15.7)
+in the quiet series, and was faster than the default in two runs on the loaded machine; I found no reason for either.
+
+The nodes of a local cluster gained nothing that I could measure. On curlew-24, 56% of their time is in the interpreter and 11% in
+`epoll_pwait`, and no Python function without a system call has over 5% of the samples.
+
 ## Scheduling delay
 
 The planner's first guess, 6 ms + 0.3 per Gbit/s + 0.015 per child, was below the worst measured p99 for 10 channels with 64
@@ -116,6 +171,9 @@ children (8 against 9.4 ms) and for 750 channels with one child (7 against 8.6).
 and the edge profile, and then measured eight fan-outs, six of them new. All were below the prediction, except that 25.6 Gbit/s overloaded the
 core in two runs of three. One of the fitting runs, the first on a new VM, had 249 ms while the host backed its memory; no model of
 the relay covers that.
+
+After the third pass, all 13 profiles were at least 0.9 ms below the prediction on a quiet host. On a host whose other tenants took CPU
+time, 3 of 12 runs exceeded it, by 0.7 to 2 ms. The model assumes a CPU of its own, so I left it.
 
 ## An overloaded warm-up
 
