@@ -104,8 +104,13 @@ thread that measures how long another one holds the interpreter's lock.
 | 3 | Pickling 12,000 reports held the leader's lock for 0.14 s in each step, and unpickling them was about 40% of the worker's time. | MessagePack inside the pickle; rare garbage collection in the worker; a switch interval of 0.5 ms. |
 | 4 | A snapshot's MessagePack held the lock for 0.10 s. | One call per site. |
 | 5 | A frontend took 0.45 s to prepare an epoch that changes all links. | It copies a node's rows only when it sends them. |
-| 6 | A full plan that changed the standby plane changed 57 MB of routes, and each node receives its site's part twice. This is the likely slowest epoch. | Large site updates are compressed once per site: 6.8 times smaller, at 1 ms each. |
+| 6 | A full plan that changed the standby plane changed 57 MB of routes, and each node receives its site's part twice. I took this for the slowest epoch's cause. | Large site updates are compressed once per site: 6.8 times smaller, at 1 ms each. |
 | 7 | On saturated cores, collections of the youngest generation paused the leader for up to 0.41 s, and elections followed. | Reports are untracked, and share their empty lists. |
+
+A fourth run had all seven changes, and measured 70 s after a pause of 60 s; `docs/control-plane.md` has its figures. Its
+slowest epoch still took 2.9 s, so **change 6 did not remove that delay**, and I do not know where the time goes. The other
+65 epochs took at most 0.86 s. Its median blocked join, 1.3 s, is worse than the third run's. The run includes the 20 or so large
+epochs after the first full plan, which I take to be the reason.
 
 I also let a frontend keep its directory across a snapshot with an equal topology, and took that back: a node may hold
 another topology from an epoch that the snapshot skipped.

@@ -130,7 +130,12 @@ takes 0.37 s.
 
 The simulator does not measure the planner, so this result rests on its new constant of 0.06 µs per pair, or 0.39 s per
 step. The epochs of its first 16 s took 0.16 to 0.48 s on 4 cores. The first steps of a full plan take up to 0.75 s, which the
-model understates. `control-plane-scale.md` has the delays with real processes.
+model understates. To check the constant, I ran 50 s with each step's measured time in its place, on 8 cores of a busy machine.
+The 209 steps took 0.20 s at the median, 0.30 s at the 90th percentile and at most 0.72 s. None of 3,221 blocked joins was
+refused, and the longest waited 1.45 s. With the model and `--seed 2`, none of 21,487 was refused.
+
+Neither run includes a live leader's handling of 12,000 reports per second, or the encoding and distribution of an epoch at
+this size. With real processes some blocked joins still exceed the timeout; see `control-plane-scale.md`.
 
 ## The first plan on 8 cores
 
