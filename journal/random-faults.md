@@ -35,6 +35,44 @@ Most of curlew-300's failures are frames of 400 to 600 ms in the warm-up, where 
 A profile of the nodes showed no single cause. As a diagnosis, `--warm-up 8` passed all 20 seeds at `7359f76`; the table keeps
 the default.
 
+### Third round
+
+curlew-24 ran on 4 vCPUs and curlew-300 on 8, on virtual machines whose speeds differ by up to 1.5 times. The table
+leaves out only the comparisons of seeds 12 and 16 below.
+
+| commit | curlew-24, new seeds | curlew-24, repeated seeds | curlew-300 | independent check |
+| --- | --- | --- | --- | --- |
+| `3b29220` | 29 of 33 (400 to 432) | 216: 3 of 7; 226: 4 of 5; 204: 3 of 5 | | 311: 6 of 9 |
+| `6e3c3bf` | 6 of 6 (500 to 505) | 216: 4 of 5; 204: 3 of 3 | | |
+| about `1748dc9` | 63 of 65 (506 to 510, 600 to 659) | 216, 226 and 204: 10 of 10 | 18 of 20 (1 to 20) | 7 of 12 (320 to 331); 3 were invalid on 4 vCPUs |
+| `b41c0f5` | 84 of 86 (700 to 785) | 600 and 610: 7 of 8 | 18 of 20 (1 to 20) | 6 of 6 (302, 311, 341 to 344) |
+| `bdfe85c` | 130 of 132 (800 to 931) | 730 and 753: 2 of 2; 824 with half of its fix: 3 of 3 | 25 of 28 (21 to 48) | |
+| `a5f8ae4` | | 201 to 230: 29 of 30 | 18 of 20 (1 to 20) | |
+
+Seeds above 100 are of curlew-24, and the others of curlew-300.
+
+| seeds | cause | change |
+| --- | --- | --- |
+| 226, 410, 415, 427, 428 | A node that the saved plan had as lost returned before a new leader's first step. Its pairs got neither a branch nor a refusal. I first suspected lost reports, but the pair counts were right. | The new engine admits them. |
+| 216 | The origin was paused before its first frame. Without a timer it missed the pause, so 1.3 s old frames got a current origin time. | Origins always run their timer, and backdate new streams too. |
+| 216, again | Stale frames reached a link whose child was granted after the `CatchUp`, and crawled for 0.8 s. | A sender asks for rate for any queued low-priority bytes. |
+| 204 | After a 5.6 s pause without planners, viewers asked for the whole backlog, and moves replayed it as repairs. The next keyframe met three empty buckets. | Frames that waited over 3 s are expired at the origin. Viewers' replays also got a queue of their own; the gains were not separated. |
+| 824 | An origin was paused for 0.34 s, sent a keepalive and was isolated. `end` came after 2.01 s. I first blamed its frames' origin times, but none had arrived. | Backdating and the keepalive's wait start at 0.15 s instead of 0.4 s. |
+| 600, 610, 877 | An edge or site healed during a planner outage. | It [keeps join headroom](standby-plane.md#a-heal-during-a-planner-outage). **Open** beyond that headroom (610, 877). I proposed to excuse this in the checker; a second reader refused, because the planner could keep the reservation. |
+| 11 | The first of 66 cached frames expired while it was partly sent, and no `ReplayLimit` followed. The edge's fallback used the declared frame rate. | Both are fixed. |
+| 12, 16 | Refusals after 2.0 to 2.3 s in a mass retry. The only viewer worker ran up to 160 ms late, several times in a row. | A pair that the plan refuses is answered at 1.3 s, and 392 pairs get three workers. On a faster machine seed 16 never had late refusals; the worst lag fell from 53 to 104 ms to 46 to 50 ms. It passed 2 of 3 runs before and 3 of 3 after. |
+| 753 | Two refusals after 2.07 s. The viewer worker alone stopped for 242 ms. | **Open**. Garbage collection took at most 41 ms in two other runs. |
+| 24, 28, 44 | Frames of 400 to 880 ms without a fault upstream, all on one machine: in the warm-up, in an epoch that changed 256 links, and while the planners restarted. 44 also had late answers. | **Open**. The steady load takes 5.5 of 8 vCPUs. Waiting viewers no longer poll every 25 ms, which saved about half a vCPU in one pair of runs of seed 12. |
+| 3, 19 | In the last campaign, again on one machine: frames of up to 704 ms and one refusal, around the warm-up. | **Open**, as above. |
+| 209 | In the last campaign. A publisher had started during its origin's pause, and the planners were restarting. My reading: the origin overestimated the wait by about 0.1 s and demoted 250 ms of live frames. An edge started a stream on them, and without rate they ended in a gap 3.7 s after the fault. | **Open**. An edge could refuse to start on a demoted frame, or the origin could end the burst when frames arrive at their normal interval. |
+| 14 | Checker: a frame came 2 ms before the last emulator confirmed a heal, and was measured from the fault's start. | Corrected. |
+| 730 | Checker: a replica that had applied its old log counted toward the majority, although it could not vote. | Replicas log their recovery. |
+
+The independent check's `slow_heal` in seed 311 recurred once in nine runs, with 3.87 s. One replica had been wiped, and a cut
+trunk separated the other two. Only the empty replica reached all three, and it cannot win an election, so no epoch routed
+around the cut until it healed. This is **open**: a candidate would have to fetch a newer log. Its reports in seeds 328 and 329
+were errors of that checker.
+
 ## Faults of the product
 
 | symptom | cause | fix |
