@@ -124,3 +124,14 @@ merges requests, and only cycles of two were detected.
 A shorter timeout would also abort a repair that climbs seven trunks. Sending the path with each request fails for the same
 reason as the hop count. So a relay that has waited 150 ms sends a probe along the waiting requests, and tries its other parent
 if the probe returns. A request that is answered sooner costs nothing.
+
+## The latest schedule counts
+
+| commit | seeds | failures |
+| --- | --- | --- |
+| `d724b52` | 3,000,000 to 4,000,005 | 0 (463 s on 56 vCPUs) |
+| `a5f8ae4`, with every fix above | 5,000,000 to 6,000,005 | 2: seeds 5330760 and 5785928 |
+
+Both fail liveness, also on the code from before these fixes. A publisher sends 6 times its envelope, moves then replay its excess
+frames at repair priority, and a new viewer waits behind them. It is live within 0.15 s and 0.05 s after the 2 s. Skipping old holes
+in every move, also during a repair, fixed neither. Denying excess frames repair priority is untried; stale frames have the same mark.
