@@ -22,6 +22,7 @@ from relaytree.planning.steiner_graph import NO_ARC
 
 _STATE_VERSION = 1
 _MAX_GROUP_SIZE = 48
+_MIN_GROUP_COUNT_WITHOUT_MAIN = 3
 # A repair's request and its first frames each cross the tree once, which limits the tree's delay.
 _MAX_TREE_DELAY_MS = 90.0
 _MAX_SHARED_HOST_DELAY_MS = 230.0  # With the margin of each hop.
@@ -106,7 +107,9 @@ class StandbyPlane:
                 standbys = self._select_lost_standbys(site, edges)
             state.main_standbys[site] = standbys[0] if standbys else NO_NODE
             if standbys:
-                local_backups[edges] = np.resize(standbys, len(edges))
+                # After a shortage, the main standby's egress is left to its trunks and to the other standbys.
+                is_short = len(standbys) > max(math.ceil(len(edges) / _MAX_GROUP_SIZE), _MIN_GROUP_COUNT_WITHOUT_MAIN)
+                local_backups[edges] = np.resize(standbys[is_short:], len(edges))
                 local_backups[standbys], local_backups[standbys[0]] = standbys[0], INGRESS
         self._has_new_backups = not np.array_equal(local_backups, state.nodes["local_backup"])
         state.nodes["rank"], state.nodes["local_backup"] = ranks, local_backups
