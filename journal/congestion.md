@@ -15,8 +15,7 @@ Five times as many rounds (the default now) lowered a sample of half of them fro
 little. Nearly all remaining errors are in networks with tight trunks.
 
 Rip-up displaces viewers, so only the first plan may use it. A live cluster instead moves other channels off the full
-resource, make-before-break, and withholds the new refusal for 1.2 s meanwhile. That is weaker, and I did not measure it
-on the planted networks.
+resource, make-before-break, and withholds the new refusal for 1.2 s meanwhile. That is weaker; the next section measures it.
 
 The margin of 35 ms per hop for [busy hosts](aligned-keyframes.md) made this worse, because shallow trees need more
 capacity. On 45 networks at slack 1.05:
@@ -28,6 +27,44 @@ capacity. On 45 networks at slack 1.05:
 | with it, and three times the rounds | 64 | 17 |
 | with it, and surcharges that decay by 3%, 10% or 30% per round | 69, 76, 88 | 15, 16, 20 |
 | **with it, but not during rip-up** | 20 | 9 |
+
+## A search on the graph of nodes
+
+A tree of sites cannot see which sender has egress left, or which link already has the burst headroom for a channel. The
+second stage serves every request regardless of capacity, and then reroutes on the graph of nodes while the penalty of
+each overloaded resource grows. Networks with a refusal of 90 (seeds from 1000) at slack 1.05, without rip-up:
+
+| version | networks |
+| --- | ---: |
+| rip-up alone, for comparison | 15 |
+| whole trees from a Python loop, always accepted | 15 to 22 |
+| a kernel that cuts subtrees and undoes a worse move; price per penalty 0.01, 0.05 or 0.25 | 6, 3, 3 |
+| the same with slower growth, faster decay, ten times the delay price, or every channel moved | 8, 9, 7, 6 |
+| **with mostly small cuts** | 2 |
+
+In the first version most penalties reached their cap, and trees grew so deep that their short queues needed more rate.
+The last row was partly luck: on 180 networks, variants of it left 7 to 10. After rip-up it leaves 2 of 180, with 8 of
+27,516 pairs. Rip-up stays first, also because it is better when demand is infeasible: at slack 0.8 it refuses 218 of
+1,321 pairs, against 289 without it. There the new stage gains nothing and adds about 0.8 s. The slowest plan took 9 s.
+On 90 networks that I had not tuned on (seeds from 5000), 3 had refusals, 0.10% of all pairs.
+
+**A running cluster was far worse than a first plan.** Pairs arrive in ten batches, 3 s apart. Refused pairs:
+
+| version, each added to the previous | networks | slack 1.05 | 1.2 | 1.5 |
+| --- | ---: | ---: | ---: | ---: |
+| moves by surcharges only | 90 | 11.2% | 7.3% | 1.8% |
+| extend a tree on the graph of nodes | 90 | 9.6% | 6.1% | 1.5% |
+| search for a packing, and move whole channels to it | 90 | 8.3% | 4.2% | 1.1% |
+| (five times the search; dropped) | 90 | 8.1% | 4.2% | 1.1% |
+| move path by path if the whole channel does not fit | 45 | 7.9% | 2.8% | 0.24% |
+| search again when stuck, up to four times | 45 | 6.3% | 2.4% | 0.17% |
+
+The search finds a packing four times in five. What fails is the migration: a move needs capacity for both branches, so
+two channels cannot swap full trunks. Breaking before making would interrupt admitted viewers. A relief every 0.4 s instead
+of 2 s halved the refusals, for up to 2.7 times the planning time, and I did not keep it.
+
+Random schedules found two bugs. My extension first removed and admitted the whole tree again, which displaced a viewer in
+3 of 450 schedules. And in 2, an older bug left branches on a trunk that was lost while it was drained.
 
 ## A lost origin
 

@@ -90,3 +90,38 @@ left them. The goal of 1.15 is out of this design's reach: traffic is 105.5 poin
 
 With 60 s sessions, a least join horizon of 3 or 5 s instead of 2 cost 0.7 and 1.8 points of join headroom, and did not
 lower the number of blocked joins.
+
+## A third pass
+
+curlew at time 0 is 1.1965. In points of the bound: trees 2.4, relays without viewers 3.1, burst 3.4, spare 8.1, joins 2.8.
+Two thirds of the trunks' burst is on trunks with at most 100 channels. Sites with 32 relays hold spare for a fifteenth of
+their traffic, probably because of relays in small sites upstream. Nearly every change moves cost from one part to another:
+
+| change alone | curlew | cost266 | effect on curlew, in points |
+| --- | ---: | ---: | --- |
+| none | 1.1965 | 1.2057 | |
+| **trunk spare at half its price**; at twice | 1.1951; 1.2015 | 1.2045; 1.2079 | local traffic -0.2 |
+| local spare at half or twice its price | 1.1974, 1.1983 | 1.2056, 1.2063 | |
+| a new link's queue estimated at 25 or 40 ms instead of 15 | 1.1971, 1.1977 | 1.2047, 1.2056 | |
+| any watching edge may relay in a leaf site | 1.1965 | 1.2046 | 2,300 more links |
+| a surcharge of up to 30% on thin trunks | 1.1953 | 1.2036 | burst -0.8, traffic +0.3, spare +0.5 |
+| each tree starts from its origin's best spanning tree | 1.1940 | | traffic -0.3, burst -0.4, spare +0.5 |
+| 48 starts, in nine times the time | 1.1910 | | |
+| one standby per 64 edges | 1.1951 | 1.2038 | not kept: standbys lack egress on curlew-10x |
+
+## Deep backbones
+
+Bellcanada cost 1.35, of which 8.8 points were burst. A channel whose fastest path did not fit with 20 ms per hop got no margin
+at all. Its tree then became so deep that it forced queues of a few ms on every link that it shared. Bill / bound at time 0,
+then the worst delay with random phases and on a busy machine, in ms:
+
+| rule | bellcanada | uunet | cost266 |
+| --- | --- | --- | --- |
+| before | 1.352, 386, 1,101 | 1.252, 284, 533 | 1.205, 281, 524 |
+| a detour of 70 ms instead of 15, and the margin from 150 ms of slack | 1.307, 390, 1,104 | 1.209, 260, 559 | 1.170, 265, 563 |
+| 10 ms per hop and a detour of 40 ms for all | 1.228, 298, 687 | 1.214, 326, 552 | 1.169, 277, 566 |
+| **the same, only if the whole margin takes 88% of the bound** | 1.270, 324, 695 | | |
+
+Deeper trees for all would gain 4 points on uunet and cost266. I did not take them, because three to four times as many pairs
+are then late on a busy machine, and shorter queues did not offset that. A threshold of 75% doubled that count on surfnet.
+On a second seed of bellcanada, the chosen rule gave 1.223, 311, 703 against 1.249, 290, 837.

@@ -59,3 +59,48 @@ headroom is one channel. Plans without a lost node or trunk are unchanged.
 
 A healed node that reaches no frontend still has its old epoch. That works as long as its backup parent is the same. It does not
 for a lost main standby whose site chose another, or for a node with the new epoch below a node with the old one.
+
+## A second tree for one-node sites
+
+My argument above was half wrong. The primary tree need not change, because a numbering that fits it usually exists.
+Prim's algorithm finds it: the backup tree grows from the origin, and a standby that relays may join only after every site
+below it. If no site qualifies, the one with the fewest waiting sites joins, and those can stay unprotected.
+
+Generated scenarios with 60 channels, two origins and seed 3, whose sites were reduced to one edge. Unprotected pairs and
+bill / bound; the second column also has the changes of the next section:
+
+| sites, nearest trunks | detours | second tree |
+| --- | ---: | ---: |
+| 200, 6 | 621 of 2,011; 3.18 | 0; 3.11 |
+| 200, 30 | 623 of 2,011; 3.06 | 0; 2.83 |
+| 40, all | 97 of 480; 2.15 | 0; 2.14 |
+| 40, 4 | 108 of 480; 2.13 | 0; 2.08 |
+| 40, 6, only 12 of them reduced | 0; 2.47 | 0; 2.30 |
+
+The whole backup path has up to 24 hops on 200 sites; a repair stops at the first healthy copy. A ring that is fed from both
+ends has no such numbering, so two relays in separate subtrees of the origin may back each other up as a last resort. My first
+version of that rule ignored common ancestors in larger sites, and left 302 pairs of the last row unprotected.
+
+## Sharing trunks, and the keyframes of joins
+
+Mean bill / bound at time 0, over 10 seeds of curlew-300 and 20 of curlew-24. Each row adds to the last bold one.
+
+| change | curlew-300 | curlew-24 | curlew |
+| --- | ---: | ---: | ---: |
+| **none** | 1.571 | 1.724 | 1.197 |
+| **a channel joins a link only once, so a knapsack bounds the joins' keyframes** | 1.557 | 1.724 | 1.197 |
+| a shared trunk costs 0.4 instead of 0.7 | 1.547 | 1.724 | 1.197 |
+| **origins' trees are solved in turn** | 1.542 | 1.699 | 1.197 |
+| a shared trunk costs 0.4 or 0.15 | 1.538, 1.533 | 1.693, 1.703 | 1.196, 1.197 |
+| **it costs 0.3** | 1.535 | 1.700 | 1.197 |
+| 32 starts instead of 8 (kept for the first plane only) | 1.523 | 1.700 | 1.197 |
+
+The rest of curlew-300's join headroom is nearly all the floor: on the edges' links it was 11.5 points, where the forecast
+mean is 0.3. Scaling the floor with the forecast would also cure sparse demand, but it refuses joins in a planner outage, so I left it.
+
+These changes may cost a few joins in a 30 s planner outage: on three seeds of curlew-300, 208 of 219 were served instead of
+214. On curlew it was 9,850 instead of 9,863.
+
+Shared trunks also overloaded one hub's main standby on bellcanada by 1%, which left 238,000 pairs unprotected. The site had five
+standbys by then, but the main one still fed six trunks, the other standbys and a local group. It now gives up that group after a
+shortage, and no pair is unprotected.
