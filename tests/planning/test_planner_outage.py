@@ -83,18 +83,14 @@ def test_repairs_leave_the_join_headroom_free(seed: int) -> None:
     assert list(request_pairs(overlay, pairs)) == pairs
 
 
-@pytest.mark.parametrize("is_epoch_delivered", [True, False])
-@pytest.mark.parametrize(
-    ("lost_nodes", "lost_trunks"),
-    [([5], []), ([9, 10, 11, 12], []), ([*range(5, 13)], []), ([], [(2, 3), (3, 2)])],
-    ids=["edge", "leaf_site", "two_sites", "only_trunk"],
-)
-def test_edges_that_an_epoch_declared_lost_join_after_the_heal(
-    lost_nodes: list[int], lost_trunks: list[tuple[int, int]], is_epoch_delivered: bool
+def assert_pairs_join_after_heal(
+    driver: EngineDriver,
+    pairs: list[Pair],
+    lost_nodes: list[int],
+    lost_trunks: list[tuple[int, int]],
+    is_epoch_delivered: bool,
 ) -> None:
-    driver = create_random_demand(random.Random(0))
     overlay = start_overlay(driver.settle(0))
-    pairs = [(0, edge) for edge in EDGES]
     sinks = request_pairs(overlay, pairs)
     sites = [node.site for node in driver.plan.topology.nodes]
     for source, target in product(range(len(sites)), repeat=2):
@@ -107,3 +103,35 @@ def test_edges_that_an_epoch_declared_lost_join_after_the_heal(
     overlay.network.run_for(5.0)
     assert any(sink.refusal for sink in sinks.values())
     assert list(request_pairs(overlay, pairs)) == pairs
+
+
+@pytest.mark.parametrize("is_epoch_delivered", [True, False])
+@pytest.mark.parametrize(
+    ("lost_nodes", "lost_trunks"),
+    [([5], []), ([9, 10, 11, 12], []), ([*range(5, 13)], []), ([], [(2, 3), (3, 2)])],
+    ids=["edge", "leaf_site", "two_sites", "only_trunk"],
+)
+def test_edges_that_an_epoch_declared_lost_join_after_the_heal(
+    lost_nodes: list[int], lost_trunks: list[tuple[int, int]], is_epoch_delivered: bool
+) -> None:
+    driver, pairs = create_random_demand(random.Random(0)), [(0, edge) for edge in EDGES]
+    assert_pairs_join_after_heal(driver, pairs, lost_nodes, lost_trunks, is_epoch_delivered)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize(
+    ("lost_nodes", "lost_trunks"),
+    [
+        *(([edge], []) for edge in range(5, 9)),
+        ([1, 2, 3, 4], []),
+        ([9, 10, 11, 12], []),
+        ([5, 6, 7, 8], []),
+        ([], [(2, 3), (3, 2)]),
+    ],
+    ids=str,
+)
+def test_every_watched_pair_joins_after_the_heal(
+    lost_nodes: list[int], lost_trunks: list[tuple[int, int]], seed: int
+) -> None:
+    driver = create_random_demand(random.Random(seed))
+    assert_pairs_join_after_heal(driver, sorted(driver.pairs), lost_nodes, lost_trunks, is_epoch_delivered=True)

@@ -24,6 +24,7 @@ from relaytree.planning.state import (
     JOIN_MAX_FIELDS,
     JOIN_SUM_FIELDS,
     LINK_COUNT,
+    NO_INDEX,
     NO_LINK,
     STANDBY,
     UNUSABLE,
@@ -416,8 +417,47 @@ def _size_join_headroom(link: Record, headroom: Record, min_count: int, worst_jo
     """Any channels with a summed rate of `join_rate_kbps` fit beside the worst failure, and share its replay rate."""
     rate_kbps = to_float(headroom.join_mean_kbps) + _JOIN_DEVIATIONS * math.sqrt(headroom.join_variance)
     rate_kbps = min(max(rate_kbps, min_count * headroom.join_max_rate_kbps), headroom.join_total_kbps)
+    headroom.join_rate_kbps, headroom.join_kbps = rate_kbps, _compute_join_kbps(link, headroom, rate_kbps, worst_joins)
+
+
+@inline_kernel
+def _compute_join_kbps(link: Record, headroom: Record, rate_kbps: float, worst_joins: Records) -> float:
     burst_kbit = rate_kbps * headroom.join_max_burst_s
     squared_burst = min(burst_kbit * headroom.join_max_burst_kbit, _bound_squared_burst(worst_joins, rate_kbps))
     required_kbps = _size_with_failure(link, headroom, rate_kbps, burst_kbit, squared_burst)
-    headroom.join_rate_kbps = rate_kbps
-    headroom.join_kbps = max(math.ceil(required_kbps) + 1 - link.required_kbps - headroom.protection_kbps, 0.0)
+    return to_float(max(math.ceil(required_kbps) + 1 - link.required_kbps - headroom.protection_kbps, 0.0))
+
+
+def size_heal_headroom(network: Network, channels: Positions, edges: Positions) -> None:
+    """Write `heal_kbps`, with which all of these pairs can join beside the forecast joins. `channels` is sorted."""
+    if network.has_heal_headroom:
+        _clear_headroom(network, ("heal_rate_kbps", "heal_kbps"))
+    network.has_heal_headroom = len(channels) > 0
+    visited_channels = np.full(len(network.state.nodes), NO_INDEX)
+    # The call without pairs lets `compile_kernels` compile the kernel.
+    worst_joins = _tabulate_worst_joins(network.state.channels[: None if len(channels) else 0])
+    _size_heals(network.state, channels, edges, visited_channels, worst_joins)
+
+
+@entry_kernel
+def _size_heals(
+    state: State, channels: Positions, edges: Positions, visited_channels: Positions, worst_joins: Records
+) -> None:
+    """Follow each pair's join path as `_sum_joins` does, and count each channel once on each link."""
+    for row, channel_index in enumerate(channels):
+        channel, flags, node = state.channels[channel_index], state.flags[channel_index], edges[row]
+        while node != channel.origin and not flags[node] & ACTIVE and visited_channels[node] != channel_index:
+            visited_channels[node], source = channel_index, to_int(state.parents[channel_index, node])
+            if source == NO_NODE:
+                break
+            if state.nodes[node].local_backup < INGRESS:
+                source = to_int(state.nodes[node].local_backup)
+            headroom, node = state.headrooms[state.link_indexes[source, node]], source
+            max_rate_kbps = max(headroom.join_total_kbps - headroom.join_rate_kbps, 0.0)
+            headroom.heal_rate_kbps = min(headroom.heal_rate_kbps + channel.rate_kbps, max_rate_kbps)
+    for index in range(1, state.counters[LINK_COUNT] if len(channels) else 0):
+        headroom = state.headrooms[index]
+        if headroom.heal_rate_kbps > 0:
+            rate_kbps = to_float(headroom.join_rate_kbps) + headroom.heal_rate_kbps
+            total_kbps = _compute_join_kbps(state.links[index], headroom, rate_kbps, worst_joins)
+            headroom.heal_kbps = max(total_kbps - headroom.join_kbps, 0.0)

@@ -7,12 +7,12 @@ from numpy.typing import NDArray
 
 from relaytree.model.plan import Plan
 from relaytree.planning.demand import Demand
+from relaytree.planning.disconnected_pairs import RETURN_DURATION_S
 from relaytree.planning.network import Network
 from relaytree.planning.state import ACTIVE, INTERRUPTED, PINNED
 from relaytree.planning.tree_editor import TreeEditor
 
 _RETENTION_S = 60.0
-_RETURN_DURATION_S = 4.0  # For the viewers whose streams ended to request them again.
 
 
 class LostOrigins:
@@ -37,7 +37,7 @@ class LostOrigins:
         """Pin the branches of newly lost origins and release expired ones. Returns whether any expired."""
         flags, lost_origins = self._network.state.flags, lost_nodes & self._origins
         for origin in (self._lost_origins - lost_origins).intersection(self._expiry_times_s):
-            self._expiry_times_s[origin] = now_s + _RETURN_DURATION_S
+            self._expiry_times_s[origin] = now_s + RETURN_DURATION_S
             # A restarted origin's links start with empty token buckets, and its viewers ask for replays.
             channels = self._find_channels(frozenset([origin]))
             flags[channels] |= (flags[channels] & ACTIVE != 0) * np.uint8(INTERRUPTED)

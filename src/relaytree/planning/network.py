@@ -60,7 +60,7 @@ class Network:
     """`state` is replaced when a table grows, so do not keep it across a call that can add links."""
 
     def __init__(self, topology: Topology, envelopes: Mapping[int, Envelope]) -> None:
-        self.topology, self.has_aligned_keyframes = topology, False
+        self.topology, self.has_aligned_keyframes, self.has_heal_headroom = topology, False, False
         node_count, site_count, channel_count = len(topology.nodes), len(topology.sites), len(topology.channels)
         nodes = _create_nodes(topology)
         hops = _create_hops(topology)

@@ -12,8 +12,9 @@ from relaytree.planning.aligned_keyframes import correct_aligned_delays
 from relaytree.planning.branches import list_branches
 from relaytree.planning.congestion import CongestionResolver
 from relaytree.planning.demand import Demand
+from relaytree.planning.disconnected_pairs import DisconnectedPairs
 from relaytree.planning.envelope_grants import EnvelopeGrants
-from relaytree.planning.headroom import iterate_join_headroom, iterate_protection
+from relaytree.planning.headroom import iterate_join_headroom, iterate_protection, size_heal_headroom
 from relaytree.planning.links import relax_queue_delays
 from relaytree.planning.lost_origins import LostOrigins
 from relaytree.planning.network import Network
@@ -52,6 +53,7 @@ class Planner:
         self.router = Router(self.network, self.graph, self.demand, self.editor, self.resolver)
         self.envelope_grants = EnvelopeGrants(self.network, self.editor, self.router, saved_plan.envelopes)
         self.lost_origins = LostOrigins(self.network, self.demand, self.editor, saved_plan)
+        self._disconnected_pairs = DisconnectedPairs(self.network, self.graph)
         self.slow_links = SlowLinks(self.network)
         self.standby_plane = StandbyPlane(self.network, self.graph, settings, saved_plan.planner_state)
         self.unprotected_pair_count = 0
@@ -255,6 +257,7 @@ class Planner:
         arrivals = self.demand.forecast_arrivals(self._settings.join_horizon_s, self.editor.now_s)
         self.editor.session_duration_s = self.demand.session_duration_s
         yield from iterate_join_headroom(self.network, arrivals, step_count)
+        size_heal_headroom(self.network, *self._disconnected_pairs.update_pairs(self.editor.now_s))
 
     def _iterate_protection(
         self, branches: Records, is_short: NDArray[np.bool_] | None, step_count: int

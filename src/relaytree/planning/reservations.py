@@ -14,6 +14,7 @@ from relaytree.model.plan import LINK_DTYPE, Table
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES
 from relaytree.planning.aligned_keyframes import compute_aligned_rates_kbps
 from relaytree.planning.link_rates import (
+    MAX_HEAL_UTILIZATION,
     RESOURCE_DTYPE,
     ROW_BITS,
     STAGE_COUNT,
@@ -136,6 +137,7 @@ def _create_rate_inputs(network: Network, is_renewing: bool, replay_kbps: dict[i
         resources=resources,
         shares=np.ones((len(resources), STAGE_COUNT)),
         node_count=len(state.nodes),
+        trunk_count=len(network.trunks),
         is_renewing=bool(is_renewing),
     )
 
@@ -156,7 +158,8 @@ def issue_reservations(
         sum_rates(inputs, rows, np.empty(STAGE_COUNT), sums_kbps := np.zeros(len(capacities_kbps)), keys)
         return sums_kbps
 
-    inputs.resources["is_full"] = sum(map_blocks(sum_block, all_rows, _MIN_LINKS_PER_THREAD)) > capacities_kbps
+    thresholds_kbps = capacities_kbps * (MAX_HEAL_UTILIZATION if network.has_heal_headroom else 1)
+    inputs.resources["is_full"] = sum(map_blocks(sum_block, all_rows, _MIN_LINKS_PER_THREAD)) > thresholds_kbps
     count = divide_capacities(
         inputs, capacities_kbps, np.empty(STAGE_COUNT), np.empty((2, len(capacities_kbps))), positions
     )

@@ -122,6 +122,8 @@ HEADROOM_DTYPE = create_dtype(
     join_rate_kbps="f4",  # The summed rate of the joins that join_kbps admits.
     protection_kbps="f4",
     join_kbps="f4",
+    heal_rate_kbps="f4",  # The further rate that heal_kbps admits, for the channels of disconnected edges.
+    heal_kbps="f4",
     backup_index="i4",  # Among the links of the backup plane, from 1.
 )
 # By link: what the epochs have promised.
