@@ -33,6 +33,7 @@ everything else rests on what the clients and the status polls saw.
 | 3 | Nodes serve, join and repair without a majority; a restarted node refuses until there is one | `feasible_refusal`, `relay_repair`, `unconfirmed_start` |
 | 4 | The byte limit, in the sender's epoch and in the latest saved one | `byte_limit` |
 | 4 | Reservations fit trunks and egress in every epoch | `capacity` |
+| 4 | The reported bill is the price of all reservations, in the last epoch | `bill` |
 | 4 | The active subscriptions of a channel are acyclic at every instant | `loop` |
 | guarantees.md | Only a fault of its origin disconnects a publisher; a new publisher replaces a half-open one | `publisher` |
 | guarantees.md | No process exits by itself, and all are ready after the last fault | `process` |
@@ -44,14 +45,14 @@ The manual also promises the following, which this check does not test. Only the
 | source | promise |
 | --- | --- |
 | 3, epoch-log.md | An acknowledgement follows a real fsync; damaged and full disks; power loss; five replicas; skipped epoch numbers; a follower never deposes the leader |
-| 2, 4 | Refusals of infeasible requests (every request here is feasible); the bill includes every reservation |
+| 2 | Whether a refused request was infeasible (every request is assumed to be feasible) |
 | guarantees.md | A `capacity` refusal without planners comes only after the headroom is used up. Both checkers accept any such refusal. |
 | operations.md | Drains, rolling restarts and topology changes lose no frame; backups |
 | http-api.md, security.md | Tokens, limits, error statuses other than 503, TLS, and the exact timers that lie inside the 2 s |
 | forwarding.md, video.md | A publisher above its envelope harms no other channel; invalid bytes close one connection; branches are released; MPEG-TS |
 | control-plane.md | Every node has a new epoch within 0.4 s; the epoch rate |
 
-`mutate` inserts 34 violations, at least one of each kind, into a real record, one at a time. The byte limit rejects a
+`mutate` inserts 37 violations, at least one of each kind, into a real record, one at a time. The byte limit rejects a
 record whose reads are 10% larger.
 
 ## The instrument
@@ -174,10 +175,10 @@ to 23 shared the machine with other work. curlew-300 has 321 processes on 22 cor
 | J | 93 refusals at 1.5 s in the initial join, with grants at 1.55 to 1.6 s. | The join needed three epochs, and the refusal timer had been lowered from 1.75 s. |
 | K | In a run of the project's checker, channels stayed dead after an origin's pause until a planner returned. | The planner deletes the routes of a lost origin. |
 
-H, I, J and K were each changed in the product before the final runs. For K, links into a lost edge or over a lost trunk
+H, I, J and K were each changed in the product before the last runs. For K, links into a lost edge or over a lost trunk
 still need a new epoch after the heal.
 
-## Final runs
+## Last runs of the second check
 
 e862d74 differs from e9a6983 only in the priorities of the test bed. Each run has a new seed. After an invalid run the
 load was lowered, and in runs 23, 25, 26 and 28 the mean fault interval was 4 or 5 s instead of 3.
@@ -216,3 +217,59 @@ No limit, timing, workload, seed or assertion of the end-to-end fault tests, the
 | Emulators, load, planners and frontends get a larger CPU share | Favourable to the planners, and effective only with `CAP_SYS_NICE`. The rule on CPU wait replaces the timers that it blinds. |
 | `test_feed.py`: a slow resume replays 35 frames instead of 60, and a replay that stops is refused instead of ending in a gap | The behaviour changed: a stream starts only when its replay is complete. |
 | `test_resume_asks_for_rate_on_every_hop` no longer restarts the origin | It covers less than before. |
+
+## Third check
+
+### Changes to tests and checkers since 3b29220
+
+No limit, timing, workload or seed of an existing fault test or random schedule was loosened.
+
+| change | assessment |
+| --- | --- |
+| bdfe85c: a replica counts toward the majority only once it can vote | Right. It is the definition in guarantees.md, and the limit of 10 s stays. |
+| bdfe85c: a frame that precedes the recorded heal is no `slow_heal` | Right. It met the deadline. |
+| 0d2d4f1: up to four viewer workers for mass reconnections | As strict. The requests are the same, and the load's own queue counts less. |
+| d724b52: the simulator's planning time fell from 0.2 to 0.06 µs per pair, and from 1 to 0.2 | Still above the times measured on curlew. On curlew-10x, 0.39 s exceeds the measured 90th percentile, but not the maximum of 0.72 s. [A run with the measured times](planning-speed.md) also refused no join. |
+| guarantees.md: a heal without a planner majority gets only the join headroom | A known miss of promise 1. Both checkers accept the refusals, so they detect it only if the outage is short. |
+
+Four reports of `slow_heal` were disputed:
+
+| record | decision |
+| --- | --- |
+| Project, seed 610: served 3.07 s after a heal, after a `capacity` refusal while the planners restarted | Kept. The edge carried five channels before its pause and had room for three after it, because the planner had lowered the reservation. |
+| Seed 311: served 3.87 s after a heal; the path crossed a cut trunk, and there was no majority | Kept. Another path existed, and promise 3 includes repairs without a majority. |
+| Seed 328: `start=keyframe` was served 96 ms after the new publisher connection's first keyframe | An error of the checker. That keyframe must now arrive within the delay bound. |
+| Seed 329: the viewer had live frames after the heal, and its retry after a later cut was judged against that cut's start | An error of the checker. The heal's deadline applies to the stream that was served first. |
+
+Each correction has a mutation, as has the new `bill` check. Nodes have no disk, so each of their restarts is one with an empty disk.
+
+### Runs
+
+Runs 30 to 38 checked 62fe644, on 24 of 32 shared vCPUs for curlew-300 (322 processes) and 6 for curlew-24. Their scenarios were
+generated with `--seed 9`, apart from run 36. Run 29 tried the changed checker on 52a96c9. Every run is listed.
+
+```sh
+relaytree generate curlew-300 /tmp/curlew-300 --seed 9
+python -m benchmarks.independent_check run /tmp/curlew-300 /tmp/check --seed 908 --duration 100 --fault-interval 4 --load-share 0.16
+```
+
+| run | scenario, load share, seed, duration, fault interval | frames/s | faults | wait | result |
+| --- | --- | --- | --- | --- | --- |
+| 29 | curlew-24, 0.6, 900, 60 s, 5 s | 2,400 | | 10% | passed |
+| 30 | curlew-300, 0.12, 901, 100 s, 4 s | 20,700 | 29 | 10% | passed; worst p99 230 ms, and 238 ms for keyframes |
+| 31 | curlew-300, 0.2, 902, 100 s, 4 s | 28,800 | 27 | 28% | invalid; 5 `relay_stall` up to 0.47 s (M), at a time when the wait was 5% |
+| 32 | curlew-300, 0.16, 903, 100 s, 4 s | 23,800 | 31 | 11% | passed; worst p99 297 ms, also for keyframes |
+| 33 to 35 | curlew-24, 1, 904 to 906, 70 s, 3 s | 4,300 to 4,600 | 17, 14, 20 | 6 to 8% | all passed |
+| 36 | curlew-24 with trunks of 5 Mbit/s and one delay bound of 5 ms, 1, 907, 70 s | 3,500 | 0 | 3% | failed: 288 `feasible_refusal`. 285 are the intended `delay` refusals; 3 are O. |
+| 37 | curlew-300, 0.16, 908, 100 s, 4 s | 25,500 | 28 | 11% | **failed**: 2 `relay_repair` and 2 `relay_stall` (M), 8 `relay_stall` (N) |
+| 38 | curlew-300, 0.25, 909, 60 s, aligned | 35,500 | 0 | 18% | passed; worst p99 245 ms, and 250 ms for keyframes |
+
+`mutate` on runs 29 and 33: all 37 detected. M and N miss the target for one killed edge, no lost frame and 300 ms, but stay
+within the 2 s of promise 1. Both occurred without planners. The causes are read from link records and events, and were not
+confirmed by a fix.
+
+| | what the record showed | cause |
+| --- | --- | --- |
+| M | Stalls of 0.43 to 0.47 s in run 31. In run 37, stalls of 1.32 s and then a gap, 1.57 s after the kill. | The repairing node gets its missed frames at once, but the links below it carry one channel with about 0.3 Mbit/s unused. In run 37 both edges had begun their own repair on a backup link of 13.7 Mbit/s, and cancelled it when live frames returned. |
+| N | Stalls of 302 to 324 ms. | The traced standby path had five hops, granted in turn from 0.11 to 0.28 s after the kill. |
+| O | Three resumes were refused with `capacity` without a fault; their retries were served. | The path's trunks were fully reserved, and 2 to 4 of about 50 replayed frames were missing after 1.65 s. A direct trunk from the origin was unused, so the requests were probably feasible. |
