@@ -35,6 +35,7 @@ class FakeDataPlane:
         self.listener: ChannelListener | None = None
         self.viewer_count = 0
         self.frames: dict[int, bytes] = {}
+        self.demoted_sequences = range(0)
         self.keyframe_sequence: int | None = None
         self.replay_limit = 0
         self.replay_requests: list[int] = []
@@ -75,6 +76,9 @@ class FakeDataPlane:
     def get_buffered_frames(self, channel: int) -> dict[int, bytes]:
         assert self.listener is not None
         return self.frames
+
+    def is_frame_demoted(self, channel: int, sequence: int) -> bool:
+        return sequence in self.demoted_sequences and sequence in self.get_buffered_frames(channel)
 
     def find_contiguous_start(self, channel: int, last_sequence: int) -> int:
         while last_sequence in self.get_buffered_frames(channel):

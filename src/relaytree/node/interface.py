@@ -122,6 +122,9 @@ class DataPlane(Protocol):
     def get_buffered_frames(self, channel: int) -> Mapping[int, Buffer]:
         """Return the replay buffer of a watched channel by sequence number: a live view, unordered and with holes."""
 
+    def is_frame_demoted(self, channel: int, sequence: int) -> bool:
+        """Return whether frame `sequence` is buffered and is stale or excess, so that it has low priority on links."""
+
     def find_contiguous_start(self, channel: int, last_sequence: int) -> int:
         """Return the lowest sequence number from which every frame through `last_sequence` is buffered.
 

@@ -45,7 +45,7 @@ class _Stream:
     frame_time_s: float = -math.inf  # When the latest frame reached the machine.
     frame_interval_s: float = 0.0  # A moving average.
     backdating_end_s: float = 0.0
-    stale_end_s: float = 0.0  # Equals `backdating_end_s` after a stall whose frames are late in any case.
+    stale_end_s: float = 0.0  # Equals `backdating_end_s` after a long stall, until the first frame that is not stale.
     excess_bytes: int = 0  # In the interval that ends at `excess_end_s`.
     excess_end_s: float = 0.0
     has_unannounced_limit: bool = False  # The children do not know yet that the latest frames have expired.
@@ -156,6 +156,8 @@ class Origin:
             frames.forward_replay_limit(self._node, channel)
         origin_time_us = max(0, origin_time_us - int(wait_s * 1e6))
         is_stale = wait_s > MAX_LIVE_LATENESS_S and now_s < stream.stale_end_s
+        if not is_stale:  # Streams may start on this frame, so no later frame may be stale.
+            stream.stale_end_s = 0.0
         is_conforming = not is_stale and _consume_committed_tokens(stream, size, now_s)
         frame = encode_frame(
             index, channel.watermark if is_conforming else EXCESS_WATERMARK, flags, sequence, origin_time_us, payload

@@ -128,6 +128,38 @@ class Edge:
         self.feed.handle_replay_limit()
 
 
+@pytest.mark.parametrize("after_sequence", [None, BASE - 1])
+def test_viewer_waits_for_a_frame_that_is_not_demoted(after_sequence: int | None) -> None:
+    edge = Edge()
+    edge.data_plane.demoted_sequences = range(BASE, BASE + 5)
+    sink = edge.add_viewer(after_sequence)
+    edge.grant()
+    demoted_sequences = edge.create_frames(5)
+    assert sink.items == []
+    live_sequences = edge.create_frames(2)
+    assert sink.items == (live_sequences if after_sequence is None else demoted_sequences + live_sequences)
+
+
+def test_keepalive_after_a_demoted_frame_starts_the_stream() -> None:
+    edge = Edge()
+    edge.data_plane.demoted_sequences = range(BASE, BASE + 5)
+    sink = edge.add_viewer(BASE - 1)
+    edge.grant()
+    sequences = edge.create_frames(5)
+    edge.send_keepalives(0.25, has_publisher=True)
+    assert sink.items == sequences
+
+
+def test_refusal_does_not_blame_a_complete_replay_when_every_frame_is_demoted() -> None:
+    edge = Edge()
+    edge.data_plane.demoted_sequences = range(BASE, BASE + 50)
+    sink = edge.add_viewer(BASE - 1)
+    edge.grant()
+    edge.create_frames(50)
+    assert sink.refusal is not None
+    assert sink.refusal.reason == "unreachable"
+
+
 def test_viewer_starts_at_next_live_frame_and_ignores_replay() -> None:
     edge = Edge()
     replayed = edge.create_frames(10, is_delivered=False)

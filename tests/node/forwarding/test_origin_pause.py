@@ -1,5 +1,8 @@
 """The frames that waited in a publisher's socket for a paused origin."""
 
+from functools import partial
+
+import msgspec
 import pytest
 
 from relaytree.node.interface import REPLAY_DURATION_S
@@ -81,3 +84,40 @@ def test_isolation_right_after_a_short_pause_does_not_postpone_the_end() -> None
     overlay.network.cut_path(0, 1, 5.0)
     overlay.network.run_for(1.5)
     assert sink.refusal is not None
+
+
+@pytest.mark.parametrize("after_sequence", [None, 1])
+@pytest.mark.parametrize("start_delay_s", [0.1, 0.15, 0.2, 0.25])
+def test_stream_does_not_start_on_a_stale_frame(start_delay_s: float, after_sequence: int | None) -> None:
+    """The publisher starts `start_delay_s` into the pause, so the origin overestimates each wait by that much."""
+    channel = msgspec.structs.replace(DEFAULT_CHANNEL, fps=60, keyframe_ratio=12)
+    overlay = Overlay(2, [channel], max_delay_s=0.01)
+    overlay.set_plan([{1: (0, 0)}], compute_limit_kbps(channel))
+    network, process = overlay.network, overlay.get_process(0)
+    network.run_for(1.0)
+    network.pause_process(0, 2.0)
+    for index in range(300):
+        publish_frame = partial(overlay.send_frame, process, 0, index % channel.frames_per_keyframe == 0)
+        network.schedule(network.now_s + start_delay_s + index / channel.fps, process, publish_frame)
+    network.run_for(2.001)
+    process.core.state.outgoing_links[1].shaper.charge_bytes(55_000)  # Low-priority frames must wait for tokens.
+    sink = overlay.add_viewer(1, 0, after_sequence)
+    network.run_for(2.5)
+    assert sink.refusal is None
+    assert [gap.first_sequence for gap in sink.gaps] == ([] if after_sequence is None else [after_sequence + 1])
+    assert sink.frame_count > 2 * channel.fps
+    assert sink.max_stall_s < 0.1
+    assert sink.max_delay_s < channel.delay_bound_ms / 1000
+
+
+def test_no_frame_is_stale_after_the_first_live_frame() -> None:
+    overlay = create_overlay()
+    overlay.network.run_for(1.0)
+    overlay.network.pause_process(0, 1.0)
+    overlay.network.run_for(1.001)
+    core = overlay.get_process(0).core
+    sequences = [core.publish_frame(0, b"", 0, 10_000_000) for _ in range(10)]
+    overlay.network.run_for(0.22)
+    sequences.append(core.publish_frame(0, b"", 0, 10_000_000))
+    watermarks = [FRAME_HEADER.unpack_from(core.get_buffered_frames(0)[sequence])[2] for sequence in sequences]
+    assert [watermark > EXCESS_WATERMARK for watermark in watermarks] == [False] * 9 + [True] * 2

@@ -179,11 +179,11 @@ class Overlay:
                 process.core.set_publisher_state(channel, True)
                 connected_process = process
             if self.size_factors[channel]:
-                self._send_frame(process, channel, is_keyframe=frame_index % definition.frames_per_keyframe == 0)
+                self.send_frame(process, channel, is_keyframe=frame_index % definition.frames_per_keyframe == 0)
         publish_next_frame = partial(self._publish_frame, channel, frame_index + 1, connected_process)
         network.schedule(network.now_s + 1 / definition.fps, None, publish_next_frame)
 
-    def _send_frame(self, process: Process, channel: int, is_keyframe: bool) -> None:
+    def send_frame(self, process: Process, channel: int, is_keyframe: bool) -> None:
         definition, published = self.channels[channel], self.published[channel]
         size = definition.keyframe_size_bytes if is_keyframe else definition.frame_size_bytes
         payload = self.generator.randbytes(8) * int(size * self.size_factors[channel] / 8)

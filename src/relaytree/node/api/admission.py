@@ -1,7 +1,8 @@
 """Where the stream of a waiting viewer starts, and when its request is refused instead (sans-I/O).
 
 A stream starts only when the edge has every frame from its first one to the newest. So no live frame waits for a
-replay that the viewer asked for, and a replay that stops causes no gap in mid-stream.
+replay that the viewer asked for, and a replay that stops causes no gap in mid-stream. No stream starts on a stale or
+excess frame either: the next frames may have low priority too, and would starve on a link without spare.
 """
 
 import struct
@@ -56,7 +57,8 @@ class Admission:
         if self.last_sequence < 0:  # The grant tells which frames have expired.
             return []
         contiguous_sequence = self._data_plane.find_contiguous_start(self._channel, self.last_sequence)
-        is_live, starts = self._is_live(now_s), []
+        is_idle = live_sequence == self.last_sequence + 1
+        is_live, starts = self._is_live(now_s) and (is_idle or not self._is_newest_frame_demoted()), []
         for viewer in viewers:
             sequence = self._get_first_sequence(viewer, live_sequence)
             if sequence is None:
@@ -82,7 +84,11 @@ class Admission:
         timeout_s = viewer.keyframe_timeout_s if viewer.after_sequence is None else ADMISSION_TIMEOUT_S
         if timeout_s is None or not self._is_live(now_s):
             return self._describe_outage(ADMISSION_TIMEOUT_S)
-        return self._describe_missing_start(viewer, timeout_s) if now_s >= request_time_s + timeout_s else None
+        if now_s < request_time_s + timeout_s:
+            return None
+        if self._is_waiting_for_live_frame(viewer, now_s):
+            return self._describe_outage(timeout_s)
+        return self._describe_missing_start(viewer, timeout_s)
 
     def _describe_outage(self, timeout_s: float) -> Refusal:
         plan, name = self._data_plane.plan, self._definition.name
@@ -98,6 +104,17 @@ class Admission:
 
     def _is_live(self, now_s: float) -> bool:
         return bool(self.has_publisher) and self._liveness.is_fresh(now_s) and not self._liveness.is_late
+
+    def _is_newest_frame_demoted(self) -> bool:
+        return self._data_plane.is_frame_demoted(self._channel, self.last_sequence)
+
+    def _is_waiting_for_live_frame(self, viewer: Viewer, now_s: float) -> bool:
+        """Return whether the viewer lacks no replayed frame, and would start if the newest frame were not demoted."""
+        sequence = self._get_first_sequence(viewer, None)
+        if sequence is None or not self._is_newest_frame_demoted():
+            return False
+        contiguous_sequence = self._data_plane.find_contiguous_start(self._channel, self.last_sequence)
+        return contiguous_sequence <= sequence <= self.last_sequence or self._is_resumption_expired(viewer, now_s)
 
     def _get_first_sequence(self, viewer: Viewer, live_sequence: int | None) -> int | None:
         if viewer.after_sequence is not None:
