@@ -28,7 +28,7 @@ from relaytree.node.origin import Origin
 from relaytree.node.shaper import Clock
 from relaytree.node.state import Channel, Environment, NodeState
 from relaytree.node.upstream import UpstreamManager
-from relaytree.node.wire import EXCESS_WATERMARK, FRAME_ROUTING_HEADER, PathState
+from relaytree.node.wire import PathState
 
 # Each check trims the replay buffers of a share of the channels, so that all are visited within this time.
 TRIM_INTERVAL_S = 2.0
@@ -135,8 +135,7 @@ class ForwardingCore:
         return self.state.channels[channel].buffer
 
     def is_frame_demoted(self, channel: int, sequence: int) -> bool:
-        frame = self.state.channels[channel].buffer.get(sequence)
-        return frame is not None and FRAME_ROUTING_HEADER.unpack_from(frame)[2] == EXCESS_WATERMARK
+        return self.state.channels[channel].buffer.is_frame_demoted(sequence)
 
     def find_contiguous_start(self, channel: int, last_sequence: int) -> int:
         return self.state.channels[channel].buffer.find_contiguous_start(last_sequence)

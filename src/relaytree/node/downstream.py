@@ -7,7 +7,7 @@ from relaytree.model.sizing import Load, compute_channel_load
 from relaytree.node import frames
 from relaytree.node.origin import Origin
 from relaytree.node.replay_demand import request_replay_rate
-from relaytree.node.shaper import BackgroundQueue
+from relaytree.node.shaper import BackgroundQueue, RepairQueue
 from relaytree.node.state import Channel, Downstream, NodeState, OutgoingLink, Phase, lower_sequence
 from relaytree.node.upstream import MAX_HOP_COUNT, UpstreamManager
 from relaytree.node.wire import (
@@ -159,7 +159,8 @@ class DownstreamManager:
         channel = node.get_or_create_channel(request.channel)
         if channel.is_origin:
             self._origin.start_channel(channel)
-        queues = BackgroundQueue(channel.buffer), BackgroundQueue(channel.buffer)
+        viewer_replay = BackgroundQueue(channel.buffer)
+        queues = RepairQueue(channel.buffer, viewer_replay), viewer_replay
         downstream = Downstream(
             channel, link, request.subscription_id, kind, Phase.PREPARING, request.hop_count, load, *queues
         )
@@ -253,7 +254,8 @@ class DownstreamManager:
             sent_sequence = downstream.repair_sequence
             downstream.repair_sequence = lower_sequence(sent_sequence, request.after_sequence)
             queue = downstream.viewer_replay
-            queue.sequences = sorted(sequence for sequence in queue.sequences if sequence <= request.after_sequence)
+            repaired_range = range(request.after_sequence + 1, (sent_sequence or 0) + 1)
+            queue.sequences = sorted(sequence for sequence in queue.sequences if sequence not in repaired_range)
         else:
             channel.record_viewer_replay(request.after_sequence, now_s)
         downstream.after_sequence = lower_sequence(downstream.after_sequence, request.after_sequence)

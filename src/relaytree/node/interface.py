@@ -24,6 +24,8 @@ RECORD_OFFSET = 11
 REPLAY_DURATION_S = 3.0
 # An origin sends a keepalive on a channel that has had no frame for this long.
 KEEPALIVE_INTERVAL_S = 0.25
+# A running stream waits for a missing frame for this long after the origin sent the last data before it.
+GAP_TIMEOUT_S = 1.5
 
 
 class ChannelListener(Protocol):

@@ -4,7 +4,8 @@ from collections.abc import Iterator, Mapping
 from itertools import chain
 
 from relaytree.node.channel_table import ChannelTable
-from relaytree.node.interface import Buffer
+from relaytree.node.interface import GAP_TIMEOUT_S, Buffer
+from relaytree.node.wire import EXCESS_WATERMARK, FRAME_HEADER
 
 
 class ReplayBuffer(Mapping[int, Buffer]):
@@ -117,6 +118,18 @@ class ReplayBuffer(Mapping[int, Buffer]):
 
     def has_frames(self, first_sequence: int, last_sequence: int) -> bool:
         return all(sequence in self for sequence in range(max(first_sequence, self.replay_limit), last_sequence + 1))
+
+    def is_frame_demoted(self, sequence: int) -> bool:
+        frame = self.get(sequence)
+        return frame is not None and FRAME_HEADER.unpack_from(frame)[2] == EXCESS_WATERMARK
+
+    def is_frame_overdue(self, sequence: int) -> bool:
+        """Return whether frame `sequence` is buffered, and so old that no running stream still waits for it."""
+        frame, newest_frame = self.get(sequence), self.get(self.last_sequence)
+        if frame is None or newest_frame is None:
+            return False
+        age_us: int = FRAME_HEADER.unpack_from(newest_frame)[-1] - FRAME_HEADER.unpack_from(frame)[-1]
+        return age_us > GAP_TIMEOUT_S * 1e6
 
     def abandon_frames_before(self, sequence: int) -> None:
         self._replay_limit = max(self._replay_limit, sequence)

@@ -14,6 +14,7 @@ from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, Load
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.interface import Buffer
+from relaytree.node.replay_buffer import ReplayBuffer
 from relaytree.node.wire import (
     FIRST_FRAGMENT_FLAG,
     FRAGMENT_HEADER,
@@ -73,6 +74,29 @@ class BackgroundQueue:
     def drop_expired_sequences(self) -> None:
         while self.sequences and self.sequences[0] not in self.frames:
             heapq.heappop(self.sequences)
+
+
+class RepairQueue(BackgroundQueue):
+    """The frames that running streams lack. Overdue frames move to `viewer_replay`, so that they precede no others."""
+
+    __slots__ = ("viewer_replay",)
+    frames: ReplayBuffer
+
+    def __init__(self, frames: ReplayBuffer, viewer_replay: BackgroundQueue) -> None:
+        super().__init__(frames)
+        self.viewer_replay = viewer_replay
+
+    def pop_overdue_sequences(self) -> list[int]:
+        """If the first frame is overdue, remove it and the demoted frames of the same hole, which one gap covers."""
+        first_sequence = self.sequences[0]
+        if not self.frames.is_frame_overdue(first_sequence):
+            return []
+        sequences, overdue_sequences, sequence = set(self.sequences), [first_sequence], first_sequence
+        while (sequence := sequence + 1) in sequences:
+            if self.frames.is_frame_demoted(sequence) or self.frames.is_frame_overdue(sequence):
+                overdue_sequences.append(sequence)
+        self.sequences = sorted(sequences.difference(overdue_sequences))
+        return overdue_sequences
 
 
 class Shaper:
@@ -274,6 +298,10 @@ class Shaper:
                 queue.drop_expired_sequences()
                 if not queue.sequences:
                     del queues[queue]
+                    continue
+                if isinstance(queue, RepairQueue) and (overdue_sequences := queue.pop_overdue_sequences()):
+                    for sequence in overdue_sequences:
+                        self.add_background_frame(queue.viewer_replay, sequence, 0.0)
                     continue
                 self._fragmented_queue, self._fragment_offset = queue, 0
                 self._fragmented_sequence = heapq.heappop(queue.sequences)

@@ -155,7 +155,7 @@ class Downstream:
     phase: Phase
     hop_count: int
     load: Load
-    background: BackgroundQueue  # The frames above `repair_sequence`.
+    background: BackgroundQueue  # The frames above `repair_sequence`, until they are overdue.
     viewer_replay: BackgroundQueue  # The older frames, which never have repair priority.
     has_alternative: bool = True
     is_backup: bool = False

@@ -7,9 +7,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from relaytree.node import tick
+from relaytree.node.channel_table import ChannelTable
 from relaytree.node.parser import FragmentAssembler, MessageParser
-from relaytree.node.shaper import BackgroundQueue, Shaper
-from relaytree.node.wire import MessageKind, encode_frame
+from relaytree.node.replay_buffer import ReplayBuffer
+from relaytree.node.shaper import BackgroundQueue, RepairQueue, Shaper
+from relaytree.node.wire import EXCESS_WATERMARK, FRAME_ROUTING_HEADER, MessageKind, encode_frame
 from tests.support.forwarding.checks import ByteAuditor
 
 
@@ -156,3 +158,18 @@ def test_tick_grows_only_while_the_process_waits_for_a_cpu():
             run_time_ns, wait_time_ns = run_time_ns + 1000, wait_time_ns + wait_duration_ns
             controller.adjust_tick(0.0, run_time_ns, wait_time_ns)
         assert controller.tick_s == expected_tick_s
+
+
+@pytest.mark.parametrize(
+    ("last_sequence", "expected_sequences"), [(16, [1, 2, 3, 4, 5, 12]), (17, [4, 12, 1, 2, 3, 5])]
+)
+def test_overdue_frame_and_the_excess_frames_of_its_hole_are_sent_last(last_sequence, expected_sequences):
+    connection, buffer, excess_sequences = AuditedConnection(), ReplayBuffer(ChannelTable(), 0), (2, 3, 5, 12)
+    shaper, queue = create_shaper(connection, 4000), RepairQueue(buffer, BackgroundQueue(buffer))
+    for sequence in range(1, last_sequence + 1):
+        watermark = EXCESS_WATERMARK if sequence in excess_sequences else sequence
+        buffer.add_frame(sequence, encode_frame(0, watermark, 0, sequence, sequence * 100_000, b""), is_keyframe=False)
+    for sequence in (1, 2, 3, 4, 5, 12):
+        shaper.add_background_frame(queue, sequence, repair_deadline_s=1.0)
+    shaper.flush(connection.now_s)
+    assert [FRAME_ROUTING_HEADER.unpack_from(frame)[-1] for frame in connection.get_frames()[1]] == expected_sequences

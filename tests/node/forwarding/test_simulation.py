@@ -25,6 +25,11 @@ def test_edge_whose_wall_clock_has_stepped_serves_after_an_outage(seed):
     run_schedule(seed)
 
 
+@pytest.mark.parametrize("seed", [5330760, 5785928])
+def test_overdue_frames_do_not_delay_a_new_viewer(seed):
+    run_schedule(seed)
+
+
 @pytest.mark.parametrize("seed", [2, 4, 46, 54, 64, 78])
 def test_moves_on_links_without_spare_delay_no_frame(seed):
     run_tight_moves(seed)

@@ -18,11 +18,10 @@ from relaytree.node.api.admission import (
 from relaytree.node.api.liveness import MAX_PATH_DELAY_S, LivenessEstimator
 from relaytree.node.api.ordering import Gap, ReorderBuffer
 from relaytree.node.api.viewer import Clock, Viewer
-from relaytree.node.interface import KEEPALIVE_INTERVAL_S, Buffer, DataPlane
+from relaytree.node.interface import GAP_TIMEOUT_S, KEEPALIVE_INTERVAL_S, Buffer, DataPlane
 
 # Each timeout leaves at least 0.3 s of its promised 2 s to a busy machine and to the viewer's connection.
-# These two count from the send time of the last live data, which precedes the fault.
-GAP_TIMEOUT_S = 1.5
+# Like `GAP_TIMEOUT_S`, this one counts from the send time of the last live data, which precedes the fault.
 STALL_TIMEOUT_S = 1.7
 # From the start of an outage, also if some live frames arrived after it.
 OUTAGE_GAP_TIMEOUT_S = 1.65
