@@ -131,7 +131,30 @@ if the probe returns. A request that is answered sooner costs nothing.
 | --- | --- | --- |
 | `d724b52` | 3,000,000 to 4,000,005 | 0 (463 s on 56 vCPUs) |
 | `a5f8ae4`, with every fix above | 5,000,000 to 6,000,005 | 2: seeds 5330760 and 5785928 |
+| `39caa39` | those two, and 8,000,000 to 8,049,999 | 0; the million was not repeated |
 
-Both fail liveness, also on the code from before these fixes. A publisher sends 6 times its envelope, moves then replay its excess
+Both failed liveness, also on the code from before these fixes. A publisher sends 6 times its envelope, moves then replay its excess
 frames at repair priority, and a new viewer waits behind them. It is live within 0.15 s and 0.05 s after the 2 s. Skipping old holes
-in every move, also during a repair, fixed neither. Denying excess frames repair priority is untried; stale frames have the same mark.
+in every move, also during a repair, fixed neither.
+
+The cause is the order, not the priority. A queue is sent in ascending order, so the one frame that the new stream lacked
+followed up to 12 large frames that the older streams had skipped, or were about to skip, with a gap. In 5330760 that frame
+was itself an excess frame, so a lower priority for all excess frames would have kept the order.
+
+The last column is a separate measurement: 3,000 chaos schedules with a publisher at 6 times its envelope, from 1 s before
+the first action to the last. None of them exceeded 2 s with any option, and the counts are too small to rank the options.
+
+| option | 5330760 | 5785928 | schedules with a viewer live after over 1.5 s |
+| --- | --- | --- | --- |
+| before | fails | fails | 12 |
+| A frame 1.5 s older than the newest moves to the viewers' queue. | fails | passes | 10 |
+| The same, and its transmission time counts as age. | fails | passes | 9 |
+| Either of these, but the frame is dropped. | fails | passes | 10 and 9 |
+| **Chosen:** it moves with the stale and excess frames of its hole. | passes | passes | 7 |
+
+With a limit per frame, an overloaded link always sends the frame just under the limit, which is overdue when it arrives.
+One gap covers the whole hole, so the whole hole can yield. Its conforming frames keep their priority, because in 5785928 a
+stream had started inside the hole through another parent. `benchmarks.forwarding_failures` prints the same table before and after.
+
+The age is a difference of origin times. A forward step of the origin's clock during a repair therefore lowers the priority
+of the frames from before the step.

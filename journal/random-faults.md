@@ -64,7 +64,7 @@ Seeds above 100 are of curlew-24, and the others of curlew-300.
 | 753 | Two refusals after 2.07 s. The viewer worker alone stopped for 242 ms. | **Open**. Garbage collection took at most 41 ms in two other runs. |
 | 24, 28, 44 | Frames of 400 to 880 ms without a fault upstream, all on one machine: in the warm-up, in an epoch that changed 256 links, and while the planners restarted. 44 also had late answers. | **Open**. The steady load takes 5.5 of 8 vCPUs. Waiting viewers no longer poll every 25 ms, which saved about half a vCPU in one pair of runs of seed 12. |
 | 3, 19 | In the last campaign, again on one machine: frames of up to 704 ms and one refusal, around the warm-up. | **Open**, as above. |
-| 209 | In the last campaign. A publisher had started during its origin's pause, and the planners were restarting. My reading: the origin overestimated the wait by about 0.1 s and demoted 250 ms of live frames. An edge started a stream on them, and without rate they ended in a gap 3.7 s after the fault. | **Open**. An edge could refuse to start on a demoted frame, or the origin could end the burst when frames arrive at their normal interval. |
+| 209 | A publisher had started during its origin's pause, and the planners were restarting. An edge started a stream on stale frames, and without rate they ended in a gap 3.7 s after the fault. | [No stream starts on a stale frame](#a-stream-that-started-on-a-stale-frame). |
 | 14 | Checker: a frame came 2 ms before the last emulator confirmed a heal, and was measured from the fault's start. | Corrected. |
 | 730 | Checker: a replica that had applied its old log counted toward the majority, although it could not vote. | Replicas log their recovery. |
 
@@ -72,6 +72,27 @@ The independent check's `slow_heal` in seed 311 recurred once in nine runs, with
 trunk separated the other two. Only the empty replica reached all three, and it cannot win an election, so no epoch routed
 around the cut until it healed. This is **open**: a candidate would have to fetch a newer log. Its reports in seeds 328 and 329
 were errors of that checker.
+
+### A stream that started on a stale frame
+
+In seed 209 the origin was paused from 8.96 to 11.20 s, and its publishers reconnected at about 9.12 s. The origin assumed that
+they had started with the pause, so it overestimated every wait and marked the frames up to 11.45 s as stale. Their
+origin times were within the delay bound, so chicago-002 started a stream on frame 828. Frames 829 to 833 took up to 716 ms,
+834 to 837 never came, and the live frames from 838 on waited for them. The channel's four other edges started on 838, after
+65 ms. `test_stream_does_not_start_on_a_stale_frame` reproduces the gap in all 8 cases on the earlier code.
+
+| option | result |
+| --- | --- |
+| **Chosen:** an edge starts no stream while its newest frame is stale or excess. | The 8 cases pass. A start can take 250 ms longer after such a pause, and waits for the next conforming frame or keepalive during an excess. |
+| **Chosen:** after its first frame that is not stale, the origin marks no other. | Otherwise jitter around the 60 ms threshold lets stale frames follow the one on which a stream started. Only a unit test showed this. |
+| The origin ends the burst when frames arrive at their normal interval. | Not built. The burst's last frames would still be stale and within the bound. A burst that is read in chunks could also end it early, which was the symptom of seed 216. |
+
+With both changes and the [overdue frames](forwarding-protocol.md#the-latest-schedule-counts) of `39caa39`, all 11 runs on
+4 vCPUs passed: 209 four times, and 204, 216, 226, 824 and 1001 to 1003 once each. I did not measure how often 209 failed
+before, so the deterministic test is the stronger evidence.
+
+**Open:** the overestimate remains. Those frames have too early an `origin_time_us`, and a stream that was already open
+receives them at low priority.
 
 ## Faults of the product
 
