@@ -58,7 +58,7 @@ Seeds above 100 are of curlew-24, and the others of curlew-300.
 | 216, again | Stale frames reached a link whose child was granted after the `CatchUp`, and crawled for 0.8 s. | A sender asks for rate for any queued low-priority bytes. |
 | 204 | After a 5.6 s pause without planners, viewers asked for the whole backlog, and moves replayed it as repairs. The next keyframe met three empty buckets. | Frames that waited over 3 s are expired at the origin. Viewers' replays also got a queue of their own; the gains were not separated. |
 | 824 | An origin was paused for 0.34 s, sent a keepalive and was isolated. `end` came after 2.01 s. I first blamed its frames' origin times, but none had arrived. | Backdating and the keepalive's wait start at 0.15 s instead of 0.4 s. |
-| 600, 610, 877 | An edge or site healed during a planner outage. | It [keeps join headroom](standby-plane.md#a-heal-during-a-planner-outage). **Open** beyond that headroom (610, 877). I proposed to excuse this in the checker; a second reader refused, because the planner could keep the reservation. |
+| 600, 610, 877 | An edge or site healed during a planner outage. | It [keeps join headroom](standby-plane.md#a-heal-during-a-planner-outage). That was too little for 610 and 877, so it now also keeps [its last demand](standby-plane.md#headroom-for-the-last-demand). I proposed to excuse this in the checker; a second reader refused, because the planner could keep the reservation. |
 | 11 | The first of 66 cached frames expired while it was partly sent, and no `ReplayLimit` followed. The edge's fallback used the declared frame rate. | Both are fixed. |
 | 12, 16 | Refusals after 2.0 to 2.3 s in a mass retry. The only viewer worker ran up to 160 ms late, several times in a row. | A pair that the plan refuses is answered at 1.3 s, and 392 pairs get three workers. On a faster machine seed 16 never had late refusals; the worst lag fell from 53 to 104 ms to 46 to 50 ms. It passed 2 of 3 runs before and 3 of 3 after. |
 | 753 | Two refusals after 2.07 s. The viewer worker alone stopped for 242 ms. | **Open**. Garbage collection took at most 41 ms in two other runs. |

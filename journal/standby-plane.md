@@ -60,6 +60,40 @@ headroom is one channel. Plans without a lost node or trunk are unchanged.
 A healed node that reaches no frontend still has its old epoch. That works as long as its backup parent is the same. It does not
 for a lost main standby whose site chose another, or for a node with the new epoch below a node with the old one.
 
+### Headroom for the last demand
+
+Random-fault seeds 610 and 877 still missed the 2 s. Each sizing now follows the join path of every pair that a lost or cut-off edge
+was watching, and adds the channel once per link. The pairs are copied at the loss, because a cut-off edge soon reports no viewers.
+
+| option | result |
+| --- | --- |
+| Add the demand to the mean of the forecast joins | Not built. On a full resource all join headroom shrinks by one share, so live edges would lose theirs. |
+| Save the pairs in `planner_state` | Not built. Followers have every report, so only a restarted leader lacks them, and a large site has 49,000 pairs. |
+| **A stage of its own, last in priority, never leased, up to 90% utilization** | The table below. A trunk link between two lost nodes gets none, because neither end could acknowledge its release. |
+
+Joins replayed with `model.admission`'s rate limits on the plan 9 s after the loss:
+
+| lost | pairs | admitted before | after | bill before | after |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| curlew-24, one edge | 8 | 4 | 8 | 16 | 17 |
+| curlew-24, site of 7 | 39 | 22 | 39 | 17 | 22 |
+| curlew-300, one edge | 20 | 7 | 20 | 341 | 342 |
+| curlew-300, site of 36 | 405 | 133 | 405 | 334 | 370 |
+| curlew, one edge | 508 | 11 | 508 | 45,245 | 45,284 |
+| curlew, site of 8 | 2,958 | 78 | 2,613 | 45,062 | 45,605 |
+| curlew, site of 22 | 7,979 | 276 | 2,643 | 46,761 | 48,575 |
+| curlew, site of 112 | 49,111 | 1,245 | 7,594 | 44,056 | 45,490 |
+
+A site of curlew fills its standbys' egress. That is **open**; it would have to keep its relays and their branches.
+
+The simulated bills of curlew-24 and curlew-300 without faults are unchanged. In alternating runs on 4 cores, the repair of curlew's
+largest site took 0.35 to 0.37 s, against 0.26 to 0.40 s before. The headroom epoch after it took 0.08 to 0.10 s, against 0.06 to 0.08 s.
+My first version called `np.union1d` twice in every sizing, and took 0.10 to 0.16 s. No raise waited for a release after a second
+failure or at the heal.
+
+Seed 877 failed with five `slow_heal` before the change. With it, 877 and 610 each passed twice without a `capacity` refusal after the
+heal, although 610 had failed only rarely. Seeds 226, 410, 600, 1000 and 1001 passed once each.
+
 ## A second tree for one-node sites
 
 My argument above was half wrong. The primary tree need not change, because a numbering that fits it usually exists.
