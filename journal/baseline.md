@@ -49,3 +49,30 @@ Caveats:
 The bill got worse on purpose. The baseline's cheaper plan breaks the delay promise on this seed; the
 [join limit](join-limit.md) and a limit of five hops for networks of up to 1,000 nodes keep it. CPU per frame did not move,
 because at this load it is the cost of waking up.
+
+## Comparison with `587cf23`
+
+`relaytree run curlew-300 --seed 13` with all nine faults, and `relaytree plan curlew --seed 13`, alternately on a machine with
+32 vCPUs that ran nothing else. The seed was new. Four later fixes, of repairs, stream starts and headroom during a loss, are not included.
+
+| | `baseline` | `587cf23` |
+| --- | --- | --- |
+| verdict | invalid, failed, failed | passed, passed, passed |
+| bill / lower bound | 1.478, 1.473, 1.443 | 1.536, 1.537, 1.533 |
+| the same for the first plan of curlew | 1.177 | 1.201 |
+| worst pair's p99 delay, ms | 1,369, 623, 322 | 244, 218, 228 |
+| the same, keyframes only | 1,780, 1,036, 556 | 293, 299, 272 |
+| p99 time to the first frame, ms | 1,281, 1,002, 470 | 977, 946, 940 |
+| stall after the relay crash, ms | 805, 1,327, 212 | 193, 247, 263 |
+| frames lost at reachable edges when a site is isolated | 22,708, 15,548, 13,766 | 22, 1, 16 |
+| planning time of curlew, s | 2.27, 2.21, 2.14 | 0.78, 0.80, 0.74 |
+| node CPU per delivered frame, µs | 112, 111, 106 | 110, 107, 106 |
+| CPU time that the host withheld, s | 99, 21, 2 | 15, 5, 1 |
+
+The host was noisier for the baseline, so the third runs are the fairest pair. In that pair the first frame takes twice as long as
+at the baseline. That percentile includes the warm-up and requests during faults; I did not find which of them sets it.
+
+The flash crowds show a regression too. At `b837f35`, the p99 first frame at a new edge was 87 to 403 ms by variant, and the median
+delay of earlier viewers 32 to 64 ms. At `87b2296` they are 282 to 478 ms and 63 to 74 ms, on 24 cores instead of 20 or 32. The p99
+first keyframe improved from 717 to 1,306 ms to 410 to 536 ms, and every variant now passes. I suspect the join limit, which makes
+more joins wait for an epoch, and the tick that grows on a busy machine, but did not separate them.
