@@ -105,3 +105,23 @@ get a CPU promptly.
 
 4 of the 258 suspicions took 480 to 550 ms, on video links that had become sparse during an earlier interruption. That slows only
 the detection of a second failure within about 2 s.
+
+## A repair that was cancelled too early
+
+The independent check (seed 908) lost frames at two edges after a relay was killed without planners. Their primary parent
+repaired its own path 6 ms before the standby granted the first of them, so they cancelled their repairs. The missed frames then
+had to cross links with one channel and 0.3 Mbit/s of spare.
+
+An edge without children now keeps its request while frames of the outage are missing. In simulation, with a 3.6 Mbit/s channel
+and ten keyframe phases for each round trip on the backup path:
+
+| round trip, ms | runs with a gap, before and after | the leaf's longest stall, s | the relay's, s |
+| --- | --- | --- | --- |
+| 100 | 2, 0 | 1.37, 0.18 | 0.18 |
+| 160 | 2, 0 | 1.28, 0.27 | 0.27 |
+| 240 | 10, 0 | 0.83, 0.83 | 0.83 |
+
+My first test used 240 ms and expected recovery in 0.5 s, which the relay itself misses there. My second sampled one instant,
+and failed in one phase on a 50 ms limit between two frames. The committed one uses 160 ms and limits every stall to 0.3 s.
+A relay still cancels: a pending request freezes its watermark, which could delay grants below it for a second. Its own viewers can
+therefore still lose frames in this case. More tokens for repairs were not tried; the missed 85 KB were about the whole bucket.

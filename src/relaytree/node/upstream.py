@@ -258,6 +258,8 @@ class UpstreamManager:
                 if candidate.phase is Phase.READY:
                     self._send_subscribe(candidate, 0, now_s)
                 return
+            if self._is_repair_required(candidate, now_s):
+                return
             self.close_upstream(candidate)
         if channel.tried_parents:
             channel.tried_parents.clear()
@@ -269,6 +271,20 @@ class UpstreamManager:
         elif (link := get_usable_link(node, channel, primary)) is not None:
             channel.move_parent, channel.move_time_s = primary, now_s
             self._open_upstream(channel, link, Demand(RequestKind.MOVE, 0, False), now_s)
+
+    def _is_repair_required(self, candidate: Upstream, now_s: float) -> bool:
+        """Return whether a repair outlasts the recovery of the primary path, which may lack rate for a replay.
+
+        A relay never continues it: its frozen watermark would delay the grants of all its descendants.
+        """
+        channel = candidate.channel
+        return (
+            candidate.kind is RequestKind.REPAIR
+            and candidate.link.source == channel.parents[1]
+            and not channel.downstreams
+            and now_s < channel.repair_deadline_s
+            and not channel.buffer.is_complete_through(channel.outage_sequence)
+        )
 
     def _is_awaiting_replay(self, upstream: Upstream, now_s: float) -> bool:
         channel, sequence = upstream.channel, upstream.channel.advance_viewer_replay(now_s)
