@@ -123,5 +123,6 @@ and ten keyframe phases for each round trip on the backup path:
 
 My first test used 240 ms and expected recovery in 0.5 s, which the relay itself misses there. My second sampled one instant,
 and failed in one phase on a 50 ms limit between two frames. The committed one uses 160 ms and limits every stall to 0.3 s.
-A relay still cancels: a pending request freezes its watermark, which could delay grants below it for a second. Its own viewers can
-therefore still lose frames in this case. More tokens for repairs were not tried; the missed 85 KB were about the whole bucket.
+At first a relay still cancelled, because a pending request freezes its watermark, which could delay grants below it for a second.
+The next independent check (seed 1005) then had stalls of 0.8 to 1.3 s at nine edges. The one that I traced was a site's relay,
+and had cancelled as its grant arrived. A relay now waits until its next cycle probe is due, at most 150 ms. More tokens for repairs were not tried; the missed 85 KB were about the whole bucket.

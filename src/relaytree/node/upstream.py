@@ -275,13 +275,13 @@ class UpstreamManager:
     def _is_repair_required(self, candidate: Upstream, now_s: float) -> bool:
         """Return whether a repair outlasts the recovery of the primary path, which may lack rate for a replay.
 
-        A relay never continues it: its frozen watermark would delay the grants of all its descendants.
+        A relay waits only until its next cycle probe is due, because its frozen watermark delays all grants below it.
         """
         channel = candidate.channel
         return (
             candidate.kind is RequestKind.REPAIR
             and candidate.link.source == channel.parents[1]
-            and not channel.downstreams
+            and (not channel.downstreams or now_s < candidate.probe_time_s)
             and now_s < channel.repair_deadline_s
             and not channel.buffer.is_complete_through(channel.outage_sequence)
         )

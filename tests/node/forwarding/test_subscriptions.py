@@ -776,19 +776,20 @@ def test_link_slower_than_planned_is_reported():
 
 
 @pytest.mark.parametrize("kill_delay_s", [index / 5 for index in range(10)])
-def test_leaf_repairs_from_its_backup_if_the_recovered_primary_link_has_no_spare(kill_delay_s):
+@pytest.mark.parametrize("viewer_nodes", [(2, 5), (2, 5, 6)], ids=["leaf", "relay"])
+def test_edge_repairs_from_its_backup_if_the_recovered_primary_link_has_no_spare(viewer_nodes, kill_delay_s):
     channel = msgspec.structs.replace(VIDEO_CHANNEL, bitrate_kbps=3600)
-    parents = {1: (0, NO_NODE), 2: (1, 3), 3: (NO_NODE, 0), 4: (NO_NODE, 3), 5: (2, 4)}
+    parents = {1: (0, NO_NODE), 2: (1, 3), 3: (NO_NODE, 0), 4: (NO_NODE, 3), 5: (2, 4), 6: (5, 4)}
     limits_kbps = dict.fromkeys(get_route_links([parents]), 30_000) | {(2, 5): compute_limit_kbps(channel)}
     overlay = create_overlay(parents, limits_kbps, [channel])
     delays_s = overlay.network.delays_s
     delays_s[0, 3] = delays_s[3, 0] = 0.08
     delays_s[3, 4] = delays_s[4, 3] = 0.03  # Relay 2 recovers before standby 4 grants.
-    relay_sink, leaf_sink = add_viewers(overlay, [(2, 0), (5, 0)])
+    sinks = add_viewers(overlay, [(node, 0) for node in viewer_nodes])
     overlay.network.run_for(kill_delay_s)
     overlay.network.kill_process(1)
     for _ in range(330):
         overlay.network.run_for(0.01)
-        assert overlay.network.now_s - leaf_sink.frame_time_s < 0.3
-    assert_uninterrupted(overlay, [relay_sink, leaf_sink])
+        assert overlay.network.now_s - min(sink.frame_time_s for sink in sinks) < 0.3
+    assert_uninterrupted(overlay, sinks)
     assert overlay.get_parents(5) == [2]
