@@ -149,3 +149,14 @@ and the planners lost their majority 20 ms later. Four frames never arrived, and
 My reading of the event log, not reproduced: they were queued at low priority at the old parent, which the relay closes as soon as the
 frames around the grant are contiguous. Keeping that parent until older holes are filled would freeze the watermark for up to
 0.5 s, and delay grants to other children. I did not try it.
+
+## Campaign at `77c55dd`
+
+curlew-24 passed seeds 201 to 230. curlew-300 passed 16 of seeds 1 to 20, on the same kind of machines as before. All four are **open**.
+
+| seed | violations | cause |
+| --- | --- | --- |
+| 11 | one keyframe 23 ms late in the warm-up | Not traced. The nodes waited for a CPU for up to 27% of the time. |
+| 14 | late frames from the warm-up on, 114 late answers, one stall | Not traced; 36%. |
+| 16 | ten `slow_heal`, about 2.4 s | A site healed while two planners restarted. The branch was granted after 0.1 s, but the viewer's `after` needed 86 cached frames, and 53 had arrived at the timeout. The retry was served. An edge cannot skip cached frames, because that gap would be over 2 s after the fault. |
+| 7 | one `missing_evidence` | The frame was sent 12 ms after the recorded start of its site's kill. The checker takes that time as the death of every node in the site, which is probably too early. |
