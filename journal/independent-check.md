@@ -273,3 +273,39 @@ confirmed by a fix.
 | M | Stalls of 0.43 to 0.47 s in run 31. In run 37, stalls of 1.32 s and then a gap, 1.57 s after the kill. | The repairing node gets its missed frames at once, but the links below it carry one channel with about 0.3 Mbit/s unused. In run 37 both edges had begun their own repair on a backup link of 13.7 Mbit/s, and cancelled it when live frames returned. |
 | N | Stalls of 302 to 324 ms. | The traced standby path had five hops, granted in turn from 0.11 to 0.28 s after the kill. |
 | O | Three resumes were refused with `capacity` without a fault; their retries were served. | The path's trunks were fully reserved, and 2 to 4 of about 50 replayed frames were missing after 1.65 s. A direct trunk from the origin was unused, so the requests were probably feasible. |
+
+## Fourth check
+
+Runs 39 to 46 checked 77c55dd, which fixes M for leaves. curlew-24 had 6 of 32 shared vCPUs, with four runs at once, and curlew-300
+had 26 (24 in run 46). The test suite ran on the other 6. Scenarios were generated with `--seed 1001`, apart from run 46, which
+repeats run 37. Every run is listed, each ran once, and none was invalid.
+
+| run | scenario, load share, seed, duration, fault interval | frames/s | faults | wait | result |
+| --- | --- | --- | --- | --- | --- |
+| 39 | curlew-24, 1, 1001, 70 s, 3 s | 4,600 | 19 | 14% | passed; worst p99 171 ms, and 170 ms for keyframes |
+| 40 | curlew-24, 1, 1002, 70 s, 3 s | 4,200 | 21 | 9% | passed; worst p99 151 ms, and 152 ms for keyframes |
+| 41 | curlew-24, 1, 1003, 70 s, 3 s | 4,700 | 19 | 23% | **failed**: 2 `gap` and 2 `delay` (P) |
+| 42 | curlew-24, 1, 1004, 70 s, 3 s | 4,900 | 16 | 8% | passed; worst p99 187 ms, and 204 ms for keyframes |
+| 43 | curlew-300, 0.16, 1005, 100 s, 4 s | 24,900 | 31 | 10% | **failed**: 9 `relay_stall` of 0.79 to 1.28 s (M) |
+| 44 | curlew-300, 0.16, 1006, 100 s, 4 s | 25,300 | 25 | 13% | passed; worst p99 204 ms, and 250 ms for keyframes |
+| 45 | curlew-300, 0.16, 1007, 100 s, 4 s | 25,100 | 33 | 7% | **failed**: 38 `relay_stall` of 0.41 to 0.47 s (M) |
+| 46 | curlew-300, 0.16, 908, 100 s, 4 s | 25,600 | 28 | 9% | passed; worst p99 221 ms, and 227 ms for keyframes |
+
+`mutate` on run 39: all 37 detected. Neither M nor P is fixed. Their causes are inferred from subscription events alone.
+
+| | what the record showed | probable cause |
+| --- | --- | --- |
+| M | In each run, one channel stalled after the busiest relay was killed without planners. No frame was lost, and the 2 s of promise 1 held, but the target of 300 ms did not. | Relays still cancel their repair. All nine edges of run 43, and the first three of run 45, had children and closed their request to another edge of their site almost at once. |
+| P | Two viewers of channel-00007 resumed with `after` at chicago-001 and chicago-003. They got two frames at 24.00 s and then none for 1.39 s. At 25.39 s came a gap of 2 frames and 60 frames over the bound, so the pairs' p99 was 777 and 754 ms. This violates promises 1 and 2. | The origin was paused from 20.43 to 23.76 s, and the leader from 22.34 to 25.23 s. Both edges closed a subscription at chicago-007 as it was granted, at 24.00 s, and were granted by chicago-002 20 ms later. The two frames were lost in that change of parent, and the streams waited for them. The nodes' CPU wait was at most 6% then. |
+
+### Review of the heal rule in f58066f
+
+| change | assessment |
+| --- | --- |
+| A retry is exempt if its previous stream had a live frame that was sent after the heal | As strict as promise 1. That stream is still checked by `slow_heal` or `stall`, and the retry by `slow_answer`. |
+| `start=keyframe` may wait for the first keyframe of the publisher's connection | As strict. That keyframe must arrive within the delay bound, and `slow_answer` still limits each request to 2 s. |
+
+An older part of the rule is looser than promise 1: the start of any node or trunk fault restarts the 2 s, even if it is not
+upstream of the viewer. It hid nothing here. On all eight records, `slow_heal` had no violation with the current rule, with the rule
+before f58066f, and with only upstream faults restarting the deadline. The checker also accepted 171 refusals as
+`no_planner_majority`.
