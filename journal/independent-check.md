@@ -291,11 +291,12 @@ repeats run 37. Every run is listed, each ran once, and none was invalid.
 | 45 | curlew-300, 0.16, 1007, 100 s, 4 s | 25,100 | 33 | 7% | **failed**: 38 `relay_stall` of 0.41 to 0.47 s (M) |
 | 46 | curlew-300, 0.16, 908, 100 s, 4 s | 25,600 | 28 | 9% | passed; worst p99 221 ms, and 227 ms for keyframes |
 
-`mutate` on run 39: all 37 detected. Neither M nor P is fixed. Their causes are inferred from subscription events alone.
+`mutate` on run 39: all 37 detected. These runs precede 624acb9, which addresses M for relays. P is not fixed.
+Both causes are inferred from subscription events alone.
 
 | | what the record showed | probable cause |
 | --- | --- | --- |
-| M | In each run, one channel stalled after the busiest relay was killed without planners. No frame was lost, and the 2 s of promise 1 held, but the target of 300 ms did not. | Relays still cancel their repair. All nine edges of run 43, and the first three of run 45, had children and closed their request to another edge of their site almost at once. |
+| M | In each run, one channel stalled after the busiest relay was killed without planners. No frame was lost, and the 2 s of promise 1 held, but the target of 300 ms did not. | Relays still cancelled their repair. All nine edges of run 43, and the first three of run 45, had children and closed their request to another edge of their site almost at once. |
 | P | Two viewers of channel-00007 resumed with `after` at chicago-001 and chicago-003. They got two frames at 24.00 s and then none for 1.39 s. At 25.39 s came a gap of 2 frames and 60 frames over the bound, so the pairs' p99 was 777 and 754 ms. This violates promises 1 and 2. | The origin was paused from 20.43 to 23.76 s, and the leader from 22.34 to 25.23 s. Both edges closed a subscription at chicago-007 as it was granted, at 24.00 s, and were granted by chicago-002 20 ms later. The two frames were lost in that change of parent, and the streams waited for them. The nodes' CPU wait was at most 6% then. |
 
 ### Review of the heal rule in f58066f
@@ -307,5 +308,5 @@ repeats run 37. Every run is listed, each ran once, and none was invalid.
 
 An older part of the rule is looser than promise 1: the start of any node or trunk fault restarts the 2 s, even if it is not
 upstream of the viewer. It hid nothing here. On all eight records, `slow_heal` had no violation with the current rule, with the rule
-before f58066f, and with only upstream faults restarting the deadline. The checker also accepted 171 refusals as
+before f58066f, and with only upstream faults restarting the deadline. The checker also accepted 170 refusals as
 `no_planner_majority`.
