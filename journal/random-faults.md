@@ -160,3 +160,9 @@ curlew-24 passed seeds 201 to 230. curlew-300 passed 16 of seeds 1 to 20, on the
 | 14 | late frames from the warm-up on, 114 late answers, one stall | Not traced; 36%. |
 | 16 | ten `slow_heal`, about 2.4 s | A site healed while two planners restarted. The branch was granted after 0.1 s, but the viewer's `after` needed 86 cached frames, and 53 had arrived at the timeout. The retry was served. An edge cannot skip cached frames, because that gap would be over 2 s after the fault. |
 | 7 | one `missing_evidence` | The frame was sent 12 ms after the recorded start of its site's kill. The checker takes that time as the death of every node in the site, which is probably too early. |
+
+The independent check's seeds 1003 and 1013 share an **open** defect. An origin returns, and a subscription that outlived the
+outage recovers. A viewer with `after` starts at once, and about 30 ms later its edge or that edge's parent is granted by another
+parent. Two frames that were sent about 0.1 s before the start never arrive. I would next check whether the stream starts before
+the edge knows the newest sequence number, and whether the second grant drops the request for those frames. The defect first
+appeared after `a6ed525`, `39caa39`, `1b03ecc` and `77c55dd`; I did not bisect, so it may be a regression.
