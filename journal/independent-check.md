@@ -310,3 +310,30 @@ An older part of the rule is looser than promise 1: the start of any node or tru
 upstream of the viewer. It hid nothing here. On all eight records, `slow_heal` had no violation with the current rule, with the rule
 before f58066f, and with only upstream faults restarting the deadline. The checker also accepted 170 refusals as
 `no_planner_majority`.
+
+## Fifth check
+
+Runs 47 to 55 checked 624acb9, on the vCPUs of the fourth check. Scenarios were generated with `--seed 1011`, apart from runs 54
+and 55, which repeat runs 43 and 45. Every run is listed, each ran once, and none was invalid.
+
+| run | scenario, load share, seed, duration, fault interval | frames/s | faults | wait | result |
+| --- | --- | --- | --- | --- | --- |
+| 47 | curlew-24, 1, 1011, 70 s, 3 s | 4,000 | 20 | 6% | passed; worst p99 147 ms, and 139 ms for keyframes |
+| 48 | curlew-24, 1, 1012, 70 s, 3 s | 4,000 | 11 | 6% | passed; worst p99 135 ms, and 180 ms for keyframes |
+| 49 | curlew-24, 1, 1013, 70 s, 3 s | 4,100 | 15 | 10% | **failed**: 1 `gap` and 1 `delay` (probably P) |
+| 50 | curlew-24, 1, 1014, 70 s, 3 s | 4,100 | 18 | 5% | passed; worst p99 149 ms, and 175 ms for keyframes |
+| 51 | curlew-300, 0.16, 1015, 100 s, 4 s | 23,600 | 29 | 11% | passed; worst p99 175 ms, and 265 ms for keyframes |
+| 52 | curlew-300, 0.16, 1016, 100 s, 4 s | 22,600 | 29 | 6% | passed; worst p99 215 ms, and 229 ms for keyframes |
+| 53 | curlew-300, 0.16, 1017, 100 s, 4 s | 25,900 | 31 | 7% | passed; worst p99 236 ms, and 280 ms for keyframes |
+| 54 | curlew-300, 0.16, 1005, 100 s, 4 s | 24,500 | 32 | 8% | **failed**: 1 `feasible_refusal` (Q) |
+| 55 | curlew-300, 0.16, 1007, 100 s, 4 s | 25,300 | 33 | 3% | **failed**: 1 `gap` and 1 `delay` (probably P) |
+
+No run had a `relay_stall` or `relay_repair` (M). P and Q are open.
+
+| | what the record showed | probable cause |
+| --- | --- | --- |
+| P | In run 49, a viewer of channel-00007 that had resumed with `after` at houston-002 got a gap of 2 frames at 35.07 s, and the pair's p99 was 705 ms. In run 55, one of channel-00008 at chicago-003 got a gap of 1 frame at 59.76 s, with a p99 of 590 ms. | In run 49 the killed origin restarted at 33.41 s, and the edge changed its parent at 33.72 s. Run 55 was not traced. |
+| Q | In run 54, tampa-001 refused a live request for channel-00075 as `unreachable` at 71.26 s, after 1.65 s without live data. | Not traced. |
+
+`mutate` on run 47 detected 34 of 37, and none of the three `slow_heal` mutations. They keep only a stream's frames after 11 s,
+and the selected stream had closed at 8.96 s, so they inserted no late frame. This defect of `mutate` is not fixed.
