@@ -6,7 +6,6 @@ from collections.abc import Sequence
 from relaytree.model.refusal import Refusal
 from relaytree.node import frames, replay_demand, stale_frames
 from relaytree.node.heartbeats import SPARSE_EXTRA_SILENCE_S
-from relaytree.node.interface import Buffer
 from relaytree.node.shaper import TOKEN_WAIT_DURATION_S, Connection
 from relaytree.node.state import IncomingLink, NodeState, Phase
 from relaytree.node.upstream import UpstreamManager
@@ -71,9 +70,6 @@ class IncomingLinkManager:
         delay_s = min(MAX_RECONNECT_DELAY_S, MIN_RECONNECT_DELAY_S * 2 ** min(link.failure_count, 8))
         link.failure_count += 1
         self.reconnect_times_s[link] = node.clock() + delay_s * node.generator.uniform(0.75, 1.25)
-
-    def receive_from_source(self, link: IncomingLink, data: Buffer, offset: int, end: int, now_s: float) -> None:
-        self.receive_from_sources([(link, data, offset, end)], now_s)
 
     def receive_from_sources(self, reads: Sequence[frames.Read], now_s: float) -> None:
         """Handle the bytes of `reads`, which must never change.

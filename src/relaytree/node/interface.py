@@ -4,6 +4,7 @@ Everything runs on the node's event loop, and no method blocks. Channels and nod
 No callback runs inside `watch_channel`, `unwatch_channel` or `request_replay`, and a callback may call any method.
 """
 
+import struct
 from collections.abc import Callable, Mapping
 from typing import Protocol
 
@@ -26,6 +27,14 @@ REPLAY_DURATION_S = 3.0
 KEEPALIVE_INTERVAL_S = 0.25
 # A running stream waits for a missing frame for this long after the origin sent the last data before it.
 GAP_TIMEOUT_S = 1.5
+
+ORIGIN_TIME = struct.Struct("!Q")
+ORIGIN_TIME_OFFSET = RECORD_OFFSET + 14
+
+
+def read_origin_time_us(frame: Buffer) -> int:
+    origin_time_us: int = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)[0]
+    return origin_time_us
 
 
 class ChannelListener(Protocol):

@@ -4,7 +4,7 @@ from collections.abc import Iterator, Mapping
 from itertools import chain
 
 from relaytree.node.channel_table import ChannelTable
-from relaytree.node.interface import GAP_TIMEOUT_S, Buffer
+from relaytree.node.interface import GAP_TIMEOUT_S, Buffer, read_origin_time_us
 from relaytree.node.wire import EXCESS_WATERMARK, FRAME_HEADER
 
 
@@ -128,8 +128,7 @@ class ReplayBuffer(Mapping[int, Buffer]):
         frame, newest_frame = self.get(sequence), self.get(self.last_sequence)
         if frame is None or newest_frame is None:
             return False
-        age_us: int = FRAME_HEADER.unpack_from(newest_frame)[-1] - FRAME_HEADER.unpack_from(frame)[-1]
-        return age_us > GAP_TIMEOUT_S * 1e6
+        return read_origin_time_us(newest_frame) - read_origin_time_us(frame) > GAP_TIMEOUT_S * 1e6
 
     def abandon_frames_before(self, sequence: int) -> None:
         self._replay_limit = max(self._replay_limit, sequence)

@@ -269,7 +269,10 @@ class ConnectionAttempt:
         link = links.incoming.attach_source(self._source, self._epoch, socket)
         if link is not None and socket is not None:
             socket.start_reading(
-                partial(links.incoming.receive_from_source, link), partial(links.incoming.close_link, link)
+                lambda data, offset, end, now_s: links.incoming.receive_from_sources(
+                    [(link, data, offset, end)], now_s
+                ),
+                partial(links.incoming.close_link, link),
             )
         self._target.schedule_processing()
 

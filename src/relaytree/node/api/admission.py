@@ -5,13 +5,12 @@ replay that the viewer asked for, and a replay that stops causes no gap in mid-s
 excess frame either: the next frames may have low priority too, and would starve on a link without spare.
 """
 
-import struct
 from collections.abc import Iterable
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.api.liveness import LivenessEstimator
 from relaytree.node.api.viewer import Viewer
-from relaytree.node.interface import RECORD_OFFSET, REPLAY_DURATION_S, Buffer, DataPlane
+from relaytree.node.interface import REPLAY_DURATION_S, DataPlane, read_origin_time_us
 
 # These count from the request. The first leaves 0.35 s of the promised 2 s to a busy machine and to the connection.
 ADMISSION_TIMEOUT_S = 1.65
@@ -21,13 +20,6 @@ NO_PUBLISHER_TIMEOUT_S = 0.5  # A publisher that connected just before the reque
 EXPIRING_REPLAY_TIMEOUT_S = 0.8  # For frames older than `REPLAY_DURATION_S`, which a node may buffer a little longer.
 _TIMEOUTS_S = (NO_PUBLISHER_TIMEOUT_S, EXPIRING_REPLAY_TIMEOUT_S, PLANNED_REFUSAL_TIMEOUT_S, ADMISSION_TIMEOUT_S)
 _PLAYER_POLL_INTERVAL_S = 0.1  # For a viewer that waits for a keyframe beyond `ADMISSION_TIMEOUT_S`.
-ORIGIN_TIME = struct.Struct("!Q")
-ORIGIN_TIME_OFFSET = RECORD_OFFSET + 14
-
-
-def read_origin_time_us(frame: Buffer) -> int:
-    origin_time_us: int = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)[0]
-    return origin_time_us
 
 
 def compute_next_deadline_s(viewer: Viewer, now_s: float) -> float:

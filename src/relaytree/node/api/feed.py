@@ -8,17 +8,19 @@ import math
 from collections.abc import Callable, Iterable
 
 from relaytree.model.refusal import Refusal
-from relaytree.node.api.admission import (
-    ORIGIN_TIME,
-    ORIGIN_TIME_OFFSET,
-    Admission,
-    compute_next_deadline_s,
-    read_origin_time_us,
-)
+from relaytree.node.api.admission import Admission, compute_next_deadline_s
 from relaytree.node.api.liveness import MAX_PATH_DELAY_S, LivenessEstimator
 from relaytree.node.api.ordering import Gap, ReorderBuffer
 from relaytree.node.api.viewer import Clock, Viewer
-from relaytree.node.interface import GAP_TIMEOUT_S, KEEPALIVE_INTERVAL_S, Buffer, DataPlane
+from relaytree.node.interface import (
+    GAP_TIMEOUT_S,
+    KEEPALIVE_INTERVAL_S,
+    ORIGIN_TIME,
+    ORIGIN_TIME_OFFSET,
+    Buffer,
+    DataPlane,
+    read_origin_time_us,
+)
 
 # Each timeout leaves at least 0.3 s of its promised 2 s to a busy machine and to the viewer's connection.
 # Like `GAP_TIMEOUT_S`, this one counts from the send time of the last live data, which precedes the fault.
