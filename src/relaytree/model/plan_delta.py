@@ -111,10 +111,11 @@ def _encode_parts(delta: PlanDelta) -> list[bytes]:
     fields = msgspec.msgpack.encode(msgspec.structs.replace(delta, sites={}))
     if not delta.sites:
         return [fields]
-    # A map with fewer than 16 keys has their number in its first byte.
-    header = [bytes([fields[0] + 1]), fields[1:], msgspec.msgpack.encode("sites")]
     items = [msgspec.msgpack.encode(site) + msgspec.msgpack.encode(update) for site, update in delta.sites.items()]
-    return [*header, struct.pack("!BI", _MAP_32_TYPE, len(items)), *items]
+    # `sites` is the last field, so its items can follow the encoding of the others. msgspec has no streaming encoder.
+    raw_fields = msgspec.msgpack.decode(fields, type=dict[str, msgspec.Raw])
+    raw_fields["sites"] = msgspec.Raw(struct.pack("!BI", _MAP_32_TYPE, len(items)))
+    return [msgspec.msgpack.encode(raw_fields), *items]
 
 
 def decode_delta(entry: bytes) -> PlanDelta:

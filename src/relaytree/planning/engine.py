@@ -224,7 +224,7 @@ class PlanningEngine:
                 self._steps, self._full_plan_s = self._iterate_full_plan(), math.inf
             # A stream of blocked joins must not starve the steps, so each of their epochs includes one. Long steps
             # alternate with the epochs instead, so that an epoch answers the joins that were blocked during the step.
-            is_alternating = planner.count_sizing_steps() > 1
+            is_alternating = planner.is_very_large
             is_due = is_urgent or now_s >= self._last_run_s + _CAUSE_DELAYS_S["demand"]
             if self._steps is not None and not (is_alternating and is_due and self._has_new_step):
                 self._has_new_step = True
@@ -255,7 +255,7 @@ class PlanningEngine:
         for _ in planner.iterate_full_plan():
             yield
             planner.serve_changed_demand()
-        if planner.count_sizing_steps() > 1:
+        if planner.is_very_large:
             # The moves are reported with the full plan's epoch, not with those that pass between these steps.
             moved_count, moved_trunk_count = editor.moved_count, editor.moved_trunk_count
             editor.moved_count = editor.moved_trunk_count = 0
@@ -334,8 +334,7 @@ class PlanningEngine:
         if expired_pairs:
             causes.add("unadmitted")
         # The epochs of a very large plan are too far apart for a second attempt.
-        is_last_attempt = planner.count_sizing_steps() > 1
-        for pairs, is_largest_added in ((self._new_blocked_pairs, is_last_attempt), (expired_pairs, True)):
+        for pairs, is_largest_added in ((self._new_blocked_pairs, planner.is_very_large), (expired_pairs, True)):
             rows = np.array(pairs, np.intp).reshape(-1, 2)
             has_origin = ~np.isin(rows[:, 0], planner.lost_origins.find_retained_channels())
             planner.editor.widen_blocked_paths(rows[has_origin], is_largest_added)
@@ -393,7 +392,7 @@ class PlanningEngine:
 
     def _postpone_sizing(self, causes: set[str], now_s: float) -> bool:
         """Schedule the sizing of a large plan's headroom. Returns False if the current epoch must include it."""
-        if self._planner.count_sizing_steps() > 1:
+        if self._planner.is_very_large:
             self._steps = self._steps or self._iterate_headroom(self._is_renewal_due)
             return True
         self._sizing_deadline_s = min(self._sizing_deadline_s, now_s + _MAX_SIZING_DELAY_S)

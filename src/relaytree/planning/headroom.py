@@ -325,11 +325,7 @@ def _tabulate_worst_joins(channels: Records) -> Records:
 @inline_kernel
 def _bound_squared_burst(worst_joins: Records, rate_kbps: float) -> float:
     """Return an upper bound for distinct channels with this summed rate: the optimum of the fractional knapsack."""
-    low, high = 0, len(worst_joins) - 1
-    while low < high:
-        middle = (low + high) // 2
-        low, high = (middle + 1, high) if worst_joins[middle].rate_kbps < rate_kbps else (low, middle)
-    row = worst_joins[low]
+    row = worst_joins[np.searchsorted(worst_joins["rate_kbps"][:-1], rate_kbps)]
     return to_float(row.squared_burst - row.density * (row.rate_kbps - rate_kbps))
 
 

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.sizing import BURST_DURATION_S
+from relaytree.planning.links import compute_hop_delay_ms
 from relaytree.planning.state import (
     Positions,
     Rates,
@@ -33,7 +34,6 @@ RESERVED, _RAISE, _HEADROOM, _SHORTER_QUEUE, _HEAL_RESERVATION = range(_HEAL + 1
 MAX_HEAL_UTILIZATION = 0.9
 # A node's egress, or a hop.
 RESOURCE_DTYPE = create_dtype(
-    delay_ms="f8",
     is_usable="?",
     can_send_joins="?",
     can_receive_joins="?",
@@ -44,6 +44,8 @@ _BURST_DURATION_MS = 1000 * BURST_DURATION_S
 
 
 class RateInputs(NamedTuple):
+    nodes: Records
+    hops: Records
     # By link.
     links: Records
     headrooms: Records
@@ -214,8 +216,7 @@ def write_rates(
         item.source, item.target, item.queue_delay_ms = link.source, link.target, rates.queue_delay_ms
         item.reserved_kbps, item.limit_kbps = rates.reserved_kbps, limit_kbps
         item.join_limit_kbps = min(rates.join_limit_kbps, limit_kbps)
-        propagation_ms = inputs.resources[inputs.node_count + link.hop].delay_ms + link.extra_delay_ms
-        item.hop_delay_ms = propagation_ms + inputs.resources[link.source].delay_ms + rates.queue_delay_ms
+        item.hop_delay_ms = compute_hop_delay_ms(inputs.nodes, inputs.hops, link, rates.queue_delay_ms)
         _write_components(rates, link.rate_kbps, components_kbps[positions[row]])
     return is_waiting
 

@@ -14,6 +14,7 @@ from relaytree.planning.state import (
     QUEUE_CHANGE_COUNT,
     STALE,
     Record,
+    Records,
     State,
     entry_kernel,
     inline_kernel,
@@ -71,6 +72,13 @@ def size_link_with(link: Record, rate_kbps: float, burst_kbit: float, queue_dela
     """Return the requirement of `link` with one more channel, in whole kbit/s."""
     squared_burst = link.squared_burst + burst_kbit * burst_kbit
     return math.ceil(size_link(link.rate_kbps + rate_kbps, link.burst_kbit + burst_kbit, squared_burst, queue_delay_ms))
+
+
+@inline_kernel
+def compute_hop_delay_ms(nodes: Records, hops: Records, link: Record, queue_delay_ms: Any) -> Any:
+    """Return the propagation, scheduling and queueing delay of `link`. Outside a kernel, it may be an array."""
+    propagation_ms = hops[link["hop"]]["delay_ms"] + link["extra_delay_ms"]
+    return propagation_ms + nodes[link["source"]]["scheduling_ms"] + queue_delay_ms
 
 
 @inline_kernel

@@ -11,6 +11,7 @@ from relaytree.model.plan import Table
 from relaytree.model.sizing import Envelope, compute_channel_load, compute_declared_envelope
 from relaytree.model.topology import Topology
 from relaytree.planning import state as layout
+from relaytree.planning.links import compute_hop_delay_ms
 from relaytree.planning.parallel import MAX_THREAD_COUNT, count_threads, create_filled_array, run_threads
 from relaytree.planning.scheduling import IDLE_SCHEDULING_DELAY_MS, compute_scheduling_delays_ms
 from relaytree.planning.state import ACTIVE, LINK_COUNT, NO_INDEX, NO_LINK, OVERLAP_COUNT, UNUSABLE, Records, State
@@ -265,8 +266,7 @@ class Network:
 
     def compute_hop_delays_ms(self, links: Records) -> NDArray[np.float64]:
         """Return the planned propagation, scheduling and queueing delay of these rows of the link table."""
-        propagation_ms = self.state.hops["delay_ms"][links["hop"]] + links["extra_delay_ms"]
-        return np.asarray(propagation_ms + self.state.nodes["scheduling_ms"][links["source"]] + links["queue_delay_ms"])
+        return np.asarray(compute_hop_delay_ms(self.state.nodes, self.state.hops, links, links["queue_delay_ms"]))
 
     def sum_by_site(self, node_values: NDArray[Any]) -> NDArray[np.float64]:
         return np.bincount(self.state.nodes["site"], node_values, len(self.topology.sites)).astype(np.float64)

@@ -204,8 +204,12 @@ class Planner:
         self.graph.update_arcs()
         self.network.links["allowed_queue_ms"] = np.inf
 
-    def count_sizing_steps(self) -> int:
-        """Return the number of steps of each pass over the plan. If it is 1, `compute_headroom` is short."""
+    @property
+    def is_very_large(self) -> bool:
+        """Whether a pass over the plan is too long for one epoch, so that `iterate_headroom` must size it."""
+        return self._count_sizing_steps() > 1
+
+    def _count_sizing_steps(self) -> int:
         return 1 + int(self.network.state.channels["branch_count"].sum()) // BRANCHES_PER_SIZING_STEP
 
     def compute_headroom(self, is_full: bool) -> None:
@@ -218,7 +222,7 @@ class Planner:
         """Run `compute_headroom` in steps. A change of availability between two steps restarts it."""
         for _ in range(_MAX_STEPPED_ATTEMPT_COUNT):
             self._is_sizing_outdated = False
-            for _ in self._iterate_sizing_attempt(is_full, self.count_sizing_steps()):
+            for _ in self._iterate_sizing_attempt(is_full, self._count_sizing_steps()):
                 yield
                 if self._is_sizing_outdated:
                     break

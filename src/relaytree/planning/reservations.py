@@ -120,13 +120,14 @@ def _select_join_resources(network: Network) -> tuple[NDArray[np.bool_], NDArray
 def _create_rate_inputs(network: Network, is_renewing: bool, replay_kbps: dict[int, dict[int, int]]) -> RateInputs:
     state, link_count, overlaps = network.state, network.link_count, network.overlaps
     resources = np.zeros(len(state.nodes) + len(state.hops), RESOURCE_DTYPE)
-    resources["delay_ms"] = np.append(state.nodes["scheduling_ms"], state.hops["delay_ms"])
     resources["is_usable"] = np.append(state.nodes["rank"] < UNUSABLE, state.hops["is_usable"])
     resources["can_send_joins"], resources["can_receive_joins"] = _select_join_resources(network)
     link_replay_kbps = np.zeros(link_count)
     for source, by_target in replay_kbps.items():
         link_replay_kbps[state.link_indexes[source, list(by_target)]] = list(by_target.values())
     return RateInputs(
+        nodes=state.nodes,
+        hops=state.hops,
         links=network.links,
         headrooms=state.headrooms,
         ledger=state.ledger,
