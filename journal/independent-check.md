@@ -37,6 +37,7 @@ everything else rests on what the clients and the status polls saw.
 | 4 | The active subscriptions of a channel are acyclic at every instant | `loop` |
 | guarantees.md | Only a fault of its origin disconnects a publisher; a new publisher replaces a half-open one | `publisher` |
 | guarantees.md | No process exits by itself, and all are ready after the last fault | `process` |
+| guarantees.md | Delivered frames have subscription events and link records | `missing_evidence` |
 | http-api.md | `start=keyframe` begins at a keyframe | `keyframe_start` |
 | fault targets | One killed edge costs other edges no frame and at most 300 ms; the next epoch is saved within 1.5 s of a leader fault | `relay_repair`, `relay_stall`, `failover` |
 
@@ -52,7 +53,7 @@ The manual also promises the following, which this check does not test. Only the
 | forwarding.md, video.md | A publisher above its envelope harms no other channel; invalid bytes close one connection; branches are released; MPEG-TS |
 | control-plane.md | Every node has a new epoch within 0.4 s; the epoch rate |
 
-`mutate` inserts 37 violations, at least one of each kind, into a real record, one at a time. The byte limit rejects a
+`mutate` inserts 56 violations, at least one of each kind, into a real record, one at a time. The byte limit rejects a
 record whose reads are 10% larger.
 
 ## The instrument
@@ -336,4 +337,40 @@ No run had a `relay_stall` or `relay_repair` (M). P and Q are open.
 | Q | In run 54, tampa-001 refused a live request for channel-00075 as `unreachable` at 71.26 s, after 1.65 s without live data. | Not traced. |
 
 `mutate` on run 47 detected 34 of 37, and none of the three `slow_heal` mutations. They keep only a stream's frames after 11 s,
-and the selected stream had closed at 8.96 s, so they inserted no late frame. This defect of `mutate` is not fixed.
+and the selected stream had closed at 8.96 s, so they inserted no late frame.
+
+## Stricter rules
+
+`mutate` selected any stream with 200 frames. It now requires continuous frames until the first fault, and a second such stream
+for `numbering`. Five other mutations also assumed that the first match was suitable. `loop`, `relay_repair` and `relay_stall` now use
+a subscription that is active, and `failover` and `unconfirmed_start` insert their own planner fault.
+
+A new comparison with the promises and guarantees.md found these differences. Each row has at least one new mutation, 19 in all.
+
+| kind | what the checker accepted, and now reports |
+| --- | --- |
+| `slow_heal` | Late service after a fault that was not upstream, a fault or second cut-off that began after the deadline, or a replaced publisher connection |
+| `slow_heal` | A viewer that was never served, or was served by a request over 4 s after the heal. This hid refusals without a planner majority. |
+| `stall` | No record within 0.5 s of resuming, if the pause was under 1.5 s; cached frames in place of live ones |
+| `gap` | A marker for frames sent after the edge's own pause; any marker at a slow reader |
+| `delay`, `keyframe_delay` | Late frames until 2 s after the end of the edge's own pause |
+| `interruption` | An `end` or a broken connection of a stream that began after the pause or restart |
+| `wrong_answer` | An `end` without a reason |
+| `feasible_refusal` | Without a majority, a refusal excused by pauses or partitions that had healed |
+| `slow_reader` | No `end`, if the edge had been killed before the request |
+| `publisher` | An error within 2 s of the return of `cluster start`, but over 2 s after the origin's start |
+| `epoch_order` | The same epoch adopted twice without a restart |
+| `unconfirmed_start` | Service before the adoption of the latest saved epoch. Grants to children now count as service, so origins are checked too. |
+| `missing_evidence` | Frames without subscription events or link records, for which `loop` and `byte_limit` checked nothing |
+
+| test | result |
+| --- | --- |
+| `mutate` on runs 39, 42, 47, 48 and 49 | All 56 detected on each |
+| The same mutations with the previous checker, on run 47 | The 37 older ones detected, and none of the 19 |
+| The 16 records of runs 39 to 45 and 47 to 55 | The same violations as before, and no new one. The p99 of run 55 is now 575 ms, because more frames count. |
+
+In those records, 113 viewers got their first frame over 2 s after a heal. Of these, 55 were at a restarted edge that waited for a
+planner majority or leader, and 54 had no publisher. Two waited for a keyframe (2.01 s), and two sent their first request after the 2 s.
+
+One difference was kept. When `after` is over 3 s old, the edge's single marker usually extends to the newest frames, and so covers
+frames that are under 3 s old. Promise 1 exempts that marker, and http-api.md documents it.

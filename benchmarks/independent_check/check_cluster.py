@@ -7,8 +7,8 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from .record import Record, Violation
-from .timeline import INFINITY, Timeline
+from .record import FRAME, Record, Violation
+from .timeline import INFINITY, SIGNAL_LAG_S, Timeline
 
 FAILOVER_DEADLINE_S = 1.5
 BURST_DURATION_S = 0.05
@@ -45,6 +45,67 @@ def check_epochs(record: Record, timeline: Timeline) -> Iterator[Violation]:
             )
 
 
+def check_repeated_adoptions(record: Record) -> Iterator[Violation]:
+    """Only a restart allows a node to adopt the same epoch again."""
+    epochs: dict[str, int] = {}
+    for event in record.events:
+        name = event["process"]
+        if event["event"] == "process_started":
+            epochs.pop(name, None)
+        elif event["event"] == "epoch_adopted":
+            if epochs.get(name) == event["epoch"]:
+                yield Violation("epoch_order", event["time_s"], f"{name} adopted epoch {event['epoch']} twice")
+            epochs[name] = event["epoch"]
+
+
+def list_total_outages(timeline: Timeline) -> Iterator[tuple[float, float]]:
+    """Yield the periods in which no two replicas can have been running and connected."""
+    for fault in timeline.faults:
+        if fault.target == "planner:all":
+            restart_times_s = [
+                event["time_s"]
+                for event in timeline.events["process_started"]
+                if fault.action == "kill"
+                and event["process"] in fault.processes
+                and fault.start_time_s < event["time_s"] < fault.end_time_s
+            ]
+            yield fault.start_time_s, min([fault.end_time_s - SIGNAL_LAG_S, *restart_times_s[1:]])
+
+
+def check_starts(record: Record, timeline: Timeline) -> Iterator[Violation]:
+    """A starting node serves no viewer or child until it has reached a majority and adopted the latest saved epoch."""
+    service_times_s = defaultdict(list)
+    for request in record.observations.requests:
+        if len(request.rows) and request.behavior != "slow":
+            service_times_s[request.edge].append(request.rows["time_s"][0])
+    for event in timeline.events["subscription_granted"]:
+        service_times_s[event["parent"]].append(event["time_s"])
+    outages_s = list(list_total_outages(timeline))
+    for event in timeline.events["process_started"]:
+        name, start_time_s = event["process"], event["time_s"]
+        time_s = min((time_s for time_s in service_times_s[name] if time_s > start_time_s), default=None)
+        if time_s is None:
+            continue
+        saved_epoch = max((epoch for epoch, t in timeline.save_times_s.items() if t < start_time_s), default=0)
+        if not any(epoch >= saved_epoch and start_time_s < t <= time_s for epoch, t in timeline.adoptions[name]):
+            yield Violation("unconfirmed_start", time_s, f"{name} served before adopting epoch {saved_epoch} or later")
+        if any(start_s < start_time_s and time_s < end_s for start_s, end_s in outages_s):
+            yield Violation("unconfirmed_start", time_s, f"{name} served without a planner majority")
+
+
+def check_evidence(record: Record, timeline: Timeline) -> Iterator[Violation]:
+    """Delivered frames need subscription events and link records, or `loop` and `byte_limit` would check nothing."""
+    names = list(record.network.node_sites)
+    links = {(names[link & 0xFFFF], names[link >> 16]) for link in np.unique(record.link_rows["link"])}
+    for request in record.observations.requests:
+        if (request.rows["kind"] == FRAME).any() and not any(
+            grant_time_s <= request.close_time_s and (parent, request.edge) in links
+            for parent, grant_time_s, _ in timeline.subscriptions.get((request.channel, request.edge), [])
+        ):
+            message = f"{request.channel} at {request.edge} has frames, but no subscription with link records"
+            yield Violation("missing_evidence", request.close_time_s, message)
+
+
 def check_recovery(record: Record, timeline: Timeline) -> Iterator[Violation]:
     observations, save_times_s = record.observations, timeline.save_times_s.values()
     for fault in timeline.faults:
@@ -60,24 +121,6 @@ def check_recovery(record: Record, timeline: Timeline) -> Iterator[Violation]:
                 yield Violation(
                     "failover", fault.start_time_s, f"the next save took {time_s - fault.start_time_s:.2f} s"
                 )
-        if fault.target == "planner:all":
-            restarted_nodes = {
-                event["process"]
-                for event in timeline.events["process_started"]
-                if fault.start_time_s < event["time_s"] < fault.end_time_s
-            }
-            start_times_s = {
-                event["process"]: event["time_s"]
-                for event in timeline.events["process_started"]
-                if event["time_s"] < fault.end_time_s
-            }
-            for request in observations.requests:
-                if request.edge in restarted_nodes and len(request.rows):
-                    time_s = request.rows["time_s"][0]
-                    if start_times_s[request.edge] < time_s < fault.end_time_s - 1:
-                        yield Violation(
-                            "unconfirmed_start", time_s, f"{request.edge} served without a planner majority"
-                        )
     kill_counts = Counter(name for fault in timeline.faults if "kill" in fault.action for name in fault.processes)
     start_counts = Counter(event["process"] for event in timeline.events["process_started"])
     for name in [*record.network.node_sites, *timeline.planners]:
@@ -182,9 +225,6 @@ def check_byte_limits(record: Record, timeline: Timeline) -> Iterator[Violation]
         for link, rate_kbps in changes.items():
             changes_by_link[link].append((event["epoch"], rate_kbps * 125))
     saves = sorted(timeline.save_times_s.items())
-    adoptions = defaultdict(list)
-    for event in timeline.events["epoch_adopted"]:
-        adoptions[event["process"]].append((event["epoch"], event["time_s"]))
     names, rows = list(record.network.node_sites), record.link_rows
     order = np.argsort(rows["link"], kind="stable")
     for indexes in np.split(order, np.flatnonzero(np.diff(rows["link"][order])) + 1):
@@ -192,7 +232,7 @@ def check_byte_limits(record: Record, timeline: Timeline) -> Iterator[Violation]
         link_rows = link_rows[np.argsort(link_rows["latest_time_s"], kind="stable")]
         link = names[link_rows["link"][0] & 0xFFFF], names[link_rows["link"][0] >> 16]
         change_epochs, rates = np.array(changes_by_link[link]).T
-        for view, history in (("the latest saved", saves), ("the sender's", adoptions[link[0]])):
+        for view, history in (("the latest saved", saves), ("the sender's", timeline.adoptions[link[0]])):
             epochs, times_s = np.array([(0, 0.0), *history]).T
             epoch_rates = rates[np.searchsorted(change_epochs, epochs, "right") - 1]
             is_change = np.r_[True, np.diff(epoch_rates) != 0]
@@ -204,6 +244,9 @@ def check_byte_limits(record: Record, timeline: Timeline) -> Iterator[Violation]
 
 def check_cluster(record: Record, timeline: Timeline) -> Iterator[Violation]:
     yield from check_epochs(record, timeline)
+    yield from check_repeated_adoptions(record)
+    yield from check_starts(record, timeline)
+    yield from check_evidence(record, timeline)
     yield from check_recovery(record, timeline)
     yield from check_loops(timeline)
     yield from check_capacity(record, timeline)

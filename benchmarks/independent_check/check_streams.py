@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from .record import END, FRAME, GAP, KEEPALIVE, Fault, Record, Request, Violation
-from .timeline import DEADLINE_S, EPSILON_S, Timeline
+from .timeline import DEADLINE_S, SIGNAL_LAG_S, Timeline
 from .workload import SLOW_READER_PAUSE_S
 
 REPLAY_BUFFER_S = 3.0
@@ -42,6 +42,8 @@ def check_order(request: Request, timeline: Timeline) -> Iterator[Violation]:
 def check_gaps(request: Request, timeline: Timeline) -> Iterator[Violation]:
     channel, rows = request.channel, request.rows[request.rows["kind"] <= GAP]
     origin_kills = timeline.list_faults(timeline.network.channels[channel].origin, "kill")
+    windows_s = timeline.list_recovery_windows(channel, request.edge)
+    resume_times_s = [pause.end_time_s for pause in timeline.list_faults(request.edge, "pause")]
     for index in np.flatnonzero(rows["kind"] == GAP):
         time_s, first, last = rows[index][["time_s", "sequence", "number"]].item()
         previous_time_s = timeline.get_send_time_s(channel, first, "before")
@@ -52,8 +54,14 @@ def check_gaps(request: Request, timeline: Timeline) -> Iterator[Violation]:
         if is_skip and kills:
             origin_kills.remove(kills[0])
             continue
+        # A slow reader's receive time is only an upper bound of the time at which the edge wrote the marker.
+        earliest_time_s = previous_time_s if request.behavior == "slow" else time_s
         is_exempt = not is_skip and (
-            timeline.is_recovering(channel, request.edge, time_s)
+            any(start_s <= time_s and earliest_time_s <= end_s for start_s, end_s in windows_s)
+            or any(
+                earliest_time_s - DEADLINE_S <= end_s <= time_s + SIGNAL_LAG_S and previous_time_s < end_s
+                for end_s in resume_times_s
+            )
             or (index == 0 and request.after is not None and time_s - previous_time_s > REPLAY_BUFFER_S)
         )
         if not is_exempt:
@@ -95,11 +103,11 @@ def compute_stall_deadline(request: Request, timeline: Timeline, send_time_s: fl
 
 
 def check_stalls(request: Request, timeline: Timeline) -> Iterator[Violation]:
-    frames, delays_s, is_cached = compute_delays(request, timeline)
-    is_live = is_cached | (delays_s <= timeline.network.channels[request.channel].delay_bound_s)
+    frames, delays_s, _ = compute_delays(request, timeline)
+    is_live = delays_s <= timeline.network.channels[request.channel].delay_bound_s
     other_times_s = [request.rows["time_s"][0], *select_idle_times(request, timeline), request.close_time_s]
     times_s = np.r_[frames["time_s"][is_live], other_times_s]
-    send_times_s = np.r_[(frames["time_s"] - delays_s * ~is_cached)[is_live], other_times_s]
+    send_times_s = np.r_[(frames["time_s"] - delays_s)[is_live], other_times_s]
     order = np.argsort(times_s, kind="stable")
     times_s, send_times_s = times_s[order], send_times_s[order]
     for index in np.flatnonzero(np.diff(times_s) > 1.0):
@@ -107,8 +115,22 @@ def check_stalls(request: Request, timeline: Timeline) -> Iterator[Violation]:
         if end_s > (deadline_s := compute_stall_deadline(request, timeline, send_times_s[index], begin_s)):
             message = f"no live frame or end for {end_s - begin_s:.3f} s, {end_s - deadline_s:.3f} s past the deadline"
             yield create_violation("stall", deadline_s, request, message)
+
+
+def check_pauses(request: Request, timeline: Timeline) -> Iterator[Violation]:
+    """After a pause of any duration, the edge reports within RESUME_DEADLINE_S and emits no stale frame."""
+    frames, delays_s, is_cached = compute_delays(request, timeline)
     for pause in timeline.list_faults(request.edge, "pause"):
-        is_stale = ~is_cached & (delays_s > DEADLINE_S) & (np.abs(frames["time_s"] - pause.end_time_s) < DEADLINE_S)
+        deadline_s = pause.end_time_s + RESUME_DEADLINE_S
+        if request.rows["time_s"][0] < pause.start_time_s and deadline_s < request.close_time_s:
+            times_s = np.r_[
+                request.rows["time_s"][request.rows["kind"] != KEEPALIVE], select_idle_times(request, timeline)
+            ]
+            if not ((pause.end_time_s - SIGNAL_LAG_S < times_s) & (times_s <= deadline_s)).any():
+                message = f"no frame, gap marker or end within {RESUME_DEADLINE_S} s of resuming"
+                yield create_violation("stall", deadline_s, request, message)
+        is_stale = ~is_cached & (delays_s > DEADLINE_S) & (frames["time_s"] > pause.start_time_s)
+        is_stale &= frames["time_s"] - delays_s < pause.end_time_s
         for index in np.flatnonzero(is_stale)[:1]:
             message = f"a frame was {delays_s[index]:.2f} s old after the pause"
             yield create_violation("stale_backlog", frames["time_s"][index], request, message)
@@ -126,14 +148,20 @@ def check_outcome(request: Request, timeline: Timeline) -> Iterator[Violation]:
     if answer_time_s > start_time_s + DEADLINE_S:
         yield create_violation("slow_answer", answer_time_s, request, f"status {request.status}, {request.error}")
     if request.outcome == "broken":
+        # A restarted edge may refuse connections until it listens, but must not break one that it has answered.
         kills = timeline.list_faults(request.edge, "kill")
-        if not any(kill.start_time_s <= time_s <= kill.end_time_s + DEADLINE_S for kill in kills):
+        latest_time_s = time_s - DEADLINE_S if request.status is None else request.start_time_s
+        if not any(
+            kill.start_time_s <= time_s and latest_time_s <= timeline.heal_times_s[kill][request.edge] for kill in kills
+        ):
             yield create_violation("interruption", time_s, request, f"broken connection: {request.error}")
     if request.outcome == "ended" and not (
         timeline.is_recovering(channel, request.edge, time_s)
-        or any(timeline.sample_cut_off(channel, request.edge, time_s - DEADLINE_S, time_s))
+        or any(timeline.sample_cut_off(channel, request.edge, max(request.start_time_s, time_s - DEADLINE_S), time_s))
     ):
         yield create_violation("interruption", time_s, request, f"end without an upstream fault: {request.error}")
+    if request.outcome == "ended" and not request.error.get("reason"):
+        yield create_violation("wrong_answer", time_s, request, f"end without a reason: {request.error}")
     if len(request.rows):
         if all(timeline.sample_cut_off(channel, request.edge, request.start_time_s - DEADLINE_S, answer_time_s)):
             yield create_violation("wrong_answer", answer_time_s, request, "status 200 from an edge that is cut off")
@@ -142,43 +170,6 @@ def check_outcome(request: Request, timeline: Timeline) -> Iterator[Violation]:
             for connection in timeline.publications[channel].connections
         ):
             yield create_violation("wrong_answer", answer_time_s, request, "status 200 without a publisher")
-
-
-def check_heal(request: Request, timeline: Timeline) -> Iterator[Violation]:
-    """A viewer that waited or retried since a heal is served within DEADLINE_S, plus its own last pause."""
-    channel, edge, time_s = request.channel, request.edge, request.rows["time_s"][0]
-    heals = [
-        (heal_s, fault)
-        for heal_s, fault in timeline.list_heals()
-        if request.start_time_s - 2 * DEADLINE_S < heal_s < time_s
-        and timeline.is_cut_off(channel, edge, heal_s)
-        and not timeline.is_cut_off(channel, edge, heal_s + EPSILON_S)
-    ]
-    if not heals:
-        return
-    heal_s, fault = max(heals, key=lambda heal: heal[0])
-    bound_s, publication = timeline.network.channels[channel].delay_bound_s, timeline.publications[channel]
-    if previous_stream := timeline.streams_by_close.get((channel, edge, request.previous_close_time_s)):
-        frames, delays_s, _ = compute_delays(previous_stream, timeline)
-        if ((frames["time_s"] - delays_s > heal_s) & (delays_s <= bound_s)).any():
-            return  # The viewer was served after this heal, so the heal's deadline applies to that stream.
-    changes_s = [heal_s, *(other.start_time_s for other in timeline.data_faults)]
-    changes_s += [connection.start_time_s for connection in publication.connections]
-    if fault.action == "kill":  # A restarted node needs a planner majority.
-        changes_s += [min(end_s, time_s) for start_s, end_s in timeline.list_planner_absences() if start_s < time_s]
-    change_s = max(change_s for change_s in changes_s if change_s <= time_s)
-    if request.previous_close_time_s is None:
-        is_late = request.start_time_s + 1 < change_s + DEADLINE_S < time_s
-    else:
-        pause_s = max(0.0, request.start_time_s - max(request.previous_close_time_s, change_s))
-        is_late = request.previous_close_time_s < change_s + DEADLINE_S < time_s - pause_s
-    if is_late and request.is_keyframe_start and request.rows[0]["kind"] == FRAME:
-        # The stream cannot start before the first keyframe of the publisher's connection.
-        sent = publication.rows
-        sent = sent[(sent["connection"] == sent["connection"][request.rows[0]["number"]]) & (sent["flags"] == 1)]
-        is_late = (sent["time_s"] < time_s - bound_s).any()
-    if is_late:
-        yield create_violation("slow_heal", time_s, request, f"served {time_s - change_s:.2f} s after the heal")
 
 
 def check_relay_repair(request: Request, timeline: Timeline) -> Iterator[Violation]:
@@ -232,7 +223,9 @@ def classify_refusal(request: Request, timeline: Timeline) -> str | None:
     for begin_s, end_s in timeline.list_planner_absences():
         if begin_s <= time_s <= end_s + DEADLINE_S:
             # Running nodes keep joining within their headroom, also around one failed edge.
+            # A healed fault excuses nothing, but a restarted node still waits for the majority.
             faults = select_changed_faults(timeline, begin_s - DEADLINE_S, time_s)
+            faults = [fault for fault in faults if fault.action == "kill" or time_s <= fault.end_time_s]
             endpoints = {request.edge, timeline.network.channels[channel].origin}
             is_restarted = any(fault.action == "kill" and endpoints.intersection(fault.processes) for fault in faults)
             needs_plan = len(faults) > 1 or any(len(fault.processes) != 1 for fault in faults)
@@ -252,7 +245,8 @@ def check_refusal(request: Request, timeline: Timeline) -> Iterator[Violation]:
 
 def check_slow_reader(request: Request, timeline: Timeline) -> Iterator[Violation]:
     has_resumed = request.close_time_s - request.start_time_s > SLOW_READER_PAUSE_S + DEADLINE_S
-    is_killed = any(kill.start_time_s < request.close_time_s for kill in timeline.list_faults(request.edge, "kill"))
+    kills = timeline.list_faults(request.edge, "kill")
+    is_killed = any(request.start_time_s - SIGNAL_LAG_S < kill.start_time_s < request.close_time_s for kill in kills)
     if request.outcome != "ended" and (has_resumed or request.outcome == "broken") and not is_killed:
         message = f"no end record after {SLOW_READER_PAUSE_S} s without reading: {request.outcome} {request.error}"
         yield create_violation("slow_reader", request.close_time_s, request, message)
@@ -279,13 +273,11 @@ def compute_pair_delays(record: Record, timeline: Timeline) -> Iterator[tuple[st
 
 def check_publishers(timeline: Timeline) -> Iterator[Violation]:
     for channel, publication in timeline.publications.items():
-        windows_s = []
-        for kill in timeline.list_faults(timeline.network.channels[channel].origin, "kill"):
-            ready_time_s = kill.end_time_s
-            for start_s, end_s in sorted(timeline.list_planner_absences()):  # A restarted origin needs a majority.
-                if start_s <= ready_time_s + DEADLINE_S:
-                    ready_time_s = max(ready_time_s, end_s)
-            windows_s.append((kill.start_time_s, ready_time_s + DEADLINE_S))
+        origin = timeline.network.channels[channel].origin
+        windows_s = [
+            (kill.start_time_s, timeline.find_majority_time(origin, kill) + DEADLINE_S)
+            for kill in timeline.list_faults(origin, "kill")
+        ]
         for connection in publication.connections:
             time_s = connection.close_time_s
             if connection.error and not any(start_s <= time_s <= end_s for start_s, end_s in windows_s):
@@ -304,6 +296,7 @@ def check_streams(record: Record, timeline: Timeline) -> Iterator[Violation]:
     yield from check_publishers(timeline)
     for request in record.observations.requests:
         yield from check_order(request, timeline)
+        yield from check_gaps(request, timeline)
         if request.behavior == "slow" and request.status == 200:
             yield from check_slow_reader(request, timeline)
             continue
@@ -311,9 +304,8 @@ def check_streams(record: Record, timeline: Timeline) -> Iterator[Violation]:
         if request.outcome == "refused":
             yield from check_refusal(request, timeline)
         if len(request.rows):
-            yield from check_gaps(request, timeline)
             yield from check_stalls(request, timeline)
-            yield from check_heal(request, timeline)
+            yield from check_pauses(request, timeline)
             yield from check_relay_repair(request, timeline)
     for kind, request, delay_s, time_s, count in compute_pair_delays(record, timeline):
         if delay_s >= record.network.channels[request.channel].delay_bound_s:

@@ -6,6 +6,7 @@ from collections import Counter
 import numpy as np
 
 from .check_cluster import check_cluster
+from .check_heals import check_heals
 from .check_machine import check_machine, get_max_lag_s, summarize_machine
 from .check_streams import check_streams, classify_refusal, compute_pair_delays
 from .record import FRAME, GAP, Fault, Record, Violation
@@ -15,7 +16,8 @@ PRINTED_VIOLATIONS_PER_KIND = 6
 
 
 def find_violations(record: Record, timeline: Timeline) -> list[Violation]:
-    violations = [*check_streams(record, timeline), *check_cluster(record, timeline), *check_machine(record)]
+    violations = [*check_streams(record, timeline), *check_heals(record, timeline)]
+    violations += [*check_cluster(record, timeline), *check_machine(record)]
     return sorted(violations, key=lambda violation: violation.time_s)
 
 

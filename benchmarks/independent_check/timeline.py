@@ -10,6 +10,8 @@ from .record import FRAME, Fault, Record
 
 DEADLINE_S = 2.0
 MAX_RECOVERY_S = 10.0
+PLANNER_COUNT = 3
+SIGNAL_LAG_S = 0.1  # A fault takes effect after its recorded start, and is undone before its recorded end.
 EPSILON_S = 1e-5
 INFINITY = float("inf")
 
@@ -22,19 +24,17 @@ class Timeline:
         self.events: dict[str, list[dict]] = defaultdict(list)
         for event in record.events:
             self.events[event["event"]].append(event)
-        self.planners = {event["process"] for event in self.events["epoch_stored"]}
+        self.planners = {f"planner-{index + 1}" for index in range(PLANNER_COUNT)}
         self.save_times_s = {event["epoch"]: event["time_s"] for event in reversed(self.events["epoch_saved"])}
+        self.adoptions: dict[str, list[tuple[int, float]]] = defaultdict(list)  # By node: (epoch, time).
+        for event in self.events["epoch_adopted"]:
+            self.adoptions[event["process"]].append((event["epoch"], event["time_s"]))
         self.data_faults = [fault for fault in self.faults if not fault.target.startswith("planner")]
         self.outages = self.find_outages()
         self.heal_times_s = {fault: self.find_heal_times(fault) for fault in self.data_faults}
         self.subscriptions = self.collect_subscriptions()
         self.get_upstream_faults = functools.cache(self.find_upstream_faults)
         self.get_reachable_edges = functools.cache(self.find_reachable_edges)
-        self.streams_by_close = {
-            (request.channel, request.edge, request.close_time_s): request
-            for request in record.observations.requests
-            if len(request.rows)
-        }
         # Per channel, the distinct (sequence, frame number) rows that any viewer received.
         parts = defaultdict(list)
         for request in record.observations.requests:
@@ -57,12 +57,12 @@ class Timeline:
         events = (event for event in self.events[kind] if event["process"] == planner)
         times_s = (event["time_s"] for event in events if event.get("epoch", epoch) >= epoch)
         # The old process can still log between the fault's start time and the signal.
-        return min([limit_s, *(time_s for time_s in times_s if time_s > kill.start_time_s + 0.1)])
+        return min([limit_s, *(time_s for time_s in times_s if time_s > kill.start_time_s + SIGNAL_LAG_S)])
 
     def find_outages(self) -> list[tuple[float, float]]:
         """Return the periods without two connected replicas that have caught up, one of which can plan."""
         # planner-K is in the site with the K-th most edges.
-        site_counts = Counter(self.network.node_sites[edge] for edge in self.network.edges).most_common(3)
+        site_counts = Counter(self.network.node_sites[edge] for edge in self.network.edges).most_common(PLANNER_COUNT)
         sites = {f"planner-{index + 1}": site for index, (site, _) in enumerate(site_counts)}
         periods = []  # (start, end, what is unavailable)
         for fault in self.faults:
@@ -167,12 +167,9 @@ class Timeline:
         ]
 
     def list_recovery_windows(self, channel: str, edge: str) -> list[tuple[float, float]]:
-        """Return the first DEADLINE_S of each fault upstream. The edge's own pause lasts until it has resumed."""
-        pauses = self.list_faults(edge, "pause")
-        return [
-            (fault.start_time_s, (fault.end_time_s if fault in pauses else fault.start_time_s) + DEADLINE_S)
-            for fault in self.get_upstream_faults(channel, edge)
-        ]
+        """Return the first DEADLINE_S of each fault upstream."""
+        faults = self.get_upstream_faults(channel, edge)
+        return [(fault.start_time_s, fault.start_time_s + DEADLINE_S) for fault in faults]
 
     def is_recovering(self, channel: str, edge: str, time_s: float) -> bool:
         return any(start_s <= time_s <= end_s for start_s, end_s in self.list_recovery_windows(channel, edge))
@@ -181,6 +178,15 @@ class Timeline:
         """Return the periods without a majority, and the instants at which the leader failed."""
         times_s = [fault.start_time_s for fault in self.faults if fault.target.endswith(":leader")]
         return self.outages + [(time_s, time_s) for time_s in times_s]
+
+    def find_majority_time(self, name: str, kill: Fault) -> float:
+        """Return the node's restart time, or the end of the planner absences that delayed its first epoch."""
+        time_s = self.heal_times_s[kill][name]
+        adoption_time_s = next((t for _, t in self.adoptions[name] if t > time_s), INFINITY)
+        for start_s, end_s in sorted(self.list_planner_absences()):
+            if start_s <= min(time_s + DEADLINE_S, adoption_time_s):
+                time_s = max(time_s, end_s)
+        return time_s
 
     def list_faults(self, name: str, action: str) -> list[Fault]:
         return [fault for fault in self.faults if fault.action == action and name in fault.processes]
