@@ -83,6 +83,26 @@ def test_repairs_leave_the_join_headroom_free(seed: int) -> None:
     assert list(request_pairs(overlay, pairs)) == pairs
 
 
+def play_partition(
+    driver: EngineDriver,
+    overlay: Overlay,
+    lost_nodes: list[int],
+    lost_trunks: list[tuple[int, int]],
+    duration_s: float,
+    adoption_delay_s: float,
+) -> None:
+    """Save the one epoch that declares the loss, and run until the heal. `lost_nodes` adopt that epoch late."""
+    sites = [node.site for node in driver.plan.topology.nodes]
+    for source, target in product(range(len(sites)), repeat=2):
+        if (source in lost_nodes) != (target in lost_nodes) or (sites[source], sites[target]) in lost_trunks:
+            overlay.network.cut_path(source, target, duration_s)
+    overlay.draw_adoption_delay_s = lambda node: adoption_delay_s * (node in lost_nodes)
+    driver.engine.set_lost(frozenset(lost_nodes), frozenset(lost_trunks))
+    driver.run_for(0, is_acknowledging=False)
+    save_plan(overlay, PlanInspector(driver.plan, ()))
+    overlay.network.run_for(duration_s)
+
+
 def assert_pairs_join_after_heal(
     driver: EngineDriver,
     pairs: list[Pair],
@@ -92,15 +112,7 @@ def assert_pairs_join_after_heal(
 ) -> None:
     overlay = start_overlay(driver.settle(0))
     sinks = request_pairs(overlay, pairs)
-    sites = [node.site for node in driver.plan.topology.nodes]
-    for source, target in product(range(len(sites)), repeat=2):
-        if (source in lost_nodes) != (target in lost_nodes) or (sites[source], sites[target]) in lost_trunks:
-            overlay.network.cut_path(source, target, 5.0)
-    overlay.draw_adoption_delay_s = lambda node: 0.0 if node not in lost_nodes else 5.0 if is_epoch_delivered else 60.0
-    driver.engine.set_lost(frozenset(lost_nodes), frozenset(lost_trunks))
-    driver.run_for(0, is_acknowledging=False)
-    save_plan(overlay, PlanInspector(driver.plan, ()))
-    overlay.network.run_for(5.0)
+    play_partition(driver, overlay, lost_nodes, lost_trunks, 5.0, 5.0 if is_epoch_delivered else 60.0)
     assert any(sink.refusal for sink in sinks.values())
     assert list(request_pairs(overlay, pairs)) == pairs
 
@@ -126,6 +138,7 @@ def test_edges_that_an_epoch_declared_lost_join_after_the_heal(
         ([1, 2, 3, 4], []),
         ([9, 10, 11, 12], []),
         ([5, 6, 7, 8], []),
+        ([*range(5, 13)], []),
         ([], [(2, 3), (3, 2)]),
     ],
     ids=str,
@@ -135,3 +148,28 @@ def test_every_watched_pair_joins_after_the_heal(
 ) -> None:
     driver = create_random_demand(random.Random(seed))
     assert_pairs_join_after_heal(driver, sorted(driver.pairs), lost_nodes, lost_trunks, is_epoch_delivered=True)
+
+
+@pytest.mark.parametrize(("duration_s", "frame_rate_scale"), [(2.0, 1.0), (2.4, 0.5)], ids=["repair", "join"])
+@pytest.mark.parametrize(
+    ("lost_nodes", "lost_trunks"),
+    [([5], []), ([9, 10, 11, 12], []), ([*range(5, 13)], []), ([], [(2, 3), (3, 2)])],
+    ids=["edge", "leaf_site", "two_sites", "only_trunk"],
+)
+def test_viewers_that_resume_after_a_short_partition_get_every_missed_frame(
+    lost_nodes: list[int], lost_trunks: list[tuple[int, int]], duration_s: float, frame_rate_scale: float
+) -> None:
+    driver = create_random_demand(random.Random(0))
+    overlay = start_overlay(driver.settle(0))
+    overlay.channels = [msgspec.structs.replace(each, fps=frame_rate_scale * each.fps) for each in overlay.channels]
+    sinks = request_pairs(overlay, sorted(driver.pairs))
+    play_partition(driver, overlay, lost_nodes, lost_trunks, duration_s, adoption_delay_s=duration_s)
+    resumed_sinks = {
+        (channel, edge): overlay.add_viewer(edge, channel, after_sequence=sink.next_sequence - 1)
+        for (channel, edge), sink in sinks.items()
+        if sink.refusal is not None and sink.next_sequence is not None
+    }
+    overlay.network.run_for(2.0)
+    assert resumed_sinks
+    for pair, sink in resumed_sinks.items():
+        assert (sink.refusal, sink.gaps) == (None, []) and sink.frame_count > 0, pair

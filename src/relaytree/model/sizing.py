@@ -22,6 +22,8 @@ RATE_MARGIN = 1.003
 _THIN_LINK_MARGIN = 0.03
 # The longest queue on one link if the keyframes of all its channels arrive at once.
 ALIGNED_QUEUE_DELAY_MS = 190.0
+# A frame stays in a node's replay buffer for at least this long, unless its channel far exceeds its envelope.
+REPLAY_DURATION_S = 3.0
 
 _KBIT_PER_BYTE = 0.008
 _BURST_SIZE_KBIT = BURST_SIZE_BYTES * _KBIT_PER_BYTE

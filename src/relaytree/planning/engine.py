@@ -203,7 +203,7 @@ class PlanningEngine:
         overlap_s = max(expiry_s, self._last_run_s + _CAUSE_DELAYS_S["headroom"])
         timers_s = [self._full_plan_s, self._event_s, self._surge_s, self._relief_end_s, overlap_s]
         timers_s += [self._unadmitted_pairs.get_deadline_s(), self._planner.slow_links.deadline_s]
-        timers_s.append(self._planner.lost_origins.get_deadline_s())
+        timers_s += [self._planner.lost_origins.get_deadline_s(), self._planner.disconnected_pairs.replay_deadline_s]
         timers_s.append(max(self._refill_s, self._get_cause_deadline_s({self._get_release_cause()})))
         return float(min(self._get_cause_deadline_s(self._causes), *timers_s))
 
@@ -388,6 +388,9 @@ class PlanningEngine:
             self._is_headroom_stale, self._sizing_deadline_s, is_sized = False, math.inf, True
         if is_sized:
             self._next_sizing_s = now_s + is_large * branch_count / _SIZED_BRANCHES_PER_S
+        if now_s >= planner.disconnected_pairs.replay_deadline_s:
+            planner.update_heal_headroom()
+            causes.add("headroom")
         return is_sized
 
     def _postpone_sizing(self, causes: set[str], now_s: float) -> bool:
@@ -438,7 +441,7 @@ class PlanningEngine:
             self._lost_nodes,
             self._lost_trunks,
             self._directives,
-            planner.standby_plane.encode_state(),
+            planner.encode_state(),
         )
         if not is_full and "request" not in causes and _is_same_content(plan, old_plan):
             return None

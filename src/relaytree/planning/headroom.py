@@ -14,6 +14,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import INGRESS, NO_NODE
+from relaytree.model.sizing import REPLAY_DURATION_S
+from relaytree.planning.disconnected_pairs import HealDemand
 from relaytree.planning.links import get_or_create_link
 from relaytree.planning.network import Network
 from relaytree.planning.parallel import map_batches
@@ -45,6 +47,8 @@ from relaytree.planning.state import (
 
 # Spare rate for replay, as a share of the rate that a failure moves to the link.
 REPLAY_FRACTION = 0.15
+# Of the 2 s after a heal. The rest is for reconnections, the viewer's retry and the grants along the path.
+_RESUME_REPLAY_TIME_S = 1.0
 # The queue delays of links that have headroom only.
 _STANDBY_LOCAL_QUEUE_MS = 40.0
 _STANDBY_TRUNK_QUEUE_MS = 25.0
@@ -424,15 +428,57 @@ def _compute_join_kbps(link: Record, headroom: Record, rate_kbps: float, worst_j
     return to_float(max(math.ceil(required_kbps) + 1 - link.required_kbps - headroom.protection_kbps, 0.0))
 
 
-def size_heal_headroom(network: Network, channels: Positions, edges: Positions) -> None:
-    """Write `heal_kbps`, with which all of these pairs can join beside the forecast joins. `channels` is sorted."""
+def size_heal_headroom(network: Network, demand: HealDemand) -> None:
+    """Write `heal_kbps`, with which all pairs of `demand` can join beside the forecast joins, and `resume_kbps`."""
+    state, (channels, edges, is_replaying) = network.state, demand
     if network.has_heal_headroom:
         _clear_headroom(network, ("heal_rate_kbps", "heal_kbps"))
+        _clear_headroom(network, ("resume_kbps",))
     network.has_heal_headroom = len(channels) > 0
-    visited_channels = np.full(len(network.state.nodes), NO_INDEX)
-    # The call without pairs lets `compile_kernels` compile the kernel.
-    worst_joins = _tabulate_worst_joins(network.state.channels[: None if len(channels) else 0])
-    _size_heals(network.state, channels, edges, visited_channels, worst_joins)
+    # The calls without pairs let `compile_kernels` compile the kernels.
+    worst_joins = _tabulate_worst_joins(state.channels[: None if len(channels) else 0])
+    _size_heals(state, channels, edges, np.full(len(state.nodes), NO_INDEX), worst_joins)
+    rows = is_replaying[edges]
+    _sum_resumes(state, channels[rows], edges[rows], np.full((2, len(state.nodes)), NO_INDEX), is_replaying)
+
+
+@inline_kernel
+def _get_join_source(state: State, channel_index: int, node: int) -> int:
+    """Return the parent that has a branch or join headroom for the channel into `node`, or NO_NODE."""
+    source, backup = to_int(state.parents[channel_index, node]), to_int(state.nodes[node].local_backup)
+    is_cold = source != NO_NODE and not state.flags[channel_index, node] & ACTIVE
+    return backup if is_cold and backup < INGRESS else source
+
+
+@inline_kernel
+def _get_backup_source(state: State, channel_index: int, node: int) -> int:
+    backup = to_int(state.nodes[node].local_backup)
+    return to_int(state.backup_sources[channel_index, state.nodes[node].site]) if backup == INGRESS else backup
+
+
+@entry_kernel
+def _sum_resumes(
+    state: State, channels: Positions, edges: Positions, visited_channels: Positions, is_replaying: NDArray[np.bool_]
+) -> None:
+    """Add a whole replay buffer to each link of a pair's two paths, up to the first node that has the missed frames.
+
+    A new request follows the join path. An immediate retry continues the repair, which follows the backup parents.
+    """
+    for row, channel_index in enumerate(channels):
+        channel, flags = state.channels[channel_index], state.flags[channel_index]
+        replay_kbps = (REPLAY_DURATION_S * channel.rate_kbps + channel.burst_kbit) / _RESUME_REPLAY_TIME_S
+        for path_index in range(len(visited_channels)):
+            node = edges[row]
+            while node != channel.origin and visited_channels[path_index, node] != channel_index:
+                visited_channels[path_index, node] = channel_index
+                sources = _get_join_source(state, channel_index, node), _get_backup_source(state, channel_index, node)
+                source = sources[path_index]
+                if source == NO_NODE or (flags[node] & ACTIVE and not is_replaying[node]):
+                    break
+                if sources[0] != sources[1] or visited_channels[1 - path_index, node] != channel_index:
+                    state.headrooms[state.link_indexes[source, node]].resume_kbps += channel.rate_kbps + replay_kbps
+                node = source
+    state.headrooms[NO_LINK].resume_kbps = 0.0
 
 
 @entry_kernel
@@ -443,11 +489,9 @@ def _size_heals(
     for row, channel_index in enumerate(channels):
         channel, flags, node = state.channels[channel_index], state.flags[channel_index], edges[row]
         while node != channel.origin and not flags[node] & ACTIVE and visited_channels[node] != channel_index:
-            visited_channels[node], source = channel_index, to_int(state.parents[channel_index, node])
+            visited_channels[node], source = channel_index, _get_join_source(state, channel_index, node)
             if source == NO_NODE:
                 break
-            if state.nodes[node].local_backup < INGRESS:
-                source = to_int(state.nodes[node].local_backup)
             headroom, node = state.headrooms[state.link_indexes[source, node]], source
             max_rate_kbps = max(headroom.join_total_kbps - headroom.join_rate_kbps, 0.0)
             headroom.heal_rate_kbps = min(headroom.heal_rate_kbps + channel.rate_kbps, max_rate_kbps)

@@ -25,13 +25,15 @@ from relaytree.planning.state import (
 )
 from relaytree.planning.steiner_graph import Floats
 
-# The stages up to `_HEAL` divide the capacities among the limits, and the others divide them again among the
+# The stages up to `_RESUME` divide the capacities among the limits, and the others divide them again among the
 # reservations. The requests of `REQUIRED` and `RESERVED` are granted already.
-STAGE_COUNT = 12
-REQUIRED, _ALIGNED, _PROTECTION, _JOIN, _LEASE, _REPLAY, _HEAL = range(7)
-RESERVED, _RAISE, _HEADROOM, _SHORTER_QUEUE, _HEAL_RESERVATION = range(_HEAL + 1, STAGE_COUNT)
+STAGE_COUNT = 14
+REQUIRED, _ALIGNED, _PROTECTION, _JOIN, _LEASE, _REPLAY, _HEAL, _RESUME = range(8)
+RESERVED, _RAISE, _HEADROOM, _SHORTER_QUEUE, _HEAL_RESERVATION, _RESUME_RESERVATION = range(_RESUME + 1, STAGE_COUNT)
 # Headroom for a heal leaves the rest of a resource free, so that most raises need not wait for its release.
 MAX_HEAL_UTILIZATION = 0.9
+# One end of a link must acknowledge a release, so a link between two lost nodes gets only this share of its trunk.
+_MAX_UNRELEASABLE_SHARE = 0.25
 # A node's egress, or a hop.
 RESOURCE_DTYPE = create_dtype(
     is_usable="?",
@@ -58,7 +60,6 @@ class RateInputs(NamedTuple):
     resources: Records
     shares: Floats  # [resource, stage]; read only for a link that has a resource with `is_full`.
     node_count: int
-    trunk_count: int
     is_renewing: bool
 
 
@@ -108,10 +109,14 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
         join_limit_kbps = np.ceil(link.rate_kbps + (join_kbps + 1) / (full_join_kbps + 1) * headroom.join_rate_kbps)
     replay_kbps = inputs.replay_kbps[row] * (is_usable and ledger.limit_kbps > 0)
     target_kbps += _grant_rate(inputs, link, requests_kbps, _REPLAY, replay_kbps - target_kbps)
-    # One end of a link must acknowledge a release, so a trunk could not take this rate back from two lost nodes.
-    is_releasable = source.is_usable | target.is_usable | (link.hop >= inputs.trunk_count)
+    max_heal_kbps = math.inf if is_joinable else 0.0
+    if not (source.is_usable or target.is_usable):
+        max_heal_kbps = min(max_heal_kbps, _MAX_UNRELEASABLE_SHARE * inputs.hops[link.hop].capacity_kbps)
     full_heal_kbps = np.ceil(to_float(headroom.heal_kbps))
-    heal_kbps = _grant_rate(inputs, link, requests_kbps, _HEAL, full_heal_kbps * (is_joinable & is_releasable))
+    heal_kbps = _grant_rate(inputs, link, requests_kbps, _HEAL, min(full_heal_kbps, max_heal_kbps))
+    # A replay has low priority, so it can use the link's other headroom too.
+    resume_kbps = link.rate_kbps + headroom.resume_kbps - target_kbps - heal_kbps if headroom.resume_kbps > 0 else 0.0
+    resume_kbps = _grant_rate(inputs, link, requests_kbps, _RESUME, min(resume_kbps, max_heal_kbps - heal_kbps))
 
     requests_kbps[RESERVED] = reserved_kbps = ledger.reserved_kbps
     reserved_kbps += _grant_rate(inputs, link, requests_kbps, _RAISE, required_kbps - reserved_kbps)
@@ -133,6 +138,9 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     if headroom.heal_rate_kbps > 0 and heal_kbps >= 0 and join_kbps == full_join_kbps:
         heal_rate_kbps = np.floor((heal_kbps + 1) / (full_heal_kbps + 1) * np.ceil(headroom.heal_rate_kbps))
         join_limit_kbps += heal_rate_kbps if protection_kbps > 0 else heal_kbps
+    target_kbps += resume_kbps
+    missing_kbps = min(target_kbps - reserved_kbps, resume_kbps)
+    reserved_kbps += _grant_rate(inputs, link, requests_kbps, _RESUME_RESERVATION, missing_kbps)
     return _LinkRates(
         required_kbps,
         aligned_kbps,
@@ -181,7 +189,7 @@ def divide_capacities(
             for resource in (to_int(link.source), inputs.node_count + link.hop):
                 granted_kbps[resource] += previous_kbps
                 requested_kbps[resource] += requests_kbps[stage]
-        utilization = MAX_HEAL_UTILIZATION if stage == _HEAL else 1.0
+        utilization = MAX_HEAL_UTILIZATION if stage in (_HEAL, _RESUME) else 1.0
         for resource, capacity_kbps in enumerate(capacities_kbps):
             free_kbps = max(utilization * capacity_kbps - granted_kbps[resource], 0.0)
             if requested_kbps[resource] > free_kbps:

@@ -21,6 +21,7 @@ from relaytree.planning.network import Network
 from relaytree.planning.reservations import find_short_links, restore_reservations
 from relaytree.planning.route_tables import decode_routes
 from relaytree.planning.router import Router
+from relaytree.planning.saved_state import decode_state, encode_state
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.site_graph import SiteGraph
 from relaytree.planning.slow_links import SlowLinks
@@ -53,9 +54,10 @@ class Planner:
         self.router = Router(self.network, self.graph, self.demand, self.editor, self.resolver)
         self.envelope_grants = EnvelopeGrants(self.network, self.editor, self.router, saved_plan.envelopes)
         self.lost_origins = LostOrigins(self.network, self.demand, self.editor, saved_plan)
-        self._disconnected_pairs = DisconnectedPairs(self.network, self.graph)
+        self._saved_state, self._encoded_state = decode_state(saved_plan.planner_state), saved_plan.planner_state
+        self.disconnected_pairs = DisconnectedPairs(self.network, self.graph, self._saved_state.disconnected_channels)
         self.slow_links = SlowLinks(self.network)
-        self.standby_plane = StandbyPlane(self.network, self.graph, settings, saved_plan.planner_state)
+        self.standby_plane = StandbyPlane(self.network, self.graph, settings, self._saved_state)
         self.unprotected_pair_count = 0
         self._is_sizing_outdated = False
         self._all_channels = np.arange(len(topology.channels), dtype=np.int32)
@@ -65,6 +67,14 @@ class Planner:
         if saved_plan.epoch > 0:
             self.network.restore_scheduling_delays(saved_plan.links)
             decode_routes(saved_plan, self.network.state.parents)
+
+    def encode_state(self) -> bytes:
+        """Return `Plan.planner_state`. It is compressed only if it has changed, because a lost site makes it large."""
+        state = self.standby_plane.create_saved_state()
+        state.disconnected_channels = self.disconnected_pairs.channel_bitmaps
+        if state != self._saved_state:
+            self._saved_state, self._encoded_state = state, encode_state(state)
+        return self._encoded_state
 
     def pin_relays(self, is_unreported: NDArray[np.bool_]) -> None:
         """Keep the saved relays of each site with an unreported edge. Precedes the first `update_availability`."""
@@ -261,7 +271,10 @@ class Planner:
         arrivals = self.demand.forecast_arrivals(self._settings.join_horizon_s, self.editor.now_s)
         self.editor.session_duration_s = self.demand.session_duration_s
         yield from iterate_join_headroom(self.network, arrivals, step_count)
-        size_heal_headroom(self.network, *self._disconnected_pairs.update_pairs(self.editor.now_s))
+        self.update_heal_headroom()
+
+    def update_heal_headroom(self) -> None:
+        size_heal_headroom(self.network, self.disconnected_pairs.update_pairs(self.editor.now_s))
 
     def _iterate_protection(
         self, branches: Records, is_short: NDArray[np.bool_] | None, step_count: int

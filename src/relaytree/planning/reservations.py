@@ -138,7 +138,6 @@ def _create_rate_inputs(network: Network, is_renewing: bool, replay_kbps: dict[i
         resources=resources,
         shares=np.ones((len(resources), STAGE_COUNT)),
         node_count=len(state.nodes),
-        trunk_count=len(network.trunks),
         is_renewing=bool(is_renewing),
     )
 

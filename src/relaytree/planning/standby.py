@@ -4,23 +4,21 @@ Repairs and cold joins use it, so their headroom is pooled on few links. See jou
 """
 
 import math
-import zlib
 from typing import Any
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.planning.exposures import compute_exposures
 from relaytree.planning.network import Network
+from relaytree.planning.saved_state import SavedState
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.site_graph import SiteGraph
 from relaytree.planning.state import DRAINED, NO_INDEX, PREFERRED_RELAY, RESERVE_RELAY, STANDBY, UNUSABLE
 from relaytree.planning.steiner import solve_trees
 from relaytree.planning.steiner_graph import NO_ARC
 
-_STATE_VERSION = 1
 _MAX_GROUP_SIZE = 48
 _MIN_GROUP_COUNT_WITHOUT_MAIN = 3
 # A repair's request and its first frames each cross the tree once, which limits the tree's delay.
@@ -35,14 +33,8 @@ _MINIMUM_GAIN = 0.03
 _SHORT_TRUNK_COST_FACTOR = 4.0
 
 
-class _SavedPlane(msgspec.Struct, array_like=True):
-    version: int
-    standbys: list[list[int]]  # By site, the main standby first.
-    trees: dict[int, list[tuple[int, int]]]  # By root site: (source_site, target_site) trunks.
-
-
 class StandbyPlane:
-    def __init__(self, network: Network, graph: SiteGraph, settings: PlannerSettings, saved_state: bytes) -> None:
+    def __init__(self, network: Network, graph: SiteGraph, settings: PlannerSettings, saved_state: SavedState) -> None:
         self._network, self._graph, self._settings = network, graph, settings
         site_count, state = len(network.topology.sites), network.state
         self._roots, self._root_indexes = np.unique(graph.roots, return_inverse=True)
@@ -50,23 +42,20 @@ class StandbyPlane:
         self._standbys: list[list[int]] = [[] for _ in range(site_count)]
         self._has_new_backups = False
         self._cost_factors = np.ones(len(network.trunks))
-        saved = msgspec.msgpack.decode(zlib.decompress(saved_state)) if saved_state else [None]
-        if saved[0] == _STATE_VERSION:
-            plane = msgspec.convert(saved, _SavedPlane)
-            self._standbys[: len(plane.standbys)] = plane.standbys
-            for tree, root in zip(self._trees, self._roots.tolist(), strict=True):
-                for source_site, target_site in plane.trees.get(root, []):
-                    hop = state.hop_indexes[source_site, target_site]
-                    tree[target_site] = hop if hop < len(network.trunks) else NO_ARC
+        self._standbys[: len(saved_state.standbys)] = saved_state.standbys
+        for tree, root in zip(self._trees, self._roots.tolist(), strict=True):
+            for source_site, target_site in saved_state.trees.get(root, []):
+                hop = state.hop_indexes[source_site, target_site]
+                tree[target_site] = hop if hop < len(network.trunks) else NO_ARC
         self._min_standby_counts = [len(standbys) for standbys in self._standbys]
 
-    def encode_state(self) -> bytes:
+    def create_saved_state(self) -> SavedState:
         trunks = np.column_stack([self._graph.sources, self._graph.targets])
         trees = {
             root: trunks[tree[tree != NO_ARC]].tolist()
             for root, tree in zip(self._roots.tolist(), self._trees, strict=True)
         }
-        return zlib.compress(msgspec.msgpack.encode(_SavedPlane(_STATE_VERSION, self._standbys, trees)))
+        return SavedState(standbys=list(self._standbys), trees=trees)
 
     def find_default_routes(self, node: int, parent_sites: NDArray[Any]) -> NDArray[np.bool_]:
         """Return, by channel, whether the branch into `node` from `parent_sites` is that of the saved standby plane."""

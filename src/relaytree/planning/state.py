@@ -124,6 +124,7 @@ HEADROOM_DTYPE = create_dtype(
     join_kbps="f4",
     heal_rate_kbps="f4",  # The further rate that heal_kbps admits, for the channels of disconnected edges.
     heal_kbps="f4",
+    resume_kbps="f4",  # The rate of those channels, and of the replay for their viewers that resume with `after`.
     backup_index="i4",  # Among the links of the backup plane, from 1.
 )
 # By link: what the epochs have promised.

@@ -1,0 +1,52 @@
+"""Prints the bill while an edge or a site is lost: python -m benchmarks.heal_bills SCENARIO.
+
+Lost nodes acknowledge nothing, so a link between two of them keeps its reservation, as in a live cluster.
+"""
+
+import numpy as np
+import typer
+
+from relaytree.model.plan import create_empty_plan
+from relaytree.model.reports import NodeReport
+from relaytree.model.scenario import Scenario
+from relaytree.planning.bill import compute_bill
+from relaytree.planning.engine import PlanningEngine
+from relaytree.testbed.builtin_scenarios import load_scenario
+from relaytree.testbed.simulation.snapshot import compute_first_plan
+
+SAMPLE_TIMES_S, EPOCH_DURATION_S = (2.0, 9.0), 0.01
+
+
+def compute_bill_ratios(scenario: Scenario, lost_nodes: list[int]) -> list[float]:
+    """Return the bill at each of `SAMPLE_TIMES_S` after the loss, divided by the bill before it."""
+    engine, now_s, ratios = PlanningEngine(create_empty_plan(scenario.topology)), 0.0, []
+    first_bill = compute_bill(scenario.topology, compute_first_plan(engine, scenario.get_demand_at(0)).plan.links)
+    engine.set_lost(frozenset(lost_nodes), frozenset())
+    for end_s in SAMPLE_TIMES_S:
+        while (now_s := max(now_s, min(engine.get_deadline_s(), end_s))) < end_s:
+            engine.compute_plan(now_s)
+            for node in set(range(len(scenario.topology.nodes))).difference(lost_nodes):
+                engine.handle_report(NodeReport(node, 0, engine.plan.epoch, closed_sources=lost_nodes))
+            now_s += EPOCH_DURATION_S
+        ratios.append(compute_bill(scenario.topology, engine.plan.links).total / first_bill.total)
+    return ratios
+
+
+def main(scenario_name: str, seed: int = 1) -> None:
+    scenario = load_scenario(scenario_name, seed)
+    sites = np.array([node.site for node in scenario.topology.nodes])
+    edge_sites = sorted({node.site for node in scenario.topology.nodes if node.role == "edge"})
+    site_nodes = sorted((np.flatnonzero(sites == site).tolist() for site in edge_sites), key=len)
+    cases = {
+        "the edge with the most channels": [int(np.bincount(scenario.get_demand_at(0)["edge"]).argmax())],
+        "the median site": site_nodes[len(site_nodes) // 2],
+        "the largest site": site_nodes[-1],
+    }
+    print(f"| lost | edges | {' | '.join(f'bill after {time_s:g} s' for time_s in SAMPLE_TIMES_S)} |")
+    for name, lost_nodes in cases.items():
+        cells = (f"{ratio - 1:+.1%}" for ratio in compute_bill_ratios(scenario, lost_nodes))
+        print(f"| {name} | {len(lost_nodes)} | {' | '.join(cells)} |", flush=True)
+
+
+if __name__ == "__main__":
+    typer.run(main)

@@ -1,0 +1,26 @@
+"""The encoding of `Plan.planner_state`: what a new leader cannot derive from the routes and the nodes' reports."""
+
+import zlib
+
+import msgspec
+
+_VERSION = 1
+
+
+class SavedState(msgspec.Struct, array_like=True):
+    """A field that is appended with a default needs no new version: older code ignores it."""
+
+    version: int = _VERSION
+    standbys: list[list[int]] = []  # By site, the main standby first.
+    trees: dict[int, list[tuple[int, int]]] = {}  # By root site: the standby plane's (source_site, target_site) trunks.
+    disconnected_channels: dict[int, bytes] = {}  # By edge: a bitmap of the channels that it would request on a heal.
+
+
+def encode_state(state: SavedState) -> bytes:
+    return zlib.compress(msgspec.msgpack.encode(state))
+
+
+def decode_state(data: bytes) -> SavedState:
+    """Return the empty state if `data` is empty or has another version."""
+    fields = msgspec.msgpack.decode(zlib.decompress(data)) if data else [None]
+    return msgspec.convert(fields, SavedState) if fields[0] == _VERSION else SavedState()
