@@ -25,6 +25,8 @@ def run_batch(replica_class: type[Replica], seeds: range) -> tuple[collections.C
             totals["saved_epochs"] += len(simulation.checker.saved_hashes)
             totals["rollbacks"] += simulation.rollback_count
             totals["confirmed_reads"] += simulation.confirmed_read_count
+            totals["log_copies"] += simulation.delivered_copy_count
+            totals["live_partitions"] += simulation.live_partition_count
     return totals, failures
 
 

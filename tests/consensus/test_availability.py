@@ -37,6 +37,11 @@ class TimedSimulation:
     def isolate_replica(self, index: int) -> None:
         self.cut_links |= {frozenset({index, peer}) for peer in self.simulation.indexes}
 
+    def restart_replica(self, index: int, discarded_version_count: int) -> None:
+        while index in self._syncing:
+            self._run_event()
+        self.simulation.restart_replica(index, discarded_version_count)
+
     def close_connections(self, index: int) -> None:
         for peer in set(self.simulation.indexes) - {index}:
             self._schedule(ROUND_TRIP_S / 2, peer, self.simulation.disconnect_peer, peer, index)
@@ -93,7 +98,9 @@ def measure_failover_s(seed: int, replica_count: int, is_crash: bool) -> float:
     timed.isolate_replica(leader)
     if is_crash:
         timed.close_connections(leader)
-    return timed.measure_failover_s(leader)
+    failover_s = timed.measure_failover_s(leader)
+    assert timed.simulation.delivered_copy_count == 0
+    return failover_s
 
 
 @pytest.mark.parametrize("replica_count", [3, 5])
@@ -114,6 +121,21 @@ def test_replica_that_is_ready_to_lead_wins_over_an_equal_one(is_crash: bool) ->
             timed.close_connections(leader)
         timed.measure_failover_s(leader)
         assert timed.simulation.replicas[ready].is_leading
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+@pytest.mark.parametrize("discarded_version_count", [2, 1000], ids=["old_disk", "empty_disk"])
+def test_restarted_replica_is_elected_if_only_it_reaches_the_others(
+    replica_count: int, discarded_version_count: int
+) -> None:
+    for seed in range(20):
+        timed = TimedSimulation(seed, replica_count)
+        simulation, leader = timed.simulation, timed.leader
+        restarted = (leader + 1) % replica_count
+        timed.cut_links = set(map(frozenset, itertools.combinations(set(simulation.indexes) - {restarted}, 2)))
+        timed.restart_replica(restarted, discarded_version_count)
+        assert timed.measure_failover_s(leader) < 3
+        assert simulation.replicas[restarted].is_leading
 
 
 def test_slow_disks_still_elect_a_leader() -> None:

@@ -7,7 +7,9 @@ from pathlib import Path
 
 import pytest
 
+from relaytree.consensus.protocol import Message
 from relaytree.consensus.storage import DAMAGED_SUFFIX, DATABASE_FILE
+from relaytree.consensus.transport import PROTOCOL, Transport
 from relaytree.model.errors import InputError
 from tests.support.replicas import RecordingApplication, ReplicaGroup
 from tests.support.waiting import wait_until
@@ -106,6 +108,36 @@ async def test_epoch_held_by_one_stopped_replica_is_not_lost(group: ReplicaGroup
     await group.wait_for_convergence(2)
     assert {service.get_status().epoch_hash for service in group.services.values()} == {entry.epoch_hash}
     assert (directory / (DATABASE_FILE + DAMAGED_SUFFIX)).exists() == (disk == "damaged")
+
+
+async def test_empty_replica_leads_two_that_cannot_reach_each_other(
+    group: ReplicaGroup, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    payloads = [b"first", os.urandom(11_000_000), b"third", b"fourth"]
+    await group.save_payload(payloads[1])
+    await wait_until(lambda: is_compacted(group), 20)
+    await group.save_payload(payloads[2])
+    leader, emptied, follower = await get_leader_and_followers(group)
+    transports = {index: service.handlers[PROTOCOL].__self__ for index, service in group.services.items()}
+    cut_links = {(transports[leader], follower), (transports[follower], leader)}
+    send_message = Transport.send_message
+
+    def send_unless_cut(transport: Transport, peer: int, message: Message) -> None:
+        if (transport, peer) not in cut_links:
+            send_message(transport, peer, message)
+
+    monkeypatch.setattr(Transport, "send_message", send_unless_cut)
+    await group.stop_replicas(emptied)
+    shutil.rmtree(group.get_data_directory(emptied))
+    group.start_replicas(emptied)
+    assert (await group.save_payload(payloads[3])).epoch == 4
+    assert group.services[emptied].is_leader
+
+    await group.stop_replicas(0, 1, 2)
+    group.start_replicas(0, 1, 2)
+    await group.wait_for_convergence(4)
+    assert group.applications[emptied].payloads == payloads
+    assert not (group.get_data_directory(emptied) / (DATABASE_FILE + DAMAGED_SUFFIX)).exists()
 
 
 async def test_empty_disks_never_initialize_without_first_start(group: ReplicaGroup) -> None:

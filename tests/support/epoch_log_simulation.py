@@ -3,8 +3,12 @@
 Each step applies one event (a restart, a disk rollback, a power loss, a timeout, a proposal, a read or a compaction)
 and then runs a random subset of the replicas. The others are paused or partitioned, and their messages stay in flight.
 Safety is checked after every action. At the end the network heals, and the replicas must converge by their own timers.
+
+A second phase repeats this with a random set of cut links. Before these heal, an epoch must be saved if any replica
+reaches an election quorum.
 """
 
+import itertools
 import random
 from collections.abc import Collection
 from typing import NamedTuple
@@ -15,11 +19,14 @@ from relaytree.consensus.protocol import (
     Acknowledgement,
     Append,
     Ballot,
+    FetchLog,
     Heartbeat,
     HeartbeatReply,
+    LogCopy,
     Message,
     Prepare,
     PrepareReply,
+    ProbeReply,
     Write,
 )
 from relaytree.consensus.replica import ELECTION_TIMEOUT_S, TICK_INTERVAL_S, Replica
@@ -28,6 +35,7 @@ from relaytree.consensus.state import DurableState
 STEP_COUNT = 25
 MAX_CONVERGENCE_TIME_S = 15.0
 DELAYABLE_TYPES = (Prepare, PrepareReply, Append, Acknowledgement, Heartbeat, HeartbeatReply)
+FETCH_TYPES = (ProbeReply, FetchLog, LogCopy)
 
 
 class SafetyError(AssertionError):
@@ -89,6 +97,8 @@ class Simulation:
         self.messages: list[tuple[int, int, Message]] = []
         self.checker = SafetyChecker()
         self.rollback_count = self.confirmed_read_count = self._proposal_count = 0
+        self.delivered_copy_count = self.live_partition_count = 0
+        self.cut_links: set[frozenset[int]] = set()  # Their messages stay in flight.
         self._replica_class = replica_class
         self._disks = [[EMPTY_DISK] for _ in self.indexes]
         self.delivered_messages: list[list[tuple[int, int, Message]]] = [[] for _ in self.indexes]
@@ -141,6 +151,7 @@ class Simulation:
 
     def deliver_message(self, sender: int, receiver: int, message: Message) -> None:
         self.delivered_messages[receiver].append((sender, receiver, message))
+        self.delivered_copy_count += isinstance(message, LogCopy)
         self.replicas[receiver].handle_message(sender, message, self.now_s)
         self._collect_output(receiver)
 
@@ -153,7 +164,7 @@ class Simulation:
                     self.sync_writes(index)
             messages, self.messages = self.messages, []
             for sender, receiver, message in messages:
-                if sender in indexes and receiver in indexes and isinstance(message, message_types):
+                if self._is_connected(sender, receiver, indexes) and isinstance(message, message_types):
                     self.deliver_message(sender, receiver, message)
                 else:
                     delayed_messages.append((sender, receiver, message))
@@ -164,19 +175,62 @@ class Simulation:
 
     def run_until_converged(self) -> None:
         """Heal everything, and require that every replica recovers and learns that a new entry is saved."""
+        self.cut_links.clear()
         deadline_s, least_epoch = self.now_s + MAX_CONVERGENCE_TIME_S, len(self.checker.saved_hashes) + 1
         while any(replica.is_recovering or replica.saved_epoch < least_epoch for replica in self.replicas):
             assert self.now_s < deadline_s, f"the replicas did not converge in {MAX_CONVERGENCE_TIME_S} s"
-            self.now_s += TICK_INTERVAL_S
-            for index in self.indexes:
-                self.tick_replica(index)
-            self.deliver_within(self.indexes)
-            for index in self.get_leaders():
-                if self.replicas[index].state.log.last.epoch < least_epoch:
-                    self.propose_entry(index)
-            self.deliver_within(self.indexes)
+            self._run_tick(least_epoch)
+
+    def run_until_saved(self, timeout_s: float = MAX_CONVERGENCE_TIME_S) -> None:
+        """Require that an entry which no replica holds yet is saved, although `cut_links` do not heal."""
+        deadline_s = self.now_s + timeout_s
+        least_epoch = max(replica.state.log.last.epoch for replica in self.replicas) + 1
+        held_messages = []
+        while least_epoch not in self.checker.saved_hashes:
+            assert self.now_s < deadline_s, f"no epoch was saved in {timeout_s} s with cut_links={self.cut_links}"
+            self._run_tick(least_epoch)
+            held_messages += self.messages
+            self.messages = []
+        self.messages = held_messages
 
     def run_schedule(self) -> None:
+        self._run_random_steps(DELAYABLE_TYPES)
+        self.run_until_converged()
+        self._cut_random_links()
+        self._run_random_steps(DELAYABLE_TYPES + FETCH_TYPES)
+        if self.generator.random() < 0.5:
+            self._cut_random_links()
+        if any(self._is_quorum_reachable(index) for index in self.indexes):
+            self.run_until_saved()
+            self.live_partition_count += 1
+        self.run_until_converged()
+
+    def _cut_random_links(self) -> None:
+        """In half of the partitions, one replica keeps all of its links."""
+        generator = self.generator
+        connected_index = generator.choice(self.indexes) if generator.random() < 0.5 else None
+        links = [frozenset(link) for link in itertools.combinations(self.indexes, 2) if connected_index not in link]
+        self.cut_links = set(generator.sample(links, generator.randint(1, len(links))))
+
+    def _is_connected(self, sender: int, receiver: int, running: Collection[int]) -> bool:
+        return sender in running and receiver in running and frozenset((sender, receiver)) not in self.cut_links
+
+    def _is_quorum_reachable(self, index: int) -> bool:
+        voters = [replica for replica in self.replicas if self._is_connected(index, replica.index, self.indexes)]
+        recovered_count = sum(not voter.is_recovering for voter in voters)
+        return len(voters) == len(self.indexes) or recovered_count > len(self.indexes) // 2
+
+    def _run_tick(self, least_epoch: int) -> None:
+        self.now_s += TICK_INTERVAL_S
+        for index in self.indexes:
+            self.tick_replica(index)
+        self.deliver_within(self.indexes)
+        for index in self.get_leaders():
+            if self.replicas[index].state.log.last.epoch < least_epoch:
+                self.propose_entry(index)
+        self.deliver_within(self.indexes)
+
+    def _run_random_steps(self, delayable_types: tuple[type, ...]) -> None:
         generator = self.generator
         delayed_links: set[tuple[int, int, type]] = set()
         for _ in range(STEP_COUNT):
@@ -184,7 +238,7 @@ class Simulation:
             running = {index, *generator.sample(self.indexes, generator.randint(1, len(self.indexes)))}
             # A delayed link holds one type of message for several steps, which splits the rounds of the protocol.
             delayed_links = {link for link in sorted(delayed_links, key=repr) if generator.random() < 0.7}
-            delayed_type = generator.choice(DELAYABLE_TYPES)
+            delayed_type = generator.choice(delayable_types)
             delayed_links |= {(index, peer, delayed_type) for peer in self.indexes if generator.random() < 0.3}
             if generator.random() < 0.4:
                 self.now_s += generator.choice([TICK_INTERVAL_S, TICK_INTERVAL_S, ELECTION_TIMEOUT_S])
@@ -192,7 +246,6 @@ class Simulation:
                     self.tick_replica(running_index)
             action_count = generator.randrange(5 * len(self.indexes)) if generator.random() < 0.25 else 1000
             self._run_random_actions(running, delayed_links, action_count)
-        self.run_until_converged()
 
     def _apply_random_event(self) -> int:
         """Return the index of the replica that the event concerns."""
@@ -231,7 +284,7 @@ class Simulation:
         deliverable_messages, held_messages = [], []
         for _ in range(max_action_count):
             for item in self.messages:
-                is_held = item[0] not in running or item[1] not in running
+                is_held = not self._is_connected(item[0], item[1], running)
                 is_held = is_held or (item[0], item[1], type(item[2])) in delayed_links
                 (held_messages if is_held else deliverable_messages).append(item)
             self.messages.clear()

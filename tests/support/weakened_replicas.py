@@ -3,7 +3,7 @@
 from collections.abc import Collection
 from typing import Any
 
-from relaytree.consensus.protocol import Ballot, Message, Prepare, Term, Vote
+from relaytree.consensus.protocol import Ballot, LogCopy, Message, Prepare, Term, Vote
 from relaytree.consensus.replica import Replica
 
 
@@ -57,6 +57,13 @@ class LocalReadReplica(Replica):
         return self.is_leading
 
 
+class UncheckedCopyReplica(Replica):
+    """Installs a LogCopy that is behind its own log."""
+
+    def is_copy_ahead(self, copy: LogCopy) -> bool:
+        return True
+
+
 WEAKENED_REPLICAS = (
     TrustedDiskReplica,
     UncheckedProbeReplica,
@@ -65,4 +72,5 @@ WEAKENED_REPLICAS = (
     CopyRecoveryReplica,
     UnsyncedReplica,
     LocalReadReplica,
+    UncheckedCopyReplica,
 )

@@ -9,13 +9,30 @@ from relaytree.consensus.protocol import RESTORED_BALLOT, Ballot, Prepare, Vote
 # An upper bound on the sustained rate of epochs, and on the offset between the replicas' wall clocks.
 MAX_EPOCHS_PER_S = 100
 MAX_CLOCK_OFFSET_S = 60
+# A voter whose log is ahead normally wins within the first delay, so that an ordinary election copies no log.
+FIRST_FETCH_DELAY_S = 0.5
+MAX_FETCH_DELAY_S = 4.0
 
 
 @dataclass
 class Probing:
-    """The first phase. It changes no replica's state, so a candidate that cannot win disturbs nobody."""
+    """The first phase. It changes no other replica's state, so a candidate that cannot win disturbs nobody."""
 
-    votes: dict[int, Vote] = field(default_factory=dict)
+    votes: dict[int, Vote] = field(default_factory=dict)  # Of the replicas that have no other leader.
+    fetch_time_s: float | None = None
+    fetch_delay_s: float = FIRST_FETCH_DELAY_S
+
+    def select_fetch_source(self, now_s: float) -> int | None:
+        """Return the voter with the greatest log position if a FetchLog is due. The first call starts the delay."""
+        if self.fetch_time_s is None:
+            self.fetch_time_s = now_s + self.fetch_delay_s
+        if now_s < self.fetch_time_s:
+            return None
+        self.fetch_delay_s = min(2 * self.fetch_delay_s, MAX_FETCH_DELAY_S)
+        self.fetch_time_s = now_s + self.fetch_delay_s
+        source = max(self.votes, key=lambda voter: self.votes[voter].position)
+        del self.votes[source]  # It is selected again only if it still answers probes.
+        return source
 
 
 @dataclass

@@ -49,6 +49,21 @@ class ProbeReply(_Message, frozen=True):
     has_other_leader: bool
 
 
+class FetchLog(_Message, frozen=True):
+    """A candidate at `position` asks for a log that is ahead of it."""
+
+    position: LogPosition
+
+
+class LogCopy(_Message, frozen=True):
+    """The sender's whole durable state at one instant."""
+
+    promised_ballot: Ballot
+    accepted_ballot: Ballot
+    snapshot: Snapshot
+    entries: list[Entry]
+
+
 class Prepare(_Message, frozen=True):
     ballot: Ballot
     probed_incarnation: int
@@ -111,6 +126,8 @@ class Mismatch(_Message, frozen=True):
 Message = (
     Probe
     | ProbeReply
+    | FetchLog
+    | LogCopy
     | Prepare
     | PrepareReply
     | Heartbeat

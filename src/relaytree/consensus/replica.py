@@ -10,6 +10,9 @@ yet recovered. A disk's age cannot be detected locally, so five rules replace th
 4. A replica recovers, and acknowledges, only in a ballot that was prepared after the candidate knew its incarnation.
 5. An epoch is saved after f+1 synced acknowledgements in one ballot.
 
+In a non-transitive partition, the only replica that reaches an election quorum may be behind. It then copies a voter's
+log before it prepares a ballot. A copy only advances its position, and neither ends its recovery nor is acknowledged.
+
 The caller calls `handle_tick` every `TICK_INTERVAL_S`. After each call of any method it sends `outbox`, which may lose,
 duplicate and reorder messages, and stores `state.pending_writes`.
 """
@@ -21,15 +24,18 @@ from collections.abc import Callable, Collection
 from relaytree.consensus import election
 from relaytree.consensus.election import Preparing, Probing
 from relaytree.consensus.leader import Leader
-from relaytree.consensus.log import Entry, is_hash_chain_valid
+from relaytree.consensus.log import Entry, Log, is_hash_chain_valid
 from relaytree.consensus.protocol import (
     EMPTY_BALLOT,
     Acknowledgement,
     Append,
     Ballot,
+    FetchLog,
     Heartbeat,
     HeartbeatReply,
     InstallSnapshot,
+    LogCopy,
+    LogPosition,
     Message,
     Mismatch,
     Prepare,
@@ -77,6 +83,7 @@ class Replica:
         self._peers = [peer for peer in range(replica_count) if peer != index]
         self._incarnations = {index: self.incarnation}
         self._election: Probing | Preparing | None = None
+        self._promised_prepare: Prepare | None = None
         self._now_s, self._leader_expiry_time_s = now_s, -math.inf
         # Meanwhile a leader can find this replica, and the witnesses can reconnect.
         self._election_time_s = now_s + ELECTION_TIMEOUT_S
@@ -187,6 +194,10 @@ class Replica:
                 self._handle_snapshot(sender, message)
             case Mismatch():
                 self._handle_mismatch(sender, message)
+            case FetchLog():
+                self._handle_fetch(sender, message)
+            case LogCopy():
+                self._handle_copy(message)
 
     # The conditions that safety depends on.
 
@@ -201,6 +212,12 @@ class Replica:
     def is_log_current(self, vote: Vote) -> bool:
         """Rule 3."""
         return vote.position <= self.state.position
+
+    def is_copy_ahead(self, copy: LogCopy) -> bool:
+        """Return whether `copy` has a greater position than this replica's log, and includes `saved_epoch`."""
+        log, epoch = Log(copy.snapshot, copy.entries), self.saved_epoch
+        has_saved_epoch = epoch <= log.snapshot.last.epoch or log.get_hash(epoch) == self.state.log.get_hash(epoch)
+        return has_saved_epoch and LogPosition(copy.accepted_ballot, log.last.epoch) > self.state.position
 
     def may_acknowledge(self, term: Term) -> bool:
         """Rule 4."""
@@ -233,11 +250,30 @@ class Replica:
             return
         votes = self._election.votes
         votes.pop(sender, None)
-        if not reply.has_other_leader and self.is_log_current(reply.vote):
+        if not reply.has_other_leader:
             votes[sender] = reply.vote
         votes[self.index] = self._create_vote()
-        if self.is_election_quorum(votes.values()):
-            self._prepare_ballot(votes)
+        eligible_votes = {voter: vote for voter, vote in votes.items() if self.is_log_current(vote)}
+        if self.is_election_quorum(eligible_votes.values()):
+            self._prepare_ballot(eligible_votes)
+        elif self.leader is None and self.is_election_quorum(votes.values()):
+            self._fetch_log(self._election)
+
+    def _fetch_log(self, probing: Probing) -> None:
+        # A majority of empty disks makes the winner skip epochs, and a copy would erase that evidence.
+        if election.has_lost_majority(probing.votes.values(), self.replica_count):
+            return
+        if (source := probing.select_fetch_source(self._now_s)) is not None:
+            self._send_message(source, FetchLog(self.state.position))
+
+    def _handle_fetch(self, sender: int, fetch: FetchLog) -> None:
+        if self.state.position > fetch.position and not self._has_other_leader(sender):
+            self.send_when_durable(sender, self.state.create_copy())
+
+    def _handle_copy(self, copy: LogCopy) -> None:
+        if self.leader is None and isinstance(self._election, Probing) and self.is_copy_ahead(copy):
+            self.state.install_copy(copy)
+            self.saved_epoch = max(self.saved_epoch, copy.snapshot.last.epoch)
 
     def _prepare_ballot(self, probed_votes: dict[int, Vote]) -> None:
         highest_round = max(vote.promised_ballot.round for vote in probed_votes.values())
@@ -256,9 +292,11 @@ class Replica:
         self.send_when_durable(self.index, PrepareReply(ballot, self._create_vote()))
 
     def _handle_prepare(self, sender: int, prepare: Prepare) -> None:
-        is_repeated = (prepare.probed_incarnation, prepare.ballot) == (self.incarnation, self.state.promised_ballot)
+        # An equal ballot alone does not imply that rule 2 was checked, because a LogCopy also sets it.
+        is_repeated = prepare == self._promised_prepare and prepare.ballot == self.state.promised_ballot
         is_new = prepare.ballot > self.state.promised_ballot and self.is_probe_current(prepare)
         if is_repeated or (is_new and not self._has_other_leader(sender)):
+            self._promised_prepare = prepare
             self._follow_ballot(sender, prepare.ballot)
             self.send_when_durable(sender, PrepareReply(prepare.ballot, self._create_vote()))
         else:

@@ -4,7 +4,7 @@ from collections import deque
 from collections.abc import Callable
 
 from relaytree.consensus.log import Entry, Log, Snapshot
-from relaytree.consensus.protocol import EMPTY_BALLOT, Ballot, LogPosition, Write
+from relaytree.consensus.protocol import EMPTY_BALLOT, Ballot, LogCopy, LogPosition, Write
 
 
 class DurableState:
@@ -38,6 +38,15 @@ class DurableState:
     def replace_log(self, snapshot: Snapshot) -> None:
         self.log = Log(snapshot, [])
         self._queue_write(snapshot.last.epoch, [], snapshot)
+
+    def create_copy(self) -> LogCopy:
+        return LogCopy(self.promised_ballot, self.accepted_ballot, self.log.snapshot, list(self.log.entries))
+
+    def install_copy(self, copy: LogCopy) -> None:
+        """Use one write, because the copy's accepted ballot is valid only with all of its entries."""
+        self.promised_ballot = max(self.promised_ballot, copy.promised_ballot)
+        self.accepted_ballot, self.log = copy.accepted_ballot, Log(copy.snapshot, list(copy.entries))
+        self._queue_write(copy.snapshot.last.epoch, copy.entries, copy.snapshot)
 
     def compact_log(self, epoch: int, data: bytes) -> None:
         self.log.compact_entries(epoch, data)

@@ -11,7 +11,7 @@ from collections.abc import Callable, Sequence
 import msgspec
 import structlog
 
-from relaytree.consensus.protocol import Append, InstallSnapshot, Message
+from relaytree.consensus.protocol import Append, InstallSnapshot, LogCopy, Message
 from relaytree.runtime.config import Endpoint, ProcessOptions, load_planner_address
 from relaytree.runtime.messages import MessageConnection, MessageError, MessageProtocol, connect
 from relaytree.runtime.tls import Identity, load_credentials
@@ -121,4 +121,4 @@ class Transport:
 
 
 def _is_transfer(message: Message) -> bool:
-    return isinstance(message, Append | InstallSnapshot)
+    return isinstance(message, Append | InstallSnapshot | LogCopy)
