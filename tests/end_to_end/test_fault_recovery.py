@@ -11,6 +11,7 @@ from relaytree.model.scenario import DEMAND_DTYPE, Fault, Scenario
 from relaytree.testbed.cluster.provisioning import ClusterSettings
 from relaytree.testbed.faults.random_schedule import generate_faults
 from relaytree.testbed.faults.targets import find_busiest_relay, find_planner
+from relaytree.testbed.history.manifest import read_applied_faults
 from relaytree.testbed.load.timing import sleep_until
 from relaytree.testbed.run import ActiveRun
 from tests.support.cluster import assert_passed, create_scenario, run_command, run_scenario
@@ -86,6 +87,10 @@ async def test_site_of_the_leader_and_then_a_trunk_in_use_are_lost(tmp_path):
     assert_passed(report)
     assert [effect.action for effect in report.faults] == ["isolate", "kill", "cut"]
     assert report.faults[2].downstream_pair_count > 0
+    kill = read_applied_faults(tmp_path)[1]
+    assert set(kill.signal_intervals_s) >= {*kill.nodes, *kill.planners}
+    for first_time_s, last_time_s in kill.signal_intervals_s.values():
+        assert kill.start_time_s <= first_time_s <= last_time_s < kill.end_time_s
 
 
 @pytest.mark.parametrize("action", ["kill", "pause"])

@@ -141,6 +141,11 @@ class History:
                 if name in (parent, child):
                     self.subscribe(parent, child, time_s + duration_s + 0.02)
 
+    def set_signal_interval(self, process, first_time_s, last_time_s):
+        """Record when the last fault signalled `process`."""
+        intervals_s = {process: (START_TIME_S + first_time_s, START_TIME_S + last_time_s)}
+        self.faults[-1] = msgspec.structs.replace(self.faults[-1], signal_intervals_s=intervals_s)
+
     def watch(self, edge, start_time_s, after_sequence=None, is_retry=False):
         frames = [
             ReceivedFrame((1 << 32) + number, number, number, number % FRAMES_PER_KEYFRAME == 0, time_s + DELAY_S)

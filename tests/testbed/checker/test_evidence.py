@@ -1,5 +1,7 @@
 """An incomplete history fails, and an overloaded run is invalid."""
 
+import json
+
 import pytest
 from msgspec.structs import replace
 
@@ -60,6 +62,33 @@ def test_epoch_whose_reservations_were_not_logged_fails(history):
 def test_frames_without_logged_subscription_fail(history):
     history.events = [event for event in history.events if event.child != "east-1"]
     assert history.check() == {"missing_evidence"}
+
+
+@pytest.mark.parametrize(
+    ("process", "interval_s", "expected"),
+    [
+        ("east-2", (5.06, 5.07), set()),
+        ("east-2", (4.995, 5.07), set()),
+        ("east-2", (4.995, 4.999), {"missing_evidence"}),
+        ("east-1", (5.06, 5.07), {"missing_evidence"}),
+    ],
+)
+def test_killed_edge_delivers_only_frames_sent_before_its_own_signal(history, process, interval_s, expected):
+    """The last frame at east-2 is sent at 5 s, which is 10 ms after the start of the fault."""
+    history.add_fault("kill", "node:east-2", 4.99, 30)
+    history.set_signal_interval(process, *interval_s)
+    history.east.end(5.06, 20, "lost")
+    assert history.check() == expected
+
+
+def test_faults_without_signal_intervals_are_accepted(history):
+    history.add_fault("kill", "node:east-2", 5.06, 30)
+    history.east.end(5.06, 20, "lost")
+    path = history.write() / "faults.json"
+    (fault,) = json.loads(path.read_text())
+    del fault["signal_intervals_s"]
+    path.write_text(json.dumps([fault]))
+    assert check_directory(history.directory) == set()
 
 
 def test_unexpected_process_exit_fails(history):

@@ -137,6 +137,14 @@ def test_only_death_closes_subscriptions_without_event(history, action, expected
     assert history.check() == expected
 
 
+@pytest.mark.parametrize(("signal_time_s", "expected"), [(5.09, set()), (5.11, {"loop"})])
+def test_loop_through_a_killed_node_counts_until_its_signal(history, signal_time_s, expected):
+    history.add_fault("kill", "node:east-1", 5, 1)
+    history.set_signal_interval("east-1", signal_time_s, 5.12)
+    history.subscribe("east-2", "origin", 5.1, 5.9)
+    assert history.check() == expected
+
+
 @pytest.mark.parametrize(("close_time_s", "expected"), [(6.005, set()), (6.02, {"loop"})])
 def test_overlap_within_clock_offset_is_no_loop(history, close_time_s, expected):
     history.manifest = replace(history.manifest, clock_offset_s=0.01)

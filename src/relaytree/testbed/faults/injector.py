@@ -4,7 +4,7 @@ import asyncio
 import shutil
 import signal
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from relaytree.model.scenario import FaultAction
@@ -24,6 +24,7 @@ class InjectedFault:
     names: list[str]  # The processes to which `target` resolved.
     start_time_s: float
     end_time_s: float | None = None
+    signal_intervals_s: dict[str, tuple[float, float]] = field(default_factory=dict)
 
 
 class FaultInjector:
@@ -57,7 +58,9 @@ class FaultInjector:
                 return fault
             for name in names:
                 if name not in killed_names:
+                    signal_time_s = time.time()
                     self._cluster.signal_process(name, signal.SIGSTOP if action == "pause" else kill_signal)
+                    fault.signal_intervals_s[name] = signal_time_s, time.time()
                 if action in ("kill_wipe", "kill_rollback") and name in self._planners:
                     self._disk_actions[name] = action
             return fault
@@ -98,6 +101,7 @@ class FaultInjector:
                 nodes=tuple(name for name in fault.names if name in node_names),
                 planners=tuple(name for name in fault.names if name in self._planners),
                 trunk=parse_trunk(self._cluster.topology, fault.target) if fault.action == "cut" else None,
+                signal_intervals_s=fault.signal_intervals_s,
             )
             for fault in self._faults
         ]

@@ -81,6 +81,11 @@ class AppliedFault(msgspec.Struct, frozen=True):
     nodes: tuple[str, ...] = ()  # The origins and edges to which `target` resolved.
     planners: tuple[str, ...] = ()  # The planner replicas to which it resolved, also as part of a site.
     trunk: tuple[str, str] | None = None  # The two site names of a cut.
+    # By process: the times immediately before and after its signal. Without an entry, both are `start_time_s`.
+    signal_intervals_s: dict[str, tuple[float, float]] = {}
+
+    def get_signal_interval_s(self, process: str) -> tuple[float, float]:
+        return self.signal_intervals_s.get(process, (self.start_time_s, self.start_time_s))
 
 
 def create_run_directory(directory: Path, scenario: Scenario) -> None:

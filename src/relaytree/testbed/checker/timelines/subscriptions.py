@@ -16,7 +16,14 @@ class Subscription(NamedTuple):
     parent: int
     child: int
     grant_time_s: float
-    close_time_s: float
+    close_time_s: float  # It was certainly active until this time.
+    latest_close_time_s: float  # Later than `close_time_s` if a kill closed it, whose exact time is unknown.
+
+
+class _DownInterval(NamedTuple):
+    earliest_death_time_s: float
+    latest_death_time_s: float
+    restart_time_s: float
 
 
 class SubscriptionTimeline:
@@ -32,7 +39,7 @@ class SubscriptionTimeline:
         upstream, pending_nodes, visited_nodes = [], [node], {node}
         while pending_nodes:
             for subscription in self._by_child.get((channel, pending_nodes.pop()), ()):
-                if subscription.grant_time_s <= last_time_s and first_time_s <= subscription.close_time_s:
+                if subscription.grant_time_s <= last_time_s and first_time_s <= subscription.latest_close_time_s:
                     upstream.append(subscription)
                     if subscription.parent not in visited_nodes:
                         visited_nodes.add(subscription.parent)
@@ -61,12 +68,14 @@ def _read_subscriptions(history: RunHistory) -> list[Subscription]:
     down_intervals_s = _find_down_intervals_s(history)
     subscriptions = []
     for event in history.select_events("subscription_granted"):
-        close_time_s = close_times_s.get(_get_key(event), math.inf)
-        for death_time_s, restart_time_s in (*down_intervals_s[event.parent], *down_intervals_s[event.child]):
-            if event.time_s < restart_time_s:
-                close_time_s = min(close_time_s, death_time_s)
+        close_time_s = latest_close_time_s = close_times_s.get(_get_key(event), math.inf)
+        for interval in (*down_intervals_s[event.parent], *down_intervals_s[event.child]):
+            if event.time_s < interval.restart_time_s:
+                close_time_s = min(close_time_s, interval.earliest_death_time_s)
+                latest_close_time_s = min(latest_close_time_s, interval.latest_death_time_s)
+        channel = channel_indexes[event.channel]
         parent, child = history.node_indexes[event.parent], history.node_indexes[event.child]
-        subscriptions.append(Subscription(channel_indexes[event.channel], parent, child, event.time_s, close_time_s))
+        subscriptions.append(Subscription(channel, parent, child, event.time_s, close_time_s, latest_close_time_s))
     return subscriptions
 
 
@@ -74,13 +83,14 @@ def _get_key(event: Event) -> tuple[object, ...]:
     return event.channel, event.parent, event.child, event.subscription
 
 
-def _find_down_intervals_s(history: RunHistory) -> dict[str, list[tuple[float, float]]]:
+def _find_down_intervals_s(history: RunHistory) -> dict[str, list[_DownInterval]]:
     """Return when each node was dead. A restart that follows no recorded kill gives an empty interval."""
-    intervals_s: dict[str, list[tuple[float, float]]] = defaultdict(list)
+    intervals_s: dict[str, list[_DownInterval]] = defaultdict(list)
     for event in history.select_events("process_started"):
-        intervals_s[event.process].append((event.time_s, event.time_s))
+        intervals_s[event.process].append(_DownInterval(event.time_s, event.time_s, event.time_s))
     for fault in history.faults:
         for name in fault.nodes if fault.action.startswith("kill") else ():
-            restart_times_s = (time_s for _, time_s in intervals_s[name] if time_s > fault.start_time_s)
-            intervals_s[name].append((fault.start_time_s, min(restart_times_s, default=math.inf)))
+            restart_times_s = (each.restart_time_s for each in intervals_s[name])
+            restart_time_s = min((each for each in restart_times_s if each > fault.start_time_s), default=math.inf)
+            intervals_s[name].append(_DownInterval(*fault.get_signal_interval_s(name), restart_time_s))
     return intervals_s
