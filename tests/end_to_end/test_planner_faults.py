@@ -17,6 +17,7 @@ from relaytree.testbed.history.run import read_run_history
 from relaytree.testbed.load.timing import sleep_until
 from relaytree.testbed.run import ActiveRun
 from tests.support.cluster import assert_passed, create_scenario, run_scenario
+from tests.support.waiting import wait_until
 
 PLANNERS = ["planner-1", "planner-2", "planner-3"]
 MAX_FAILOVER_S = 1.5
@@ -68,6 +69,24 @@ async def test_leader_is_paused_isolated_and_killed_while_it_saves_epochs(tmp_pa
     observations = Observations(read_run_history(tmp_path))
     save_times_s = np.append(observations.epochs.save_times_s, observations.manifest.end_time_s)
     assert np.diff(save_times_s[save_times_s > observations.manifest.start_time_s]).max() < MAX_FAILOVER_S
+
+
+async def test_wiped_replica_leads_while_a_cut_trunk_separates_the_other_two(tmp_path):
+    async def inject_faults(run: ActiveRun) -> None:
+        wipe = await run.injector.apply_fault("kill_wipe", "planner:follower", ["planner-3"])
+        await run.injector.apply_fault("cut", "trunk:chicago/dallas")
+        statuses = await run.cluster.fetch_statuses(PLANNERS[:2])
+        last_epoch = max(status["saved_epoch"] for status in statuses.values())
+        await run.injector.undo_fault(wipe)
+
+        async def has_planned_epoch() -> bool:
+            status = (await run.cluster.fetch_statuses(["planner-3"])).get("planner-3", {})
+            return status.get("role") == "leader" and status["saved_epoch"] > last_epoch + 2
+
+        async with request_epochs(run.cluster):
+            await wait_until(has_planned_epoch, 20)
+
+    assert_passed(await run_scenario(create_steady_scenario(), tmp_path, 10, inject_faults))
 
 
 async def test_no_epoch_is_lost_after_an_empty_an_old_and_a_corrupt_disk_and_the_death_of_all_replicas(tmp_path):
