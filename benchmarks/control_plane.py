@@ -3,7 +3,7 @@
     python -m benchmarks.control_plane curlew-10x --frontend-count 9 --node-process-count 10 --warm-up-s 60
 
 The nodes play the scenario's demand, and report one blocked join after another. After `--duration-s`, and at least
-one full plan, the leader and one frontend get `--fault` together.
+one full plan, the leader and one frontend get `--fault` together; `restart` kills and starts all planners instead.
 Delays count from the leader's proposal of an epoch, which precedes its saving.
 """
 
@@ -43,6 +43,7 @@ BLOCKED_JOIN_PAUSE_S = 0.1
 class Fault(StrEnum):
     KILL = "kill"
     PAUSE = "pause"
+    RESTART = "restart"
 
 
 class ControlPlane:
@@ -82,11 +83,22 @@ class ControlPlane:
             time.sleep(0.01)
         raise TimeoutError(f"no leader had the expected status within {START_TIMEOUT_S} s")
 
+    def restart_planners(self) -> None:
+        for planner in self.planners:
+            kill_process(self.processes[planner.name])
+        for planner in self.planners:
+            self._start_process("planner", planner, "--data-directory", str(self.directory / planner.name))
+
     def _start_process(self, role: str, endpoint: Endpoint, *arguments: str) -> None:
         command = [sys.executable, "-m", "relaytree", role, endpoint.name, "--config-directory", str(self.directory)]
         process = self.processes[endpoint.name] = psutil.Popen([*command, *arguments], stdin=subprocess.DEVNULL)
-        self._stack.callback(process.wait)
-        self._stack.callback(subprocess.Popen.kill, process)
+        self._stack.callback(kill_process, process)
+
+
+def kill_process(process: psutil.Popen) -> None:
+    with suppress(psutil.NoSuchProcess):
+        process.kill()
+    process.wait()
 
 
 def print_progress(message: str) -> None:
@@ -178,9 +190,12 @@ def measure_failover(control_plane: ControlPlane, leader: Endpoint, fault: Fault
     """Return the results, the time of the fault and the first epoch of the next leader."""
     faulty_processes = [control_plane.processes[endpoint.name] for endpoint in (leader, control_plane.frontends[0])]
     fault_time_s = time.time()
-    for process in faulty_processes:
-        process.send_signal(signal.SIGKILL if fault == Fault.KILL else signal.SIGSTOP)
-    control_plane.planners.remove(leader)
+    if fault == Fault.RESTART:
+        control_plane.restart_planners()
+    else:
+        for process in faulty_processes:
+            process.send_signal(signal.SIGKILL if fault == Fault.KILL else signal.SIGSTOP)
+        control_plane.planners.remove(leader)
 
     def has_new_epoch(status: dict) -> bool:
         planner = next(planner for planner in control_plane.planners if planner.name == status["leader_name"])
