@@ -36,6 +36,7 @@ class FakeDataPlane:
         self.viewer_count = 0
         self.frames: dict[int, bytes] = {}
         self.demoted_sequences = range(0)
+        self.announced_sequence = -1  # Known to the data plane from a parent, and not to the listener.
         self.keyframe_sequence: int | None = None
         self.replay_limit = 0
         self.replay_requests: list[int] = []
@@ -76,6 +77,9 @@ class FakeDataPlane:
     def get_buffered_frames(self, channel: int) -> dict[int, bytes]:
         assert self.listener is not None
         return self.frames
+
+    def is_newest_sequence(self, channel: int, sequence: int) -> bool:
+        return sequence >= self.announced_sequence
 
     def is_frame_demoted(self, channel: int, sequence: int) -> bool:
         return sequence in self.demoted_sequences and sequence in self.get_buffered_frames(channel)

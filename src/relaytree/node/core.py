@@ -22,8 +22,9 @@ from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Envelope
 from relaytree.node import frames, reporting
 from relaytree.node.downstream import DownstreamManager
+from relaytree.node.incoming_links import CHECK_INTERVAL_S
 from relaytree.node.interface import Buffer, ChannelListener, NodeStatus
-from relaytree.node.links import CHECK_INTERVAL_S, LinkManager
+from relaytree.node.links import LinkManager
 from relaytree.node.origin import Origin
 from relaytree.node.shaper import Clock
 from relaytree.node.state import Channel, Environment, NodeState
@@ -133,6 +134,10 @@ class ForwardingCore:
 
     def get_buffered_frames(self, channel: int) -> Mapping[int, Buffer]:
         return self.state.channels[channel].buffer
+
+    def is_newest_sequence(self, channel: int, sequence: int) -> bool:
+        state = self.state.channels[channel]
+        return state.loss_time_s is None and sequence >= state.buffer.last_sequence
 
     def is_frame_demoted(self, channel: int, sequence: int) -> bool:
         return self.state.channels[channel].buffer.is_frame_demoted(sequence)

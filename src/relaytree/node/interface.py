@@ -133,6 +133,12 @@ class DataPlane(Protocol):
     def get_buffered_frames(self, channel: int) -> Mapping[int, Buffer]:
         """Return the replay buffer of a watched channel by sequence number: a live view, unordered and with holes."""
 
+    def is_newest_sequence(self, channel: int, sequence: int) -> bool:
+        """Return whether the path is healthy and no frame above `sequence` is known to exist.
+
+        Only then does the node obtain every later frame. It may give up those that preceded a recovery.
+        """
+
     def is_frame_demoted(self, channel: int, sequence: int) -> bool:
         """Return whether frame `sequence` is buffered and is stale or excess, so that it has low priority on links."""
 

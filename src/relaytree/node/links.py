@@ -1,12 +1,10 @@
 """The operations that apply to the links of both directions."""
 
 from relaytree.node.downstream import DownstreamManager
-from relaytree.node.incoming_links import CHECK_INTERVAL_S, IncomingLinkManager
+from relaytree.node.incoming_links import IncomingLinkManager
 from relaytree.node.outgoing_links import OutgoingLinkManager
 from relaytree.node.state import IncomingLink, NodeState, OutgoingLink
 from relaytree.node.upstream import UpstreamManager
-
-__all__ = ["CHECK_INTERVAL_S", "LinkManager"]
 
 
 class LinkManager:

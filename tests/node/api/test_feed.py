@@ -666,3 +666,27 @@ def test_every_schedule_gives_each_sequence_number_once_and_a_timely_answer(acti
         assert sink.refusal is not None
         if not sink.keepalive_count:
             assert [*sink.times_s, sink.close_time_s][0] - request_time_s < 1.7 + pause_duration_s
+
+
+@pytest.mark.parametrize("after_sequence", [None, BASE - 1])
+def test_stream_does_not_start_on_a_replayed_frame_that_seems_the_newest(after_sequence: int | None) -> None:
+    edge = Edge()
+    sink = edge.add_viewer(after_sequence)
+    replayed = edge.create_frames(4, is_delivered=False)
+    edge.data_plane.announced_sequence = replayed[-1]
+    edge.deliver_frames(replayed[:2])
+    assert sink.items == []
+    edge.deliver_frames(replayed[2:])
+    live = edge.create_frames(3)
+    assert sink.items == (replayed[-1:] if after_sequence is None else replayed) + live
+
+
+@pytest.mark.parametrize(("grant_delay_s", "expected_reason"), [(1.63, "capacity"), (0.5, "unreachable")])
+def test_refusal_names_the_cause_of_the_wait_until_data_is_due(grant_delay_s: float, expected_reason: str) -> None:
+    edge = Edge()
+    sink = edge.add_viewer()
+    edge.feed.handle_refusal(Refusal("capacity", "no headroom"))
+    edge.clock.advance(grant_delay_s)
+    edge.grant()
+    edge.clock.advance(2)
+    assert sink.refusal.reason == expected_reason

@@ -5,12 +5,13 @@ replay that the viewer asked for, and a replay that stops causes no gap in mid-s
 excess frame either: the next frames may have low priority too, and would starve on a link without spare.
 """
 
+import math
 from collections.abc import Iterable
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.api.liveness import LivenessEstimator
 from relaytree.node.api.viewer import Viewer
-from relaytree.node.interface import REPLAY_DURATION_S, DataPlane, read_origin_time_us
+from relaytree.node.interface import KEEPALIVE_INTERVAL_S, REPLAY_DURATION_S, DataPlane, read_origin_time_us
 
 # These count from the request. The first leaves 0.35 s of the promised 2 s to a busy machine and to the connection.
 ADMISSION_TIMEOUT_S = 1.65
@@ -38,6 +39,7 @@ class Admission:
         self.ended_sequence = -1  # Frames up to this one belong to a stream that has ended.
         self.has_publisher: bool | None = None  # None until a frame or a keepalive arrives.
         self.upstream_refusal: Refusal | None = None
+        self.grant_time_s = math.inf  # Of the first grant since `upstream_refusal`.
 
     def select_starts(
         self, viewers: Iterable[Viewer], now_s: float, live_sequence: int | None
@@ -75,27 +77,36 @@ class Admission:
             return self._data_plane.plan.refusals.get(self._channel) if is_due else None
         timeout_s = viewer.keyframe_timeout_s if viewer.after_sequence is None else ADMISSION_TIMEOUT_S
         if timeout_s is None or not self._is_live(now_s):
-            return self._describe_outage(ADMISSION_TIMEOUT_S)
+            return self._describe_outage(ADMISSION_TIMEOUT_S, now_s)
         if now_s < request_time_s + timeout_s:
             return None
         if self._is_waiting_for_live_frame(viewer, now_s):
-            return self._describe_outage(timeout_s)
+            return self._describe_outage(timeout_s, now_s)
         return self._describe_missing_start(viewer, timeout_s)
 
-    def _describe_outage(self, timeout_s: float) -> Refusal:
+    def _describe_outage(self, timeout_s: float, now_s: float) -> Refusal:
+        if (
+            now_s >= self.grant_time_s + KEEPALIVE_INTERVAL_S
+        ):  # Until data is due, the refusal is the cause of the wait.
+            self.upstream_refusal = None
         plan, name = self._data_plane.plan, self._definition.name
         message = f"{plan.name} has received no live data of {name} from its origin for {timeout_s:g} s"
         return plan.refusals.get(self._channel) or self.upstream_refusal or Refusal("unreachable", message)
 
-    def describe_stall(self, timeout_s: float) -> Refusal:
+    def describe_stall(self, timeout_s: float, now_s: float) -> Refusal:
         """Explain the end of a stream. A full backup link is only a consequence of the lost path."""
-        refusal = self._describe_outage(timeout_s)
+        refusal = self._describe_outage(timeout_s, now_s)
         if refusal is self.upstream_refusal and refusal.reason != "unreachable":
             return Refusal("unreachable", f"the path has failed, and its repair was refused: {refusal.message}")
         return refusal
 
     def _is_live(self, now_s: float) -> bool:
-        return bool(self.has_publisher) and self._liveness.is_fresh(now_s) and not self._liveness.is_late
+        is_timely = self._liveness.is_fresh(now_s) and not self._liveness.is_late
+        return (
+            bool(self.has_publisher)
+            and is_timely
+            and self._data_plane.is_newest_sequence(self._channel, self.last_sequence)
+        )
 
     def _is_newest_frame_demoted(self) -> bool:
         return self._data_plane.is_frame_demoted(self._channel, self.last_sequence)

@@ -83,12 +83,13 @@ class ChannelFeed:
             self._end_stalled_viewers()
 
     def handle_grant(self, live_sequence: int) -> None:
+        now_s = self._clock.get_time_s()
         # A grant is not progress: the parent may be cut off from the origin too.
         if self._streaming:
-            self._liveness.record_fault(self._clock.get_time_s())
-        self._admission.upstream_refusal = None
+            self._liveness.record_fault(now_s)
+        self._admission.grant_time_s = min(self._admission.grant_time_s, now_s)
         self._admission.last_sequence = max(self._admission.last_sequence, live_sequence)
-        self._admit_viewers(self._waiting, self._clock.get_time_s())
+        self._admit_viewers(self._waiting, now_s)
 
     def handle_frame(self, sequence: int, frame: Buffer) -> None:
         now_s = self._clock.get_time_s()
@@ -139,7 +140,7 @@ class ChannelFeed:
         self._set_timer(self._clock.get_time_s())
 
     def handle_refusal(self, refusal: Refusal) -> None:
-        self._admission.upstream_refusal = refusal
+        self._admission.upstream_refusal, self._admission.grant_time_s = refusal, math.inf
 
     def _handle_timer(self) -> None:
         self._timer_deadline_s, self._cancel_timer = math.inf, None
@@ -155,7 +156,7 @@ class ChannelFeed:
                 self._close_viewer(viewer, refusal)
         for viewer, buffer in list(self._streaming.items()):
             if now_s >= viewer.stall_deadline_s:  # A second fault has interrupted its recovery from the first.
-                self._close_viewer(viewer, self._admission.describe_stall(STALL_TIMEOUT_S))
+                self._close_viewer(viewer, self._admission.describe_stall(STALL_TIMEOUT_S, now_s))
             elif buffer.next_sequence <= self._admission.last_sequence or viewer.gap_deadline_s < math.inf:
                 self._write_output(viewer, buffer, now_s, send_time_s)
         if self._waiting:
@@ -233,7 +234,7 @@ class ChannelFeed:
     def _end_stalled_viewers(self) -> bool:
         """End every stream, and return whether the channel is still watched."""
         for viewer in list(self._streaming):
-            self._close_viewer(viewer, self._admission.describe_stall(STALL_TIMEOUT_S))
+            self._close_viewer(viewer, self._admission.describe_stall(STALL_TIMEOUT_S, self._clock.get_time_s()))
         return self._is_watched
 
     def _close_viewer(self, viewer: Viewer, refusal: Refusal) -> None:
