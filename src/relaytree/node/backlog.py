@@ -6,9 +6,9 @@ frame for minutes. The sender asks the planner for rate to drain it, and its des
 
 import math
 
+from relaytree.node.missing_frames import REPAIR_DURATION_S
 from relaytree.node.replay_demand import REQUEST_INTERVAL_S, create_notice, request_background_rate, request_link_rate
 from relaytree.node.state import NodeState, OutgoingLink, Phase
-from relaytree.node.upstream import REPAIR_DURATION_S
 from relaytree.node.wire import FRAME_ROUTING_HEADER, encode_message
 
 # A backlog is standing if it exceeds the link's planned queue delay by this much, for this long.

@@ -2,7 +2,8 @@
 
 state       the data structures
 links       connections, heartbeats and failure detection
-upstream    subscriptions to parents; `parent_selection` has the order in which they are asked
+upstream    subscriptions to parents; `parent_selection` has the order in which they are asked, and
+            `missing_frames` the requests for replays
 downstream  subscriptions of children: admission and grants
 frames      the hot path
 origin      sequence numbers, keepalives and policing

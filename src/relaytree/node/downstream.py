@@ -250,15 +250,10 @@ class DownstreamManager:
         if request.repair_duration_ms:
             channel.repair_deadline_s = max(channel.repair_deadline_s, now_s + request.repair_duration_ms / 1000)
             channel.buffer.require_frames_after(request.after_sequence)
-            # Frames that were requested for a viewer may still wait at the lowest priority, so they change queues.
-            sent_sequence = downstream.repair_sequence
-            downstream.repair_sequence = lower_sequence(sent_sequence, request.after_sequence)
-            queue = downstream.viewer_replay
-            repaired_range = range(request.after_sequence + 1, (sent_sequence or 0) + 1)
-            queue.sequences = sorted(sequence for sequence in queue.sequences if sequence not in repaired_range)
+            downstream.replace_requests(request.after_sequence)
         else:
             channel.record_viewer_replay(request.after_sequence, now_s)
-        downstream.after_sequence = lower_sequence(downstream.after_sequence, request.after_sequence)
+            downstream.after_sequence = lower_sequence(downstream.after_sequence, request.after_sequence)
         if downstream.phase is Phase.GRANTED and sent_sequence is not None:
             frames.start_replay(self._node, downstream, request.after_sequence, sent_sequence)
             if request.after_sequence >= sent_sequence:

@@ -167,6 +167,18 @@ class Downstream:
     is_limit_withheld: bool = False  # The last `ReplayLimit` was lowered to a frame that was still queued.
     repair_time_s: float = -math.inf  # When it was admitted, if it is a repair.
 
+    def replace_requests(self, repair_sequence: int) -> None:
+        """Give the queued frames above `repair_sequence` repair priority, and drop the others."""
+        self.after_sequence = self.repair_sequence = repair_sequence
+        for queue in (self.background, self.viewer_replay):
+            sequences = {*queue.sequences, *self.link.shaper.get_first_sequences(queue)}
+            required_sequences = [sequence for sequence in sequences if sequence > repair_sequence]
+            if queue is self.viewer_replay or len(required_sequences) < len(sequences):
+                self.link.shaper.remove_background_queue(queue)
+                queue.sequences = []
+                for sequence in required_sequences:
+                    self.queue_background_frame(sequence)
+
     def queue_background_frame(self, sequence: int) -> None:
         if sequence > (self.repair_sequence or 0):
             self.link.shaper.add_background_frame(self.background, sequence, self.channel.repair_deadline_s)

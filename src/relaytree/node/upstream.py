@@ -8,7 +8,7 @@ import math
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.refusal import Refusal
-from relaytree.node import frames
+from relaytree.node import frames, missing_frames
 from relaytree.node.parent_selection import (
     Demand,
     compute_demand,
@@ -31,7 +31,6 @@ from relaytree.node.wire import (
     Refuse,
     ReplayLimit,
     RequestKind,
-    RequestReplay,
     SetAlternative,
     Subscribe,
     Unsubscribe,
@@ -45,10 +44,6 @@ MAX_HOP_COUNT = 64
 # How long a node keeps its previous parent. A working path is not later than the delay bound; a suspected one may be.
 MOVE_OVERLAP_TIMEOUT_S = 0.5
 REPAIR_OVERLAP_TIMEOUT_S = 1.5
-# Viewers wait for missing frames for about this long after a loss is detected. Until then, replay has repair priority.
-REPAIR_DURATION_S = 1.3
-# With less of that time left, a replay would not finish, and would only take rate from those that can.
-MIN_REPLAY_DURATION_S = 0.55
 # A repair that is still pending this long after the loss yields to a new primary parent, whose path is shorter.
 BACKUP_REPAIR_TIMEOUT_S = 0.4
 MIN_RETRY_DELAY_S = 0.1
@@ -150,13 +145,14 @@ class UpstreamManager:
         self._close_obsolete_upstreams(channel, now_s)
         if channel.is_healthy:
             self._record_recovery(channel)
+            missing_frames.skip_overdue_holes(self._node, channel)
             self._advance_move(channel, now_s)
             self._update_alternatives(channel, compute_demand(channel))
             state = PathState.HEALTHY
         else:
             state = self._advance_acquisition(channel, now_s)
-        self._abandon_expired_repair(channel, now_s)
-        self._request_missing_frames(channel, now_s)
+        missing_frames.abandon_expired_repair(channel, now_s)
+        missing_frames.request_frames(self._node, channel, now_s)
         return state
 
     def get_deadline_s(self, channel: Channel, now_s: float) -> float:
@@ -165,6 +161,8 @@ class UpstreamManager:
         ]
         if channel.candidate is not None and not channel.is_healthy:
             deadlines_s.append(channel.candidate.probe_time_s)
+        if now_s < channel.repair_deadline_s and not channel.buffer.is_complete_through(channel.buffer.last_sequence):
+            deadlines_s.append(now_s + missing_frames.HOLE_CHECK_INTERVAL_S)
         if channel.retry_time_s > now_s:
             deadlines_s.append(channel.retry_time_s)
         return min(deadlines_s, default=math.inf)
@@ -190,7 +188,7 @@ class UpstreamManager:
             is_move = upstream.kind is RequestKind.MOVE
             channel.previous.deadline_s = now_s + (MOVE_OVERLAP_TIMEOUT_S if is_move else REPAIR_OVERLAP_TIMEOUT_S)
             if is_move and now_s >= channel.repair_deadline_s:
-                self._skip_old_holes(channel)
+                missing_frames.skip_old_holes(node, channel)
             received_sequence = max(channel.buffer, default=channel.previous.grant_sequence)
             upstream.overlap_sequence = received_sequence + 1
             is_complete = channel.buffer.is_complete_through(received_sequence)
@@ -296,8 +294,8 @@ class UpstreamManager:
         node, active = self._node, channel.active
         demand = compute_demand(channel)
         if channel.loss_time_s is None and channel.last_parent != NO_NODE:
-            channel.loss_time_s, channel.repair_deadline_s = now_s, now_s + REPAIR_DURATION_S
-            self._skip_old_holes(channel)
+            channel.loss_time_s, channel.repair_deadline_s = now_s, now_s + missing_frames.REPAIR_DURATION_S
+            missing_frames.skip_old_holes(node, channel)
             self.allow_retry(channel)
             if not demand.requires_backup:
                 self._probe_link(node.incoming_links.get(channel.parents[1]), now_s)
@@ -332,11 +330,6 @@ class UpstreamManager:
         self._block_channel(channel, now_s)
         is_failed = demand.requires_backup and (active is None or active.path_state is PathState.FAILED)
         return PathState.FAILED if is_failed else PathState.LOST
-
-    def _skip_old_holes(self, channel: Channel) -> None:
-        """A new parent sends missing frames in ascending order, so holes that no stream waits for would go first."""
-        frame_count = math.ceil(self._node.plan.directory.channels[channel.index].fps * REPAIR_DURATION_S)
-        channel.buffer.skip_frames_through(channel.buffer.last_sequence - frame_count)
 
     def _probe_link(self, link: IncomingLink | None, now_s: float) -> None:
         """Test the backup link while the children try theirs, so that silent backups are found at the same time."""
@@ -399,40 +392,3 @@ class UpstreamManager:
             if is_available != upstream.has_alternative and upstream.phase in (Phase.PENDING, Phase.GRANTED):
                 upstream.has_alternative = is_available
                 self._node.send_to_parent(upstream.link, SetAlternative(channel.index, is_available))
-
-    def _abandon_expired_repair(self, channel: Channel, now_s: float) -> None:
-        """Stop asking for the frames of an outage once no running stream can still use them."""
-        if channel.loss_time_s is not None:
-            has_request = channel.candidate is not None and channel.candidate.repair_sequence is not None
-            if now_s > channel.repair_deadline_s - MIN_REPLAY_DURATION_S and not has_request:
-                channel.buffer.forget_missing_frames()
-        elif channel.outage_sequence and now_s > channel.repair_deadline_s:
-            channel.buffer.skip_frames_through(channel.outage_sequence)
-            channel.outage_sequence = 0
-
-    def _request_missing_frames(self, channel: Channel, now_s: float) -> None:
-        """Ask for the frames that running streams lack, and separately for older ones, which must not delay those."""
-        upstream = channel.active if channel.is_healthy else channel.candidate
-        if upstream is None or upstream.phase in (Phase.PREPARING, Phase.READY):
-            return
-        if not upstream.requires_replay and channel.previous is not None and channel.previous.is_healthy:
-            return
-        sequence = channel.buffer.get_contiguous_sequence()
-        if sequence is not None and (upstream.repair_sequence is None or sequence < upstream.repair_sequence):
-            if upstream.kind is RequestKind.MOVE and now_s < channel.move_end_s:
-                channel.repair_deadline_s = now_s + REPAIR_DURATION_S  # Without a fault, no gap is permitted.
-            duration_ms = max(0, int((channel.repair_deadline_s - now_s) * 1000))
-            if duration_ms or not upstream.has_requested_frames_after(sequence):
-                self._send_replay_request(upstream, sequence, duration_ms)
-        if (sequence := channel.advance_viewer_replay(now_s)) is not None:
-            is_repeat = channel.is_replay_repeat_due and sequence < channel.buffer.last_sequence
-            channel.is_replay_repeat_due = False
-            if is_repeat or not upstream.has_requested_frames_after(sequence):
-                self._send_replay_request(upstream, sequence, 0)
-
-    def _send_replay_request(self, upstream: Upstream, after_sequence: int, repair_duration_ms: int) -> None:
-        upstream.after_sequence = lower_sequence(upstream.after_sequence, after_sequence)
-        if repair_duration_ms:
-            upstream.repair_sequence = after_sequence
-        request = RequestReplay(upstream.channel.index, after_sequence, repair_duration_ms)
-        self._node.send_to_parent(upstream.link, request)

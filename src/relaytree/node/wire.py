@@ -90,6 +90,8 @@ class SetAlternative(Message, tag=2):
 
 
 class RequestReplay(Message, tag=3):
+    """A request with a `repair_duration_ms` also cancels the queued frames through `after_sequence`."""
+
     channel: ChannelIndex
     after_sequence: Counter
     repair_duration_ms: ShortDuration  # How long the frames have repair priority.

@@ -9,6 +9,9 @@ from relaytree.model.refusal import Refusal
 from relaytree.node.api.ordering import Gap
 from relaytree.node.interface import RECORD_OFFSET
 
+DELAY_BOUND_S = 0.4
+RECOVERY_BOUND_S = 2.0
+
 
 class ViolationError(AssertionError):
     def __init__(self, kind: str, message: str) -> None:
@@ -81,6 +84,9 @@ class RecordingSink:
         self.frame_count = 0
         self.frame_time_s = -math.inf
         self.max_delay_s = self.max_stall_s = 0.0
+        self.frame_times_s: list[tuple[float, float]] = []  # When each frame arrived, and when it was published.
+        self.gap_records: list[tuple[float, str]] = []  # When each of `gaps` arrived, and its reason.
+        self.close_time_s = math.inf
 
     def write_frame(self, frame: bytes) -> None:
         sequence, now_s = RECORD_HEADER.unpack_from(frame, RECORD_OFFSET)[3], self._get_time_s()
@@ -92,16 +98,18 @@ class RecordingSink:
             self.max_stall_s = max(self.max_stall_s, now_s - self.frame_time_s)
         self.max_delay_s = max(self.max_delay_s, now_s - publish_time_s)
         self.frame_time_s, self.frame_count = now_s, self.frame_count + 1
+        self.frame_times_s.append((now_s, publish_time_s))
 
     def write_gap(self, gap: Gap, reason: str) -> None:
         self._advance_sequence(gap.first_sequence, gap.last_sequence)
         self.gaps.append(gap)
+        self.gap_records.append((self._get_time_s(), reason))
 
     def write_keepalive(self) -> None:
         pass
 
     def close(self, refusal: Refusal) -> None:
-        self.refusal = refusal
+        self.refusal, self.close_time_s = refusal, self._get_time_s()
 
     def _advance_sequence(self, first: int, last: int) -> None:
         require(self.next_sequence in (None, first), "order", lambda: f"got {first}; expected {self.next_sequence}")

@@ -58,6 +58,17 @@ def compute_limit_kbps(channel: Channel, channel_count: int = 1) -> int:
     return compute_link_requirement_kbps(Link(0, 0, 0, 0, 0, QUEUE_DELAY_MS, HOP_DELAY_MS), load)
 
 
+def draw_tree(generator: random.Random, node_count: int) -> Parents:
+    """Return acyclic primary and backup parents. A fresh order in each epoch reverses parents and children."""
+    order = [0, *generator.sample(range(1, node_count), node_count - 1)]
+    parents = {}
+    for position, node in enumerate(order[1:], 1):
+        primary = order[position - 1] if generator.random() < 0.6 else generator.choice(order[:position])
+        others = [other for other in order[:position] if other != primary]
+        parents[node] = primary, generator.choice(others or [primary])
+    return parents
+
+
 def get_route_links(routes: list[Parents]) -> list[LinkKey]:
     keys = {(parent, node) for parents in routes for node, pair in parents.items() for parent in pair}
     return sorted(key for key in keys if key[0] != NO_NODE)
@@ -183,7 +194,7 @@ class Overlay:
         publish_next_frame = partial(self._publish_frame, channel, frame_index + 1, connected_process)
         network.schedule(network.now_s + 1 / definition.fps, None, publish_next_frame)
 
-    def send_frame(self, process: Process, channel: int, is_keyframe: bool) -> None:
+    def send_frame(self, process: Process, channel: int, is_keyframe: bool, send_time_s: float | None = None) -> None:
         definition, published = self.channels[channel], self.published[channel]
         size = definition.keyframe_size_bytes if is_keyframe else definition.frame_size_bytes
         payload = self.generator.randbytes(8) * int(size * self.size_factors[channel] / 8)
@@ -191,4 +202,4 @@ class Overlay:
         if isinstance(sequence, int):
             last_sequence = next(reversed(published), 0)
             require(sequence > last_sequence, "sequence", lambda: f"{sequence} was assigned after {last_sequence}")
-            published[sequence] = self.network.now_s, payload
+            published[sequence] = send_time_s or self.network.now_s, payload

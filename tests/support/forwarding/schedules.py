@@ -12,27 +12,22 @@ from functools import partial
 import msgspec
 
 from relaytree.model.node_plan import NO_NODE
-from tests.support.forwarding.checks import RecordingSink, require
-from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, Parents, compute_limit_kbps, get_route_links
+from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S, RecordingSink, require
+from tests.support.forwarding.outages import run_outages
+from tests.support.forwarding.overlay import (
+    DEFAULT_CHANNEL,
+    Overlay,
+    Parents,
+    compute_limit_kbps,
+    draw_tree,
+    get_route_links,
+)
 
 CHANNEL_LIMIT_KBPS = 1700  # Twice the rate of one channel, so that replay is never the bottleneck.
 TIGHT_LIMITS_KBPS = (0, 300, *[compute_limit_kbps(DEFAULT_CHANNEL)] * 2, 1700, 1700, 5000)
 WARM_UP_DURATION_S = 0.7
-DELAY_BOUND_S = 0.4
-RECOVERY_BOUND_S = 2.0
 # A resume that the links cannot replay is refused and retried until its frames have left the replay buffer.
 RESUME_TIMEOUT_S = 8.0
-
-
-def draw_tree(generator: random.Random, node_count: int) -> Parents:
-    """Return acyclic primary and backup parents. A fresh order in each epoch reverses parents and children."""
-    order = [0, *generator.sample(range(1, node_count), node_count - 1)]
-    parents = {}
-    for position, node in enumerate(order[1:], 1):
-        primary = order[position - 1] if generator.random() < 0.6 else generator.choice(order[:position])
-        others = [other for other in order[:position] if other != primary]
-        parents[node] = primary, generator.choice(others or [primary])
-    return parents
 
 
 def draw_arbitrary_parents(generator: random.Random, node_count: int) -> Parents:
@@ -274,9 +269,9 @@ def run_schedule(seed: int) -> None:
         raise
 
 
-def describe_failure(seed: int) -> str | None:
+def describe_failure(run_seed: Callable[[int], None], seed: int) -> str | None:
     try:
-        run_schedule(seed)
+        run_seed(seed)
     except Exception as error:
         return f"{error.__notes__[-1]}: {type(error).__name__}: {error}"
     return None
@@ -287,10 +282,12 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--count", type=int, default=10_000)
     parser.add_argument("--workers", type=int, default=None)
+    parser.add_argument("--outages", dest="run_seed", action="store_const", const=run_outages, default=run_schedule)
     arguments, start_time_s, failure_count = parser.parse_args(), time.monotonic(), 0
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     with multiprocessing.Pool(arguments.workers) as pool:
-        for failure in filter(None, pool.imap_unordered(describe_failure, seeds, chunksize=20)):
+        failures = pool.imap_unordered(partial(describe_failure, arguments.run_seed), seeds, chunksize=20)
+        for failure in filter(None, failures):
             failure_count += 1
             print(failure, flush=True)
     print(f"{failure_count} of {len(seeds)} schedules failed, in {time.monotonic() - start_time_s:.0f} s")
