@@ -90,8 +90,9 @@ def count_first_plan_refusals(topology: Topology, pairs: np.ndarray) -> int:
     return len(engine.plan.refusals)
 
 
-def count_running_refusals(topology: Topology, pairs: np.ndarray) -> int:
-    """Add `pairs` to an idle cluster in batches, and count the refusals one interval after the last batch."""
+def count_running_refusals(topology: Topology, pairs: np.ndarray) -> tuple[int, int]:
+    """Add `pairs` to an idle cluster in batches. Count those refused in any epoch, and an interval after the last."""
+    refused_pairs = set()
     engine, now_s = PlanningEngine(create_empty_plan(topology)), 0.0
     engine.compute_plan(now_s)
     for batch_number, batch in enumerate(np.array_split(pairs, BATCH_COUNT), 1):
@@ -100,19 +101,23 @@ def count_running_refusals(topology: Topology, pairs: np.ndarray) -> int:
         while (now_s := max(now_s, min(engine.get_deadline_s(), end_s))) < end_s:
             engine.compute_plan(now_s)
             engine.acknowledge_epoch(engine.plan.epoch)
+            refused_pairs.update(engine.plan.refusals[["channel", "edge"]].tolist())
             now_s += EPOCH_DURATION_S
-    return len(engine.plan.refusals)
+    return len(refused_pairs), len(engine.plan.refusals)
 
 
 def main(first_seed: int = 1000, network_count: Annotated[int, typer.Option(min=1)] = 90) -> None:
     print("Refused pairs, and in parentheses the networks with a refusal:\n")
-    print("| capacity / planted requirement | first plan | running cluster |\n| ---: | ---: | ---: |")
+    print("| capacity / planted requirement | first plan | running cluster, at any time | at the end |")
+    print(f"|{' ---: |' * 4}")
     for slack_factor in SLACK_FACTORS:
         pair_count, refusal_counts = 0, []
         for seed in range(first_seed, first_seed + network_count):
             topology, pairs = create_network(seed, slack_factor)
             pairs, pair_count = np.random.default_rng(seed).permutation(pairs), pair_count + len(pairs)
-            refusal_counts.append((count_first_plan_refusals(topology, pairs), count_running_refusals(topology, pairs)))
+            refusal_counts.append(
+                (count_first_plan_refusals(topology, pairs), *count_running_refusals(topology, pairs))
+            )
         cells = [f"{sum(row) / pair_count:.2%} ({np.count_nonzero(row)})" for row in zip(*refusal_counts, strict=True)]
         print(f"| {slack_factor} | {' | '.join(cells)} |", flush=True)
 

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from benchmarks.tight_networks import create_network
-from tests.support.planning import EngineDriver
+from benchmarks.tight_networks import count_running_refusals, create_network
+from tests.support.planning import EngineDriver, create_topology, create_trunk
 
 
 @pytest.mark.parametrize("seed", [1002, 1005, 1007, 1016, 1019])
@@ -29,3 +29,20 @@ def compute_refused_fraction(seed: int) -> float:
 
 def test_running_cluster_migrates_to_serve_new_pairs_and_displaces_none() -> None:
     assert np.mean([compute_refused_fraction(seed) for seed in range(1000, 1008)]) < 0.01
+
+
+def test_first_viewer_on_an_edge_without_egress_does_not_block_the_rest_of_its_site() -> None:
+    driver = EngineDriver(create_topology([4], [create_trunk(0, 1, capacity_mbps=1.5)], egress_mbps={1: 0.1}))
+    driver.settle()
+    for edge in (1, 2):
+        driver.set_viewers([(0, edge)], 1, is_blocked=True)
+        assert not driver.settle().refused_pairs
+
+
+def test_running_cluster_with_half_as_much_slack_as_load_rarely_refuses_even_briefly() -> None:
+    pair_count = refused_count = 0
+    for seed in range(1010, 1040):
+        topology, pairs = create_network(seed, 1.5)
+        refused_count += count_running_refusals(topology, np.random.default_rng(seed).permutation(pairs))[0]
+        pair_count += len(pairs)
+    assert refused_count < 0.002 * pair_count

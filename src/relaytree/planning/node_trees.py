@@ -6,6 +6,7 @@ A tree of sites cannot see which sender has egress left, or which link has the b
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.planning.admission import admit_channel, deactivate_channel, order_routes
@@ -28,12 +29,14 @@ from relaytree.planning.state import (
 )
 
 # A node's egress or a hop, in that order. `price` applies to every kbit/s, and `penalty` to those above the capacity.
-RESOURCE_DTYPE = create_dtype(capacity_kbps="f8", free_kbps="f8", price="f8", penalty="f8")
+RESOURCE_DTYPE = create_dtype(capacity_kbps="f8", free_kbps="f8", initial_free_kbps="f8", price="f8", penalty="f8")
 # One attempt to improve a channel's tree.
 MOVE_DTYPE = create_dtype(
     channel="i8",
     cut_probability="f8",  # That a branch is removed with its subtree. It is higher on an overloaded resource.
     delay_price="f8",  # Per ms of a path.
+    moved_branch_cost="f8",  # Of a node whose parent is not its `live_parent`.
+    exhausted_relay_cost="f8",  # Of a trunk branch into an edge that has no egress to pass the channel on.
     is_forced="?",  # Move the channel even if it is complete and uses no overloaded resource.
     is_extension="?",  # Only add branches. Within finite capacities, a removed branch might not fit again.
 )
@@ -43,6 +46,7 @@ LABEL_DTYPE = create_dtype(
     growth_kbps="f8",  # Of the link from `parent`.
     parent="i4",
     old_parent="i4",
+    live_parent="i4",  # The parent that the node is subscribed to, or NO_NODE.
     is_member="?",
     is_expanded="?",
 )
@@ -56,6 +60,11 @@ _STEPS_PER_LINK = 8  # A step is the time to read one label.
 @inline_kernel
 def _compute_growth_cost(resource: Record, growth_kbps: float) -> float:
     return to_float(resource.price * growth_kbps + resource.penalty * max(growth_kbps - max(resource.free_kbps, 0), 0))
+
+
+@inline_kernel
+def _is_moved(label: Record, parent: int) -> bool:
+    return bool(parent != NO_NODE and label.live_parent != NO_NODE and label.live_parent != parent)
 
 
 @kernel
@@ -97,6 +106,9 @@ def _expand_node(state: State, move: Record, sender: int, labels: Records, resou
             growth_kbps = size_link_with(link, channel.rate_kbps, channel.burst_kbit, queue_ms) - link.required_kbps
             cost = _compute_growth_cost(resources[sender], growth_kbps)
             cost += _compute_growth_cost(resources[len(nodes) + hop_index], growth_kbps)
+            cost += move.moved_branch_cost * _is_moved(target, sender)
+            if site != nodes[sender].site and resources[edge].initial_free_kbps < channel.rate_kbps:
+                cost += move.exhausted_relay_cost
             cost = label.cost + cost_factor * cost + move.delay_price * hop_delay_ms
             if cost < target.cost:
                 target.cost, target.delay_ms = cost, label.delay_ms + hop_delay_ms
@@ -162,11 +174,19 @@ def _select_cuts(state: State, move: Record, labels: Records, resources: Records
 
 @entry_kernel
 def apply_moves(
-    state: State, moves: Records, labels: Records, resources: Records, options: Records, seed: int, max_step_count: int
+    state: State,
+    moves: Records,
+    live_routes: NDArray[np.uint16],
+    labels: Records,
+    resources: Records,
+    options: Records,
+    seed: int,
+    max_step_count: int,
 ) -> int:
     """Keep each move that serves more edges, or as many at no higher cost, and return the number of steps.
 
     Admission applies the capacities of `state`. Its link table must have a free row for each node and move.
+    `live_routes` has each channel's parents from before the search.
     """
     np.random.seed(seed)
     step_count, mask, cost = 0, to_int(REQUESTED), _update_resources(state, resources)
@@ -180,12 +200,16 @@ def apply_moves(
         if not move.is_extension:
             deactivate_channel(state, move.channel)
         for node, label in enumerate(labels):
-            parents[node] = label.parent
+            parents[node], label.live_parent = label.parent, live_routes[move.channel, node]
         admit_channel(state, move.channel, mask, options[0])
         step_count += _STEPS_PER_LINK * len(resources)
         step_count += _grow_tree(state, move, labels, resources, max_step_count - step_count)
         admit_channel(state, move.channel, mask, options[0])
         cost = _update_resources(state, resources)
+        for node, label in enumerate(labels):
+            parent = to_int(parents[node]) if state.flags[move.channel, node] & ACTIVE else NO_NODE
+            old_cost += move.moved_branch_cost * _is_moved(label, to_int(label.old_parent))
+            old_cost -= move.moved_branch_cost * _is_moved(label, parent)
         is_worse = channel.served_count < old_count or (channel.served_count == old_count and cost > old_cost)
         if is_worse and not move.is_extension:
             deactivate_channel(state, move.channel)

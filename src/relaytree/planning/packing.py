@@ -27,6 +27,9 @@ _PENALTY_GROWTH, _PENALTY_EXPONENT = 1.2, 0.995
 # A penalty this high means a local minimum or an infeasible demand, so the penalties are reset.
 _MAX_PENALTY, _MAX_RESET_COUNT = 1e10, 10
 _PRICE_PER_PENALTY, _DRAINED_PRICE_PER_PENALTY = 0.1, 1000.0
+# These apply to a running cluster, where a move needs capacity beside its old branch and waits for a full resource.
+_MOVED_BRANCH_PRICE, _EXHAUSTED_RELAY_PRICE = 0.5, 2.0
+_IDLE_PRICE_FACTOR, _UTILIZATION_PRICE_FACTOR = 0.3, 2.0
 # A move's cut probability is a uniform number to this power, so most moves change few branches.
 _CUT_EXPONENT = 20
 _FORCED_MOVE_PROBABILITY = 0.2
@@ -59,9 +62,9 @@ class Packer:
             resources = self._create_resources()
             resources["penalty"] = _MAX_PENALTY
             moves = self._draw_moves(channels, resources)
-            moves["is_extension"] = True
+            moves["is_extension"], moves["moved_branch_cost"] = True, 0
             # The call without moves lets `compile_kernels` compile this kernel too.
-            self._apply_moves(moves, resources, _MAX_EXTENSION_STEP_COUNT * len(channels))
+            self._apply_moves(moves, self._network.state.parents, resources, _MAX_EXTENSION_STEP_COUNT * len(channels))
             self._editor.complete_routes(channels)
 
     def pack_channels(self) -> None:
@@ -145,7 +148,7 @@ class Packer:
         nodes, hops, served_counts = network.state.nodes, network.state.hops, network.state.channels["served_count"]
         old_routes, old_counts = network.copy_active_routes(), served_counts.copy()
         nodes["egress_kbps"] = hops["capacity_kbps"] = np.inf
-        routes, overload_kbps = self._minimize_overload(resources, max_step_count)
+        routes, overload_kbps = self._minimize_overload(old_routes, resources, max_step_count)
         nodes["egress_kbps"], hops["capacity_kbps"] = np.split(resources["capacity_kbps"], [len(nodes)])
         if overload_kbps > 0:
             return routes, False
@@ -158,13 +161,15 @@ class Packer:
         self._editor.complete_routes(np.arange(len(routes)))
         return network.copy_active_routes(), True
 
-    def _minimize_overload(self, resources: Records, max_step_count: int) -> tuple[_Routes, float]:
+    def _minimize_overload(
+        self, live_routes: _Routes, resources: Records, max_step_count: int
+    ) -> tuple[_Routes, float]:
         """Serve requests regardless of the capacities, reroute, and return the best routes and their summed overload.
 
         A resource's penalty grows for as long as it stays overloaded, as in the PathFinder router for FPGAs.
         """
         network, penalties, prices_per_penalty = self._network, resources["penalty"], resources["price"].copy()
-        best_routes, best_overload_kbps = network.copy_active_routes(), np.inf
+        best_routes, best_overload_kbps = live_routes, np.inf
         step_count = round_count = reset_count = 0
         while best_overload_kbps > 0 and step_count < max_step_count and reset_count <= _MAX_RESET_COUNT:
             moves, round_count = self._draw_moves(self._rng.permutation(len(best_routes)), resources), round_count + 1
@@ -173,7 +178,8 @@ class Packer:
                 network.links["allowed_queue_ms"] = np.inf
                 self._editor.admit_channels(moves["channel"])
                 relax_queue_delays(network.state)
-            step_count += _STEPS_PER_ROUND + self._apply_moves(moves, resources, max_step_count - step_count)
+            step_count += self._apply_moves(moves, live_routes, resources, max_step_count - step_count)
+            step_count += _STEPS_PER_ROUND
             if (overload_kbps := -resources["free_kbps"].clip(max=0).sum()) < best_overload_kbps:
                 best_routes, best_overload_kbps = network.copy_active_routes(), overload_kbps
             penalties[resources["free_kbps"] < 0] *= _PENALTY_GROWTH
@@ -196,6 +202,11 @@ class Packer:
         resources = np.ones(len(state.nodes) + len(state.hops), RESOURCE_DTYPE)
         resources["capacity_kbps"] = np.append(state.nodes["egress_kbps"], state.hops["capacity_kbps"])
         resources["price"] = np.where(self._find_drained_resources(), _DRAINED_PRICE_PER_PENALTY, _PRICE_PER_PENALTY)
+        used_kbps = np.append(state.nodes["used_kbps"], state.hops["used_kbps"])
+        resources["initial_free_kbps"] = resources["capacity_kbps"] - used_kbps
+        if state.channels["is_live"].any():
+            utilizations = used_kbps / resources["capacity_kbps"].clip(1)
+            resources["price"] *= _IDLE_PRICE_FACTOR + _UTILIZATION_PRICE_FACTOR * utilizations**2
         return resources
 
     def _draw_moves(self, channels: NDArray[Any], resources: Records) -> Records:
@@ -205,13 +216,15 @@ class Packer:
         # In the median, the whole delay bound costs as much as a branch on one average resource.
         branch_costs = _PRICE_PER_PENALTY * resources["penalty"].mean() * records["rate_kbps"]
         moves["delay_price"] = rng.lognormal(np.log(branch_costs / records["delay_bound_ms"]), _DELAY_PRICE_DEVIATION)
+        moves["moved_branch_cost"] = _MOVED_BRANCH_PRICE * records["rate_kbps"] * records["is_live"]
+        moves["exhausted_relay_cost"] = _EXHAUSTED_RELAY_PRICE * records["rate_kbps"] * records["is_live"]
         return moves
 
-    def _apply_moves(self, moves: Records, resources: Records, max_step_count: int) -> int:
+    def _apply_moves(self, moves: Records, live_routes: _Routes, resources: Records, max_step_count: int) -> int:
         labels, options = np.zeros(len(self._network.state.nodes), LABEL_DTYPE), np.zeros(1, OPTIONS_DTYPE)
         self._network.reserve_rows(min(len(moves), len(labels)) * len(labels))
         seed = int(self._rng.integers(2**31))
-        return apply_moves(self._network.state, moves, labels, resources, options, seed, max_step_count)
+        return apply_moves(self._network.state, moves, live_routes, labels, resources, options, seed, max_step_count)
 
     def _replace_routes(self, channels: NDArray[Any], routes: _Routes) -> None:
         self._editor.admit_channels(channels, mask=0)

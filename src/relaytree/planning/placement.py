@@ -136,7 +136,9 @@ def _select_relay(state: State, channel_index: int, site: int, sender: int, bran
         edge = state.site_edges[offset]
         rank, is_requested = nodes[edge].rank, state.flags[channel_index, edge] & REQUESTED != 0
         rank = PREFERRED_RELAY if edge == old_relay and rank == RESERVE_RELAY else rank
-        tier = _get_tier(nodes[edge], rank, branch_kbps, 0 if edge == loaded_relay else child_count - is_requested)
+        # In a running cluster, a relay without egress would force the site's next viewer onto a second trunk branch.
+        slot_count = max(child_count - is_requested, to_int(channel.is_live))
+        tier = _get_tier(nodes[edge], rank, branch_kbps, 0 if edge == loaded_relay else slot_count)
         if tier < best_tier:
             best_tier, candidate_count = tier, 0
         if tier == best_tier and tier != _NO_TIER:
