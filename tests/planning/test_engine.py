@@ -191,6 +191,19 @@ def test_replay_rate_is_reserved_with_a_margin_only_while_it_is_reported() -> No
         assert driver.plan.links["reserved_kbps"].tolist() == pytest.approx(expected_kbps, abs=1)
 
 
+def test_replay_on_a_full_trunk_takes_the_join_headroom_of_other_links_until_it_ends() -> None:
+    topology = create_topology([4], [create_trunk(0, 1, capacity_mbps=3)], map(create_channel, range(3)))
+    driver = EngineDriver(topology, [(0, 1), (0, 2)])
+    inspector = driver.settle()
+    relay = inspector.paths[0, 1][-2]
+    send_report(driver, ORIGIN, replay_kbps={relay: 10_000})
+    replaying_inspector = driver.settle(0.1)
+    assert replaying_inspector.links[ORIGIN, relay].limit_kbps > 1.5 * inspector.links[ORIGIN, relay].limit_kbps
+    assert not replaying_inspector.find_unprotected_pairs()
+    send_report(driver, ORIGIN)
+    assert driver.settle().links == inspector.links
+
+
 def test_envelope_is_granted_only_if_every_viewer_keeps_its_branch() -> None:
     driver = EngineDriver(create_topology([1], [create_trunk(0, 1, capacity_mbps=3)]), [(0, 1)])
     driver.settle()

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from benchmarks.tight_networks import count_running_refusals, create_network
-from tests.support.planning import EngineDriver, create_topology, create_trunk
+from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
 
 
 @pytest.mark.parametrize("seed", [1002, 1005, 1007, 1016, 1019])
@@ -46,3 +46,16 @@ def test_running_cluster_with_half_as_much_slack_as_load_rarely_refuses_even_bri
         refused_count += count_running_refusals(topology, np.random.default_rng(seed).permutation(pairs))[0]
         pair_count += len(pairs)
     assert refused_count < 0.002 * pair_count
+
+
+def test_pair_that_is_refused_between_two_reliefs_does_not_wait_for_a_full_plan() -> None:
+    """Sites 1 and 2 each have a fast trunk for one channel. Only channel 0 tolerates the detour through site 3."""
+    trunks = [create_trunk(0, site, capacity_mbps=1.5) for site in (1, 2)]
+    trunks += [create_trunk(*sites, price=5.0, delay_ms=50.0) for sites in ((0, 3), (3, 1), (3, 2))]
+    channels = [create_channel(0), create_channel(1, delay_bound_ms=80.0)]
+    driver = EngineDriver(create_topology([1, 1, 1], trunks, channels), [(0, 1), (0, 2)])
+    driver.settle()
+    driver.set_viewers([(1, 1)], 1, is_blocked=True)
+    assert not driver.settle(1.7).refused_pairs
+    driver.set_viewers([(1, 2)], 1, is_blocked=True)
+    assert not driver.settle(1.0).refused_pairs

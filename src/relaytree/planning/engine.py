@@ -86,7 +86,8 @@ class PlanningEngine:
         self._last_run_s = self._next_sizing_s = -math.inf
         self._full_plan_s = self._event_s = self._surge_s = self._refill_s = self._sizing_deadline_s = math.inf
         self._relief_end_s, self._next_relief_s = math.inf, -math.inf
-        self._renewed_pair_count = 0
+        self._renewed_pair_count = self._unserved_count = 0
+        self._is_relief_deferred = False  # A pair became unserved before `_next_relief_s`.
         self._unadmitted_pairs = UnadmittedPairs()
         self._new_blocked_pairs: list[tuple[int, int]] = []
         self._is_started = self._is_headroom_stale = self._is_raise_waiting = self._has_unreleased_links = False
@@ -204,6 +205,7 @@ class PlanningEngine:
         timers_s = [self._full_plan_s, self._event_s, self._surge_s, self._relief_end_s, overlap_s]
         timers_s += [self._unadmitted_pairs.get_deadline_s(), self._planner.slow_links.deadline_s]
         timers_s += [self._planner.lost_origins.get_deadline_s(), self._planner.disconnected_pairs.replay_deadline_s]
+        timers_s.append(self._next_relief_s if self._is_relief_deferred else math.inf)
         timers_s.append(max(self._refill_s, self._get_cause_deadline_s({self._get_release_cause()})))
         return float(min(self._get_cause_deadline_s(self._causes), *timers_s))
 
@@ -346,12 +348,14 @@ class PlanningEngine:
     def _relieve_congestion(self, is_full: bool, now_s: float) -> None:
         if now_s >= self._relief_end_s:
             self._relief_end_s = math.inf
-        has_new_refusal = self._planner.network.state.channels["unserved_count"].sum() > len(self.plan.refusals)
-        if (
-            (is_full or has_new_refusal)
-            and now_s >= self._next_relief_s
-            and self._planner.resolver.relieve_congestion()
-        ):
+        unserved_count = int(self._planner.network.state.channels["unserved_count"].sum())
+        has_grown, self._unserved_count = unserved_count > self._unserved_count, unserved_count
+        if now_s < self._next_relief_s:
+            self._is_relief_deferred |= has_grown
+            return
+        is_due = is_full or self._is_relief_deferred or unserved_count > len(self.plan.refusals)
+        self._is_relief_deferred = False
+        if is_due and self._planner.resolver.relieve_congestion():
             self._relief_end_s, self._next_relief_s = now_s + _RELIEF_DURATION_S, now_s + _RELIEF_INTERVAL_S
 
     def _create_refusals(self, is_full: bool) -> Table:

@@ -27,9 +27,11 @@ from relaytree.planning.steiner_graph import Floats
 
 # The stages up to `_RESUME` divide the capacities among the limits, and the others divide them again among the
 # reservations. The requests of `REQUIRED` and `RESERVED` are granted already.
-STAGE_COUNT = 14
-REQUIRED, _ALIGNED, _PROTECTION, _JOIN, _LEASE, _REPLAY, _HEAL, _RESUME = range(8)
+STAGE_COUNT = 15
+REQUIRED, _ALIGNED, _PROTECTION, _MIN_REPLAY, _JOIN, _LEASE, _REPLAY, _HEAL, _RESUME = range(9)
 RESERVED, _RAISE, _HEADROOM, _SHORTER_QUEUE, _HEAL_RESERVATION, _RESUME_RESERVATION = range(_RESUME + 1, STAGE_COUNT)
+# A viewer waits for a replay, so up to this multiple of a link's traffic, it precedes the other links' join headroom.
+_MIN_REPLAY_FACTOR = 2.0
 # Headroom for a heal leaves the rest of a resource free, so that most raises need not wait for its release.
 MAX_HEAL_UTILIZATION = 0.9
 # One end of a link must acknowledge a release, so a link between two lost nodes gets only this share of its trunk.
@@ -100,6 +102,10 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     protection_kbps = np.ceil(to_float(headroom.protection_kbps)) * is_usable
     protection_kbps = _grant_rate(inputs, link, requests_kbps, _PROTECTION, protection_kbps)
     full_join_kbps = np.ceil(to_float(headroom.join_kbps))
+    replay_kbps = inputs.replay_kbps[row] * (is_usable and ledger.limit_kbps > 0)
+    min_replay_kbps = min(replay_kbps, _MIN_REPLAY_FACTOR * link.rate_kbps)
+    min_replay_kbps -= required_kbps + aligned_kbps + protection_kbps + full_join_kbps
+    min_replay_kbps = _grant_rate(inputs, link, requests_kbps, _MIN_REPLAY, min_replay_kbps)
     join_kbps = _grant_rate(inputs, link, requests_kbps, _JOIN, full_join_kbps * is_joinable)
     target_kbps = required_kbps + aligned_kbps + protection_kbps + join_kbps
     lease_kbps = max(np.floor(target_kbps - overlap_kbps), ledger.lease_kbps * (is_usable and not inputs.is_renewing))
@@ -107,7 +113,7 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     join_limit_kbps = target_kbps  # Without failure spare, joins may use all but the temporary rate for replay.
     if protection_kbps > 0:
         join_limit_kbps = np.ceil(link.rate_kbps + (join_kbps + 1) / (full_join_kbps + 1) * headroom.join_rate_kbps)
-    replay_kbps = inputs.replay_kbps[row] * (is_usable and ledger.limit_kbps > 0)
+    target_kbps += min(min_replay_kbps, max(replay_kbps - target_kbps, 0.0))
     target_kbps += _grant_rate(inputs, link, requests_kbps, _REPLAY, replay_kbps - target_kbps)
     max_heal_kbps = math.inf if is_joinable else 0.0
     if not (source.is_usable or target.is_usable):
@@ -151,7 +157,7 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
         join_limit_kbps,
         reserved_kbps,
         queue_delay_ms,
-        is_waiting,
+        is_waiting or (min_replay_kbps > 0 and reserved_kbps < required_kbps + min_replay_kbps),
     )
 
 
