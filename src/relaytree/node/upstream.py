@@ -194,7 +194,10 @@ class UpstreamManager:
             is_complete = channel.buffer.is_complete_through(received_sequence)
             channel.move_end_s = now_s + 2 * MOVE_OVERLAP_TIMEOUT_S
             upstream.requires_replay = not (is_move and is_complete)
-        frames.receive_channel_state(upstream, grant.state)
+        if channel.previous is not None and channel.previous.is_healthy:
+            frames.receive_keepalive(node, upstream, grant.state)  # It may have overtaken its copy on the old path.
+        else:
+            frames.receive_channel_state(upstream, grant.state)
         if grant.keyframe_sequence is not None:
             channel.buffer.note_keyframe(grant.keyframe_sequence)
         if not channel.buffer.is_complete_through(grant.replay_limit - 1):

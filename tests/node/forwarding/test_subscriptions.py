@@ -793,3 +793,17 @@ def test_edge_repairs_from_its_backup_if_the_recovered_primary_link_has_no_spare
         assert overlay.network.now_s - min(sink.frame_time_s for sink in sinks) < 0.3
     assert_uninterrupted(overlay, sinks)
     assert overlay.get_parents(5) == [2]
+
+
+def test_move_to_a_shorter_path_loses_no_keepalive():
+    long_path = {1: (0, 0), 2: (1, 1)}
+    limits_kbps = dict.fromkeys([(0, 1), (1, 2), (0, 2)], AMPLE_KBPS)
+    overlay = create_overlay(long_path, limits_kbps)
+    overlay.network.delays_s[1, 2] = 0.08
+    sinks = add_viewers(overlay, [(1, 0), (2, 0)])
+    overlay.size_factors[0] = 0.0
+    for parents in [long_path | {2: (0, 0)}, long_path] * 15:
+        overlay.set_plan([parents], limits_kbps)
+        overlay.network.run_for(0.73)
+    assert sinks[0].keepalive_count > 60
+    assert sinks[1].keepalive_count >= sinks[0].keepalive_count - 1

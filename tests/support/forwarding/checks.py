@@ -81,7 +81,7 @@ class RecordingSink:
         self.next_sequence: int | None = None
         self.gaps: list[Gap] = []
         self.refusal: Refusal | None = None
-        self.frame_count = 0
+        self.frame_count = self.keepalive_count = 0
         self.frame_time_s = -math.inf
         self.max_delay_s = self.max_stall_s = 0.0
         self.frame_times_s: list[tuple[float, float]] = []  # When each frame arrived, and when it was published.
@@ -106,7 +106,7 @@ class RecordingSink:
         self.gap_records.append((self._get_time_s(), reason))
 
     def write_keepalive(self) -> None:
-        pass
+        self.keepalive_count += 1
 
     def close(self, refusal: Refusal) -> None:
         self.refusal, self.close_time_s = refusal, self._get_time_s()
