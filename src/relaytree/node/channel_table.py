@@ -12,7 +12,8 @@ from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from relaytree.model.node_plan import NO_NODE
-from relaytree.node.interface import REPLAY_DURATION_S, Buffer, ChannelListener
+from relaytree.model.sizing import REPLAY_DURATION_S
+from relaytree.node.interface import Buffer, ChannelListener
 from relaytree.node.wire import FRAME_HEADER_SIZE, FRAME_ROUTING_HEADER
 
 STAGE_SIZE = 32  # A power of two.

@@ -21,8 +21,6 @@ Buffer = bytes | memoryview
 # so nothing may hold it much longer than the replay buffer does. From this offset it is a complete record of the frames
 # API, so `memoryview(frame)[RECORD_OFFSET:]` can be written to a viewer unchanged.
 RECORD_OFFSET = 11
-# A frame stays in the replay buffer for at least this long, unless its channel far exceeds its envelope.
-REPLAY_DURATION_S = 3.0
 # An origin sends a keepalive on a channel that has had no frame for this long.
 KEEPALIVE_INTERVAL_S = 0.25
 # A running stream waits for a missing frame for this long after the origin sent the last data before it.

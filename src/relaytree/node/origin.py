@@ -5,10 +5,10 @@ from dataclasses import dataclass
 
 from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.refusal import Refusal
-from relaytree.model.sizing import RATE_MARGIN, Envelope
+from relaytree.model.sizing import RATE_MARGIN, REPLAY_DURATION_S, Envelope
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node import frames, replay_demand
-from relaytree.node.interface import KEEPALIVE_INTERVAL_S, REPLAY_DURATION_S
+from relaytree.node.interface import KEEPALIVE_INTERVAL_S
 from relaytree.node.keyframe_alignment import AlignmentDetector
 from relaytree.node.stale_frames import MAX_LIVE_LATENESS_S, MIN_SILENCE_S
 from relaytree.node.state import Channel, NodeState

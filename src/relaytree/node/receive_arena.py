@@ -8,7 +8,7 @@ import mmap
 from collections import deque
 from dataclasses import dataclass
 
-from relaytree.node.interface import REPLAY_DURATION_S
+from relaytree.model.sizing import REPLAY_DURATION_S
 
 BLOCK_SIZE = 2 << 20
 # The end of a block splits a frame, which is then copied and divides the writes to children. So a node that retains

@@ -6,7 +6,7 @@ See journal/replay-rate-on-demand.md.
 
 import math
 
-from relaytree.node.interface import REPLAY_DURATION_S
+from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.node.state import Channel, Downstream, NodeState, OutgoingLink
 from relaytree.node.wire import CatchUp, encode_message
 

@@ -10,10 +10,10 @@ from typing import Protocol
 from relaytree.model.admission import NO_LOAD
 from relaytree.model.node_plan import NO_NODE, Link, NodePlan
 from relaytree.model.refusal import Refusal
-from relaytree.model.sizing import Load
+from relaytree.model.sizing import REPLAY_DURATION_S, Load
 from relaytree.node.channel_table import ChannelTable
 from relaytree.node.heartbeats import HeartbeatTimer
-from relaytree.node.interface import REPLAY_DURATION_S, Buffer, ChannelListener, NodeCounters
+from relaytree.node.interface import Buffer, ChannelListener, NodeCounters
 from relaytree.node.parser import FragmentAssembler, MessageParser
 from relaytree.node.replay_buffer import ReplayBuffer
 from relaytree.node.shaper import BackgroundQueue, Clock, Connection, Shaper

@@ -3,10 +3,12 @@
 import itertools
 from collections.abc import Callable, Iterable
 
+import msgspec
 import pytest
 from hypothesis import example, given
 from hypothesis import strategies as st
 
+from relaytree.model.node_plan import Directory
 from relaytree.model.records import RECORD_HEADER
 from relaytree.model.refusal import Refusal
 from relaytree.node.api.admission import ADMISSION_TIMEOUT_S
@@ -690,3 +692,17 @@ def test_refusal_names_the_cause_of_the_wait_until_data_is_due(grant_delay_s: fl
     edge.grant()
     edge.clock.advance(2)
     assert sink.refusal.reason == expected_reason
+
+
+@pytest.mark.parametrize("declared_fps", [5, 25, 100])
+def test_resumption_expires_by_the_measured_frame_rate(declared_fps: int) -> None:
+    edge = Edge()
+    plan = edge.data_plane.plan
+    channel = msgspec.structs.replace(plan.directory.channels[0], fps=declared_fps)
+    plan.directory = Directory(plan.directory.nodes, (channel,))
+    missed = edge.create_frames(round(1.8 / FRAME_INTERVAL_S), is_delivered=False)
+    sink, request_time_s = edge.add_viewer(after=BASE - 1), edge.clock.now_s
+    edge.grant()
+    live = edge.create_frames(50)
+    assert sink.items == [Gap(missed[0], missed[-1]), *live]
+    assert 1.2 < sink.times_s[0] - request_time_s < 1.35

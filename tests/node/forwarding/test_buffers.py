@@ -4,8 +4,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.node.channel_table import ChannelTable
-from relaytree.node.interface import REPLAY_DURATION_S
 from relaytree.node.receive_arena import (
     BLOCK_SIZE,
     LARGE_BLOCK_SIZE,

@@ -5,7 +5,7 @@ from functools import partial
 import msgspec
 import pytest
 
-from relaytree.node.interface import REPLAY_DURATION_S
+from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.node.wire import EXCESS_WATERMARK, FRAME_HEADER
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, compute_limit_kbps
 

@@ -13,9 +13,9 @@ import pytest
 from relaytree.model.addresses import split_address
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES
+from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.model.topology import Channel, Node, Site, Topology
 from relaytree.node import handshake, transport
-from relaytree.node.interface import REPLAY_DURATION_S
 from relaytree.node.parser import MessageParser
 from relaytree.node.wire import FRAME_HEADER, FRAME_HEADER_SIZE, MessageKind
 from relaytree.runtime.config import Endpoint

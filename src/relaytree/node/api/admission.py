@@ -9,9 +9,10 @@ import math
 from collections.abc import Iterable
 
 from relaytree.model.refusal import Refusal
+from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.node.api.liveness import LivenessEstimator
 from relaytree.node.api.viewer import Viewer
-from relaytree.node.interface import KEEPALIVE_INTERVAL_S, REPLAY_DURATION_S, DataPlane, read_origin_time_us
+from relaytree.node.interface import KEEPALIVE_INTERVAL_S, DataPlane, read_origin_time_us
 
 # These count from the request. The first leaves 0.35 s of the promised 2 s to a busy machine and to the connection.
 ADMISSION_TIMEOUT_S = 1.65
@@ -20,6 +21,8 @@ PLANNED_REFUSAL_TIMEOUT_S = 1.3
 NO_PUBLISHER_TIMEOUT_S = 0.5  # A publisher that connected just before the request is not yet known at the edge.
 EXPIRING_REPLAY_TIMEOUT_S = 0.8  # For frames older than `REPLAY_DURATION_S`, which a node may buffer a little longer.
 _TIMEOUTS_S = (NO_PUBLISHER_TIMEOUT_S, EXPIRING_REPLAY_TIMEOUT_S, PLANNED_REFUSAL_TIMEOUT_S, ADMISSION_TIMEOUT_S)
+_MIN_MEASURED_SPAN_S = 0.4  # Of the frames from which the frame interval is measured.
+_SPAN_TOLERANCE_S = 0.03  # The publisher's jitter must not make frames seem expired while they are buffered.
 _PLAYER_POLL_INTERVAL_S = 0.1  # For a viewer that waits for a keyframe beyond `ADMISSION_TIMEOUT_S`.
 
 
@@ -132,19 +135,26 @@ class Admission:
         if viewer.after_sequence is None:
             return False
         frames, sequence = self._data_plane.get_buffered_frames(self._channel), viewer.after_sequence + 1
-        age_s = (self.last_sequence - sequence) / self._definition.fps
-        if now_s >= viewer.request_time_s + EXPIRING_REPLAY_TIMEOUT_S:
-            # A stream may have fewer frames than it declares. A missing frame is older than those that follow it.
-            oldest_sequence = self._data_plane.find_contiguous_start(self._channel, self.last_sequence)
-            if sequence < oldest_sequence <= self.last_sequence:
-                span_us = read_origin_time_us(frames[self.last_sequence]) - read_origin_time_us(frames[oldest_sequence])
-                age_s = max(age_s, span_us / 1e6)
-            if age_s >= REPLAY_DURATION_S:
-                return True
+        if (
+            now_s >= viewer.request_time_s + EXPIRING_REPLAY_TIMEOUT_S
+            and self._estimate_age_s(sequence) >= REPLAY_DURATION_S
+        ):
+            return True
         replay_limit = self._data_plane.get_replay_limit(self._channel)
         while sequence < replay_limit and sequence in frames:
             sequence += 1
         return sequence < replay_limit
+
+    def _estimate_age_s(self, sequence: int) -> float:
+        """Return how much older frame `sequence` is than the newest. A stream may not have its declared frame rate."""
+        frames = self._data_plane.get_buffered_frames(self._channel)
+        oldest_sequence = self._data_plane.find_contiguous_start(self._channel, self.last_sequence)
+        if sequence < oldest_sequence < self.last_sequence:
+            span_us = read_origin_time_us(frames[self.last_sequence]) - read_origin_time_us(frames[oldest_sequence])
+            if (span_s := span_us / 1e6) >= _MIN_MEASURED_SPAN_S:
+                interval_s = (span_s - _SPAN_TOLERANCE_S) / (self.last_sequence - oldest_sequence)
+                return span_s + interval_s * (oldest_sequence - sequence)
+        return (self.last_sequence - sequence) / self._definition.fps
 
     def _describe_missing_start(self, viewer: Viewer, timeout_s: float) -> Refusal:
         name, sequence = self._definition.name, self._get_first_sequence(viewer, None)
