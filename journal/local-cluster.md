@@ -38,7 +38,8 @@ Two details came from thinking through false violations:
 
 One came from a run. An isolated origin kept writing into a link that its target had closed and that the planner had
 therefore released. The emulator read those bytes and the checker reported an excess, although they could never cross
-the link. The emulator now stops reading such a link and resets it at the heal.
+the link. The emulator now stops reading such a link and resets it at the heal. Seed 2012 of the independent check
+showed the same report, 149 KB, for a target that closed 6 ms before the partition, so a close that is still in flight counts too.
 
 ## Who gets the CPU
 

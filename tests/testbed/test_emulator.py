@@ -137,6 +137,16 @@ async def test_link_that_its_target_closes_during_a_partition_carries_nothing_mo
     assert link.rows == []
 
 
+async def test_link_that_its_target_closes_just_before_a_partition_carries_nothing_more(link):
+    _child_reader, child_writer, _parent_reader, parent_writer = await link.open_streams()
+    child_writer.write_eof()
+    link.proxy.run_tick()
+    link.proxy.set_partitions(Partitions(cut_trunks=(("a", "b"),)))
+    parent_writer.write(b"frame")
+    link.proxy.run_tick()
+    assert (link.rows, link.proxy.count_sockets()) == ([], 1)
+
+
 async def test_reset_is_propagated(link):
     child_reader, _child_writer, _parent_reader, parent_writer = await link.open_streams()
     parent_writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))

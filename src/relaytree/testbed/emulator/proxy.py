@@ -97,6 +97,9 @@ class DelayProxy:
             side.is_partitioned = self._network.is_partitioned(side.process, side.other.process)
             if was_partitioned and not side.is_partitioned:
                 self._add_timer(now_s + side.delay_s, side)
+        for side in list(self._open_sides):
+            if side.is_at_end and side.is_partitioned and side.other.link is not None:
+                self._propagate_reset(side)  # As in `_read_side`: the target's close was still on its way.
 
     def run_tick(self) -> None:
         """Read everything that has arrived, and deliver everything that is due."""
