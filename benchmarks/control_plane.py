@@ -85,8 +85,9 @@ class ControlPlane:
 
     def restart_planners(self) -> None:
         for planner in self.planners:
-            kill_process(self.processes[planner.name])
+            self.processes[planner.name].kill()
         for planner in self.planners:
+            self.processes[planner.name].wait()
             self._start_process("planner", planner, "--data-directory", str(self.directory / planner.name))
 
     def _start_process(self, role: str, endpoint: Endpoint, *arguments: str) -> None:
