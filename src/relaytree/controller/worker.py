@@ -149,4 +149,5 @@ def main() -> None:
     # A terminal or a service manager signals the whole process group; the worker ends with its parent instead.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    reduce_garbage_collection()  # Collections otherwise take a tenth of the time in which numba loads.
     serve_calls(Connection(int(sys.argv[1])))
