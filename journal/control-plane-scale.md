@@ -118,3 +118,20 @@ another topology from an epoch that the snapshot skipped.
 **Not fixed.** A new leader fills 2.4 GB of tables and admits every saved route, which takes 10 s. Followers would have to
 run the engine too. In one saturated run the node processes delivered their demand unevenly, and one step took 64 s; an earlier
 profile of such a step was mostly the rerouting of congested channels one by one.
+
+## The first planned epoch at 1,216 nodes
+
+`docs/control-plane.md` has the parts. A failover takes 0.7 to 0.9 s, of which the engine's start is 0.2 s, so I left it. No
+kernel is loaded after `compile_kernels`, which I had suspected. A restart of all replicas is mostly imports: 1 s in the
+planner, and then 2 s of CPU time in its worker. These runs had no bytecode cache for the project's own modules.
+
+| option | result |
+| --- | --- |
+| **Chosen:** rare garbage collection before the worker imports numba | CPU time of the start in six alternating pairs: 2.28 and 2.16 s, 2.04 and 1.83, 1.98 and 1.67, 1.83 and 1.72, 2.04 and 1.80, 1.96 and 2.21. Memory is equal, or 37 MiB more after a compilation. The whole restart varies too much to show the gain: 4.8 and 6.1 s before, 4.2 to 5.6 s in six runs after. |
+| Start the worker before the planner's imports | Not built. It gains at most 1 s with idle cores. On busy ones it delays the election, for which restarted nodes wait. |
+| Replay the log faster | Not built. About 80 entries took 1.7 and 2.2 s on saturated cores, beside the worker's start. That delays the starts of nodes, and a longer log could delay the first plan. |
+| Run the engine on followers | Not built. It gains at most 0.3 s at this size, and nothing after a restart. |
+
+Three other runs had no valid total, because the benchmark's first version let the old leader save an epoch after the
+fault's time. Where the leader came after 4 s, the simulated nodes logged 88 to 367 uvloop errors for TLS reads on closed
+transports. I take them for replaced connections on the saturated cores, and did not trace them.

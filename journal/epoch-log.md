@@ -73,6 +73,31 @@ The production core failed none of seeds 0 to 999,999 at `d48ef57`: 7,313,486 sa
 Random search does not find the absence of rule 2, as with the prototype; its scripted trace does. This is evidence,
 not proof. The simulation stays within f bad disks, so the next section is covered by tests on real files only.
 
+## Non-transitive partitions
+
+Seed 311 of the independent check wiped one replica and cut the trunk between the other two. Only the empty replica
+reached an election quorum, and the log comparison of rule 3 excluded it. The simulation missed this, because it checked
+liveness only after a heal. Each schedule now continues with random cut links, and needs a saved epoch before they heal if
+any replica reaches a quorum. The old core failed 1,081 of 4,000 such schedules, with three replicas and with five.
+
+| option | verdict |
+| --- | --- |
+| Count the empty replica's vote for a neighbour | Unsafe: this is the variant without the quorum of rule 3. |
+| Forward messages through the connected replica | Not built. Every message would need a route, and the leader would depend on it for the whole cut. |
+| Fetch the best log after the promises, as in Paxos | Not built. The transfer would have to end within the promisers' election timeout, and rule 3 would change. |
+| **Chosen:** copy the best voter's state during the probe | The five rules are unchanged; `docs/epoch-log.md` has the argument. It sends the snapshot even if one entry is missing, so it waits 0.5 s first. None of the 400 ordinary failovers in the tests copies a log. |
+
+Writing the argument found two hazards before any test did. A copied promise could equal the ballot of a `Prepare` in
+flight, which then passed as a repetition without the check of rule 2; a replica now remembers the `Prepare` itself. And a
+copy between empty disks and one survivor would hide that a majority was lost, so none is requested then.
+
+Seeds 0 to 187,999 pass. The variant that installs any copy passed 1,000 random schedules, so it has a scripted trace. On
+real processes, in one run, the wiped replica had recovered 1.36 s after its start, and its worker was ready 0.2 s later.
+It leads while its worker loads, because no other replica can. I did not repeat seed 311 itself, which failed in one of nine runs.
+
+The protocol name is unchanged. A replica of an earlier release closes the connection on `FetchLog`, which is sent only
+while there is no leader. This mixed case was not tested.
+
 ## More than f bad disks
 
 The five rules, taken literally, elect a leader when all replicas answer, even if two of three are empty or all three

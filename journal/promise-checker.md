@@ -75,3 +75,14 @@ Each now has a test. No limit was changed.
 - Viewers resume on the same edge and never read slowly. Resuming elsewhere rests on the check that all edges number
   each frame alike.
 - Without emulators, as on several machines, the byte limit is not checked.
+
+## The kill of a site is not one instant
+
+curlew-300 seed 7 reported `missing_evidence` at houston-028, the 28th of 29 nodes in a site kill. Its last frame was sent
+11 ms after the fault's start and arrived after 82 ms, and its connection broke after 266 ms. The event logs have the whole
+chain of subscriptions, but the checker had closed the last one at the fault's start.
+
+A fixed tolerance would have excused real holes in the logs. The injector now records the time before and after each
+process's signal. The loop check needs certainly active subscriptions and uses the first, which covers more time than before.
+The search for upstream subscriptions uses the second. Histories without these times keep their verdicts, so the stored
+run still fails; with a signal time of 82 ms inserted for that node, it passes.
