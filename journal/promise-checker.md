@@ -86,3 +86,5 @@ A fixed tolerance would have excused real holes in the logs. The injector now re
 process's signal. The loop check needs certainly active subscriptions and uses the first, which covers more time than before.
 The search for upstream subscriptions uses the second. Histories without these times keep their verdicts, so the stored
 run still fails; with a signal time of 82 ms inserted for that node, it passes.
+
+My first version also recorded SIGTERM, after which a node still forwards. The rolling-restart test then had 18 false reports.

@@ -60,7 +60,8 @@ class FaultInjector:
                 if name not in killed_names:
                     signal_time_s = time.time()
                     self._cluster.signal_process(name, signal.SIGSTOP if action == "pause" else kill_signal)
-                    fault.signal_intervals_s[name] = signal_time_s, time.time()
+                    if kill_signal != signal.SIGTERM:  # After SIGTERM, a node forwards until its children have moved.
+                        fault.signal_intervals_s[name] = signal_time_s, time.time()
                 if action in ("kill_wipe", "kill_rollback") and name in self._planners:
                     self._disk_actions[name] = action
             return fault

@@ -81,7 +81,7 @@ class AppliedFault(msgspec.Struct, frozen=True):
     nodes: tuple[str, ...] = ()  # The origins and edges to which `target` resolved.
     planners: tuple[str, ...] = ()  # The planner replicas to which it resolved, also as part of a site.
     trunk: tuple[str, str] | None = None  # The two site names of a cut.
-    # By process: the times immediately before and after its signal. Without an entry, both are `start_time_s`.
+    # By process: the times before and after its SIGKILL or SIGSTOP. Without an entry, both are `start_time_s`.
     signal_intervals_s: dict[str, tuple[float, float]] = {}
 
     def get_signal_interval_s(self, process: str) -> tuple[float, float]:
