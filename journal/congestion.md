@@ -66,6 +66,51 @@ of 2 s halved the refusals, for up to 2.7 times the planning time, and I did not
 Random schedules found two bugs. My extension first removed and admitted the whole tree again, which displaced a viewer in
 3 of 450 schedules. And in 2, an older bug left branches on a trunk that was lost while it was drained.
 
+## Why migrations failed
+
+Traces of four networks at slack 1.5 showed two causes, and the swap of full trunks that I had blamed was neither.
+
+- A site's first viewer became its relay even if that edge had no egress. The next viewer needed a second trunk branch, or a move, which
+  needs one too. In seed 1060 the search kept finding a packing that moved a single branch, and 17 of 51 pairs stayed refused.
+- The search had no reason to keep a branch. It moved 61 of 100 to serve four pairs, and the migration ended halfway.
+
+The count at the end also hid refusals that a later migration withdrew, so the benchmark now reports both. Pairs refused at any time,
+and at the end, on seeds from 1000:
+
+| change | slack 1.2 | 1.5 |
+| --- | ---: | ---: |
+| none | 3.33%, 2.05% | 0.75%, 0.23% |
+| A: a relay needs egress for one child | 2.28%, 1.12% | 0.31%, 0.12% |
+| the same for four children | 2.25%, 1.12% | 0.31%, 0.12% |
+| B: a moved branch costs 0.5 per kbit/s, without A | 2.25%, 1.39% | 0.41%, 0.21% |
+| A and C: the search pays 0.3 for a relay without egress | 1.73%, 0.74% | 0.21%, 0.03% |
+| B and C | 1.75%, 0.93% | 0.42%, 0.27% |
+| A, B and C | 0.92%, 0.35% | 0.16%, 0.01% |
+| with B at 0.2, 1 or 2, at any time | 1.69%, 1.21%, 1.96% | 0.21%, 0.12%, 0.12% |
+| with C at 2 | 0.81%, 0.27% | 0.11%, 0.10% |
+| and prices that grow with utilization | 0.78%, 0.23% | 0.05%, 0.01% |
+| **and C by free instead of total egress** | 1.01%, 0.44% | 0.06%, 0.02% |
+
+The generator gives most edges almost no egress, which favours the total. With a random egress of up to four channels on every edge
+(seeds from 2000) the last two rows are level, so I kept the general rule. There it lowers the first count from 6.66%, 2.95% and 0.38% to
+3.37%, 1.21% and 0.08% at the three slacks. On the untuned seeds from 5000, it fell from 8.11%, 3.02% and 0.72% to 3.91%, 1.10% and 0.06%.
+
+Twice the searches or steps, no forced moves, faster penalties and prices by capacity gained nothing consistent. A relief every 1.2 s seemed to
+halve the refusals, but back-to-back reliefs also withhold them without a pause, so I did not trust or keep that. A pair that becomes unserved between two reliefs
+now gets the next one instead of waiting for a full plan. The simulated bills of curlew, curlew-24 and four seeds of curlew-300 are
+unchanged, and 1,500 random schedules displaced no viewer.
+
+## Replay on a full trunk
+
+With trunks of 5 Mbit/s, three resumes lacked 2 to 4 frames at their timeout. In that scenario's first plan the standby plane's spare and
+join headroom take up to 87% of a trunk, and replay came after them and after the leases. I did not repeat the live run; a unit test covers the change.
+
+| option | result |
+| --- | --- |
+| Move the channel to a free trunk | Not built. A node does not move in the middle of a replay. |
+| All replay before the join headroom | Not built. A request is sized for 150 ms, so it would take all join headroom just after a fault. |
+| **Replay up to twice the link's traffic before it** | Changes only full resources. Failure spare still comes first. |
+
 ## A lost origin
 
 The planner removed a lost origin's trees, although they have no alternative. When the planners died before a paused

@@ -94,6 +94,40 @@ failure or at the heal.
 Seed 877 failed with five `slow_heal` before the change. With it, 877 and 610 each passed twice without a `capacity` refusal after the
 heal, although 610 had failed only rarely. Seeds 226, 410, 600, 1000 and 1001 passed once each.
 
+### Rate for the viewers that resume
+
+Seed 16 of curlew-300 still missed the 2 s: the branches were admitted, but the replay for `after` had no rate. I reproduced that
+on the nodes' code with one epoch after the loss. At the declared frame rate the old plan served every admitted viewer within 1.7 s,
+with an exempt gap once its `after` was 3 s old. At half of that rate, as in seed 16, it took up to 3.4 s, because the edge estimated
+that age from the declared rate. Frames had their full size in this reproduction; at a quarter of it, the standing spare sufficed.
+
+The slowest first frame after the heal of a leaf site, at half the frame rate and with partitions of 1.8 to 2.4 s, and curlew-300's
+bill 2 to 3 s after the loss of its median site:
+
+| version | first frame | bill |
+| --- | ---: | ---: |
+| no rate for replay | 3.2 s | +17% |
+| a replay buffer per second on the join path | 2.6 s | +23% |
+| **and on the backup path** | 0.9 s | +55% |
+
+I had assumed that a resumed viewer joins. One that retries within 0.5 s continues its edge's repair, which climbs the standby plane
+past the local relays, often to the origin. With two lost sites those repairs also filled an origin's link, and one pair was never admitted.
+
+I first kept the rate for 5 s. After 3 s the missed frames have expired, and a planner that can end the rate can also grant it on demand.
+Replayed on the plan of time 0, the three edge losses and the site loss of curlew-300's schedule add 2.7% to its 180 s bill, against 2.0% before.
+Bills without faults are unchanged. Seed 16 then passed one live run.
+
+**Open:** a site that is cut off but not lost still took 3.2 s for one or two of eight pairs. I suspect its old local links, which stay
+open and have no spare, but did not trace it.
+
+Three other limits of the heal headroom are gone:
+
+| limit | change | cost |
+| --- | --- | --- |
+| It ended after 5 minutes. | It lasts until the edge returns or is removed. | +0.7% for curlew's edge with the most channels, while it is lost |
+| A restarted leader did not know the demand. | `planner_state` has a bitmap of channels for each disconnected edge. | One bit per channel and edge, compressed only when it changes |
+| A trunk between two lost sites got none. | It gets up to a quarter of its capacity. | That rate cannot be released while both ends are lost. |
+
 ## A second tree for one-node sites
 
 My argument above was half wrong. The primary tree need not change, because a numbering that fits it usually exists.
