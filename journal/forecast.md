@@ -58,3 +58,10 @@ at a 30 s horizon. Both served 100.0% of the joins in the outage. At a 5 s horiz
   channels predicts load.
 - A first version with one prior shape for all channels predicted 1,430 site starts per 30 s on curlew, against 700
   real ones, because half the channels are regional. A shape per channel gave about 600.
+
+## Measured again
+
+The full-size `ramp` workload now gives 1.250, 2.39% and 24.5% with last-value, against 1.209, 0.02% and 47.1% above; the other methods are in
+[the manual](../docs/simulation.md#forecast). `c1e61e7` gives the same. Joins have lost the use of the failure spare since the first run, but I did not
+bisect. Shrunk now blocks a third as many joins for the same bill; I did not repeat the other workloads, so the choice stands. The blocked joins of
+curlew-10x had also grown by `c1e61e7`, from 5,081 to 14,304, still without a refusal.
