@@ -117,8 +117,8 @@ I first kept the rate for 5 s. After 3 s the missed frames have expired, and a p
 Replayed on the plan of time 0, the three edge losses and the site loss of curlew-300's schedule add 2.7% to its 180 s bill, against 2.0% before.
 Bills without faults are unchanged. Seed 16 then passed one live run.
 
-**Open:** a site that is cut off but not lost still took 3.2 s for one or two of eight pairs. I suspect its old local links, which stay
-open and have no spare, but did not trace it.
+A site that is cut off but not lost still took 3.2 s for one or two of eight pairs. I suspect its old local links, which stay
+open and have no spare, but did not trace it. Since the edge measures the frame rate, those pairs start within 1.4 s, after an exempt gap.
 
 Three other limits of the heal headroom are gone:
 

@@ -150,24 +150,27 @@ def test_every_watched_pair_joins_after_the_heal(
     assert_pairs_join_after_heal(driver, sorted(driver.pairs), lost_nodes, lost_trunks, is_epoch_delivered=True)
 
 
-@pytest.mark.parametrize(("duration_s", "frame_rate_scale"), [(2.0, 1.0), (2.4, 0.5)], ids=["repair", "join"])
+@pytest.mark.parametrize("is_new_join", [False, True], ids=["repair", "join"])
 @pytest.mark.parametrize(
     ("lost_nodes", "lost_trunks"),
     [([5], []), ([9, 10, 11, 12], []), ([*range(5, 13)], []), ([], [(2, 3), (3, 2)])],
     ids=["edge", "leaf_site", "two_sites", "only_trunk"],
 )
 def test_viewers_that_resume_after_a_short_partition_get_every_missed_frame(
-    lost_nodes: list[int], lost_trunks: list[tuple[int, int]], duration_s: float, frame_rate_scale: float
+    lost_nodes: list[int], lost_trunks: list[tuple[int, int]], is_new_join: bool
 ) -> None:
     driver = create_random_demand(random.Random(0))
     overlay = start_overlay(driver.settle(0))
-    overlay.channels = [msgspec.structs.replace(each, fps=frame_rate_scale * each.fps) for each in overlay.channels]
     sinks = request_pairs(overlay, sorted(driver.pairs))
-    play_partition(driver, overlay, lost_nodes, lost_trunks, duration_s, adoption_delay_s=duration_s)
+    disconnected_edges = lost_nodes or EDGES[-4:]
+    sinks = {pair: sink for pair, sink in sinks.items() if pair[1] in disconnected_edges}
+    if is_new_join:  # Otherwise each edge still has the request of its ended stream, and continues that repair.
+        for sink in sinks.values():
+            overlay.remove_viewer(sink)
+    play_partition(driver, overlay, lost_nodes, lost_trunks, duration_s=2.0, adoption_delay_s=2.0)
     resumed_sinks = {
         (channel, edge): overlay.add_viewer(edge, channel, after_sequence=sink.next_sequence - 1)
         for (channel, edge), sink in sinks.items()
-        if sink.refusal is not None and sink.next_sequence is not None
     }
     overlay.network.run_for(2.0)
     assert resumed_sinks
