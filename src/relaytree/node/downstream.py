@@ -107,8 +107,8 @@ class DownstreamManager:
             change_ms = delay_ms - downstream.notified_delay_ms
             if is_forced or not -DELAY_DECREASE_THRESHOLD_MS < change_ms < DELAY_INCREASE_THRESHOLD_MS:
                 downstream.notified_delay_ms = delay_ms
-                notice = PathNotice(channel.index, state, channel.watermark, channel.buffer.last_sequence, delay_ms)
-                self._node.send_to_child(downstream.link, notice)
+                fields = channel.watermark, channel.buffer.last_sequence, delay_ms, channel.buffer.keyframe_sequence
+                self._node.send_to_child(downstream.link, PathNotice(channel.index, state, *fields))
 
     def answer_requests(self, channel: Channel) -> None:
         for downstream in list(channel.waiting_downstreams.values()):

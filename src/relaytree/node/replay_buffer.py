@@ -82,8 +82,8 @@ class ReplayBuffer(Mapping[int, Buffer]):
             self._earlier_positions.update(zip(self._get_tail_sequences(), table.collect_tail(slot), strict=True))
             table.advance_sequence(slot, sequence, None)
 
-    def note_keyframe(self, sequence: int) -> None:
-        self.table.keyframe_sequences[self.slot] = max(self.keyframe_sequence or 0, sequence)
+    def note_keyframe(self, sequence: int | None) -> None:
+        self.table.keyframe_sequences[self.slot] = max(self.keyframe_sequence or 0, sequence or 0)
 
     def require_frames_after(self, sequence: int) -> None:
         self._floor = sequence if self._floor is None else min(self._floor, sequence)

@@ -79,6 +79,7 @@ class UpstreamManager:
             upstream.notified_state, upstream.delay_ms = message.state, message.delay_ms
             upstream.watermark = max(upstream.watermark, message.watermark)
             channel.buffer.note_sequence(message.last_sequence)
+            channel.buffer.note_keyframe(message.keyframe_sequence)
             self._node.mark_changed(channel)
         elif upstream is channel.active:
             channel.buffer.abandon_frames_before(message.first_sequence)
@@ -198,8 +199,7 @@ class UpstreamManager:
             frames.receive_keepalive(node, upstream, grant.state)  # It may have overtaken its copy on the old path.
         else:
             frames.receive_channel_state(upstream, grant.state)
-        if grant.keyframe_sequence is not None:
-            channel.buffer.note_keyframe(grant.keyframe_sequence)
+        channel.buffer.note_keyframe(grant.keyframe_sequence)
         if not channel.buffer.is_complete_through(grant.replay_limit - 1):
             channel.buffer.abandon_frames_before(grant.replay_limit)
             frames.forward_replay_limit(node, channel)

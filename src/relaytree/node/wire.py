@@ -141,6 +141,7 @@ class PathNotice(Message, tag=10):
     watermark: Counter
     last_sequence: Counter
     delay_ms: Delay
+    keyframe_sequence: Counter | None = None  # The child has missed it if the path has just recovered.
 
 
 class ReplayLimit(Message, tag=11):

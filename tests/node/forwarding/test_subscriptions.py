@@ -807,3 +807,16 @@ def test_move_to_a_shorter_path_loses_no_keepalive():
         overlay.network.run_for(0.73)
     assert sinks[0].keepalive_count > 60
     assert sinks[1].keepalive_count >= sinks[0].keepalive_count - 1
+
+
+def test_subscription_that_outlives_an_outage_learns_the_latest_keyframe():
+    overlay = create_overlay({1: (0, 0), 2: (1, 1)})
+    overlay.size_factors[0] = 0.0
+    add_viewers(overlay, [(2, 0)])
+    overlay.network.isolate_node(0, 3.0)
+    for _ in range(3):
+        overlay.add_viewer(2)
+        overlay.network.run_for(0.95)
+    overlay.send_frame(overlay.get_process(0), 0, is_keyframe=True)
+    add_viewers(overlay, [(2, 0)])
+    assert overlay.get_process(2).core.get_keyframe_sequence(0) == max(overlay.published[0])
