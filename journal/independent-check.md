@@ -53,7 +53,7 @@ The manual also promises the following, which this check does not test. Only the
 | forwarding.md, video.md | A publisher above its envelope harms no other channel; invalid bytes close one connection; branches are released; MPEG-TS |
 | control-plane.md | Every node has a new epoch within 0.4 s; the epoch rate |
 
-`mutate` inserts 56 violations, at least one of each kind, into a real record, one at a time. The byte limit rejects a
+`mutate` inserts 63 violations, at least one of each kind, into a real record, one at a time. The byte limit rejects a
 record whose reads are 10% larger.
 
 ## The instrument
@@ -374,3 +374,34 @@ planner majority or leader, and 54 had no publisher. Two waited for a keyframe (
 
 One difference was kept. When `after` is over 3 s old, the edge's single marker usually extends to the newest frames, and so covers
 frames that are under 3 s old. Promise 1 exempts that marker, and http-api.md documents it.
+
+## Sixth check
+
+### Changes to tests and checkers since c1e61e7
+
+A model that had written none of these changes compared each with the promises.
+
+| change | assessment |
+| --- | --- |
+| ec10b5d, the stricter rules above | One rule had become looser: a stream that began after a heal and ended with only cached frames counted as service, so its retry had no deadline. Corrected; the mutation `slow_heal:cached_frames` was not detected before. |
+| 5c0a65e and 4ca1cf8: a killed node's subscriptions close at its own signal | As strict. They already lasted until the kill's start, so no more pairs are downstream of that kill. An injector starts no other fault between its signals. Deadlines still count from the fault's start, and the loop check covers more time. SIGTERM is judged as before. |
+| c1bd925: the emulator stops reading a link whose target closed just before a partition | Right. In seed 2012 the target closed at 37.620 s, the source was isolated at 37.626 s, and the reservation was released at 38.31 s. The 149 KB could never cross the link. Bytes that are written into a partition count as before while the target's end is open. |
+| ab313a7, `test_heal_headroom.py` | As strict. The two replaced cases asserted limits that the planner no longer has: the retention of 5 minutes, and no headroom between two lost sites. |
+| f8e1f00, the "join" case of `test_planner_outage.py` | Not as strict. It shortened the partition from 2.4 to 2.0 s and dropped the stream at half of its declared frame rate. All 8 cases fail without the rate for resumes, but with 2.4 s one of the 4 join cases fails too. In the old case all 40 viewers are served within 0.88 s, 14 of them after an exempt gap. |
+
+### Disputed reports
+
+These records are of curlew-24, from runs during the fixes.
+
+| seed | report | decision |
+| --- | --- | --- |
+| 2105 | `end` came 0.62 s after a pause of 0.9 s, and 1.65 s after the origin's kill. | An error of the checker. The origin was dead when the edge resumed, and a running edge would have been silent for as long. While another fault upstream is active, the deadline is now at least 2 s from the earlier fault. |
+| 2113 | 11 streams got `end` 0.52 to 0.55 s after their site's pause of 1.1 s. | Kept. A trunk had been cut, but it was not on their chains, and the site had four others. One edge closed a grant of the origin after 4 ms. The 2 s held, but the 0.5 s did not. The project's checker allows 2 s from the pause's start, and would accept this. |
+| 2002 | The first keepalive came 0.53 s after resuming. | Kept. |
+| 2117 | `start=keyframe` got `no_keyframe` 2.14 s after the origin's restart. | An error of the checker. The first keyframe was sent 80 ms later, and the retry got it 174 ms after that. Only this refusal is now accepted, until that keyframe is as old as the delay bound. The retry is now judged too, with the viewer's retry interval added as for any heal. |
+| 2102 | `start=keyframe` was served 2.74 s after a heal. | Kept. The publisher's connection had sent keyframes. |
+| 2111 | A restarted edge that got no new epoch had 51 of 53 frames of a keyframe's replay, and refused 2.50 s after its start. | Kept. It misses promise 1. |
+| 2100 | 13 streams stalled for about 0.9 s after a relay's kill without planners. | Kept. It misses the target of 300 ms, within promise 1. |
+
+Each of the two corrections has three mutations, and `mutate` on seed 2003 detected all 63. Of 46 stored records, only the reports of
+2105 and 2117 changed.

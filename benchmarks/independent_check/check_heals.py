@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Iterator
 
 from .check_streams import PUBLISHER_SILENCE_S, compute_delays, create_violation
-from .record import FRAME, Fault, Record, Request, Violation
+from .record import Fault, Record, Request, Violation
 from .timeline import DEADLINE_S, EPSILON_S, INFINITY, SIGNAL_LAG_S, Timeline
 
 MIN_JOIN_TIME_S = 1.0  # A first request that is sent closer to the deadline may be answered after it.
@@ -47,23 +47,29 @@ def compute_heal_deadline(channel: str, edge: str, heal_s: float, fault: Fault, 
 
 
 def find_service_time(request: Request, heal_s: float, timeline: Timeline) -> float | None:
-    """Return when the first frame arrived. In a stream from before the heal, it must be live and sent after it."""
+    """Return when the first frame arrived.
+
+    In a stream from before the heal, it must be live and sent after the heal. A later stream that the edge ends
+    without such a frame does not count either.
+    """
     if not len(request.rows):
         return None
     frames, delays_s, _ = compute_delays(request, timeline)
-    if request.rows["time_s"][0] < heal_s - SIGNAL_LAG_S:
-        bound_s = timeline.network.channels[request.channel].delay_bound_s
-        frames = frames[(frames["time_s"] - delays_s > heal_s) & (delays_s <= bound_s)]
+    bound_s = timeline.network.channels[request.channel].delay_bound_s
+    is_live = (frames["time_s"] - delays_s > heal_s) & (delays_s <= bound_s)
+    if request.rows["time_s"][0] < heal_s - SIGNAL_LAG_S or (request.outcome != "left" and not is_live.any()):
+        frames = frames[is_live]
     return frames["time_s"][0] if len(frames) else None
 
 
-def is_first_keyframe(request: Request, timeline: Timeline) -> bool:
-    """Return whether `start=keyframe` got the first keyframe of the publisher's connection within the delay bound."""
-    if not (request.is_keyframe_start and len(request.rows) and request.rows[0]["kind"] == FRAME):
-        return False
-    sent, frame = timeline.publications[request.channel].rows, request.rows[0]
-    sent = sent[(sent["connection"] == sent["connection"][frame["number"]]) & (sent["flags"] == 1)]
-    return not (sent["time_s"] < frame["time_s"] - timeline.network.channels[request.channel].delay_bound_s).any()
+def compute_keyframe_deadline(request: Request, heal_deadline_s: float, timeline: Timeline) -> float:
+    """`start=keyframe` may wait, or get `no_keyframe`, until the publisher connection's first keyframe is due."""
+    if not (request.is_keyframe_start and (len(request.rows) or request.error.get("reason") == "no_keyframe")):
+        return heal_deadline_s
+    sent = timeline.publications[request.channel].rows
+    connection_index = sent["connection"][sent["time_s"] <= heal_deadline_s].max(initial=0)
+    send_time_s = sent["time_s"][(sent["connection"] >= connection_index) & (sent["flags"] == 1)].min(initial=INFINITY)
+    return max(heal_deadline_s, send_time_s + timeline.network.channels[request.channel].delay_bound_s)
 
 
 def check_heal(requests: list[Request], heal_s: float, fault: Fault, timeline: Timeline) -> Iterator[Violation]:
@@ -82,13 +88,13 @@ def check_heal(requests: list[Request], heal_s: float, fault: Fault, timeline: T
         service_time_s = find_service_time(request, heal_s, timeline)
         time_s = service_time_s or request.close_time_s
         retry_time_s = max(request.previous_close_time_s or request.start_time_s, deadline_s - DEADLINE_S)
-        if time_s - max(0.0, request.start_time_s - retry_time_s) > deadline_s:
-            if not is_first_keyframe(request, timeline):
-                outcome = "served" if service_time_s else f"not served ({request.outcome} {request.error})"
-                message = f"{outcome} {time_s - heal_s:.2f} s after the heal; the limit is {deadline_s - heal_s:.2f} s"
-                if any(start_s < time_s and heal_s < end_s for start_s, end_s in timeline.outages):
-                    message += "; there was no planner majority"
-                yield create_violation("slow_heal", time_s, request, message)
+        limit_s = compute_keyframe_deadline(request, deadline_s, timeline) - heal_s
+        if time_s - max(0.0, request.start_time_s - retry_time_s) > heal_s + limit_s:
+            outcome = "served" if service_time_s else f"not served ({request.outcome} {request.error})"
+            message = f"{outcome} {time_s - heal_s:.2f} s after the heal; the limit is {limit_s:.2f} s"
+            if any(start_s < time_s and heal_s < end_s for start_s, end_s in timeline.outages):
+                message += "; there was no planner majority"
+            yield create_violation("slow_heal", time_s, request, message)
             return
         if service_time_s:
             return

@@ -117,17 +117,30 @@ def check_stalls(request: Request, timeline: Timeline) -> Iterator[Violation]:
             yield create_violation("stall", deadline_s, request, message)
 
 
+def compute_resume_deadline(request: Request, timeline: Timeline, pause: Fault) -> float:
+    """While another fault upstream withholds the frames, no gap or end is due before the first fault's DEADLINE_S."""
+    deadline_s = pause.end_time_s + RESUME_DEADLINE_S
+    starts_s = [
+        fault.start_time_s
+        for fault in timeline.get_upstream_faults(request.channel, request.edge)
+        if fault is not pause
+        and pause.end_time_s - DEADLINE_S < fault.start_time_s < pause.end_time_s + SIGNAL_LAG_S
+        and pause.end_time_s < fault.end_time_s
+    ]
+    return max(deadline_s, min(pause.start_time_s, *starts_s) + DEADLINE_S) if starts_s else deadline_s
+
+
 def check_pauses(request: Request, timeline: Timeline) -> Iterator[Violation]:
-    """After a pause of any duration, the edge reports within RESUME_DEADLINE_S and emits no stale frame."""
+    """After a pause of any duration, the edge reports by `compute_resume_deadline` and emits no stale frame."""
     frames, delays_s, is_cached = compute_delays(request, timeline)
     for pause in timeline.list_faults(request.edge, "pause"):
-        deadline_s = pause.end_time_s + RESUME_DEADLINE_S
+        deadline_s = compute_resume_deadline(request, timeline, pause)
         if request.rows["time_s"][0] < pause.start_time_s and deadline_s < request.close_time_s:
             times_s = np.r_[
                 request.rows["time_s"][request.rows["kind"] != KEEPALIVE], select_idle_times(request, timeline)
             ]
             if not ((pause.end_time_s - SIGNAL_LAG_S < times_s) & (times_s <= deadline_s)).any():
-                message = f"no frame, gap marker or end within {RESUME_DEADLINE_S} s of resuming"
+                message = f"no frame, gap marker or end within {deadline_s - pause.end_time_s:.2f} s of resuming"
                 yield create_violation("stall", deadline_s, request, message)
         is_stale = ~is_cached & (delays_s > DEADLINE_S) & (frames["time_s"] > pause.start_time_s)
         is_stale &= frames["time_s"] - delays_s < pause.end_time_s

@@ -23,6 +23,8 @@ MUTATIONS = [
     *("gap:after_pause", "gap:slow_reader", "interruption:after_pause", "interruption:after_restart"),
     *("wrong_answer:end", "feasible_refusal:healed", "slow_reader:earlier_kill", "epoch_order:repeat"),
     *("unconfirmed_start:old_epoch", "missing_evidence", "keyframe_delay:after_pause", "publisher:after_restart"),
+    *("stall:pause_and_fault", "stall:pause_and_healed_fault", "stall:pause_and_unrelated_fault"),
+    *("slow_heal:cached_frames", "slow_heal:no_keyframe", "slow_heal:first_keyframe", "slow_heal:other_refusal"),
 ]
 HEAL_TIME_S = 9.0  # Of an inserted fault. Its deadline precedes FIRST_FAULT_TIME_S.
 
@@ -71,6 +73,15 @@ def mutate_heal(variant: str, record: Record, request: Request) -> None:
                 dataclasses.replace(request, start_time_s=0, close_time_s=heal_time_s, rows=rows[:10])
             )
             request.previous_close_time_s = heal_time_s
+        case "cached_frames":
+            cached_rows, close_time_s = rows[:10].copy(), heal_time_s + 0.1
+            cached_rows["time_s"] = close_time_s
+            observations.requests.append(
+                dataclasses.replace(request, close_time_s=close_time_s, outcome="ended", rows=cached_rows)
+            )
+            request.start_time_s = request.previous_close_time_s = close_time_s
+        case "no_keyframe" | "first_keyframe" | "other_refusal":
+            mutate_keyframe_wait(variant, record, request, deadline_s + 0.1)
         case "unrelated_fault":
             insert_fault(record, "isolate", "unrelated-edge", heal_time_s + 1, heal_time_s + 1.1)
         case "late_fault":
@@ -86,6 +97,23 @@ def mutate_heal(variant: str, record: Record, request: Request) -> None:
             insert_planner_outage(record, deadline_s + 0.5)
             request.rows, request.close_time_s = rows[:0], deadline_s + 0.2
             refuse_request(request, "capacity", "2 of 1 Mbit/s")
+
+
+def mutate_keyframe_wait(variant: str, record: Record, request: Request, refusal_time_s: float) -> None:
+    """Refuse `start=keyframe`. Only in `first_keyframe` is the refusal correct, and its retry is served late."""
+    sent, rows = Timeline(record).publications[request.channel].rows, request.rows
+    rows = rows[rows["kind"] == FRAME][-1:].copy()
+    if variant != "no_keyframe":
+        keyframe_number = np.searchsorted(sent["time_s"], refusal_time_s)
+        sent["flags"][:keyframe_number], sent["flags"][keyframe_number] = 0, 1
+        rows["number"], rows["time_s"] = keyframe_number, sent["time_s"][keyframe_number] + 0.45
+    request.is_keyframe_start, request.outcome = True, "left"
+    if variant == "first_keyframe":
+        record.observations.requests.append(
+            dataclasses.replace(request, start_time_s=refusal_time_s, previous_close_time_s=refusal_time_s, rows=rows)
+        )
+    request.rows, request.close_time_s = rows[:0], refusal_time_s
+    refuse_request(request, "unreachable" if variant == "other_refusal" else "no_keyframe", "no frame in 1.65 s")
 
 
 def find_parent(record: Record, request: Request, time_s: float) -> str:
@@ -130,6 +158,16 @@ def mutate_stream(name: str, record: Record, request: Request) -> None:
         case "stall:short_pause":
             insert_fault(record, "pause", request.edge, rows["time_s"][9], rows["time_s"][9] + 0.3)
             rows["time_s"][10:] = np.maximum(rows["time_s"][10:], rows["time_s"][9] + 0.85)
+        case "stall:pause_and_fault" | "stall:pause_and_healed_fault" | "stall:pause_and_unrelated_fault":
+            origin, time_s = record.network.channels[request.channel].origin, rows["time_s"][9]
+            target, duration_s, stall_s = {
+                "stall:pause_and_fault": (origin, 3, 2.05),
+                "stall:pause_and_healed_fault": (origin, 0.1, 1.55),
+                "stall:pause_and_unrelated_fault": ("unrelated-edge", 3, 1.55),
+            }[name]
+            insert_fault(record, "isolate", target, time_s, time_s + duration_s)
+            insert_fault(record, "pause", request.edge, time_s + 0.2, time_s + 1)
+            rows["time_s"][10:] = np.maximum(rows["time_s"][10:], time_s + stall_s)
         case "stall:replay":
             request.after = int(rows["sequence"][0]) - 1
             rows["time_s"][:3] += (1, 2, 3)
