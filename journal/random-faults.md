@@ -70,7 +70,7 @@ Seeds above 100 are of curlew-24, and the others of curlew-300.
 
 The independent check's `slow_heal` in seed 311 recurred once in nine runs, with 3.87 s. One replica had been wiped, and a cut
 trunk separated the other two. Only the empty replica reached all three, and it cannot win an election, so no epoch routed
-around the cut until it healed. This is **open**: a candidate would have to fetch a newer log. Its reports in seeds 328 and 329
+around the cut until it healed. A candidate now [fetches a newer log](epoch-log.md#non-transitive-partitions); the seed itself was not repeated. Its reports in seeds 328 and 329
 were errors of that checker.
 
 ### A stream that started on a stale frame
@@ -152,7 +152,7 @@ frames around the grant are contiguous. Keeping that parent until older holes ar
 
 ## Campaign at `77c55dd`
 
-curlew-24 passed seeds 201 to 230. curlew-300 passed 16 of seeds 1 to 20, on the same kind of machines as before. All four are **open**.
+curlew-24 passed seeds 201 to 230. curlew-300 passed 16 of seeds 1 to 20, on the same kind of machines as before. All four pass in [the next campaign](#last-campaigns).
 
 | seed | violations | cause |
 | --- | --- | --- |
@@ -161,7 +161,7 @@ curlew-24 passed seeds 201 to 230. curlew-300 passed 16 of seeds 1 to 20, on the
 | 16 | ten `slow_heal`, about 2.4 s | A site healed while two planners restarted. The branch was granted after 0.1 s, but the viewer's `after` needed 86 cached frames, and 53 had arrived at the timeout. The retry was served. An edge cannot skip cached frames, because that gap would be over 2 s after the fault. |
 | 7 | one `missing_evidence` | The frame was sent 12 ms after the recorded start of its site's kill. The checker takes that time as the death of every node in the site, which is probably too early. |
 
-The independent check's seeds 1003 and 1013 share an **open** defect. An origin returns, and a subscription that outlived the
+The independent check's seeds 1003 and 1013 share a defect, [since fixed](missing-frames.md). An origin returns, and a subscription that outlived the
 outage recovers. A viewer with `after` starts at once, and about 30 ms later its edge or that edge's parent is granted by another
 parent. Two frames that were sent about 0.1 s before the start never arrive. I would next check whether the stream starts before
 the edge knows the newest sequence number, and whether the second grant drops the request for those frames. The defect first
