@@ -62,6 +62,55 @@ at a 30 s horizon. Both served 100.0% of the joins in the outage. At a 5 s horiz
 ## Measured again
 
 The full-size `ramp` workload now gives 1.250, 2.39% and 24.5% with last-value, against 1.209, 0.02% and 47.1% above; the other methods are in
-[the manual](../docs/simulation.md#forecast). `c1e61e7` gives the same. Joins have lost the use of the failure spare since the first run, but I did not
-bisect. Shrunk now blocks a third as many joins for the same bill; I did not repeat the other workloads, so the choice stands. The blocked joins of
-curlew-10x had also grown by `c1e61e7`, from 5,081 to 14,304, still without a refusal.
+[the manual](../docs/simulation.md#forecast). Shrunk now blocks a third as many joins for the same bill; I did not repeat the other
+workloads, so the choice stands. The blocked joins of curlew-10x had also grown, from 5,081 to 14,302, still without a refusal.
+The two have different causes, and I changed no code for either.
+
+### The ramp: the price of the join limit
+
+Seed 2, 150 s, last-value:
+
+| commit | bill / bound | blocked | refused | served in the outage |
+| --- | ---: | ---: | ---: | ---: |
+| `69619cf`, which recorded the table above | 1.225 | 0.07% | 0 | 44.3% |
+| `01205da`, the planner's last change before the join limit | 1.227 | 0.04% | 1 | 43.9% |
+| **`95a7f75`, the [join limit](join-limit.md)** | 1.238 | 3.45% | 1 | 23.7% |
+| `e9a6983` | 1.248 | 2.19% | 0 | 24.4% |
+| `f8e1f00` | 1.247 | 2.06% | 0 | 24.6% |
+
+- The old 1.209 does not reproduce at the commit that recorded it, so it probably came from an earlier planner.
+- The forecast has no trend, so joins exceed it throughout the ramp. They used to take the failure spare, and a relay failure
+  would then have ended admitted viewers. Now they wait for an epoch, or are refused if there is no planner.
+- The last point of the bill is `overlap`, which grew from 211 to 724 and includes the widened paths of blocked joins.
+- `e9a6983` counted 3 overloaded links, which I did not trace. `f8e1f00` has none and no refusal on seeds 2 to 8, with
+  1.240 to 1.257, 1.6 to 3.1% blocked, and waits of at most 0.59 s.
+
+I followed each blocked join to the first link that refused it. With a planner, 64% met a trunk's join limit and 32% a sender
+with over 98% of its egress reserved. In the outage run 95% met a local link's join limit. So I tried more trunk headroom:
+
+| horizon for a site's first viewer, seed 2 | `ramp` | `curlew`, 150 s |
+| --- | --- | --- |
+| **4 s** | 1.247, 2.06%, 24.6% | 1.211, 0.21%, 93.0% |
+| 12 s | 1.240, 0.68%, 24.3% | 1.216, 0.06%, 94.8% |
+
+It saves 0.7 points during a surge of all channels, costs 0.5 points without one, and prevents no refusal while a planner runs.
+
+### curlew-10x: which senders lack egress
+
+Blocked joins of about 32,000 in the first 6 s. No run refused one.
+
+| code | seed 1 | 2 | 3 | 4 | 5 | sum | mean bill / bound |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| `52a96c9` | 452 | 2,307 | 1,283 | 241 | 1,253 | 5,536 | 1.411 |
+| `00f256c`, the knapsack bound | 452 | | | | | | |
+| `6df717c`, standby trees that share trunks | 1,035 | | | | | | |
+| `f8e1f00` | 1,035 | 1,580 | 813 | 1,386 | 1,458 | 6,272 | 1.412 |
+| the same, but a shared trunk costs 0.7 again | 1,145 | 800 | 872 | | | | |
+
+My first guess, the knapsack bound, changes nothing here. Seed 1 changed at `6df717c`, but two of the five seeds improved, and the old
+code alone varies tenfold between seeds. At `f8e1f00`, 77% of the blocked joins met a sender with over 98% of its egress reserved,
+and the two worst senders of each run account for 56%. Other standby trees fill other senders. Five seeds do not show that the
+13% in the sum is more than chance.
+
+The standby trees' costs ignore a sender's egress. A search that limited the trunks of one standby might remove most of these
+waits. I did not try it.
