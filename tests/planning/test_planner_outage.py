@@ -150,12 +150,36 @@ def test_every_watched_pair_joins_after_the_heal(
     assert_pairs_join_after_heal(driver, sorted(driver.pairs), lost_nodes, lost_trunks, is_epoch_delivered=True)
 
 
-@pytest.mark.parametrize("is_new_join", [False, True], ids=["repair", "join"])
-@pytest.mark.parametrize(
+SHORT_PARTITIONS = pytest.mark.parametrize(
     ("lost_nodes", "lost_trunks"),
     [([5], []), ([9, 10, 11, 12], []), ([*range(5, 13)], []), ([], [(2, 3), (3, 2)])],
     ids=["edge", "leaf_site", "two_sites", "only_trunk"],
 )
+
+
+@SHORT_PARTITIONS
+def test_stream_below_its_declared_frame_rate_resumes_within_two_seconds(
+    lost_nodes: list[int], lost_trunks: list[tuple[int, int]]
+) -> None:
+    driver = create_random_demand(random.Random(0))
+    overlay = start_overlay(driver.settle(0))
+    overlay.channels = [msgspec.structs.replace(each, fps=0.5 * each.fps) for each in overlay.channels]
+    sinks = request_pairs(overlay, sorted(driver.pairs))
+    play_partition(driver, overlay, lost_nodes, lost_trunks, duration_s=2.4, adoption_delay_s=2.4)
+    resumed_sinks = [
+        overlay.add_viewer(edge, channel, after_sequence=sink.next_sequence - 1)
+        for (channel, edge), sink in sinks.items()
+        if sink.refusal is not None and sink.next_sequence is not None
+    ]
+    assert resumed_sinks
+    overlay.network.run_for(0.6)  # Until then, `after` is within the replay buffers.
+    assert not any(sink.gaps for sink in resumed_sinks)
+    overlay.network.run_for(1.4)
+    assert all(sink.refusal is None and sink.frame_count and len(sink.gaps) <= 1 for sink in resumed_sinks)
+
+
+@pytest.mark.parametrize("is_new_join", [False, True], ids=["repair", "join"])
+@SHORT_PARTITIONS
 def test_viewers_that_resume_after_a_short_partition_get_every_missed_frame(
     lost_nodes: list[int], lost_trunks: list[tuple[int, int]], is_new_join: bool
 ) -> None:
