@@ -40,6 +40,10 @@ near 2^63. The link fuzzer found it.
 Six of the seven have no extra rate and at most 12% spare. In those that I traced, a repair had emptied the link's bucket, and the next
 keyframe waited for tokens or was demoted. The seventh is one frame of 427 ms during three moves in 0.2 s.
 
+Unseen seeds are worse: 33 of the 32,000 from seed 100,000 fail, twice the rate of those that I worked on. None of them has extra
+rate, and 30 have at most 14% spare. Five of the six that I traced fit a keyframe or a move on an empty bucket. In seed 129765,
+a hole that was not yet overdue still delayed a move.
+
 | option | why not |
 | --- | --- |
 | Repairs leave a whole keyframe's tokens. | Not built. It would lose frames after an ordinary relay kill on thin links, which is the more common case. |
