@@ -3,12 +3,14 @@ import contextlib
 import random
 from collections.abc import AsyncIterator
 from pathlib import Path
+from typing import get_args
 
 import msgspec
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from relaytree.consensus.protocol import Message
 from relaytree.consensus.transport import PROTOCOL as EPOCH_LOG_PROTOCOL
 from relaytree.runtime.messages import (
     LENGTH_PREFIX,
@@ -115,7 +117,7 @@ async def test_arbitrary_bytes_are_not_a_message(body: bytes) -> None:
 async def test_mutated_epoch_log_messages_are_parsed_or_refused() -> None:
     messages = [item[2] for seed in range(100) for items in run_seed(seed).delivered_messages for item in items]
     examples = list({type(message): message for message in messages}.values())
-    assert len(examples) == 10
+    assert {type(message) for message in examples} == set(get_args(Message))
     generator, refused_count = random.Random(1), 0
     for message in examples:
         assert await parse_epoch_log_message(encode_message(message)) == message
