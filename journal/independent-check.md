@@ -19,7 +19,7 @@ everything else rests on what the clients and the status polls saw.
 | 1 | Numbers agree on all edges, and never repeat or decrease across publishers and origin restarts | `numbering` |
 | 1 | A gap comes only downstream of a fault and within 2 s, apart from the three exemptions | `gap` |
 | 1 | A live frame or `end` within 2 s of a fault; keepalives while there is no publisher | `stall` |
-| 1 | A paused edge reports within 0.5 s of resuming, and emits no stale backlog | `stall`, `stale_backlog` |
+| 1 | A paused edge reports within 0.5 s of resuming, unless another fault upstream is active, and emits no stale backlog. For pauses under 1.5 s, this is stricter than guarantees.md. | `stall`, `stale_backlog` |
 | 1 | An edge that is cut off refuses; without a publisher the answer is 503 | `wrong_answer` |
 | 1 | An edge serves again within 2 s of a heal | `slow_heal`, `feasible_refusal` |
 | 1 | A slow reader gets `end` and delays nobody | `slow_reader`, `delay` |
@@ -46,12 +46,14 @@ The manual also promises the following, which this check does not test. Only the
 | source | promise |
 | --- | --- |
 | 3, epoch-log.md | An acknowledgement follows a real fsync; damaged and full disks; power loss; five replicas; skipped epoch numbers; a follower never deposes the leader |
+| epoch-log.md | Epochs are saved whenever one replica reaches a quorum, also after its restart beside a cut trunk. `failover` counts a restarted replica only once it has caught up. |
 | 2 | Whether a refused request was infeasible (every request is assumed to be feasible) |
-| guarantees.md | A `capacity` refusal without planners comes only after the headroom is used up. Both checkers accept any such refusal. |
+| guarantees.md | A `capacity` refusal without planners comes only after the headroom is used up. This check accepts any such refusal, except at a heal's deadline. |
+| guarantees.md, planning.md | The size and duration of the headroom for a heal and its replay. The fault schedule starts no partition or pause of a node near the outage of all planners. |
 | operations.md | Drains, rolling restarts and topology changes lose no frame; backups |
 | http-api.md, security.md | Tokens, limits, error statuses other than 503, TLS, and the exact timers that lie inside the 2 s |
 | forwarding.md, video.md | A publisher above its envelope harms no other channel; invalid bytes close one connection; branches are released; MPEG-TS |
-| control-plane.md | Every node has a new epoch within 0.4 s; the epoch rate |
+| control-plane.md | Every node has a new epoch within 0.4 s; the epoch rate; the time to the first planned epoch after all replicas restart |
 
 `mutate` inserts 63 violations, at least one of each kind, into a real record, one at a time. The byte limit rejects a
 record whose reads are 10% larger.
@@ -388,6 +390,7 @@ A model that had written none of these changes compared each with the promises.
 | c1bd925: the emulator stops reading a link whose target closed just before a partition | Right. In seed 2012 the target closed at 37.620 s, the source was isolated at 37.626 s, and the reservation was released at 38.31 s. The 149 KB could never cross the link. Bytes that are written into a partition count as before while the target's end is open. |
 | ab313a7, `test_heal_headroom.py` | As strict. The two replaced cases asserted limits that the planner no longer has: the retention of 5 minutes, and no headroom between two lost sites. |
 | f8e1f00, the "join" case of `test_planner_outage.py` | Not as strict. It shortened the partition from 2.4 to 2.0 s and dropped the stream at half of its declared frame rate. All 8 cases fail without the rate for resumes, but with 2.4 s one of the 4 join cases fails too. In the old case all 40 viewers are served within 0.88 s, 14 of them after an exempt gap. |
+| dd359b7 restores that case beside the new one | As strict as promise 1. It has the old timing and workload, and accepts one gap, only once `after` is 3 s old. |
 
 ### Disputed reports
 
@@ -405,3 +408,30 @@ These records are of curlew-24, from runs during the fixes.
 
 Each of the two corrections has three mutations, and `mutate` on seed 2003 detected all 63. Of 46 stored records, only the reports of
 2105 and 2117 changed.
+
+### Runs
+
+Runs 56 to 65 checked dd359b7. curlew-24 had 6 of 32 shared vCPUs, with four runs at once, and curlew-300 had 26 (323 processes). Each
+scenario was generated with its run's seed, apart from runs 64 and 65, which repeat runs 54 and 55. Every run is listed, each ran once,
+and none was invalid.
+
+| run | scenario, load share, seed, duration, fault interval | frames/s | faults | wait | result |
+| --- | --- | --- | --- | --- | --- |
+| 56 | curlew-24, 1, 7341, 70 s, 3 s | 3,700 | 18 | 7% | passed; worst p99 153 ms, and 222 ms for keyframes |
+| 57 | curlew-24, 1, 7342, 70 s, 3 s | 4,000 | 16 | 5% | passed; worst p99 118 ms, and 145 ms for keyframes |
+| 58 | curlew-24, 1, 7343, 70 s, 3 s | 3,700 | 18 | 4% | passed; worst p99 142 ms, and 196 ms for keyframes |
+| 59 | curlew-24, 1, 7344, 70 s, 3 s | 4,000 | 22 | 4% | passed; worst p99 165 ms, and 165 ms for keyframes |
+| 60 | curlew-300, 0.16, 7345, 100 s, 4 s | 26,300 | 31 | 6% | passed; worst p99 198 ms, and 214 ms for keyframes |
+| 61 | curlew-300, 0.16, 7346, 100 s, 4 s | 27,100 | 27 | 4% | passed; worst p99 159 ms, and 137 ms for keyframes |
+| 62 | curlew-300, 0.16, 7347, 100 s, 4 s | 23,700 | 34 | 4% | passed; worst p99 278 ms, and 292 ms for keyframes |
+| 63 | curlew-300, 0.16, 7348, 100 s, 4 s | 24,600 | 24 | 8% | passed; worst p99 245 ms, and 252 ms for keyframes |
+| 64 | curlew-300, 0.16, 1005, 100 s, 4 s | 24,800 | 32 | 10% | **failed**: 1 `relay_stall` of 361 ms (R) |
+| 65 | curlew-300, 0.16, 1007, 100 s, 4 s | 25,200 | 33 | 6% | passed; worst p99 218 ms, and 223 ms for keyframes |
+
+No run violated promises 1 to 4, and neither P nor Q recurred. R misses the target of 300 ms for one killed edge, and is open. The checker
+accepted 91 refusals as `no_planner_majority`: 84 `not_ready` and 7 `capacity`. `mutate` on run 56: all 63 detected. Seeds 2100, 2111
+and 2113 were not repeated, so these runs do not show that their misses are fixed.
+
+| | what the record showed | probable cause |
+| --- | --- | --- |
+| R | The busiest relay was killed at 65.97 s, without planners. detroit-013 got the next three frames of channel-00093 at 66.16, 66.52 and 66.87 s, the last 830 ms after it was sent. It lost none. The channel's other 298 streams stalled for at most 194 ms. | The edge sent nothing from 66.01 to 66.11 s; it waited 60 ms for a CPU, and the hypervisor stole 2.5 cores. It then read its parent's notices of the lost and the restored path together, and logged no repair request. The missed frames came over its primary link, which has 2,092 kbit/s for a stream of 2,025. Its site's other edges used backup links of about 12,000 kbit/s. This is read from link records and events, and was not confirmed by a fix. |
