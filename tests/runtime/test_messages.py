@@ -129,4 +129,4 @@ async def test_mutated_epoch_log_messages_are_parsed_or_refused() -> None:
             parsed = await parse_epoch_log_message(LENGTH_PREFIX.pack(len(body)) + body)
             assert parsed is None or type(parsed) in map(type, examples)
             refused_count += parsed is None
-    assert 15_000 < refused_count < 30_000
+    assert 1500 < refused_count / len(examples) < 3000
