@@ -166,3 +166,32 @@ outage recovers. A viewer with `after` starts at once, and about 30 ms later its
 parent. Two frames that were sent about 0.1 s before the start never arrive. I would next check whether the stream starts before
 the edge knows the newest sequence number, and whether the second grant drops the request for those frames. The defect first
 appeared after `a6ed525`, `39caa39`, `1b03ecc` and `77c55dd`; I did not bisect, so it may be a regression.
+
+## Last campaigns
+
+These ran on one machine of 32 vCPUs, about twice as fast per vCPU as the earlier ones. curlew-300 had 15 or 16 of them instead of 8,
+so seeds 11 and 14, which failed on saturated machines, may pass for that reason alone. Seed 7 was an
+[error of the checker](promise-checker.md#the-kill-of-a-site-is-not-one-instant), and seed 16 [a defect](missing-frames.md#other-findings-of-the-same-campaign).
+
+| commit | checker and scenario | seeds | result |
+| --- | --- | --- | --- |
+| c1e61e7 | independent, curlew-24, a fault every 3 s | 1003 and 1013, twice each | all invalid: the host withheld half of the CPU time |
+| d3c3c0d | the same | 1003, 1013, 2001 to 2016 | 16 of 18. 2002 lost a keepalive, and 2012 was an [error of the emulator](local-cluster.md). |
+| 727c965 | project, curlew-300 at reduced load | 1 to 4, 7, 11, 14, 16 | 8 of 8 |
+| 4ca1cf8 | project, curlew-24 | 231 to 246 | 16 of 16 |
+| 4ca1cf8 | independent, curlew-24, a fault every 2 s | 2100 to 2129 | 24 of 30. 2105 was invalid, 2117 an error of the checker and 2102 the unknown keyframe. 2100, 2111 and 2113 are below. |
+| final source | independent, curlew-300 at 16% load | 2201 to 2205 | 5 of 5 |
+| final source | project, curlew-300 at reduced load | 1 to 20 | 20 of 20 |
+| final source | project, curlew-300 at full load with its faults.csv | 13, three times | 3 of 3 |
+| final source | independent, curlew-24 | 2002, 2012, 2102 | 3 of 3 |
+
+The full runs cost 1.553, 1.567 and 1.560 times the bound, against 1.53 at 587cf23. The fault-free bill is unchanged, so the
+probable cause is the replay rate that the plan now keeps for 3 s after a loss; its estimate was 0.7%.
+
+Three findings are **open**, and guarantees.md lists them as limits.
+
+| seed | finding | bottleneck |
+| --- | --- | --- |
+| 2100 | 13 streams stalled 0.86 to 0.92 s after a relay kill without planners. No frame was lost. | The backup link ran at about 90% of its reservation, and a repair leaves tokens for live keyframes. |
+| 2111 | A `start=keyframe` request was refused 2.5 s after its edge restarted, with 51 of 53 frames replayed. | The edge got no epoch for 2 s while two trunks were cut, so the replay had no extra rate. |
+| 2113 | `end` came 0.52 to 0.55 s after a site resumed from a pause of 1.1 s. The 2 s held. | The repair apparently moved onto a trunk that had been cut 0.1 s before the resumption. |
