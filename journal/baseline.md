@@ -76,3 +76,26 @@ The flash crowds show a regression too. At `b837f35`, the p99 first frame at a n
 delay of earlier viewers 32 to 64 ms. At `87b2296` they are 282 to 478 ms and 63 to 74 ms, on 24 cores instead of 20 or 32. The p99
 first keyframe improved from 717 to 1,306 ms to 410 to 536 ms, and every variant now passes. I suspect the join limit, which makes
 more joins wait for an epoch, and the tick that grows on a busy machine, but did not separate them.
+
+## Comparison with `cf63662`
+
+`relaytree run curlew-300 --seed 57 --duration 86`, which includes the relay crash, and `relaytree plan curlew --seed 57`, alternately
+on 32 vCPUs. The seed was new. The host withheld much more CPU time than in the earlier comparisons.
+
+| | `baseline` | `cf63662` |
+| --- | --- | --- |
+| verdict | invalid, failed, failed | **failed, failed**, passed |
+| bill / lower bound | 1.552, 1.538 | 1.738, 1.710, 1.661 |
+| the same for the first plan of curlew | 1.184 | 1.202 |
+| worst pair's p99 delay, ms | 380, 323 | 366, 398, 233 |
+| the same, keyframes only | 582, 547 | 512, 521, 270 |
+| p99 time to the first frame, ms | 900, 603 | 795, 498, 449 |
+| stall after the relay crash, ms | 1,360, 1,364 | 344, 523, 333 |
+| frames lost at other edges | 6, 8 | 0, 0, 0 |
+| planning time of curlew, s | 3.81, 3.62, 3.19 | 0.69, 0.80, 0.72 |
+| node CPU per delivered frame, µs | 111, 106 | 128, 128, 111 |
+| CPU time that the host withheld, s | 324, 9, 16 | 233, 128, 58 |
+
+Rows with two values omit the baseline's invalid run. Both failures of `cf63662` are late keyframes, at 30 and 49 pairs. Its verdict, bill and
+CPU per frame follow the withheld time, which is the probable cause; I did not repeat the runs on a quiet host to confirm that.
+All three stalls miss the target of 300 ms, which seed 13 met in [three runs](random-faults.md#last-campaigns).
