@@ -25,8 +25,8 @@ from tests.support.weakened_replicas import (
 
 def test_random_schedules_lose_no_saved_epoch_and_converge() -> None:
     simulations = [run_seed(seed) for seed in range(1000)]
-    assert sum(simulation.rollback_count for simulation in simulations) > 1000
-    assert sum(simulation.confirmed_read_count for simulation in simulations) > 500
+    assert sum(simulation.rollback_count for simulation in simulations) > 2000
+    assert sum(simulation.confirmed_read_count for simulation in simulations) > 1000
     assert sum(simulation.live_partition_count for simulation in simulations) > 500
     assert sum(simulation.delivered_copy_count for simulation in simulations) > 500
 

@@ -11,6 +11,7 @@ from functools import partial
 from typing import NamedTuple
 
 from relaytree.model.topology import Channel
+from relaytree.node.origin import EPOCH_SHIFT
 from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S, RecordingSink, require
 from tests.support.forwarding.network import Process
 from tests.support.forwarding.overlay import Overlay, Parents, compute_limit_kbps, draw_tree
@@ -73,6 +74,7 @@ class OutageSchedule:
     def check_deadlines(self) -> None:
         for node, requests in self.requests.items():
             for request in requests:
+                self._check_gaps(node, request.sink)
                 if request.sink.frame_times_s:
                     self._check_stream(node, request)
             if self.grants_rate:
@@ -136,11 +138,16 @@ class OutageSchedule:
             sink = self.overlay.add_viewer(node, 0, next_sequence and next_sequence - 1)
             requests.append(Request(process, now_s, sink))
 
+    def _check_gaps(self, node: int, sink: RecordingSink) -> None:
+        first_time_s = sink.frame_times_s[0][0] if sink.frame_times_s else math.inf
+        for index, (gap, (time_s, reason)) in enumerate(zip(sink.gaps, sink.gap_records, strict=True)):
+            is_expired_resumption = index == 0 and time_s <= first_time_s and reason == "not_buffered"
+            is_restart = gap.first_sequence >> EPOCH_SHIFT != (gap.last_sequence + 1) >> EPOCH_SHIFT
+            is_exempt = is_expired_resumption or is_restart or self._is_after_fault(node, time_s)
+            require(is_exempt, "gap", partial("node {} has a gap at {:.3f} s".format, node, time_s))
+
     def _check_stream(self, node: int, request: Request) -> None:
         sink, first_time_s = request.sink, request.sink.frame_times_s[0][0]
-        for time_s, reason in sink.gap_records:
-            is_exempt = time_s <= first_time_s or reason == "origin_restart" or self._is_after_fault(node, time_s)
-            require(is_exempt, "gap", partial("node {} has a gap at {:.3f} s".format, node, time_s))
         live_times_s = [first_time_s]
         for time_s, publish_time_s in sink.frame_times_s:
             if time_s - publish_time_s < DELAY_BOUND_S:
