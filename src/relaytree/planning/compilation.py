@@ -12,10 +12,12 @@ from typing import Any
 from numba import config, njit
 from numba.core import caching
 
+import relaytree
+
 __all__ = ["njit"]
 
-_PACKAGE_DIRECTORY = Path(__file__).parent.parent
-_SOURCE_PATTERNS = ("planning/*.py", "model/sizing.py", "model/node_plan.py")
+_PACKAGE_DIRECTORY = Path(relaytree.__file__).parent
+_SOURCE_PATTERNS = ("planning/**/*.py", "model/sizing.py", "model/admission.py", "model/node_plan.py")
 
 
 @functools.cache
