@@ -12,7 +12,7 @@ import uvloop
 
 from relaytree.model.node_plan import Directory, NodePlan, NodeUpdate
 from relaytree.model.scenario import Scenario
-from relaytree.node.control import run_control_connection
+from relaytree.node.control.client import run_control_connection
 from relaytree.runtime.config import ProcessOptions, load_config
 from relaytree.runtime.logs import configure_logging
 from tests.support.simulated_node import SimulatedNode

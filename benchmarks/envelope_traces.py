@@ -20,7 +20,7 @@ import typer
 
 from relaytree.model import sizing
 from relaytree.model.topology import Channel
-from relaytree.node.api.envelope import EnvelopeMeter, MeterSettings
+from relaytree.node.ingest.envelope import EnvelopeMeter, MeterSettings
 
 FPS = 25
 TRANSPORT_STREAM_OVERHEAD = 1.05

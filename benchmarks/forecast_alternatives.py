@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from relaytree.planning.forecast import Forecast
+from relaytree.planning.demand.forecast import Forecast
 
 # Two moving averages of growth: the long one shows that it is significant, the short one follows a surge and its end.
 TREND_DURATIONS_S = (2.0, 10.0)

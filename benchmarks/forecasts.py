@@ -87,7 +87,7 @@ def create_workload(data_directory: Path, name: str, seed: int) -> Scenario:
 def measure_forecast(data_directory: Path, name: str, horizon_s: float, method: str, seed: int) -> list[float]:
     """Return the bill, its bound, and counts of joins: all, blocked, refused, in an outage, and served in it."""
     scenario, settings = create_workload(data_directory, name, seed), PlannerSettings(join_horizon_s=horizon_s)
-    with mock.patch("relaytree.planning.demand.Forecast", FORECASTS[method]):
+    with mock.patch("relaytree.planning.demand.demand.Forecast", FORECASTS[method]):
         report, outage_report = (
             Simulator(scenario, PlanningEngine(create_empty_plan(scenario.topology), settings), each).run_scenario()
             for each in (

@@ -10,7 +10,7 @@ import numpy as np
 import typer
 
 from relaytree.model.plan import create_empty_plan
-from relaytree.node.tick import MAX_TICK_S
+from relaytree.node.io.tick import MAX_TICK_S
 from relaytree.planning.engine import PlanningEngine
 from relaytree.testbed.checker.observations import Observations
 from relaytree.testbed.checker.promises.delay import compute_p99, select_delay_samples

@@ -14,9 +14,9 @@ import numpy as np
 import typer
 
 from benchmarks.backbones import read_backbone
-from relaytree.planning.lower_bound import compute_tree_bounds
-from relaytree.planning.steiner import compute_fastest_arrivals_ms, solve_trees
-from relaytree.planning.steiner_graph import NO_ARC, Graph, compute_arrivals_ms, create_graph
+from relaytree.planning.steiner.graph import NO_ARC, Graph, compute_arrivals_ms, create_graph
+from relaytree.planning.steiner.lower_bound import compute_tree_bounds
+from relaytree.planning.steiner.solver import compute_fastest_arrivals_ms, solve_trees
 from tests.support.exact_trees import compute_optimal_cost
 
 START_COUNTS = (0, 1, 4, 16, 64)

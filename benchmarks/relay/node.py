@@ -33,8 +33,8 @@ from relaytree.model.node_plan import (
 )
 from relaytree.model.sizing import compute_channel_load, compute_declared_envelope, compute_required_kbps
 from relaytree.model.topology import Node, Site, Topology
-from relaytree.node import handshake, wire
-from relaytree.node.handshake import Handshake, Hello
+from relaytree.node.links import handshake, wire
+from relaytree.node.links.handshake import Handshake, Hello
 from relaytree.runtime import config, messages, tls
 from relaytree.runtime.control_protocols import NODE_PROTOCOL
 from relaytree.runtime.identity import create_cluster_directory, create_endpoint

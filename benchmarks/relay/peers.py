@@ -11,8 +11,8 @@ import psutil
 from load import HOST, Protocol, Run, Subscriber, encode_parameters, read_exactly, read_until, write_all
 
 from relaytree.model.sizing import REPLAY_DURATION_S
-from relaytree.node.connections import avoid_pacing
-from relaytree.node.tick import EXTENDED_TICK_S
+from relaytree.node.io.connections import avoid_pacing
+from relaytree.node.io.tick import EXTENDED_TICK_S
 
 # One scheduler thread on the one CPU, and a collection only when the heap has grown by 400%.
 NATS_ENVIRONMENT = {"GOMAXPROCS": "1", "GOGC": "400"}

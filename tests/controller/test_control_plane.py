@@ -7,7 +7,7 @@ from contextlib import suppress
 import psutil
 import pytest
 
-from relaytree.controller.step_pacer import EPOCH_BURST_COUNT, MIN_MEAN_EPOCH_INTERVAL_S
+from relaytree.controller.planner.step_pacer import EPOCH_BURST_COUNT, MIN_MEAN_EPOCH_INTERVAL_S
 from relaytree.model.node_plan import NO_NODE
 from tests.support.control_plane import START_TIMEOUT_S, ControlPlane, create_control_plane
 from tests.support.plans import create_topology
@@ -101,7 +101,7 @@ def find_workers() -> list[psutil.Process]:
     workers = []
     for child in psutil.Process().children():
         with suppress(psutil.NoSuchProcess):  # Also raised for a zombie.
-            if "relaytree.controller.worker" in " ".join(child.cmdline()):
+            if "relaytree.controller.planner.worker" in " ".join(child.cmdline()):
                 workers.append(child)
     return workers
 

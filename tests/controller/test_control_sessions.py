@@ -5,8 +5,8 @@ from collections import Counter
 from contextlib import asynccontextmanager
 
 from relaytree.model.control_messages import Acknowledgement, ReportRequest
-from relaytree.node import control_sessions
-from relaytree.node.control_sessions import SessionPool
+from relaytree.node.control import sessions as control_sessions
+from relaytree.node.control.sessions import SessionPool
 from relaytree.runtime.config import Endpoint
 from tests.support.waiting import wait_until
 

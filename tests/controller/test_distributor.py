@@ -5,8 +5,8 @@ from types import SimpleNamespace
 
 import pytest
 
-from relaytree.controller import distributor
-from relaytree.controller.distributor import Distributor, NodeSession
+from relaytree.controller.frontend import distributor
+from relaytree.controller.frontend.distributor import Distributor, NodeSession
 
 SEND_DURATION_S = 0.001
 SESSION_COUNT = 200

@@ -6,8 +6,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from relaytree.controller.failure_detector import FIRST_CONNECTION_TIMEOUT_S, FailureDetector
-from relaytree.controller.probe_router import ProbeRouter
+from relaytree.controller.failure_detection.detector import FIRST_CONNECTION_TIMEOUT_S, FailureDetector
+from relaytree.controller.failure_detection.probe_router import ProbeRouter
 from relaytree.model.control_messages import FrontendState, Probe, ProbeOutcome, ProbeResult
 from tests.support.plans import create_topology
 

@@ -9,7 +9,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from relaytree.controller.report_table import ReportTable, compute_current_demand
+from relaytree.controller.planner.report_table import ReportTable, compute_current_demand
 from relaytree.model.control_messages import (
     DelayReport,
     EntryChunk,
@@ -26,8 +26,8 @@ from relaytree.model.node_plan import NodeUpdate, OriginStart
 from relaytree.model.plan import create_empty_plan
 from relaytree.model.plan_delta import compute_delta, compute_snapshot, encode_delta
 from relaytree.model.reports import NodeReport
-from relaytree.node import control_sessions
-from relaytree.node.control import open_frontend_connection
+from relaytree.node.control import sessions as control_sessions
+from relaytree.node.control.client import open_frontend_connection
 from relaytree.runtime.control_protocols import FRONTEND_PROTOCOL
 from relaytree.runtime.messages import LENGTH_PREFIX, encode_message, serve
 from relaytree.runtime.tls import load_credentials

@@ -2,12 +2,12 @@
 
 import pytest
 
-from relaytree.controller.failure_detector import (
+from relaytree.controller.failure_detection.detector import (
     DATA_PROBE_ROUND_TRIP_COUNT,
     DATA_PROBE_TIMEOUT_S,
     LIKELY_VERDICT_DELAY_S,
 )
-from relaytree.controller.step_pacer import (
+from relaytree.controller.planner.step_pacer import (
     EPOCH_BURST_COUNT,
     MAX_VERDICT_WAIT_S,
     MIN_MEAN_EPOCH_INTERVAL_S,

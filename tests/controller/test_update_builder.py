@@ -7,8 +7,8 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from relaytree.controller import update_builder
-from relaytree.controller.update_builder import MAX_HISTORY_LENGTH, UpdateBuilder
+from relaytree.controller.frontend import update_builder
+from relaytree.controller.frontend.update_builder import MAX_HISTORY_LENGTH, UpdateBuilder
 from relaytree.model.node_plan import Link, NodePlan, NodeUpdate, decompress_update
 from relaytree.model.plan import Plan, compute_parents
 from relaytree.model.plan_delta import PlanDelta, compute_delta, compute_snapshot

@@ -6,8 +6,8 @@ from array import array
 import psutil
 import pytest
 
-from relaytree.controller.worker import PlanningInputs, WorkerState
-from relaytree.controller.worker_process import WorkerError, start_worker
+from relaytree.controller.planner.worker import PlanningInputs, WorkerState
+from relaytree.controller.planner.worker_process import WorkerError, start_worker
 from relaytree.model.control_messages import SequencedReport
 from relaytree.model.errors import InputError
 from relaytree.model.plan_delta import decode_delta
@@ -18,7 +18,7 @@ from tests.support.worker_calls import raise_error
 
 BUSY_PARENT_SCRIPT = """
 import asyncio
-from relaytree.controller.worker_process import start_worker
+from relaytree.controller.planner.worker_process import start_worker
 from tests.support.worker_calls import print_pid_and_spin
 
 async def main():

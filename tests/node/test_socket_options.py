@@ -2,8 +2,8 @@ import socket
 
 import pytest
 
-from relaytree.node import connections
-from relaytree.node.connections import (
+from relaytree.node.io import connections
+from relaytree.node.io.connections import (
     MIN_RETRANSMISSION_TIMEOUT_US,
     TCP_NOTSENT_LOWAT,
     TCP_RTO_MIN_US,

@@ -6,8 +6,8 @@ import pytest
 from relaytree.model.refusal import describe_refusal
 from relaytree.model.topology import Node, Topology
 from relaytree.planning.bill import compute_bill
-from relaytree.planning.lower_bound import compute_lower_bound
 from relaytree.planning.settings import PlannerSettings, Protection
+from relaytree.planning.steiner.lower_bound import compute_lower_bound
 from relaytree.testbed.builtin_scenarios import load_scenario
 from tests.support.planning import ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
 

@@ -3,7 +3,7 @@ import math
 import numpy as np
 import pytest
 
-from relaytree.planning.forecast import Forecast
+from relaytree.planning.demand.forecast import Forecast
 
 SITE_COUNT = 10
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import relaytree
 
 ENTRY_SOURCE = """
-from relaytree.planning.compilation import njit
+from relaytree.planning.jit.compilation import njit
 from relaytree.planning.example_constant import VALUE
 
 @njit(cache=True)

@@ -10,20 +10,14 @@ import pytest
 from relaytree.model.node_plan import BACKUP_SOURCE
 from relaytree.model.plan import compute_parents
 from relaytree.model.plan_delta import compute_snapshot, encode_delta
-from relaytree.planning import (
-    engine,
-    headroom,
-    network,
-    parallel,
-    planner,
-    reservations,
-    route_tables,
-    router,
-    tree_editor,
-)
+from relaytree.planning import engine, planner
 from relaytree.planning.bill import compute_bill
-from relaytree.planning.congestion import CongestionResolver
-from relaytree.planning.state import STALE
+from relaytree.planning.capacity import headroom, reservations
+from relaytree.planning.jit import parallel
+from relaytree.planning.routing import router, tree_editor
+from relaytree.planning.routing.congestion import CongestionResolver
+from relaytree.planning.tables import network, route_tables
+from relaytree.planning.tables.state import STALE
 from relaytree.testbed.builtin_scenarios import load_scenario
 from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
 

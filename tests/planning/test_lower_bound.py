@@ -4,8 +4,8 @@ import pytest
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.planning.bill import Bill, LinkPricing
-from relaytree.planning.lower_bound import compute_average_lower_bound, compute_lower_bound, compute_tree_bounds
-from relaytree.planning.steiner_graph import create_graph
+from relaytree.planning.steiner.graph import create_graph
+from relaytree.planning.steiner.lower_bound import compute_average_lower_bound, compute_lower_bound, compute_tree_bounds
 from tests.support.exact_trees import compute_optimal_cost
 
 # The origin shares site 0 with edges 1 and 2. Site 3 has no edge, and no trunk leads to site 4.

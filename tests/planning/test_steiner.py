@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
-from relaytree.planning.steiner import compute_fastest_arrivals_ms, solve_trees
-from relaytree.planning.steiner_graph import NO_ARC, compute_arrivals_ms, create_graph
+from relaytree.planning.steiner.graph import NO_ARC, compute_arrivals_ms, create_graph
+from relaytree.planning.steiner.solver import compute_fastest_arrivals_ms, solve_trees
 from tests.support.exact_trees import compute_optimal_cost
 
 

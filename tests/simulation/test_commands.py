@@ -11,8 +11,8 @@ from relaytree.model.errors import InputError
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.model.scenario_files import write_scenario
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
-from relaytree.planning.demand_counts import compute_activity_changes
-from relaytree.planning.lower_bound import compute_average_lower_bound
+from relaytree.planning.demand.counts import compute_activity_changes
+from relaytree.planning.steiner.lower_bound import compute_average_lower_bound
 from relaytree.testbed.builtin_scenarios import load_scenario
 
 

@@ -7,11 +7,11 @@ from pathlib import Path
 
 import aiohttp
 
-from relaytree.controller.frontend_process import serve_frontend
-from relaytree.controller.planner_process import serve_planner
+from relaytree.controller.frontend.process import serve_frontend
+from relaytree.controller.planner.process import serve_planner
 from relaytree.model.node_plan import NodePlan
 from relaytree.model.topology import Topology
-from relaytree.node.control import run_control_connection
+from relaytree.node.control.client import run_control_connection
 from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime.config import Endpoint, ProcessOptions, load_tokens
 from relaytree.runtime.identity import create_cluster_directory

@@ -3,7 +3,7 @@
 import numpy as np
 from scipy import optimize, sparse
 
-from relaytree.planning.steiner_graph import Graph
+from relaytree.planning.steiner.graph import Graph
 
 
 def compute_optimal_cost(graph: Graph, root: int, is_terminal: np.ndarray, delay_bound_ms: float) -> float:

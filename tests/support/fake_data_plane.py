@@ -9,9 +9,9 @@ from relaytree.model.node_plan import Directory, NodePlan, NodeUpdate, encode_di
 from relaytree.model.records import KEYFRAME_FLAG, RecordKind, encode_record
 from relaytree.model.sizing import Envelope
 from relaytree.model.topology import Channel, Node
-from relaytree.node.api.requests import get_unready_reason
-from relaytree.node.api.server import NodeApi
 from relaytree.node.interface import RECORD_OFFSET, ChannelListener, NodeCounters, NodeStatus
+from relaytree.node.requests import get_unready_reason
+from relaytree.node.server import NodeApi
 from relaytree.runtime.http import HttpServer
 
 CHANNEL = Channel("channel-1", origin=0, bitrate_kbps=4000, fps=30, keyframe_interval_s=2, keyframe_ratio=8)

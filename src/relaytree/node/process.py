@@ -10,9 +10,9 @@ from typing import Any
 import structlog
 import uvloop
 
-from relaytree.node.api.server import serve_api
-from relaytree.node.control import run_control_connection
-from relaytree.node.transport import NetworkNode
+from relaytree.node.control.client import run_control_connection
+from relaytree.node.io.transport import NetworkNode
+from relaytree.node.server import serve_api
 from relaytree.runtime.config import ProcessOptions, load_config, load_process_config
 from relaytree.runtime.logs import EventLog, configure_logging
 from relaytree.runtime.tls import load_credentials

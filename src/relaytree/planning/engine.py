@@ -14,16 +14,16 @@ from relaytree.model.refusal import Resource
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Envelope
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
-from relaytree.planning.links import remove_overlaps
+from relaytree.planning.capacity.reservations import Acknowledgements, issue_reservations, release_reservations
+from relaytree.planning.capacity.unadmitted_pairs import UnadmittedPairs
 from relaytree.planning.planner import Planner
-from relaytree.planning.refusals import create_refusals, find_unserved_pairs
-from relaytree.planning.reservations import Acknowledgements, issue_reservations, release_reservations
 from relaytree.planning.result import PlanResult, PlanStatistics
-from relaytree.planning.route_tables import encode_routes
+from relaytree.planning.routing.refusals import create_refusals, find_unserved_pairs
 from relaytree.planning.settings import PlannerSettings
-from relaytree.planning.state import ACTIVE, ADMITTED, WATCHED
 from relaytree.planning.strategy import Strategy
-from relaytree.planning.unadmitted_pairs import UnadmittedPairs
+from relaytree.planning.tables.links import remove_overlaps
+from relaytree.planning.tables.route_tables import encode_routes
+from relaytree.planning.tables.state import ACTIVE, ADMITTED, WATCHED
 
 # The causes of an epoch, each with the shortest time after the previous planning run at which it is served.
 _CAUSE_DELAYS_S = {

@@ -8,27 +8,27 @@ from numpy.typing import NDArray
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Plan
 from relaytree.model.topology import Topology
-from relaytree.planning.aligned_keyframes import correct_aligned_delays
-from relaytree.planning.branches import list_branches
-from relaytree.planning.congestion import CongestionResolver
-from relaytree.planning.demand import Demand
-from relaytree.planning.disconnected_pairs import DisconnectedPairs
-from relaytree.planning.envelope_grants import EnvelopeGrants
-from relaytree.planning.headroom import iterate_join_headroom, iterate_protection, size_heal_headroom
-from relaytree.planning.links import relax_queue_delays
-from relaytree.planning.lost_origins import LostOrigins
-from relaytree.planning.network import Network
-from relaytree.planning.reservations import find_short_links, restore_reservations
-from relaytree.planning.route_tables import decode_routes
-from relaytree.planning.router import Router
-from relaytree.planning.saved_state import decode_state, encode_state
+from relaytree.planning.capacity.aligned_keyframes import correct_aligned_delays
+from relaytree.planning.capacity.headroom import iterate_join_headroom, iterate_protection, size_heal_headroom
+from relaytree.planning.capacity.reservations import find_short_links, restore_reservations
+from relaytree.planning.demand.demand import Demand
+from relaytree.planning.demand.envelope_grants import EnvelopeGrants
+from relaytree.planning.failures.disconnected_pairs import DisconnectedPairs
+from relaytree.planning.failures.lost_origins import LostOrigins
+from relaytree.planning.failures.slow_links import SlowLinks
+from relaytree.planning.failures.standby import StandbyPlane
+from relaytree.planning.routing.congestion import CongestionResolver
+from relaytree.planning.routing.router import Router
+from relaytree.planning.routing.site_graph import SiteGraph
+from relaytree.planning.routing.tree_editor import TreeEditor
 from relaytree.planning.settings import PlannerSettings, Protection
-from relaytree.planning.site_graph import SiteGraph
-from relaytree.planning.slow_links import SlowLinks
-from relaytree.planning.standby import StandbyPlane
-from relaytree.planning.state import DRAINED, PINNED, REQUESTED, STALE, STANDBY, UNUSABLE, Records
 from relaytree.planning.strategy import Strategy
-from relaytree.planning.tree_editor import TreeEditor
+from relaytree.planning.tables.branches import list_branches
+from relaytree.planning.tables.links import relax_queue_delays
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.route_tables import decode_routes
+from relaytree.planning.tables.saved_state import decode_state, encode_state
+from relaytree.planning.tables.state import DRAINED, PINNED, REQUESTED, STALE, STANDBY, UNUSABLE, Records
 
 # A small first plan chooses every relay again. In a large one, the loads balance in a single pass.
 _REFINEMENT_COUNT, _MAX_REFINED_PAIR_COUNT = 2, 100_000

@@ -3,8 +3,8 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from relaytree.planning import steiner
-from relaytree.planning.steiner_graph import Floats, Tree
+from relaytree.planning.steiner import solver as steiner
+from relaytree.planning.steiner.graph import Floats, Tree
 
 
 @dataclass(frozen=True)

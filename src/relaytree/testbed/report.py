@@ -13,7 +13,7 @@ from relaytree.model.errors import InputError
 from relaytree.model.json_files import write_json_file
 from relaytree.model.scenario import Scenario
 from relaytree.planning.bill import Bill, LinkPricing, create_bill
-from relaytree.planning.lower_bound import compute_average_lower_bound
+from relaytree.planning.steiner.lower_bound import compute_average_lower_bound
 from relaytree.testbed.checker.observations import Observations
 from relaytree.testbed.checker.promises.delay import compute_p99
 from relaytree.testbed.checker.promises.overload import read_lag_samples

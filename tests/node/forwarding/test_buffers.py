@@ -5,8 +5,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from relaytree.model.sizing import REPLAY_DURATION_S
-from relaytree.node.channel_table import ChannelTable
-from relaytree.node.receive_arena import (
+from relaytree.node.forwarding.channel_table import ChannelTable
+from relaytree.node.io.receive_arena import (
     BLOCK_SIZE,
     LARGE_BLOCK_SIZE,
     MAX_IDLE_DURATION_S,
@@ -14,8 +14,8 @@ from relaytree.node.receive_arena import (
     MIN_READ_SIZE,
     ReceiveArena,
 )
-from relaytree.node.replay_buffer import ReplayBuffer
-from relaytree.node.wire import encode_frame
+from relaytree.node.links.wire import encode_frame
+from relaytree.node.recovery.replay_buffer import ReplayBuffer
 
 
 def receive_data(arena: ReceiveArena, value: int, size: int, now_s: float = 0.0) -> memoryview:

@@ -8,8 +8,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from relaytree.model.node_plan import NO_NODE
-from relaytree.node.channel_table import STAGE_SIZE
-from relaytree.node.wire import Heartbeat, LinkProtocolError, encode_frame, encode_message, split_frames
+from relaytree.node.forwarding.channel_table import STAGE_SIZE
+from relaytree.node.links.wire import Heartbeat, LinkProtocolError, encode_frame, encode_message, split_frames
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay
 
 PARENTS, RELAY, CHILD = (1, 2), 3, 4  # The relay receives each channel from the parent with that index.

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from relaytree.model.sizing import REPLAY_DURATION_S
-from relaytree.node.wire import EXCESS_WATERMARK, FRAME_HEADER
+from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_HEADER
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, compute_limit_kbps
 
 

@@ -6,12 +6,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from relaytree.node import tick
-from relaytree.node.channel_table import ChannelTable
-from relaytree.node.parser import FragmentAssembler, MessageParser
-from relaytree.node.replay_buffer import ReplayBuffer
-from relaytree.node.shaper import BackgroundQueue, RepairQueue, Shaper
-from relaytree.node.wire import EXCESS_WATERMARK, FRAME_ROUTING_HEADER, MessageKind, encode_frame
+from relaytree.node.forwarding.channel_table import ChannelTable
+from relaytree.node.io import tick
+from relaytree.node.links.parser import FragmentAssembler, MessageParser
+from relaytree.node.links.shaper import BackgroundQueue, RepairQueue, Shaper
+from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_ROUTING_HEADER, MessageKind, encode_frame
+from relaytree.node.recovery.replay_buffer import ReplayBuffer
 from tests.support.forwarding.checks import ByteAuditor
 
 

@@ -3,12 +3,14 @@
 import pytest
 
 from relaytree.model.token_bucket import TokenBucket
-from relaytree.node import downstream, frames, incoming_links, origin, shaper, upstream
-from relaytree.node.downstream import DownstreamManager
-from relaytree.node.outgoing_links import OutgoingLinkManager
-from relaytree.node.replay_buffer import ReplayBuffer
-from relaytree.node.state import Channel
-from relaytree.node.wire import LinkProtocolError
+from relaytree.node.forwarding import downstream, frames, origin, upstream
+from relaytree.node.forwarding.downstream import DownstreamManager
+from relaytree.node.forwarding.state import Channel
+from relaytree.node.links import incoming as incoming_links
+from relaytree.node.links import shaper
+from relaytree.node.links.outgoing import OutgoingLinkManager
+from relaytree.node.links.wire import LinkProtocolError
+from relaytree.node.recovery.replay_buffer import ReplayBuffer
 from tests.support.forwarding.checks import ViolationError
 from tests.support.forwarding.outages import run_outages
 from tests.support.forwarding.schedules import run_schedule, run_tight_moves

@@ -8,10 +8,10 @@ import socket
 
 import pytest
 
-from relaytree.node import splicer
-from relaytree.node.connections import PlainConnection
-from relaytree.node.receive_arena import BLOCK_SIZE, MIN_READ_SIZE, ReceiveArena
-from relaytree.node.splicer import MIN_SPLICE_SIZE, Splicer
+from relaytree.node.io import splicer
+from relaytree.node.io.connections import PlainConnection
+from relaytree.node.io.receive_arena import BLOCK_SIZE, MIN_READ_SIZE, ReceiveArena
+from relaytree.node.io.splicer import MIN_SPLICE_SIZE, Splicer
 
 
 @pytest.fixture

@@ -7,9 +7,9 @@ import pytest
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.topology import Channel
-from relaytree.node import origin
-from relaytree.node.outgoing_links import CHILD_TIMEOUT_S
-from relaytree.node.wire import FRAME_HEADER
+from relaytree.node.forwarding import origin
+from relaytree.node.links.outgoing import CHILD_TIMEOUT_S
+from relaytree.node.links.wire import FRAME_HEADER
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, HOP_DELAY_MS, Overlay, compute_limit_kbps, get_route_links
 
 AMPLE_KBPS = 10_000

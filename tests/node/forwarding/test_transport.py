@@ -15,9 +15,10 @@ from relaytree.model.node_plan import NO_NODE
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES
 from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.model.topology import Channel, Node, Site, Topology
-from relaytree.node import handshake, transport
-from relaytree.node.parser import MessageParser
-from relaytree.node.wire import FRAME_HEADER, FRAME_HEADER_SIZE, MessageKind
+from relaytree.node.io import transport
+from relaytree.node.links import handshake
+from relaytree.node.links.parser import MessageParser
+from relaytree.node.links.wire import FRAME_HEADER, FRAME_HEADER_SIZE, MessageKind
 from relaytree.runtime.config import Endpoint
 from relaytree.runtime.identity import create_cluster_directory
 from relaytree.runtime.tls import load_credentials

@@ -7,11 +7,11 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES, encode_record
-from relaytree.node import wire
-from relaytree.node.handshake import HELLO_SIZE, Handshake, Hello
 from relaytree.node.interface import RECORD_OFFSET
-from relaytree.node.parser import FragmentAssembler, MessageParser
-from relaytree.node.wire import LinkProtocolError
+from relaytree.node.links import wire
+from relaytree.node.links.handshake import HELLO_SIZE, Handshake, Hello
+from relaytree.node.links.parser import FragmentAssembler, MessageParser
+from relaytree.node.links.wire import LinkProtocolError
 from tests.support.forwarding.fuzzing import run_fuzz_case
 
 COUNTERS = st.integers(0, 2**63 - 1)

@@ -6,8 +6,8 @@ import sys
 import msgspec
 
 from relaytree.model.refusal import Refusal
-from relaytree.node import wire
-from relaytree.node.wire import LinkProtocolError
+from relaytree.node.links import wire
+from relaytree.node.links.wire import LinkProtocolError
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay
 from tests.support.forwarding.sockets import RecordingListener
 

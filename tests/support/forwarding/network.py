@@ -8,11 +8,11 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from relaytree.node.api.feed import ChannelFeed
-from relaytree.node.core import ForwardingCore
-from relaytree.node.handshake import CHALLENGE_SIZE
-from relaytree.node.shaper import Buffer
-from relaytree.node.wire import LinkProtocolError
+from relaytree.node.forwarding.core import ForwardingCore
+from relaytree.node.links.handshake import CHALLENGE_SIZE
+from relaytree.node.links.shaper import Buffer
+from relaytree.node.links.wire import LinkProtocolError
+from relaytree.node.viewers.feed import ChannelFeed
 from tests.support.forwarding.checks import ByteAuditor, LoopChecker
 
 SOCKET_BUFFER_BYTES = 200_000

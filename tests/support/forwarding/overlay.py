@@ -19,7 +19,7 @@ from relaytree.model.node_plan import (
 )
 from relaytree.model.sizing import compute_channel_load, compute_declared_envelope
 from relaytree.model.topology import Channel, Node
-from relaytree.node.api.viewer import Viewer
+from relaytree.node.viewers.viewer import Viewer
 from tests.support.forwarding.checks import RecordingSink, require
 from tests.support.forwarding.network import Network, Process
 

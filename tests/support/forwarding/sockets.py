@@ -5,7 +5,7 @@ from pathlib import Path
 from relaytree.model.node_plan import Link, OriginStart
 from relaytree.model.refusal import Refusal
 from relaytree.model.topology import Channel
-from relaytree.node.transport import NetworkNode
+from relaytree.node.io.transport import NetworkNode
 from relaytree.runtime.config import ProcessOptions
 from relaytree.runtime.logs import EventLog
 from relaytree.runtime.tls import Credentials

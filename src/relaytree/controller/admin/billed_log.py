@@ -14,9 +14,9 @@ from numpy.typing import NDArray
 from relaytree.consensus.log import Entry, Log
 from relaytree.controller.admin.ledger import Ledger
 from relaytree.controller.admin.live_demand import get_live_demand
-from relaytree.controller.planning_loop import EpochLog
-from relaytree.controller.replica import PlannerReplica
-from relaytree.controller.report_table import DemandRows
+from relaytree.controller.planner.planning_loop import EpochLog
+from relaytree.controller.planner.replica import PlannerReplica
+from relaytree.controller.planner.report_table import DemandRows
 from relaytree.model.errors import InputError
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import (

@@ -7,7 +7,7 @@ import numpy as np
 
 from relaytree.consensus.replica import QUORUM_TIMEOUT_S
 from relaytree.consensus.service import PeerStatus, ReplicaStatus
-from relaytree.controller.replica import PlannerReplica
+from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.model.plan import Plan
 from relaytree.model.refusal import describe_refusal
 from relaytree.planning.bill import Bill, compute_bill

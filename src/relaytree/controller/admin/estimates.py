@@ -7,9 +7,9 @@ from dataclasses import dataclass
 
 import msgspec
 
-from relaytree.controller.report_table import DemandRows
-from relaytree.controller.worker import WorkerState
-from relaytree.controller.worker_process import start_worker
+from relaytree.controller.planner.report_table import DemandRows
+from relaytree.controller.planner.worker import WorkerState
+from relaytree.controller.planner.worker_process import start_worker
 from relaytree.model.plan import Plan
 from relaytree.model.topology import Topology
 from relaytree.planning.bill import Bill, compute_bill

@@ -18,9 +18,9 @@ from relaytree.controller.admin.estimates import Change, Preview, estimate_chang
 from relaytree.controller.admin.explanation import explain_pair
 from relaytree.controller.admin.export import create_scenario_archive
 from relaytree.controller.admin.live_demand import get_live_demand
-from relaytree.controller.replica import PlannerReplica
-from relaytree.controller.report_table import DemandRows
-from relaytree.controller.worker import WorkerState
+from relaytree.controller.planner.replica import PlannerReplica
+from relaytree.controller.planner.report_table import DemandRows
+from relaytree.controller.planner.worker import WorkerState
 from relaytree.model.directives import Directives
 from relaytree.model.errors import InputError, OperationError
 from relaytree.model.plan import Plan

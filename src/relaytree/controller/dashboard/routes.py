@@ -15,10 +15,10 @@ from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.admin.names import find_channel
 from relaytree.controller.dashboard import view
 from relaytree.controller.dashboard.history import SAMPLE_INTERVAL_S, History
-from relaytree.controller.replica import RECOVERING_MESSAGE, PlannerReplica
-from relaytree.controller.report_table import DemandRows
-from relaytree.controller.worker import WorkerState
-from relaytree.controller.worker_process import WorkerError, start_worker
+from relaytree.controller.planner.replica import RECOVERING_MESSAGE, PlannerReplica
+from relaytree.controller.planner.report_table import DemandRows
+from relaytree.controller.planner.worker import WorkerState
+from relaytree.controller.planner.worker_process import WorkerError, start_worker
 from relaytree.model.plan import Plan
 from relaytree.model.topology import Topology
 from relaytree.pages.panels import Panel
@@ -129,6 +129,6 @@ class Dashboard:
 
 def _compute_lower_bound(_state: WorkerState, topology: Topology, demand: DemandRows) -> float:
     os.setpriority(os.PRIO_PROCESS, 0, 19)
-    from relaytree.planning.lower_bound import compute_lower_bound  # It loads numba, which only workers may.
+    from relaytree.planning.steiner.lower_bound import compute_lower_bound  # It loads numba, which only workers may.
 
     return compute_lower_bound(topology, demand.channels, demand.edges)

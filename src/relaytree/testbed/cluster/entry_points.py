@@ -23,13 +23,13 @@ def run_process(state: StateDirectory, process: ProcessLayout, is_first_start: b
 
         run_emulator(state, process)
     elif process.role == "planner":
-        from relaytree.controller.planner_process import run_planner
+        from relaytree.controller.planner.process import run_planner
         from relaytree.planning.settings import PlannerSettings
 
         settings = msgspec.convert(process.planner_settings, PlannerSettings)
         run_planner(options, state.get_data_directory(process.name), is_first_start, settings)
     elif process.role == "frontend":
-        from relaytree.controller.frontend_process import run_frontend
+        from relaytree.controller.frontend.process import run_frontend
 
         run_frontend(options)
     else:

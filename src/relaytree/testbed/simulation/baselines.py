@@ -14,11 +14,11 @@ from numpy.typing import NDArray
 from scipy.sparse import csgraph
 
 from relaytree.model.scenario import Scenario
-from relaytree.planning import steiner
 from relaytree.planning.bill import LinkPricing
-from relaytree.planning.demand_counts import count_by_site
+from relaytree.planning.demand.counts import count_by_site
 from relaytree.planning.settings import PlannerSettings
-from relaytree.planning.steiner_graph import NO_ARC, Floats, Graph, Tree
+from relaytree.planning.steiner import solver as steiner
+from relaytree.planning.steiner.graph import NO_ARC, Floats, Graph, Tree
 from relaytree.planning.strategy import Strategy
 
 _HUB_COUNTS = (1, 2, 3, 4, 6)

@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 from relaytree.model.plan import Plan, compute_table_keys
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, FRAME_OVERHEAD_BYTES
 from relaytree.model.topology import Channel
-from relaytree.planning.compilation import njit
+from relaytree.planning.jit.compilation import njit
 
 # The first keyframe period fills the queues, the second is periodic, and the margin covers the path's delay.
 _PERIOD_COUNT, _MARGIN_S, _MAX_DURATION_S = 2, 0.5, 30.0

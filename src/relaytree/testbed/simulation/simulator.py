@@ -20,13 +20,13 @@ from numpy.typing import NDArray
 from relaytree.model.control_messages import REPORT_INTERVAL_S
 from relaytree.model.plan import find_refused_pairs
 from relaytree.model.scenario import Scenario
-from relaytree.node.tick import MAX_TICK_S
-from relaytree.node.upstream import RETURN_DELAY_S
-from relaytree.planning.demand_counts import count_by_site
+from relaytree.node.forwarding.upstream import RETURN_DELAY_S
+from relaytree.node.io.tick import MAX_TICK_S
+from relaytree.planning.demand.counts import count_by_site
 from relaytree.planning.engine import PlanningEngine
-from relaytree.planning.lower_bound import LowerBound
 from relaytree.planning.planner import BRANCHES_PER_SIZING_STEP
 from relaytree.planning.result import PlanResult
+from relaytree.planning.steiner.lower_bound import LowerBound
 from relaytree.testbed.simulation.billing import BillMeter
 from relaytree.testbed.simulation.frame_delay import DelayConditions, summarize_delays
 from relaytree.testbed.simulation.network import Indexes, Network

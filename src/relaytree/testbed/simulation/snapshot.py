@@ -13,9 +13,9 @@ from relaytree.model.refusal import describe_refusal
 from relaytree.model.scenario import Scenario
 from relaytree.planning.bill import Bill, compute_bill
 from relaytree.planning.engine import PlanningEngine, compile_kernels
-from relaytree.planning.lower_bound import compute_lower_bound
 from relaytree.planning.result import PlanResult, PlanStatistics
 from relaytree.planning.settings import PlannerSettings
+from relaytree.planning.steiner.lower_bound import compute_lower_bound
 
 
 class PlannedLink(msgspec.Struct, gc=False):

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from relaytree.model import admission
 from relaytree.model.node_plan import BACKUP_TREE, INGRESS, NO_NODE, PRIMARY_TREE
 from relaytree.model.sizing import Load
-from relaytree.planning.compilation import njit
+from relaytree.planning.jit.compilation import njit
 
 # The nodes' own functions become callable from kernels. A row of Plan.links has the attributes of a Link.
 for _, _function in inspect.getmembers(admission, inspect.isfunction):

@@ -1,0 +1,1 @@
+"""Decides which nodes and trunks are lost."""

@@ -1,0 +1,319 @@
+"""Decides which nodes and trunks are lost. Sans-I/O; see journal/failure-detection.md.
+
+A suspicion only starts an *investigation* of the suspect's site. It pings the suspect through the frontends (and, if no
+answer comes at once, the whole site), and lets the reporter probe the suspect's data address.
+No single broken path makes a node lost:
+
+    reporter's probe   ping, or a probe from a third site   verdict
+    succeeds           any                                  nothing is lost
+    fails              both fail                            the suspect is lost, with its site's other silent nodes
+    fails              one succeeds                         the trunk is lost, unless a second pair of nodes can use it
+
+A node returns when it answers a ping, and a trunk when a data probe crosses it. A quick return shows that the verdict
+came from an overloaded machine, and lengthens all timeouts for a while.
+"""
+
+import math
+import random
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from relaytree.controller.failure_detection.probe_router import ProbeRouter, ProbeState
+from relaytree.model.control_messages import ProbeOutcome
+from relaytree.model.topology import Topology
+
+PING_TIMEOUT_S = 0.3  # The frontend adds the connection's round-trip time.
+DATA_PROBE_TIMEOUT_S = 0.35
+DATA_PROBE_ROUND_TRIP_COUNT = 3  # TCP, TLS and the probe itself.
+INVESTIGATION_INTERVAL_S = 0.25  # Between the starts of two investigations of one site.
+MAX_SUSPECTS_PER_INVESTIGATION = 4
+SITE_PING_DELAY_S = 0.075  # The time for a suspect's answer before the rest of its site is pinged.
+LIKELY_VERDICT_DELAY_S = 0.1
+RETURN_PROBE_INTERVAL_S = 0.1
+RETURN_HOLD_S = 0.2  # Probes that start this soon after a trunk's return cannot make it lost again.
+# A node without a control connection for this long is investigated even if no child suspects it.
+DISCONNECTION_TIMEOUT_S = 1.5
+# The same for a node that never connected. It is long so that a starting cluster is planned as a whole.
+FIRST_CONNECTION_TIMEOUT_S = 60.0
+# A return within this time of the verdict multiplies the timeout scale; its excess over 1 then decays.
+QUICK_RETURN_DURATION_S = 0.75
+TIMEOUT_SCALE_FACTOR = 1.4
+MAX_TIMEOUT_SCALE = 8.0
+TIMEOUT_SCALE_HALF_LIFE_S = 10.0
+# A follower investigates while its leader has been silent for a time in this range, which covers one election.
+MIN_LEADER_SILENCE_S = 0.2
+MAX_LEADER_SILENCE_S = 1.0
+
+SitePair = tuple[int, int]
+_SUCCESS = ProbeOutcome.SUCCESS
+_ANSWERED_OUTCOMES = (ProbeOutcome.SUCCESS, ProbeOutcome.FAILURE)
+
+
+class _Case(NamedTuple):
+    """The data probes for one suspect. The last two exist only if the reporter is in another site."""
+
+    probe: ProbeState  # From the reporter.
+    trunk_probe: ProbeState | None  # Along the same trunk, between other nodes as far as the sites have any.
+    witness_probe: ProbeState | None  # To the suspect, along another trunk.
+
+
+@dataclass
+class _Investigation:
+    start_time_s: float
+    pings: dict[int, ProbeState]
+    cases: list[_Case]
+    is_site_pinged: bool = False
+
+    def is_site_ping_due(self, now_s: float) -> bool:
+        is_late = now_s - self.start_time_s >= SITE_PING_DELAY_S
+        return not self.is_site_pinged and any(
+            ping.outcome not in _ANSWERED_OUTCOMES and (is_late or ping.is_complete) for ping in self.pings.values()
+        )
+
+    @property
+    def is_complete(self) -> bool:
+        if not all(ping.is_complete for ping in self.pings.values()):
+            return False
+        # A prober that answered no ping will not answer its probe either.
+        silent_nodes = {node for node, ping in self.pings.items() if ping.outcome not in _ANSWERED_OUTCOMES}
+        return all(probe.is_complete or probe.node in silent_nodes for probe in self.get_data_probes())
+
+    def get_data_probes(self) -> list[ProbeState]:
+        return [probe for case in self.cases for probe in case if probe is not None]
+
+
+class FailureDetector:
+    """Feed `router` and `set_suspicions`, call `advance_probes` after each input and periodically, and send them."""
+
+    def __init__(self, router: ProbeRouter, random_generator: random.Random) -> None:
+        self.lost_nodes: frozenset[int] = frozenset()
+        self.lost_trunks: frozenset[SitePair] = frozenset()
+        self.timeout_scale = 1.0
+        self._scale_time_s = 0.0
+        # Recent verdicts that rest on a timeout, each as its time and its nodes and trunks.
+        self._recent_verdicts: list[tuple[float, set[int | SitePair]]] = []
+        self._router, self._random = router, random_generator
+        self._topology = Topology((), (), (), ())
+        self._site_nodes: list[list[int]] = []
+        self._trunk_delays_s: dict[SitePair, float] = {}
+        self._neighbor_sites: list[list[int]] = []
+        self._trunk_return_times_s: dict[SitePair, float] = {}
+        self._suspicions: dict[int, list[int]] = {}  # Sources by reporter.
+        self._has_new_suspicion = False
+        self._first_connection_deadlines_s: dict[int, float] = {}
+        self._investigations: dict[int, _Investigation] = {}
+        self._next_investigation_times_s: dict[int, float] = {}
+        self._return_pings: dict[int, ProbeState] = {}
+        self._return_probes: dict[SitePair, ProbeState] = {}
+        self._next_scan_time_s = 0.0
+
+    def set_topology(self, topology: Topology, now_s: float) -> None:
+        for node in range(len(self._topology.nodes), len(topology.nodes)):
+            self._first_connection_deadlines_s[node] = now_s + FIRST_CONNECTION_TIMEOUT_S
+        self._topology = topology
+        self._site_nodes = [
+            [node for node in nodes if not topology.nodes[node].is_removed] for nodes in topology.group_nodes_by_site()
+        ]
+        self._trunk_delays_s = {
+            (trunk.source_site, trunk.target_site): trunk.delay_ms / 1000 for trunk in topology.trunks
+        }
+        self._neighbor_sites = [[] for _ in topology.sites]
+        for site, neighbor in sorted({*self._trunk_delays_s, *(trunk[::-1] for trunk in self._trunk_delays_s)}):
+            self._neighbor_sites[site].append(neighbor)
+        self.set_lost(self.lost_nodes, self.lost_trunks)
+
+    def set_lost(self, nodes: frozenset[int], trunks: frozenset[SitePair]) -> None:
+        self.lost_nodes = frozenset(node for node in nodes if not self._topology.nodes[node].is_removed)
+        self.lost_trunks = frozenset(trunk for trunk in trunks if trunk in self._trunk_delays_s)
+
+    def set_suspicions(self, reporter: int, sources: list[int]) -> None:
+        if sources:
+            self._has_new_suspicion |= sources != self._suspicions.get(reporter)
+            self._suspicions[reporter] = sources
+        else:
+            self._suspicions.pop(reporter, None)
+
+    def is_verdict_likely(self, now_s: float) -> bool:
+        """Return whether an investigation is waiting for probes that a healthy path would have answered."""
+        return any(now_s - running.start_time_s >= LIKELY_VERDICT_DELAY_S for running in self._investigations.values())
+
+    def advance_as_follower(
+        self, lost_nodes: frozenset[int], lost_trunks: frozenset[SitePair], leader_silence_s: float, now_s: float
+    ) -> None:
+        """Keep the saved epoch's verdicts, but investigate during an election: the leader's whole site may be lost.
+
+        A new leader continues the running investigations, so its evidence is no older than any other leader's.
+        """
+        if MIN_LEADER_SILENCE_S <= leader_silence_s <= MAX_LEADER_SILENCE_S:
+            self.set_lost(lost_nodes, lost_trunks)
+            self.advance_probes(now_s)
+            self.set_lost(lost_nodes, lost_trunks)
+        else:
+            for probes in (self._investigations, self._return_pings, self._return_probes):
+                probes.clear()
+
+    def advance_probes(self, now_s: float) -> None:
+        """Evaluate complete probes and start new ones."""
+        self._router.abandon_silent_frontends(now_s)
+        self._evaluate_return_probes(now_s)
+        for node in filter(self._router.is_connected, self.lost_nodes - self._return_pings.keys()):
+            self._return_pings[node] = self._start_ping(node, now_s)
+        for site, investigation in list(self._investigations.items()):
+            if investigation.is_site_ping_due(now_s):
+                investigation.is_site_pinged = True
+                nodes = [node for node in self._site_nodes[site] if node not in investigation.pings]
+                investigation.pings |= {
+                    node: self._start_ping(node, now_s) for node in filter(self._is_in_service, nodes)
+                }
+            if investigation.is_complete:
+                self._evaluate_investigation(site, self._investigations.pop(site), now_s)
+        is_scan_due = now_s >= self._next_scan_time_s
+        if is_scan_due:
+            self._next_scan_time_s = now_s + RETURN_PROBE_INTERVAL_S * self.timeout_scale
+            decay = 0.5 ** ((now_s - self._scale_time_s) / TIMEOUT_SCALE_HALF_LIFE_S)
+            self.timeout_scale, self._scale_time_s = 1 + (self.timeout_scale - 1) * decay, now_s
+            self._start_return_probes(now_s)
+        if is_scan_due or self._has_new_suspicion:
+            self._has_new_suspicion = False
+            self._start_investigations(now_s)
+
+    def _start_investigations(self, now_s: float) -> None:
+        nodes = self._topology.nodes
+        # By the suspect's site: one reporter, or None, for each (suspect, reporter's site).
+        candidates: dict[int, dict[tuple[int, int], int | None]] = {}
+        for reporter, sources in self._suspicions.items():
+            if self._is_available(reporter):
+                reporter_site = nodes[reporter].site
+                for source in filter(self._is_in_service, sources):
+                    if (nodes[source].site, reporter_site) not in self.lost_trunks:
+                        suspects = candidates.setdefault(nodes[source].site, {})
+                        # A random choice, so that one unresponsive reporter cannot block a verdict.
+                        if (source, reporter_site) not in suspects or self._random.random() < 0.5:
+                            suspects[source, reporter_site] = reporter
+        for node in filter(self._is_in_service, self._find_disconnected_nodes(now_s)):
+            suspects = candidates.setdefault(nodes[node].site, {})
+            if len(suspects) < MAX_SUSPECTS_PER_INVESTIGATION:
+                suspects.setdefault((node, nodes[node].site), None)
+        for site, suspects in candidates.items():
+            if site not in self._investigations and now_s >= self._next_investigation_times_s.get(site, 0.0):
+                self._next_investigation_times_s[site] = now_s + INVESTIGATION_INTERVAL_S * self.timeout_scale
+                self._start_investigation(
+                    site, [(source, reporter) for (source, _), reporter in suspects.items()], now_s
+                )
+
+    def _find_disconnected_nodes(self, now_s: float) -> list[int]:
+        router, deadlines_s = self._router, self._first_connection_deadlines_s
+        for node in [node for node in deadlines_s if router.is_connected(node) or node in router.disconnection_times_s]:
+            del deadlines_s[node]
+        latest_time_s = now_s - DISCONNECTION_TIMEOUT_S
+        return [
+            *(node for node, time_s in router.disconnection_times_s.items() if time_s <= latest_time_s),
+            *(node for node, deadline_s in deadlines_s.items() if deadline_s <= now_s),
+        ]
+
+    def _start_investigation(self, site: int, suspects: list[tuple[int, int | None]], now_s: float) -> None:
+        cases, pings = [], {}
+        for suspect, reporter in self._random.sample(suspects, min(len(suspects), MAX_SUSPECTS_PER_INVESTIGATION)):
+            prober = self._choose_witness(site, excluded_site=None) if reporter is None else reporter
+            if prober is not None:
+                cases.append(self._start_case(prober, suspect, now_s))
+                pings[suspect] = self._start_ping(suspect, now_s)
+        if cases:
+            self._investigations[site] = _Investigation(now_s, pings, cases)
+
+    def _start_case(self, prober: int, suspect: int, now_s: float) -> _Case:
+        probe = self._start_data_probe(prober, suspect, now_s)
+        prober_site, site = self._topology.nodes[prober].site, self._topology.nodes[suspect].site
+        if prober_site == site:
+            return _Case(probe, None, None)
+        other_prober, other_peer = self._choose_node(prober_site, prober), self._choose_node(site, suspect)
+        trunk_probe = self._start_data_probe(
+            prober if other_prober is None else other_prober, suspect if other_peer is None else other_peer, now_s
+        )
+        witness = self._choose_witness(site, excluded_site=prober_site)
+        return _Case(probe, trunk_probe, None if witness is None else self._start_data_probe(witness, suspect, now_s))
+
+    def _evaluate_investigation(self, site: int, investigation: _Investigation, now_s: float) -> None:
+        lost_nodes: set[int] = set()
+        lost_trunks: set[SitePair] = set()
+        reached_nodes = {probe.peer for probe in investigation.get_data_probes() if probe.outcome == _SUCCESS}
+        for probe, trunk_probe, _ in investigation.cases:
+            if probe.outcome != ProbeOutcome.FAILURE or probe.peer is None:
+                continue
+            is_answering = investigation.pings[probe.peer].outcome in _ANSWERED_OUTCOMES
+            if not is_answering and probe.peer not in reached_nodes:
+                lost_nodes.add(probe.peer)
+            elif trunk_probe is not None and trunk_probe.outcome != _SUCCESS:
+                trunk = site, self._topology.nodes[probe.node].site
+                is_serving = investigation.pings[probe.peer].outcome == _SUCCESS or probe.peer in reached_nodes
+                if is_serving and self._trunk_return_times_s.get(trunk, -math.inf) < investigation.start_time_s:
+                    lost_trunks |= {trunk, trunk[::-1]}
+        if lost_nodes:
+            lost_nodes.update(
+                node
+                for node, ping in investigation.pings.items()
+                if node not in reached_nodes
+                and (ping.outcome == ProbeOutcome.NO_ANSWER or node in self._router.closed_nodes)
+            )
+        if lost_nodes or lost_trunks:
+            self._recent_verdicts.append((now_s, {*lost_nodes - self._router.closed_nodes, *lost_trunks}))
+            self.set_lost(self.lost_nodes | lost_nodes, self.lost_trunks | lost_trunks)
+
+    def _start_return_probes(self, now_s: float) -> None:
+        for source_site, target_site in self.lost_trunks:
+            if not {(source_site, target_site), (target_site, source_site)} & self._return_probes.keys():
+                prober, peer = self._choose_node(target_site), self._choose_node(source_site)
+                if prober is not None and peer is not None:
+                    self._return_probes[source_site, target_site] = self._start_data_probe(prober, peer, now_s)
+
+    def _evaluate_return_probes(self, now_s: float) -> None:
+        for node in [node for node, ping in self._return_pings.items() if ping.is_complete]:
+            if self._return_pings.pop(node).outcome in _ANSWERED_OUTCOMES:
+                self.lost_nodes -= {node}
+                self._note_return(node, now_s)
+        for trunk in [trunk for trunk, probe in self._return_probes.items() if probe.is_complete]:
+            if self._return_probes.pop(trunk).outcome == _SUCCESS:
+                self.lost_trunks -= {trunk, trunk[::-1]}
+                self._trunk_return_times_s[trunk] = self._trunk_return_times_s[trunk[::-1]] = now_s + RETURN_HOLD_S
+                self._note_return(trunk, now_s)
+
+    def _note_return(self, item: int | SitePair, now_s: float) -> None:
+        earliest_time_s = now_s - QUICK_RETURN_DURATION_S * self.timeout_scale
+        verdicts = [verdict for verdict in self._recent_verdicts if verdict[0] > earliest_time_s]
+        self._recent_verdicts = [verdict for verdict in verdicts if item not in verdict[1]]
+        if len(self._recent_verdicts) < len(verdicts):
+            self.timeout_scale = min(self.timeout_scale * TIMEOUT_SCALE_FACTOR, MAX_TIMEOUT_SCALE)
+
+    def _start_ping(self, node: int, now_s: float) -> ProbeState:
+        return self._router.start_probe(node, None, PING_TIMEOUT_S * self.timeout_scale, now_s)
+
+    def _start_data_probe(self, node: int, peer: int, now_s: float) -> ProbeState:
+        sites = self._topology.nodes[peer].site, self._topology.nodes[node].site
+        delay_s = self._trunk_delays_s.get(sites) or self._trunk_delays_s.get(sites[::-1], 0.0)
+        timeout_s = DATA_PROBE_TIMEOUT_S * self.timeout_scale + DATA_PROBE_ROUND_TRIP_COUNT * 2 * min(delay_s, 1.0)
+        return self._router.start_probe(node, peer, timeout_s, now_s)
+
+    def _choose_witness(self, site: int, excluded_site: int | None) -> int | None:
+        """Return a node that can probe `site`, and is not in `excluded_site`.
+
+        A second opinion comes from a third site if possible, because the nodes of a lost site give none.
+        """
+        sites = [
+            neighbor
+            for neighbor in self._neighbor_sites[site]
+            if neighbor != excluded_site and self.lost_trunks.isdisjoint({(site, neighbor), (neighbor, site)})
+        ]
+        self._random.shuffle(sites)
+        sites.insert(0 if excluded_site is None else len(sites), site)
+        return next((node for node in map(self._choose_node, sites) if node is not None), None)
+
+    def _choose_node(self, site: int, excluded_node: int | None = None) -> int | None:
+        nodes = [node for node in self._site_nodes[site] if node != excluded_node and self._is_available(node)]
+        return self._random.choice(nodes) if nodes else None
+
+    def _is_in_service(self, node: int) -> bool:
+        nodes = self._topology.nodes
+        return node < len(nodes) and not nodes[node].is_removed and node not in self.lost_nodes
+
+    def _is_available(self, node: int) -> bool:
+        return self._is_in_service(node) and self._router.is_connected(node)

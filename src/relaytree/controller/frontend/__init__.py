@@ -1,0 +1,1 @@
+"""The frontend process, which connects nodes to the planner replicas."""

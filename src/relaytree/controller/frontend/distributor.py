@@ -1,0 +1,170 @@
+"""A frontend's delivery of saved epochs to its nodes."""
+
+import asyncio
+import time
+from dataclasses import dataclass
+
+from relaytree.controller.frontend.update_builder import UpdateBuilder
+from relaytree.model.control_messages import NodeMessage, ReportRequest, StartRequest
+from relaytree.model.plan_delta import PlanDelta, PlanDeltaError
+from relaytree.runtime.messages import MessageConnection
+
+# Nodes that an epoch does not affect learn its number in a pass over all nodes, which runs at most at this interval.
+FULL_PASS_INTERVAL_S = 0.4
+# How long sending holds the event loop. Urgent updates get as much time as the loop's other work took meanwhile: a
+# repair epoch is due just when the nodes of a lost frontend arrive with their TLS handshakes.
+_MIN_SEND_DURATION_S = 0.003
+_MAX_SEND_DURATION_S = 0.05
+
+
+@dataclass(eq=False, slots=True)
+class NodeSession:
+    connection: MessageConnection[NodeMessage]
+    incarnation: int
+    epoch: int | None  # The latest epoch that the node holds or was sent.
+    last_message_time_s: float
+    node: int | None = None  # None until a saved topology has the node's name.
+    round_trip_s: float | None = None
+    accepts_compressed_site: bool = False
+
+
+class Distributor:
+    """Sends each node at most one update at a time, built when its connection can take it, so nothing queues here.
+
+    A starting node first waits for an epoch that the leader planned after the node's hello. That epoch is at least as
+    new as any that an earlier process of the node adopted, and it names an origin's incarnation.
+    """
+
+    def __init__(self) -> None:
+        self.builder: UpdateBuilder | None = None
+        self.sessions: dict[int, NodeSession] = {}
+        self.waiting_nodes: set[int] = set()  # Nodes that retry something with each epoch.
+        self.start_request = StartRequest(0, 0, {})
+        self.sent_update_count = self.sent_snapshot_count = 0
+        # For each starting node, the first request that covers it, and then the epoch that was granted.
+        self._start_request_ids: dict[NodeSession, int] = {}
+        self._start_epochs: dict[NodeSession, int] = {}
+        self._next_request_id = 1
+        self._is_request_outdated = False
+        # Ordered sets.
+        self._urgent_sessions: dict[NodeSession, None] = {}
+        self._other_sessions: dict[NodeSession, None] = {}
+        self._congested_sessions: dict[NodeSession, None] = {}
+        self._full_pass_epoch = 0
+        self._next_full_pass_time_s = 0.0
+        self._has_work = asyncio.Event()
+
+    @property
+    def epoch(self) -> int:
+        return 0 if self.builder is None else self.builder.plan.epoch
+
+    def add_session(self, node: int, session: NodeSession) -> None:
+        session.node, self.sessions[node] = node, session
+        if session.epoch is None:
+            self._request_start(session)
+        else:
+            session.connection.send(ReportRequest())
+            self._schedule_updates([session])
+
+    def remove_session(self, node: int) -> None:
+        session = self.sessions.pop(node)
+        self.waiting_nodes.discard(node)
+        self._start_request_ids.pop(session, None)
+        self._start_epochs.pop(session, None)
+
+    def apply_delta(self, delta: PlanDelta, epoch_hash: str) -> None:
+        """Take a saved epoch that is newer than `epoch`."""
+        if self.builder is None:
+            self.builder = UpdateBuilder(delta, epoch_hash)
+            return
+        if not delta.is_snapshot and delta.epoch != self.epoch + 1:
+            raise PlanDeltaError(f"the delta of epoch {delta.epoch} does not follow epoch {self.epoch}")
+        affected_nodes = self.builder.apply_delta(delta, epoch_hash) - self.waiting_nodes
+        # Waiting nodes come last, so that their parents have the epoch when they retry.
+        nodes = [*affected_nodes & self.sessions.keys(), *self.waiting_nodes]
+        self._schedule_updates([*(self.sessions[node] for node in nodes), *self._start_epochs])
+
+    def grant_start(self, request_id: int, epoch: int) -> None:
+        granted_sessions = [session for session, first_id in self._start_request_ids.items() if first_id <= request_id]
+        for session in granted_sessions:
+            del self._start_request_ids[session]
+            self._start_epochs[session] = epoch
+        self._schedule_updates(granted_sessions)
+
+    def update_start_request(self) -> bool:
+        """Set `start_request` to cover every waiting node; return whether the planners need the new one."""
+        is_request_complete = self.start_request.node_count > 0 and not self._start_request_ids
+        if not self._is_request_outdated and not is_request_complete:
+            return False
+        origin_incarnations = {
+            session.node: session.incarnation
+            for session in self._start_request_ids
+            if session.node is not None and session.connection.peer.role == "origin"
+        }
+        self.start_request = StartRequest(self._next_request_id, len(self._start_request_ids), origin_incarnations)
+        self._next_request_id += 1
+        self._is_request_outdated = False
+        return True
+
+    def handle_tick(self, now_s: float) -> None:
+        congested_sessions, self._congested_sessions = self._congested_sessions, {}
+        self._schedule_updates(list(congested_sessions))
+        if self._full_pass_epoch < self.epoch and now_s >= self._next_full_pass_time_s and not self._other_sessions:
+            self._full_pass_epoch, self._next_full_pass_time_s = self.epoch, now_s + FULL_PASS_INTERVAL_S
+            self._other_sessions = dict.fromkeys(self.sessions.values())
+            self._has_work.set()
+
+    async def run(self) -> None:
+        while True:
+            await self._has_work.wait()
+            duration_s = _MIN_SEND_DURATION_S
+            while sessions := self._urgent_sessions or self._other_sessions:
+                end_time_s = time.monotonic() + duration_s
+                while sessions and time.monotonic() < end_time_s:
+                    session = next(iter(sessions))
+                    del sessions[session]
+                    self._send_update(session)
+                yield_time_s = time.monotonic()
+                await asyncio.sleep(0)
+                elapsed_s = time.monotonic() - yield_time_s if self._urgent_sessions else 0.0
+                duration_s = min(max(elapsed_s, _MIN_SEND_DURATION_S), _MAX_SEND_DURATION_S)
+            self._has_work.clear()
+
+    def _request_start(self, session: NodeSession) -> None:
+        self._start_request_ids[session] = self._next_request_id
+        self._is_request_outdated = True
+
+    def _schedule_updates(self, sessions: list[NodeSession]) -> None:
+        if sessions:
+            self._urgent_sessions.update(dict.fromkeys(sessions))
+            self._has_work.set()
+
+    def _send_update(self, session: NodeSession) -> None:
+        assert self.builder is not None and session.node is not None
+        if session.connection.is_closed or (session.epoch is not None and session.epoch >= self.epoch):
+            return
+        if session.connection.backlog_bytes:
+            self._congested_sessions[session] = None
+            return
+        is_starting = session.epoch is None
+        if is_starting and not self._complete_start(session):
+            return
+        update = self.builder.create_update(session.node, session.epoch, session.accepts_compressed_site)
+        session.connection.send(update)
+        session.epoch = update.epoch
+        self.sent_update_count += 1
+        self.sent_snapshot_count += update.base_epoch is None
+        if is_starting:
+            session.connection.send(ReportRequest())
+
+    def _complete_start(self, session: NodeSession) -> bool:
+        assert self.builder is not None and session.node is not None
+        if session not in self._start_epochs or self._start_epochs[session] > self.epoch:
+            return False
+        del self._start_epochs[session]
+        origin_start = self.builder.plan.origin_starts.get(session.node)
+        is_named = origin_start is not None and origin_start.incarnation == session.incarnation
+        if session.connection.peer.role == "origin" and not is_named:
+            self._request_start(session)  # A delayed request for an earlier process replaced this one's.
+            return False
+        return True

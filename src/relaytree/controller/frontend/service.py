@@ -1,0 +1,251 @@
+"""The frontend: it holds node connections, forwards their reports to every planner replica and times probes."""
+
+import asyncio
+import itertools
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from functools import partial
+
+import structlog
+
+from relaytree.controller.clock import TICK_INTERVAL_S, StallAwareClock
+from relaytree.controller.frontend.distributor import Distributor, NodeSession
+from relaytree.controller.frontend.planner_link import PlannerLink
+from relaytree.controller.planner.report_table import ReportTable, find_report_error
+from relaytree.model.control_messages import (
+    Acknowledgement,
+    DelayReport,
+    Heartbeat,
+    NodeHello,
+    NodeMessage,
+    PlannerMessage,
+    Probe,
+    ProbeBatch,
+    ProbeOutcome,
+    ProbeResult,
+    SequencedReport,
+    StartGrant,
+)
+from relaytree.model.delay_histogram import add_histograms
+from relaytree.model.plan_delta import PlanDelta
+from relaytree.runtime.config import Endpoint
+from relaytree.runtime.messages import HANDSHAKE_TIMEOUT_S, MessageConnection, MessageError, encode_message
+
+NODE_SILENCE_TIMEOUT_S = 5.0
+URGENT_FLUSH_DELAY_S = 0.003
+# The time for a node's answer to a probe of a peer, in addition to the probe's timeout and the round trip.
+PEER_PROBE_MARGIN_S = 0.3
+MAX_ROUND_TRIP_S = 0.3
+
+ConnectPlanner = Callable[[Endpoint, float], Awaitable[MessageConnection[PlannerMessage]]]
+
+_ENCODED_ACKNOWLEDGEMENTS = [encode_message(Acknowledgement(has_leader)) for has_leader in (False, True)]
+_logger = structlog.get_logger()
+
+
+@dataclass(frozen=True, slots=True)
+class _ForwardedProbe:
+    session: NodeSession
+    start_time_s: float
+    deadline_s: float
+    # Where the result goes; None for the frontend's own measurement of the round trip.
+    requester: tuple[PlannerLink, MessageConnection[PlannerMessage] | None, int] | None
+
+
+class Frontend:
+    def __init__(self, planners: list[Endpoint], connect_planner: ConnectPlanner) -> None:
+        self.distributor = Distributor()
+        self.has_leader = False
+        self.received_report_count = 0
+        self._clock = StallAwareClock()
+        self.links = [
+            PlannerLink(planner.name, partial(connect_planner, planner), self, self._clock) for planner in planners
+        ]
+        self._sessions: dict[str, NodeSession] = {}  # By name, including nodes that the topology does not have.
+        self._reports = ReportTable()
+        self._probes: dict[int, _ForwardedProbe] = {}
+        self._probe_ids = itertools.count()
+        self._flush_timer: asyncio.TimerHandle | None = None
+        self._now_s = 0.0  # As of the last tick.
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.distributor.run())
+            tasks.create_task(self._close_silent_sessions())
+            for link in self.links:
+                tasks.create_task(link.run())
+            while True:
+                await asyncio.sleep(TICK_INTERVAL_S)
+                self._handle_tick()
+
+    # Nodes.
+
+    async def handle_node_connection(self, connection: MessageConnection[NodeMessage]) -> None:
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+            hello = await connection.receive()
+        if not isinstance(hello, NodeHello):
+            raise MessageError(f"the first message is {type(hello).__name__}; expected NodeHello")
+        name, session = connection.peer.name, NodeSession(connection, hello.incarnation, hello.epoch, self._now_s)
+        session.accepts_compressed_site = hello.accepts_compressed_site
+        if name in self._sessions:
+            self._remove_session(self._sessions[name])
+        self._sessions[name] = session
+        try:
+            connection.send_encoded(_ENCODED_ACKNOWLEDGEMENTS[self.has_leader])
+            self._admit_session(session)
+            while True:
+                message = await connection.receive()
+                if connection.is_closed:
+                    return  # The message was buffered, and another session may have the node by now.
+                self._handle_node_message(session, message)
+        finally:
+            self._remove_session(session)
+
+    def _admit_session(self, session: NodeSession) -> None:
+        builder = self.distributor.builder
+        node = None if builder is None else builder.node_indexes.get(session.connection.peer.name)
+        if node is not None:
+            self._forward_probe(session, Probe(0, node, None, NODE_SILENCE_TIMEOUT_S), None)
+            self.distributor.add_session(node, session)
+            self._record_connection(node, is_connected=True)
+        elif builder is not None:
+            _logger.warning("node_not_in_topology", node=session.connection.peer.name, epoch=builder.plan.epoch)
+
+    def _remove_session(self, session: NodeSession) -> None:
+        session.connection.close()
+        name = session.connection.peer.name
+        if self._sessions.get(name) is session:
+            del self._sessions[name]
+            if session.node is not None:
+                self.distributor.remove_session(session.node)
+                self._reports.reports.pop(session.node, None)
+                self._record_connection(session.node, is_connected=False)
+
+    def _record_connection(self, node: int, is_connected: bool) -> None:
+        for link in self.links:
+            link.pending.connections[node] = is_connected
+        self._schedule_flush()
+
+    def _handle_node_message(self, session: NodeSession, message: NodeMessage) -> None:
+        session.last_message_time_s = self._now_s
+        if isinstance(message, SequencedReport):
+            self._handle_report(session, message)
+            session.connection.send_encoded(_ENCODED_ACKNOWLEDGEMENTS[self.has_leader])
+        elif isinstance(message, Heartbeat):
+            session.connection.send_encoded(_ENCODED_ACKNOWLEDGEMENTS[self.has_leader])
+        elif isinstance(message, ProbeResult):
+            self._handle_probe_result(session, message)
+        elif isinstance(message, DelayReport):
+            for link in self.links:
+                link.pending.delay_frame_counts = add_histograms(link.pending.delay_frame_counts, message.frame_counts)
+        else:
+            raise MessageError(f"{session.connection.peer.name} sent a second NodeHello")
+
+    def _handle_report(self, session: NodeSession, report: SequencedReport) -> None:
+        builder, node, state = self.distributor.builder, session.node, report.state
+        if builder is None or node is None or session.epoch is None:
+            raise MessageError(f"{session.connection.peer.name} sent a report before it was asked to")
+        error = find_report_error(report, node, builder.plan.topology)
+        if error is not None or not self._reports.is_next(report):
+            raise MessageError(f"report {report.sequence} of node {node} is invalid: {error or 'it is out of order'}")
+        self.received_report_count += 1
+        self._reports.add_report(report)
+        session.epoch = max(session.epoch, state.epoch)
+        for link in self.links:
+            link.pending.reports.append(report)
+        if state.blocked_channels or state.suspected_sources or state.requested_envelopes or state.is_draining:
+            self.distributor.waiting_nodes.add(node)
+            self._schedule_flush()
+        else:
+            self.distributor.waiting_nodes.discard(node)
+
+    async def _close_silent_sessions(self) -> None:
+        while True:
+            await asyncio.sleep(NODE_SILENCE_TIMEOUT_S / 10)
+            for session in self._sessions.values():
+                if self._now_s - session.last_message_time_s > NODE_SILENCE_TIMEOUT_S:
+                    session.connection.close()
+
+    # Planners.
+
+    def get_epoch(self) -> int:
+        return self.distributor.epoch
+
+    def handle_planner_connection(self, link: PlannerLink) -> None:
+        assert link.connection is not None
+        link.pending.connections = dict.fromkeys(self.distributor.sessions, True)
+        link.pending.reports = list(self._reports.reports.values())
+        link.flush_pending()
+        link.connection.send(self.distributor.start_request)
+
+    def handle_delta(self, delta: PlanDelta, epoch_hash: str) -> None:
+        if delta.epoch <= self.distributor.epoch:
+            return  # Two leaders in succession may send the same epoch.
+        self.distributor.apply_delta(delta, epoch_hash)
+        if delta.topology is not None:
+            for session in list(self._sessions.values()):
+                if session.node is None:
+                    self._admit_session(session)
+                elif session.node >= len(delta.topology.nodes) or delta.topology.nodes[session.node].is_removed:
+                    self._remove_session(session)
+
+    def handle_planner_message(self, link: PlannerLink, message: StartGrant | ProbeBatch) -> None:
+        if isinstance(message, StartGrant):
+            self.distributor.grant_start(message.request_id, message.epoch)
+            return
+        for probe in message.probes:
+            session = self.distributor.sessions.get(probe.node)
+            if session is None:
+                link.pending.probe_results.append(ProbeResult(probe.probe_id, ProbeOutcome.NOT_CONNECTED))
+                self._schedule_flush()
+            else:
+                self._forward_probe(session, probe, link)
+
+    def _handle_tick(self) -> None:
+        now_s = self._now_s = self._clock.get_time_s()
+        self.has_leader = any(link.is_leader(now_s) for link in self.links)
+        for probe_id, probe in list(self._probes.items()):
+            if probe.session.connection.is_closed:
+                self._complete_probe(probe_id, ProbeOutcome.NOT_CONNECTED)
+            elif now_s >= probe.deadline_s:
+                self._complete_probe(probe_id, ProbeOutcome.NO_ANSWER)
+        self.distributor.handle_tick(now_s)
+        has_new_request = self.distributor.update_start_request()
+        for link in self.links:
+            link.handle_tick(now_s)
+            if has_new_request and link.connection is not None:
+                link.connection.send(self.distributor.start_request)
+
+    def _schedule_flush(self) -> None:
+        if self._flush_timer is None:
+            self._flush_timer = asyncio.get_running_loop().call_later(URGENT_FLUSH_DELAY_S, self._flush_links)
+
+    def _flush_links(self) -> None:
+        self._flush_timer = None
+        for link in self.links:
+            link.flush_pending()
+
+    # Probes.
+
+    def _forward_probe(self, session: NodeSession, probe: Probe, link: PlannerLink | None) -> None:
+        probe_id, now_s = next(self._probe_ids), self._clock.get_time_s()
+        timeout_s = probe.timeout_s + (MAX_ROUND_TRIP_S if session.round_trip_s is None else session.round_trip_s)
+        timeout_s += 0 if probe.peer is None else PEER_PROBE_MARGIN_S
+        requester = None if link is None else (link, link.connection, probe.probe_id)
+        self._probes[probe_id] = _ForwardedProbe(session, now_s, now_s + timeout_s, requester)
+        session.connection.send(Probe(probe_id, probe.node, probe.peer, probe.timeout_s))
+
+    def _handle_probe_result(self, session: NodeSession, result: ProbeResult) -> None:
+        probe = self._probes.get(result.probe_id)
+        if probe is not None and probe.session is session:
+            elapsed_s = self._clock.get_time_s() - probe.start_time_s
+            session.round_trip_s = min(elapsed_s, session.round_trip_s or MAX_ROUND_TRIP_S)
+            self._complete_probe(result.probe_id, result.outcome)
+
+    def _complete_probe(self, probe_id: int, outcome: ProbeOutcome) -> None:
+        requester = self._probes.pop(probe_id).requester
+        if requester is not None:
+            link, connection, planner_probe_id = requester
+            if link.connection is connection:  # A restarted planner reuses its identifiers.
+                link.pending.probe_results.append(ProbeResult(planner_probe_id, outcome))
+                self._schedule_flush()

@@ -1,0 +1,1 @@
+"""The planner replica process and its planning worker."""

@@ -1,0 +1,114 @@
+"""A planner replica's connection from one frontend. The leader sends it saved epochs and answers its start requests."""
+
+import asyncio
+from collections.abc import Callable
+
+from relaytree.controller.clock import StallAwareClock
+from relaytree.controller.frontend.planner_link import SILENCE_TIMEOUT_S
+from relaytree.controller.planner.planning_loop import PlanningLoop
+from relaytree.controller.planner.saved_epochs import SavedEntry, SavedEpochs
+from relaytree.model.control_messages import (
+    PLANNER_HEARTBEAT_INTERVAL_S,
+    EntryChunk,
+    FrontendMessage,
+    FrontendState,
+    PlannerHeartbeat,
+    StartGrant,
+    StartRequest,
+)
+from relaytree.runtime.messages import MessageConnection
+
+CHUNK_SIZE_BYTES = 256 << 10
+# While many nodes start, this many seconds of one frontend's requests share an epoch.
+START_GRANT_INTERVAL_S = 0.15
+
+
+class FrontendPeer:
+    """Entries are fetched when the connection can take them, so a slow frontend skips to a snapshot."""
+
+    def __init__(
+        self,
+        connection: MessageConnection[FrontendMessage],
+        saved: SavedEpochs,
+        planning: PlanningLoop,
+        clock: StallAwareClock,
+    ) -> None:
+        self.connection = connection
+        self.epoch: int | None = None  # The latest epoch that the frontend holds or was sent.
+        self._saved, self._planning, self._clock = saved, planning, clock
+        self._start_request: StartRequest | None = None
+        self._last_message_time_s = clock.get_time_s()
+        self._next_heartbeat_time_s = 0.0
+        self._may_send_entries, self._may_grant_start = asyncio.Event(), asyncio.Event()
+
+    async def run(self, handle_state: Callable[[FrontendState], None]) -> None:
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._send_entries())
+                tasks.create_task(self._grant_starts())
+                await self._receive_messages(handle_state)
+        except* OSError as errors:
+            raise errors.exceptions[0] from None
+
+    def handle_tick(self, now_s: float) -> None:
+        if now_s - self._last_message_time_s > SILENCE_TIMEOUT_S:
+            self.connection.close()
+        elif now_s >= self._next_heartbeat_time_s:
+            self._next_heartbeat_time_s = now_s + PLANNER_HEARTBEAT_INTERVAL_S
+            self.connection.send(PlannerHeartbeat(self._planning.is_leader))
+
+    def handle_leadership(self) -> None:
+        self.connection.send(PlannerHeartbeat(self._planning.is_leader))
+        self._may_send_entries.set()
+        self._may_grant_start.set()
+
+    def notify_saved_epoch(self) -> None:
+        self._may_send_entries.set()
+
+    async def _receive_messages(self, handle_state: Callable[[FrontendState], None]) -> None:
+        while True:
+            message = await self.connection.receive()
+            if self.connection.is_closed:
+                raise ConnectionResetError("the connection was replaced")
+            self._last_message_time_s = self._clock.get_time_s()
+            if isinstance(message, StartRequest):
+                self._start_request = message if message.node_count else None
+                self._may_grant_start.set()
+                continue
+            if self.epoch is None:
+                self._may_send_entries.set()
+            self.epoch = max(self.epoch or 0, message.epoch)
+            handle_state(message)
+            await asyncio.sleep(0)  # A backlog of batches must not delay the epoch log's heartbeats.
+
+    async def _send_entries(self) -> None:
+        while True:
+            await self._may_send_entries.wait()
+            self._may_send_entries.clear()
+            if self._planning.is_leader and self.epoch is not None:
+                for entry in await self._saved.get_entries_after(self.epoch):
+                    await self._send_entry(entry)
+                    self.epoch = max(self.epoch, entry.epoch)
+
+    async def _send_entry(self, entry: SavedEntry) -> None:
+        for offset in range(0, len(entry.data), CHUNK_SIZE_BYTES):
+            is_last = offset + CHUNK_SIZE_BYTES >= len(entry.data)
+            chunk = EntryChunk(entry.data[offset : offset + CHUNK_SIZE_BYTES], entry.epoch_hash if is_last else None)
+            self.connection.send(chunk)
+            if self.connection.is_closed:
+                raise ConnectionResetError("the connection was closed")
+            await self.connection.drain()
+            if not is_last:
+                await asyncio.sleep(0)
+
+    async def _grant_starts(self) -> None:
+        while True:
+            await self._may_grant_start.wait()
+            self._may_grant_start.clear()
+            while self._planning.is_leader and (request := self._start_request) is not None:
+                epoch = await self._planning.request_epoch(request.origin_incarnations)
+                if epoch is not None:
+                    self.connection.send(StartGrant(request.request_id, epoch))
+                    if self._start_request is request:
+                        self._start_request = None
+                await asyncio.sleep(START_GRANT_INTERVAL_S)

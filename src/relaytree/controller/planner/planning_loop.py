@@ -1,0 +1,257 @@
+"""Drives the worker: on a follower it keeps the saved plan loaded, and on the leader it plans and proposes epochs."""
+
+import asyncio
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Protocol, TypeVar
+
+import structlog
+
+from relaytree.controller.planner.report_table import ReportList, ReportTable
+from relaytree.controller.planner.saved_epochs import SavedEpochs
+from relaytree.controller.planner.step_pacer import StepPacer
+from relaytree.controller.planner.worker import PlanningInputs, WorkerState
+from relaytree.controller.planner.worker_process import WorkerError, WorkerProcess, start_worker
+from relaytree.model.control_messages import SequencedReport
+from relaytree.model.errors import OperationError
+from relaytree.model.node_plan import OriginStart
+from relaytree.model.plan import Plan
+from relaytree.model.plan_delta import PlanDelta, encode_delta
+from relaytree.model.topology import Topology
+from relaytree.planning.settings import PlannerSettings
+from relaytree.runtime.logs import EventLog
+
+WORKER_RESTART_DELAY_S = 0.2
+MIN_STEP_INTERVAL_S = 0.005  # Lets the reports of one event, which arrive through several frontends, share a step.
+
+Lost = tuple[frozenset[int], frozenset[tuple[int, int]]]
+_Result = TypeVar("_Result")
+
+_logger = structlog.get_logger()
+
+
+class EpochLog(Protocol):
+    async def propose(self, epoch: int, payload: bytes) -> object | None: ...
+
+
+class PlanningLoop:
+    def __init__(
+        self, saved: SavedEpochs, initial_topology: Topology, settings: PlannerSettings, event_log: EventLog
+    ) -> None:
+        self._event_log = event_log
+        self.reports = ReportTable()  # The whole state of every node that this replica has heard from.
+        self.is_leader = False
+        self.is_worker_ready = False
+        self.worker_start_count = 0
+        self.planning_time_s = 0.0
+        self._saved, self._initial_topology, self._settings = saved, initial_topology, settings
+        self._worker: WorkerProcess | None = None
+        self._leadership_count = 0  # Distinguishes consecutive periods of leadership.
+        self._is_engine_running = False
+        self._stopped_engine_count = 0
+        self._new_reports = ReportTable()
+        self._lost: Lost = (frozenset(), frozenset())
+        self._origin_incarnations: dict[int, int] = {}
+        self._epoch_requests: list[asyncio.Future[int | None]] = []
+        self._pacer = StepPacer()
+        self._has_input = asyncio.Event()
+        self._is_direct_epoch_due = asyncio.Event()
+        self._is_saving_direct_epoch = False
+        self._may_start_engine = False  # The current leadership has saved its first epoch and has lost no proposal.
+
+    def add_report(self, report: SequencedReport) -> bool:
+        """Take `report` unless it is a duplicate or outdated; return whether it was taken."""
+        if not self.reports.is_next(report):
+            return False
+        if blocked_channels := report.state.blocked_channels:
+            previous = self.reports.reports.get(report.state.node)
+            if previous is None or set(blocked_channels).difference(previous.state.blocked_channels):
+                self._pacer.has_new_blocked_join = True
+        self.reports.add_report(report)
+        if self._is_engine_running:
+            self._new_reports.add_report(report)
+            self._has_input.set()
+        return True
+
+    def set_lost(self, lost: Lost) -> None:
+        if lost != self._lost:
+            self._lost = lost
+            self._has_input.set()
+
+    def set_verdict_likely(self, is_verdict_likely: bool) -> None:
+        if self._pacer.is_verdict_likely and not is_verdict_likely:
+            self._has_input.set()
+        self._pacer.is_verdict_likely = is_verdict_likely
+
+    def set_leadership(self, is_leader: bool) -> None:
+        self.is_leader = is_leader
+        self._leadership_count += 1
+        self._may_start_engine = False
+        if is_leader:
+            self._is_direct_epoch_due.set()
+        else:
+            _resolve_requests(self._epoch_requests, None)
+            self._origin_incarnations.clear()
+        self._has_input.set()
+
+    def notify_saved_epoch(self) -> None:
+        self._has_input.set()
+
+    async def request_epoch(self, origin_incarnations: dict[int, int] | None = None) -> int | None:
+        """Return a saved epoch that was planned after this call, or None if this replica does not or ceases to lead."""
+        if not self.is_leader:
+            return None
+        request: asyncio.Future[int | None] = asyncio.get_running_loop().create_future()
+        self._epoch_requests.append(request)
+        self._origin_incarnations.update(origin_incarnations or {})
+        self._is_direct_epoch_due.set()
+        self._has_input.set()
+        return await request
+
+    async def call_worker(self, function: Callable[..., _Result], *arguments: object) -> _Result:
+        """Return `function(worker_state, *arguments)` from the leader's worker. No epoch is planned meanwhile.
+
+        `function` is a module-level function. It may raise `InputError`, and may use `worker_state.engine`.
+        """
+        if self._worker is None or not self.is_leader or not self._is_engine_running:
+            raise OperationError("this planner is not the leader, or its worker is starting")
+        try:
+            return await self._worker.call(function, *arguments)
+        finally:
+            self._has_input.set()
+
+    async def submit_change(self, function: Callable[..., object], *arguments: object) -> int:
+        """Call `function` like `call_worker`, and return the first saved epoch that reflects its engine inputs."""
+        engine_identity = self._leadership_count, self._stopped_engine_count
+        await self.call_worker(function, *arguments)
+        epoch = await self.request_epoch()
+        if epoch is None or engine_identity != (self._leadership_count, self._stopped_engine_count):
+            raise OperationError("the leader or its worker changed; the change may or may not have been saved")
+        return epoch
+
+    async def run(self, log: EpochLog) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._save_direct_epochs(log))
+            while True:
+                self.worker_start_count += 1
+                async with start_worker() as self._worker:
+                    # Without this, a follower would notice the end of its worker only with the next epoch.
+                    exit_task = tasks.create_task(self._worker.process.wait())
+                    exit_task.add_done_callback(lambda _: self._has_input.set())
+                    try:
+                        await self._drive_worker(self._worker, log)
+                    except WorkerError as error:
+                        _logger.error("worker_failed", error=str(error))
+                    finally:
+                        self._worker, self.is_worker_ready = None, False
+                        self._is_direct_epoch_due.set()
+                await asyncio.sleep(WORKER_RESTART_DELAY_S)
+
+    async def _save_direct_epochs(self, log: EpochLog) -> None:
+        """Save epochs without planning: when a leadership begins, and on request while no worker is ready."""
+        while True:
+            await self._is_direct_epoch_due.wait()
+            self._is_direct_epoch_due.clear()
+            is_requested = bool(self._epoch_requests) and not self.is_worker_ready
+            if not self.is_leader or (self._may_start_engine and not is_requested):
+                continue
+            leadership_count, plan = self._leadership_count, self._saved.plan
+            self._is_saving_direct_epoch = True
+            is_saved = plan is None or await self._save_direct_epoch(log, plan)
+            self._is_saving_direct_epoch = False
+            self._may_start_engine = is_saved and leadership_count == self._leadership_count
+            self._has_input.set()
+
+    async def _save_direct_epoch(self, log: EpochLog, plan: Plan) -> bool:
+        epoch, requests = plan.epoch + 1, self._epoch_requests
+        origin_starts = {
+            node: OriginStart(incarnation, epoch)
+            for node, incarnation in self._origin_incarnations.items()
+            if node not in plan.origin_starts or plan.origin_starts[node].incarnation != incarnation
+        }
+        self._origin_incarnations, self._epoch_requests = {}, []
+        entry = encode_delta(PlanDelta(epoch, origin_starts=origin_starts, time_s=time.time()))
+        is_saved = await log.propose(epoch, entry) is not None
+        _resolve_requests(requests, epoch if is_saved else None)
+        return is_saved
+
+    async def _drive_worker(self, worker: WorkerProcess, log: EpochLog) -> None:
+        await worker.call(WorkerState.initialize, self._settings)
+        self.is_worker_ready = True
+        self._event_log.record_event("worker_ready")
+        worker_epoch = 0
+        while worker.process.returncode is None:
+            self._has_input.clear()
+            if entries := await self._saved.get_entries_after(worker_epoch):
+                await worker.call(WorkerState.apply_entries, [entry.data for entry in entries])
+                worker_epoch = entries[-1].epoch
+            elif self._may_start_engine and not self._is_saving_direct_epoch and worker_epoch == self._saved.epoch:
+                await self._plan_epochs(worker, log)
+                await worker.call(WorkerState.stop_engine)
+                worker_epoch = 0  # The worker's plan may be unsaved, so it is replaced by a snapshot.
+            else:
+                await self._has_input.wait()
+        raise WorkerError(f"the planning worker exited with status {worker.process.returncode}")
+
+    async def _plan_epochs(self, worker: WorkerProcess, log: EpochLog) -> None:
+        leadership_count, epoch = self._leadership_count, self._saved.epoch
+        if epoch == 0:
+            await worker.call(WorkerState.create_first_plan, self._initial_topology)
+        self._new_reports, self._is_engine_running = ReportTable(), True
+        included_requests: list[asyncio.Future[int | None]] = []
+        try:
+            await worker.call(WorkerState.start_engine, ReportList(self.reports.reports.values()))
+            sent_lost = None
+            while leadership_count == self._leadership_count:
+                await self._delay_step()
+                self._pacer.start_step()
+                self._has_input.clear()
+                lost, sent_lost = None if self._lost == sent_lost else self._lost, self._lost
+                inputs = PlanningInputs(
+                    self._new_reports.take_reports(), lost, self._origin_incarnations, bool(self._epoch_requests)
+                )
+                included_requests += self._epoch_requests
+                self._origin_incarnations, self._epoch_requests = {}, []
+                start_time_s = time.monotonic()
+                entry, delay_s = await worker.call(WorkerState.run_step, inputs)
+                self.planning_time_s += time.monotonic() - start_time_s
+                if entry is None:
+                    await self._wait_for_input(delay_s)
+                elif leadership_count == self._leadership_count and await log.propose(epoch + 1, entry) is not None:
+                    epoch += 1
+                    self._pacer.record_epoch(time.monotonic())
+                    _resolve_requests(included_requests, epoch)
+                elif leadership_count == self._leadership_count:
+                    self._may_start_engine = False
+                    return
+        finally:
+            self._is_engine_running = False
+            self._stopped_engine_count += 1
+            _resolve_requests(included_requests, None)
+
+    async def _delay_step(self) -> None:
+        """Wait for the epoch rate and for a likely verdict, unless a loss awaits its repair."""
+        while not self._has_unrepaired_loss() and (delay_s := self._pacer.compute_delay_s(time.monotonic())):
+            self._has_input.clear()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(delay_s):
+                    await self._has_input.wait()
+
+    def _has_unrepaired_loss(self) -> bool:
+        plan, (nodes, trunks) = self._saved.plan, self._lost
+        return plan is None or not (nodes <= plan.lost_nodes and trunks <= plan.lost_trunks)
+
+    async def _wait_for_input(self, timeout_s: float) -> None:
+        if timeout_s > 0:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(min(timeout_s, 1.0)):
+                    await self._has_input.wait()
+                    await asyncio.sleep(MIN_STEP_INTERVAL_S)
+
+
+def _resolve_requests(requests: list[asyncio.Future[int | None]], epoch: int | None) -> None:
+    for request in requests:
+        if not request.done():
+            request.set_result(epoch)
+    requests.clear()

@@ -1,0 +1,138 @@
+"""The planner process: the epoch log, listeners, status and metrics around `PlannerReplica`."""
+
+import asyncio
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+import msgspec
+from aiohttp import web
+
+from relaytree.consensus.service import ReplicaService
+from relaytree.controller.admin.billed_log import BilledLog
+from relaytree.controller.admin.routes import AdminApi
+from relaytree.controller.dashboard.routes import Dashboard
+from relaytree.controller.lifecycle import run_until_terminated
+from relaytree.controller.planner.replica import RECOVERING_MESSAGE, PlannerReplica
+from relaytree.model.refusal import Refusal
+from relaytree.planning.settings import PlannerSettings
+from relaytree.runtime import messages
+from relaytree.runtime.config import ProcessOptions, load_config, load_initial_topology
+from relaytree.runtime.control_protocols import FRONTEND_PROTOCOL
+from relaytree.runtime.http import HttpError, HttpServer, create_json_response, parse_integer
+from relaytree.runtime.logs import EventLog, configure_logging
+from relaytree.runtime.metrics import Metrics
+from relaytree.runtime.tls import load_credentials
+
+
+def run_planner(
+    options: ProcessOptions, data_directory: Path, is_first_start: bool, settings: PlannerSettings | None = None
+) -> None:
+    """Run until SIGTERM."""
+    configure_logging(options.name)
+    run_until_terminated(serve_planner(options, data_directory, is_first_start, settings or PlannerSettings()))
+
+
+async def serve_planner(
+    options: ProcessOptions, data_directory: Path, is_first_start: bool, settings: PlannerSettings
+) -> None:
+    """Run until cancelled."""
+    config = load_config(options.config_directory)
+    credentials = load_credentials(options.config_directory, options.name)
+    async with AsyncExitStack() as stack:
+        event_log = EventLog(options.event_log_path, options.name)
+        stack.callback(event_log.close)
+        event_log.record_event("process_started")
+        topology = load_initial_topology(options.config_directory)
+        replica = PlannerReplica(topology, settings, event_log)
+        billed_log = BilledLog(replica)
+        service = ReplicaService(options, data_directory, is_first_start, billed_log, event_log)
+        replica.handle_frontend_epoch = service.handle_witnessed_epoch
+        replica.get_leader_silence_s = service.get_leader_silence_s
+
+        http_server = HttpServer(config.get_token_role, lambda: _get_unready_reason(replica, service))
+        _add_routes(http_server, replica, service)
+        AdminApi(config, settings, replica, billed_log, service).add_routes(http_server)
+        dashboard = Dashboard(replica, service)
+        dashboard.add_routes(http_server)
+        _add_metrics(http_server.metrics, replica, service)
+        stack.push_async_callback(http_server.close)
+        await http_server.start_for_process(config, options)
+
+        handlers = {**service.handlers, FRONTEND_PROTOCOL: replica.handle_frontend_connection}
+        stack.callback((await messages.serve(options.listen_address, credentials, handlers)).close)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(service.run())
+            tasks.create_task(dashboard.run())
+            tasks.create_task(billed_log.run(service))
+
+
+def _get_unready_reason(replica: PlannerReplica, service: ReplicaService) -> Refusal | None:
+    status = service.get_status()
+    if status.role == "recovering":
+        return Refusal("recovering", RECOVERING_MESSAGE)
+    if status.leader_name is None:
+        return Refusal("no_leader", "the replica is in contact with no leader")
+    if not replica.planning.is_worker_ready:
+        return Refusal("worker_starting", "the planning worker is starting")
+    return Refusal("no_epoch", "no epoch is saved") if replica.saved.plan is None else None
+
+
+def _add_routes(http_server: HttpServer, replica: PlannerReplica, service: ReplicaService) -> None:
+    async def get_status(_request: web.Request) -> web.Response:
+        status = service.get_status()
+        body = msgspec.structs.asdict(status) | {
+            "frontends": sorted(replica.frontends),
+            "connected_node_count": replica.router.connected_node_count,
+            "is_worker_ready": replica.planning.is_worker_ready,
+        }
+        if (plan := replica.saved.plan) is not None and status.role != "recovering":
+            body["lost_nodes"] = sorted(plan.topology.nodes[node].name for node in plan.lost_nodes)
+            body["lost_trunks"] = sorted(map(plan.topology.format_trunk, plan.lost_trunks))
+            body["statistics"] = replica.saved.statistics
+        return create_json_response(body)
+
+    async def get_epoch(request: web.Request) -> web.Response:
+        epoch = parse_integer("number", request.match_info["number"])
+        status = service.get_status()
+        if status.role == "recovering":
+            raise HttpError(503, "recovering", RECOVERING_MESSAGE)
+        record = service.get_epoch(epoch) if epoch > 0 else None
+        if record is None:
+            message = f"epoch {epoch} is not in this replica's history; saved_epoch is {status.saved_epoch}"
+            raise HttpError(404, "unknown_epoch", message)
+        return create_json_response({"epoch": record.epoch, "epoch_hash": record.epoch_hash, "time_s": record.time_s})
+
+    http_server.add_route("GET", "/v1/status", "admin", get_status)
+    http_server.add_route("GET", "/v1/epochs/{number}", "admin", get_epoch)
+
+
+def _add_metrics(metrics: Metrics, replica: PlannerReplica, service: ReplicaService) -> None:
+    saved, planning = replica.saved, replica.planning
+
+    def count_lost(field_name: str) -> int:
+        return len(getattr(saved.plan, field_name, ()))
+
+    metrics.add_gauge("planner_is_leader", "1 on the leader.", lambda: service.is_leader)
+    metrics.add_gauge("planner_saved_epoch", "The latest saved epoch.", lambda: saved.epoch)
+    metrics.add_gauge("planner_frontends", "Connected frontends.", lambda: len(replica.frontends))
+    metrics.add_gauge("planner_nodes", "Nodes with a control connection.", lambda: replica.router.connected_node_count)
+    metrics.add_gauge("planner_lost_nodes", "Lost nodes in the saved epoch.", lambda: count_lost("lost_nodes"))
+    metrics.add_gauge("planner_lost_trunks", "Lost trunks in the saved epoch.", lambda: count_lost("lost_trunks"))
+    metrics.add_labeled_gauge(
+        "planner_pairs",
+        "(channel, edge) pairs in the saved epoch.",
+        "state",
+        lambda: (
+            {
+                "watched": saved.statistics.pair_count,
+                "refused": saved.statistics.refused_pair_count,
+                "unprotected": saved.statistics.unprotected_pair_count,
+            }
+            if saved.statistics
+            else {}
+        ),
+    )
+    metrics.add_counter("planner_saved_bytes", "The size of the applied entries.", lambda: saved.saved_size_bytes)
+    metrics.add_counter("planner_reports", "Node reports, without duplicates.", lambda: replica.received_report_count)
+    metrics.add_counter("planner_planning_seconds", "Time in planning steps.", lambda: planning.planning_time_s)
+    metrics.add_counter("planner_worker_starts", "Starts of the planning worker.", lambda: planning.worker_start_count)

@@ -1,0 +1,160 @@
+"""A planner replica without its network listeners: the epoch log's application, and the peer of the frontends.
+
+Every replica receives all reports and connection changes, so a new leader has nothing to collect.
+"""
+
+import asyncio
+import math
+import random
+from collections.abc import Callable
+
+import structlog
+
+from relaytree.consensus.log import Entry
+from relaytree.controller.clock import TICK_INTERVAL_S, StallAwareClock
+from relaytree.controller.failure_detection.detector import FailureDetector
+from relaytree.controller.failure_detection.probe_router import ProbeRouter
+from relaytree.controller.planner.frontend_peer import FrontendPeer
+from relaytree.controller.planner.planning_loop import EpochLog, PlanningLoop
+from relaytree.controller.planner.report_table import DemandRows, compute_current_demand
+from relaytree.controller.planner.saved_epochs import SavedEntry, SavedEpochs
+from relaytree.model.control_messages import FrontendMessage, FrontendState, ProbeBatch
+from relaytree.model.delay_histogram import add_histograms
+from relaytree.model.plan import Plan
+from relaytree.model.reports import NodeReport
+from relaytree.model.topology import Topology
+from relaytree.planning.settings import PlannerSettings
+from relaytree.runtime.logs import EventLog
+from relaytree.runtime.messages import MessageConnection
+
+RECOVERING_MESSAGE = "the replica has not caught up with a majority since its start"
+
+_logger = structlog.get_logger()
+
+
+class PlannerReplica:
+    """Operator calls and the dashboard read `saved`, `get_reports`, `get_demand`, `router` and `delay_frame_counts`.
+
+    They act through `planning.call_worker` and `planning.submit_change`.
+    """
+
+    def __init__(self, initial_topology: Topology, settings: PlannerSettings, event_log: EventLog) -> None:
+        self.saved = SavedEpochs(event_log)
+        self.planning = PlanningLoop(self.saved, initial_topology, settings, event_log)
+        self.router = ProbeRouter()
+        self.frontends: dict[str, FrontendPeer] = {}
+        self.delay_frame_counts: list[int] = []  # A delay_histogram of all edges, since the start of this process.
+        self.received_report_count = 0
+        self.handle_frontend_epoch: Callable[[int], None] = lambda _epoch: None
+        self.get_leader_silence_s: Callable[[], float] = lambda: math.inf
+        self._clock = StallAwareClock()
+        self._detector = FailureDetector(self.router, random.Random())
+        self._published_lost = (self._detector.lost_nodes, self._detector.lost_trunks)
+
+    async def run(self, log: EpochLog) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.planning.run(log))
+            while True:
+                await asyncio.sleep(TICK_INTERVAL_S)
+                self._advance_detector()
+                now_s = self._clock.get_time_s()
+                for frontend in self.frontends.values():
+                    frontend.handle_tick(now_s)
+
+    def get_reports(self) -> dict[int, NodeReport]:
+        """Return each node's latest report, without viewer counts; `NodeReport.epoch` is the epoch that it adopted."""
+        return {node: report.state for node, report in self.planning.reports.reports.items()}
+
+    async def get_demand(self) -> DemandRows:
+        """Return the (channel, edge) pairs that have viewers, without those of lost nodes."""
+        lost_nodes = self.saved.plan.lost_nodes if self.saved.plan else frozenset()
+        reports = [report for node, report in self.planning.reports.reports.items() if node not in lost_nodes]
+        return await asyncio.to_thread(compute_current_demand, reports)
+
+    # consensus.service.Application
+
+    async def apply_entry(self, entry: Entry) -> None:
+        previous_plan = self.saved.plan
+        await self.saved.apply_entry(SavedEntry(entry.epoch, entry.epoch_hash, entry.payload))
+        self._handle_saved_epoch(previous_plan)
+
+    async def load_snapshot(self, epoch: int, epoch_hash: str, data: bytes) -> None:
+        previous_plan = self.saved.plan
+        await self.saved.load_snapshot(SavedEntry(epoch, epoch_hash, data))
+        self._handle_saved_epoch(previous_plan)
+
+    async def create_snapshot(self) -> bytes:
+        return (await self.saved.get_snapshot()).data
+
+    async def handle_leadership(self, is_leader: bool) -> None:
+        self.planning.set_leadership(is_leader)
+        if is_leader and self.saved.plan is not None:
+            self._detector.set_lost(self.saved.plan.lost_nodes, self.saved.plan.lost_trunks)
+        self._advance_detector()
+        for frontend in self.frontends.values():
+            frontend.handle_leadership()
+
+    def _handle_saved_epoch(self, previous_plan: Plan | None) -> None:
+        plan = self.saved.plan
+        assert plan is not None
+        if previous_plan is None or plan.topology is not previous_plan.topology:
+            self._detector.set_topology(plan.topology, self._clock.get_time_s())
+        self.planning.notify_saved_epoch()
+        for frontend in self.frontends.values():
+            frontend.notify_saved_epoch()
+
+    # Frontends.
+
+    async def handle_frontend_connection(self, connection: MessageConnection[FrontendMessage]) -> None:
+        name = connection.peer.name
+        if name in self.frontends:
+            self._remove_frontend(name, self.frontends[name])
+        frontend = self.frontends[name] = FrontendPeer(connection, self.saved, self.planning, self._clock)
+        try:
+            await frontend.run(lambda state: self._handle_frontend_state(name, state))
+        finally:
+            self._remove_frontend(name, frontend)
+
+    def _remove_frontend(self, name: str, frontend: FrontendPeer) -> None:
+        frontend.connection.close()
+        if self.frontends.get(name) is frontend:
+            del self.frontends[name]
+            self.router.remove_frontend(name, self._clock.get_time_s())
+
+    def _handle_frontend_state(self, name: str, state: FrontendState) -> None:
+        self.handle_frontend_epoch(state.epoch)
+        self.router.handle_frontend_state(name, state, self._clock.get_time_s())
+        for report in state.reports:
+            if self.planning.add_report(report):
+                self.received_report_count += 1
+                self._detector.set_suspicions(report.state.node, report.state.suspected_sources)
+        if state.delay_frame_counts:
+            self.delay_frame_counts = add_histograms(self.delay_frame_counts, state.delay_frame_counts)
+        if state.reports or state.probe_results or state.connections:
+            self._advance_detector()
+
+    def _advance_detector(self) -> None:
+        now_s, detector, plan = self._clock.get_time_s(), self._detector, self.saved.plan
+        if self.planning.is_leader:
+            detector.advance_probes(now_s)
+            self._publish_verdicts(now_s)
+        elif plan is not None:
+            detector.advance_as_follower(plan.lost_nodes, plan.lost_trunks, self.get_leader_silence_s(), now_s)
+        for name, probes in self.router.take_unsent_probes().items():
+            self.frontends[name].connection.send(ProbeBatch(probes))
+
+    def _publish_verdicts(self, now_s: float) -> None:
+        detector = self._detector
+        self.planning.set_verdict_likely(detector.is_verdict_likely(now_s))
+        lost = detector.lost_nodes, detector.lost_trunks
+        if lost != self._published_lost:
+            _logger.info(
+                "lost_set_changed",
+                node_count=len(lost[0]),
+                trunk_count=len(lost[1]),
+                changed_nodes=sorted(lost[0] ^ self._published_lost[0]),
+                changed_trunks=sorted(lost[1] ^ self._published_lost[1]),
+                timeout_scale=round(detector.timeout_scale, 2),
+            )
+            self._published_lost = lost
+            self.planning.set_lost(lost)

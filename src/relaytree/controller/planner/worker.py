@@ -1,0 +1,153 @@
+"""The planning worker: a child process of each planner replica that runs the calls which `WorkerProcess` sends.
+
+The parent imports this module too. Only the worker imports the engine, because loading numba takes seconds on a busy
+machine, and a restarted replica must vote before that.
+"""
+
+import gc
+import math
+import os
+import pickle
+import queue
+import signal
+import sys
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from multiprocessing.connection import Connection
+from typing import TYPE_CHECKING, NamedTuple
+
+import msgspec
+import numpy as np
+
+from relaytree.controller.lifecycle import reduce_garbage_collection
+from relaytree.controller.planner.report_table import collect_demand
+from relaytree.model.control_messages import SequencedReport
+from relaytree.model.errors import InputError
+from relaytree.model.plan import Plan, create_empty_plan
+from relaytree.model.plan_delta import apply_delta, compute_delta, decode_delta, encode_delta
+from relaytree.model.topology import Topology
+from relaytree.planning.settings import PlannerSettings
+
+if TYPE_CHECKING:
+    from relaytree.planning.engine import PlanningEngine
+
+
+@dataclass
+class PlanningInputs:
+    """What changed since the previous step."""
+
+    reports: list[SequencedReport] = field(default_factory=list)
+    lost: tuple[frozenset[int], frozenset[tuple[int, int]]] | None = None
+    origin_incarnations: dict[int, int] = field(default_factory=dict)
+    is_epoch_required: bool = False
+
+
+class StepResult(NamedTuple):
+    entry: bytes | None  # The next epoch.
+    delay_s: float  # Until the next step is due, if no input arrives.
+
+
+class WorkerState:
+    """The first argument of every call. `engine` exists while the replica leads."""
+
+    def __init__(self) -> None:
+        self.settings = PlannerSettings()
+        self.plan: Plan | None = None  # The latest saved plan, or on the leader the one that is being saved.
+        self.engine: PlanningEngine | None = None
+        self._clock_offset_s = -math.inf
+
+    def get_time_s(self) -> float:
+        """Return Unix time, except that it never decreases while one engine runs, as the engine requires."""
+        self._clock_offset_s = max(self._clock_offset_s, time.time() - time.monotonic())
+        return time.monotonic() + self._clock_offset_s
+
+    def initialize(self, settings: PlannerSettings) -> None:
+        from relaytree.planning.engine import compile_kernels
+
+        self.settings = settings
+        compile_kernels()
+        reduce_garbage_collection()
+
+    def apply_entries(self, entries: list[bytes]) -> None:
+        for entry in entries:
+            self.plan = apply_delta(self.plan, decode_delta(entry), overwrite_routes=True)
+
+    def create_first_plan(self, topology: Topology) -> None:
+        self.plan = create_empty_plan(topology)
+
+    def start_engine(self, reports: list[SequencedReport]) -> None:
+        """Continue from `plan`, with the latest snapshot of each node."""
+        from relaytree.planning.engine import PlanningEngine
+
+        assert self.plan is not None
+        self.engine, self._clock_offset_s = PlanningEngine(self.plan, self.settings), -math.inf
+        for report in reports:
+            report.state.is_snapshot = False  # A new engine has no demand to clear.
+        self._feed_reports(self.engine, reports)
+
+    def stop_engine(self) -> None:
+        self.engine = None
+        gc.collect()  # An engine between two steps is part of a reference cycle, and its tables take gigabytes.
+
+    def run_step(self, inputs: PlanningInputs) -> StepResult:
+        engine, entry = self.engine, None
+        assert engine is not None and self.plan is not None
+        self._feed_reports(engine, inputs.reports)
+        if inputs.lost is not None:
+            engine.set_lost(*inputs.lost)
+        for node, incarnation in inputs.origin_incarnations.items():
+            engine.register_origin(node, incarnation)
+        if inputs.is_epoch_required:
+            engine.request_epoch()
+        result = engine.compute_plan(self.get_time_s()) if self.get_time_s() >= engine.get_deadline_s() else None
+        if result is not None:
+            delta = compute_delta(self.plan, result.plan)
+            statistics = msgspec.to_builtins(result.statistics, enc_hook=np.generic.item)
+            entry = encode_delta(msgspec.structs.replace(delta, time_s=time.time(), statistics=statistics))
+            self.plan = result.plan
+        return StepResult(entry, max(0.0, engine.get_deadline_s() - self.get_time_s()))
+
+    @staticmethod
+    def _feed_reports(engine: "PlanningEngine", reports: list[SequencedReport]) -> None:
+        """Demand goes first, because the engine judges a blocked channel by it."""
+        demand = collect_demand([report for report in reports if not report.state.is_snapshot])
+        if len(demand.channels):
+            engine.update_demand(*demand)
+        for report in reports:
+            if report.state.is_snapshot:
+                words = memoryview(report.viewer_counts).cast("I")
+                report.state.viewer_counts = dict(zip(words[::2], words[1::2], strict=True))
+            engine.handle_report(report.state)
+
+
+def serve_calls(connection: Connection) -> None:
+    """Answer each call with (result, None) or (None, InputError). Any other exception ends the process."""
+    calls: queue.SimpleQueue[bytes] = queue.SimpleQueue()
+
+    def receive_calls() -> None:
+        """End the process as soon as the parent is gone, also in the middle of a call."""
+        try:
+            while True:
+                calls.put(connection.recv_bytes())
+        finally:
+            os._exit(0)
+
+    threading.Thread(target=receive_calls, daemon=True).start()
+    state = WorkerState()
+    while True:
+        function: Callable[..., object]
+        function, arguments = pickle.loads(calls.get())
+        try:
+            connection.send((function(state, *arguments), None))
+        except InputError as error:
+            connection.send((None, error))
+
+
+def main() -> None:
+    # A terminal or a service manager signals the whole process group; the worker ends with its parent instead.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    reduce_garbage_collection()  # Collections otherwise take a tenth of the time in which numba loads.
+    serve_calls(Connection(int(sys.argv[1])))

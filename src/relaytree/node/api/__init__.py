@@ -1,1 +1,0 @@
-"""The HTTP API of a node: viewers, publishers and status."""

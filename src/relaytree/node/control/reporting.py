@@ -1,0 +1,69 @@
+"""The node's state as the planner and the status API see it."""
+
+from relaytree.model.admission import compute_link_requirement_kbps
+from relaytree.model.node_plan import NO_NODE
+from relaytree.model.reports import NodeReport
+from relaytree.node.forwarding.state import Channel, NodeState, OutgoingLink, Phase
+from relaytree.node.interface import ChannelStatus, LinkStatus, NodeStatus
+from relaytree.node.recovery.replay_demand import update_requested_rate_kbps
+
+
+def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
+    assert node.plan.epoch is not None
+    report = NodeReport(node.plan.index, node.incarnation, node.plan.epoch, is_snapshot, is_draining=node.is_draining)
+    if is_snapshot:
+        report.viewer_counts = {index: each.viewer_count for index, each in node.channels.items() if each.viewer_count}
+    report.slow_sources_ms = {link.source: delay_ms for link, delay_ms in node.slow_links.items() if link.upstreams}
+    for channel in node.off_primary_channels:
+        if channel.is_blocked and channel.watcher is not None:
+            report.blocked_channels.append(channel.index)
+        elif channel.is_detoured and channel.active is not None:
+            report.detoured_channels.append(channel.index)
+    now_s = node.clock()
+    for target, outgoing_link in node.outgoing_links.items():
+        if rate_kbps := update_requested_rate_kbps(outgoing_link, now_s):
+            report.replay_kbps[target] = rate_kbps
+        if outgoing_link.shaper.rate_kbps > outgoing_link.row.limit_kbps:
+            report.excess_kbps[target] = outgoing_link.shaper.rate_kbps
+    for source, link in node.incoming_links.items():
+        # A handshake that names an earlier epoch could still reach a source that has the earlier limit.
+        is_closed = link.connection is None and link.connecting_epoch in (None, node.plan.epoch)
+        if is_closed and link.row.reserved_kbps > link.row.limit_kbps:
+            report.closed_sources.append(source)
+        if link.is_required and not link.is_reachable:
+            report.suspected_sources.append(source)
+    return report
+
+
+def create_status(node: NodeState) -> NodeStatus:
+    plan = node.plan
+    channels = {
+        plan.directory.channels[index].name: _create_channel_status(node, channel)
+        for index, channel in node.channels.items()
+    }
+    links = [_create_link_status(node, link) for link in node.outgoing_links.values()]
+    return NodeStatus(plan.name, plan.epoch, plan.epoch_hash, node.is_draining, channels, links, node.counters)
+
+
+def _create_channel_status(node: NodeState, channel: Channel) -> ChannelStatus:
+    upstreams = [upstream for upstream in channel.get_upstreams() if upstream.phase is Phase.GRANTED]
+    return ChannelStatus(
+        parents=[node.get_node_name(upstream.link.source) for upstream in upstreams],
+        children=[node.get_node_name(downstream.link.target) for downstream in channel.get_granted_downstreams()],
+        viewer_count=channel.viewer_count,
+        last_sequence=channel.buffer.last_sequence,
+        delay_ms=channel.delay_ms,
+        backup_parent=None if channel.parents[1] == NO_NODE else node.get_node_name(channel.parents[1]),
+    )
+
+
+def _create_link_status(node: NodeState, link: OutgoingLink) -> LinkStatus:
+    return LinkStatus(
+        target=node.get_node_name(link.target),
+        reserved_mbps=link.row.reserved_kbps / 1000,
+        sent_bytes=link.shaper.sent_bytes,
+        rate_mbps=link.shaper.rate_kbps / 1000,
+        required_mbps=compute_link_requirement_kbps(link.row, link.load) / 1000 if link.downstreams else 0.0,
+        queued_bytes=link.shaper.backlog_bytes,
+        is_connected=link.shaper.connection is not None,
+    )

@@ -1,0 +1,1 @@
+"""Subscriptions and the forwarding of frames (sans-I/O)."""

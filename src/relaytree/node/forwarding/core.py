@@ -1,0 +1,316 @@
+"""The forwarding core of a node. It performs no I/O, and reads the time only from the clock that it is given.
+
+state       the data structures
+links       connections, heartbeats and failure detection
+upstream    subscriptions to parents; `parent_selection` has the order in which they are asked, and
+            `missing_frames` the requests for replays
+downstream  subscriptions of children: admission and grants
+frames      the hot path
+origin      sequence numbers, keepalives and policing
+
+A driver passes received bytes to `links`, and then calls `process_events`, which sends what they caused.
+"""
+
+import math
+import random
+from array import array
+from collections import deque
+from collections.abc import Callable, Mapping
+
+from relaytree.model.node_plan import NodePlan, NodeUpdate
+from relaytree.model.refusal import Refusal
+from relaytree.model.reports import NodeReport
+from relaytree.model.sizing import Envelope
+from relaytree.node.control import reporting
+from relaytree.node.forwarding import frames
+from relaytree.node.forwarding.downstream import DownstreamManager
+from relaytree.node.forwarding.origin import Origin
+from relaytree.node.forwarding.state import Channel, Environment, NodeState
+from relaytree.node.forwarding.upstream import UpstreamManager
+from relaytree.node.interface import Buffer, ChannelListener, NodeStatus
+from relaytree.node.links.incoming import CHECK_INTERVAL_S
+from relaytree.node.links.operations import LinkManager
+from relaytree.node.links.shaper import Clock
+from relaytree.node.links.wire import PathState
+
+# Each check trims the replay buffers of a share of the channels, so that all are visited within this time.
+TRIM_INTERVAL_S = 2.0
+# A check runs up to this much early if the node is awake anyway, which saves a wake-up.
+CHECK_ADVANCE_S = 0.015
+# A check that is later than this means that the process was not running.
+STALL_THRESHOLD_S = 0.03
+
+
+class ForwardingCore:
+    """Implements `interface.DataPlane`, except for `probe_peer`."""
+
+    def __init__(self, name: str, clock: Clock, environment: Environment, generator: random.Random) -> None:
+        self.state = node = NodeState(name, clock, environment, generator)
+        self._origin = Origin(node)
+        self._upstreams = UpstreamManager(node)
+        self._downstreams = DownstreamManager(node, self._origin, self._upstreams)
+        self.links = LinkManager(node, self._upstreams, self._downstreams)
+        self._check_time_s = math.inf
+        self._running_time_s = math.inf  # The node has stalled if it finds the clock far past this time.
+        self._trim_order: deque[Channel] = deque()
+        self._replaying_channels: dict[Channel, None] = {}  # Until their `viewer_replay_deadline_s`.
+        self._changed_viewer_counts: dict[int, int] = {}
+        self._requested_envelopes: dict[int, Envelope] = {}
+
+    # The driver's methods.
+
+    def observe_time(self) -> float:
+        """Return the time. Call this before passing on received bytes, which are stale after a long pause."""
+        now_s = self.state.clock()
+        if now_s > self._running_time_s + STALL_THRESHOLD_S:
+            self.links.handle_own_stall(now_s - self._running_time_s)
+            self._origin.handle_own_stall(now_s - self._running_time_s + CHECK_INTERVAL_S)
+            self._running_time_s = now_s
+        return now_s
+
+    def process_events(self) -> float:
+        """Act on everything since the last call, and write to the connections. Return the time of the next call."""
+        node, now_s = self.state, self.observe_time()
+        if now_s >= self._check_time_s - CHECK_ADVANCE_S:
+            self._run_checks(now_s)
+        if self.links.incoming.reconnect_times_s:
+            self.links.incoming.reconnect_due_links(now_s)
+        while node.changed_channels:
+            channels, node.changed_channels = node.changed_channels, {}
+            for channel in channels:
+                if node.channels.get(channel.index) is channel:
+                    self._update_channel(channel, now_s)
+        flush_delay_s = self.links.flush_links(node.clock())
+        if self._check_time_s == math.inf and (node.channels or node.active_outgoing_links or self._may_be_origin()):
+            self._check_time_s = self._running_time_s = now_s + CHECK_INTERVAL_S
+        return min(now_s + flush_delay_s, self._check_time_s, *self.links.incoming.reconnect_times_s.values())
+
+    def is_awaiting_answer(self) -> bool:
+        return any(channel.candidate is not None for channel in self.state.channel_deadlines_s)
+
+    def is_awaiting_tokens(self) -> bool:
+        """Return whether a frame waits for a token bucket, here or at a parent. A long tick would delay it twice."""
+        return bool(self.links.incoming.partial_links) or self.state.clock() < self.links.token_wait_end_s
+
+    def start_draining(self) -> None:
+        self.state.is_draining = True
+        self.state.report_callback()
+
+    def count_child_subscriptions(self) -> int:
+        return sum(len(link.downstreams) for link in self.state.active_outgoing_links)
+
+    # DataPlane.
+
+    @property
+    def plan(self) -> NodePlan:
+        return self.state.plan
+
+    @property
+    def incarnation(self) -> int:
+        return self.state.incarnation
+
+    def is_ready(self) -> bool:
+        return not self._may_be_origin() or self._origin.is_started()
+
+    def get_status(self) -> NodeStatus:
+        return reporting.create_status(self.state)
+
+    def watch_channel(self, channel: int, listener: ChannelListener) -> None:
+        state = self.state.get_or_create_channel(channel)
+        if state.is_origin:
+            self._origin.start_channel(state)
+        state.watcher, state.listener, state.notified_refusal = listener, None, None
+        self._schedule_update(state)
+
+    def unwatch_channel(self, channel: int) -> None:
+        state = self.state.channels.get(channel)
+        if state is not None:
+            self.set_viewer_count(channel, 0)
+            state.watcher = state.listener = None
+            self._schedule_update(state)
+
+    def set_viewer_count(self, channel: int, viewer_count: int) -> None:
+        state = self.state.channels[channel]
+        if viewer_count != state.viewer_count:
+            state.viewer_count = self._changed_viewer_counts[channel] = viewer_count
+
+    def get_buffered_frames(self, channel: int) -> Mapping[int, Buffer]:
+        return self.state.channels[channel].buffer
+
+    def is_newest_sequence(self, channel: int, sequence: int) -> bool:
+        state = self.state.channels[channel]
+        return state.loss_time_s is None and sequence >= state.buffer.last_sequence
+
+    def is_frame_demoted(self, channel: int, sequence: int) -> bool:
+        return self.state.channels[channel].buffer.is_frame_demoted(sequence)
+
+    def find_contiguous_start(self, channel: int, last_sequence: int) -> int:
+        return self.state.channels[channel].buffer.find_contiguous_start(last_sequence)
+
+    def get_keyframe_sequence(self, channel: int) -> int | None:
+        state = self.state.channels[channel]
+        sequence = state.buffer.keyframe_sequence or 0
+        return sequence if sequence > max(state.ended_sequence, state.buffer.expired_sequence) else None
+
+    def get_replay_limit(self, channel: int) -> int:
+        return self.state.channels[channel].buffer.replay_limit
+
+    def request_replay(self, channel: int, after_sequence: int) -> None:
+        state = self.state.channels[channel]
+        after_sequence = min(max(after_sequence, 1), 2**63 - 1)
+        state.record_viewer_replay(after_sequence, self.state.clock())
+        self._schedule_update(state)
+
+    def set_publisher_state(self, channel: int, has_publisher: bool) -> None:
+        self.observe_time()
+        self._origin.set_publisher_state(channel, has_publisher)
+        self.state.environment.schedule_processing()
+
+    def publish_frame(
+        self, channel: int, payload: bytes | memoryview, flags: int, origin_time_us: int
+    ) -> int | Refusal:
+        self.observe_time()
+        self.state.environment.schedule_processing()
+        return self._origin.publish_frame(channel, payload, flags, origin_time_us)
+
+    def request_envelope(self, channel: int, envelope: Envelope | None) -> None:
+        if envelope is None:
+            self._requested_envelopes.pop(channel, None)
+        elif envelope != self._requested_envelopes.get(channel):
+            self._requested_envelopes[channel] = envelope
+            self.state.report_callback()
+
+    def apply_update(self, update: NodeUpdate) -> None:
+        node, plan = self.state, self.plan
+        plan.apply_update(update)
+        node.epoch_time_s = node.clock()
+        node.environment.record_event("epoch_adopted", epoch=update.epoch, epoch_hash=update.epoch_hash)
+        have_envelopes_changed = bool(update.envelopes) or update.directory is not None or update.base_epoch is None
+        for channel in self._select_affected_channels(update):
+            self._apply_route(channel)
+        self.links.handle_epoch(bool(update.links), have_envelopes_changed)
+        if have_envelopes_changed:
+            self._origin.handle_epoch()
+        if update.links or update.envelopes:  # The planner revokes an envelope that an unreported join cannot carry.
+            node.report_callback()
+        node.environment.schedule_processing()
+
+    def create_report(self, is_snapshot: bool) -> NodeReport:
+        report = reporting.create_report(self.state, is_snapshot)
+        if not is_snapshot:
+            report.viewer_counts = self._changed_viewer_counts
+        self._changed_viewer_counts = {}
+        report.requested_envelopes = dict(self._requested_envelopes)
+        report.has_aligned_keyframes = self._origin.alignment.is_aligned(self.state.clock())
+        report.child_subscription_count = self.count_child_subscriptions()
+        return report
+
+    def set_report_callback(self, callback: Callable[[], None]) -> None:
+        self.state.report_callback = callback
+
+    # Channel updates.
+
+    def _schedule_update(self, channel: Channel) -> None:
+        self.state.mark_changed(channel)
+        self.state.environment.schedule_processing()
+
+    def _select_affected_channels(self, update: NodeUpdate) -> list[Channel]:
+        node, site = self.state, update.site
+        if update.directory is not None or (
+            site is not None and (site.channels is None or site.local_trees is not None)
+        ):
+            return list(node.channels.values())
+        indexes = array("H", b"" if site is None else site.channels or b"")
+        return [*node.off_primary_channels, *(node.channels[index] for index in indexes if index in node.channels)]
+
+    def _apply_route(self, channel: Channel) -> None:
+        definition = self.plan.directory.channels[channel.index]
+        if definition.is_removed:
+            for downstream in list(channel.downstreams.values()):
+                self._downstreams.refuse_downstream(
+                    downstream, Refusal("unreachable", f"{definition.name} was removed")
+                )
+        parents = self.plan.get_parents(channel.index)
+        if parents != channel.parents or channel.is_detoured or not channel.is_healthy:
+            self._upstreams.set_parents(channel, parents)
+
+    def _may_be_origin(self) -> bool:
+        """An idle origin runs checks too, because they detect a stall, during which a publisher may start."""
+        plan = self.plan
+        return plan.epoch is None or plan.directory.nodes[plan.index].role == "origin"
+
+    def _run_checks(self, now_s: float) -> None:
+        node = self.state
+        is_check_required = self.links.check_links(now_s) or bool(node.channels) or self._may_be_origin()
+        self._check_time_s = self._running_time_s = now_s + CHECK_INTERVAL_S if is_check_required else math.inf
+        self._origin.send_due_keepalives(now_s)
+        for channel, deadline_s in node.channel_deadlines_s.items():
+            if deadline_s <= now_s:
+                node.mark_changed(channel)
+        node.channel_table.expire_frames(now_s)
+        for channel in list(self._replaying_channels):
+            if now_s < channel.viewer_replay_deadline_s:
+                frames.announce_expired_frames(node, channel)
+            else:
+                del self._replaying_channels[channel]
+        if not self._trim_order:
+            self._trim_order.extend(node.channels.values())
+        share = math.ceil(len(node.channels) * CHECK_INTERVAL_S / TRIM_INTERVAL_S) or len(self._trim_order)
+        for _ in range(min(share, len(self._trim_order))):
+            self._trim_order.popleft().buffer.trim_positions()
+
+    def _update_channel(self, channel: Channel, now_s: float) -> None:
+        node = self.state
+        channel.leave_hot_path()
+        if now_s < channel.viewer_replay_deadline_s:
+            self._replaying_channels[channel] = None
+        node.channel_deadlines_s.pop(channel, None)
+        node.off_primary_channels.pop(channel, None)
+        if channel.is_origin:
+            self._downstreams.notify_children(channel, PathState.HEALTHY, is_forced=False)
+        elif channel.watcher is None and not channel.downstreams:
+            self._release_channel(channel)
+            return
+        else:
+            path_state = self._upstreams.update_upstreams(channel, now_s)
+            self._downstreams.notify_children(channel, path_state, is_forced=self._catch_up_watermark(channel))
+            if (deadline_s := self._upstreams.get_deadline_s(channel, now_s)) < math.inf:
+                node.channel_deadlines_s[channel] = deadline_s
+        self._downstreams.answer_requests(channel)
+        active = channel.active
+        if active is not None:
+            is_detoured = active.link.source != channel.parents[0]
+            if is_detoured and not channel.is_detoured and channel.candidate is None:
+                node.report_callback()
+            channel.is_detoured = is_detoured
+        if channel.is_detoured or not channel.is_healthy:
+            node.off_primary_channels[channel] = None
+        self._notify_watcher(channel)
+        is_settled = not (channel.is_frozen or channel.waiting_downstreams or channel.stale_times_us)
+        if active is not None and active.is_healthy and is_settled and channel not in node.changed_channels:
+            slot = channel.buffer.slot
+            node.channel_table.set_steady_source(slot, active.link.source, channel.queues, channel.listener)
+
+    def _release_channel(self, channel: Channel) -> None:
+        for upstream in channel.get_upstreams():
+            self._upstreams.close_upstream(upstream)
+        del self.state.channels[channel.index]
+        channel.buffer.release_slot()
+
+    def _catch_up_watermark(self, channel: Channel) -> bool:
+        """Return whether the watermark rose to one that arrived in a notice, or while the channel was frozen."""
+        if channel.active is None or channel.is_frozen or channel.active.watermark <= channel.watermark:
+            return False
+        channel.watermark = channel.active.watermark
+        return True
+
+    def _notify_watcher(self, channel: Channel) -> None:
+        if channel.watcher is not None and channel.is_healthy and channel.listener is None:
+            channel.listener = channel.watcher
+            channel.listener.handle_grant(channel.buffer.last_sequence)
+        # During a retry, `refusal` is only the first parent's answer.
+        if channel.watcher is not None and channel.is_blocked and channel.candidate is None:
+            refusal = self.plan.refusals.get(channel.index, channel.refusal)
+            if refusal is not None and refusal != channel.notified_refusal:
+                channel.notified_refusal = refusal
+                channel.watcher.handle_refusal(refusal)

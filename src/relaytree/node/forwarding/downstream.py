@@ -1,0 +1,282 @@
+"""The parent's side of subscriptions: admission, grants, notices and the rate of each outgoing link."""
+
+from relaytree.model import admission
+from relaytree.model.node_plan import Link
+from relaytree.model.refusal import Refusal
+from relaytree.model.sizing import Load, compute_channel_load
+from relaytree.node.forwarding import frames
+from relaytree.node.forwarding.origin import Origin
+from relaytree.node.forwarding.state import Channel, Downstream, NodeState, OutgoingLink, Phase, lower_sequence
+from relaytree.node.forwarding.upstream import MAX_HOP_COUNT, UpstreamManager
+from relaytree.node.links.shaper import BackgroundQueue, RepairQueue
+from relaytree.node.links.wire import (
+    ChildMessage,
+    CycleProbe,
+    Grant,
+    Heartbeat,
+    LinkProtocolError,
+    PathNotice,
+    PathState,
+    Ping,
+    Prepare,
+    Ready,
+    Refuse,
+    RequestKind,
+    RequestReplay,
+    SetAlternative,
+    Subscribe,
+)
+from relaytree.node.recovery.replay_demand import request_replay_rate
+
+# Smaller changes of the predicted delay are not passed on. A stale value that is too high could refuse a feasible join.
+DELAY_DECREASE_THRESHOLD_MS = 0.005
+DELAY_INCREASE_THRESHOLD_MS = 2.0
+# A repair uses the failure spare, not the join limit, until an epoch arrives this much later and has planned its load.
+REPAIR_PLANNING_DURATION_S = 2.0
+
+
+class DownstreamManager:
+    def __init__(self, node: NodeState, origin: Origin, upstreams: UpstreamManager) -> None:
+        self._node, self._origin, self._upstreams = node, origin, upstreams
+
+    def handle_message(self, link: OutgoingLink, message: ChildMessage) -> None:
+        if isinstance(message, Ping):
+            self._node.send_to_child(link, Heartbeat(link.heartbeats.is_sparse, message.send_time_ms))
+            return
+        downstream = link.downstreams.get(message.channel)
+        if isinstance(message, Prepare | Subscribe):
+            self._handle_request(link, downstream, message)
+        elif isinstance(message, CycleProbe):
+            if downstream is not None:
+                self._upstreams.handle_cycle_probe(downstream.channel, message)
+        elif downstream is None:  # The message crossed a refusal, or it cancels a deferred request.
+            link.deferred_prepares.pop(message.channel, None)
+        elif isinstance(message, SetAlternative):
+            downstream.has_alternative = message.has_alternative
+            self._node.mark_changed(downstream.channel)
+        elif isinstance(message, RequestReplay):
+            self._handle_replay_request(downstream, message)
+        else:
+            self.close_downstream(downstream)
+
+    def apply_row(self, link: OutgoingLink, row: Link, have_envelopes_changed: bool) -> None:
+        """Adopt the link's row of a new epoch. Admitted subscriptions stay, whatever the new limit."""
+        if row.hop_delay_ms != link.row.hop_delay_ms:
+            for downstream in link.downstreams.values():
+                downstream.channel.notified_delay_ms = None
+                self._node.mark_changed(downstream.channel)
+        link.row = row
+        if have_envelopes_changed:
+            link.load = admission.NO_LOAD
+            for index, downstream in link.downstreams.items():
+                downstream.load = compute_channel_load(self._node.plan.get_envelope(index))
+                link.load = admission.add_load(link.load, downstream.load)
+        self._update_rate(link)
+
+    def resume_deferred_prepares(self, link: OutgoingLink) -> None:
+        prepares, link.deferred_prepares = link.deferred_prepares, {}
+        for prepare in prepares.values():
+            self._handle_request(link, None, prepare)
+
+    def close_downstream(self, downstream: Downstream) -> None:
+        channel, link = downstream.channel, downstream.link
+        del channel.downstreams[link.target], link.downstreams[channel.index]
+        if downstream.phase is Phase.GRANTED:
+            self._record_event("subscription_closed", downstream)
+            channel.queues = [queue for queue in channel.queues if queue is not link.shaper.queue]
+            link.shaper.remove_background_queue(downstream.background)
+            link.shaper.remove_background_queue(downstream.viewer_replay)
+        else:
+            del channel.waiting_downstreams[link.target]
+        link.load = admission.add_load(link.load, downstream.load, -1) if link.downstreams else admission.NO_LOAD
+        self._update_rate(link)
+        self._node.mark_changed(channel)
+
+    def refuse_downstream(self, downstream: Downstream, refusal: Refusal) -> None:
+        self.close_downstream(downstream)
+        self._send_refusal(downstream.link, downstream.channel.index, downstream.subscription_id, refusal)
+
+    def notify_children(self, channel: Channel, state: PathState, is_forced: bool) -> None:
+        """Send a notice to each granted child whose path state or predicted delay has changed."""
+        is_forced |= state is not channel.path_state
+        if not is_forced and channel.delay_ms == channel.notified_delay_ms:
+            return
+        channel.path_state, channel.notified_delay_ms = state, channel.delay_ms
+        for downstream in channel.get_granted_downstreams():
+            delay_ms = channel.delay_ms + downstream.link.row.hop_delay_ms
+            change_ms = delay_ms - downstream.notified_delay_ms
+            if is_forced or not -DELAY_DECREASE_THRESHOLD_MS < change_ms < DELAY_INCREASE_THRESHOLD_MS:
+                downstream.notified_delay_ms = delay_ms
+                fields = channel.watermark, channel.buffer.last_sequence, delay_ms, channel.buffer.keyframe_sequence
+                self._node.send_to_child(downstream.link, PathNotice(channel.index, state, *fields))
+
+    def answer_requests(self, channel: Channel) -> None:
+        for downstream in list(channel.waiting_downstreams.values()):
+            if not channel.is_healthy:
+                if channel.candidate is None and not self._is_ancestor_repairing(downstream):
+                    self.refuse_downstream(downstream, channel.refusal or self._describe_loss())
+            elif downstream.phase is Phase.PREPARING:
+                self._answer_prepare(downstream)
+            elif downstream.phase is Phase.PENDING:
+                if channel.is_origin and not self.is_feasible(downstream):
+                    self._origin.send_keepalive(channel)
+                if self.is_feasible(downstream):
+                    self._grant_subscription(downstream)
+
+    def is_feasible(self, downstream: Downstream) -> bool:
+        """The watermark rule: a descendant of the child cannot have a higher watermark, so no grant closes a loop."""
+        return downstream.channel.watermark > downstream.watermark
+
+    def _handle_request(self, link: OutgoingLink, downstream: Downstream | None, request: Prepare | Subscribe) -> None:
+        if not link.downstreams:
+            link.heartbeats.reset_traffic_history()
+        if downstream is None:
+            if isinstance(request, Prepare) and request.epoch > (self._node.plan.epoch or 0):
+                link.deferred_prepares[request.channel] = request
+                return
+            if isinstance(request, Subscribe) and request.kind is RequestKind.MOVE:
+                return  # It crossed the refusal of its `Prepare`.
+            downstream = self._admit_request(link, request)
+        elif downstream.phase is not Phase.READY or downstream.subscription_id != request.subscription_id:
+            raise LinkProtocolError(f"second request for channel {request.channel}")
+        if downstream is not None and isinstance(request, Subscribe):
+            downstream.phase, downstream.watermark = Phase.PENDING, request.watermark
+            downstream.has_alternative, downstream.is_backup = request.has_alternative, request.is_backup
+            self._node.mark_changed(downstream.channel)
+
+    def _admit_request(self, link: OutgoingLink, request: Prepare | Subscribe) -> Downstream | None:
+        node = self._node
+        kind = request.kind if isinstance(request, Subscribe) else RequestKind.MOVE
+        refusal = self._check_request(request, kind)
+        if refusal is not None:
+            self._send_refusal(link, request.channel, request.subscription_id, refusal)
+            return None
+        load = compute_channel_load(node.plan.get_envelope(request.channel))
+        total_load = admission.add_load(link.load, load)
+        if (refusal := self._check_capacity(link, total_load, kind)) is not None:
+            self._send_refusal(link, request.channel, request.subscription_id, refusal)
+            return None
+        channel = node.get_or_create_channel(request.channel)
+        if channel.is_origin:
+            self._origin.start_channel(channel)
+        viewer_replay = BackgroundQueue(channel.buffer)
+        queues = RepairQueue(channel.buffer, viewer_replay), viewer_replay
+        downstream = Downstream(
+            channel, link, request.subscription_id, kind, Phase.PREPARING, request.hop_count, load, *queues
+        )
+        if kind is RequestKind.REPAIR:
+            downstream.repair_time_s = node.clock()
+        link.load, link.downstreams[channel.index] = total_load, downstream
+        link.shaper.set_load(total_load)
+        channel.downstreams[link.target] = channel.waiting_downstreams[link.target] = downstream
+        node.mark_changed(channel)
+        return downstream
+
+    def _check_capacity(self, link: OutgoingLink, total_load: Load, kind: RequestKind) -> Refusal | None:
+        node, row, rate_kbps = self._node, link.row, total_load[0]
+        if not admission.can_admit_load(row, total_load):
+            required_kbps: float = admission.compute_link_requirement_kbps(row, total_load)
+            available_kbps = row.limit_kbps
+        elif kind is RequestKind.REPAIR or admission.is_within_join_limit(row, rate_kbps):
+            return None
+        else:
+            planned_time_s = node.epoch_time_s - REPAIR_PLANNING_DURATION_S
+            repairs = (each for each in link.downstreams.values() if each.repair_time_s > planned_time_s)
+            required_kbps, available_kbps = rate_kbps - sum(each.load[0] for each in repairs), row.join_limit_kbps
+            if admission.is_within_join_limit(row, required_kbps):
+                return None
+        name = f"link {node.plan.name}/{node.get_node_name(link.target)}"
+        values = f"{required_kbps / 1000:.2f} Mbit/s required, {available_kbps / 1000:.2f} Mbit/s available"
+        return Refusal("capacity", f"{name}: {values}")
+
+    def _check_request(self, request: Prepare | Subscribe, kind: RequestKind) -> Refusal | None:
+        plan = self._node.plan
+        channels = plan.directory.channels
+        if request.channel >= len(channels) or channels[request.channel].is_removed:
+            return Refusal("unreachable", f"{plan.name} has no channel {request.channel} in epoch {plan.epoch}")
+        if request.hop_count > MAX_HOP_COUNT:
+            return Refusal("unreachable", f"no node within {MAX_HOP_COUNT} hops receives the channel")
+        if self._node.is_draining and kind is not RequestKind.REPAIR:
+            return Refusal("unreachable", f"{plan.name} is draining")
+        if plan.directory.nodes[plan.index].role == "origin":
+            if channels[request.channel].origin != plan.index:
+                return Refusal("unreachable", f"{plan.name} is not the origin of {channels[request.channel].name}")
+            if not self._origin.is_started():
+                return Refusal("unreachable", f"{plan.name} waits for the epoch that confirms its start")
+        return None
+
+    def _is_ancestor_repairing(self, downstream: Downstream) -> bool:
+        """Return whether an ancestor is repairing the path, and the child has no better option."""
+        active = downstream.channel.active
+        if active is None or active.path_state is not PathState.LOST:
+            return False
+        return not downstream.has_alternative and downstream.link.target != active.link.source
+
+    def _answer_prepare(self, downstream: Downstream) -> None:
+        channel, node = downstream.channel, self._node
+        if channel.candidate is not None or channel.previous is not None:
+            return
+        if channel.active is not None and channel.active.link.source == downstream.link.target:
+            message = f"{node.plan.name} still receives the channel from {node.get_node_name(downstream.link.target)}"
+            self.refuse_downstream(downstream, Refusal("unreachable", message))
+        else:
+            downstream.phase = Phase.READY
+            node.send_to_child(downstream.link, Ready(channel.index, downstream.subscription_id))
+
+    def _grant_subscription(self, downstream: Downstream) -> None:
+        node, channel, link = self._node, downstream.channel, downstream.link
+        delay_ms = downstream.notified_delay_ms = channel.delay_ms + link.row.hop_delay_ms
+        bound_ms = node.plan.directory.channels[channel.index].delay_bound_ms
+        if downstream.kind is RequestKind.JOIN and not admission.is_within_delay_bound(delay_ms, bound_ms):
+            message = f"the path through {node.plan.name} takes {delay_ms:.1f} ms; delay_bound_ms is {bound_ms:g}"
+            self.refuse_downstream(downstream, Refusal("delay", message))
+            return
+        self._record_event("subscription_granted", downstream)
+        node.counters.granted_subscription_count += 1
+        downstream.phase = Phase.GRANTED
+        del channel.waiting_downstreams[link.target]
+        channel.queues.append(link.shaper.queue)
+        state, buffer = frames.create_keepalive(channel), channel.buffer
+        fields = downstream.subscription_id, state, buffer.keyframe_sequence, buffer.replay_limit, delay_ms
+        node.send_to_child(link, Grant(channel.index, *fields))
+        downstream.grant_sequence = state.last_sequence
+        downstream.after_sequence = lower_sequence(downstream.after_sequence, state.last_sequence)
+        downstream.repair_sequence = lower_sequence(downstream.repair_sequence, state.last_sequence)
+        frames.start_replay(node, downstream, downstream.after_sequence, state.last_sequence)
+
+    def _handle_replay_request(self, downstream: Downstream, request: RequestReplay) -> None:
+        """A request may repeat an earlier one, because this node may have given up those frames since."""
+        channel, sent_sequence, now_s = downstream.channel, downstream.after_sequence, self._node.clock()
+        if request.repair_duration_ms:
+            channel.repair_deadline_s = max(channel.repair_deadline_s, now_s + request.repair_duration_ms / 1000)
+            channel.buffer.require_frames_after(request.after_sequence)
+            downstream.replace_requests(request.after_sequence)
+        else:
+            channel.record_viewer_replay(request.after_sequence, now_s)
+            downstream.after_sequence = lower_sequence(downstream.after_sequence, request.after_sequence)
+        if downstream.phase is Phase.GRANTED and sent_sequence is not None:
+            frames.start_replay(self._node, downstream, request.after_sequence, sent_sequence)
+            if request.after_sequence >= sent_sequence:
+                request_replay_rate(self._node, downstream, channel.buffer.last_sequence - request.after_sequence)
+        self._node.mark_changed(channel)
+
+    def _update_rate(self, link: OutgoingLink) -> None:
+        """Above the limit the rate only falls, because the planner may release the reservation down to a report."""
+        row, shaper = link.row, link.shaper
+        shaper.set_load(link.load)
+        required_kbps = admission.compute_link_requirement_kbps(row, link.load) if link.downstreams else 0
+        had_excess = shaper.rate_kbps > row.limit_kbps
+        shaper.set_rate(min(row.reserved_kbps, max(row.limit_kbps, min(required_kbps, shaper.rate_kbps))))
+        if had_excess and shaper.rate_kbps <= row.limit_kbps:
+            self._node.report_callback()
+
+    def _describe_loss(self) -> Refusal:
+        return Refusal("unreachable", f"{self._node.plan.name} has lost its parent for the channel")
+
+    def _send_refusal(self, link: OutgoingLink, channel: int, subscription_id: int, refusal: Refusal) -> None:
+        self._node.counters.refused_subscription_count += 1
+        self._node.send_to_child(link, Refuse(channel, subscription_id, refusal))
+
+    def _record_event(self, event: str, downstream: Downstream) -> None:
+        parent, child = self._node.plan.index, downstream.link.target
+        self._node.record_subscription_event(event, downstream.channel.index, parent, child, downstream.subscription_id)

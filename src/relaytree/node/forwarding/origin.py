@@ -1,0 +1,233 @@
+"""The origin's side of a channel: sequence numbers, watermarks, keepalives and policing."""
+
+import math
+from dataclasses import dataclass
+
+from relaytree.model.records import KEYFRAME_FLAG
+from relaytree.model.refusal import Refusal
+from relaytree.model.sizing import RATE_MARGIN, REPLAY_DURATION_S, Envelope
+from relaytree.model.token_bucket import TokenBucket
+from relaytree.node.forwarding import frames
+from relaytree.node.forwarding.keyframe_alignment import AlignmentDetector
+from relaytree.node.forwarding.state import Channel, NodeState
+from relaytree.node.interface import KEEPALIVE_INTERVAL_S
+from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, encode_frame
+from relaytree.node.recovery import replay_demand
+from relaytree.node.recovery.stale_frames import MAX_LIVE_LATENESS_S, MIN_SILENCE_S
+
+EPOCH_SHIFT = 32
+# The usual variation of a publisher's delay, and the largest after which its frames still conform to the envelope.
+PUBLISHER_JITTER_S = 0.1
+MAX_PUBLISHER_JITTER_S = 0.2
+# After a stall of the origin: how long the publishers' queued frames may take to be read.
+CREDIT_DURATION_S = 0.5
+BACKDATING_DURATION_S = 0.25
+# Edges count their timeouts from origin times, so the error of a shorter stall must fit the timeouts' slack.
+MIN_BACKDATED_STALL_S = 0.15
+INTERVAL_SMOOTHING_FACTOR = 0.05
+# The longest time for which conforming frames stay demoted after an excess.
+MAX_RECOVERY_S = 0.5
+# Frames above this multiple of the envelope are refused, which bounds the replay buffer.
+PEAK_RATE_FACTOR = 8
+PEAK_BURST_BYTES = 4 * MAX_FRAME_MESSAGE_SIZE
+
+
+@dataclass(slots=True)
+class _Stream:
+    """A two-rate marker as in RFC 2698: a frame is live, excess or refused."""
+
+    channel: Channel
+    committed_bucket: TokenBucket
+    peak_bucket: TokenBucket
+    keepalive_time_s: float = 0.0
+    required_tokens: float = 0.0  # Positive during an excess, which ends at this balance.
+    credit_bytes: float = 0.0  # May be sent in addition until `credit_end_s`.
+    credit_end_s: float = 0.0
+    frame_time_s: float = -math.inf  # When the latest frame reached the machine.
+    frame_interval_s: float = 0.0  # A moving average.
+    backdating_end_s: float = 0.0
+    stale_end_s: float = 0.0  # Equals `backdating_end_s` after a long stall, until the first frame that is not stale.
+    excess_bytes: int = 0  # In the interval that ends at `excess_end_s`.
+    excess_end_s: float = 0.0
+    has_unannounced_limit: bool = False  # The children do not know yet that the latest frames have expired.
+
+
+def _consume_committed_tokens(stream: _Stream, size: int, now_s: float) -> bool:
+    """Return whether a frame of `size` bytes conforms to the envelope."""
+    credit_bytes = min(size, stream.credit_bytes) if now_s < stream.credit_end_s else 0.0
+    if stream.committed_bucket.refill_tokens(now_s) + credit_bytes < max(size, stream.required_tokens):
+        return False
+    stream.committed_bucket.tokens -= size - credit_bytes
+    stream.credit_bytes -= credit_bytes
+    stream.required_tokens = 0.0
+    return True
+
+
+def _estimate_socket_wait_s(stream: _Stream, now_s: float) -> float:
+    """Return how long a frame waited for a stalled origin. Without this, edges would take a stale backlog for live."""
+    if now_s < stream.backdating_end_s:
+        stream.frame_time_s = min(now_s, stream.frame_time_s + stream.frame_interval_s)
+        return max(0.0, now_s - stream.frame_time_s - PUBLISHER_JITTER_S / 2)
+    interval_s = now_s - stream.frame_time_s
+    if interval_s < REPLAY_DURATION_S:
+        stream.frame_interval_s += INTERVAL_SMOOTHING_FACTOR * (interval_s - stream.frame_interval_s)
+    stream.frame_time_s = now_s
+    return 0.0
+
+
+def _expect_burst(stream: _Stream, stall_s: float, resume_time_s: float) -> None:
+    """What the publisher sent during a stall of the origin arrives as one burst, which is no excess."""
+    replay_s = min(stall_s, REPLAY_DURATION_S)
+    unused_bytes = stream.credit_bytes if resume_time_s < stream.credit_end_s else 0.0
+    stream.credit_bytes = unused_bytes + stream.committed_bucket.rate * replay_s
+    stream.credit_end_s = resume_time_s + CREDIT_DURATION_S
+    was_flowing = stream.frame_time_s > resume_time_s - stall_s - 2 * stream.frame_interval_s - PUBLISHER_JITTER_S
+    if stall_s >= MIN_SILENCE_S:
+        stream.backdating_end_s = stream.stale_end_s = resume_time_s + BACKDATING_DURATION_S
+        if not was_flowing:  # It may have started at any time.
+            stream.frame_time_s = resume_time_s - replay_s
+    elif was_flowing and stall_s >= MIN_BACKDATED_STALL_S:
+        stream.backdating_end_s = resume_time_s + BACKDATING_DURATION_S
+
+
+class Origin:
+    def __init__(self, node: NodeState) -> None:
+        self._node, self.alignment = node, AlignmentDetector()
+        self._streams: dict[int, _Stream] = {}  # Never removed, so that counters continue.
+        self._long_stall: tuple[float, float] | None = None  # The duration and the end of the latest one.
+
+    def is_started(self) -> bool:
+        start = self._node.plan.origin_start
+        return start is not None and start.incarnation == self._node.incarnation
+
+    def start_channel(self, channel: Channel) -> None:
+        """Initialize the counters of `channel`, unless that is done. Requires `is_started`."""
+        if channel.index in self._streams:
+            return
+        start = self._node.plan.origin_start
+        assert start is not None
+        channel.watermark = channel.keepalive_watermark = start.epoch << EPOCH_SHIFT
+        channel.buffer.abandon_frames_before(start.epoch << EPOCH_SHIFT)
+        channel.ended_sequence = channel.buffer.last_sequence
+        now_s = self._node.clock()
+        buckets = TokenBucket(now_s, PEAK_BURST_BYTES), TokenBucket(now_s, PEAK_BURST_BYTES)
+        stream = self._streams[channel.index] = _Stream(channel, *buckets)
+        stream.frame_interval_s = 1 / self._node.plan.directory.channels[channel.index].fps
+        self._set_envelope(stream, self._node.plan.get_envelope(channel.index))
+        if self._long_stall is not None:
+            _expect_burst(stream, *self._long_stall)
+
+    def handle_epoch(self) -> None:
+        for index, stream in self._streams.items():
+            self._set_envelope(stream, self._node.plan.get_envelope(index))
+
+    def handle_own_stall(self, stall_s: float) -> None:
+        now_s = self._node.clock()
+        if stall_s >= MIN_SILENCE_S:
+            self._long_stall = stall_s, now_s
+        for stream in self._streams.values():
+            _expect_burst(stream, stall_s, now_s)
+
+    def set_publisher_state(self, index: int, has_publisher: bool) -> None:
+        channel = self._get_stream(index).channel
+        channel.has_publisher, channel.ended_sequence = has_publisher, channel.buffer.last_sequence
+        self.send_keepalive(channel)
+
+    def publish_frame(self, index: int, payload: bytes | memoryview, flags: int, origin_time_us: int) -> int | Refusal:
+        stream = self._get_stream(index)
+        channel, now_s, size = stream.channel, self._node.clock(), FRAME_HEADER_SIZE + len(payload)
+        if stream.peak_bucket.refill_tokens(now_s) < size:
+            rate_kbps = self._node.plan.get_envelope(index).rate_kbps
+            return Refusal(
+                "capacity", f"the stream exceeds {PEAK_RATE_FACTOR} times its {rate_kbps:.0f} kbit/s envelope"
+            )
+        if not self._advance_watermark(channel):
+            return Refusal("unreachable", f"the sequence numbers of epoch {self._node.plan.epoch} are exhausted")
+        stream.peak_bucket.tokens -= size
+        if channel.waiting_downstreams:  # They wait for a higher watermark.
+            self._node.mark_changed(channel)
+        sequence = channel.buffer.last_sequence + 1
+        wait_s = _estimate_socket_wait_s(stream, now_s)
+        if wait_s > REPLAY_DURATION_S:  # Resuming viewers would otherwise request a replay of the whole stall.
+            channel.buffer.abandon_frames_before(sequence + 1)
+            stream.has_unannounced_limit = True
+            return sequence
+        if stream.has_unannounced_limit:
+            stream.has_unannounced_limit = False
+            frames.forward_replay_limit(self._node, channel)
+        origin_time_us = max(0, origin_time_us - int(wait_s * 1e6))
+        is_stale = wait_s > MAX_LIVE_LATENESS_S and now_s < stream.stale_end_s
+        if not is_stale:  # Streams may start on this frame, so no later frame may be stale.
+            stream.stale_end_s = 0.0
+        is_conforming = not is_stale and _consume_committed_tokens(stream, size, now_s)
+        frame = encode_frame(
+            index, channel.watermark if is_conforming else EXCESS_WATERMARK, flags, sequence, origin_time_us, payload
+        )
+        channel.buffer.add_frame(sequence, frame, bool(flags & KEYFRAME_FLAG))
+        if flags & KEYFRAME_FLAG and now_s >= stream.credit_end_s and self._is_large_frame(index, size):
+            self.alignment.record_keyframe(now_s, len(self._streams))
+        if is_conforming:
+            stream.keepalive_time_s = now_s + KEEPALIVE_INTERVAL_S
+            frames.forward_live_frame(channel, sequence, frame)
+        elif is_stale:
+            stream.credit_bytes = max(0.0, stream.credit_bytes - size)
+            frames.forward_stale_frame(self._node, channel, sequence, frame, wait_s)
+        else:
+            self._node.counters.excess_frame_count += 1
+            # The excess ends only when a keyframe would conform. Otherwise the next keyframes would be demoted too.
+            burst_bytes = self._node.plan.get_envelope(index).burst_bytes
+            stream.required_tokens = min(burst_bytes, stream.committed_bucket.rate * MAX_RECOVERY_S)
+            self._announce_excess(stream, size, now_s)
+            frames.forward_background_frame(channel, sequence, frame)
+        return sequence
+
+    def send_due_keepalives(self, now_s: float) -> None:
+        for stream in self._streams.values():
+            if stream.keepalive_time_s <= now_s and stream.channel.queues:
+                self.send_keepalive(stream.channel)
+
+    def send_keepalive(self, channel: Channel) -> None:
+        stream, now_s = self._streams[channel.index], self._node.clock()
+        if now_s < stream.backdating_end_s:  # Older frames may wait in the publisher's socket, so it is not idle.
+            self._node.channel_deadlines_s[channel] = stream.backdating_end_s
+        elif self._advance_watermark(channel):
+            channel.keepalive_watermark = channel.watermark
+            stream.keepalive_time_s = now_s + KEEPALIVE_INTERVAL_S
+            frames.forward_keepalive(self._node, channel, frames.create_keepalive(channel))
+
+    def _is_large_frame(self, index: int, size: int) -> bool:
+        """Return False for the keyframes of a stream, such as audio, in which every frame is one."""
+        return size > 2 * (FRAME_HEADER_SIZE + self._node.plan.directory.channels[index].frame_size_bytes)
+
+    def _announce_excess(self, stream: _Stream, size: int, now_s: float) -> None:
+        """Make every link of the tree ask for rate, because a link without spare would never send an excess frame."""
+        if now_s >= stream.excess_end_s:
+            stream.excess_bytes, stream.excess_end_s = 0, now_s + replay_demand.REQUEST_INTERVAL_S
+        stream.excess_bytes += size
+        # The burst before the excess has emptied the buckets of the links, and they must refill first.
+        size_bytes = 2 * stream.excess_bytes + stream.committed_bucket.capacity
+        notice = replay_demand.create_notice(stream.channel.index, size_bytes / stream.committed_bucket.rate)
+        replay_demand.handle_catch_up(self._node, stream.channel, notice)
+
+    def _advance_watermark(self, channel: Channel) -> bool:
+        """Return whether the watermark, which bounds the sequence numbers, stays below those of a later process.
+
+        A later process starts at an epoch above the adopted one, so a counter may pass 2^32 once any epoch follows.
+        """
+        if (channel.watermark + 1) >> EPOCH_SHIFT > (self._node.plan.epoch or 0):
+            return False
+        channel.watermark += 1
+        return True
+
+    def _get_stream(self, index: int) -> _Stream:
+        if index not in self._streams:
+            self.start_channel(self._node.get_or_create_channel(index))
+        return self._streams[index]
+
+    def _set_envelope(self, stream: _Stream, envelope: Envelope) -> None:
+        now_s, rate, bucket = self._node.clock(), envelope.rate_kbps * 125, stream.committed_bucket
+        capacity = envelope.burst_bytes + rate * MAX_PUBLISHER_JITTER_S
+        added_capacity = max(0.0, capacity - bucket.capacity)
+        bucket.set_rate(now_s, rate * RATE_MARGIN, capacity)
+        bucket.tokens += added_capacity
+        stream.peak_bucket.set_rate(now_s, rate * PEAK_RATE_FACTOR, PEAK_BURST_BYTES)

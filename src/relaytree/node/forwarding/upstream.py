@@ -1,0 +1,398 @@
+"""The child's side of subscriptions: joins, repairs and make-before-break moves.
+
+Messages only record facts. `update_upstreams` then derives every request from the channel's state, so the order in
+which failures, epochs and answers arrive does not matter.
+"""
+
+import math
+
+from relaytree.model.node_plan import NO_NODE
+from relaytree.model.refusal import Refusal
+from relaytree.node.forwarding import frames
+from relaytree.node.forwarding.parent_selection import (
+    Demand,
+    compute_demand,
+    get_usable_link,
+    has_alternative,
+    is_replacing_failed_relay,
+    select_parent,
+)
+from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Phase, Upstream, lower_sequence
+from relaytree.node.links.wire import (
+    CycleProbe,
+    Grant,
+    Keepalive,
+    LinkProtocolError,
+    PathNotice,
+    PathState,
+    Ping,
+    Prepare,
+    Ready,
+    Refuse,
+    ReplayLimit,
+    RequestKind,
+    SetAlternative,
+    Subscribe,
+    Unsubscribe,
+)
+from relaytree.node.recovery import missing_frames
+
+SUBSCRIBE_TIMEOUT_S = 1.0
+PREPARE_TIMEOUT_S = 3.0
+CYCLE_PROBE_INTERVAL_S = 0.15
+# Ends a request or a probe that circulates among nodes whose epochs disagree.
+MAX_HOP_COUNT = 64
+# How long a node keeps its previous parent. A working path is not later than the delay bound; a suspected one may be.
+MOVE_OVERLAP_TIMEOUT_S = 0.5
+REPAIR_OVERLAP_TIMEOUT_S = 1.5
+# A repair that is still pending this long after the loss yields to a new primary parent, whose path is shorter.
+BACKUP_REPAIR_TIMEOUT_S = 0.4
+MIN_RETRY_DELAY_S = 0.1
+MAX_BLOCKED_RETRY_DELAY_S = 0.4
+MAX_MOVE_RETRY_DELAY_S = 10.0
+MIN_MOVE_INTERVAL_S = 0.2
+# From a grant by another parent to the first attempt to return to the primary one.
+RETURN_DELAY_S = 0.5
+
+ChannelMessage = Ready | Keepalive | Grant | Refuse | PathNotice | ReplayLimit
+
+
+class UpstreamManager:
+    def __init__(self, node: NodeState) -> None:
+        self._node = node
+        self._subscription_id = node.incarnation
+
+    def handle_message(self, link: IncomingLink, message: ChannelMessage) -> None:
+        upstream = link.upstreams.get(message.channel)
+        if upstream is None:
+            return
+        channel = upstream.channel
+        # Messages of a subscription that this node has closed may still arrive. They precede the next grant.
+        if isinstance(message, Ready | Grant | Refuse):
+            if message.subscription_id == upstream.subscription_id:
+                self._handle_answer(upstream, message)
+                self._node.mark_changed(channel)
+        elif upstream.phase is not Phase.GRANTED:
+            return
+        elif isinstance(message, Keepalive):
+            frames.receive_keepalive(self._node, upstream, message)
+        elif isinstance(message, PathNotice):
+            upstream.notified_state, upstream.delay_ms = message.state, message.delay_ms
+            upstream.watermark = max(upstream.watermark, message.watermark)
+            channel.buffer.note_sequence(message.last_sequence)
+            channel.buffer.note_keyframe(message.keyframe_sequence)
+            self._node.mark_changed(channel)
+        elif upstream is channel.active:
+            channel.buffer.abandon_frames_before(message.first_sequence)
+            frames.forward_replay_limit(self._node, channel)
+            self._node.mark_changed(channel)
+
+    def handle_cycle_probe(self, channel: Channel, probe: CycleProbe) -> None:
+        """Requests that alternate between the two planes can wait for each other in a cycle, until they time out."""
+        node, upstream = self._node, channel.candidate or channel.active
+        if channel.is_healthy or upstream is None or probe.hop_count > MAX_HOP_COUNT:
+            return
+        if probe.initiator != node.plan.index:
+            node.send_to_parent(upstream.link, CycleProbe(channel.index, probe.initiator, probe.hop_count + 1))
+        elif upstream is channel.candidate:
+            name = node.get_node_name(upstream.link.source)
+            self.fail_upstream(upstream, Refusal("unreachable", f"{name} waits for {node.plan.name}"))
+
+    def close_upstream(self, upstream: Upstream, is_known_to_parent: bool = False) -> None:
+        """End a subscription at once: its frames are discarded from now on, so no acknowledgement is required."""
+        node, channel, link = self._node, upstream.channel, upstream.link
+        if upstream.phase in (Phase.PENDING, Phase.GRANTED):
+            fields = channel.index, link.source, node.plan.index, upstream.subscription_id
+            node.record_subscription_event("subscription_closed", *fields)
+        del link.upstreams[channel.index]
+        channel.leave_hot_path()
+        if upstream is channel.candidate:
+            channel.candidate = None
+        elif upstream is channel.previous:
+            channel.previous = None
+        else:
+            channel.active, channel.previous = channel.previous, None
+        if not is_known_to_parent:
+            node.send_to_parent(link, Unsubscribe(channel.index))
+
+    def fail_upstream(self, upstream: Upstream, refusal: Refusal, is_known_to_parent: bool = False) -> None:
+        channel = upstream.channel
+        # A refusal by admission says more than the failure of the other parent.
+        if channel.refusal is None or refusal.reason != "unreachable" or not channel.tried_parents:
+            channel.refusal = refusal
+        if upstream is channel.candidate:
+            channel.tried_parents.add(upstream.link.source)
+        self.close_upstream(upstream, is_known_to_parent)
+        self._node.mark_changed(channel)
+
+    def set_parents(self, channel: Channel, parents: tuple[int, int]) -> None:
+        """Adopt the route of an epoch."""
+        candidate, loss_time_s = channel.candidate, channel.loss_time_s
+        is_overdue = loss_time_s is not None and self._node.clock() >= loss_time_s + BACKUP_REPAIR_TIMEOUT_S
+        if is_overdue and candidate is not None and parents[0] not in (channel.parents[0], candidate.link.source):
+            self.close_upstream(candidate)
+        channel.parents = parents
+        self.allow_retry(channel)
+
+    def allow_retry(self, channel: Channel) -> None:
+        """Let the channel ask every parent again, because an epoch or a connection has changed what is possible."""
+        channel.tried_parents.clear()
+        channel.retry_time_s, channel.retry_count = 0.0, 0
+        if channel.is_healthy and channel.move_parent == channel.parents[0]:  # Epochs may be a few ms apart.
+            channel.retry_time_s = channel.move_time_s + MIN_MOVE_INTERVAL_S
+        self._node.mark_changed(channel)
+
+    def update_upstreams(self, channel: Channel, now_s: float) -> PathState:
+        """Open and close subscriptions for a channel that has viewers or children; return the state of its path."""
+        self._close_obsolete_upstreams(channel, now_s)
+        if channel.is_healthy:
+            self._record_recovery(channel)
+            missing_frames.skip_overdue_holes(self._node, channel)
+            self._advance_move(channel, now_s)
+            self._update_alternatives(channel, compute_demand(channel))
+            state = PathState.HEALTHY
+        else:
+            state = self._advance_acquisition(channel, now_s)
+        missing_frames.abandon_expired_repair(channel, now_s)
+        missing_frames.request_frames(self._node, channel, now_s)
+        return state
+
+    def get_deadline_s(self, channel: Channel, now_s: float) -> float:
+        deadlines_s = [
+            upstream.deadline_s for upstream in (channel.candidate, channel.previous) if upstream is not None
+        ]
+        if channel.candidate is not None and not channel.is_healthy:
+            deadlines_s.append(channel.candidate.probe_time_s)
+        if now_s < channel.repair_deadline_s and not channel.buffer.is_complete_through(channel.buffer.last_sequence):
+            deadlines_s.append(now_s + missing_frames.HOLE_CHECK_INTERVAL_S)
+        if channel.retry_time_s > now_s:
+            deadlines_s.append(channel.retry_time_s)
+        return min(deadlines_s, default=math.inf)
+
+    def _handle_answer(self, upstream: Upstream, answer: Ready | Grant | Refuse) -> None:
+        if isinstance(answer, Refuse):
+            self.fail_upstream(upstream, answer.refusal, is_known_to_parent=True)
+        elif upstream.phase is not (Phase.PREPARING if isinstance(answer, Ready) else Phase.PENDING):
+            raise LinkProtocolError(f"{type(answer).__name__} for channel {answer.channel} in {upstream.phase}")
+        elif isinstance(answer, Ready):
+            upstream.phase = Phase.READY
+        else:
+            self._handle_grant(upstream, answer)
+
+    def _handle_grant(self, upstream: Upstream, grant: Grant) -> None:
+        node, channel, now_s = self._node, upstream.channel, self._node.clock()
+        live_sequence = upstream.grant_sequence = grant.state.last_sequence
+        upstream.phase, upstream.delay_ms = Phase.GRANTED, grant.delay_ms
+        upstream.after_sequence = lower_sequence(upstream.after_sequence, live_sequence)
+        upstream.repair_sequence = lower_sequence(upstream.repair_sequence, live_sequence)
+        channel.active, channel.previous, channel.candidate = upstream, channel.active, None
+        if channel.previous is not None:
+            is_move = upstream.kind is RequestKind.MOVE
+            channel.previous.deadline_s = now_s + (MOVE_OVERLAP_TIMEOUT_S if is_move else REPAIR_OVERLAP_TIMEOUT_S)
+            if is_move and now_s >= channel.repair_deadline_s:
+                missing_frames.skip_old_holes(node, channel)
+            received_sequence = max(channel.buffer, default=channel.previous.grant_sequence)
+            upstream.overlap_sequence = received_sequence + 1
+            is_complete = channel.buffer.is_complete_through(received_sequence)
+            channel.move_end_s = now_s + 2 * MOVE_OVERLAP_TIMEOUT_S
+            upstream.requires_replay = not (is_move and is_complete)
+        if channel.previous is not None and channel.previous.is_healthy:
+            frames.receive_keepalive(node, upstream, grant.state)  # It may have overtaken its copy on the old path.
+        else:
+            frames.receive_channel_state(upstream, grant.state)
+        channel.buffer.note_keyframe(grant.keyframe_sequence)
+        if not channel.buffer.is_complete_through(grant.replay_limit - 1):
+            channel.buffer.abandon_frames_before(grant.replay_limit)
+            frames.forward_replay_limit(node, channel)
+        channel.buffer.require_frames_after(live_sequence)
+        channel.tried_parents.clear()
+        channel.retry_time_s, channel.retry_count = now_s + RETURN_DELAY_S, 0
+        if upstream.link.source == channel.parents[0]:
+            channel.retry_time_s = 0.0
+        node.counters.repair_count += upstream.kind is RequestKind.REPAIR
+        node.counters.switchover_count += upstream.kind is RequestKind.MOVE and channel.previous is not None
+        if channel.watcher is not None and (channel.listener is None or channel.loss_time_s is not None):
+            channel.listener = channel.watcher
+            channel.listener.handle_grant(live_sequence)
+
+    def _close_obsolete_upstreams(self, channel: Channel, now_s: float) -> None:
+        active, previous, candidate = channel.active, channel.previous, channel.candidate
+        if candidate is not None and (candidate.link.is_silent or now_s >= candidate.deadline_s):
+            name = self._node.get_node_name(candidate.link.source)
+            self.fail_upstream(candidate, Refusal("unreachable", f"{name} did not answer {self._node.plan.name}"))
+        elif candidate is not None and self._has_crossed_request(candidate):
+            name = self._node.get_node_name(candidate.link.source)
+            self.fail_upstream(candidate, Refusal("unreachable", f"{name} does not receive the channel either"))
+        if active is None or previous is None:
+            return
+        if previous.is_healthy and not active.is_healthy:
+            self.close_upstream(active)
+        elif (
+            channel.buffer.is_complete_through(active.grant_sequence)
+            or (previous.is_healthy and channel.buffer.has_frames(active.overlap_sequence, active.grant_sequence))
+            or now_s >= previous.deadline_s
+            or not active.is_healthy
+            # A suspected parent may still deliver the missing frames, but a relay must not stay frozen for them.
+            or (not previous.is_healthy and channel.downstreams)
+        ):
+            self.close_upstream(previous)
+
+    def _has_crossed_request(self, candidate: Upstream) -> bool:
+        """Return whether the requested parent has meanwhile asked this node, which does not receive the channel."""
+        downstream = candidate.channel.waiting_downstreams.get(candidate.link.source)
+        return downstream is not None and downstream.kind is not RequestKind.MOVE and not candidate.channel.is_healthy
+
+    def _record_recovery(self, channel: Channel) -> None:
+        assert channel.active is not None
+        if channel.loss_time_s is not None:
+            channel.outage_sequence = channel.buffer.last_sequence
+            channel.buffer.require_frames_after(channel.buffer.last_sequence)
+        channel.last_parent = channel.active.link.source
+        channel.loss_time_s = channel.refusal = channel.notified_refusal = None
+        channel.is_blocked = False
+
+    def _advance_move(self, channel: Channel, now_s: float) -> None:
+        node, candidate = self._node, channel.candidate
+        assert channel.active is not None
+        primary = channel.parents[0]
+        if candidate is not None:
+            if candidate.kind is RequestKind.MOVE and candidate.link.source == primary:
+                if candidate.phase is Phase.READY:
+                    self._send_subscribe(candidate, 0, now_s)
+                return
+            if self._is_repair_required(candidate, now_s):
+                return
+            self.close_upstream(candidate)
+        if channel.tried_parents:
+            channel.tried_parents.clear()
+            self._schedule_retry(channel, now_s, MAX_MOVE_RETRY_DELAY_S)
+        if channel.active.link.source == primary or channel.previous is not None or now_s < channel.retry_time_s:
+            return
+        if channel.active.link.source == channel.parents[1] and self._is_awaiting_replay(channel.active, now_s):
+            channel.retry_time_s = now_s + MIN_RETRY_DELAY_S  # The backup link has the rate for the replay.
+        elif (link := get_usable_link(node, channel, primary)) is not None:
+            channel.move_parent, channel.move_time_s = primary, now_s
+            self._open_upstream(channel, link, Demand(RequestKind.MOVE, 0, False), now_s)
+
+    def _is_repair_required(self, candidate: Upstream, now_s: float) -> bool:
+        """Return whether a repair outlasts the recovery of the primary path, which may lack rate for a replay.
+
+        A relay waits only until its next cycle probe is due, because its frozen watermark delays all grants below it.
+        """
+        channel = candidate.channel
+        return (
+            candidate.kind is RequestKind.REPAIR
+            and candidate.link.source == channel.parents[1]
+            and (not channel.downstreams or now_s < candidate.probe_time_s)
+            and now_s < channel.repair_deadline_s
+            and not channel.buffer.is_complete_through(channel.outage_sequence)
+        )
+
+    def _is_awaiting_replay(self, upstream: Upstream, now_s: float) -> bool:
+        channel, sequence = upstream.channel, upstream.channel.advance_viewer_replay(now_s)
+        if sequence is not None and sequence < upstream.grant_sequence:
+            return True
+        return now_s < channel.repair_deadline_s and not channel.buffer.is_complete_through(upstream.grant_sequence)
+
+    def _advance_acquisition(self, channel: Channel, now_s: float) -> PathState:
+        node, active = self._node, channel.active
+        demand = compute_demand(channel)
+        if channel.loss_time_s is None and channel.last_parent != NO_NODE:
+            channel.loss_time_s, channel.repair_deadline_s = now_s, now_s + missing_frames.REPAIR_DURATION_S
+            missing_frames.skip_old_holes(node, channel)
+            self.allow_retry(channel)
+            if not demand.requires_backup:
+                self._probe_link(node.incoming_links.get(channel.parents[1]), now_s)
+        if demand.kind > channel.request_kind or (channel.is_blocked and 0 < channel.retry_time_s <= now_s):
+            channel.tried_parents.clear()
+            channel.retry_time_s = 0.0
+        channel.request_kind = demand.kind
+        candidate = channel.candidate
+        if candidate is not None and self._is_candidate_obsolete(candidate, demand):
+            self.close_upstream(candidate)
+        elif candidate is not None and candidate.phase is Phase.READY:
+            self._send_subscribe(candidate, demand.hop_count, now_s)
+        elif candidate is not None and now_s >= candidate.probe_time_s:
+            candidate.probe_time_s = now_s + CYCLE_PROBE_INTERVAL_S
+            if channel.downstreams:
+                node.send_to_parent(candidate.link, CycleProbe(channel.index, node.plan.index, 0))
+        is_repaired_above = (
+            active is not None
+            and active.path_state is PathState.LOST
+            and active.link.source == channel.parents[1]
+            and demand.requires_backup
+        )
+        if channel.candidate is None and not is_repaired_above:
+            link = select_parent(node, channel, demand)
+            if link is not None:
+                if demand.kind is RequestKind.JOIN and is_replacing_failed_relay(node, channel, link.source):
+                    demand = demand._replace(kind=RequestKind.REPAIR)
+                self._open_upstream(channel, link, demand, now_s)
+        self._update_alternatives(channel, demand)
+        if channel.candidate is not None or is_repaired_above:
+            return PathState.LOST
+        self._block_channel(channel, now_s)
+        is_failed = demand.requires_backup and (active is None or active.path_state is PathState.FAILED)
+        return PathState.FAILED if is_failed else PathState.LOST
+
+    def _probe_link(self, link: IncomingLink | None, now_s: float) -> None:
+        """Test the backup link while the children try theirs, so that silent backups are found at the same time."""
+        if (
+            link is not None
+            and link.connection is not None
+            and not (link.upstreams or link.is_probed or link.is_silent)
+        ):
+            link.is_probed, link.receive_time_s, link.extra_silence_s = True, now_s + link.answer_delay_s, 0.0
+            self._node.send_to_parent(link, Ping(int(now_s * 1000)))
+
+    def _is_candidate_obsolete(self, candidate: Upstream, demand: Demand) -> bool:
+        if candidate.kind is RequestKind.MOVE and demand.kind is not RequestKind.MOVE:
+            return True
+        return candidate.link.source not in candidate.channel.parents
+
+    def _block_channel(self, channel: Channel, now_s: float) -> None:
+        node = self._node
+        if channel.retry_time_s <= now_s:
+            self._schedule_retry(channel, now_s, MAX_BLOCKED_RETRY_DELAY_S)
+        if not channel.is_blocked and channel.watcher is not None:
+            node.report_callback()
+        channel.is_blocked = True
+        if channel.refusal is None:
+            message = f"{node.plan.name} has no reachable parent with a reservation in epoch {node.plan.epoch}"
+            channel.refusal = Refusal("unreachable", message)
+
+    def _schedule_retry(self, channel: Channel, now_s: float, max_delay_s: float) -> None:
+        delay_s = min(max_delay_s, MIN_RETRY_DELAY_S * 2 ** min(channel.retry_count, 16))
+        channel.retry_time_s = now_s + delay_s * self._node.generator.uniform(0.75, 1.25)
+        channel.retry_count += 1
+
+    def _open_upstream(self, channel: Channel, link: IncomingLink, demand: Demand, now_s: float) -> None:
+        node = self._node
+        # An idle link carries no heartbeats, so its silence counts from the expected answer.
+        if not link.upstreams and not link.is_probed:
+            link.receive_time_s, link.extra_silence_s = now_s + link.answer_delay_s, 0.0
+        self._subscription_id += 1
+        deadline_s = now_s + PREPARE_TIMEOUT_S
+        upstream = Upstream(channel, link, self._subscription_id, demand.kind, Phase.PREPARING, deadline_s)
+        channel.candidate = link.upstreams[channel.index] = upstream
+        if demand.kind is RequestKind.MOVE:
+            prepare = Prepare(channel.index, upstream.subscription_id, demand.hop_count, node.plan.epoch or 0)
+            node.send_to_parent(link, prepare)
+        else:
+            upstream.has_alternative = has_alternative(node, channel, link.source, demand)
+            self._send_subscribe(upstream, demand.hop_count, now_s)
+
+    def _send_subscribe(self, upstream: Upstream, hop_count: int, now_s: float) -> None:
+        channel = upstream.channel
+        upstream.phase, upstream.deadline_s = Phase.PENDING, now_s + SUBSCRIBE_TIMEOUT_S
+        upstream.probe_time_s = now_s + CYCLE_PROBE_INTERVAL_S
+        is_backup = upstream.link.source == channel.parents[1]
+        fields = upstream.subscription_id, hop_count, upstream.kind, is_backup, upstream.has_alternative
+        self._node.send_to_parent(upstream.link, Subscribe(channel.index, *fields, channel.watermark))
+
+    def _update_alternatives(self, channel: Channel, demand: Demand) -> None:
+        for upstream in channel.get_upstreams():
+            is_available = has_alternative(self._node, channel, upstream.link.source, demand)
+            if is_available != upstream.has_alternative and upstream.phase in (Phase.PENDING, Phase.GRANTED):
+                upstream.has_alternative = is_available
+                self._node.send_to_parent(upstream.link, SetAlternative(channel.index, is_available))

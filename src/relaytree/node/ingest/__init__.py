@@ -1,0 +1,1 @@
+"""Publishers' requests at an origin."""

@@ -1,0 +1,1 @@
+"""Sockets, polling and memory of the data plane."""

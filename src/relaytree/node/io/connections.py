@@ -1,0 +1,206 @@
+"""Non-blocking TCP connections, plain and with TLS.
+
+They bypass asyncio's transports because the shaper must know exactly when, and how many, bytes reach the kernel.
+"""
+
+import asyncio
+import contextlib
+import os
+import select
+import socket
+import ssl
+import struct
+from collections.abc import Awaitable, Callable, Sequence
+from typing import cast
+
+from relaytree.node.interface import Buffer
+from relaytree.node.io.receive_arena import StreamProgress
+from relaytree.node.io.splicer import MIN_SPLICE_SIZE, Splicer
+from relaytree.runtime.messages import TLS_RECORD_SIZE_BYTES
+
+READ_EVENTS = select.EPOLLIN | select.EPOLLRDHUP
+TCP_KEEPALIVE_IDLE_S = 60
+# From linux/tcp.h. A Python that was built against old headers, as conda-forge's is, lacks it in `socket`.
+TCP_NOTSENT_LOWAT = 25
+TCP_RTO_MIN_US = 45  # Since Linux 6.15. It also bounds the socket's own delayed acknowledgements.
+# With the default of 200 ms, two lost packets on a thin link exceed the delay bound. See journal/many-machines.md.
+MIN_RETRANSMISSION_TIMEOUT_US = 20_000
+MAX_UNPACED_ROUND_TRIP_US = 200
+_TCP_INFO_ROUND_TRIP = struct.Struct("=148xI")  # tcpi_min_rtt
+TLS_HEADER_SIZE = 5
+TLS_RECORD_OVERHEAD = 22
+
+
+def get_congestion_control(tcp_socket: socket.socket) -> bytes:
+    return tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0")
+
+
+def avoid_pacing(listener: socket.socket) -> bytes | None:
+    """If the default congestion control paces, make accepted sockets start with Reno, and return the default.
+
+    BBR arms a timer for each 64 KiB, and a socket that began with BBR keeps doing so. See journal/zero-copy-output.md.
+    """
+    default = get_congestion_control(listener)
+    if not default.startswith(b"bbr"):
+        return None
+    listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
+    return default
+
+
+def restore_pacing(tcp_socket: socket.socket, congestion_control: bytes) -> None:
+    """Give an accepted socket `congestion_control`, unless the round trip is that of a local network."""
+    (round_trip_us,) = _TCP_INFO_ROUND_TRIP.unpack(
+        tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_ROUND_TRIP.size)
+    )
+    if not 0 < round_trip_us <= MAX_UNPACED_ROUND_TRIP_US:
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, congestion_control)
+
+
+class PlainConnection:
+    """Implements `shaper.Connection`. An error in a write is not reported, because the next read repeats it."""
+
+    __slots__ = ("close_callback", "epoll", "progress", "socket", "splicer")
+    FULL_READ_DIVISOR = 1  # A read that yields less than the buffer's size divided by this has emptied the socket.
+
+    def __init__(self, tcp_socket: socket.socket) -> None:
+        self.socket = tcp_socket
+        self.close_callback: Callable[[], None] = lambda: None
+        self.epoll: select.epoll | None = None  # Set once the handshake is complete.
+        self.splicer: Splicer | None = None  # Without it, each write is a copy.
+        self.progress = StreamProgress()
+        tcp_socket.setblocking(False)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        # An idle standby link carries no heartbeat. The kernel's probes keep it in the tables of firewalls.
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, TCP_KEEPALIVE_IDLE_S)
+        with contextlib.suppress(OSError):  # docs/deployment.md has the equivalent for older kernels.
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MIN_US, MIN_RETRANSMISSION_TIMEOUT_US)
+
+    async def connect(self, address: tuple[str, int]) -> None:
+        """`address` has an IP address. The event loop's own method would pass it to a resolver thread."""
+        loop, is_writable = asyncio.get_running_loop(), asyncio.Event()
+        with contextlib.suppress(BlockingIOError):
+            self.socket.connect(address)
+        loop.add_writer(self.socket.fileno(), is_writable.set)
+        try:
+            await is_writable.wait()
+        finally:
+            loop.remove_writer(self.socket.fileno())
+        if error_number := self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            raise OSError(error_number, os.strerror(error_number))
+
+    async def read_exactly(self, size: int) -> bytes:
+        data = b""
+        while len(data) < size:
+            data += await self._read_some(size - len(data))
+        return data
+
+    async def write_all(self, data: bytes) -> None:
+        await asyncio.get_running_loop().sock_sendall(self.socket, data)
+
+    def get_reader(self) -> Callable[[memoryview], int]:
+        """Return a function with the contract of `socket.recv_into`."""
+        return self.socket.recv_into
+
+    def send_buffers(self, buffers: Sequence[Buffer]) -> int:
+        progress, splicer = self.progress, self.splicer
+        previous_size, size = progress.sent_size, 0
+        for buffer in buffers:  # Faster than `sum` and `map` for a few buffers, with cold caches.
+            size += len(buffer)
+        try:
+            if size >= MIN_SPLICE_SIZE and splicer is not None and splicer.is_available:
+                splicer.send_buffers(self.socket, progress, buffers)
+            else:
+                progress.sent_size += os.writev(self.socket.fileno(), buffers)
+        except OSError:
+            pass
+        return progress.sent_size - previous_size
+
+    def confirm_consumption(self, size: int) -> None:
+        progress = self.progress
+        progress.consumed_size = max(progress.consumed_size, min(size, progress.sent_size))
+
+    def handle_writable(self) -> None:
+        pass
+
+    def compute_wire_size(self, size: int) -> int:
+        return size
+
+    def set_unsent_limit(self, size: int) -> None:
+        self.socket.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, size)
+
+    def close(self) -> None:
+        if self.socket.fileno() >= 0:
+            self.close_callback()
+            self.socket.close()
+
+    async def _read_some(self, max_size: int) -> bytes:
+        data = await asyncio.get_running_loop().sock_recv(self.socket, max_size)
+        if not data:
+            raise ConnectionResetError("the peer closed the connection during the handshake")
+        return data
+
+
+class TlsConnection(PlainConnection):
+    """Encrypts in memory, so that the size of each write is known before it is made."""
+
+    FULL_READ_DIVISOR = 4  # A full read yields under half of the buffer.
+
+    def __init__(self, tcp_socket: socket.socket, context: ssl.SSLContext, is_server: bool) -> None:
+        super().__init__(tcp_socket)
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self.tls = context.wrap_bio(self._incoming, self._outgoing, server_side=is_server)
+        self._unsent = memoryview(b"")
+
+    async def run_tls_handshake(self, write: Callable[[bytes], Awaitable[None]]) -> None:
+        """Complete the TLS handshake. It reads record by record, so that later data stays in the socket."""
+        while True:
+            try:
+                self.tls.do_handshake()
+            except ssl.SSLWantReadError:
+                await write(self._outgoing.read())
+                header = await self.read_exactly(TLS_HEADER_SIZE)
+                self._incoming.write(header + await self.read_exactly(int.from_bytes(header[-2:])))
+            else:
+                await write(self._outgoing.read())
+                return
+
+    def get_reader(self) -> Callable[[memoryview], int]:
+        return self._receive_into
+
+    def _receive_into(self, buffer: memoryview) -> int:
+        # Half of the buffer leaves room for a record that earlier reads began, so no plaintext stays behind.
+        size = self.socket.recv_into(buffer, len(buffer) // 2)
+        if not size:
+            return 0
+        self._incoming.write(buffer[:size])
+        size = 0
+        try:
+            while record_size := cast(int, self.tls.read(TLS_RECORD_SIZE_BYTES, cast(bytearray, buffer[size:]))):
+                size += record_size
+        except ssl.SSLWantReadError:
+            if not size:
+                raise BlockingIOError from None
+        return size
+
+    def send_buffers(self, buffers: Sequence[Buffer]) -> int:
+        if self._unsent:
+            return 0
+        data = b"".join(buffers)
+        try:
+            self.tls.write(data)
+        except ssl.SSLError:
+            return 0
+        self._unsent = memoryview(self._outgoing.read())
+        self._unsent = self._unsent[super().send_buffers([self._unsent]) :]
+        if self._unsent and self.epoll is not None:
+            self.epoll.modify(self.socket, READ_EVENTS | select.EPOLLOUT)
+        return len(data)
+
+    def handle_writable(self) -> None:
+        self._unsent = self._unsent[super().send_buffers([self._unsent]) :]
+        if not self._unsent and self.epoll is not None:
+            self.epoll.modify(self.socket, READ_EVENTS)
+
+    def compute_wire_size(self, size: int) -> int:
+        return size + (size + TLS_RECORD_SIZE_BYTES - 1) // TLS_RECORD_SIZE_BYTES * TLS_RECORD_OVERHEAD

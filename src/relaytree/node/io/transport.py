@@ -1,0 +1,221 @@
+"""The data plane on real sockets: it listens, connects, authenticates, and hands connections to the poller."""
+
+import asyncio
+import contextlib
+import ipaddress
+import random
+import socket
+import time
+from collections.abc import AsyncIterator, Coroutine
+from typing import Any
+
+import structlog
+
+from relaytree.model.addresses import split_address
+from relaytree.model.errors import OperationError
+from relaytree.node.forwarding.core import ForwardingCore
+from relaytree.node.io.connections import PlainConnection, TlsConnection, avoid_pacing, restore_pacing
+from relaytree.node.io.poller import Poller
+from relaytree.node.links import handshake
+from relaytree.node.links.handshake import Handshake, Hello
+from relaytree.node.links.wire import LinkProtocolError
+from relaytree.runtime.config import ProcessOptions
+from relaytree.runtime.logs import EventLog
+from relaytree.runtime.tls import Credentials, get_peer_identity
+
+CONNECT_TIMEOUT_S = 1.0  # In addition to the predicted round trips.
+ACCEPT_TIMEOUT_S = 5.0
+MAX_PENDING_HANDSHAKE_COUNT = 1024
+HANDSHAKE_POLL_INTERVAL_S = 0.005
+ACCEPT_RETRY_DELAY_S = 0.1
+
+_logger = structlog.get_logger()
+
+
+class NetworkNode(ForwardingCore):
+    """Implements `interface.DataPlane`, and the core's `Environment`. With `credentials`, links use mutual TLS."""
+
+    def __init__(
+        self, options: ProcessOptions, link_secret: bytes, credentials: Credentials | None, event_log: EventLog
+    ) -> None:
+        super().__init__(options.name, time.monotonic, self, random.Random())
+        self._options, self._link_secret, self._credentials = options, link_secret, credentials
+        self._event_log = event_log
+        self._poller = Poller(self)
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._pending_handshake_count = 0
+        self._congestion_control: bytes | None = None  # The system's default, unless the listener has it.
+
+    @contextlib.asynccontextmanager
+    async def serve_links(self) -> AsyncIterator[None]:
+        with _create_listener(self._options.listen_address) as listener:
+            self._congestion_control = avoid_pacing(listener)
+            self._start_task(self._accept_connections(listener))
+            try:
+                yield
+            finally:
+                self._poller.close()
+                for task in self._tasks:
+                    task.cancel()
+                await asyncio.wait(self._tasks)
+
+    async def probe_peer(self, node: int, timeout_s: float) -> bool:
+        if not 0 <= node < len(self.plan.directory.nodes):
+            return False
+        try:
+            async with asyncio.timeout(timeout_s):
+                with contextlib.closing(await self._open_connection(node)) as connection:
+                    exchange = Handshake(self._link_secret, self.state.get_node_name(node))
+                    await connection.write_all(exchange.create_hello(Hello(True, self.plan.index, 0)))
+                    return await connection.read_exactly(1) == handshake.PROBE_ANSWER
+        except OSError:
+            return False
+
+    def connect_to_source(self, source: int, epoch: int) -> None:
+        timeout_s = CONNECT_TIMEOUT_S + 2 * self.state.incoming_links[source].answer_delay_s
+        self._start_task(self._connect_link(source, epoch, timeout_s))
+
+    def schedule_processing(self) -> None:
+        self._poller.schedule_poll()
+
+    def record_event(self, event: str, **fields: object) -> None:
+        self._event_log.record_event(event, **fields)
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._finish_task)
+
+    def _finish_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.remove(task)
+        if not task.cancelled():
+            task.result()  # An unexpected exception reaches the loop's handler, which stops the process.
+
+    async def _open_connection(self, node: int) -> PlainConnection:
+        address = self.plan.directory.nodes[node].address
+        if address is None:
+            raise ConnectionError(f"node {self.state.get_node_name(node)!r} has no address")
+        family, socket_address = await _resolve_address(address)
+        connection = PlainConnection(socket.socket(family))
+        with contextlib.ExitStack() as stack:
+            stack.callback(connection.close)
+            if self._options.source_host is not None:
+                connection.socket.bind((self._options.source_host, 0))
+            await connection.connect(socket_address)
+            stack.pop_all()
+        return connection
+
+    async def _connect_link(self, source: int, epoch: int, timeout_s: float) -> None:
+        connection = None
+        try:
+            async with asyncio.timeout(timeout_s):
+                connection = await self._run_target_handshake(source, epoch)
+        except LinkProtocolError as error:
+            _logger.warning("link_handshake_failed", source=self.state.get_node_name(source), error=str(error))
+        except OSError:
+            pass  # The core retries, and reports the source if a channel requires it.
+        link = self.links.incoming.attach_source(source, epoch, connection)
+        if link is not None and connection is not None:
+            self._poller.register_connection(connection, link)
+        self.schedule_processing()
+
+    async def _run_target_handshake(self, source: int, epoch: int) -> PlainConnection:
+        connection = await self._open_connection(source)
+        with contextlib.ExitStack() as stack:
+            stack.callback(connection.close)
+            exchange = Handshake(self._link_secret, self.state.get_node_name(source))
+            await connection.write_all(exchange.create_hello(Hello(False, self.plan.index, epoch)))
+            exchange.verify_proof(await connection.read_exactly(handshake.CHALLENGE_SIZE))
+            await connection.write_all(exchange.create_confirmation())
+            if self._credentials is not None:
+                connection = TlsConnection(connection.socket, self._credentials.client_context, is_server=False)
+                await connection.run_tls_handshake(connection.write_all)
+                self._verify_identity(connection, source)
+            stack.pop_all()
+        return connection
+
+    async def _accept_connections(self, listener: socket.socket) -> None:
+        while True:
+            try:
+                tcp_socket, _ = await asyncio.get_running_loop().sock_accept(listener)
+            except OSError as error:
+                _logger.warning("link_accept_failed", error=str(error))
+                await asyncio.sleep(ACCEPT_RETRY_DELAY_S)
+                continue
+            if self._pending_handshake_count >= MAX_PENDING_HANDSHAKE_COUNT:
+                tcp_socket.close()
+            else:
+                self._pending_handshake_count += 1
+                self._start_task(self._accept_link(tcp_socket))
+
+    async def _accept_link(self, tcp_socket: socket.socket) -> None:
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(tcp_socket)
+            try:
+                async with asyncio.timeout(ACCEPT_TIMEOUT_S):
+                    if await self._run_source_handshake(PlainConnection(tcp_socket)):
+                        stack.pop_all()
+            except LinkProtocolError as error:
+                _logger.warning("link_handshake_failed", error=str(error))
+            except OSError:
+                pass  # The target retries.
+            finally:
+                self._pending_handshake_count -= 1
+
+    async def _run_source_handshake(self, connection: PlainConnection) -> bool:
+        """Return whether the connection now belongs to a link."""
+        exchange = Handshake(self._link_secret, self.plan.name)
+        hello = exchange.verify_hello(await connection.read_exactly(handshake.HELLO_SIZE))
+        if hello.is_probe:
+            await connection.write_all(handshake.PROBE_ANSWER)
+            return False
+
+        async def write_within_reservation(data: bytes) -> None:
+            while not self.links.outgoing.reserve_handshake_bytes(hello.target, hello.epoch, len(data)):
+                await asyncio.sleep(HANDSHAKE_POLL_INTERVAL_S)
+            await connection.write_all(data)
+
+        await write_within_reservation(exchange.create_challenge())
+        exchange.verify_proof(await connection.read_exactly(handshake.PROOF_SIZE))
+        if self._credentials is not None:
+            connection = TlsConnection(connection.socket, self._credentials.server_context, is_server=True)
+            await connection.run_tls_handshake(write_within_reservation)
+            self._verify_identity(connection, hello.target)
+        if self._congestion_control is not None:
+            restore_pacing(connection.socket, self._congestion_control)
+        link = self.links.outgoing.attach_target(hello.target, hello.epoch, connection)
+        if link is not None:
+            self._poller.register_connection(connection, link)
+            self.schedule_processing()
+        return link is not None
+
+    def _verify_identity(self, connection: TlsConnection, node: int) -> None:
+        name, expected_name = get_peer_identity(connection.tls.getpeercert() or {}).name, self.state.get_node_name(node)
+        if name != expected_name:
+            raise LinkProtocolError(f"the peer's certificate names {name!r}; expected {expected_name!r}")
+
+
+def _get_address_family(host: str) -> socket.AddressFamily:
+    return socket.AF_INET6 if ":" in host else socket.AF_INET
+
+
+async def _resolve_address(address: str) -> tuple[socket.AddressFamily, Any]:
+    """Only a host name takes the event loop's resolver thread. It gets the family on which the peer listens."""
+    host, port = split_address(address)
+    family = _get_address_family(host)
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        results = await asyncio.get_running_loop().getaddrinfo(host, port, family=family, type=socket.SOCK_STREAM)
+        return family, results[0][4]
+    return family, (host, port)
+
+
+def _create_listener(address: str) -> socket.socket:
+    host, port = split_address(address)
+    try:
+        listener = socket.create_server((host, port), family=_get_address_family(host), backlog=socket.SOMAXCONN)
+    except OSError as error:
+        raise OperationError(f"cannot listen on {address}: {error}") from error
+    listener.setblocking(False)
+    return listener

@@ -1,0 +1,1 @@
+"""The link protocol and the shaping of each link (sans-I/O)."""

@@ -1,0 +1,64 @@
+"""The handshake of a link. Each end proves that it holds the cluster's link secret, bound to both nonces.
+
+target -> source  hello: magic, version, purpose, the target's index and epoch, a nonce, and a proof
+source -> target  a nonce and a proof; sent only when the source has that epoch and it contains the link
+target -> source  a proof
+
+A probe ends after the hello, which the source answers with `PROBE_ANSWER`.
+"""
+
+import hmac
+import secrets
+import struct
+from typing import NamedTuple
+
+from relaytree.node.links.wire import LinkProtocolError
+
+MAGIC = b"RLYT"
+PROTOCOL_VERSION = 1
+NONCE_SIZE = PROOF_SIZE = 16
+_HELLO_FIELDS = struct.Struct(f"!4sB?HQ{NONCE_SIZE}s")
+HELLO_SIZE = _HELLO_FIELDS.size + PROOF_SIZE
+CHALLENGE_SIZE = NONCE_SIZE + PROOF_SIZE
+PROBE_ANSWER = b"\x01"
+
+
+class Hello(NamedTuple):
+    is_probe: bool
+    target: int
+    epoch: int
+
+
+class Handshake:
+    """One end of one handshake. Each proof covers the source's name and every earlier byte."""
+
+    def __init__(self, secret: bytes, source_name: str) -> None:
+        self._transcript = hmac.new(secret, source_name.encode() + b"\0", "sha256")
+
+    def create_hello(self, hello: Hello) -> bytes:
+        return self._append_proof(_HELLO_FIELDS.pack(MAGIC, PROTOCOL_VERSION, *hello, secrets.token_bytes(NONCE_SIZE)))
+
+    def verify_hello(self, message: bytes) -> Hello:
+        magic, version, is_probe, target, epoch, _ = _HELLO_FIELDS.unpack_from(message)
+        if magic != MAGIC:
+            raise LinkProtocolError(f"the connection starts with {magic!r}; expected {MAGIC!r}")
+        if version != PROTOCOL_VERSION:
+            raise LinkProtocolError(f"the peer uses link protocol version {version}; expected {PROTOCOL_VERSION}")
+        self.verify_proof(message)
+        return Hello(is_probe, target, epoch)
+
+    def create_challenge(self) -> bytes:
+        return self._append_proof(secrets.token_bytes(NONCE_SIZE))
+
+    def create_confirmation(self) -> bytes:
+        return self._append_proof(b"")
+
+    def verify_proof(self, message: bytes) -> None:
+        if not hmac.compare_digest(self._append_proof(message[:-PROOF_SIZE]), message):
+            raise LinkProtocolError("the peer's proof does not match this cluster's link secret and the source's name")
+
+    def _append_proof(self, fields: bytes) -> bytes:
+        self._transcript.update(fields)
+        proof = self._transcript.digest()[:PROOF_SIZE]
+        self._transcript.update(proof)
+        return fields + proof

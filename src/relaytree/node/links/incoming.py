@@ -1,0 +1,285 @@
+"""The links from parents: following the plan, connecting, receiving, pings and failure detection."""
+
+import statistics
+from collections.abc import Sequence
+
+from relaytree.model.refusal import Refusal
+from relaytree.node.forwarding import frames
+from relaytree.node.forwarding.state import IncomingLink, NodeState, Phase
+from relaytree.node.forwarding.upstream import UpstreamManager
+from relaytree.node.links.heartbeats import SPARSE_EXTRA_SILENCE_S
+from relaytree.node.links.shaper import TOKEN_WAIT_DURATION_S, Connection
+from relaytree.node.links.wire import (
+    FRAME_ROUTING_HEADER,
+    CatchUp,
+    Heartbeat,
+    LinkProtocolError,
+    MessageKind,
+    Ping,
+    decode_parent_message,
+)
+from relaytree.node.recovery import replay_demand, stale_frames
+
+CHECK_INTERVAL_S = 0.05
+# The silence after which a node suspects a parent and starts repairs. See journal/silent-failures.md.
+SUSPICION_TIMEOUT_S = 0.2
+# The timeout grows by the longest recent stall of the node itself, or of a parent that it suspected falsely. Such
+# stalls mean an overloaded machine, to which repairs would only add load.
+MAX_SUSPICION_EXTENSION_S = 0.5
+STALL_HALF_LIFE_S = 5.0
+# The silence after which a connection is closed. A longer backlog could not reach viewers in time, and would only
+# delay the live frames behind it.
+PARENT_TIMEOUT_S = 1.0
+PING_INTERVAL_S = 1.0
+DELAY_SAMPLE_COUNT = 5
+MIN_RECONNECT_DELAY_S = 0.05
+MAX_RECONNECT_DELAY_S = 0.4
+MAX_OUTBOX_BYTES = 4 << 20
+
+
+class IncomingLinkManager:
+    def __init__(self, node: NodeState, upstreams: UpstreamManager) -> None:
+        self._node, self._upstreams = node, upstreams
+        self.reconnect_times_s: dict[IncomingLink, float] = {}
+        self.token_wait_end_s = 0.0  # Until this time, a frame probably waits for tokens at a parent.
+        self.partial_links: set[IncomingLink] = set()  # Their last read ended inside a message, such as a keyframe.
+        self._stall_s = 0.0
+
+    def attach_source(self, source: int, epoch: int, connection: Connection | None) -> IncomingLink | None:
+        """Take the result of `Environment.connect_to_source`. Return the link, or None if the connection is closed."""
+        node = self._node
+        link = node.incoming_links.get(source)
+        if link is not None and link.connecting_epoch == epoch:
+            link.connecting_epoch = None
+            if connection is None:
+                self.close_link(link)
+            else:
+                self._start_link(link, connection)
+                return link
+        if connection is not None:
+            connection.close()
+        return None
+
+    def close_link(self, link: IncomingLink) -> None:
+        """Handle the failure of the link's connection, or of an attempt to connect."""
+        node = self._node
+        if link.upstreams:
+            node.counters.link_failure_count += 1
+            link.is_required = True
+            node.report_callback()
+        self._disconnect_source(link)
+        delay_s = min(MAX_RECONNECT_DELAY_S, MIN_RECONNECT_DELAY_S * 2 ** min(link.failure_count, 8))
+        link.failure_count += 1
+        self.reconnect_times_s[link] = node.clock() + delay_s * node.generator.uniform(0.75, 1.25)
+
+    def receive_from_sources(self, reads: Sequence[frames.Read], now_s: float) -> None:
+        """Handle the bytes of `reads`, which must never change.
+
+        A link with invalid bytes is closed. Its `LinkProtocolError` is raised after the other reads are handled.
+        """
+        recent_time_s, total_size = now_s - stale_frames.MIN_SILENCE_S, 0
+        for link, _, offset, end in reads:
+            if link.receive_time_s < recent_time_s or link.is_silent:
+                self._end_silence(link, now_s - link.receive_time_s)
+            link.receive_time_s, size = now_s, end - offset
+            link.received_size += size
+            total_size += size
+        self._node.counters.received_bytes += total_size
+        remaining_reads, errors = iter(reads), []
+        while (read := frames.forward_steady_frames(self._node.channel_table, remaining_reads)) is not None:
+            try:
+                self._parse_messages(read, now_s)
+            except LinkProtocolError as error:
+                self.close_link(read[0])
+                errors.append(f"{self._node.get_node_name(read[0].source)}: {error}")
+        if errors:
+            raise LinkProtocolError("; ".join(errors))
+
+    def _end_silence(self, link: IncomingLink, silence_s: float) -> None:
+        if silence_s > stale_frames.MIN_SILENCE_S + link.extra_silence_s:
+            stale_frames.expect_stale_frames(self._node, link, silence_s)
+        if link.is_silent:
+            if silence_s < SUSPICION_TIMEOUT_S + MAX_SUSPICION_EXTENSION_S:
+                self._stall_s = max(self._stall_s, min(silence_s, MAX_SUSPICION_EXTENSION_S))
+            link.is_silent = False
+            self._handle_reachable_source(link)
+
+    def _parse_messages(self, read: frames.Read, now_s: float) -> None:
+        """Handle a read whose first message is incomplete, or is not a live frame of a steady channel."""
+        link, data, offset, end = read
+        if link.connection is None:  # An earlier read was invalid.
+            return
+        parser, table = link.parser, self._node.channel_table
+        while offset < end:
+            message, offset = parser.read_message(data, offset, end)
+            if message is not None and (
+                message[0] or frames.forward_steady_frames(table, [(link, message, 0, len(message))])
+            ):
+                self._handle_parent_message(link, message, now_s)
+            if offset < end:
+                rest = frames.forward_steady_frames(table, [(link, data, offset, end)])
+                offset = end if rest is None else rest[2]
+        if parser.missing_size:
+            self.partial_links.add(link)
+        else:
+            self.partial_links.discard(link)
+
+    def _handle_parent_message(self, link: IncomingLink, data: bytes, now_s: float) -> None:
+        if data[0] == MessageKind.CONTROL:
+            message = decode_parent_message(data)
+            if isinstance(message, CatchUp):
+                if message.channel in link.upstreams:
+                    replay_demand.handle_catch_up(self._node, link.upstreams[message.channel].channel, message)
+            elif not isinstance(message, Heartbeat):
+                self._upstreams.handle_message(link, message)
+            else:
+                link.is_probed = False
+                link.extra_silence_s = SPARSE_EXTRA_SILENCE_S if message.is_sparse else 0.0
+                if message.ping_time_ms is not None:
+                    self._record_round_trip(link, now_s * 1000 - message.ping_time_ms)
+            return
+        frame = data if data[0] == MessageKind.FRAME else link.assembler.add_fragment(data)
+        if frame is None:
+            self.token_wait_end_s = now_s + TOKEN_WAIT_DURATION_S
+            return
+        upstream = link.upstreams.get(FRAME_ROUTING_HEADER.unpack_from(frame)[1])
+        if upstream is None or upstream.phase is not Phase.GRANTED:
+            return
+        if frame is data:
+            frames.receive_live_frame(self._node, upstream, frame)
+        else:
+            frames.receive_background_frame(self._node, upstream.channel, frame)
+
+    def _record_round_trip(self, link: IncomingLink, round_trip_ms: float) -> None:
+        """The answer to a ping waits in the queue of live frames; the lowest round trip is that of an empty queue."""
+        link.min_round_trip_ms = min(link.min_round_trip_ms, round_trip_ms)
+        link.delay_samples_ms.append(round_trip_ms - link.min_round_trip_ms / 2)
+        del link.delay_samples_ms[:-DELAY_SAMPLE_COUNT]
+        delay_ms = statistics.median(link.delay_samples_ms)
+        if len(link.delay_samples_ms) == DELAY_SAMPLE_COUNT and delay_ms > link.row.hop_delay_ms:
+            self._node.slow_links[link] = delay_ms
+        else:
+            self._node.slow_links.pop(link, None)
+
+    def update_links(self) -> None:
+        node = self._node
+        rows, links = node.plan.incoming_links, node.incoming_links
+        for source in [source for source in links if source not in rows]:
+            link = links.pop(source)
+            self._disconnect_source(link)
+            self.reconnect_times_s.pop(link, None)
+        for source, row in rows.items():
+            if source not in links:
+                links[source] = IncomingLink(source, row)
+            elif links[source].row is row:
+                continue
+            link = links[source]
+            link.row = row
+            self.close_if_unused(link)
+            if link not in self.reconnect_times_s:
+                self._connect_link(link)
+
+    def close_if_unused(self, link: IncomingLink) -> None:
+        if not link.row.limit_kbps and not link.upstreams and link.connection is not None:
+            self._disconnect_source(link)
+            self._node.report_callback()
+
+    def _connect_link(self, link: IncomingLink) -> None:
+        if link.connection is None and link.connecting_epoch is None and (link.row.limit_kbps or link.upstreams):
+            link.connecting_epoch = self._node.plan.epoch or 0
+            self._node.environment.connect_to_source(link.source, link.connecting_epoch)
+
+    def _start_link(self, link: IncomingLink, connection: Connection) -> None:
+        was_reachable = link.is_reachable
+        link.connection, link.failure_count, link.is_silent = connection, 0, False
+        link.receive_time_s = self._node.clock() + link.answer_delay_s
+        self._node.pending_outboxes[link] = None
+        if not was_reachable:
+            self._handle_reachable_source(link)
+
+    def _handle_reachable_source(self, link: IncomingLink) -> None:
+        node = self._node
+        for upstream in link.upstreams.values():
+            node.mark_changed(upstream.channel)
+        for channel in node.channels.values():
+            if link.source in channel.parents:
+                if channel.is_healthy:
+                    node.mark_changed(channel)
+                else:
+                    self._upstreams.allow_retry(channel)
+        if link.is_required:
+            link.is_required = False
+            node.report_callback()
+
+    def _disconnect_source(self, link: IncomingLink) -> None:
+        node = self._node
+        refusal = Refusal("unreachable", f"{node.plan.name} has no connection to {node.get_node_name(link.source)}")
+        for upstream in list(link.upstreams.values()):
+            self._upstreams.fail_upstream(upstream, refusal, is_known_to_parent=True)
+        if link.connection is not None:
+            link.connection.close()
+        link.reset_connection()
+        node.pending_outboxes.pop(link, None)
+        node.slow_links.pop(link, None)
+        self.partial_links.discard(link)
+
+    def flush_outboxes(self) -> bool:
+        """Return whether every connection accepted its requests."""
+        links, self._node.pending_outboxes = self._node.pending_outboxes, {}
+        for link in links:
+            if link.connection is not None and link.outbox:
+                del link.outbox[: link.connection.send_buffers([bytes(link.outbox)])]
+                if link.outbox:
+                    self._node.pending_outboxes[link] = None
+                self.close_if_unused(link)
+        return not self._node.pending_outboxes
+
+    def reconnect_due_links(self, now_s: float) -> None:
+        for link in [link for link, time_s in self.reconnect_times_s.items() if time_s <= now_s]:
+            del self.reconnect_times_s[link]
+            self._connect_link(link)
+
+    def handle_own_stall(self, stall_s: float) -> None:
+        node, now_s = self._node, self._node.clock()
+        self._stall_s = max(self._stall_s, min(stall_s, MAX_SUSPICION_EXTENSION_S))
+        for link in node.incoming_links.values():
+            if stale_frames.MIN_SILENCE_S < stall_s <= PARENT_TIMEOUT_S:
+                stale_frames.expect_stale_frames(node, link, now_s - link.receive_time_s)
+            link.receive_time_s = max(link.receive_time_s, min(now_s, link.receive_time_s + stall_s))
+            if stall_s > PARENT_TIMEOUT_S and link.upstreams:  # What waits in the socket is stale.
+                for upstream in link.upstreams.values():
+                    upstream.channel.loss_time_s = now_s - stall_s
+                self._disconnect_source(link)
+                self._connect_link(link)
+
+    def check_links(self, now_s: float) -> bool:
+        """Send pings and detect silence. Return whether any link requires another check."""
+        node = self._node
+        self._stall_s *= 0.5 ** (CHECK_INTERVAL_S / STALL_HALF_LIFE_S)
+        suspicion_time_s = now_s - SUSPICION_TIMEOUT_S - self._stall_s
+        is_check_required = False
+        for link in node.incoming_links.values():
+            if link.upstreams or link.is_silent or link.is_probed:
+                is_check_required = True
+                is_silent = link.receive_time_s + link.extra_silence_s < suspicion_time_s
+                if is_silent or link.ping_time_s <= now_s:
+                    self._check_link(link, now_s, is_silent)
+        return is_check_required
+
+    def _check_link(self, link: IncomingLink, now_s: float, is_silent: bool) -> None:
+        node = self._node
+        if is_silent and not link.is_silent:
+            link.is_silent = link.is_required = True
+            link.ping_time_s = now_s
+            node.counters.suspicion_count += 1
+            node.report_callback()
+            for upstream in link.upstreams.values():
+                node.mark_changed(upstream.channel)
+        if link.connection is None:
+            return
+        silence_s = now_s - link.receive_time_s - link.extra_silence_s
+        if silence_s > PARENT_TIMEOUT_S or len(link.outbox) > MAX_OUTBOX_BYTES:
+            self.close_link(link)
+        elif link.ping_time_s <= now_s:
+            link.ping_time_s = now_s + PING_INTERVAL_S * node.generator.uniform(0.8, 1.0)
+            node.send_to_parent(link, Ping(int(now_s * 1000), link.received_size))

@@ -1,0 +1,1 @@
+"""Recovery of missing and late frames (sans-I/O)."""

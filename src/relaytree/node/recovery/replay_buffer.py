@@ -1,0 +1,155 @@
+"""The recent frames of one channel, and which of them are missing."""
+
+from collections.abc import Iterator, Mapping
+from itertools import chain
+
+from relaytree.node.forwarding.channel_table import ChannelTable
+from relaytree.node.interface import GAP_TIMEOUT_S, Buffer, read_origin_time_us
+from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_HEADER
+
+
+class ReplayBuffer(Mapping[int, Buffer]):
+    """The frames by sequence number. The hot path appends to `table` directly, and `table` expires the frames."""
+
+    __slots__ = ("_channel", "_earlier_positions", "_floor", "_replay_limit", "slot", "table")
+
+    def __init__(self, table: ChannelTable, channel: int) -> None:
+        self.table, self.slot, self._channel = table, table.allocate_slot(channel), channel
+        self._earlier_positions: dict[int, int] = {}  # By sequence number, of the frames that precede the tail.
+        self._floor: int | None = None  # Each frame above this one is buffered or awaited.
+        self._replay_limit = 1
+
+    @property
+    def last_sequence(self) -> int:
+        """The highest that is known to exist. Sequence numbers start at 1 << 32."""
+        return self.table.last_sequences[self.slot]
+
+    @property
+    def keyframe_sequence(self) -> int | None:
+        return self.table.keyframe_sequences[self.slot] or None
+
+    @property
+    def expired_sequence(self) -> int:
+        """Frames up to this one are not kept."""
+        return self.table.expired_sequences[self.slot]
+
+    @property
+    def replay_limit(self) -> int:
+        """Frames below this one are not awaited."""
+        return max(self._replay_limit, self.expired_sequence + 1)
+
+    def __getitem__(self, sequence: int) -> Buffer:
+        table, slot = self.table, self.slot
+        if sequence <= table.expired_sequences[slot]:
+            raise KeyError(sequence)
+        tail, index = table.collect_tail(slot), sequence - table.last_sequences[slot] - 1
+        return table.get_frame(tail[index] if -len(tail) <= index < 0 else self._earlier_positions[sequence])
+
+    def __contains__(self, sequence: object) -> bool:
+        table, slot = self.table, self.slot
+        if not isinstance(sequence, int) or sequence <= table.expired_sequences[slot]:
+            return False
+        return 0 <= table.last_sequences[slot] - sequence < len(table.collect_tail(slot)) or (
+            sequence in self._earlier_positions
+        )
+
+    def __iter__(self) -> Iterator[int]:
+        self.trim_positions()
+        return chain(self._earlier_positions, self._get_tail_sequences())
+
+    def __len__(self) -> int:
+        self.trim_positions()
+        return len(self._earlier_positions) + len(self._get_tail_sequences())
+
+    def add_frame(self, sequence: int, frame: Buffer, is_keyframe: bool) -> bool:
+        """Return whether the frame is new."""
+        table, slot = self.table, self.slot
+        if sequence > table.last_sequences[slot]:
+            self.note_sequence(sequence - 1)
+            table.advance_sequence(slot, sequence, frame)
+        elif sequence <= self.expired_sequence or sequence in self:
+            return False
+        else:
+            self._earlier_positions[sequence] = table.store_buffer(frame)
+        if is_keyframe:
+            self.note_keyframe(sequence)
+        return True
+
+    def note_sequence(self, sequence: int) -> None:
+        """Record that the frames through `sequence` exist."""
+        table, slot = self.table, self.slot
+        if sequence > table.last_sequences[slot]:
+            self._earlier_positions.update(zip(self._get_tail_sequences(), table.collect_tail(slot), strict=True))
+            table.advance_sequence(slot, sequence, None)
+
+    def note_keyframe(self, sequence: int | None) -> None:
+        self.table.keyframe_sequences[self.slot] = max(self.keyframe_sequence or 0, sequence or 0)
+
+    def require_frames_after(self, sequence: int) -> None:
+        self._floor = sequence if self._floor is None else min(self._floor, sequence)
+
+    def skip_frames_through(self, sequence: int) -> None:
+        self._floor = max(self._floor or 0, sequence)
+
+    def forget_missing_frames(self) -> None:
+        """Await no frame until the next `require_frames_after`. Unlike `abandon_frames_before`, this is not final."""
+        self._floor = None
+
+    def get_contiguous_sequence(self) -> int | None:
+        """Return the sequence number before the first awaited frame, or None if no frame is required."""
+        if self._floor is None:
+            return None
+        sequence = max(self._floor, self.replay_limit - 1)
+        while sequence + 1 in self._earlier_positions:
+            sequence += 1
+        self._floor = self.last_sequence if sequence + 1 in self._get_tail_sequences() else sequence
+        return self._floor
+
+    def find_contiguous_start(self, last_sequence: int) -> int:
+        """Return the lowest sequence number from which every frame through `last_sequence` is buffered."""
+        tail_sequences = self._get_tail_sequences()
+        sequence = tail_sequences.start if last_sequence in tail_sequences else last_sequence + 1
+        while sequence - 1 in self._earlier_positions:
+            sequence -= 1
+        return min(max(sequence, self.expired_sequence + 1), last_sequence + 1)
+
+    def is_complete_through(self, sequence: int) -> bool:
+        return (self.get_contiguous_sequence() or 0) >= sequence
+
+    def has_frames(self, first_sequence: int, last_sequence: int) -> bool:
+        return all(sequence in self for sequence in range(max(first_sequence, self.replay_limit), last_sequence + 1))
+
+    def is_frame_demoted(self, sequence: int) -> bool:
+        frame = self.get(sequence)
+        return frame is not None and FRAME_HEADER.unpack_from(frame)[2] == EXCESS_WATERMARK
+
+    def is_frame_overdue(self, sequence: int) -> bool:
+        """Return whether frame `sequence` is buffered, and so old that no running stream still waits for it."""
+        frame, newest_frame = self.get(sequence), self.get(self.last_sequence)
+        if frame is None or newest_frame is None:
+            return False
+        return read_origin_time_us(newest_frame) - read_origin_time_us(frame) > GAP_TIMEOUT_S * 1e6
+
+    def abandon_frames_before(self, sequence: int) -> None:
+        self._replay_limit = max(self._replay_limit, sequence)
+        self.note_sequence(sequence - 1)
+
+    def trim_positions(self) -> None:
+        """Free the positions of expired frames, which no method returns."""
+        table, slot = self.table, self.slot
+        sequence = table.expired_sequences[slot]
+        del table.collect_tail(slot)[: sequence - table.last_sequences[slot] or None]
+        if self._earlier_positions:
+            self._earlier_positions = {key: value for key, value in self._earlier_positions.items() if key > sequence}
+
+    def release_slot(self) -> None:
+        """Drop the frames, and move to a table of its own, so that no remaining reference reaches another channel."""
+        self.table.release_slot(self._channel)
+        self.table, self._channel = ChannelTable(), 0
+        self.slot = self.table.allocate_slot(0)
+        self._earlier_positions.clear()
+
+    def _get_tail_sequences(self) -> range:
+        """Includes the expired frames that are not yet trimmed."""
+        end_sequence = self.last_sequence + 1
+        return range(end_sequence - len(self.table.collect_tail(self.slot)), end_sequence)

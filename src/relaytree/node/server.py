@@ -1,0 +1,113 @@
+"""A node's routes and metrics."""
+
+import itertools
+from collections.abc import AsyncIterator, Iterator
+from contextlib import asynccontextmanager
+
+import msgspec
+from aiohttp import web
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
+
+from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
+from relaytree.model.refusal import Refusal
+from relaytree.node.ingest.publishing import PublishingService
+from relaytree.node.interface import DataPlane
+from relaytree.node.requests import get_unready_reason
+from relaytree.node.viewers.subscriptions import SubscriptionService
+from relaytree.runtime.config import ClusterConfig, ProcessOptions
+from relaytree.runtime.http import HttpServer, create_json_response
+from relaytree.runtime.metrics import METRIC_PREFIX
+
+
+class NodeApi:
+    """Adds a node's routes and metrics to `server`."""
+
+    def __init__(self, data_plane: DataPlane, server: HttpServer) -> None:
+        self._data_plane = data_plane
+        self._subscriptions = subscriptions = SubscriptionService(data_plane)
+        self._publishing = publishing = PublishingService(data_plane)
+        self._reported_delay_counts = [0] * DELAY_BUCKET_COUNT
+        frames_path, stream_path = "/v1/channels/{channel:[^/]+}/frames", "/v1/channels/{channel:[^/]+}/stream.ts"
+        server.add_route("GET", frames_path, "view", subscriptions.get_frames)
+        server.add_route("PUT", frames_path, "publish", publishing.put_frames)
+        server.add_route("GET", stream_path, "view", subscriptions.get_transport_stream)
+        server.add_route("PUT", stream_path, "publish", publishing.put_transport_stream)
+        server.add_route("POST", stream_path, "publish", publishing.put_transport_stream)  # The default of ffmpeg.
+        server.add_route("PATCH", "/v1/subscriptions/{id}", "view", subscriptions.patch_subscription)
+        server.add_route("GET", "/v1/status", "admin", self._get_status)
+        server.metrics.add_source(self._collect_metrics)
+        end_counts = subscriptions.scheduler.end_counts
+        server.metrics.add_labeled_counter("viewer_ends", "Streams that the edge ended.", "reason", lambda: end_counts)
+
+    def take_delay_histogram(self) -> list[int]:
+        """Return the frame counts per bucket of `model.delay_histogram` since the previous call."""
+        previous_counts = self._reported_delay_counts
+        self._reported_delay_counts = counts = self._subscriptions.delay_frame_counts.copy()
+        return [count - previous_count for count, previous_count in zip(counts, previous_counts, strict=True)]
+
+    def close_streams(self) -> None:
+        refusal = Refusal("shutdown", f"{self._data_plane.plan.name} is stopping")
+        self._subscriptions.close_all(refusal)
+        self._publishing.close_all(refusal)
+
+    async def _get_status(self, request: web.Request) -> web.Response:
+        plan = self._data_plane.plan
+        publishers = {
+            plan.directory.channels[channel].name: {
+                "frame_count": publication.frame_count,
+                "last_sequence": publication.last_sequence,
+                "size_bytes": publication.size_bytes,
+                "envelope": msgspec.structs.asdict(plan.get_envelope(channel)),
+                "requested_envelope": msgspec.structs.asdict(publication.requested_envelope),
+            }
+            for channel, publication in self._publishing.publications.items()
+        }
+        status = msgspec.structs.asdict(self._data_plane.get_status())
+        return create_json_response(
+            status | {"subscription_count": len(self._subscriptions.subscriptions), "publishers": publishers}
+        )
+
+    def _collect_metrics(self) -> Iterator[Metric]:
+        """Yield node totals only: a label per channel or per link would give a series per (channel, edge) pair."""
+        status, subscriptions = self._data_plane.get_status(), self._subscriptions
+        channels, links, scheduler = status.channels.values(), status.links, subscriptions.scheduler
+        gauges = [
+            ("ready", "1 if the node can serve requests.", self._data_plane.is_ready()),
+            ("epoch", "The adopted epoch, or 0.", status.epoch or 0),
+            ("draining", "1 if the node is draining.", status.is_draining),
+            ("channels", "Channels that the node carries.", len(channels)),
+            ("child_subscriptions", "Subscriptions of overlay children.", sum(len(c.children) for c in channels)),
+            ("viewers", "Viewers that open subscriptions stand for.", sum(c.viewer_count for c in channels)),
+            ("subscriptions", "Open viewer requests.", len(subscriptions.subscriptions)),
+            ("publishers", "Connected publishers.", len(self._publishing.publications)),
+            ("links", "Connected outgoing links.", sum(link.is_connected for link in links)),
+            ("reserved_mbps", "Reservations of outgoing links.", sum(link.reserved_mbps for link in links)),
+            ("queued_bytes", "Bytes that wait in link shapers.", sum(link.queued_bytes for link in links)),
+        ]
+        for name, description, value in gauges:
+            yield GaugeMetricFamily(METRIC_PREFIX + name, description, value)
+        for name, value in msgspec.structs.asdict(status.counters).items():
+            metric_name = name.replace("_count", "s")
+            yield CounterMetricFamily(METRIC_PREFIX + metric_name, f"Overlay {metric_name.replace('_', ' ')}.", value)
+        yield CounterMetricFamily(METRIC_PREFIX + "viewer_bytes", "Bytes written to viewers.", scheduler.sent_bytes)
+        yield CounterMetricFamily(METRIC_PREFIX + "viewer_gaps", "Gaps in viewers' streams.", scheduler.gap_count)
+        bounds = [*(str(bound_ms / 1000) for bound_ms in DELAY_BUCKET_BOUNDS_MS), "+Inf"]
+        yield HistogramMetricFamily(
+            METRIC_PREFIX + "frame_delay_seconds",
+            "Origin-to-edge delay of the live frames of watched channels, by the two wall clocks.",
+            buckets=list(zip(bounds, itertools.accumulate(subscriptions.delay_frame_counts), strict=True)),
+            sum_value=subscriptions.delay_sum_s,
+        )
+
+
+@asynccontextmanager
+async def serve_api(data_plane: DataPlane, config: ClusterConfig, options: ProcessOptions) -> AsyncIterator[NodeApi]:
+    """Serve the node's HTTP API. On exit, viewers get an end record and publishers an error."""
+    server = HttpServer(config.get_token_role, lambda: get_unready_reason(data_plane))
+    api = NodeApi(data_plane, server)
+    try:
+        await server.start_for_process(config, options)
+        yield api
+    finally:
+        api.close_streams()
+        await server.close()

@@ -1,0 +1,1 @@
+"""Viewers' requests at an edge."""

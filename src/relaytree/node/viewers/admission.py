@@ -1,0 +1,168 @@
+"""Where the stream of a waiting viewer starts, and when its request is refused instead (sans-I/O).
+
+A stream starts only when the edge has every frame from its first one to the newest. So no live frame waits for a
+replay that the viewer asked for, and a replay that stops causes no gap in mid-stream. No stream starts on a stale or
+excess frame either: the next frames may have low priority too, and would starve on a link without spare.
+"""
+
+import math
+from collections.abc import Iterable
+
+from relaytree.model.refusal import Refusal
+from relaytree.model.sizing import REPLAY_DURATION_S
+from relaytree.node.interface import KEEPALIVE_INTERVAL_S, DataPlane, read_origin_time_us
+from relaytree.node.viewers.liveness import LivenessEstimator
+from relaytree.node.viewers.viewer import Viewer
+
+# These count from the request. The first leaves 0.35 s of the promised 2 s to a busy machine and to the connection.
+ADMISSION_TIMEOUT_S = 1.65
+# For a pair that the plan refuses. After the loss of an origin all its viewers retry at once, and reach the edge late.
+PLANNED_REFUSAL_TIMEOUT_S = 1.3
+NO_PUBLISHER_TIMEOUT_S = 0.5  # A publisher that connected just before the request is not yet known at the edge.
+EXPIRING_REPLAY_TIMEOUT_S = 0.8  # For frames older than `REPLAY_DURATION_S`, which a node may buffer a little longer.
+_TIMEOUTS_S = (NO_PUBLISHER_TIMEOUT_S, EXPIRING_REPLAY_TIMEOUT_S, PLANNED_REFUSAL_TIMEOUT_S, ADMISSION_TIMEOUT_S)
+_MIN_MEASURED_SPAN_S = 0.4  # Of the frames from which the frame interval is measured.
+_SPAN_TOLERANCE_S = 0.03  # The publisher's jitter must not make frames seem expired while they are buffered.
+_PLAYER_POLL_INTERVAL_S = 0.1  # For a viewer that waits for a keyframe beyond `ADMISSION_TIMEOUT_S`.
+
+
+def compute_next_deadline_s(viewer: Viewer, now_s: float) -> float:
+    """Return when the decision on `viewer` can next change without new data."""
+    deadlines_s = (viewer.request_time_s + timeout_s for timeout_s in _TIMEOUTS_S)
+    return min((each for each in deadlines_s if each > now_s), default=now_s + _PLAYER_POLL_INTERVAL_S)
+
+
+class Admission:
+    """Decides by what the edge has learned since it began to watch `channel`. The feed sets the public fields."""
+
+    def __init__(self, channel: int, data_plane: DataPlane, liveness: LivenessEstimator) -> None:
+        self._channel, self._data_plane, self._liveness = channel, data_plane, liveness
+        self._definition = data_plane.plan.directory.channels[channel]
+        self.last_sequence = -1  # The highest that is known to exist.
+        self.ended_sequence = -1  # Frames up to this one belong to a stream that has ended.
+        self.has_publisher: bool | None = None  # None until a frame or a keepalive arrives.
+        self.upstream_refusal: Refusal | None = None
+        self.grant_time_s = math.inf  # Of the first grant since `upstream_refusal`.
+
+    def select_starts(
+        self, viewers: Iterable[Viewer], now_s: float, live_sequence: int | None
+    ) -> list[tuple[Viewer, int, int]]:
+        """Return (viewer, first sequence number, first frame) of those that can start, and request what others lack.
+
+        A gap precedes the first frame if the two numbers differ. `live_sequence` is the next live frame, if known.
+        """
+        if self.last_sequence < 0:  # The grant tells which frames have expired.
+            return []
+        contiguous_sequence = self._data_plane.find_contiguous_start(self._channel, self.last_sequence)
+        is_idle = live_sequence == self.last_sequence + 1
+        is_live, starts = self._is_live(now_s) and (is_idle or not self._is_newest_frame_demoted()), []
+        for viewer in viewers:
+            sequence = self._get_first_sequence(viewer, live_sequence)
+            if sequence is None:
+                continue
+            first_frame = max(sequence, contiguous_sequence)
+            if sequence == first_frame or self._is_resumption_expired(viewer, now_s):
+                if is_live and (first_frame <= self.last_sequence or first_frame == live_sequence):
+                    starts.append((viewer, sequence, first_frame))
+            elif sequence != viewer.replay_sequence:
+                viewer.replay_sequence = sequence
+                self._data_plane.request_replay(self._channel, sequence - 1)
+        return starts
+
+    def find_refusal(self, viewer: Viewer, now_s: float) -> Refusal | None:
+        """Return the answer for a viewer that could not start, or None if it waits on."""
+        request_time_s = viewer.request_time_s
+        if self.has_publisher is False and self._liveness.is_fresh(now_s):
+            is_due = now_s >= request_time_s + NO_PUBLISHER_TIMEOUT_S
+            return Refusal("no_publisher", f"{self._definition.name} has no publisher") if is_due else None
+        if now_s < request_time_s + ADMISSION_TIMEOUT_S:
+            is_due = now_s >= request_time_s + PLANNED_REFUSAL_TIMEOUT_S and not self._liveness.is_fresh(now_s)
+            return self._data_plane.plan.refusals.get(self._channel) if is_due else None
+        timeout_s = viewer.keyframe_timeout_s if viewer.after_sequence is None else ADMISSION_TIMEOUT_S
+        if timeout_s is None or not self._is_live(now_s):
+            return self._describe_outage(ADMISSION_TIMEOUT_S, now_s)
+        if now_s < request_time_s + timeout_s:
+            return None
+        if self._is_waiting_for_live_frame(viewer, now_s):
+            return self._describe_outage(timeout_s, now_s)
+        return self._describe_missing_start(viewer, timeout_s)
+
+    def _describe_outage(self, timeout_s: float, now_s: float) -> Refusal:
+        if (
+            now_s >= self.grant_time_s + KEEPALIVE_INTERVAL_S
+        ):  # Until data is due, the refusal is the cause of the wait.
+            self.upstream_refusal = None
+        plan, name = self._data_plane.plan, self._definition.name
+        message = f"{plan.name} has received no live data of {name} from its origin for {timeout_s:g} s"
+        return plan.refusals.get(self._channel) or self.upstream_refusal or Refusal("unreachable", message)
+
+    def describe_stall(self, timeout_s: float, now_s: float) -> Refusal:
+        """Explain the end of a stream. A full backup link is only a consequence of the lost path."""
+        refusal = self._describe_outage(timeout_s, now_s)
+        if refusal is self.upstream_refusal and refusal.reason != "unreachable":
+            return Refusal("unreachable", f"the path has failed, and its repair was refused: {refusal.message}")
+        return refusal
+
+    def _is_live(self, now_s: float) -> bool:
+        is_timely = self._liveness.is_fresh(now_s) and not self._liveness.is_late
+        return (
+            bool(self.has_publisher)
+            and is_timely
+            and self._data_plane.is_newest_sequence(self._channel, self.last_sequence)
+        )
+
+    def _is_newest_frame_demoted(self) -> bool:
+        return self._data_plane.is_frame_demoted(self._channel, self.last_sequence)
+
+    def _is_waiting_for_live_frame(self, viewer: Viewer, now_s: float) -> bool:
+        """Return whether the viewer lacks no replayed frame, and would start if the newest frame were not demoted."""
+        sequence = self._get_first_sequence(viewer, None)
+        if sequence is None or not self._is_newest_frame_demoted():
+            return False
+        contiguous_sequence = self._data_plane.find_contiguous_start(self._channel, self.last_sequence)
+        return contiguous_sequence <= sequence <= self.last_sequence or self._is_resumption_expired(viewer, now_s)
+
+    def _get_first_sequence(self, viewer: Viewer, live_sequence: int | None) -> int | None:
+        if viewer.after_sequence is not None:
+            return viewer.after_sequence + 1
+        if viewer.keyframe_timeout_s is None:
+            return live_sequence
+        keyframe = self._data_plane.get_keyframe_sequence(self._channel)
+        return keyframe if keyframe is not None and self.ended_sequence < keyframe <= self.last_sequence else None
+
+    def _is_resumption_expired(self, viewer: Viewer, now_s: float) -> bool:
+        """Return whether the viewer's `after` is older than the replay buffers, which permits a leading gap."""
+        if viewer.after_sequence is None:
+            return False
+        frames, sequence = self._data_plane.get_buffered_frames(self._channel), viewer.after_sequence + 1
+        if (
+            now_s >= viewer.request_time_s + EXPIRING_REPLAY_TIMEOUT_S
+            and self._estimate_age_s(sequence) >= REPLAY_DURATION_S
+        ):
+            return True
+        replay_limit = self._data_plane.get_replay_limit(self._channel)
+        while sequence < replay_limit and sequence in frames:
+            sequence += 1
+        return sequence < replay_limit
+
+    def _estimate_age_s(self, sequence: int) -> float:
+        """Return how much older frame `sequence` is than the newest. A stream may not have its declared frame rate."""
+        frames = self._data_plane.get_buffered_frames(self._channel)
+        oldest_sequence = self._data_plane.find_contiguous_start(self._channel, self.last_sequence)
+        if sequence < oldest_sequence < self.last_sequence:
+            span_us = read_origin_time_us(frames[self.last_sequence]) - read_origin_time_us(frames[oldest_sequence])
+            if (span_s := span_us / 1e6) >= _MIN_MEASURED_SPAN_S:
+                interval_s = (span_s - _SPAN_TOLERANCE_S) / (self.last_sequence - oldest_sequence)
+                return span_s + interval_s * (oldest_sequence - sequence)
+        return (self.last_sequence - sequence) / self._definition.fps
+
+    def _describe_missing_start(self, viewer: Viewer, timeout_s: float) -> Refusal:
+        name, sequence = self._definition.name, self._get_first_sequence(viewer, None)
+        if sequence is None:
+            return Refusal("no_keyframe", f"{name} has no buffered keyframe, and none came in {timeout_s:g} s")
+        if sequence > self.last_sequence:
+            message = f"after={viewer.after_sequence} is ahead of {name}, which is at {self.last_sequence}"
+            return Refusal("sequence_ahead", message)
+        received_count = sum(each >= sequence for each in self._data_plane.get_buffered_frames(self._channel))
+        counts = f"{self.last_sequence - sequence + 1} frames required, {received_count} received"
+        return Refusal("capacity", f"spare link capacity for the replay of {name}: {counts} in {timeout_s:g} s")

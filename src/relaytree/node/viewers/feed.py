@@ -1,0 +1,250 @@
+"""One channel's viewers at an edge: where each starts, and when it gets a gap, a keepalive, an end or a refusal.
+
+This module does no I/O: time comes from a `Clock`, and output goes to `Sink`s. A viewer is *waiting* until `admission`
+starts or refuses it, and then *streaming*. A streaming viewer is *behind* while it lacks a frame known to exist.
+"""
+
+import math
+from collections.abc import Callable, Iterable
+
+from relaytree.model.refusal import Refusal
+from relaytree.node.interface import (
+    GAP_TIMEOUT_S,
+    KEEPALIVE_INTERVAL_S,
+    ORIGIN_TIME,
+    ORIGIN_TIME_OFFSET,
+    Buffer,
+    DataPlane,
+    read_origin_time_us,
+)
+from relaytree.node.viewers.admission import Admission, compute_next_deadline_s
+from relaytree.node.viewers.liveness import MAX_PATH_DELAY_S, LivenessEstimator
+from relaytree.node.viewers.ordering import Gap, ReorderBuffer
+from relaytree.node.viewers.viewer import Clock, Viewer
+
+# Each timeout leaves at least 0.3 s of its promised 2 s to a busy machine and to the viewer's connection.
+# Like `GAP_TIMEOUT_S`, this one counts from the send time of the last live data, which precedes the fault.
+STALL_TIMEOUT_S = 1.7
+# From the start of an outage, also if some live frames arrived after it.
+OUTAGE_GAP_TIMEOUT_S = 1.65
+# The channel stays watched this long after a refusal or an end, so that a retry continues the join or the repair.
+RETRY_GRACE_S = 0.5
+
+
+class ChannelFeed:
+    """The `ChannelListener` of `channel`, which it watches while it has viewers or expects a retry.
+
+    `record_delay` receives the wall-clock delay of each live frame, in seconds.
+    """
+
+    def __init__(
+        self, channel: int, data_plane: DataPlane, clock: Clock, record_delay: Callable[[float], None]
+    ) -> None:
+        self._channel, self._data_plane, self._clock, self._record_delay = channel, data_plane, clock, record_delay
+        self._waiting: dict[Viewer, None] = {}
+        self._streaming: dict[Viewer, ReorderBuffer] = {}
+        self._viewer_count = 0
+        self._is_watched = False
+        self._grace_end_s = -math.inf
+        self._liveness = LivenessEstimator()
+        self._timer_deadline_s = math.inf
+        self._cancel_timer: Callable[[], None] | None = None
+        self._admission = Admission(channel, data_plane, self._liveness)
+
+    def add_viewer(self, viewer: Viewer) -> None:
+        viewer.request_time_s = now_s = self._clock.get_time_s()
+        if not self._is_watched:
+            self._is_watched = True
+            self._data_plane.watch_channel(self._channel, self)
+            self._admission = Admission(self._channel, self._data_plane, self._liveness)
+            definition = self._data_plane.plan.directory.channels[self._channel]
+            arrival_interval_s = min(1 / definition.fps, KEEPALIVE_INTERVAL_S)
+            self._liveness.start_subscription(definition.delay_bound_ms / 1000, arrival_interval_s)
+        self._waiting[viewer] = None
+        self._add_demand(viewer.viewer_count)
+        self._admit_viewers([viewer], now_s)
+        self._set_timer(compute_next_deadline_s(viewer, now_s))
+
+    def remove_viewer(self, viewer: Viewer) -> None:
+        """Forget `viewer`, if it is still present."""
+        if viewer in self._waiting or viewer in self._streaming:
+            self._waiting.pop(viewer, None)
+            self._streaming.pop(viewer, None)
+            self._add_demand(-viewer.viewer_count)
+
+    def set_viewer_count(self, viewer: Viewer, viewer_count: int) -> None:
+        if viewer in self._waiting or viewer in self._streaming:
+            self._add_demand(viewer_count - viewer.viewer_count)
+        viewer.viewer_count = viewer_count
+
+    def check_stall(self) -> None:
+        """End the streams if they are overdue. Call this before queued output is sent, in case the process paused."""
+        if self._clock.get_time_s() >= self._liveness.live_time_s + STALL_TIMEOUT_S:
+            self._end_stalled_viewers()
+
+    def handle_grant(self, live_sequence: int) -> None:
+        now_s = self._clock.get_time_s()
+        # A grant is not progress: the parent may be cut off from the origin too.
+        if self._streaming:
+            self._liveness.record_fault(now_s)
+        self._admission.grant_time_s = min(self._admission.grant_time_s, now_s)
+        self._admission.last_sequence = max(self._admission.last_sequence, live_sequence)
+        self._admit_viewers(self._waiting, now_s)
+
+    def handle_frame(self, sequence: int, frame: Buffer) -> None:
+        now_s = self._clock.get_time_s()
+        if now_s >= self._liveness.silence_deadline_s:
+            self._liveness.record_fault(now_s)
+        previous_send_time_s = self._liveness.live_time_s
+        if now_s >= previous_send_time_s + STALL_TIMEOUT_S and not self._end_stalled_viewers():
+            return
+        admission = self._admission
+        is_newest = sequence > admission.last_sequence
+        if is_newest:
+            (origin_time_us,) = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)
+            wall_delay_s = self._clock.get_wall_time_s() - origin_time_us / 1e6
+            self._record_delay(wall_delay_s)
+            self._liveness.record_frame(origin_time_us, wall_delay_s, now_s)
+            admission.last_sequence, admission.has_publisher = sequence, True
+        for viewer, buffer in self._streaming.items():
+            if is_newest and buffer.next_sequence == sequence and viewer.gap_deadline_s == math.inf:
+                buffer.next_sequence = sequence + 1
+                viewer.sink.write_frame(frame)
+            else:
+                buffer.add_frame(sequence, frame)
+                self._write_output(viewer, buffer, now_s, previous_send_time_s)
+        if self._waiting:
+            self._admit_viewers(self._waiting, now_s, live_sequence=sequence if is_newest else None)
+
+    def handle_keepalive(self, last_sequence: int, has_publisher: bool) -> None:
+        now_s = self._clock.get_time_s()
+        previous_send_time_s = self._liveness.live_time_s
+        if now_s >= previous_send_time_s + STALL_TIMEOUT_S and not self._end_stalled_viewers():
+            return
+        if last_sequence < self._admission.last_sequence:
+            return  # From the slower of two parents.
+        self._liveness.record_keepalive(now_s)
+        self._admission.last_sequence, self._admission.has_publisher = last_sequence, has_publisher
+        if not has_publisher:
+            self._admission.ended_sequence = last_sequence
+        if self._waiting:
+            self._admit_viewers(self._waiting, now_s, live_sequence=last_sequence + 1)
+            if not has_publisher:
+                self._set_timer(now_s)
+        for viewer, buffer in self._streaming.items():
+            self._write_output(viewer, buffer, now_s, previous_send_time_s)
+            if buffer.next_sequence > last_sequence:
+                viewer.sink.write_keepalive()
+
+    def handle_replay_limit(self) -> None:
+        self._set_timer(self._clock.get_time_s())
+
+    def handle_refusal(self, refusal: Refusal) -> None:
+        self._admission.upstream_refusal, self._admission.grant_time_s = refusal, math.inf
+
+    def _handle_timer(self) -> None:
+        self._timer_deadline_s, self._cancel_timer = math.inf, None
+        now_s, liveness = self._clock.get_time_s(), self._liveness
+        if now_s >= liveness.silence_deadline_s:
+            liveness.record_fault(now_s)
+        send_time_s = liveness.live_time_s
+        self.check_stall()
+        if self._waiting:
+            self._admit_viewers(self._waiting, now_s)
+        for viewer in list(self._waiting):
+            if (refusal := self._admission.find_refusal(viewer, now_s)) is not None:
+                self._close_viewer(viewer, refusal)
+        for viewer, buffer in list(self._streaming.items()):
+            if now_s >= viewer.stall_deadline_s:  # A second fault has interrupted its recovery from the first.
+                self._close_viewer(viewer, self._admission.describe_stall(STALL_TIMEOUT_S, now_s))
+            elif buffer.next_sequence <= self._admission.last_sequence or viewer.gap_deadline_s < math.inf:
+                self._write_output(viewer, buffer, now_s, send_time_s)
+        if self._waiting:
+            self._set_timer(min(compute_next_deadline_s(viewer, now_s) for viewer in self._waiting))
+        if self._streaming:
+            silence_deadline_s = max(liveness.silence_deadline_s, liveness.timely_time_s + STALL_TIMEOUT_S)
+            self._set_timer(min(send_time_s + STALL_TIMEOUT_S, silence_deadline_s))
+        elif not self._waiting:
+            self._release_channel()
+
+    def _set_timer(self, deadline_s: float) -> None:
+        """Make `_handle_timer` run at `deadline_s` or earlier."""
+        if deadline_s < self._timer_deadline_s:
+            if self._cancel_timer is not None:
+                self._cancel_timer()
+            self._timer_deadline_s = deadline_s
+            self._cancel_timer = self._clock.set_timer(deadline_s, self._handle_timer)
+
+    def _add_demand(self, viewer_count: int) -> None:
+        self._viewer_count += viewer_count
+        if self._viewer_count:
+            self._data_plane.set_viewer_count(self._channel, self._viewer_count)
+        else:
+            self._release_channel()
+
+    def _release_channel(self) -> None:
+        if self._clock.get_time_s() < self._grace_end_s:
+            self._set_timer(self._grace_end_s)
+        elif self._is_watched:
+            self._is_watched = False
+            self._data_plane.unwatch_channel(self._channel)
+
+    def _admit_viewers(self, viewers: Iterable[Viewer], now_s: float, live_sequence: int | None = None) -> None:
+        frames, end_sequence = self._data_plane.get_buffered_frames(self._channel), self._admission.last_sequence + 1
+        for viewer, first_sequence, first_frame in self._admission.select_starts(viewers, now_s, live_sequence):
+            del self._waiting[viewer]
+            self._streaming[viewer] = ReorderBuffer(end_sequence)
+            if first_sequence < first_frame:
+                gap = Gap(first_sequence, first_frame - 1)
+                viewer.sink.write_gap(gap, _get_gap_reason(gap, "not_buffered"))
+            for sequence in range(first_frame, end_sequence):
+                viewer.sink.write_frame(frames[sequence])
+
+    def _write_output(self, viewer: Viewer, buffer: ReorderBuffer, now_s: float, live_send_time_s: float) -> None:
+        """Write what is in order or overdue. Before this event, the channel was live until `live_send_time_s`."""
+        if viewer.gap_deadline_s == math.inf:
+            viewer.gap_deadline_s = self._compute_gap_deadline(live_send_time_s)
+            viewer.stall_deadline_s = live_send_time_s + STALL_TIMEOUT_S
+        last_sequence = self._admission.last_sequence
+        is_overdue = now_s >= viewer.gap_deadline_s
+        replay_limit = last_sequence + 1 if is_overdue else self._data_plane.get_replay_limit(self._channel)
+        last_frame = None
+        for item in buffer.pop_output(last_sequence, replay_limit):
+            if isinstance(item, Gap):
+                viewer.sink.write_gap(item, _get_gap_reason(item, "upstream_failure"))
+            else:
+                viewer.sink.write_frame(item)
+                last_frame = item
+        is_behind = buffer.next_sequence <= last_sequence
+        if not is_behind and self._liveness.live_time_s > live_send_time_s:
+            viewer.gap_deadline_s = viewer.stall_deadline_s = math.inf
+            return
+        if last_frame is not None:
+            # Frames that are reordered but on time keep the viewer live. A slow replay does not.
+            send_time_s = self._liveness.estimate_send_time(read_origin_time_us(last_frame))
+            if now_s - send_time_s < MAX_PATH_DELAY_S:
+                viewer.gap_deadline_s = max(viewer.gap_deadline_s, self._compute_gap_deadline(send_time_s))
+                viewer.stall_deadline_s = max(viewer.stall_deadline_s, send_time_s + STALL_TIMEOUT_S)
+        self._set_timer(viewer.gap_deadline_s if is_behind else viewer.stall_deadline_s)
+
+    def _compute_gap_deadline(self, live_send_time_s: float) -> float:
+        outage_start_s = self._liveness.find_outage_start(live_send_time_s)
+        return min(live_send_time_s + GAP_TIMEOUT_S, outage_start_s + OUTAGE_GAP_TIMEOUT_S)
+
+    def _end_stalled_viewers(self) -> bool:
+        """End every stream, and return whether the channel is still watched."""
+        for viewer in list(self._streaming):
+            self._close_viewer(viewer, self._admission.describe_stall(STALL_TIMEOUT_S, self._clock.get_time_s()))
+        return self._is_watched
+
+    def _close_viewer(self, viewer: Viewer, refusal: Refusal) -> None:
+        viewer.sink.close(refusal)
+        if refusal.reason in ("capacity", "unreachable"):
+            self._grace_end_s = self._clock.get_time_s() + RETRY_GRACE_S
+        self.remove_viewer(viewer)
+
+
+def _get_gap_reason(gap: Gap, default_reason: str) -> str:
+    if gap.first_sequence >> 32 != (gap.last_sequence + 1) >> 32 and gap.first_sequence >> 32:
+        return "origin_restart"
+    return default_reason

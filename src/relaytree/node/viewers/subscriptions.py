@@ -1,0 +1,115 @@
+"""Viewers' requests: GET frames, GET stream.ts and PATCH subscriptions."""
+
+import asyncio
+import bisect
+import secrets
+import time
+from collections.abc import Callable
+from typing import Annotated
+
+import msgspec
+from aiohttp import HttpVersion11, web
+
+from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
+from relaytree.model.errors import InputError
+from relaytree.model.refusal import Refusal
+from relaytree.node.interface import DataPlane
+from relaytree.node.requests import resolve_channel
+from relaytree.node.viewers.admission import ADMISSION_TIMEOUT_S
+from relaytree.node.viewers.feed import ChannelFeed
+from relaytree.node.viewers.output import OutputScheduler, RecordResponse, TransportStreamResponse
+from relaytree.node.viewers.viewer import Viewer
+from relaytree.runtime.http import HttpError, create_json_response, parse_integer, read_json_body
+
+MAX_VIEWER_COUNT = 100_000_000
+# A player cannot retry as a program does, so stream.ts waits out a keyframe interval above the replay duration.
+PLAYER_KEYFRAME_TIMEOUT_S = 15.0
+
+
+class _SubscriptionChange(msgspec.Struct):
+    viewers: Annotated[int, msgspec.Meta(ge=1, le=MAX_VIEWER_COUNT)]
+
+
+class _LoopClock:
+    get_time_s = staticmethod(time.monotonic)
+    get_wall_time_s = staticmethod(time.time)
+
+    def set_timer(self, deadline_s: float, callback: Callable[[], None]) -> Callable[[], None]:
+        # uvloop rounds the delay and floors its start to milliseconds, and would otherwise fire before the deadline.
+        return asyncio.get_running_loop().call_later(deadline_s - time.monotonic() + 0.0015, callback).cancel
+
+
+class SubscriptionService:
+    def __init__(self, data_plane: DataPlane) -> None:
+        self.scheduler = OutputScheduler()
+        self.subscriptions: dict[str, tuple[ChannelFeed, Viewer]] = {}
+        self.delay_frame_counts = [0] * DELAY_BUCKET_COUNT
+        self.delay_sum_s = 0.0
+        self._data_plane = data_plane
+        self._feeds: dict[int, ChannelFeed] = {}
+
+    async def get_frames(self, request: web.Request) -> web.StreamResponse:
+        start = request.query.get("start", "live")
+        if start not in ("live", "keyframe"):
+            raise InputError(f"start={start[:40]!r}; expected 'keyframe' or 'live'")
+        keyframe_timeout_s = ADMISSION_TIMEOUT_S if start == "keyframe" else None
+        return await self._serve_viewer(request, RecordResponse, keyframe_timeout_s)
+
+    async def get_transport_stream(self, request: web.Request) -> web.StreamResponse:
+        return await self._serve_viewer(request, TransportStreamResponse, PLAYER_KEYFRAME_TIMEOUT_S)
+
+    async def patch_subscription(self, request: web.Request) -> web.Response:
+        change = await read_json_body(request, _SubscriptionChange)
+        subscription_id = request.match_info["id"]
+        if subscription_id not in self.subscriptions:
+            raise HttpError(404, "unknown_subscription", f"no open stream has the id {subscription_id[:200]!r}")
+        feed, viewer = self.subscriptions[subscription_id]
+        feed.set_viewer_count(viewer, change.viewers)
+        return create_json_response({"id": subscription_id, "viewers": change.viewers})
+
+    def close_all(self, refusal: Refusal) -> None:
+        for _, viewer in self.subscriptions.values():
+            viewer.sink.close(refusal)
+
+    async def _serve_viewer(
+        self, request: web.Request, sink_type: type[RecordResponse], keyframe_timeout_s: float | None
+    ) -> web.StreamResponse:
+        after_sequence = parse_integer("after", request.query["after"]) if "after" in request.query else None
+        viewer_count = parse_integer("viewers", request.query.get("viewers", "1"), 1, MAX_VIEWER_COUNT)
+        feed = self._get_feed(resolve_channel(self._data_plane, request))
+        transport = request.transport
+        if transport is None:
+            raise ConnectionResetError("the viewer disconnected before its request was handled")
+        sink = sink_type(self.scheduler, request.version >= HttpVersion11, feed.check_stall)
+        viewer = Viewer(sink, viewer_count, after_sequence, keyframe_timeout_s)
+        subscription_id = secrets.token_hex(12)
+        self.subscriptions[subscription_id] = feed, viewer
+        try:
+            feed.add_viewer(viewer)
+            await sink.decided.wait()
+            if sink.refusal is not None:
+                raise HttpError(503, sink.refusal.reason, sink.refusal.message)
+            response = web.StreamResponse(headers={"Cache-Control": "no-store", "Subscription-Id": subscription_id})
+            response.content_type = sink.content_type
+            response.force_close()
+            await response.prepare(request)
+            sink.attach_transport(transport)
+            await sink.closed.wait()
+        finally:
+            feed.remove_viewer(viewer)
+            del self.subscriptions[subscription_id]
+        sink.flush()
+        return response
+
+    def _get_feed(self, channel: int) -> ChannelFeed:
+        plan = self._data_plane.plan
+        if plan.directory.nodes[plan.index].role != "edge":
+            raise HttpError(409, "wrong_node", f"{plan.name} is an origin; expected a request to an edge")
+        if channel not in self._feeds:
+            self._feeds[channel] = ChannelFeed(channel, self._data_plane, _LoopClock(), self._record_delay)
+        return self._feeds[channel]
+
+    def _record_delay(self, delay_s: float) -> None:
+        self.delay_frame_counts[bisect.bisect_left(DELAY_BUCKET_BOUNDS_MS, delay_s * 1000)] += 1
+        if delay_s > 0:
+            self.delay_sum_s += delay_s

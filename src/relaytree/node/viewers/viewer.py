@@ -1,0 +1,47 @@
+"""A viewer's request, and the interfaces through which a feed reads the time and writes to the viewer."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from relaytree.model.refusal import Refusal
+from relaytree.node.interface import Buffer
+from relaytree.node.viewers.ordering import Gap
+
+
+class Clock(Protocol):
+    def get_time_s(self) -> float:
+        """Return the monotonic time."""
+
+    def get_wall_time_s(self) -> float: ...
+
+    def set_timer(self, deadline_s: float, callback: Callable[[], None]) -> Callable[[], None]:
+        """Call `callback` at `deadline_s`; return a function that cancels the call."""
+
+
+class Sink(Protocol):
+    """A viewer's response. The first write accepts the request. No method calls back into the feed."""
+
+    def write_frame(self, frame: Buffer) -> None: ...
+
+    def write_gap(self, gap: Gap, reason: str) -> None: ...
+
+    def write_keepalive(self) -> None: ...
+
+    def close(self, refusal: Refusal) -> None:
+        """Refuse the request if nothing was written, and otherwise end the stream."""
+
+
+@dataclass(eq=False, slots=True)
+class Viewer:
+    sink: Sink
+    viewer_count: int = 1
+    after_sequence: int | None = None
+    # For a start at a keyframe: how long to wait for one. Ignored if `after_sequence` is set.
+    keyframe_timeout_s: float | None = None
+    request_time_s: float = field(default=0.0, init=False)
+    replay_sequence: int | None = field(default=None, init=False)  # The first frame of its latest replay request.
+    # Both are finite from the time at which the viewer is behind until it has live data in order again.
+    gap_deadline_s: float = field(default=math.inf, init=False)
+    stall_deadline_s: float = field(default=math.inf, init=False)

@@ -1,0 +1,1 @@
+"""Headroom, limits and reservations of links."""

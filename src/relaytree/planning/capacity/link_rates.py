@@ -1,0 +1,246 @@
+"""Kernels that compute each link's limit and reservation within the trunks' capacities and the senders' egress.
+
+A link requests rate in stages, in the order of their priority. Where a resource cannot hold all requests of a stage,
+each of them gets the same share.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.sizing import BURST_DURATION_S
+from relaytree.planning.steiner.graph import Floats
+from relaytree.planning.tables.links import compute_hop_delay_ms
+from relaytree.planning.tables.state import (
+    Positions,
+    Rates,
+    Record,
+    Records,
+    create_dtype,
+    entry_kernel,
+    inline_kernel,
+    to_float,
+    to_int,
+)
+
+# The stages up to `_RESUME` divide the capacities among the limits, and the others divide them again among the
+# reservations. The requests of `REQUIRED` and `RESERVED` are granted already.
+STAGE_COUNT = 15
+REQUIRED, _ALIGNED, _PROTECTION, _MIN_REPLAY, _JOIN, _LEASE, _REPLAY, _HEAL, _RESUME = range(9)
+RESERVED, _RAISE, _HEADROOM, _SHORTER_QUEUE, _HEAL_RESERVATION, _RESUME_RESERVATION = range(_RESUME + 1, STAGE_COUNT)
+# A viewer waits for a replay, so up to this multiple of a link's traffic, it precedes the other links' join headroom.
+_MIN_REPLAY_FACTOR = 2.0
+# Headroom for a heal leaves the rest of a resource free, so that most raises need not wait for its release.
+MAX_HEAL_UTILIZATION = 0.9
+# One end of a link must acknowledge a release, so a link between two lost nodes gets only this share of its trunk.
+_MAX_UNRELEASABLE_SHARE = 0.25
+# A node's egress, or a hop.
+RESOURCE_DTYPE = create_dtype(
+    is_usable="?",
+    can_send_joins="?",
+    can_receive_joins="?",
+    is_full="?",
+)
+ROW_BITS = 31
+_BURST_DURATION_MS = 1000 * BURST_DURATION_S
+
+
+class RateInputs(NamedTuple):
+    nodes: Records
+    hops: Records
+    # By link.
+    links: Records
+    headrooms: Records
+    ledger: Records
+    aligned_kbps: Floats
+    replay_kbps: Floats
+    overlap_kbps: Floats
+    overlap_counts: NDArray[np.intp]
+    # By resource: the nodes, then the hops.
+    resources: Records
+    shares: Floats  # [resource, stage]; read only for a link that has a resource with `is_full`.
+    node_count: int
+    is_renewing: bool
+
+
+class _LinkRates(NamedTuple):
+    required_kbps: float
+    aligned_kbps: float
+    protection_kbps: float
+    overlap_kbps: float
+    lease_kbps: float
+    target_kbps: float
+    join_limit_kbps: float
+    reserved_kbps: float
+    queue_delay_ms: float
+    is_waiting: bool
+
+
+@inline_kernel
+def _grant_rate(inputs: RateInputs, link: Record, requests_kbps: Floats, stage: int, rate_kbps: float) -> float:
+    """Record the request of `link` in `stage`, and return its share of it."""
+    requests_kbps[stage] = rate_kbps = max(rate_kbps, 0.0)
+    hop = inputs.node_count + link.hop
+    if inputs.resources[link.source].is_full or inputs.resources[hop].is_full:
+        rate_kbps *= min(inputs.shares[link.source, stage], inputs.shares[hop, stage])
+    return to_float(np.floor(rate_kbps))
+
+
+@inline_kernel
+def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _LinkRates:
+    link, headroom, ledger = inputs.links[row], inputs.headrooms[row], inputs.ledger[row]
+    source, target = inputs.resources[link.source], inputs.resources[link.target]
+    hop = inputs.resources[inputs.node_count + link.hop]
+    is_usable = source.is_usable & target.is_usable & hop.is_usable
+    is_joinable = source.can_send_joins & target.can_receive_joins & hop.can_send_joins
+    requests_kbps[REQUIRED] = required_kbps = link.required_kbps * is_usable
+    overlap_kbps = required_kbps if inputs.overlap_counts[row] == link.branch_count else inputs.overlap_kbps[row]
+    aligned_kbps = inputs.aligned_kbps[row] * is_usable - required_kbps
+    aligned_kbps = _grant_rate(inputs, link, requests_kbps, _ALIGNED, aligned_kbps)
+    protection_kbps = np.ceil(to_float(headroom.protection_kbps)) * is_usable
+    protection_kbps = _grant_rate(inputs, link, requests_kbps, _PROTECTION, protection_kbps)
+    full_join_kbps = np.ceil(to_float(headroom.join_kbps))
+    replay_kbps = inputs.replay_kbps[row] * (is_usable and ledger.limit_kbps > 0)
+    min_replay_kbps = min(replay_kbps, _MIN_REPLAY_FACTOR * link.rate_kbps)
+    min_replay_kbps -= required_kbps + aligned_kbps + protection_kbps + full_join_kbps
+    min_replay_kbps = _grant_rate(inputs, link, requests_kbps, _MIN_REPLAY, min_replay_kbps)
+    join_kbps = _grant_rate(inputs, link, requests_kbps, _JOIN, full_join_kbps * is_joinable)
+    target_kbps = required_kbps + aligned_kbps + protection_kbps + join_kbps
+    lease_kbps = max(np.floor(target_kbps - overlap_kbps), ledger.lease_kbps * (is_usable and not inputs.is_renewing))
+    target_kbps += _grant_rate(inputs, link, requests_kbps, _LEASE, lease_kbps - target_kbps)
+    join_limit_kbps = target_kbps  # Without failure spare, joins may use all but the temporary rate for replay.
+    if protection_kbps > 0:
+        join_limit_kbps = np.ceil(link.rate_kbps + (join_kbps + 1) / (full_join_kbps + 1) * headroom.join_rate_kbps)
+    target_kbps += min(min_replay_kbps, max(replay_kbps - target_kbps, 0.0))
+    target_kbps += _grant_rate(inputs, link, requests_kbps, _REPLAY, replay_kbps - target_kbps)
+    max_heal_kbps = math.inf if is_joinable else 0.0
+    if not (source.is_usable or target.is_usable):
+        max_heal_kbps = min(max_heal_kbps, _MAX_UNRELEASABLE_SHARE * inputs.hops[link.hop].capacity_kbps)
+    full_heal_kbps = np.ceil(to_float(headroom.heal_kbps))
+    heal_kbps = _grant_rate(inputs, link, requests_kbps, _HEAL, min(full_heal_kbps, max_heal_kbps))
+    # A replay has low priority, so it can use the link's other headroom too.
+    resume_kbps = link.rate_kbps + headroom.resume_kbps - target_kbps - heal_kbps if headroom.resume_kbps > 0 else 0.0
+    resume_kbps = _grant_rate(inputs, link, requests_kbps, _RESUME, min(resume_kbps, max_heal_kbps - heal_kbps))
+
+    requests_kbps[RESERVED] = reserved_kbps = ledger.reserved_kbps
+    reserved_kbps += _grant_rate(inputs, link, requests_kbps, _RAISE, required_kbps - reserved_kbps)
+    is_waiting = reserved_kbps < required_kbps
+    reserved_kbps += _grant_rate(inputs, link, requests_kbps, _HEADROOM, target_kbps - reserved_kbps)
+    # A shorter queue delay waits for the rate that it requires.
+    queue_delay_ms = to_float(max(link.queue_delay_ms, ledger.queue_delay_ms) if is_waiting else link.queue_delay_ms)
+    # Joins and detours that the plan does not know may fill the old limit, and a shorter queue raises their
+    # requirement. The reservation allows for that until the sender reports what it needs.
+    grown_kbps = 0.0
+    if queue_delay_ms < ledger.queue_delay_ms:
+        growth = (_BURST_DURATION_MS + ledger.queue_delay_ms) / (_BURST_DURATION_MS + queue_delay_ms)
+        grown_kbps = math.ceil(growth * ledger.limit_kbps)
+    reserved_kbps += _grant_rate(inputs, link, requests_kbps, _SHORTER_QUEUE, grown_kbps - reserved_kbps)
+    target_kbps += heal_kbps
+    missing_kbps = min(target_kbps - reserved_kbps, heal_kbps)
+    reserved_kbps += _grant_rate(inputs, link, requests_kbps, _HEAL_RESERVATION, missing_kbps)
+    heal_kbps -= max(target_kbps - reserved_kbps, 0.0)
+    if headroom.heal_rate_kbps > 0 and heal_kbps >= 0 and join_kbps == full_join_kbps:
+        heal_rate_kbps = np.floor((heal_kbps + 1) / (full_heal_kbps + 1) * np.ceil(headroom.heal_rate_kbps))
+        join_limit_kbps += heal_rate_kbps if protection_kbps > 0 else heal_kbps
+    target_kbps += resume_kbps
+    missing_kbps = min(target_kbps - reserved_kbps, resume_kbps)
+    reserved_kbps += _grant_rate(inputs, link, requests_kbps, _RESUME_RESERVATION, missing_kbps)
+    return _LinkRates(
+        required_kbps,
+        aligned_kbps,
+        protection_kbps,
+        overlap_kbps,
+        lease_kbps,
+        target_kbps,
+        join_limit_kbps,
+        reserved_kbps,
+        queue_delay_ms,
+        is_waiting or (min_replay_kbps > 0 and reserved_kbps < required_kbps + min_replay_kbps),
+    )
+
+
+@entry_kernel
+def sum_rates(inputs: RateInputs, rows: Positions, requests_kbps: Floats, sums_kbps: Floats, keys: Positions) -> None:
+    """Add the larger of each link's limit and reservation to `sums_kbps` by resource, and write its sort key.
+
+    A key has the row in its low `ROW_BITS`, and is negative for a link without a reservation.
+    """
+    for row in rows:
+        link, rates = inputs.links[row], _compute_rates(inputs, row, requests_kbps)
+        for resource in (to_int(link.source), inputs.node_count + link.hop):
+            sums_kbps[resource] += max(rates.target_kbps, rates.reserved_kbps)
+        keys[row] = (to_int(link.source) << 16 | link.target if rates.reserved_kbps > 0 else -1) << ROW_BITS | row
+
+
+@entry_kernel
+def divide_capacities(
+    inputs: RateInputs, capacities_kbps: Floats, requests_kbps: Floats, sums_kbps: Floats, rows: Positions
+) -> int:
+    """Write `shares`, which start at 1. Lists the links of the full resources in `rows`, and returns their number."""
+    count, granted_kbps, requested_kbps = 0, sums_kbps[0], sums_kbps[1]
+    for row, link in enumerate(inputs.links):
+        rows[count] = row
+        count += inputs.resources[link.source].is_full or inputs.resources[inputs.node_count + link.hop].is_full
+    for stage in range(STAGE_COUNT):
+        if stage in (REQUIRED, RESERVED):
+            granted_kbps[:] = 0
+            continue
+        requested_kbps[:] = 0
+        for row in rows[:count]:
+            link = inputs.links[row]
+            _compute_rates(inputs, row, requests_kbps)
+            previous_kbps = _grant_rate(inputs, link, requests_kbps, stage - 1, requests_kbps[stage - 1])
+            for resource in (to_int(link.source), inputs.node_count + link.hop):
+                granted_kbps[resource] += previous_kbps
+                requested_kbps[resource] += requests_kbps[stage]
+        utilization = MAX_HEAL_UTILIZATION if stage in (_HEAL, _RESUME) else 1.0
+        for resource, capacity_kbps in enumerate(capacities_kbps):
+            free_kbps = max(utilization * capacity_kbps - granted_kbps[resource], 0.0)
+            if requested_kbps[resource] > free_kbps:
+                inputs.shares[resource, stage] = free_kbps / requested_kbps[resource]
+    return count
+
+
+@entry_kernel
+def write_rates(
+    inputs: RateInputs,
+    rows: Positions,
+    requests_kbps: Floats,
+    epoch: int,
+    positions: Positions,
+    table: Records,
+    components_kbps: Rates,
+) -> bool:
+    """Update the ledger, and write each link whose position is not negative. Returns whether a raise waits."""
+    is_waiting = False
+    for row in rows:
+        link, ledger, rates = inputs.links[row], inputs.ledger[row], _compute_rates(inputs, row, requests_kbps)
+        limit_kbps = min(rates.target_kbps, rates.reserved_kbps)
+        is_waiting |= rates.is_waiting
+        # A new queue delay changes the sender's requirement, so its earlier promise no longer holds either.
+        if limit_kbps < ledger.limit_kbps or rates.queue_delay_ms != ledger.queue_delay_ms:
+            ledger.lowered_epoch, ledger.refill_time_s = epoch, 0.0
+        ledger.reserved_kbps, ledger.limit_kbps = rates.reserved_kbps, limit_kbps
+        ledger.lease_kbps, ledger.queue_delay_ms = rates.lease_kbps, rates.queue_delay_ms
+        if positions[row] < 0:
+            continue
+        item = table[positions[row]]
+        item.source, item.target, item.queue_delay_ms = link.source, link.target, rates.queue_delay_ms
+        item.reserved_kbps, item.limit_kbps = rates.reserved_kbps, limit_kbps
+        item.join_limit_kbps = min(rates.join_limit_kbps, limit_kbps)
+        item.hop_delay_ms = compute_hop_delay_ms(inputs.nodes, inputs.hops, link, rates.queue_delay_ms)
+        _write_components(rates, link.rate_kbps, components_kbps[positions[row]])
+    return is_waiting
+
+
+@inline_kernel
+def _write_components(rates: _LinkRates, rate_kbps: float, components_kbps: Rates) -> None:
+    traffic_kbps, lower_kbps = max(rate_kbps - rates.overlap_kbps, 0.0), 0.0
+    steady_kbps = max(rates.required_kbps + rates.aligned_kbps - rates.overlap_kbps, traffic_kbps)
+    # A lease above the current requirement is headroom for joins. The remainder waits for a move or a release.
+    protected_kbps, leased_kbps = steady_kbps + rates.protection_kbps, rates.target_kbps - rates.overlap_kbps
+    for column, level_kbps in enumerate((traffic_kbps, steady_kbps, protected_kbps, leased_kbps, rates.reserved_kbps)):
+        level_kbps = min(max(level_kbps, lower_kbps), rates.reserved_kbps)
+        components_kbps[column], lower_kbps = level_kbps - lower_kbps, level_kbps

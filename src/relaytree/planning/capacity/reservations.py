@@ -1,0 +1,179 @@
+"""From each link's requirement and headroom to its limit and reservation in the next epoch.
+
+A reservation falls in two phases: one epoch lowers the limit, and a later one releases what the sender no longer uses.
+A raise waits until the trunk and the sender's egress have capacity beside all unreleased reservations.
+"""
+
+import math
+from dataclasses import dataclass, field
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.plan import LINK_DTYPE, Table
+from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES
+from relaytree.planning.capacity.aligned_keyframes import compute_aligned_rates_kbps
+from relaytree.planning.capacity.link_rates import (
+    MAX_HEAL_UTILIZATION,
+    RESOURCE_DTYPE,
+    ROW_BITS,
+    STAGE_COUNT,
+    RateInputs,
+    divide_capacities,
+    sum_rates,
+    write_rates,
+)
+from relaytree.planning.jit.parallel import map_blocks
+from relaytree.planning.result import RESERVATION_COMPONENTS
+from relaytree.planning.steiner.graph import Floats
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import UNUSABLE, Positions
+
+_MIN_LINKS_PER_THREAD = 50_000
+
+
+@dataclass
+class Acknowledgements:
+    """What the nodes' latest reports promise about their links."""
+
+    epochs: dict[int, int] = field(default_factory=dict)  # By node.
+    excess_kbps: dict[int, dict[int, int]] = field(default_factory=dict)  # By source, then by target.
+    closed_sources: dict[int, list[int]] = field(default_factory=dict)  # By target.
+
+    def record_report(self, node: int, epoch: int, excess_kbps: dict[int, int], closed_sources: list[int]) -> bool:
+        """Replace the promises of `node`, and return whether they changed."""
+        old_values = (self.epochs.get(node), self.excess_kbps.pop(node, {}), self.closed_sources.pop(node, []))
+        self.epochs[node] = epoch
+        if excess_kbps:
+            self.excess_kbps[node] = excess_kbps
+        if closed_sources:
+            self.closed_sources[node] = closed_sources
+        return old_values != (epoch, excess_kbps, closed_sources)
+
+
+def find_short_links(network: Network) -> NDArray[np.bool_]:
+    """Return whether each link's failure spare exceeds what the capacities leave."""
+    state, links = network.state, network.links
+    spare_kbps = state.headrooms["protection_kbps"][: len(links)].astype(np.float64)
+    rates_kbps = np.maximum(links["required_kbps"], compute_aligned_rates_kbps(network)) + spare_kbps
+    is_node_full = np.bincount(links["source"], rates_kbps, len(state.nodes)) > state.nodes["egress_kbps"]
+    is_hop_full = np.bincount(links["hop"], rates_kbps, len(state.hops)) > state.hops["capacity_kbps"]
+    return np.asarray((spare_kbps > 0) & (is_node_full[links["source"]] | is_hop_full[links["hop"]]))
+
+
+def restore_reservations(network: Network, links: Table, epoch: int) -> None:
+    """Load the links of the saved `epoch` into an empty network."""
+    rows = network.add_links(links["source"], links["target"])
+    ledger = network.state.ledger[rows]
+    ledger["reserved_kbps"], ledger["lowered_epoch"] = links["reserved_kbps"], epoch
+    ledger["limit_kbps"] = ledger["lease_kbps"] = links["limit_kbps"]
+    ledger["queue_delay_ms"] = network.state.links["queue_delay_ms"][rows] = links["queue_delay_ms"]
+
+
+def release_reservations(
+    network: Network, acknowledgements: Acknowledgements, now_s: float, is_raise_waiting: bool
+) -> float:
+    """Lower each reservation to what its sender has promised, or to its limit if the target has closed the link.
+
+    A link is deleted only after the time that refills its token bucket, because a restarted sender that gets the link
+    again starts with a full one. Returns the earliest such time that is still to come.
+    """
+    state, links = network.state, network.links
+    ledger = state.ledger[: len(links)]
+    rows = np.flatnonzero(ledger["reserved_kbps"] > ledger["limit_kbps"])
+    if len(rows) == 0:
+        return math.inf
+    epochs = np.zeros(len(state.nodes), np.int64)
+    epochs[list(acknowledgements.epochs)] = list(acknowledgements.epochs.values())
+    excess_kbps, is_closed = np.zeros(len(links)), np.zeros(len(links), np.bool_)
+    for source, rates_kbps in acknowledgements.excess_kbps.items():
+        excess_kbps[state.link_indexes[source, list(rates_kbps)]] = list(rates_kbps.values())
+    for target, closed_sources in acknowledgements.closed_sources.items():
+        is_closed[state.link_indexes[closed_sources, target]] = True
+    sources, targets, lowered_epochs = links["source"][rows], links["target"][rows], ledger["lowered_epoch"][rows]
+    promised_kbps = np.where(epochs[sources] >= lowered_epochs, excess_kbps[rows], np.inf)
+    promised_kbps[is_closed[rows] & (epochs[targets] >= lowered_epochs)] = 0
+    is_silent = (state.nodes["rank"][sources] == UNUSABLE) & (state.nodes["rank"][targets] == UNUSABLE)
+    promised_kbps[is_silent & network.is_node_removed[sources]] = 0
+    reserved_kbps, refill_times_s = ledger["reserved_kbps"][rows], ledger["refill_time_s"][rows]
+    promised_kbps = promised_kbps.clip(ledger["limit_kbps"][rows], reserved_kbps)
+    is_starting = (promised_kbps == 0) & (refill_times_s == 0)
+    refill_times_s[is_starting] = now_s + BURST_DURATION_S + BURST_SIZE_BYTES / (125 * reserved_kbps[is_starting])
+    is_refilling = (promised_kbps == 0) & (refill_times_s > now_s)
+    if is_raise_waiting:  # A running sender keeps the bucket of a deleted link.
+        is_refilling &= epochs[sources] < lowered_epochs
+    ledger["reserved_kbps"][rows] = np.where(is_refilling, reserved_kbps, promised_kbps)
+    ledger["refill_time_s"][rows] = refill_times_s * is_refilling
+    return float(refill_times_s[is_refilling].min(initial=math.inf))
+
+
+def _select_join_resources(network: Network) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Lost edges, sites and trunks keep their join headroom, because they may heal while no epoch can be saved."""
+    nodes, is_present, hop_count = network.state.nodes, ~network.is_node_removed, len(network.state.hops)
+    is_usable = nodes["rank"] < UNUSABLE
+    is_site_lost = network.sum_by_site(is_usable & nodes["is_edge"]) == 0
+    can_send = is_usable | (is_present & nodes["is_edge"] & is_site_lost[nodes["site"]])
+    has_hop = np.arange(hop_count) < hop_count - 1  # The last row stands for a missing trunk.
+    return np.append(can_send, has_hop), np.append(is_present, has_hop)
+
+
+def _create_rate_inputs(network: Network, is_renewing: bool, replay_kbps: dict[int, dict[int, int]]) -> RateInputs:
+    state, link_count, overlaps = network.state, network.link_count, network.overlaps
+    resources = np.zeros(len(state.nodes) + len(state.hops), RESOURCE_DTYPE)
+    resources["is_usable"] = np.append(state.nodes["rank"] < UNUSABLE, state.hops["is_usable"])
+    resources["can_send_joins"], resources["can_receive_joins"] = _select_join_resources(network)
+    link_replay_kbps = np.zeros(link_count)
+    for source, by_target in replay_kbps.items():
+        link_replay_kbps[state.link_indexes[source, list(by_target)]] = list(by_target.values())
+    return RateInputs(
+        nodes=state.nodes,
+        hops=state.hops,
+        links=network.links,
+        headrooms=state.headrooms,
+        ledger=state.ledger,
+        aligned_kbps=compute_aligned_rates_kbps(network),
+        replay_kbps=link_replay_kbps,
+        overlap_kbps=np.asarray(np.bincount(overlaps["link"], overlaps["rate_kbps"], link_count), np.float64),
+        overlap_counts=np.bincount(overlaps["link"], minlength=link_count),
+        resources=resources,
+        shares=np.ones((len(resources), STAGE_COUNT)),
+        node_count=len(state.nodes),
+        is_renewing=bool(is_renewing),
+    )
+
+
+def issue_reservations(
+    network: Network, epoch: int, is_renewing: bool, replay_kbps: dict[int, dict[int, int]]
+) -> tuple[Table, NDArray[np.float32], bool]:
+    """Set the limits of `epoch`. Returns its links, their components, and whether a raise waits for a release.
+
+    A limit falls only if `is_renewing`, if the overlap of a move ends, or if other links require the capacity.
+    `replay_kbps` has `NodeReport.replay_kbps` by source. It is never leased, so it ends when the report does.
+    """
+    inputs, all_rows = _create_rate_inputs(network, is_renewing, replay_kbps), np.arange(network.link_count)
+    capacities_kbps = np.append(network.state.nodes["egress_kbps"], network.state.hops["capacity_kbps"])
+    keys, positions = np.empty_like(all_rows), np.empty_like(all_rows)
+
+    def sum_block(rows: Positions) -> Floats:
+        sum_rates(inputs, rows, np.empty(STAGE_COUNT), sums_kbps := np.zeros(len(capacities_kbps)), keys)
+        return sums_kbps
+
+    thresholds_kbps = capacities_kbps * (MAX_HEAL_UTILIZATION if network.has_heal_headroom else 1)
+    inputs.resources["is_full"] = sum(map_blocks(sum_block, all_rows, _MIN_LINKS_PER_THREAD)) > thresholds_kbps
+    count = divide_capacities(
+        inputs, capacities_kbps, np.empty(STAGE_COUNT), np.empty((2, len(capacities_kbps))), positions
+    )
+    sum_block(positions[:count])
+    # One sort of (key, row) words is several times faster than an argsort of the keys.
+    keys.sort()
+    omitted_count = int(np.searchsorted(keys, 0))
+    keys &= (1 << ROW_BITS) - 1
+    positions[keys] = all_rows
+    positions -= omitted_count
+    table = np.empty(len(keys) - omitted_count, LINK_DTYPE)
+    components_kbps = np.empty((len(table), len(RESERVATION_COMPONENTS)), np.float32)
+
+    def write_block(rows: Positions) -> bool:
+        return write_rates(inputs, rows, np.empty(STAGE_COUNT), epoch, positions, table, components_kbps)
+
+    return table, components_kbps, any(map_blocks(write_block, all_rows, _MIN_LINKS_PER_THREAD))

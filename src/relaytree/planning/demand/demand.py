@@ -1,0 +1,150 @@
+"""The current demand, and the arrivals that it predicts."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.directives import AudienceEvent
+from relaytree.planning.demand.forecast import Forecast
+from relaytree.planning.jit.prefetch import prefetch
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import ADMITTED, EXPECTED, TOGGLED, WATCHED, Indexes, entry_kernel
+
+# Capacity for an audience event is reserved this long before it starts.
+EVENT_LEAD_TIME_S = 60.0
+# A site that has had no viewer for this long loses its join headroom, so its first join waits for an epoch.
+SITE_IDLE_TIMEOUT_S = 3600.0
+# With short sessions, the join horizon shrinks so that its headroom stays below this share of the audience. It
+# always covers the time in which a join is reported, planned and moved to its primary parent.
+_MAX_TURNOVER = 0.025
+_MIN_HORIZON_S = 2.0
+# A site's first viewer loads several trunks, so that headroom covers only the time until a large plan has its branch.
+_START_HORIZON_S = 4.0
+_ROWS_PER_BATCH = 100_000  # The temporary arrays of a batch stay in the cache.
+_PREFETCH_DISTANCE = 8
+_MAX_VIEWER_COUNT = np.iinfo(np.uint16).max
+
+
+@entry_kernel
+def _set_viewer_counts(
+    viewer_counts: NDArray[np.uint16],
+    flags: NDArray[np.uint8],
+    site_viewers: Indexes,
+    node_sites: Indexes,
+    has_toggled_pairs: NDArray[np.bool_],
+    channels: Indexes,
+    edges: Indexes,
+    new_counts: Indexes,
+    old_counts: Indexes,
+) -> int:
+    """Apply the rows in order, write `old_counts`, and return the number of pairs that started or ended."""
+    changed_count = 0
+    for row in range(len(channels)):
+        channel, edge, later_row = channels[row], edges[row], min(row + _PREFETCH_DISTANCE, len(channels) - 1)
+        prefetch(viewer_counts[channels[later_row]], edges[later_row])
+        prefetch(flags[channels[later_row]], edges[later_row])
+        prefetch(site_viewers[channels[later_row]], node_sites[edges[later_row]])
+        old_counts[row], viewer_counts[channel, edge] = viewer_counts[channel, edge], new_counts[row]
+        site_viewers[channel, node_sites[edge]] += new_counts[row] - old_counts[row]
+        if (new_counts[row] > 0) != (old_counts[row] > 0):
+            flags[channel, edge] = (flags[channel, edge] ^ WATCHED) & ~ADMITTED | TOGGLED
+            has_toggled_pairs[channel] = True
+            changed_count += 1
+    return changed_count
+
+
+class Demand:
+    """Writes the `WATCHED` and `EXPECTED` flags, and remembers which channels' requested edges changed."""
+
+    def __init__(self, network: Network) -> None:
+        self._network = network
+        self._node_sites = network.state.nodes["site"].copy()
+        channel_count, site_count = network.state.backup_sources.shape
+        self._forecast = Forecast(self._node_sites, channel_count)
+        self._active_events: tuple[AudienceEvent, ...] = ()
+        self.site_viewers = np.zeros((channel_count, site_count), np.int32)
+        self.is_changed = np.zeros(channel_count, np.bool_)  # The channel's whole tree must be admitted again.
+        self.has_toggled_pairs = np.zeros(channel_count, np.bool_)
+        self.pair_count = self.changed_pair_count = 0
+        self.last_viewer_times_s = np.full(site_count, -np.inf)
+
+    def set_viewer_counts(self, channels: NDArray[Any], edges: NDArray[Any], viewer_counts: NDArray[Any]) -> None:
+        """Set viewer counts. Rows for a removed or unknown channel, or for a node that is no edge, are ignored."""
+        for start in range(0, len(channels), _ROWS_PER_BATCH):
+            rows = slice(start, start + _ROWS_PER_BATCH)
+            self._update_batch(channels[rows], edges[rows], viewer_counts[rows])
+
+    def _update_batch(self, channels: NDArray[Any], edges: NDArray[Any], viewer_counts: NDArray[Any]) -> None:
+        state = self._network.state
+        is_valid = (channels >= 0) & (channels < len(state.channels)) & (edges >= 0) & (edges < len(state.nodes))
+        is_valid[is_valid] = (
+            state.nodes["is_edge"][edges[is_valid]] & ~self._network.is_channel_removed[channels[is_valid]]
+        )
+        channels, edges = channels[is_valid].astype(np.int32), edges[is_valid].astype(np.int32)
+        new_counts = viewer_counts[is_valid].astype(np.int64).clip(0, _MAX_VIEWER_COUNT).astype(np.int32)
+        old_counts = np.empty_like(new_counts)
+        tables = (state.viewer_counts, state.flags, self.site_viewers, self._node_sites, self.has_toggled_pairs)
+        self.changed_pair_count += _set_viewer_counts(*tables, channels, edges, new_counts, old_counts)
+        self.pair_count += int(np.count_nonzero(new_counts) - np.count_nonzero(old_counts))
+        self._forecast.record_changes(channels, edges, old_counts, new_counts)
+
+    @property
+    def session_duration_s(self) -> float:
+        return self._forecast.session_duration_s
+
+    def sort_by_value(self, channels: NDArray[Any]) -> NDArray[Any]:
+        """Return `channels` in the order in which they get scarce capacity: most viewers per kbit/s first."""
+        values = self.site_viewers[channels].sum(axis=1) / self._network.state.channels["rate_kbps"][channels]
+        sorted_channels: NDArray[Any] = channels[np.argsort(-values, kind="stable")]
+        return sorted_channels
+
+    def check_pending(self, channels: Any) -> NDArray[np.bool_]:
+        """Return whether each of `channels` has changed since it was last planned."""
+        return np.asarray(self.is_changed[channels] | self.has_toggled_pairs[channels])
+
+    def pop_changed_channels(self) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
+        """Return the pending channels, and by channel, whether only its `TOGGLED` pairs require admission."""
+        channels, records = np.flatnonzero(self.is_changed | self.has_toggled_pairs), self._network.state.channels
+        is_incremental = ~self.is_changed & (records["branch_count"] > 0) & (records["unserved_count"] == 0)
+        self.is_changed[:] = self.has_toggled_pairs[:] = False
+        return channels, is_incremental
+
+    def update_events(self, events: tuple[AudienceEvent, ...], now_s: float) -> float:
+        """Flag the edges of the events that are active at `now_s`, and return the time of the next change."""
+        state = self._network.state
+        periods_s = [(event.start_time_s - EVENT_LEAD_TIME_S, event.end_time_s) for event in events]
+        active_events = tuple(
+            event for event, (start_s, end_s) in zip(events, periods_s, strict=True) if start_s <= now_s < end_s
+        )
+        if active_events != self._active_events:
+            for event in self._active_events:
+                state.flags[event.channel] &= ~np.uint8(EXPECTED | ADMITTED)
+                self.is_changed[event.channel] = True
+            for event in active_events:
+                if not self._network.is_channel_removed[event.channel]:
+                    state.flags[event.channel, [edge for edge in event.edges if state.nodes["is_edge"][edge]]] |= (
+                        EXPECTED
+                    )
+                    self.is_changed[event.channel] = True
+            self.changed_pair_count += sum(len(event.edges) for event in {*active_events} ^ {*self._active_events})
+            self._active_events = active_events
+        return min((time_s for period_s in periods_s for time_s in period_s if time_s > now_s), default=np.inf)
+
+    def forecast_arrivals(self, horizon_s: float, now_s: float) -> NDArray[np.float32]:
+        """Return the argument of `iterate_join_headroom`, and write each node's `arrival_share`."""
+        nodes = self._network.state.nodes
+        rates = self._forecast.compute_arrival_rates(self.site_viewers, now_s)
+        horizon_s = min(horizon_s, max(_MAX_TURNOVER * self._forecast.session_duration_s, _MIN_HORIZON_S))
+        arrivals = np.multiply(rates, np.float32(horizon_s), out=rates)
+        start_rates = self._forecast.compute_start_rates(self.site_viewers)
+        arrivals += np.multiply(start_rates, np.float32(min(horizon_s, _START_HORIZON_S)), out=start_rates)
+        self.last_viewer_times_s[self.site_viewers.any(axis=0)] = now_s
+        arrivals[:, self.last_viewer_times_s < now_s - SITE_IDLE_TIMEOUT_S] = -1
+        arrivals[self._network.is_channel_removed | (horizon_s == 0)] = -1
+        shares = self._forecast.get_edge_shares(nodes["is_edge"] & ~self._network.is_node_removed)
+        # A standby below the main standby passes on the joins of its group.
+        has_parent = nodes["local_backup"] < len(nodes)
+        group_shares = np.bincount(nodes["local_backup"][has_parent], shares[has_parent], len(nodes))
+        nodes["arrival_share"] = shares + group_shares * has_parent
+        return arrivals

@@ -1,0 +1,1 @@
+"""Backup routes, and the planner's memory of lost and slow resources."""

@@ -1,0 +1,58 @@
+"""Keeps the trees of a lost origin for a while. They have no alternative, and its return must not need an epoch."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.plan import Plan
+from relaytree.planning.demand.demand import Demand
+from relaytree.planning.failures.disconnected_pairs import RETURN_DURATION_S
+from relaytree.planning.routing.tree_editor import TreeEditor
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import ACTIVE, INTERRUPTED, PINNED
+
+_RETENTION_S = 60.0
+
+
+class LostOrigins:
+    def __init__(self, network: Network, demand: Demand, editor: TreeEditor, saved_plan: Plan) -> None:
+        self._network, self._demand, self._editor = network, demand, editor
+        senders = set(saved_plan.links["source"][saved_plan.links["limit_kbps"] > 0].tolist())
+        self._origins = frozenset(network.origins.tolist())
+        self._lost_origins = (saved_plan.lost_nodes & self._origins) - senders
+        self._expiry_times_s: dict[int, float] = {}  # By origin: until when its branches are pinned.
+
+    @property
+    def retained_origins(self) -> frozenset[int]:
+        return self._lost_origins.intersection(self._expiry_times_s)
+
+    def get_deadline_s(self) -> float:
+        return min(self._expiry_times_s.values(), default=math.inf)
+
+    def find_retained_channels(self) -> NDArray[np.intp]:
+        return self._find_channels(self.retained_origins)
+
+    def update_origins(self, lost_nodes: frozenset[int], now_s: float) -> bool:
+        """Pin the branches of newly lost origins and release expired ones. Returns whether any expired."""
+        flags, lost_origins = self._network.state.flags, lost_nodes & self._origins
+        for origin in (self._lost_origins - lost_origins).intersection(self._expiry_times_s):
+            self._expiry_times_s[origin] = now_s + RETURN_DURATION_S
+            # A restarted origin's links start with empty token buckets, and its viewers ask for replays.
+            channels = self._find_channels(frozenset([origin]))
+            flags[channels] |= (flags[channels] & ACTIVE != 0) * np.uint8(INTERRUPTED)
+            self._editor.widen_interrupted_paths(channels)
+        self._expiry_times_s |= dict.fromkeys(lost_origins - self._lost_origins, now_s + _RETENTION_S)
+        channels = self._find_channels(lost_origins - self._lost_origins)
+        flags[channels] |= (flags[channels] & ACTIVE != 0) * np.uint8(PINNED)
+        self._lost_origins = lost_origins
+        expired_origins = frozenset(origin for origin, time_s in self._expiry_times_s.items() if time_s <= now_s)
+        for origin in expired_origins:
+            del self._expiry_times_s[origin]
+        channels = self._find_channels(expired_origins)
+        flags[channels] &= ~np.uint8(PINNED)
+        self._demand.is_changed[channels] = True
+        return bool(expired_origins)
+
+    def _find_channels(self, origins: frozenset[int]) -> NDArray[np.intp]:
+        return np.flatnonzero(np.isin(self._network.state.channels["origin"], list(origins)))

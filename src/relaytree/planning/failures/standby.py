@@ -1,0 +1,195 @@
+"""The standby plane: edges that relay nothing in normal operation, and one spanning tree over them for each origin.
+
+Repairs and cold joins use it, so their headroom is pooled on few links. See journal/standby-plane.md.
+"""
+
+import math
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.node_plan import INGRESS, NO_NODE
+from relaytree.planning.failures.exposures import compute_exposures
+from relaytree.planning.routing.site_graph import SiteGraph
+from relaytree.planning.settings import PlannerSettings, Protection
+from relaytree.planning.steiner.graph import NO_ARC
+from relaytree.planning.steiner.solver import solve_trees
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.saved_state import SavedState
+from relaytree.planning.tables.state import DRAINED, NO_INDEX, PREFERRED_RELAY, RESERVE_RELAY, STANDBY, UNUSABLE
+
+_MAX_GROUP_SIZE = 48
+_MIN_GROUP_COUNT_WITHOUT_MAIN = 3
+# A repair's request and its first frames each cross the tree once, which limits the tree's delay.
+_MAX_TREE_DELAY_MS = 90.0
+_MAX_SHARED_HOST_DELAY_MS = 230.0  # With the margin of each hop.
+_MIN_TREE_SLACK_MS = 20.0
+# Origins that use the same trunk share its spare and its join headroom.
+_SHARED_COST_FACTOR = 0.3
+_START_COUNT, _FIRST_START_COUNT = 8, 32
+_MAX_TREE_GROUP_COUNT = 8
+_MINIMUM_GAIN = 0.03
+_SHORT_TRUNK_COST_FACTOR = 4.0
+
+
+class StandbyPlane:
+    def __init__(self, network: Network, graph: SiteGraph, settings: PlannerSettings, saved_state: SavedState) -> None:
+        self._network, self._graph, self._settings = network, graph, settings
+        site_count, state = len(network.topology.sites), network.state
+        self._roots, self._root_indexes = np.unique(graph.roots, return_inverse=True)
+        self._trees = np.full((len(self._roots), site_count), NO_ARC, np.int32)
+        self._standbys: list[list[int]] = [[] for _ in range(site_count)]
+        self._has_new_backups = False
+        self._cost_factors = np.ones(len(network.trunks))
+        self._standbys[: len(saved_state.standbys)] = saved_state.standbys
+        for tree, root in zip(self._trees, self._roots.tolist(), strict=True):
+            for source_site, target_site in saved_state.trees.get(root, []):
+                hop = state.hop_indexes[source_site, target_site]
+                tree[target_site] = hop if hop < len(network.trunks) else NO_ARC
+        self._min_standby_counts = [len(standbys) for standbys in self._standbys]
+
+    def create_saved_state(self) -> SavedState:
+        trunks = np.column_stack([self._graph.sources, self._graph.targets])
+        trees = {
+            root: trunks[tree[tree != NO_ARC]].tolist()
+            for root, tree in zip(self._roots.tolist(), self._trees, strict=True)
+        }
+        return SavedState(standbys=list(self._standbys), trees=trees)
+
+    def find_default_routes(self, node: int, parent_sites: NDArray[Any]) -> NDArray[np.bool_]:
+        """Return, by channel, whether the branch into `node` from `parent_sites` is that of the saved standby plane."""
+        state = self._network.state
+        site = state.nodes["site"][node]
+        trunks = self._trees[self._root_indexes[state.channels["origin_slot"]], site]
+        is_standby = self._standbys[site][:1] in ([], [node])
+        return np.asarray(is_standby & (np.append(self._graph.sources, NO_INDEX)[trunks] == parent_sites))
+
+    def assign_roles(self, is_lost: NDArray[np.bool_], is_drained: NDArray[np.bool_]) -> None:
+        """Write each node's `rank` and `local_backup`. A standby keeps its role while it is available."""
+        state = self._network.state
+        ranks = np.where(is_lost, UNUSABLE, np.where(is_drained & state.nodes["is_edge"], DRAINED, PREFERRED_RELAY))
+        egress_kbps, used_kbps = state.nodes["egress_kbps"].tolist(), state.nodes["used_kbps"].tolist()
+        min_egress_kbps = state.channels["rate_kbps"].max(initial=0)
+        local_backups = np.full(len(ranks), NO_NODE)
+        for site, edges in enumerate(np.split(state.site_edges, state.site_offsets[1:-1])):
+            usable_edges = sorted(
+                edges[ranks[edges] < UNUSABLE].tolist(), key=lambda edge: (ranks[edge], -egress_kbps[edge])
+            )
+            relays = [edge for edge in usable_edges if ranks[edge] < DRAINED]
+            capable_edges = [edge for edge in relays if egress_kbps[edge] >= min_egress_kbps]
+            count = min(
+                max(math.ceil(len(edges) / _MAX_GROUP_SIZE), self._min_standby_counts[site]), len(capable_edges) // 2
+            )
+            standbys = [edge for edge in self._standbys[site] if edge in capable_edges][:count]
+            candidates = [edge for edge in reversed(capable_edges[1:]) if edge not in standbys]
+            candidates.sort(key=lambda edge: used_kbps[edge] - egress_kbps[edge])
+            standbys += candidates[: count - len(standbys)]
+            ranks[[edge for edge in relays if edge not in standbys][self._settings.max_relays_per_site :]] = (
+                RESERVE_RELAY
+            )
+            if self._settings.protection == Protection.EDGE:
+                ranks[standbys] = STANDBY
+            if usable_edges:  # A site that cannot spare an edge uses its best relay.
+                self._standbys[site], standbys = standbys, standbys or usable_edges[:1]
+            else:
+                standbys = self._select_lost_standbys(site, edges)
+            state.main_standbys[site] = standbys[0] if standbys else NO_NODE
+            if standbys:
+                # After a shortage, the main standby's egress is left to its trunks and to the other standbys.
+                is_short = len(standbys) > max(math.ceil(len(edges) / _MAX_GROUP_SIZE), _MIN_GROUP_COUNT_WITHOUT_MAIN)
+                local_backups[edges] = np.resize(standbys[is_short:], len(edges))
+                local_backups[standbys], local_backups[standbys[0]] = standbys[0], INGRESS
+        self._has_new_backups = not np.array_equal(local_backups, state.nodes["local_backup"])
+        state.nodes["rank"], state.nodes["local_backup"] = ranks, local_backups
+
+    def _select_lost_standbys(self, site: int, edges: NDArray[Any]) -> list[int]:
+        """A lost site keeps its standbys, so that its edges can join after a heal without a new epoch."""
+        edges = edges[~self._network.is_node_removed[edges]]
+        edges = edges[np.argsort(-self._network.state.nodes["egress_kbps"][edges], kind="stable")]
+        return [edge for edge in self._standbys[site] if edge in edges] or edges[:1].tolist()
+
+    def update_trees(self, is_optimizing: bool) -> bool:
+        """Repair or improve the trees, and return whether any backup route changed since the last call."""
+        state, graph = self._network.state, self._graph
+        has_standby, old_trees = state.main_standbys != NO_NODE, self._trees.copy()
+        is_usable = state.nodes["rank"].take(state.main_standbys, mode="clip") < UNUSABLE
+        is_terminal = np.tile(has_standby & is_usable, (len(self._roots), 1))
+        margin_ms, max_delay_ms, fastest_ms = 0.0, _MAX_TREE_DELAY_MS, graph.fastest_ms
+        if graph.is_host_shared:
+            margin_ms, max_delay_ms, fastest_ms = (
+                graph.hop_margin_ms,
+                _MAX_SHARED_HOST_DELAY_MS,
+                graph.fastest_with_margin_ms,
+            )
+        fastest_ms = fastest_ms[np.unique(self._root_indexes, return_index=True)[1]]
+        required_ms = np.where(is_terminal & np.isfinite(fastest_ms), fastest_ms, 0).max(axis=1, initial=0)
+        bounds_ms = np.maximum(required_ms + _MIN_TREE_SLACK_MS, max_delay_ms)
+        bounds_ms[~np.isfinite(fastest_ms).any(axis=1)] = np.inf
+        # The failure of a standby that also relays interrupts both planes.
+        is_shared = (self._network.sum_by_site(state.nodes["rank"] == STANDBY) == 0) & (graph.relay_counts > 0)
+        costs = graph.prices * self._cost_factors * (1 + is_shared[graph.sources])
+        start_count = _START_COUNT * (is_optimizing or graph.is_avoided[self._trees[self._trees != NO_ARC]].any())
+        if is_optimizing and graph.start_count and (self._trees == NO_ARC).all():
+            start_count = _FIRST_START_COUNT
+        # Trees that are solved in turn converge on the same trunks. A large network solves all at once, in parallel.
+        group_count = min(len(self._roots), _MAX_TREE_GROUP_COUNT) if is_optimizing and graph.start_count else 1
+        for rows in np.array_split(np.arange(len(self._roots)), max(group_count, 1)) * (1 + is_optimizing):
+            tree_counts, group_counts = (
+                np.bincount(trees[trees != NO_ARC], minlength=len(costs)) for trees in (self._trees, self._trees[rows])
+            )
+            factors = np.where(tree_counts > group_counts.clip(max=1), _SHARED_COST_FACTOR, 1)
+            arguments = self._roots[rows], is_terminal[rows], bounds_ms[rows], self._trees[rows]
+            self._trees[rows] = solve_trees(
+                graph.create_graph(costs * factors, margin_ms), *arguments, start_count, _MINIMUM_GAIN
+            )[0]
+        # A site that is lost or cut off keeps its last trunk. No reachable site is below it.
+        self._trees = np.where((self._trees == NO_ARC) & has_standby, old_trees, self._trees)
+        trees, origins = self._trees[self._root_indexes], self._network.origins[:, None]
+        parent_sites = np.append(graph.sources, 0)[trees]
+        sources = np.where(parent_sites == graph.roots[:, None], origins, state.main_standbys[parent_sites])
+        sources[trees == NO_ARC] = NO_NODE
+        has_edges = state.main_standbys[graph.roots] != NO_NODE
+        sources[np.arange(len(origins)), graph.roots] = np.where(has_edges, origins[:, 0], NO_NODE)
+        is_changed, self._has_new_backups = self._has_new_backups, False
+        if not np.array_equal(sources, state.standby_sources):
+            state.standby_sources[:], is_changed = sources, True
+            self._index_exposures()
+        return is_changed
+
+    def relieve_shortage(self, is_short: NDArray[np.bool_]) -> tuple[bool, bool]:
+        """React to links whose failure spare does not fit: avoid their full trunks, or divide their sender's group.
+
+        Returns whether `assign_roles` might now give a better plane, and whether an optimizing `update_trees` might.
+        """
+        state, links = self._network.state, self._network.links
+        spare_kbps = links["required_kbps"] + state.headrooms["protection_kbps"][: len(links)]
+        is_hop_full = np.bincount(links["hop"], spare_kbps, len(state.hops)) > state.hops["capacity_kbps"]
+        short_trunks = np.unique(links["hop"][is_short & is_hop_full[links["hop"]]])
+        # A trunk that could not take their spare either is no alternative.
+        trunks, hop_spare_kbps = self._network.trunks, np.bincount(links["hop"], spare_kbps - links["required_kbps"])
+        free_kbps = trunks["capacity_kbps"] - trunks["used_kbps"]
+        is_avoided = free_kbps < hop_spare_kbps[short_trunks].max(initial=-np.inf)
+        self._cost_factors[is_avoided] = (self._cost_factors[is_avoided] * _SHORT_TRUNK_COST_FACTOR).clip(max=100)
+        senders = np.unique(links["source"][is_short & ~is_hop_full[links["hop"]]])
+        short_sites = set(state.nodes["site"][senders[state.nodes["rank"][senders] == STANDBY]].tolist())
+        # Each further standby is one relay less.
+        sites = [site for site in short_sites if 4 * len(self._standbys[site]) < np.diff(state.site_offsets)[site]]
+        utilizations = np.bincount(links["source"], spare_kbps, len(state.nodes)) / state.nodes["egress_kbps"].clip(1)
+        for site in sites:
+            # At best, a standby's load is inversely proportional to their number.
+            count, edge_count = len(self._standbys[site]), np.diff(state.site_offsets)[site]
+            min_count = min(count * utilizations[self._standbys[site]].max(), edge_count / 4)
+            self._min_standby_counts[site] = max(count + 1, math.ceil(min_count))
+        return bool(sites), bool(len(short_trunks))
+
+    def _index_exposures(self) -> None:
+        state = self._network.state
+        has_source = state.standby_sources != NO_NODE
+        if self._settings.protection == Protection.NONE:
+            has_source[:] = False
+        keys = state.standby_sources.astype(np.int64) * len(state.main_standbys) + np.arange(len(state.main_standbys))
+        unique_keys, rows = np.unique(keys[has_source], return_inverse=True)
+        state.exposure_rows[:] = NO_INDEX
+        state.exposure_rows[has_source] = rows
+        compute_exposures(self._network, len(unique_keys))

@@ -1,0 +1,1 @@
+"""The primary tree of each channel: sites, relays and admission."""

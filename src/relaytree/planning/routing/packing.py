@@ -1,0 +1,231 @@
+"""Packs channels into nearly full resources by a search on the graph of nodes. See journal/congestion.md."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.node_plan import NO_NODE
+from relaytree.planning.demand.demand import Demand
+from relaytree.planning.routing.node_trees import LABEL_DTYPE, MOVE_DTYPE, RESOURCE_DTYPE, apply_moves
+from relaytree.planning.routing.refusals import count_unserved_viewers
+from relaytree.planning.routing.replanning import OPTIONS_DTYPE, update_channels
+from relaytree.planning.routing.site_graph import SiteGraph
+from relaytree.planning.routing.tree_editor import TreeEditor
+from relaytree.planning.tables.links import relax_queue_delays
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import DRAINED, REQUESTED, ROWS_PER_NODE, Records
+
+# A step of `apply_moves` takes 2 to 4 ns. In a running cluster, viewers wait for the search.
+_MAX_FIRST_PLAN_STEP_COUNT, _MAX_MIGRATION_STEP_COUNT, _MAX_EXTENSION_STEP_COUNT = 2_000_000_000, 20_000_000, 500_000
+_STEPS_PER_ROUND = 30_000
+_MAX_SEARCHES_PER_MIGRATION = 4
+# Branches times nodes. In a larger network, the steps allow too few rounds.
+_MAX_NETWORK_SIZE = 2_000_000
+# Each round multiplies the penalties of overloaded resources, and raises all penalties to this power.
+_PENALTY_GROWTH, _PENALTY_EXPONENT = 1.2, 0.995
+# A penalty this high means a local minimum or an infeasible demand, so the penalties are reset.
+_MAX_PENALTY, _MAX_RESET_COUNT = 1e10, 10
+_PRICE_PER_PENALTY, _DRAINED_PRICE_PER_PENALTY = 0.1, 1000.0
+# These apply to a running cluster, where a move needs capacity beside its old branch and waits for a full resource.
+_MOVED_BRANCH_PRICE, _EXHAUSTED_RELAY_PRICE = 0.5, 2.0
+_IDLE_PRICE_FACTOR, _UTILIZATION_PRICE_FACTOR = 0.3, 2.0
+# A move's cut probability is a uniform number to this power, so most moves change few branches.
+_CUT_EXPONENT = 20
+_FORCED_MOVE_PROBABILITY = 0.2
+_DELAY_PRICE_DEVIATION = 2.0  # Of its logarithm.
+_ROUNDS_PER_RELAXATION = 20
+
+_Routes = NDArray[np.uint16]  # Rows of `State.parents`.
+
+
+def _has_one_source_per_site(routes: _Routes, sites: NDArray[Any]) -> bool:
+    """Return whether a plan can represent these parents of one channel."""
+    parent_sites, sources = sites.take(routes, mode="clip"), np.zeros(sites.max() + 1, np.uint16)
+    ingresses = np.flatnonzero((routes != NO_NODE) & (parent_sites != sites))
+    sources[sites[ingresses]] = routes[ingresses]
+    return np.array_equal(sources[sites[ingresses]], routes[ingresses])
+
+
+class Packer:
+    def __init__(
+        self, network: Network, graph: SiteGraph, demand: Demand, editor: TreeEditor, rng: np.random.Generator
+    ) -> None:
+        self._network, self._graph, self._demand, self._editor, self._rng = network, graph, demand, editor, rng
+        self._pending_routes: dict[int, _Routes] = {}  # By channel: the rest of the current migration.
+        self._was_drained = self._find_drained_resources()  # When that migration was planned.
+        self._remaining_search_count, self._overlap_expiry_s = 0, -np.inf  # The time is that of its latest moves.
+
+    def extend_trees(self, channels: NDArray[Any]) -> None:
+        """Serve more edges of `channels` over any nodes and links that have capacity, without moving a branch."""
+        if self._is_searchable():
+            resources = self._create_resources()
+            resources["penalty"] = _MAX_PENALTY
+            moves = self._draw_moves(channels, resources)
+            moves["is_extension"], moves["moved_branch_cost"] = True, 0
+            # The call without moves lets `compile_kernels` compile this kernel too.
+            self._apply_moves(moves, self._network.state.parents, resources, _MAX_EXTENSION_STEP_COUNT * len(channels))
+            self._editor.complete_routes(channels)
+
+    def pack_channels(self) -> None:
+        """Reroute all channels, none of which is live yet, if that serves more viewers."""
+        if not self._is_searchable():
+            return
+        network, channels = self._network, self._demand.sort_by_value(np.arange(len(self._network.state.channels)))
+        snapshot, old_count = network.create_snapshot(), count_unserved_viewers(network, channels)
+        routes, is_packed = self._search_routes(_MAX_FIRST_PLAN_STEP_COUNT)
+        if not is_packed:
+            self._replace_routes(channels, routes)
+            self.extend_trees(channels[network.state.channels["unserved_count"][channels] > 0])
+        if count_unserved_viewers(network, channels) >= old_count:
+            network.restore_snapshot(snapshot)
+
+    def start_migration(self, overlap_expiry_s: float) -> None:
+        """Search for routes that also serve the unserved edges, and move the first live channels to them."""
+        self._pending_routes, self._remaining_search_count = {}, _MAX_SEARCHES_PER_MIGRATION * self._is_searchable()
+        self.advance_migration(overlap_expiry_s)
+
+    def advance_migration(self, overlap_expiry_s: float) -> None:
+        """Move the branches that fit beside their old ones. If none does after the last moves ended, search again."""
+        if not np.array_equal(self._was_drained, self._find_drained_resources()):
+            self._pending_routes = {}
+        self._move_channels(overlap_expiry_s)
+        if self._remaining_search_count > 0 and self._editor.now_s >= self._overlap_expiry_s:
+            self._search_pending_routes()
+            self._remaining_search_count = self._remaining_search_count - 1 if self._pending_routes else 0
+            self._move_channels(overlap_expiry_s)
+        if self._editor.now_s >= self._overlap_expiry_s:
+            self._pending_routes = {}
+
+    def _search_pending_routes(self) -> None:
+        network, self._pending_routes, self._was_drained = self._network, {}, self._find_drained_resources()
+        if network.state.channels["unserved_count"].any():
+            snapshot, old_routes = network.create_snapshot(), network.copy_active_routes()
+            routes, is_packed = self._search_routes(_MAX_MIGRATION_STEP_COUNT)
+            is_better = network.state.channels["served_count"].sum() > snapshot.channels["served_count"].sum()
+            network.restore_snapshot(snapshot)
+            channels = np.flatnonzero(is_packed & is_better & (routes != old_routes).any(axis=1))
+            self._pending_routes = dict(zip(channels.tolist(), routes[channels], strict=True))
+
+    def _move_channels(self, overlap_expiry_s: float) -> None:
+        moved_count = self._editor.moved_count
+        for channel, routes in list(self._pending_routes.items()):
+            if self._move_channel(channel, routes, overlap_expiry_s):
+                del self._pending_routes[channel]
+        if self._editor.moved_count > moved_count:
+            self._overlap_expiry_s = overlap_expiry_s
+
+    def _move_channel(self, channel: int, routes: _Routes, overlap_expiry_s: float) -> bool:
+        """Move a live channel at once, or else path by path, and return whether all of `routes` are now active."""
+        network, sites = self._network, self._network.state.nodes["site"]
+        self._apply_routes(channel, routes, overlap_expiry_s)
+        for node in np.flatnonzero((network.copy_active_routes(channel) != routes) & (routes != NO_NODE)):
+            mixed_routes = network.copy_active_routes(channel)
+            if mixed_routes[node] in (NO_NODE, routes[node]):
+                continue
+            while routes[node] != NO_NODE:
+                mixed_routes[node] = routes[node]
+                node = routes[node]
+            if _has_one_source_per_site(mixed_routes, sites):
+                self._apply_routes(channel, mixed_routes, overlap_expiry_s)
+        return np.array_equal(network.copy_active_routes(channel), routes)
+
+    def _apply_routes(self, channel: int, routes: _Routes, overlap_expiry_s: float) -> None:
+        """Replace the tree of a live channel, unless that or its overlap with the old tree would lose a viewer."""
+        network, options, channels = self._network, np.zeros(1, OPTIONS_DTYPE), np.array([channel], np.int32)
+        options["mask"], options["has_node_routes"], options["overlap_expiry_s"] = REQUESTED, True, overlap_expiry_s
+        options["max_moved_count"] = options["max_moved_trunk_count"] = len(routes)
+        network.reserve_rows(ROWS_PER_NODE * len(routes))
+        rows = routes[None].astype(np.int32)
+        update_channels(network.state, channels, rows, rows, np.ones(1, np.bool_), options)
+        self._editor.complete_routes(channels)
+        self._editor.moved_count += int(options["moved_count"][0])
+        self._editor.moved_trunk_count += int(options["moved_trunk_count"][0])
+
+    def _search_routes(self, max_step_count: int) -> tuple[_Routes, bool]:
+        """Return the routes with the least overload, and whether they have none. If not, the state is overloaded."""
+        network, resources = self._network, self._create_resources()
+        nodes, hops, served_counts = network.state.nodes, network.state.hops, network.state.channels["served_count"]
+        old_routes, old_counts = network.copy_active_routes(), served_counts.copy()
+        nodes["egress_kbps"] = hops["capacity_kbps"] = np.inf
+        routes, overload_kbps = self._minimize_overload(old_routes, resources, max_step_count)
+        nodes["egress_kbps"], hops["capacity_kbps"] = np.split(resources["capacity_kbps"], [len(nodes)])
+        if overload_kbps > 0:
+            return routes, False
+        # The search ignores prices, protection and the margin per hop, so each old tree returns if it fits.
+        for channels in np.argwhere((served_counts == old_counts) & (routes != old_routes).any(axis=1)):
+            snapshot = network.create_snapshot()
+            self._replace_routes(channels, old_routes[channels])
+            if served_counts[channels] < old_counts[channels]:
+                network.restore_snapshot(snapshot)
+        self._editor.complete_routes(np.arange(len(routes)))
+        return network.copy_active_routes(), True
+
+    def _minimize_overload(
+        self, live_routes: _Routes, resources: Records, max_step_count: int
+    ) -> tuple[_Routes, float]:
+        """Serve requests regardless of the capacities, reroute, and return the best routes and their summed overload.
+
+        A resource's penalty grows for as long as it stays overloaded, as in the PathFinder router for FPGAs.
+        """
+        network, penalties, prices_per_penalty = self._network, resources["penalty"], resources["price"].copy()
+        best_routes, best_overload_kbps = live_routes, np.inf
+        step_count = round_count = reset_count = 0
+        while best_overload_kbps > 0 and step_count < max_step_count and reset_count <= _MAX_RESET_COUNT:
+            moves, round_count = self._draw_moves(self._rng.permutation(len(best_routes)), resources), round_count + 1
+            if round_count % _ROUNDS_PER_RELAXATION == 0:
+                # A link keeps the short queue of a deep tree that has left it.
+                network.links["allowed_queue_ms"] = np.inf
+                self._editor.admit_channels(moves["channel"])
+                relax_queue_delays(network.state)
+            step_count += self._apply_moves(moves, live_routes, resources, max_step_count - step_count)
+            step_count += _STEPS_PER_ROUND
+            if (overload_kbps := -resources["free_kbps"].clip(max=0).sum()) < best_overload_kbps:
+                best_routes, best_overload_kbps = network.copy_active_routes(), overload_kbps
+            penalties[resources["free_kbps"] < 0] *= _PENALTY_GROWTH
+            penalties **= _PENALTY_EXPONENT
+            if penalties.max() > _MAX_PENALTY:
+                penalties[:], reset_count = 1, reset_count + 1
+            resources["price"] = prices_per_penalty * penalties
+        return best_routes, best_overload_kbps
+
+    def _is_searchable(self) -> bool:
+        state = self._network.state
+        return bool(state.channels["branch_count"].clip(1).sum() * len(state.nodes) <= _MAX_NETWORK_SIZE)
+
+    def _find_drained_resources(self) -> NDArray[np.bool_]:
+        state, is_avoided = self._network.state, self._graph.is_avoided
+        return np.append(state.nodes["rank"] == DRAINED, np.pad(is_avoided, (0, len(state.hops) - len(is_avoided))))
+
+    def _create_resources(self) -> Records:
+        state = self._network.state
+        resources = np.ones(len(state.nodes) + len(state.hops), RESOURCE_DTYPE)
+        resources["capacity_kbps"] = np.append(state.nodes["egress_kbps"], state.hops["capacity_kbps"])
+        resources["price"] = np.where(self._find_drained_resources(), _DRAINED_PRICE_PER_PENALTY, _PRICE_PER_PENALTY)
+        used_kbps = np.append(state.nodes["used_kbps"], state.hops["used_kbps"])
+        resources["initial_free_kbps"] = resources["capacity_kbps"] - used_kbps
+        if state.channels["is_live"].any():
+            utilizations = used_kbps / resources["capacity_kbps"].clip(1)
+            resources["price"] *= _IDLE_PRICE_FACTOR + _UTILIZATION_PRICE_FACTOR * utilizations**2
+        return resources
+
+    def _draw_moves(self, channels: NDArray[Any], resources: Records) -> Records:
+        moves, records, rng = np.zeros(len(channels), MOVE_DTYPE), self._network.state.channels[channels], self._rng
+        moves["channel"], moves["cut_probability"] = channels, rng.random(len(moves)) ** _CUT_EXPONENT
+        moves["is_forced"] = (rng.random(len(moves)) < _FORCED_MOVE_PROBABILITY) | (records["unserved_count"] > 0)
+        # In the median, the whole delay bound costs as much as a branch on one average resource.
+        branch_costs = _PRICE_PER_PENALTY * resources["penalty"].mean() * records["rate_kbps"]
+        moves["delay_price"] = rng.lognormal(np.log(branch_costs / records["delay_bound_ms"]), _DELAY_PRICE_DEVIATION)
+        moves["moved_branch_cost"] = _MOVED_BRANCH_PRICE * records["rate_kbps"] * records["is_live"]
+        moves["exhausted_relay_cost"] = _EXHAUSTED_RELAY_PRICE * records["rate_kbps"] * records["is_live"]
+        return moves
+
+    def _apply_moves(self, moves: Records, live_routes: _Routes, resources: Records, max_step_count: int) -> int:
+        labels, options = np.zeros(len(self._network.state.nodes), LABEL_DTYPE), np.zeros(1, OPTIONS_DTYPE)
+        self._network.reserve_rows(min(len(moves), len(labels)) * len(labels))
+        seed = int(self._rng.integers(2**31))
+        return apply_moves(self._network.state, moves, live_routes, labels, resources, options, seed, max_step_count)
+
+    def _replace_routes(self, channels: NDArray[Any], routes: _Routes) -> None:
+        self._editor.admit_channels(channels, mask=0)
+        self._editor.restore_routes(channels, routes)

@@ -1,0 +1,172 @@
+"""Decides which channels get new trees: for new demand, for repairs, after a surge and for a lower bill."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.planning.demand.demand import Demand
+from relaytree.planning.routing.congestion import CongestionResolver
+from relaytree.planning.routing.site_graph import SiteGraph
+from relaytree.planning.routing.tree_editor import Batch, TreeEditor
+from relaytree.planning.steiner.graph import NO_ARC, Tree
+from relaytree.planning.tables.network import Network
+
+# A channel whose sites have grown by this share and this number since its tree was solved gets a new tree.
+_SURGE_FRACTION, _MIN_SURGE_SITE_COUNT = 0.3, 2
+_MINIMUM_GAIN = 0.02
+# In a large network an epoch follows each step of a full plan, so a step there has several batches.
+_MAX_STEP_COUNT = 12
+# The sites of a smaller extension are placed without the rest of their tree, and do not see each other's load.
+_MIN_SITES_PER_ADDED_SITE = 4
+# A small network's share of moves would round to none.
+_MIN_MOVE_LIMIT = 8
+# The rest of the limit is for the joins of the same epoch, and for a branch count that falls meanwhile.
+_MOVE_LIMIT_SHARE = 0.95
+# The required gain of a move, as a share of the mean cost of a trunk branch. It adapts to the move limit.
+_INITIAL_MOVE_THRESHOLD, _MIN_MOVE_THRESHOLD, _MAX_MOVE_THRESHOLD = 0.1, 0.01, 2.0
+_THRESHOLD_GAIN = 0.3  # The exponent of the correction; at 0.5 the threshold oscillates.
+_SURGE_MOVE_THRESHOLD = 0.03
+# Other epochs wait for a surge's, so it has a limit on its branches, and this share of a pass's tree searches.
+_MAX_SURGE_BRANCH_COUNT, _SURGE_SEARCH_DIVISOR = 600_000, 8
+
+
+def _check_small_extensions(batch: Batch, trees: Tree) -> NDArray[np.bool_]:
+    """Return whether each of `trees` moves no site of the batch's tree, and adds few. The root must be no terminal."""
+    is_old, is_new = batch.trees != NO_ARC, trees != NO_ARC
+    is_small = _MIN_SITES_PER_ADDED_SITE * (is_new & ~is_old).sum(axis=1) <= is_old.sum(axis=1)
+    is_moved = (is_old & is_new & (trees != batch.trees)).any(axis=1)
+    return np.asarray(is_small & ~is_moved & ~batch.is_terminal[np.arange(len(trees)), batch.roots])
+
+
+class Router:
+    def __init__(
+        self, network: Network, graph: SiteGraph, demand: Demand, editor: TreeEditor, resolver: CongestionResolver
+    ) -> None:
+        self._network, self._graph, self._demand, self._editor = network, graph, demand, editor
+        self._resolver, self._move_threshold = resolver, _INITIAL_MOVE_THRESHOLD
+        channel_count = len(network.state.channels)
+        self._solved_site_counts = np.zeros(channel_count, np.int64)
+        self.is_surging = np.zeros(channel_count, np.bool_)
+
+    def serve_channels(
+        self, channels: NDArray[Any], is_damaged: bool = False, is_incremental: NDArray[np.bool_] | None = None
+    ) -> None:
+        """Serve the requested edges of `channels`. With `is_damaged`, also move them off what is unavailable.
+
+        `is_incremental` says, by channel, that only its `TOGGLED` pairs have changed.
+        """
+        editor, channels = self._editor, self._demand.sort_by_value(channels)
+        if is_incremental is not None:
+            # These need no description of their trees, which are the largest ones.
+            is_local = is_incremental[channels]
+            is_local[is_local] = ~editor.check_new_sites(channels[is_local])
+            editor.admit_channels(channels[is_local], is_incremental=True)
+            self._resolver.route_around_full_resources(channels[is_local])
+            channels = channels[~is_local]
+        for batch in editor.iterate_batches(channels):
+            missing_counts = (batch.is_terminal & (batch.trees == NO_ARC)).sum(axis=1)
+            is_replanned = (missing_counts > 0) | is_damaged
+            is_toggled = np.zeros_like(is_replanned) if is_incremental is None else is_incremental[batch.channels]
+            editor.admit_channels(batch.channels[~is_replanned & is_toggled], is_incremental=True)
+            editor.admit_channels(batch.channels[~is_replanned & ~is_toggled])
+            if is_replanned.any():
+                rows = batch.select_rows(is_replanned)
+                trees = self._extend_trees(rows, missing_counts[is_replanned])
+                is_extended = is_toggled[is_replanned] & _check_small_extensions(rows, trees)
+                editor.apply_trees(rows.channels[is_extended], trees[is_extended], is_incremental=True)
+                # A sender may lack egress, which a full placement solves with a deeper local tree.
+                is_extended &= self._network.state.channels["unserved_count"][rows.channels] == 0
+                editor.apply_trees(rows.channels[~is_extended], trees[~is_extended])
+            self._resolver.route_around_full_resources(batch.channels)
+
+    def refine_relays(self, channels: NDArray[Any]) -> None:
+        """Choose the relays of `channels`, which are not live yet, again in view of all other channels."""
+        for batch in self._editor.iterate_batches(self._demand.sort_by_value(channels)):
+            self._graph.update_costs()
+            self._editor.apply_trees(batch.channels, batch.trees, move_cost=0.0)
+
+    def settle_surges(self) -> None:
+        """Solve the trees that have grown branch by branch again, or the most valuable ones if there are too many.
+
+        The move limit does not apply.
+        """
+        move_cost, graph = self._compute_move_cost(_SURGE_MOVE_THRESHOLD), self._graph
+        channels = self._demand.sort_by_value(np.flatnonzero(self.is_surging))
+        start_count = max(graph.start_count, len(channels) <= graph.search_count // _SURGE_SEARCH_DIVISOR)
+        branch_counts = self._network.state.channels["branch_count"][channels]
+        channels = channels[np.cumsum(branch_counts) - branch_counts < _MAX_SURGE_BRANCH_COUNT]
+        for batch in self._editor.iterate_batches(channels):
+            trees = self._improve_trees(batch, move_cost, start_count)
+            self._editor.apply_trees(batch.channels, trees, move_cost=move_cost)
+            self._solved_site_counts[batch.channels] = batch.is_terminal.sum(axis=1)
+        self.is_surging[channels] = False
+
+    def optimize_trees(self, channels: NDArray[Any], max_moved_fraction: float) -> Iterator[None]:
+        """Move branches to lower the bill, within the move limit. Yields after each step; admits every channel."""
+        editor, records = self._editor, self._network.state.channels
+        # Each of these arrays has a value for all branches and one for trunk branches.
+        branch_counts = np.array([records["branch_count"].sum(), records["trunk_branch_count"].sum()])
+        limits = (_MOVE_LIMIT_SHARE * max_moved_fraction * branch_counts).astype(np.int64)
+        limits = limits.clip(_MIN_MOVE_LIMIT * (max_moved_fraction > 0))
+        moved_counts, visited_count = np.zeros(2, np.int64), 0
+        move_cost = self._compute_move_cost(self._move_threshold)
+        start_count, search_count = min(max(self._graph.start_count // 3, 1), 4), self._graph.search_count
+        finished_count = 0
+        for batch in editor.iterate_batches(channels):
+            # The editor has counted the moves for new demand and new roles, which the same epoch reports.
+            limit, trunk_limit = limits - moved_counts - (editor.moved_count, editor.moved_trunk_count)
+            if min(limit, trunk_limit) > 0:
+                # A network that is too large to search every tree searches some, which differ from pass to pass.
+                is_searched = np.arange(len(batch.channels)) * len(channels) < len(batch.channels) * search_count
+                trees = batch.trees.copy()
+                trees[is_searched] = self._improve_trees(batch.select_rows(is_searched), move_cost, start_count)
+                # These moves are reported with the full plan, even if an urgent epoch carries them.
+                old_counts = editor.moved_count, editor.moved_trunk_count
+                result = editor.apply_trees(
+                    batch.channels, trees, move_cost=move_cost, max_moved_count=limit, max_moved_trunk_count=trunk_limit
+                )
+                editor.moved_count, editor.moved_trunk_count = old_counts
+                moved_counts += (result["moved_count"], result["moved_trunk_count"])
+                visited_count += len(batch.channels) * (result["rejected_count"] == 0)
+            else:
+                editor.admit_channels(batch.channels)
+            self._resolver.route_around_full_resources(batch.channels)
+            finished_count += len(batch.channels)
+            if finished_count >= len(channels) // _MAX_STEP_COUNT:
+                finished_count = 0
+                yield
+        editor.moved_count += int(moved_counts[0])
+        editor.moved_trunk_count += int(moved_counts[1])
+        # The threshold is right if the limit is reached at the last channel.
+        pressure = (moved_counts / limits.clip(1)).max() * len(channels) / max(visited_count, 1)
+        threshold = self._move_threshold * min(max(pressure**_THRESHOLD_GAIN, 0.6), 1.6)
+        self._move_threshold = min(max(threshold, _MIN_MOVE_THRESHOLD), _MAX_MOVE_THRESHOLD)
+
+    def _extend_trees(self, batch: Batch, missing_counts: NDArray[Any]) -> Tree:
+        """Solve new trees, and only extend or repair the others, so that their new viewers do not wait for moves."""
+        is_new, site_counts = (batch.trees == NO_ARC).all(axis=1), batch.is_terminal.sum(axis=1)
+        solved_counts = np.minimum(self._solved_site_counts[batch.channels], site_counts)
+        solved_counts = np.where(is_new | (solved_counts == 0), site_counts - missing_counts * ~is_new, solved_counts)
+        self._solved_site_counts[batch.channels] = solved_counts
+        min_growth = np.maximum(_SURGE_FRACTION * solved_counts, _MIN_SURGE_SITE_COUNT)
+        self.is_surging[batch.channels] |= site_counts - solved_counts >= min_growth
+        is_drained = np.append(self._graph.is_avoided, False)[batch.trees].any(axis=1)
+        start_counts = np.maximum((is_new | is_drained) * self._graph.start_count, is_drained)
+        costs = self._graph.update_costs()
+        return self._editor.solve_trees(costs, batch, start_counts, _MINIMUM_GAIN)[0]
+
+    def _improve_trees(self, batch: Batch, move_cost: float, start_count: int) -> Tree:
+        """Return the old trees, or new ones whose gain exceeds the move cost. Without a start, new ones are greedy."""
+        costs = self._graph.update_costs()
+        old_trees, old_costs = self._editor.solve_trees(costs, batch, 0)
+        batch = batch if start_count else batch._replace(trees=np.full_like(batch.trees, NO_ARC))
+        new_trees, new_costs = self._editor.solve_trees(costs, batch, start_count)
+        gains = (old_costs - new_costs) * self._network.state.channels["rate_kbps"][batch.channels]
+        move_counts = ((old_trees != new_trees) & (old_trees != NO_ARC) & (new_trees != NO_ARC)).sum(axis=1)
+        return np.where((gains > move_cost * move_counts)[:, None], new_trees, old_trees)
+
+    def _compute_move_cost(self, threshold: float) -> float:
+        trunks, branch_count = self._network.trunks, self._network.state.channels["trunk_branch_count"].sum()
+        return threshold * float(trunks["price"] @ trunks["used_kbps"] / max(branch_count, 1))

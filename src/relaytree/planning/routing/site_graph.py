@@ -1,0 +1,147 @@
+"""The graph of sites on which trees are solved: which trunks are usable, and what they cost apart from their price."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.planning.settings import PlannerSettings, Protection
+from relaytree.planning.steiner.graph import Floats, Graph, create_graph
+from relaytree.planning.steiner.solver import compute_fastest_arrivals_ms
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import DRAINED, PREFERRED_RELAY, UNUSABLE, Indexes
+
+# A drained trunk or site costs this many times the highest trunk price, so only a site with no other path uses it.
+_DRAINED_COST_FACTOR = 1000.0
+# Above this utilization a trunk or a site's egress costs more, up to the factor at which it is full.
+_CONGESTION_THRESHOLD = 0.75
+_FULL_COST_FACTOR = 3.0
+# A relay's failure moves 1 / relay count of its site's traffic, which the standby plane must hold.
+_TRANSIT_WEIGHT = 1.0
+# On a busy host a hop takes up to this much longer than planned. A channel with enough slack gets a tree that has
+# that margin on every hop and still leaves an allowance for queueing. This limits its depth.
+_HOP_MARGIN_MS = 20.0
+# On a host that hundreds of nodes share, the 99th percentile of a hop is about 50 ms.
+_SHARED_HOST_HOP_MARGIN_MS = 35.0
+MARGIN_SHARES = (0.0, 0.5, 1.0)
+_MIN_SLACK_FOR_MARGIN_MS, _MIN_SLACK_FOR_HALF_MARGIN_MS = 250.0, 150.0
+_QUEUEING_ALLOWANCE_MS = 200.0
+# A channel whose fastest paths take this share of its bound with the whole margin gets half of the margin.
+_DEEP_BOUND_FRACTION = 0.88
+# Any other tree leaves this share of its bound for queueing, or this share of the slack if that is less.
+_QUEUEING_BOUND_FRACTION, _QUEUEING_SLACK_FRACTION = 0.25, 0.6
+# A new tree gets as many starts as this budget, in channels times trunks, allows for all channels. A network too large
+# for one start has many sites and only greedy trees, which a tight bound makes expensive, so its trees may be deeper.
+_START_BUDGET, _MAX_START_COUNT = 24e6, 16
+_UNSEARCHED_QUEUEING_ALLOWANCE_MS = 80.0
+# Every tree may be this much slower than the fastest path, if its bound allows that.
+_MIN_DETOUR_MS, _DEEP_DETOUR_MS = 15.0, 40.0
+
+
+class SiteGraph:
+    """Arc i is `Topology.trunks[i]`. Call `update_arcs` after a change of availability or of scheduling delays."""
+
+    def __init__(self, network: Network, settings: PlannerSettings) -> None:
+        self._network, self._is_protected = network, settings.protection == Protection.EDGE
+        self.is_host_shared = len(network.topology.nodes) <= settings.max_shared_host_node_count
+        self.hop_margin_ms = _SHARED_HOST_HOP_MARGIN_MS if self.is_host_shared else _HOP_MARGIN_MS
+        self.sources, self.targets = network.trunks["source_site"].copy(), network.trunks["target_site"].copy()
+        self.roots = network.state.nodes["site"][network.origins]
+        self.search_count = int(_START_BUDGET / max(len(self.sources), 1))  # The tree searches of one pass.
+        self.start_count = min(self.search_count // max(len(network.state.channels), 1), _MAX_START_COUNT)
+        self.is_trunk_drained = np.zeros(len(self.sources), np.bool_)
+        self.trunk_spare_kbps = np.zeros(len(self.sources))  # The failure spare, which trees should leave free.
+        # Added to the costs of resources for which refused channels compete.
+        self.trunk_surcharges = np.zeros(len(self.sources))
+        self.site_surcharges = np.zeros(len(network.topology.sites))
+        self.update_arcs()
+
+    def update_arcs(self) -> None:
+        network, nodes, trunks = self._network, self._network.state.nodes, self._network.trunks
+        is_usable_edge = nodes["is_edge"] & (nodes["rank"] < UNUSABLE)
+        has_edge = network.sum_by_site(is_usable_edge) > 0
+        has_origin = network.sum_by_site(~nodes["is_edge"]) > 0
+        is_site_drained = (
+            has_edge & ~has_origin & (network.sum_by_site(nodes["is_edge"] & (nodes["rank"] < DRAINED)) == 0)
+        )
+        self.price_scale = float(trunks["price"].max(initial=0)) or 1.0
+        self.is_avoided = self.is_trunk_drained | is_site_drained[self.sources]
+        prices = trunks["price"] + self.is_avoided * _DRAINED_COST_FACTOR * self.price_scale
+        self.prices = np.where(trunks["is_usable"] & has_edge[self.targets], prices, np.inf)
+        self.scheduling_ms = network.find_max_by_site(nodes["scheduling_ms"])
+        self.delays_ms = trunks["delay_ms"] + self.scheduling_ms[self.sources]
+        local_delays_ms = self.scheduling_ms + network.state.hops["delay_ms"][len(trunks) : -1]
+        self._local_delay_ms = float(local_delays_ms.max(initial=0))
+        self.relay_counts = network.sum_by_site(nodes["is_edge"] & (nodes["rank"] == PREFERRED_RELAY))
+        self._fastest_by_level_ms = [
+            self._compute_fastest_ms(share * self.hop_margin_ms, local_delays_ms) for share in MARGIN_SHARES
+        ]
+        self.fastest_ms, _, self.fastest_with_margin_ms = self._fastest_by_level_ms
+
+    def _compute_fastest_ms(self, hop_margin_ms: float, local_delays_ms: Floats) -> Floats:
+        """Return the earliest arrival at an edge, without queueing, by [origin slot, site]."""
+        graph, network = self.create_graph(self.prices, hop_margin_ms), self._network
+        arrivals_ms = {root: compute_fastest_arrivals_ms(graph, root) for root in set(self.roots.tolist())}
+        fastest_ms = np.array([arrivals_ms[root] for root in self.roots]).reshape(len(self.roots), len(local_delays_ms))
+        fastest_ms[np.arange(len(self.roots)), self.roots] = local_delays_ms[self.roots]
+        fastest_ms[network.state.nodes["rank"][network.origins] == UNUSABLE] = np.inf
+        return fastest_ms
+
+    def create_graph(self, costs: Floats, hop_margin_ms: float = 0.0) -> Graph:
+        return create_graph(
+            len(self.site_surcharges), self.sources, self.targets, costs, self.delays_ms + hop_margin_ms
+        )
+
+    def update_costs(self) -> Floats:
+        """Return the cost of each trunk to a primary tree, at the current utilization, and give it to placement too."""
+        network, nodes, trunks = self._network, self._network.state.nodes, self._network.trunks
+        is_sender = nodes["rank"] < DRAINED
+        egress_kbps = network.sum_by_site(nodes["egress_kbps"] * is_sender)
+        site_utilization = network.sum_by_site(nodes["used_kbps"] * is_sender) / egress_kbps.clip(1)
+        site_utilization[egress_kbps == 0] = 1
+        utilization = (trunks["used_kbps"] + self.trunk_spare_kbps + 1) / (trunks["capacity_kbps"] + 1)
+        congestion = (np.maximum(utilization, site_utilization[self.sources]) - _CONGESTION_THRESHOLD).clip(0)
+        factors = 1 + (_FULL_COST_FACTOR - 1) * (congestion / (1 - _CONGESTION_THRESHOLD)) ** 2
+        if self._is_protected:
+            relay_counts = self.relay_counts[self.sources]
+            factors += np.where(relay_counts > 0, _TRANSIT_WEIGHT / relay_counts.clip(1), 0)
+        # An origin that cannot send two copies of every channel sends one.
+        is_scarce = np.zeros(len(egress_kbps), np.bool_)
+        is_scarce[self.roots[nodes["max_copy_count"][network.origins] < 2]] = True
+        site_costs = self.site_surcharges + self.price_scale * (is_scarce & (self.relay_counts == 0))
+        costs: Floats = self.prices * factors + self.trunk_surcharges + site_costs[self.sources]
+        trunks["cost"] = np.where(self.is_avoided | ~np.isfinite(costs), trunks["price"], costs)
+        return costs
+
+    def compute_tree_bounds_ms(self, channels: Indexes, is_terminal: NDArray[np.bool_]) -> tuple[NDArray[Any], Floats]:
+        """Return each channel's index in `MARGIN_SHARES`, and its tree's delay bound with that margin."""
+        records = self._network.state.channels[channels]
+        bounds_ms, slots = records["delay_bound_ms"], records["origin_slot"]
+        is_feasible = is_terminal & (self.fastest_ms[slots] <= bounds_ms[:, None])
+        required_ms, half_ms, margin_ms = (
+            np.where(is_feasible, fastest_ms[slots], 0).max(axis=1, initial=0)
+            for fastest_ms in self._fastest_by_level_ms
+        )
+        slack_ms = (bounds_ms - self._local_delay_ms - required_ms).clip(0)
+        queueing_ms = np.minimum(_QUEUEING_BOUND_FRACTION * bounds_ms, _QUEUEING_SLACK_FRACTION * slack_ms)
+        # On a deep backbone, the whole margin allows only the fastest paths, and none gives trees of over 20 hops.
+        is_deep = margin_ms + _MIN_DETOUR_MS > _DEEP_BOUND_FRACTION * bounds_ms
+        is_deep &= self.start_count > 0  # Greedy trees require their looser bound.
+        has_half = is_deep & (slack_ms >= _MIN_SLACK_FOR_HALF_MARGIN_MS) & (half_ms + _DEEP_DETOUR_MS <= bounds_ms)
+        has_margin = (slack_ms >= _MIN_SLACK_FOR_MARGIN_MS) & (margin_ms + _MIN_DETOUR_MS <= bounds_ms)
+        levels = np.where(has_margin & (self.is_host_shared | ~has_half), 2, has_half)
+        allowance_ms = _QUEUEING_ALLOWANCE_MS if self.start_count else _UNSEARCHED_QUEUEING_ALLOWANCE_MS
+        tree_bounds_ms = (
+            required_ms + slack_ms - queueing_ms,
+            np.maximum(bounds_ms - allowance_ms, half_ms + _DEEP_DETOUR_MS),
+            np.maximum(bounds_ms - allowance_ms, margin_ms + _MIN_DETOUR_MS),
+        )
+        return levels, np.choose(levels, tree_bounds_ms)
+
+    def check_feasible(self, channels: NDArray[Any], sites: NDArray[Any]) -> NDArray[np.bool_]:
+        """Return whether each (channel, site) pair has a path within its delay bound, whatever the capacities."""
+        records = self._network.state.channels
+        is_feasible: NDArray[np.bool_] = (
+            self.fastest_ms[records["origin_slot"][channels], sites] <= records["delay_bound_ms"][channels]
+        )
+        return is_feasible

@@ -1,0 +1,188 @@
+"""Reads channels' site trees, solves new ones and applies them: the Python side of the `replanning` kernels."""
+
+import math
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.node_plan import NO_NODE
+from relaytree.planning.routing.replanning import (
+    OPTIONS_DTYPE,
+    complete_routes,
+    describe_channels,
+    find_new_sites,
+    propose_placements,
+    update_channels,
+    widen_paths,
+)
+from relaytree.planning.routing.site_graph import MARGIN_SHARES, SiteGraph
+from relaytree.planning.settings import PlannerSettings, Protection
+from relaytree.planning.steiner.graph import NO_ARC, Floats, Tree
+from relaytree.planning.strategy import Strategy
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import (
+    INTERRUPTED,
+    REQUESTED,
+    ROWS_PER_NODE,
+    STALE,
+    UNUSABLE,
+    Indexes,
+    Record,
+    Records,
+)
+
+# A moved branch keeps its old link's limit for this long. Its reservation stays until the sender has closed it.
+OVERLAP_DURATION_S = 1.5
+# After a repair, the new paths carry replayed frames and the detours that the nodes found on their own.
+_CATCH_UP_DURATION_S = 4.0
+# The utilization up to which paths are widened. Placement fills many relays to the first value.
+_MAX_CATCH_UP_UTILIZATION, _MAX_BLOCKED_PATH_UTILIZATION = 0.85, 0.9
+# Trees of one batch see the same utilization, so a batch is a small share of the channels.
+_MIN_BATCH_SIZE, _MAX_BATCH_SIZE, _MIN_BATCH_COUNT = 8, 512, 12
+# In a large network, threads propose the relays of a group of channels, all of which see the same loads. A group is
+# this share of the channels, so that its errors are small; see journal/planning-speed.md.
+_GROUP_COUNT, _MIN_GROUP_SIZE = 400, 16
+# The move limit lets a relay stay for about this long.
+_RELAY_LIFETIME_S = 200.0
+_NO_LIMIT = np.iinfo(np.int64).max
+
+
+class Batch(NamedTuple):
+    channels: Indexes
+    roots: NDArray[Any]
+    trees: Tree
+    is_terminal: NDArray[np.bool_]
+    bounds_ms: Floats
+    hop_margins_ms: Floats
+
+    def select_rows(self, is_selected: NDArray[np.bool_]) -> "Batch":
+        return Batch._make(values[is_selected] for values in self)
+
+
+class TreeEditor:
+    def __init__(self, network: Network, graph: SiteGraph, settings: PlannerSettings, strategy: Strategy) -> None:
+        self._network, self._graph, self._strategy = network, graph, strategy
+        self._is_protected = settings.protection == Protection.EDGE
+        self.now_s, self.session_duration_s = 0.0, 600.0
+        self.moved_count = self.moved_trunk_count = 0  # Since the last epoch.
+
+    def iterate_batches(self, channels: NDArray[Any]) -> Iterator[Batch]:
+        size = min(max(len(self._network.state.channels) // _MIN_BATCH_COUNT, _MIN_BATCH_SIZE), _MAX_BATCH_SIZE)
+        for start in range(0, len(channels), size):
+            yield self.describe_channels(channels[start : start + size])
+
+    def describe_channels(self, channels: NDArray[Any]) -> Batch:
+        state, channels = self._network.state, channels.astype(np.int32)
+        trees = np.full((len(channels), len(state.main_standbys)), NO_ARC, np.int32)
+        is_terminal, delays_ms = np.zeros(trees.shape, np.bool_), np.zeros((len(channels), len(MARGIN_SHARES)))
+        arguments = channels, trees, is_terminal, delays_ms, self._graph.hop_margin_ms
+        self._network.run_kernel(describe_channels, len(channels), *arguments)
+        records = state.channels[channels]
+        is_terminal[state.nodes["rank"][records["origin"]] == UNUSABLE] = False
+        levels, bounds_ms = self._graph.compute_tree_bounds_ms(channels, is_terminal)
+        margins_ms = self._graph.hop_margin_ms * np.take(MARGIN_SHARES, levels)
+        # A tree that required a slow path keeps it.
+        bounds_ms = np.maximum(bounds_ms, np.choose(levels, delays_ms.T))
+        bounds_ms = np.where(margins_ms > 0, bounds_ms, bounds_ms.clip(max=records["delay_bound_ms"]))
+        return Batch(channels, state.nodes["site"][records["origin"]], trees, is_terminal, bounds_ms, margins_ms)
+
+    def check_new_sites(self, channels: NDArray[Any]) -> NDArray[np.bool_]:
+        """Return whether the `TOGGLED` edges of each of `channels` may require a larger site tree."""
+        has_new_site = np.zeros(len(channels), np.bool_)
+        self._network.run_kernel(find_new_sites, len(channels), channels.astype(np.int32), has_new_site)
+        return has_new_site
+
+    def solve_trees(
+        self, costs: Floats, batch: Batch, start_counts: Any, minimum_gain: float = 0.0
+    ) -> tuple[Tree, Floats]:
+        """Return the trees of `batch` for these trunk costs, and the trees' costs."""
+        trees, tree_costs = np.empty_like(batch.trees), np.empty(len(batch.trees))
+        for margin_ms in np.unique(batch.hop_margins_ms):
+            rows = batch.hop_margins_ms == margin_ms
+            group, counts = batch.select_rows(rows), np.broadcast_to(start_counts, rows.shape)[rows]
+            arguments = (group.roots, group.is_terminal, group.bounds_ms, group.trees, counts, minimum_gain)
+            trees[rows], tree_costs[rows] = self._strategy.solve_trees(
+                self._graph.create_graph(costs, margin_ms), *arguments
+            )
+        return trees, tree_costs
+
+    def admit_channels(self, channels: NDArray[Any], **changes: float) -> None:
+        """Admit edges along the current routes, and rewrite the default routes."""
+        self.apply_trees(channels, None, **changes)
+
+    def restore_routes(self, channels: NDArray[Any], parents: NDArray[np.uint16]) -> None:
+        """Admit `channels`, which are inactive, along rows that were copied from `State.parents`."""
+        self._network.state.parents[channels], self._network.state.route_states[channels] = parents, STALE
+        self.admit_channels(channels)
+
+    def apply_trees(self, channels: NDArray[Any], trees: Tree | None, **changes: float) -> Record:
+        """Place `channels` along `trees`, if any, and admit them. `changes` are fields of `OPTIONS_DTYPE`."""
+        options = np.zeros(1, OPTIONS_DTYPE)
+        if len(channels) == 0:
+            return options[0]
+        defaults = {
+            "move_cost": math.inf,
+            "burst_share": 1.0,
+            "departure_probability": -math.expm1(-_RELAY_LIFETIME_S / self.session_duration_s),
+            "overlap_expiry_s": self.now_s + OVERLAP_DURATION_S,
+            "max_moved_count": _NO_LIMIT,
+            "max_moved_trunk_count": _NO_LIMIT,
+            "mask": REQUESTED,
+            "is_protected": self._is_protected,
+            "is_relay_hashed": self._strategy.is_relay_hashed,
+        }
+        for name, value in (defaults | changes).items():
+            options[name] = value
+        channels, is_placing = channels.astype(np.int32), np.full(len(channels), trees is not None)
+        trees = np.empty((len(channels), 0), np.int32) if trees is None else np.ascontiguousarray(trees, np.int32)
+        tables = channels, trees, np.full_like(trees, NO_NODE), is_placing
+        group_size = len(self._network.state.channels) // _GROUP_COUNT
+        is_grouped = trees.size > 0 and min(group_size, len(channels)) >= _MIN_GROUP_SIZE
+        is_proposing = is_grouped or (trees.size > 0 and bool(options["is_incremental"][0]))
+        group_size = group_size if is_grouped else len(channels)
+        for start in range(0, len(channels), group_size):
+            group = tuple(table[start : start + group_size] for table in tables)
+            # The call without items lets `compile_kernels` compile this kernel too.
+            self._network.run_kernel(propose_placements, len(group[0]) * is_proposing, *group, options)
+            self._update_channels(group, options)
+        self.complete_routes(channels)
+        self.moved_count += int(options["moved_count"][0])
+        self.moved_trunk_count += int(options["moved_trunk_count"][0])
+        return options[0]
+
+    def complete_routes(self, channels: NDArray[Any]) -> None:
+        """Rewrite the backup routes of `channels`, and their default routes in `STALE` sites."""
+        self._network.run_kernel(complete_routes, len(channels), channels.astype(np.int32), self._is_protected)
+
+    def _update_channels(self, tables: tuple[NDArray[Any], ...], options: Records) -> None:
+        done_count = 0
+        while done_count < len(tables[0]):
+            self._network.reserve_rows(ROWS_PER_NODE * len(self._network.state.nodes))
+            channels, trees, relays, is_placing = (table[done_count:] for table in tables)
+            done_count += update_channels(self._network.state, channels, trees, relays, is_placing, options)
+
+    def widen_blocked_paths(self, pairs: NDArray[np.intp], is_largest_added: bool) -> None:
+        """Add headroom on the paths of these (channel, node) rows, for subscriptions that the plan does not have.
+
+        Joins that race with the epoch can take a planned pair's rate. Each branch gets one more copy of its channel,
+        or with `is_largest_added` one of the largest channel.
+        """
+        state, channels = self._network.state, np.unique(pairs[:, 0])
+        if len(channels):
+            state.flags[pairs[:, 0], pairs[:, 1]] |= INTERRUPTED
+            largest_channels = np.full_like(channels, state.channels["rate_kbps"].argmax())
+            added_channels = largest_channels if is_largest_added else channels
+            self._widen_paths(channels, added_channels, OVERLAP_DURATION_S, _MAX_BLOCKED_PATH_UTILIZATION)
+
+    def widen_interrupted_paths(self, channels: NDArray[Any]) -> None:
+        """Give each branch above an `INTERRUPTED` pair twice its rate for a few seconds, where capacity allows."""
+        self._widen_paths(channels, channels, _CATCH_UP_DURATION_S, _MAX_CATCH_UP_UTILIZATION)
+
+    def _widen_paths(
+        self, channels: NDArray[Any], added_channels: NDArray[Any], duration_s: float, max_utilization: float
+    ) -> None:
+        self._network.reserve_overlaps(int(self._network.state.channels["branch_count"][channels].sum()))
+        arguments = channels.astype(np.int32), added_channels.astype(np.int32), self.now_s + duration_s
+        widen_paths(self._network.state, *arguments, max_utilization)

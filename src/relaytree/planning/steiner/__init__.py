@@ -1,0 +1,1 @@
+"""Delay-bounded Steiner trees, and the lower bound on their cost."""

@@ -1,0 +1,231 @@
+"""The arrays on which the planner's kernels work.
+
+Rates are in kbit/s and prices per Mbit/s, so a cost is 1,000 times a monthly bill. A *branch* is one channel on one
+link. A *hop* is what a link runs along: a trunk, or the local network of a site.
+"""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple, Protocol, TypeVar, cast
+
+import numpy as np
+from numba.extending import register_jitable
+from numpy.typing import NDArray
+
+from relaytree.model.sizing import compute_required_kbps
+from relaytree.planning.jit.compilation import njit
+
+_Function = TypeVar("_Function", bound=Callable[..., Any])
+
+
+class _Decorator(Protocol):
+    def __call__(self, function: _Function, /) -> _Function: ...
+
+
+# Kernels allocate nothing, so they need no reference counting, which would double their run and compilation time.
+_OPTIONS: dict[str, Any] = {"_nrt": False, "error_model": "numpy", "no_cfunc_wrapper": True}
+# Python calls an entry kernel. The others are compiled into it.
+entry_kernel: _Decorator = njit(cache=True, nogil=True, **_OPTIONS)
+kernel: _Decorator = register_jitable(**_OPTIONS)
+# A call copies every array descriptor of `State`, which costs more than these small kernels' own work.
+inline_kernel: _Decorator = register_jitable(forceinline=True, **_OPTIONS)
+# In numba, int() and float() keep their argument's width. These widen it, so each kernel is compiled only once.
+to_int = cast(Callable[[Any], int], np.int64)
+to_float = cast(Callable[[Any], float], np.float64)
+size_link = inline_kernel(compute_required_kbps)
+
+Records = NDArray[Any]
+Record = Any
+Indexes = NDArray[np.int32]
+Positions = NDArray[np.int64]
+Rates = NDArray[np.float32]
+
+NO_INDEX = -1
+NO_LINK = 0  # Row 0 of the link table is unused, so a zeroed index matrix is empty.
+
+FLAGS_PER_WORD = 8
+# The bits of State.flags.
+WATCHED = 1  # The edge has viewers.
+EXPECTED = 2  # An audience event lists the edge.
+PINNED = 16  # The edge keeps its branch while the demand is unknown: for a new leader, or without the origin.
+INTERRUPTED = 32  # A failure broke the pair's route, and its new path has no extra rate to catch up yet.
+REQUESTED = WATCHED | EXPECTED | PINNED
+ACTIVE = 4  # The branch into the node is part of its link's load.
+TOGGLED = 64  # The edge gained its first viewer or lost its last one since the pair was last admitted or pruned.
+ADMITTED = 8  # The pair was served when its channel was last planned, so it precedes new pairs.
+
+# The values of NODE_DTYPE's `rank`, in descending order of preference as a relay.
+PREFERRED_RELAY, RESERVE_RELAY, STANDBY, DRAINED, UNUSABLE = range(5)
+
+# The values of State.route_states. STALE: the default routes are outdated. UNENCODED: the last epoch's routes are.
+STALE, UNENCODED, ENCODED = range(3)
+
+# The fields of State.counters.
+LINK_COUNT, OVERLAP_COUNT, QUEUE_CHANGE_COUNT, STAMP = range(4)
+# One channel's change adds at most this many links, overlaps or queue changes for each node.
+ROWS_PER_NODE = 3
+
+
+def create_dtype(**fields: str) -> np.dtype[Any]:
+    return np.dtype(list(fields.items()), align=True)
+
+
+NODE_DTYPE = create_dtype(
+    egress_kbps="f8",
+    used_kbps="f8",  # The summed required_kbps of outgoing links.
+    scheduling_ms="f8",
+    ingress_norm="f8",  # The summed NORM_POWER-th power of the rates of incoming local links.
+    arrival_share="f4",  # Of the site's new viewers.
+    max_copy_count="i4",  # Origins: the children per channel that the egress allows if all have that many.
+    local_row="i8",  # The start of the edge's row in State.local_rates_kbps.
+    edge_offset="i4",  # The edge's index in State.site_edges.
+    site="i4",
+    local_backup="i4",  # The backup parent, INGRESS for a site's main standby, or NO_NODE.
+    rank="i1",
+    is_edge="?",
+    has_slow_link="?",
+)
+HOP_DTYPE = create_dtype(
+    price="f8",
+    cost="f8",  # The price, raised by congestion.
+    delay_ms="f8",
+    capacity_kbps="f8",
+    used_kbps="f8",
+    max_queue_delay_ms="f8",
+    source_site="i4",
+    target_site="i4",
+    is_usable="?",
+)
+LINK_DTYPE = create_dtype(
+    rate_kbps="f8",  # This and the next two fields are a sizing.Load.
+    burst_kbit="f8",
+    squared_burst="f8",
+    required_kbps="f8",
+    queue_delay_ms="f4",
+    allowed_queue_ms="f4",  # The smallest allowance of the branches that the current full plan has visited.
+    aligned_factor="f4",  # The multiple of rate_kbps that aligned keyframes require, if it exceeds required_kbps.
+    extra_delay_ms="f4",  # Measured delay above the model's.
+    branch_count="i4",
+    source="i4",
+    target="i4",
+    hop="i4",
+)
+# By link: the parts of a reservation above required_kbps, and the loads from which they follow.
+FAILURE_FIELDS = (
+    "worst_rate_kbps",
+    "worst_burst_kbit",
+    "worst_squared_burst",
+)  # The largest of each under any failure.
+JOIN_SUM_FIELDS = ("join_mean_kbps", "join_variance", "join_total_kbps")  # The total is of every possible join.
+JOIN_MAX_FIELDS = ("join_max_rate_kbps", "join_max_burst_kbit", "join_max_burst_s")  # The last is burst per rate.
+HEADROOM_DTYPE = create_dtype(
+    **dict.fromkeys(FAILURE_FIELDS + JOIN_SUM_FIELDS + JOIN_MAX_FIELDS, "f4"),
+    join_rate_kbps="f4",  # The summed rate of the joins that join_kbps admits.
+    protection_kbps="f4",
+    join_kbps="f4",
+    heal_rate_kbps="f4",  # The further rate that heal_kbps admits, for the channels of disconnected edges.
+    heal_kbps="f4",
+    resume_kbps="f4",  # The rate of those channels, and of the replay for their viewers that resume with `after`.
+    backup_index="i4",  # Among the links of the backup plane, from 1.
+)
+# By link: what the epochs have promised.
+LEDGER_DTYPE = create_dtype(
+    reserved_kbps="f8",
+    limit_kbps="f8",
+    lease_kbps="f8",  # The highest limit, without overlap, since the last full plan.
+    refill_time_s="f8",  # When the token bucket of a link that has ended is full again; 0 until it has ended.
+    lowered_epoch="i8",  # The latest epoch that the source must adopt before a release.
+    queue_delay_ms="f4",
+)
+CHANNEL_DTYPE = create_dtype(
+    rate_kbps="f8",
+    burst_kbit="f8",
+    delay_bound_ms="f8",
+    fps="f8",
+    keyframe_interval_s="f8",
+    origin="i4",
+    origin_slot="i4",  # The origin's row in State.standby_sources.
+    branch_count="i4",
+    trunk_branch_count="i4",
+    served_count="i4",  # This and the next field are as of the channel's last admission.
+    unserved_count="i4",
+    is_live="?",  # An epoch has carried its branches, so moving one requires overlap.
+    is_changed="?",  # Its routes may differ from the last epoch's.
+)
+# The old branch of a move, which stays in its link's load until the move is complete.
+OVERLAP_DTYPE = create_dtype(expiry_s="f8", rate_kbps="f8", burst_kbit="f8", link="i4")
+# The undo log of one channel's change: the queue delay that a link had before.
+QUEUE_CHANGE_DTYPE = create_dtype(link="i4", queue_delay_ms="f4")
+# Scratch space by node. `stamp` equals the STAMP counter if the current traversal has visited the node.
+NODE_WORK_DTYPE = create_dtype(
+    stamp="i8",
+    delay_ms="f8",
+    old_delay_ms="f8",
+    weight="f8",
+    scale="f8",
+    margin_ms="f8",
+    order="i4",  # Indexed by position, not by node, as are `path`, `old_node` and `member`.
+    path="i4",
+    old_node="i4",
+    member="i4",
+    old_parent="i4",
+    hop="i4",
+    slot_count="i4",
+    is_needed="?",
+    was_active="?",
+    is_member="?",
+)
+SITE_WORK_DTYPE = create_dtype(
+    arrival_ms="f8",
+    order="i4",
+    parent="i4",
+    first_child="i4",
+    next_sibling="i4",
+    child_count="i4",
+    edge_count="i4",  # Requested edges.
+    sender="i4",  # The node outside the site that feeds it.
+    relay="i4",
+    next_site="i4",
+    old_backup_source="i4",
+    distance="f8",
+    arrival_count="f8",
+    is_fixed="?",
+    is_affected="?",
+    is_settled="?",
+)
+
+
+class State(NamedTuple):
+    nodes: Records
+    hops: Records  # Topology.trunks, then each site's local network, then an unusable hop for all other pairs.
+    links: Records
+    headrooms: Records
+    ledger: Records
+    channels: Records
+    overlaps: Records
+    queue_changes: Records
+    counters: NDArray[np.int64]
+    site_offsets: Indexes  # The edges of site s are site_edges[site_offsets[s] : site_offsets[s + 1]].
+    site_edges: Indexes
+    hop_indexes: Indexes  # [source site, target site]
+    link_indexes: Indexes  # [source, target]
+    parents: NDArray[np.uint16]  # [channel, node]: the primary parent, also of inactive nodes.
+    flags: NDArray[np.uint8]  # [channel, node], with columns of zeros up to a whole word.
+    flag_words: NDArray[np.int64]  # The same memory, to skip nodes without flags quickly.
+    viewer_counts: NDArray[np.uint16]  # [channel, node], saturating.
+    standby_sources: NDArray[np.uint16]  # [origin slot, site]: the standby plane's source for the site.
+    backup_sources: NDArray[np.uint16]  # [channel, site]: the same, with detours around standbys that relay.
+    route_states: NDArray[np.uint8]  # [channel, site]
+    main_standbys: Indexes  # [site]
+    # An exposure is the rate that the failure of one node would put on one trunk link of the standby plane.
+    exposure_rows: Indexes  # [origin slot, site]: the row of the link that enters the site.
+    exposures_kbps: Rates  # [row, edge offset]
+    exposure_norms: NDArray[np.float64]  # [row]: the summed NORM_POWER-th power of the row.
+    local_rates_kbps: Rates  # One row for each edge: its incoming rate from each edge of its site.
+    edge_costs: Rates  # Scratch space by position in a site.
+    flagged_nodes: Indexes  # Scratch space by position.
+    node_work: Records
+    site_work: Records
+
+
+# The fields of `State` of which each thread has its own copy. A thread uses only `STAMP` of its counters.
+SCRATCH_FIELDS = ("counters", "edge_costs", "flagged_nodes", "node_work", "site_work")
