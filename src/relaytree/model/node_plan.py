@@ -14,7 +14,7 @@ import msgspec
 import zstandard
 
 from relaytree.model.refusal import Refusal
-from relaytree.model.sizing import Envelope, compute_declared_envelope
+from relaytree.model.sizing import Descriptor, Envelope, compute_declared_descriptor, compute_declared_envelope
 from relaytree.model.topology import Channel, Node
 
 NO_NODE = 0xFFFF  # Also the tree index of a plane that has no route.
@@ -74,6 +74,7 @@ class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     site: SiteUpdate | None = None
     links: bytes = b""  # LINK_FORMAT rows whose source or target is the node.
     envelopes: dict[int, Envelope] = {}
+    descriptors: dict[int, Descriptor] = {}
     refusals: dict[int, Refusal | None] = {}  # By channel; None withdraws a refusal.
     origin_start: OriginStart | None = None  # Origins only; omitted if unchanged.
     compressed_site: bytes | None = None  # Replaces a large `site`, if the node's hello allows that.
@@ -102,6 +103,7 @@ class NodePlan:
         self.refusals: dict[int, Refusal] = {}
         self.origin_start: OriginStart | None = None
         self._envelopes: dict[int, Envelope] = {}
+        self._descriptors: dict[int, Descriptor] = {}
         self._routes = array("H")
         self._local_parents = array("H")  # This node's column of the local trees.
         self._site_position = self._site_node_count = 0
@@ -112,6 +114,7 @@ class NodePlan:
             self._load_directory(update.directory)
         if update.base_epoch is None:
             self.outgoing_links, self.incoming_links, self.refusals, self._envelopes = {}, {}, {}, {}
+            self._descriptors = {}
         if update.site is not None:
             self._apply_site_update(update.site)
         for link in map(Link._make, LINK_FORMAT.iter_unpack(update.links)):
@@ -127,6 +130,7 @@ class NodePlan:
             else:
                 self.refusals[channel] = refusal
         self._envelopes.update(update.envelopes)
+        self._descriptors.update(update.descriptors)
         self.origin_start = update.origin_start or self.origin_start
         self.epoch, self.epoch_hash = update.epoch, update.epoch_hash
 
@@ -135,6 +139,9 @@ class NodePlan:
         offset = channel * ROUTE_FIELD_COUNT
         primary_tree, primary_source, backup_tree, backup_source = self._routes[offset : offset + ROUTE_FIELD_COUNT]
         return self._get_parent(primary_tree, primary_source), self._get_parent(backup_tree, backup_source)
+
+    def get_descriptor(self, channel: int) -> Descriptor:
+        return self._descriptors.get(channel) or compute_declared_descriptor(self.directory.channels[channel])
 
     def get_envelope(self, channel: int) -> Envelope:
         return self._envelopes.get(channel) or compute_declared_envelope(self.directory.channels[channel])

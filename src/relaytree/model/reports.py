@@ -2,7 +2,7 @@
 
 import msgspec
 
-from relaytree.model.sizing import Envelope
+from relaytree.model.sizing import Descriptor, Envelope
 
 
 class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
@@ -32,6 +32,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     slow_sources_ms: dict[int, float] = {}
     # Origins only: envelopes that the measured streams require, where they differ from the plan's.
     requested_envelopes: dict[int, Envelope] = {}
+    # Origins only: the descriptors that the meters have published, where they differ from the plan's.
+    descriptors: dict[int, Descriptor] = {}
     # Origins only: many of the node's channels have recently sent a keyframe at the same time.
     has_aligned_keyframes: bool = False
     # The node received SIGTERM and asks to be relieved of its children.

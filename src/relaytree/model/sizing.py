@@ -25,11 +25,14 @@ ALIGNED_QUEUE_DELAY_MS = 190.0
 # A frame stays in a node's replay buffer for at least this long, unless its channel far exceeds its envelope.
 REPLAY_DURATION_S = 3.0
 
-_KBIT_PER_BYTE = 0.008
-_BURST_SIZE_KBIT = BURST_SIZE_BYTES * _KBIT_PER_BYTE
+KBIT_PER_BYTE = 0.008
+_BURST_SIZE_KBIT = BURST_SIZE_BYTES * KBIT_PER_BYTE
 # A queue delay below this one belongs to a channel with little slack, so it gets up to this many more deviations.
 _STRICT_QUEUE_DELAY_MS = 8.0
 _STRICT_DEVIATION_COUNT = 0.3
+# Policing allows this many deviations above the mean rate, and this long at one deviation above the burst.
+_POLICED_DEVIATION_COUNT = 4.0
+_POLICED_BURST_S = 8.0
 
 Load = tuple[float, float, float]  # Rate in kbit/s, burst in kbit, and the square of the burst.
 
@@ -41,16 +44,41 @@ class Envelope(msgspec.Struct, frozen=True, gc=False, array_like=True):
     burst_bytes: float
 
 
+class Descriptor(msgspec.Struct, frozen=True, gc=False, array_like=True):
+    """The traffic of one channel, link headers included. `meter` measures it."""
+
+    mean_kbps: float
+    burst_kbit: float  # The most that the channel is expected to send at once.
+    deviation_kbps: float  # The standard deviation of its rate over `meter.RATE_WINDOW_S`.
+
+
+def compute_declared_descriptor(channel: Channel) -> Descriptor:
+    """Return the descriptor of a periodic stream with the parameters of `channel`."""
+    return Descriptor(
+        mean_kbps=channel.bitrate_kbps + channel.fps * FRAME_OVERHEAD_BYTES * KBIT_PER_BYTE,
+        burst_kbit=(max(channel.keyframe_size_bytes, channel.frame_size_bytes) + FRAME_OVERHEAD_BYTES) * KBIT_PER_BYTE,
+        deviation_kbps=0.0,
+    )
+
+
+def compute_envelope(descriptor: Descriptor) -> Envelope:
+    """Return the token bucket to which the origin polices a channel with `descriptor`."""
+    return Envelope(
+        rate_kbps=descriptor.mean_kbps + _POLICED_DEVIATION_COUNT * descriptor.deviation_kbps,
+        burst_bytes=(descriptor.burst_kbit + _POLICED_BURST_S * descriptor.deviation_kbps) / KBIT_PER_BYTE,
+    )
+
+
 def compute_declared_envelope(channel: Channel) -> Envelope:
     """Return the envelope of a periodic stream with the parameters of `channel`."""
     return Envelope(
-        rate_kbps=channel.bitrate_kbps + channel.fps * FRAME_OVERHEAD_BYTES * _KBIT_PER_BYTE,
+        rate_kbps=channel.bitrate_kbps + channel.fps * FRAME_OVERHEAD_BYTES * KBIT_PER_BYTE,
         burst_bytes=max(channel.keyframe_size_bytes, channel.frame_size_bytes) + FRAME_OVERHEAD_BYTES,
     )
 
 
 def compute_channel_load(envelope: Envelope) -> Load:
-    burst_kbit = envelope.burst_bytes * _KBIT_PER_BYTE
+    burst_kbit = envelope.burst_bytes * KBIT_PER_BYTE
     return envelope.rate_kbps, burst_kbit, burst_kbit * burst_kbit
 
 
