@@ -6,6 +6,7 @@ from relaytree.model.errors import InputError
 
 _MAX_PORT = 65_535
 _ADDRESS_PATTERN = re.compile(r"(?P<host>[\w.-]+|\[[\w:.%]+\]):(?P<port>[0-9]{1,5})")
+_HTTP_URL_PATTERN = re.compile(r"https?://(?P<host>[\w.-]+|\[[\w:.]+\])(:(?P<port>[0-9]+))?(/[\w.~%/-]*)?", re.ASCII)
 
 
 def is_valid_address(address: str, min_port: int = 0) -> bool:
@@ -18,6 +19,12 @@ def is_valid_address(address: str, min_port: int = 0) -> bool:
     except UnicodeError:  # An empty or overlong label. The resolver raises the same error, which is no OSError.
         return False
     return True
+
+
+def is_valid_http_url(url: str) -> bool:
+    """Return whether appending a path and a query to `url` gives a value for a Location header."""
+    match = _HTTP_URL_PATTERN.fullmatch(url)
+    return match is not None and is_valid_address(f"{match['host']}:{match['port'] or 80}", min_port=1)
 
 
 def split_address(address: str) -> tuple[str, int]:

@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.csv
 from numpy.typing import NDArray
 
-from relaytree.model.addresses import is_valid_address
+from relaytree.model.addresses import is_valid_address, is_valid_http_url
 from relaytree.model.csv_table import CsvTable, escape_cell
 from relaytree.model.errors import InputError
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES
@@ -33,7 +33,7 @@ from relaytree.model.topology import (
 # The required and the optional columns of each file.
 _COLUMNS = {
     "sites": (("site", "local_delay_ms", "local_price_per_mbps"), ("latitude", "longitude")),
-    "nodes": (("node", "site", "role", "egress_mbps"), ("address",)),
+    "nodes": (("node", "site", "role", "egress_mbps"), ("address", "http_url", "viewer_egress_mbps")),
     "trunks": (("source_site", "target_site", "delay_ms", "price_per_mbps", "capacity_mbps"), ()),
     "channels": (
         ("channel", "origin", "bitrate_kbps", "fps", "keyframe_interval_s", "keyframe_ratio"),
@@ -72,7 +72,11 @@ def write_scenario(scenario: Scenario, directory: Path) -> None:
     sites, nodes, channels = scenario.topology.sites, scenario.topology.nodes, scenario.topology.channels
     rows: dict[str, Iterable[Sequence[object]]] = {
         "sites": [(s.name, s.local_delay_ms, s.local_price_per_mbps, s.latitude, s.longitude) for s in sites],
-        "nodes": [(n.name, sites[n.site].name, n.role, n.egress_mbps, n.address) for n in nodes if not n.is_removed],
+        "nodes": [
+            (n.name, sites[n.site].name, n.role, n.egress_mbps, n.address, n.http_url, n.viewer_egress_mbps)
+            for n in nodes
+            if not n.is_removed
+        ],
         "trunks": [
             (sites[t.source_site].name, sites[t.target_site].name, t.delay_ms, t.price_per_mbps, t.capacity_mbps)
             for t in scenario.topology.trunks
@@ -139,6 +143,11 @@ def _read_nodes(table: CsvTable, site_names: list[str]) -> tuple[Node, ...]:
         "address", [not text or is_valid_address(text, min_port=1) for text in addresses], "expected host:port"
     )
     table.require_unique("address", [text or row for row, text in enumerate(addresses)], "duplicate address")
+    urls = [text.rstrip("/") for text in table.get_texts("http_url")]
+    table.require(
+        "http_url", [not url or is_valid_http_url(url) for url in urls], "expected http[s]://host[:port][/path]"
+    )
+    table.require_unique("http_url", [url or row for row, url in enumerate(urls)], "duplicate http_url")
     return tuple(
         map(
             Node,
@@ -147,6 +156,9 @@ def _read_nodes(table: CsvTable, site_names: list[str]) -> tuple[Node, ...]:
             table.get_keywords("role", get_args(NodeRole)),
             table.get_numbers("egress_mbps", 0, _MAX_CAPACITY_MBPS).tolist(),
             [text or None for text in addresses],
+            [False] * table.row_count,
+            [url or None for url in urls],
+            table.get_optional_numbers("viewer_egress_mbps", 0, _MAX_CAPACITY_MBPS),
         )
     )
 

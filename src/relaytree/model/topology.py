@@ -32,6 +32,8 @@ class Node(msgspec.Struct, frozen=True, gc=False):
     egress_mbps: float
     address: str | None = None  # The host:port to which children connect.
     is_removed: bool = False
+    http_url: str | None = None  # Where viewers reach the node. Without it, no viewer is redirected there.
+    viewer_egress_mbps: float | None = None  # The most that the node sends to viewers. None: no declared limit.
 
 
 class Trunk(msgspec.Struct, frozen=True, gc=False):

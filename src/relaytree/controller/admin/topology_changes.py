@@ -40,8 +40,14 @@ def merge_topology(current: Topology, requested: Topology) -> Topology:
     sites = _merge_by_name(current.sites, requested.sites, "sites", MAX_SITE_COUNT)
     site_indexes = _map_indexes(requested.sites, sites)
     addresses = {node.name: node.address for node in current.nodes}
+    urls = {node.name: node.http_url for node in current.nodes}
     requested_nodes = [
-        replace(node, site=site_indexes[node.site], address=node.address or addresses.get(node.name))
+        replace(
+            node,
+            site=site_indexes[node.site],
+            address=node.address or addresses.get(node.name),
+            http_url=node.http_url or urls.get(node.name),
+        )
         for node in requested.nodes
     ]
     removed_nodes = [replace(node, is_removed=True) for node in current.nodes]

@@ -137,7 +137,7 @@ def write_state_directory(
 
     node_processes = [process for process in layout.processes if process.node is not None]
     nodes = tuple(
-        msgspec.structs.replace(node, address=process.advertised_address)
+        msgspec.structs.replace(node, address=process.advertised_address, http_url=f"http://{process.http_address}")
         for node, process in zip(topology.nodes, node_processes, strict=True)
     )
     create_cluster_directory(
