@@ -1,0 +1,1 @@
+"""Frame sizes and keyframe flags for the channels of a scenario."""
