@@ -50,7 +50,7 @@ def test_aligned_streams_have_keyframe_at_time_zero(kind: VideoKind) -> None:
 
 
 def test_trace_is_looped_and_scaled_to_declared_bitrate(tmp_path: Path) -> None:
-    (tmp_path / "clip.csv").write_text("time_s,size_bytes,keyframe\n0,10,0\n0,40,1\n0,10,0\n")
+    (tmp_path / "clip.csv").write_text("time_s,size_bytes,keyframe\n0,10,0\n0.033,40,1\n0.067,10,0\n")
     stream = create_streams(create_video_settings(None, tmp_path, 1, has_aligned_keyframes=True), CHANNELS)[2]
     expected_frames = [(25_000, True), (6250, False), (6250, False), (25_000, True)]
     assert [stream.get_frame(index) for index in range(4)] == expected_frames
@@ -60,10 +60,11 @@ def test_trace_is_looped_and_scaled_to_declared_bitrate(tmp_path: Path) -> None:
     ("content", "expected_message"),
     [
         (None, "has no"),
-        ("size_bytes\n5\n", "'keyframe' is missing"),
-        ("size_bytes,keyframe\n", "at least one keyframe"),
-        ("size_bytes,keyframe\n0,1\n", "positive bitrate"),
-        ("size_bytes,keyframe\n5,1\n-5,0\n", "clip.csv:3"),
+        ("time_s,size_bytes\n0,5\n", "'keyframe' is missing"),
+        ("time_s,size_bytes,keyframe\n", "at least one keyframe"),
+        ("time_s,size_bytes,keyframe\n0,0,1\n", "positive bitrate"),
+        ("time_s,size_bytes,keyframe\n0,5,1\n1,-5,0\n", "clip.csv:3"),
+        ("time_s,size_bytes,keyframe\n0,5,1\n0,5,0\n", "frames per second"),
     ],
 )
 def test_invalid_trace_is_rejected(tmp_path: Path, content: str | None, expected_message: str) -> None:
@@ -71,6 +72,27 @@ def test_invalid_trace_is_rejected(tmp_path: Path, content: str | None, expected
         (tmp_path / "clip.csv").write_text(content)
     with pytest.raises(InputError, match=expected_message):
         create_video_settings(None, tmp_path, 1)
+
+
+@pytest.mark.parametrize("fps", [1, 10, 25, 60])
+def test_keyframe_size_does_not_depend_on_channel_frame_rate(tmp_path: Path, fps: int) -> None:
+    rows = [f"{index / 25},{49 if index % 50 == 0 else 3},{int(index % 50 == 0)}" for index in range(100)]
+    (tmp_path / "clip.csv").write_text("\n".join(["time_s,size_bytes,keyframe", *rows]))
+    settings = create_video_settings(None, tmp_path, 1, has_aligned_keyframes=True)
+    (stream,) = create_streams(settings, [Channel("channel", 0, 1000.0, fps, 2.0, 8.0)])
+    sizes_bytes, is_keyframe = get_frames(stream, 4 * fps).T
+    assert np.flatnonzero(is_keyframe).tolist() == [0, 2 * fps]
+    assert sizes_bytes[0] == pytest.approx(62_500, abs=1)
+
+
+def test_channels_of_one_feed_become_proportional_at_correlation_start() -> None:
+    settings = VideoSettings(kind=VideoKind.VBR, channels_per_feed=2, correlation_start_s=0.0)
+    streams = create_streams(settings, CHANNELS)
+    first, second, third = (get_frames(streams[index], 200)[:, 0] / (index + 1) for index in range(3))
+    assert np.allclose(first[100:], second[100:], atol=1)
+    assert not np.allclose(first[:100], second[:100], atol=1) and not np.allclose(first[100:], third[100:], atol=1)
+    for stream in streams:
+        assert [stream.get_next_index(stream.get_time_s(index) - 1e-6) for index in range(-3, 3)] == [*range(-3, 3)]
 
 
 def test_video_and_traces_exclude_each_other(tmp_path: Path) -> None:

@@ -13,6 +13,8 @@ from relaytree.testbed.video.settings import VideoKind
 
 GENERATED_CLIP_COUNT = 16
 _CLIP_DURATION_S = 600.0
+_GENERATED_FPS = 25
+_MAX_TRACE_FPS = 1000
 
 
 @dataclass(frozen=True, eq=False)
@@ -21,6 +23,12 @@ class Clip:
 
     relative_sizes: NDArray[np.float64]  # Their mean is 1.
     is_keyframe: NDArray[np.bool_]
+
+
+@dataclass(frozen=True, eq=False)
+class Trace:
+    clip: Clip
+    fps: float
 
 
 @dataclass(frozen=True)
@@ -49,17 +57,41 @@ def create_periodic_clip(frames_per_keyframe: int, keyframe_ratio: float) -> Cli
 def generate_clip(kind: VideoKind, seed: int, clip_index: int, frames_per_keyframe: int, period_s: float) -> Clip:
     """Return one of the GENERATED_CLIP_COUNT clips of `kind`, whose keyframe ratios cover the encoder's range."""
     encoder, rng = _ENCODERS[kind], np.random.default_rng([seed, clip_index])
-    shape = (math.ceil(_CLIP_DURATION_S / period_s / frames_per_keyframe), frames_per_keyframe)
+    keyframe_interval_s = period_s * frames_per_keyframe
+    shape = (math.ceil(_CLIP_DURATION_S / keyframe_interval_s), max(1, round(keyframe_interval_s * _GENERATED_FPS)))
     sizes = _draw_factors(rng, encoder.frame_deviation, shape)
     keyframe_ratio = np.interp(clip_index, [0, GENERATED_CLIP_COUNT - 1], encoder.keyframe_ratios)
     sizes[:, 0] = keyframe_ratio * _draw_factors(rng, encoder.keyframe_deviation, shape[:1])
     for deviation, time_constant_s in encoder.rate_deviations:
-        sizes *= np.exp(deviation * _draw_correlated_noise(rng, sizes.size, time_constant_s / period_s)).reshape(shape)
+        noise = _draw_correlated_noise(rng, sizes.size, time_constant_s * _GENERATED_FPS)
+        sizes *= np.exp(deviation * noise).reshape(shape)
     sizes /= sizes.mean(axis=1, keepdims=True) ** encoder.rate_control
-    return _create_clip(sizes.ravel(), np.arange(sizes.size) % frames_per_keyframe == 0)
+    clip = _create_clip(sizes.ravel(), np.arange(sizes.size) % shape[1] == 0)
+    return resample_clip(clip, frames_per_keyframe / shape[1])
 
 
-def read_clips(directory: Path) -> list[Clip]:
+def resample_clip(clip: Clip, fps_factor: float) -> Clip:
+    """Return `clip` at another frame rate. Keyframes keep their times and sizes, and other frames share the rest.
+
+    Playing the frames faster instead would shrink the keyframes and the slow changes of rate, and so the bill.
+    """
+    frame_count = max(1, round(len(clip.is_keyframe) * fps_factor))
+    old_indexes = np.flatnonzero(clip.is_keyframe)
+    indexes, rows = np.unique((old_indexes * fps_factor).round().astype(int).clip(max=frame_count - 1), True)
+    sizes, is_keyframe = np.empty(frame_count), np.zeros(frame_count, np.bool_)
+    sizes[indexes], is_keyframe[indexes] = np.add.reduceat(clip.relative_sizes[old_indexes], rows), True
+    # A position counts the frames that are not keyframes.
+    old_totals = np.concatenate([[0], clip.relative_sizes[~clip.is_keyframe].cumsum()])
+    old_positions = np.interp(
+        np.arange(frame_count - len(indexes) + 1),
+        np.append(indexes - np.arange(len(indexes)), frame_count - len(indexes)),
+        np.append(old_indexes[rows] - rows, len(old_totals) - 1),
+    )
+    sizes[~is_keyframe] = np.diff(np.interp(old_positions, np.arange(len(old_totals)), old_totals))
+    return _create_clip(sizes, is_keyframe)
+
+
+def read_traces(directory: Path) -> list[Trace]:
     """Read every CSV file of `directory`, in the order of their names. Row order is frame order."""
     from relaytree.model.csv_table import CsvTable  # A load worker needs pyarrow only for traces.
 
@@ -68,18 +100,25 @@ def read_clips(directory: Path) -> list[Clip]:
     paths = sorted([*directory.glob("*.csv"), *directory.glob("*.csv.gz")])
     if not paths:
         raise InputError(f"--frame-traces is {directory}, which has no *.csv or *.csv.gz file")
-    clips = []
+    traces = []
     for path in paths:
-        table = CsvTable(path, ["size_bytes", "keyframe"])
+        table = CsvTable(path, ["time_s", "size_bytes", "keyframe"])
         sizes_bytes = table.get_numbers("size_bytes", 0, MAX_FRAME_SIZE_BYTES)
         is_keyframe = np.isin(table.get_keywords("keyframe", ["0", "1", "false", "true"]), ["1", "true"])
         if not is_keyframe.any():
             raise InputError(f"{path}: no row has keyframe=1; expected at least one keyframe")
-        if not sizes_bytes.any():
-            raise InputError(f"{path}: every row has size_bytes=0; expected a positive bitrate")
+        if not sizes_bytes[is_keyframe].any():
+            raise InputError(f"{path}: every keyframe has size_bytes=0; expected a positive bitrate")
+        duration_s = float(np.ptp(table.get_numbers("time_s", -1e12, 1e12)))
+        if not 0 < (table.row_count - 1) / _MAX_TRACE_FPS <= duration_s <= table.row_count - 1:
+            raise InputError(
+                f"{path}: time_s spans {duration_s:g} s in {table.row_count} rows; "
+                f"expected 1 to {_MAX_TRACE_FPS} frames per second"
+            )
         shift = -int(is_keyframe.argmax())
-        clips.append(_create_clip(np.roll(sizes_bytes, shift), np.roll(is_keyframe, shift)))
-    return clips
+        clip = _create_clip(np.roll(sizes_bytes, shift), np.roll(is_keyframe, shift))
+        traces.append(Trace(clip, round((table.row_count - 1) / duration_s)))
+    return traces
 
 
 def _create_clip(sizes: NDArray[np.float64], is_keyframe: NDArray[np.bool_]) -> Clip:

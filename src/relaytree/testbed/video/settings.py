@@ -16,6 +16,10 @@ class VideoSettings(msgspec.Struct, frozen=True, kw_only=True):
     trace_directory: str | None = None  # Replaces `kind`.
     seed: int = 1
     has_aligned_keyframes: bool = False  # Every channel has a keyframe at time 0.
+    # Groups of this many channels with one origin and frame rate carry one feed, each at its own bitrate.
+    channels_per_feed: int = 1
+    correlation_start_s: float | None = None  # Until this scenario time, the two previous fields have no effect.
+    bitrate_factor: float = 1.0  # The mean rate of every stream, divided by its declared rate.
 
     @property
     def is_periodic(self) -> bool:
