@@ -82,7 +82,7 @@ async def test_every_tree_is_reversed_repeatedly_with_late_adopters(tmp_path):
 
     demand = np.array([(0, channel, edge, 1) for channel in range(CHANNEL_COUNT) for edge in EDGES], DEMAND_DTYPE)
     # With the hop margin of a shared host, the planner would shorten the chain.
-    planner_settings = PlannerSettings(full_plan_interval_s=0.3, max_moved_fraction=1, max_shared_host_node_count=0)
+    planner_settings = PlannerSettings(full_plan_interval_s=0.3, max_moved_fraction=1)
     settings = ClusterSettings(planner=planner_settings)
     report = await run_scenario(Scenario(topology, demand), tmp_path, DURATION_S, reverse_trees, cluster=settings)
     assert_passed(report)

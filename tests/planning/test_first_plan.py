@@ -6,7 +6,7 @@ import pytest
 from relaytree.model.refusal import describe_refusal
 from relaytree.model.topology import Node, Topology
 from relaytree.planning.bill import compute_bill
-from relaytree.planning.settings import PlannerSettings, Protection
+from relaytree.planning.settings import SHARED_HOST_HOP_MARGIN_MS, PlannerSettings, Protection
 from relaytree.planning.steiner.lower_bound import compute_lower_bound
 from relaytree.testbed.builtin_scenarios import load_scenario
 from tests.support.planning import ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
@@ -33,7 +33,10 @@ def test_builtin_scenario_is_served_protected_and_joinable(name: str, max_bill_r
 @pytest.mark.parametrize("seed", [1, 11])
 def test_path_on_a_shared_host_has_at_most_five_hops(seed: int) -> None:
     scenario = load_scenario("curlew-300", seed=seed)
-    inspector = EngineDriver(scenario.topology, scenario.get_demand_at(0)[["channel", "edge"]].tolist()).settle(0)
+    pairs = scenario.get_demand_at(0)[["channel", "edge"]].tolist()
+    inspector = EngineDriver(scenario.topology, pairs, PlannerSettings(hop_margin_ms=SHARED_HOST_HOP_MARGIN_MS)).settle(
+        0
+    )
     assert max(len(path) - 1 for path in inspector.paths.values()) <= 5
 
 
@@ -41,7 +44,8 @@ def test_tree_on_a_deep_backbone_keeps_a_margin_per_hop() -> None:
     """The cheap chain has 24 hops, and the fastest path 12, which the whole margin would make late."""
     trunks = [create_trunk(site, site + 1, 0.01, 1) for site in range(24)]
     trunks += [create_trunk(site, site + 2, 0.1, 1) for site in range(0, 24, 2)]
-    inspector = EngineDriver(create_topology([1] * 24, trunks), [(0, 24)], UNPROTECTED).settle(0)
+    settings = PlannerSettings(protection=Protection.NONE, hop_margin_ms=SHARED_HOST_HOP_MARGIN_MS)
+    inspector = EngineDriver(create_topology([1] * 24, trunks), [(0, 24)], settings).settle(0)
     assert len(inspector.paths[0, 24]) - 1 == 13
 
 

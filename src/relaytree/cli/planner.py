@@ -26,9 +26,9 @@ def command(
     join_horizon_s: Annotated[
         float, typer.Option(min=0, help="Reserve for the joins of this time; 0 reserves no join headroom.")
     ] = PlannerSettings.join_horizon_s,
-    max_shared_host_node_count: Annotated[
-        int, typer.Option(min=0, help="Networks up to this size get a delay margin for a busy host.")
-    ] = PlannerSettings.max_shared_host_node_count,
+    hop_margin_ms: Annotated[
+        float, typer.Option(min=0, max=1000, help="Extra delay allowed for each hop. Use 35 if nodes share a host.")
+    ] = PlannerSettings.hop_margin_ms,
     listen_address: options.ListenAddress = None,
     http_address: options.HttpAddress = None,
     source_host: options.SourceHost = None,
@@ -42,6 +42,6 @@ def command(
         max_moved_fraction=max_moved_fraction,
         full_plan_interval_s=full_plan_interval_s,
         join_horizon_s=join_horizon_s,
-        max_shared_host_node_count=max_shared_host_node_count,
+        hop_margin_ms=hop_margin_ms,
     )
     run_planner(process_options, data_directory, is_first_start, settings)

@@ -3,6 +3,9 @@
 from dataclasses import dataclass
 from enum import StrEnum
 
+# On a host that hundreds of nodes share, the 99th percentile of a hop is about 50 ms.
+DEDICATED_HOST_HOP_MARGIN_MS, SHARED_HOST_HOP_MARGIN_MS = 20.0, 35.0
+
 
 class Protection(StrEnum):
     EDGE = "edge"  # Reserve for the failure of any one edge.
@@ -22,5 +25,5 @@ class PlannerSettings:
     # Plans up to this size are checked frame by frame with aligned keyframes, and their late paths get more rate.
     # The check takes seconds for a larger plan and would delay its joins; see journal/aligned-keyframes.md.
     max_aligned_branch_count: int = 20_000
-    # Up to this many nodes may all run on one host, so their paths get fewer hops and a margin for CPU contention.
-    max_shared_host_node_count: int = 1000
+    # How much longer than planned a hop may take on a busy host. A larger margin gives shallower, costlier trees.
+    hop_margin_ms: float = DEDICATED_HOST_HOP_MARGIN_MS

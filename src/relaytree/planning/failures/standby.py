@@ -23,7 +23,7 @@ _MAX_GROUP_SIZE = 48
 _MIN_GROUP_COUNT_WITHOUT_MAIN = 3
 # A repair's request and its first frames each cross the tree once, which limits the tree's delay.
 _MAX_TREE_DELAY_MS = 90.0
-_MAX_SHARED_HOST_DELAY_MS = 230.0  # With the margin of each hop.
+_MARGIN_HOP_COUNT = 4  # The limit grows by the margins of this many hops, and every hop has one.
 _MIN_TREE_SLACK_MS = 20.0
 # Origins that use the same trunk share its spare and its join headroom.
 _SHARED_COST_FACTOR = 0.3
@@ -115,14 +115,8 @@ class StandbyPlane:
         has_standby, old_trees = state.main_standbys != NO_NODE, self._trees.copy()
         is_usable = state.nodes["rank"].take(state.main_standbys, mode="clip") < UNUSABLE
         is_terminal = np.tile(has_standby & is_usable, (len(self._roots), 1))
-        margin_ms, max_delay_ms, fastest_ms = 0.0, _MAX_TREE_DELAY_MS, graph.fastest_ms
-        if graph.is_host_shared:
-            margin_ms, max_delay_ms, fastest_ms = (
-                graph.hop_margin_ms,
-                _MAX_SHARED_HOST_DELAY_MS,
-                graph.fastest_with_margin_ms,
-            )
-        fastest_ms = fastest_ms[np.unique(self._root_indexes, return_index=True)[1]]
+        margin_ms, max_delay_ms = graph.hop_margin_ms, _MAX_TREE_DELAY_MS + _MARGIN_HOP_COUNT * graph.hop_margin_ms
+        fastest_ms = graph.fastest_with_margin_ms[np.unique(self._root_indexes, return_index=True)[1]]
         required_ms = np.where(is_terminal & np.isfinite(fastest_ms), fastest_ms, 0).max(axis=1, initial=0)
         bounds_ms = np.maximum(required_ms + _MIN_TREE_SLACK_MS, max_delay_ms)
         bounds_ms[~np.isfinite(fastest_ms).any(axis=1)] = np.inf

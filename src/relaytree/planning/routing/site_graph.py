@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.planning.settings import PlannerSettings, Protection
+from relaytree.planning.settings import DEDICATED_HOST_HOP_MARGIN_MS, PlannerSettings, Protection
 from relaytree.planning.steiner.graph import Floats, Graph, create_graph
 from relaytree.planning.steiner.solver import compute_fastest_arrivals_ms
 from relaytree.planning.tables.network import Network
@@ -18,11 +18,8 @@ _CONGESTION_THRESHOLD = 0.75
 _FULL_COST_FACTOR = 3.0
 # A relay's failure moves 1 / relay count of its site's traffic, which the standby plane must hold.
 _TRANSIT_WEIGHT = 1.0
-# On a busy host a hop takes up to this much longer than planned. A channel with enough slack gets a tree that has
-# that margin on every hop and still leaves an allowance for queueing. This limits its depth.
-_HOP_MARGIN_MS = 20.0
-# On a host that hundreds of nodes share, the 99th percentile of a hop is about 50 ms.
-_SHARED_HOST_HOP_MARGIN_MS = 35.0
+# A channel with enough slack gets a tree that has a share of `hop_margin_ms` on every hop and still leaves an allowance
+# for queueing. This limits its depth.
 MARGIN_SHARES = (0.0, 0.5, 1.0)
 _MIN_SLACK_FOR_MARGIN_MS, _MIN_SLACK_FOR_HALF_MARGIN_MS = 250.0, 150.0
 _QUEUEING_ALLOWANCE_MS = 200.0
@@ -43,8 +40,7 @@ class SiteGraph:
 
     def __init__(self, network: Network, settings: PlannerSettings) -> None:
         self._network, self._is_protected = network, settings.protection == Protection.EDGE
-        self.is_host_shared = len(network.topology.nodes) <= settings.max_shared_host_node_count
-        self.hop_margin_ms = _SHARED_HOST_HOP_MARGIN_MS if self.is_host_shared else _HOP_MARGIN_MS
+        self.hop_margin_ms = settings.hop_margin_ms
         self.sources, self.targets = network.trunks["source_site"].copy(), network.trunks["target_site"].copy()
         self.roots = network.state.nodes["site"][network.origins]
         self.search_count = int(_START_BUDGET / max(len(self.sources), 1))  # The tree searches of one pass.
@@ -129,7 +125,8 @@ class SiteGraph:
         is_deep &= self.start_count > 0  # Greedy trees require their looser bound.
         has_half = is_deep & (slack_ms >= _MIN_SLACK_FOR_HALF_MARGIN_MS) & (half_ms + _DEEP_DETOUR_MS <= bounds_ms)
         has_margin = (slack_ms >= _MIN_SLACK_FOR_MARGIN_MS) & (margin_ms + _MIN_DETOUR_MS <= bounds_ms)
-        levels = np.where(has_margin & (self.is_host_shared | ~has_half), 2, has_half)
+        is_margin_raised = self.hop_margin_ms > DEDICATED_HOST_HOP_MARGIN_MS
+        levels = np.where(has_margin & (is_margin_raised | ~has_half), 2, has_half)
         allowance_ms = _QUEUEING_ALLOWANCE_MS if self.start_count else _UNSEARCHED_QUEUEING_ALLOWANCE_MS
         tree_bounds_ms = (
             required_ms + slack_ms - queueing_ms,

@@ -15,7 +15,7 @@ from scipy.sparse.csgraph import csgraph_from_dense, shortest_path
 
 from relaytree.model.errors import InputError, OperationError
 from relaytree.model.topology import Topology
-from relaytree.planning.settings import PlannerSettings
+from relaytree.planning.settings import SHARED_HOST_HOP_MARGIN_MS, PlannerSettings
 from relaytree.runtime.config import Endpoint
 from relaytree.runtime.identity import create_cluster_directory
 from relaytree.testbed.cluster.layout import ClusterLayout, ProcessLayout, StateDirectory
@@ -39,7 +39,7 @@ class ClusterSettings:
     # The run directory in which processes record their histories. Without one, disk use does not grow with traffic.
     history_directory: Path | None = None
     data_tls: bool = False
-    planner: PlannerSettings = field(default_factory=PlannerSettings)
+    planner: PlannerSettings = field(default_factory=lambda: PlannerSettings(hop_margin_ms=SHARED_HOST_HOP_MARGIN_MS))
 
     def __post_init__(self) -> None:
         if self.planner_count not in (3, 5):
