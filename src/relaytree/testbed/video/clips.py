@@ -44,7 +44,7 @@ class _Encoder:
 
 # Calibrated against recorded streams; see journal/video-generators.md.
 _ENCODERS = {
-    VideoKind.CBR: _Encoder((8.5, 10.5), 0.3, 0.6, ((0.22, 0.6),), 0.69),
+    VideoKind.CBR: _Encoder((8.5, 11.5), 0.3, 0.5, ((0.15, 0.6),), 0.7),
     VideoKind.VBR: _Encoder((7.5, 23.0), 0.12, 0.7, ((0.17, 1.5), (0.15, 25.0)), 0.0),
 }
 
