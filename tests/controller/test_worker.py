@@ -9,6 +9,7 @@ import pytest
 from relaytree.controller.planner.worker import PlanningInputs, WorkerState
 from relaytree.controller.planner.worker_process import WorkerError, start_worker
 from relaytree.model.control_messages import SequencedReport
+from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.model.errors import InputError
 from relaytree.model.plan_delta import decode_delta
 from relaytree.model.reports import NodeReport
@@ -49,7 +50,7 @@ async def test_input_error_reaches_the_caller_and_any_other_error_ends_the_worke
     async with start_worker() as worker:
         with pytest.raises(InputError, match="invalid"):
             await worker.call(raise_error, InputError("invalid"))
-        assert await worker.call(WorkerState.get_time_s) > 0
+        assert await worker.call(WorkerState.stop_engine) is None
         with pytest.raises(WorkerError, match="raise_error"):
             await worker.call(raise_error, KeyError())
 
@@ -69,16 +70,17 @@ async def test_busy_worker_ends_when_its_parent_is_killed(pytestconfig):
     await wait_until(has_ended)
 
 
-def test_clock_follows_a_forward_step_at_once_and_a_backward_step_with_the_next_engine(monkeypatch):
+@pytest.mark.parametrize("step_s", [-3 * 3600, 3 * 3600])
+def test_event_is_reserved_by_the_current_wall_clock_after_any_step(step_s, monkeypatch):
     state, start_time_s = WorkerState(), time.time()
     state.create_first_plan(create_topology())
     state.start_engine([])
-    monkeypatch.setattr(time, "time", lambda: start_time_s + 1000)
-    assert state.get_time_s() == pytest.approx(start_time_s + 1000, abs=100)
-    monkeypatch.setattr(time, "time", lambda: start_time_s)
-    assert state.get_time_s() == pytest.approx(start_time_s + 1000, abs=100)
-    state.start_engine([])
-    assert state.get_time_s() == pytest.approx(start_time_s, abs=100)
+    event = AudienceEvent("final", 2, (1,), 1000, start_time_s, start_time_s + 7200)
+    state.engine.set_directives(Directives(events=(event,)))
+    for offset_s in (0, step_s, 0):
+        monkeypatch.setattr(time, "time", lambda offset_s=offset_s: start_time_s + offset_s)
+        entry = state.run_step(PlanningInputs(is_epoch_required=True)).entry
+        assert (decode_delta(entry).statistics["branch_count"] > 0) == (offset_s == 0)
 
 
 async def test_worker_imports_nothing_from_the_working_directory(tmp_path, monkeypatch):

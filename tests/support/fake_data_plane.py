@@ -59,6 +59,9 @@ class FakeDataPlane:
     def is_ready(self) -> bool:
         return self.plan.epoch is not None
 
+    def is_draining(self) -> bool:
+        return self.plan.is_drained
+
     def get_status(self) -> NodeStatus:
         return NodeStatus(self.plan.name, self.plan.epoch, self.plan.epoch_hash, False, {}, [], NodeCounters())
 

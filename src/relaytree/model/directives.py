@@ -14,7 +14,16 @@ class AudienceEvent(msgspec.Struct, frozen=True):
     end_time_s: float
 
 
+class CapacityChange(msgspec.Struct, frozen=True):
+    """The part of a topology change that waits until the nodes have released what it takes away."""
+
+    trunk_capacities_mbps: dict[int, float] = {}  # By index of Topology.trunks.
+    egress_capacities_mbps: dict[int, float] = {}  # By node.
+    removed_trunk_count: int = 0  # These are the last of Topology.trunks.
+
+
 class Directives(msgspec.Struct, frozen=True):
     drained_nodes: frozenset[int] = frozenset()  # They relay nothing, and still serve their own viewers.
     drained_trunks: frozenset[tuple[int, int]] = frozenset()  # (source_site, target_site)
     events: tuple[AudienceEvent, ...] = ()
+    capacity_change: CapacityChange | None = None  # Set by the planner; see planning.topology_transition.

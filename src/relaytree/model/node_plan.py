@@ -78,6 +78,8 @@ class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     refusals: dict[int, Refusal | None] = {}  # By channel; None withdraws a refusal.
     origin_start: OriginStart | None = None  # Origins only; omitted if unchanged.
     compressed_site: bytes | None = None  # Replaces a large `site`, if the node's hello allows that.
+    is_drained: bool = False  # By the operator.
+    is_topology_changing: bool = False  # Refusals also end the streams that were admitted earlier.
 
 
 def decompress_update(update: NodeUpdate) -> NodeUpdate:
@@ -102,6 +104,7 @@ class NodePlan:
         self.incoming_links: dict[int, Link] = {}  # By source.
         self.refusals: dict[int, Refusal] = {}
         self.origin_start: OriginStart | None = None
+        self.is_drained = self.is_topology_changing = False
         self._envelopes: dict[int, Envelope] = {}
         self._descriptors: dict[int, Descriptor] = {}
         self._routes = array("H")
@@ -132,10 +135,17 @@ class NodePlan:
         self._envelopes.update(update.envelopes)
         self._descriptors.update(update.descriptors)
         self.origin_start = update.origin_start or self.origin_start
+        self.is_drained, self.is_topology_changing = update.is_drained, update.is_topology_changing
         self.epoch, self.epoch_hash = update.epoch, update.epoch_hash
+
+    def is_channel_revoked(self, channel: int) -> bool:
+        """Return whether the node must stop receiving `channel`, because the new topology cannot deliver it."""
+        return self.is_topology_changing and channel in self.refusals
 
     def get_parents(self, channel: int) -> tuple[int, int]:
         """Return the primary and the backup parent; either may be `NO_NODE`, and they may be equal."""
+        if self.is_channel_revoked(channel):
+            return NO_NODE, NO_NODE
         offset = channel * ROUTE_FIELD_COUNT
         primary_tree, primary_source, backup_tree, backup_source = self._routes[offset : offset + ROUTE_FIELD_COUNT]
         return self._get_parent(primary_tree, primary_source), self._get_parent(backup_tree, backup_source)

@@ -36,6 +36,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     descriptors: dict[int, Descriptor] = {}
     # Origins only: many of the node's channels have recently sent a keyframe at the same time.
     has_aligned_keyframes: bool = False
+    # Origins only: the channels that have a publisher.
+    published_channels: list[int] = []
     # The node received SIGTERM and asks to be relieved of its children.
     is_draining: bool = False
     child_subscription_count: int = 0

@@ -115,6 +115,9 @@ class DataPlane(Protocol):
     def is_ready(self) -> bool:
         """Return whether the node has an epoch and, on an origin, an `origin_start` that names this process."""
 
+    def is_draining(self) -> bool:
+        """Return whether the operator has drained the node, or it is stopping."""
+
     def get_status(self) -> NodeStatus: ...
 
     # Viewers. These methods require `is_ready`.

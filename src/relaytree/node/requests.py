@@ -13,6 +13,11 @@ def get_unready_reason(data_plane: DataPlane) -> Refusal | None:
     return Refusal("not_ready", f"{data_plane.plan.name} has not received a current epoch from a planner majority")
 
 
+def get_drain_reason(data_plane: DataPlane) -> Refusal | None:
+    """A draining node still answers requests, but a load balancer must send it no new viewer."""
+    return Refusal("draining", f"{data_plane.plan.name} is drained or stopping") if data_plane.is_draining() else None
+
+
 def resolve_channel(data_plane: DataPlane, request: web.Request) -> int:
     """Return the index of the request's channel; raise 503 if the node is not ready and 404 if it is unknown."""
     if (refusal := get_unready_reason(data_plane)) is not None:

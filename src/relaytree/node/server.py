@@ -12,7 +12,7 @@ from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET
 from relaytree.model.refusal import Refusal
 from relaytree.node.ingest.publishing import PublishingService
 from relaytree.node.interface import DataPlane
-from relaytree.node.requests import get_unready_reason
+from relaytree.node.requests import get_drain_reason, get_unready_reason
 from relaytree.node.viewers.subscriptions import SubscriptionService
 from relaytree.runtime.config import ClusterConfig, ProcessOptions
 from relaytree.runtime.http import HttpServer, create_json_response
@@ -103,7 +103,7 @@ class NodeApi:
 @asynccontextmanager
 async def serve_api(data_plane: DataPlane, config: ClusterConfig, options: ProcessOptions) -> AsyncIterator[NodeApi]:
     """Serve the node's HTTP API. On exit, viewers get an end record and publishers an error."""
-    server = HttpServer(config.get_token_role, lambda: get_unready_reason(data_plane))
+    server = HttpServer(config.get_token_role, lambda: get_unready_reason(data_plane) or get_drain_reason(data_plane))
     api = NodeApi(data_plane, server)
     try:
         await server.start_for_process(config, options)

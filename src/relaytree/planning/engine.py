@@ -4,10 +4,11 @@ import math
 from collections.abc import Iterator
 from typing import Any
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.directives import Directives
+from relaytree.model.directives import CapacityChange, Directives
 from relaytree.model.node_plan import OriginStart
 from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan
 from relaytree.model.refusal import Resource
@@ -24,6 +25,7 @@ from relaytree.planning.strategy import Strategy
 from relaytree.planning.tables.links import remove_overlaps
 from relaytree.planning.tables.route_tables import encode_routes
 from relaytree.planning.tables.state import ACTIVE, ADMITTED, WATCHED
+from relaytree.planning.topology_transition import compute_target_topology, create_transition, list_exceeded_resources
 
 # The causes of an epoch, each with the shortest time after the previous planning run at which it is served.
 _CAUSE_DELAYS_S = {
@@ -53,6 +55,7 @@ _SURGE_DELAY_S = 3.0
 # Then the limits are renewed too, if the number of pairs has grown by this share since they last were.
 _RENEWAL_GROWTH_FRACTION = 0.25
 _REPLAY_GRANT_FACTOR = 1.25
+_MAX_CLOCK_DRIFT_S = 0.5
 # While other channels move to free capacity, a new refusal is withheld for this long. Such moves have an interval.
 _RELIEF_DURATION_S, _RELIEF_INTERVAL_S = 1.2, 2.0
 
@@ -61,8 +64,8 @@ class PlanningEngine:
     """Turns reports and operator input into successive plans.
 
     Every plan that `compute_plan` returns is the base of the next one. If it cannot be saved, discard the engine and
-    create another from the latest saved plan. `now_s` never decreases, and is on the scale of Unix time if the
-    directives contain audience events. Input methods only record; all planning happens in `compute_plan`.
+    create another from the latest saved plan. `now_s` never decreases; `set_unix_time_offset` relates it to the
+    times of audience events. Input methods only record; all planning happens in `compute_plan`.
     """
 
     def __init__(
@@ -71,7 +74,9 @@ class PlanningEngine:
         """Continue from `saved_plan`, which is `create_empty_plan(topology)` for a new cluster."""
         self.plan = saved_plan
         self._settings, self._strategy = settings or PlannerSettings(), strategy or Strategy()
-        self._planner = Planner(saved_plan.topology, saved_plan, self._settings, self._strategy)
+        self._planner = Planner(compute_target_topology(saved_plan), saved_plan, self._settings, self._strategy)
+        self._topology_epoch = saved_plan.epoch  # The first epoch of the planner's topology, or a later one.
+        self._unix_time_offset_s = 0.0
         self._acknowledgements = Acknowledgements()
         self._lost_nodes, self._lost_trunks = saved_plan.lost_nodes, saved_plan.lost_trunks
         self._directives = saved_plan.directives
@@ -170,10 +175,16 @@ class PlanningEngine:
         self._causes.add("alignment")
 
     def set_directives(self, directives: Directives) -> None:
-        """Replace the operator's directives."""
+        """Replace the operator's directives. Their `capacity_change` is ignored."""
         if directives != self._directives:
             self._directives = directives
             self._causes.add("availability")
+
+    def set_unix_time_offset(self, offset_s: float) -> None:
+        """Set the Unix time at `now_s` = 0. It changes when the wall clock is stepped, in either direction."""
+        if abs(offset_s - self._unix_time_offset_s) > _MAX_CLOCK_DRIFT_S:
+            self._unix_time_offset_s = offset_s
+            self._causes.add("demand")
 
     def set_topology(self, topology: Topology) -> None:
         """Replace the topology by one with the same site, node and channel indexes, and possibly more."""
@@ -182,7 +193,7 @@ class PlanningEngine:
         self._planner = Planner(topology, self.plan, self._settings, self._strategy)
         self._planner.demand.set_viewer_counts(channels, edges, viewer_counts[channels, edges])
         self._causes |= {"topology", "availability"}
-        self._is_started, self._steps = False, None
+        self._is_started, self._steps, self._topology_epoch = False, None, self.plan.epoch + 1
 
     def register_origin(self, node: int, incarnation: int) -> None:
         """Make the next plan name `incarnation` in `origin_starts`, unless the current plan does."""
@@ -306,7 +317,8 @@ class PlanningEngine:
             # Nothing is known about which sites have been idle.
             planner.demand.last_viewer_times_s[:] = now_s
         self._is_started = True
-        self._event_s = planner.demand.update_events(directives.events, now_s)
+        offset_s = self._unix_time_offset_s
+        self._event_s = planner.demand.update_events(directives.events, now_s + offset_s) - offset_s
         overlap_count = len(planner.network.overlaps)
         remove_overlaps(planner.network.state, 0, now_s)
         if len(planner.network.overlaps) < overlap_count:
@@ -365,7 +377,7 @@ class PlanningEngine:
         retained_channels = self._planner.lost_origins.find_retained_channels()
         refusals = create_refusals(network, self._planner.graph, channels, edges, retained_channels)
         _, rows, old_rows = np.intersect1d(compute_table_keys(refusals), compute_table_keys(old_refusals), True, True)
-        if not is_full and self._planner.network.topology is self.plan.topology:
+        if not is_full and self.plan.epoch >= self._topology_epoch:
             # The values of a refusal change with every join, which does not justify an epoch.
             is_same = refusals["resource"][rows] == old_refusals["resource"][old_rows]
             refusals[rows[is_same]] = old_refusals[old_rows[is_same]]
@@ -414,6 +426,20 @@ class PlanningEngine:
         is_unreported[[*self._acknowledgements.epochs, *self._lost_nodes]] = False
         return is_unreported
 
+    def _select_topology(self, links: Table, refusals: Table) -> tuple[Topology, CapacityChange | None]:
+        """Return the next epoch's topology: the planner's, once `links` fit it and the refused edges know."""
+        plan, target = self.plan, self._planner.network.topology
+        if target is plan.topology:
+            return target, None
+        epochs = self._acknowledgements.epochs
+        refused_edges = np.unique(refusals["edge"]).tolist()
+        is_acknowledged = all(epochs.get(edge, 0) >= self._topology_epoch for edge in refused_edges)
+        if is_acknowledged and not list_exceeded_resources(target, links):
+            return target, None
+        if plan.epoch < self._topology_epoch:
+            return create_transition(plan.topology, target)
+        return plan.topology, plan.directives.capacity_change
+
     def _create_result(self, causes: set[str], is_full: bool, is_renewing: bool) -> PlanResult | None:
         planner, old_plan, epoch = self._planner, self.plan, self.plan.epoch + 1
         network, editor = planner.network, planner.editor
@@ -427,12 +453,13 @@ class PlanningEngine:
             network, epoch, is_renewing, self._replay_kbps
         )
         self._has_unreleased_links = bool((links["reserved_kbps"] > links["limit_kbps"]).any())
-        base = old_plan if topology is old_plan.topology else create_empty_plan(topology)
+        base = old_plan if epoch > self._topology_epoch else create_empty_plan(topology)
         routes, local_trees = encode_routes(state, base, np.flatnonzero(state.channels["is_changed"]).astype(np.int32))
         state.channels["is_changed"], state.channels["is_live"] = False, True
         refusals = self._create_refusals(is_full)
         origin_starts = {node: OriginStart(incarnation, epoch) for node, incarnation in self._incarnations.items()}
         self._incarnations = {}
+        topology, capacity_change = self._select_topology(links, refusals)
         plan = Plan(
             epoch,
             topology,
@@ -444,7 +471,7 @@ class PlanningEngine:
             old_plan.origin_starts | origin_starts,
             self._lost_nodes,
             self._lost_trunks,
-            self._directives,
+            msgspec.structs.replace(self._directives, capacity_change=capacity_change),
             planner.encode_state(),
         )
         if not is_full and "request" not in causes and _is_same_content(plan, old_plan):

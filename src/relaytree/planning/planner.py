@@ -53,10 +53,11 @@ class Planner:
         self.resolver = CongestionResolver(self.network, self.graph, self.demand, self.editor)
         self.router = Router(self.network, self.graph, self.demand, self.editor, self.resolver)
         self.envelope_grants = EnvelopeGrants(self.network, self.editor, self.router, saved_plan.envelopes)
-        self.lost_origins = LostOrigins(self.network, self.demand, self.editor, saved_plan)
         self._saved_state, self._encoded_state = decode_state(saved_plan.planner_state), saved_plan.planner_state
+        retained_nodes = self._saved_state.retained_nodes
+        self.lost_origins = LostOrigins(self.network, self.demand, self.editor, saved_plan.lost_nodes, retained_nodes)
         self.disconnected_pairs = DisconnectedPairs(self.network, self.graph, self._saved_state.disconnected_channels)
-        self.slow_links = SlowLinks(self.network)
+        self.slow_links = SlowLinks(self.network, self._saved_state.slow_resources)
         self.standby_plane = StandbyPlane(self.network, self.graph, settings, self._saved_state)
         self.unprotected_pair_count = 0
         self._is_sizing_outdated = False
@@ -72,6 +73,7 @@ class Planner:
         """Return `Plan.planner_state`. It is compressed only if it has changed, because a lost site makes it large."""
         state = self.standby_plane.create_saved_state()
         state.disconnected_channels = self.disconnected_pairs.channel_bitmaps
+        state.retained_nodes, state.slow_resources = self.lost_origins.node_bitmaps, self.slow_links.list_saved_rows()
         if state != self._saved_state:
             self._saved_state, self._encoded_state = state, encode_state(state)
         return self._encoded_state
@@ -166,7 +168,8 @@ class Planner:
         refused_pairs = saved_plan.refusals["channel"], saved_plan.refusals["edge"]
         refused_flags = state.flags[refused_pairs]
         state.flags[refused_pairs] = 0
-        self.editor.admit_channels(self._all_channels, is_restoring=True)
+        # If the topology has lost capacity, the most watched channels keep theirs.
+        self.editor.admit_channels(self.demand.sort_by_value(self._all_channels), is_restoring=True)
         state.flags[refused_pairs] |= refused_flags
         state.nodes["rank"], self.network.trunks["is_usable"] = ranks, is_usable
         state.channels["is_live"] = True

@@ -5,7 +5,6 @@ machine, and a restarted replica must vote before that.
 """
 
 import gc
-import math
 import os
 import pickle
 import queue
@@ -56,12 +55,6 @@ class WorkerState:
         self.settings = PlannerSettings()
         self.plan: Plan | None = None  # The latest saved plan, or on the leader the one that is being saved.
         self.engine: PlanningEngine | None = None
-        self._clock_offset_s = -math.inf
-
-    def get_time_s(self) -> float:
-        """Return Unix time, except that it never decreases while one engine runs, as the engine requires."""
-        self._clock_offset_s = max(self._clock_offset_s, time.time() - time.monotonic())
-        return time.monotonic() + self._clock_offset_s
 
     def initialize(self, settings: PlannerSettings) -> None:
         from relaytree.planning.engine import compile_kernels
@@ -82,7 +75,7 @@ class WorkerState:
         from relaytree.planning.engine import PlanningEngine
 
         assert self.plan is not None
-        self.engine, self._clock_offset_s = PlanningEngine(self.plan, self.settings), -math.inf
+        self.engine = PlanningEngine(self.plan, self.settings)
         for report in reports:
             report.state.is_snapshot = False  # A new engine has no demand to clear.
         self._feed_reports(self.engine, reports)
@@ -101,13 +94,14 @@ class WorkerState:
             engine.register_origin(node, incarnation)
         if inputs.is_epoch_required:
             engine.request_epoch()
-        result = engine.compute_plan(self.get_time_s()) if self.get_time_s() >= engine.get_deadline_s() else None
+        engine.set_unix_time_offset(time.time() - time.monotonic())
+        result = engine.compute_plan(time.monotonic())
         if result is not None:
             delta = compute_delta(self.plan, result.plan)
             statistics = msgspec.to_builtins(result.statistics, enc_hook=np.generic.item)
             entry = encode_delta(msgspec.structs.replace(delta, time_s=time.time(), statistics=statistics))
             self.plan = result.plan
-        return StepResult(entry, max(0.0, engine.get_deadline_s() - self.get_time_s()))
+        return StepResult(entry, max(0.0, engine.get_deadline_s() - time.monotonic()))
 
     @staticmethod
     def _feed_reports(engine: "PlanningEngine", reports: list[SequencedReport]) -> None:

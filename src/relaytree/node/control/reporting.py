@@ -19,6 +19,8 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
             report.blocked_channels.append(channel.index)
         elif channel.is_detoured and channel.active is not None:
             report.detoured_channels.append(channel.index)
+    if node.plan.directory.nodes[node.plan.index].role == "origin":
+        report.published_channels = sorted(index for index, each in node.channels.items() if each.has_publisher)
     now_s = node.clock()
     for target, outgoing_link in node.outgoing_links.items():
         if rate_kbps := update_requested_rate_kbps(outgoing_link, now_s):
@@ -35,14 +37,14 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
     return report
 
 
-def create_status(node: NodeState) -> NodeStatus:
+def create_status(node: NodeState, is_draining: bool) -> NodeStatus:
     plan = node.plan
     channels = {
         plan.directory.channels[index].name: _create_channel_status(node, channel)
         for index, channel in node.channels.items()
     }
     links = [_create_link_status(node, link) for link in node.outgoing_links.values()]
-    return NodeStatus(plan.name, plan.epoch, plan.epoch_hash, node.is_draining, channels, links, node.counters)
+    return NodeStatus(plan.name, plan.epoch, plan.epoch_hash, is_draining, channels, links, node.counters)
 
 
 def _create_channel_status(node: NodeState, channel: Channel) -> ChannelStatus:

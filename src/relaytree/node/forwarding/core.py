@@ -112,8 +112,11 @@ class ForwardingCore:
     def is_ready(self) -> bool:
         return not self._may_be_origin() or self._origin.is_started()
 
+    def is_draining(self) -> bool:
+        return self.state.is_draining or self.plan.is_drained
+
     def get_status(self) -> NodeStatus:
-        return reporting.create_status(self.state)
+        return reporting.create_status(self.state, self.is_draining())
 
     def watch_channel(self, channel: int, listener: ChannelListener) -> None:
         state = self.state.get_or_create_channel(channel)
@@ -221,6 +224,7 @@ class ForwardingCore:
         ):
             return list(node.channels.values())
         indexes = array("H", b"" if site is None else site.channels or b"")
+        indexes.extend(self.plan.refusals if update.is_topology_changing else ())
         return [*node.off_primary_channels, *(node.channels[index] for index in indexes if index in node.channels)]
 
     def _apply_route(self, channel: Channel) -> None:
@@ -230,6 +234,9 @@ class ForwardingCore:
                 self._downstreams.refuse_downstream(
                     downstream, Refusal("unreachable", f"{definition.name} was removed")
                 )
+        if self.plan.is_channel_revoked(channel.index):
+            for upstream in channel.get_upstreams():
+                self._upstreams.fail_upstream(upstream, self.plan.refusals[channel.index])
         parents = self.plan.get_parents(channel.index)
         if parents != channel.parents or channel.is_detoured or not channel.is_healthy:
             self._upstreams.set_parents(channel, parents)

@@ -5,7 +5,6 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.plan import Plan
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.failures.disconnected_pairs import RETURN_DURATION_S
 from relaytree.planning.routing.tree_editor import TreeEditor
@@ -16,12 +15,23 @@ _RETENTION_S = 60.0
 
 
 class LostOrigins:
-    def __init__(self, network: Network, demand: Demand, editor: TreeEditor, saved_plan: Plan) -> None:
+    def __init__(
+        self,
+        network: Network,
+        demand: Demand,
+        editor: TreeEditor,
+        saved_lost_nodes: frozenset[int],
+        saved_bitmaps: dict[int, bytes],
+    ) -> None:
         self._network, self._demand, self._editor = network, demand, editor
-        senders = set(saved_plan.links["source"][saved_plan.links["limit_kbps"] > 0].tolist())
         self._origins = frozenset(network.origins.tolist())
-        self._lost_origins = (saved_plan.lost_nodes & self._origins) - senders
-        self._expiry_times_s: dict[int, float] = {}  # By origin: until when its branches are pinned.
+        self._lost_origins = saved_lost_nodes & self._origins
+        origins = network.state.channels["origin"]
+        # `SavedState.retained_nodes`. It is replaced, never modified.
+        self.node_bitmaps = {key: value for key, value in saved_bitmaps.items() if not network.is_channel_removed[key]}
+        # By origin: until when its branches are pinned. A saved retention starts again at the first update.
+        self._expiry_times_s: dict[int, float] = {}
+        self._restored_origins: set[int] = set(origins[list(self.node_bitmaps)].tolist())
 
     @property
     def retained_origins(self) -> frozenset[int]:
@@ -36,6 +46,9 @@ class LostOrigins:
     def update_origins(self, lost_nodes: frozenset[int], now_s: float) -> bool:
         """Pin the branches of newly lost origins and release expired ones. Returns whether any expired."""
         flags, lost_origins = self._network.state.flags, lost_nodes & self._origins
+        while self._restored_origins:
+            origin = self._restored_origins.pop()
+            self._expiry_times_s[origin] = now_s + (_RETENTION_S if origin in lost_origins else RETURN_DURATION_S)
         for origin in (self._lost_origins - lost_origins).intersection(self._expiry_times_s):
             self._expiry_times_s[origin] = now_s + RETURN_DURATION_S
             # A restarted origin's links start with empty token buckets, and its viewers ask for replays.
@@ -44,7 +57,8 @@ class LostOrigins:
             self._editor.widen_interrupted_paths(channels)
         self._expiry_times_s |= dict.fromkeys(lost_origins - self._lost_origins, now_s + _RETENTION_S)
         channels = self._find_channels(lost_origins - self._lost_origins)
-        flags[channels] |= (flags[channels] & ACTIVE != 0) * np.uint8(PINNED)
+        bitmaps = map(bytes, np.packbits(flags[channels] & ACTIVE != 0, axis=1))
+        node_bitmaps = self.node_bitmaps | dict(zip(channels.tolist(), bitmaps, strict=True))
         self._lost_origins = lost_origins
         expired_origins = frozenset(origin for origin, time_s in self._expiry_times_s.items() if time_s <= now_s)
         for origin in expired_origins:
@@ -52,6 +66,11 @@ class LostOrigins:
         channels = self._find_channels(expired_origins)
         flags[channels] &= ~np.uint8(PINNED)
         self._demand.is_changed[channels] = True
+        for channel in channels.tolist():
+            node_bitmaps.pop(channel, None)
+        self.node_bitmaps = node_bitmaps
+        for channel, bitmap in node_bitmaps.items():  # `Planner.pin_relays` clears the same flag.
+            flags[channel, np.flatnonzero(np.unpackbits(np.frombuffer(bitmap, np.uint8)))] |= PINNED
         return bool(expired_origins)
 
     def _find_channels(self, origins: frozenset[int]) -> NDArray[np.intp]:

@@ -1,6 +1,7 @@
 """Turns the nodes' measurements of slow links into delays that the plan allows for, and resources that it avoids."""
 
 import math
+from enum import StrEnum
 from typing import NamedTuple
 
 import numpy as np
@@ -13,8 +14,9 @@ from relaytree.planning.tables.state import NO_LINK
 MIN_EXCESS_MS = 50.0
 # A link must be reported for this long, which is more than a replay or a busy moment lasts.
 CONFIRMATION_TIME_S = 3.0
-# A link that the plan allows for is no longer reported, so its delay is forgotten after this time and measured again.
-RETENTION_TIME_S = 120.0
+# A link that the plan allows for is no longer reported, so its delay expires and is measured again. A resource that is
+# slow again within the longest retention gets twice its previous one.
+MIN_RETENTION_S, _MAX_RETENTION_S = 30.0, 960.0
 # If more than this share and this number of links are slow, the hosts are overloaded and moves cannot help.
 _MAX_SLOW_FRACTION, _MIN_OVERLOAD_COUNT = 0.25, 8
 # A relay or a trunk is slow if this share of its busy links is.
@@ -26,20 +28,44 @@ class Slowness(NamedTuple):
     trunks: frozenset[tuple[int, int]] = frozenset()  # (source_site, target_site)
 
 
+class ResourceKind(StrEnum):
+    LINK = "link"  # From node `source` to node `target`.
+    TRUNK = "trunk"  # From site `source` to site `target`.
+    NODE = "node"  # Both indexes are the node's.
+
+
+class SlowResource(NamedTuple):
+    kind: ResourceKind
+    source: int
+    target: int
+
+
+class _Retention(NamedTuple):
+    duration_s: float
+    expiry_s: float
+
+
 class SlowLinks:
     """Writes `extra_delay_ms` of the links and `delay_ms` of the trunks. Times start at the next `update_delays`."""
 
-    def __init__(self, network: Network) -> None:
+    def __init__(self, network: Network, saved_rows: list[tuple[str, int, int, float]]) -> None:
         self._network = network
         self._trunk_delays_ms = network.trunks["delay_ms"].copy()
         self._reports: dict[int, dict[int, float]] = {}  # By target, then by source: the excess in ms.
         self._first_times_s: dict[tuple[int, int], float] = {}
-        # The values are the extra delay and its expiry time.
-        self._slow_links: dict[tuple[int, int], tuple[float, float]] = {}
-        self._slow_trunks: dict[int, tuple[float, float]] = {}
-        self._slow_nodes: dict[int, float] = {}
+        trunks = {trunk.sites for trunk in network.topology.trunks}
+        self._extra_delays_ms = {
+            SlowResource(ResourceKind(kind), source, target): delay_ms
+            for kind, source, target, delay_ms in saved_rows
+            if kind != ResourceKind.TRUNK or (source, target) in trunks
+        }
+        self._written_delays_ms: dict[SlowResource, float] = {}
+        self._retentions: dict[SlowResource, _Retention] = {}  # Also those that have expired recently.
         self.slowness = Slowness()
         self.deadline_s = math.inf
+
+    def list_saved_rows(self) -> list[tuple[str, int, int, float]]:
+        return [(*resource, delay_ms) for resource, delay_ms in self._extra_delays_ms.items()]
 
     def record_report(self, target: int, delays_ms: dict[int, float]) -> bool:
         """Record `NodeReport.slow_sources_ms`, and return whether it names a new slow link."""
@@ -58,60 +84,90 @@ class SlowLinks:
 
     def update_delays(self, now_s: float) -> NDArray[np.intp] | None:
         """Return the channels whose links became slower or faster, or None if no delay changed."""
-        old_links, old_trunks, old_nodes = self._slow_links, self._slow_trunks, self._slow_nodes
-        self._slow_links = {key: value for key, value in old_links.items() if value[1] > now_s}
-        self._slow_trunks = {key: value for key, value in old_trunks.items() if value[1] > now_s}
-        self._slow_nodes = {node: expiry_s for node, expiry_s in old_nodes.items() if expiry_s > now_s}
         keys = [(source, target) for target, excesses_ms in self._reports.items() for source in excesses_ms]
         confirmed_keys = [
             key for key in keys if self._first_times_s.setdefault(key, now_s) + CONFIRMATION_TIME_S <= now_s
         ]
-        if confirmed_keys:
-            self._attribute_delays(keys, now_s + RETENTION_TIME_S)
-            self._reports, self._first_times_s = {}, {}
+        excesses_ms = {(source, target): self._reports[target].pop(source) for source, target in confirmed_keys}
+        for key in confirmed_keys:
+            del self._first_times_s[key]
+        if excesses_ms and not self._are_hosts_overloaded(len(keys)):
+            for resource, excess_ms in self._attribute_delays(excesses_ms).items():
+                self._extra_delays_ms[resource] = self._extra_delays_ms.get(resource, 0.0) + excess_ms
+                self._start_retention(resource, now_s)
+        self._expire_delays(now_s)
         times_s = [time_s + CONFIRMATION_TIME_S for time_s in self._first_times_s.values()]
-        times_s += [expiry_s for _, expiry_s in (*self._slow_links.values(), *self._slow_trunks.values())]
+        times_s += [self._retentions[resource].expiry_s for resource in self._extra_delays_ms]
         self.deadline_s = min(times_s, default=math.inf)
-        if (old_links, old_trunks, old_nodes) == (self._slow_links, self._slow_trunks, self._slow_nodes):
-            return None
-        return self._write_delays(
-            [key[0] for key in {*old_links, *self._slow_links}], [*old_trunks, *self._slow_trunks]
-        )
+        return None if self._extra_delays_ms == self._written_delays_ms else self._write_delays()
 
-    def _attribute_delays(self, keys: list[tuple[int, int]], expiry_s: float) -> None:
-        """Blame each slow link on its sender, its trunk or itself."""
+    def _are_hosts_overloaded(self, reported_count: int) -> bool:
+        busy_count = int(np.count_nonzero(self._network.links["branch_count"]))
+        return reported_count > max(_MAX_SLOW_FRACTION * busy_count, _MIN_OVERLOAD_COUNT)
+
+    def _start_retention(self, resource: SlowResource, now_s: float) -> None:
+        duration_s, expiry_s = self._retentions.get(resource, (MIN_RETENTION_S, math.inf))
+        if expiry_s <= now_s:
+            duration_s = min(2 * duration_s, _MAX_RETENTION_S)
+        self._retentions[resource] = _Retention(duration_s, now_s + duration_s)
+
+    def _expire_delays(self, now_s: float) -> None:
+        for resource in self._extra_delays_ms.keys() - self._retentions:  # Saved by an earlier planner.
+            self._start_retention(resource, now_s)
+        for resource, retention in list(self._retentions.items()):
+            if retention.expiry_s <= now_s:
+                self._extra_delays_ms.pop(resource, None)
+            if retention.expiry_s + _MAX_RETENTION_S <= now_s:
+                del self._retentions[resource]
+
+    def _attribute_delays(self, excesses_ms: dict[tuple[int, int], float]) -> dict[SlowResource, float]:
+        """Attribute each confirmed link's excess to its sender, its trunk or itself."""
         state, links = self._network.state, self._network.links
-        busy_links = links[links["branch_count"] > 0]
-        if len(keys) > max(_MAX_SLOW_FRACTION * len(busy_links), _MIN_OVERLOAD_COUNT):
-            return
-        slow_links = links[state.link_indexes[tuple(np.array(keys).T)]]
-        excesses_ms = np.array([self._reports[target][source] for source, target in keys])
+        # The links of one sender or trunk are confirmed one after another, so the earlier ones count too.
+        keys = [*excesses_ms, *self._select_pairs(self._extra_delays_ms, ResourceKind.LINK)]
+        is_slow = np.zeros(len(links), np.bool_)
+        is_slow[state.link_indexes[tuple(np.array(keys).T)]], is_slow[NO_LINK] = True, False
+        slow_links, busy_links = links[is_slow], links[is_slow | (links["branch_count"] > 0)]
 
-        def has_majority(field: str, count: int) -> NDArray[np.bool_]:
+        def find_majorities(field: str, count: int, min_slow_count: int) -> NDArray[np.bool_]:
             slow_counts, busy_counts = (np.bincount(rows[field], minlength=count) for rows in (slow_links, busy_links))
-            return np.asarray((slow_counts >= _MAJORITY * busy_counts)[slow_links[field]])
+            return np.asarray(slow_counts >= np.maximum(_MAJORITY * busy_counts, min_slow_count))
 
-        is_sender_slow = has_majority("source", len(state.nodes))
-        is_sender_slow &= np.bincount(slow_links["source"])[slow_links["source"]] > 1
-        is_trunk_slow = has_majority("hop", len(state.hops)) & (slow_links["hop"] < len(self._trunk_delays_ms))
-        is_trunk_slow &= ~(is_sender_slow & state.nodes["is_edge"][slow_links["source"]])
-        self._slow_nodes |= dict.fromkeys(slow_links["source"][is_sender_slow].tolist(), expiry_s)
-        for trunk in np.unique(slow_links["hop"][is_trunk_slow]).tolist():
-            excess_ms = float(np.median(excesses_ms[is_trunk_slow & (slow_links["hop"] == trunk)]))
-            self._slow_trunks[trunk] = (self._slow_trunks.get(trunk, (0.0,))[0] + excess_ms, expiry_s)
-        for row in np.flatnonzero(~is_trunk_slow):
-            self._slow_links[keys[row]] = (float(slow_links["extra_delay_ms"][row] + excesses_ms[row]), expiry_s)
+        is_sender_slow = find_majorities("source", len(state.nodes), min_slow_count=2)
+        is_hop_slow = find_majorities("hop", len(state.hops), min_slow_count=1)
+        samples_ms: dict[SlowResource, list[float]] = {}
+        for (source, target), excess_ms in excesses_ms.items():
+            sites = int(state.nodes["site"][source]), int(state.nodes["site"][target])
+            is_relay_slow = is_sender_slow[source] and state.nodes["is_edge"][source]
+            if is_sender_slow[source]:
+                samples_ms[SlowResource(ResourceKind.NODE, source, source)] = [0.0]
+            if sites[0] != sites[1] and is_hop_slow[state.hop_indexes[sites]] and not is_relay_slow:
+                samples_ms.setdefault(SlowResource(ResourceKind.TRUNK, *sites), []).append(excess_ms)
+            else:
+                samples_ms[SlowResource(ResourceKind.LINK, source, target)] = [excess_ms]
+        return {resource: float(np.median(values_ms)) for resource, values_ms in samples_ms.items()}
 
-    def _write_delays(self, sources: list[int], trunk_indexes: list[int]) -> NDArray[np.intp]:
-        network, links, trunks = self._network, self._network.links, self._network.trunks
-        links["extra_delay_ms"], trunks["delay_ms"] = 0, self._trunk_delays_ms
-        for key, (delay_ms, _) in self._slow_links.items():
-            links["extra_delay_ms"][network.state.link_indexes[key]] = delay_ms
+    def _write_delays(self) -> NDArray[np.intp]:
+        network, state, delays_ms = self._network, self._network.state, self._extra_delays_ms
+        links, trunks = network.links, network.trunks
+        links["extra_delay_ms"], trunks["delay_ms"], state.nodes["has_slow_link"] = 0, self._trunk_delays_ms, False
+        for (kind, source, target), delay_ms in delays_ms.items():
+            if kind is ResourceKind.TRUNK:
+                trunks["delay_ms"][state.hop_indexes[source, target]] += delay_ms
+            elif kind is ResourceKind.LINK:
+                # A link that was confirmed before its trunk has measured the same delay.
+                trunk = SlowResource(ResourceKind.TRUNK, *state.nodes["site"][[source, target]].tolist())
+                link_delay_ms = max(0.0, delay_ms - delays_ms.get(trunk, 0.0))
+                links["extra_delay_ms"][state.link_indexes[source, target]] = link_delay_ms
+                state.nodes["has_slow_link"][source] = True
         links["extra_delay_ms"][NO_LINK] = 0
-        network.state.nodes["has_slow_link"] = False
-        network.state.nodes["has_slow_link"][[source for source, _ in self._slow_links]] = True
-        for trunk, (delay_ms, _) in self._slow_trunks.items():
-            trunks["delay_ms"][trunk] += delay_ms
-        site_pairs = trunks[list(self._slow_trunks)][["source_site", "target_site"]].tolist()
-        self.slowness = Slowness(frozenset(self._slow_nodes), frozenset(site_pairs))
+        slow_nodes = frozenset(node for node, _ in self._select_pairs(delays_ms, ResourceKind.NODE))
+        self.slowness = Slowness(slow_nodes, frozenset(self._select_pairs(delays_ms, ResourceKind.TRUNK)))
+        changes, self._written_delays_ms = dict(delays_ms.items() ^ self._written_delays_ms.items()), dict(delays_ms)
+        sources = [source for source, _ in self._select_pairs(changes, ResourceKind.LINK)]
+        trunk_indexes = [state.hop_indexes[sites] for sites in self._select_pairs(changes, ResourceKind.TRUNK)]
         return network.find_channels_on(np.array(sources, np.intp), np.array(trunk_indexes, np.intp))
+
+    @staticmethod
+    def _select_pairs(resources: dict[SlowResource, float], kind: ResourceKind) -> list[tuple[int, int]]:
+        return [(resource.source, resource.target) for resource in resources if resource.kind is kind]

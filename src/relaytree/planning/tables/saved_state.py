@@ -14,6 +14,9 @@ class SavedState(msgspec.Struct, array_like=True):
     standbys: list[list[int]] = []  # By site, the main standby first.
     trees: dict[int, list[tuple[int, int]]] = {}  # By root site: the standby plane's (source_site, target_site) trunks.
     disconnected_channels: dict[int, bytes] = {}  # By edge: a bitmap of the channels that it would request on a heal.
+    retained_nodes: dict[int, bytes] = {}  # By channel of a lost origin: a bitmap of the nodes of its tree.
+    # The arguments of each slow_links.SlowResource, and its extra delay in ms.
+    slow_resources: list[tuple[str, int, int, float]] = []
 
 
 def encode_state(state: SavedState) -> bytes:
