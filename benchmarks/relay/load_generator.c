@@ -22,7 +22,8 @@ enum Protocol { LINK, NATS, RTMP, HTTP };
 enum Phase { WARM_UP, MEASUREMENT, PHASE_COUNT };
 enum { SINK_COUNT = 2, BUFFER_SIZE = 1 << 19, BIN_COUNT = 200000, BIN_NS = 10000 };
 enum { FRAMES_PER_S = 30, FRAMES_PER_KEYFRAME = 60, DRAIN_TIMEOUT_S = 3 };
-enum { LINK_FRAME = 0, LINK_FRAGMENT = 1, RECORD_FRAME = 0, RECORD_KEEPALIVE = 3, RTMP_VIDEO = 9 };
+enum { LINK_FRAME = 0, LINK_FRAGMENT = 1, LINK_LIVE_FRAGMENT = 3 };
+enum { RECORD_FRAME = 0, RECORD_KEEPALIVE = 3, RTMP_VIDEO = 9 };
 #define NS_PER_S 1000000000ull
 #define FIRST_SEQUENCE (1ull << 32)
 #define FIRST_WATERMARK (2ull << 32)
@@ -30,6 +31,7 @@ enum { LINK_FRAME = 0, LINK_FRAGMENT = 1, RECORD_FRAME = 0, RECORD_KEEPALIVE = 3
 
 typedef struct PACKED { uint8_t kind, flags; uint32_t length; uint64_t sequence, origin_time_us; } RecordHeader;
 typedef struct PACKED { uint8_t kind; uint16_t channel; uint64_t watermark; RecordHeader record; } LinkHeader;
+typedef struct PACKED { LinkHeader frame; uint32_t offset, size; } FragmentHeader;
 /* A payload begins and ends with the same stamp. */
 typedef struct PACKED { uint32_t channel, size; uint64_t number, scheduled_ns; } Stamp;
 
@@ -38,6 +40,7 @@ typedef struct {
     char *buffer;
     size_t size;
     uint64_t *next_numbers; /* By channel; 0 if the channel is not subscribed. */
+    char *assembled_payload; /* Parents send whole frames, so the relay splits one frame at a time. */
     uint32_t rtmp_lengths[64];
     uint8_t rtmp_types[64];
 } Subscriber;
@@ -94,7 +97,11 @@ typedef struct { size_t size, payload_offset, payload_size; } Message;
 
 static Message parse_link_message(const char *data, size_t size) {
     const LinkHeader *header = (const LinkHeader *)data;
-    if (header->kind == LINK_FRAGMENT) errx(1, "the relay sent a fragment; expected live frames only");
+    if (header->kind == LINK_FRAGMENT) errx(1, "the relay sent a low-priority frame; expected live frames only");
+    if (header->kind == LINK_LIVE_FRAGMENT) {
+        const FragmentHeader *fragment = (const FragmentHeader *)data;
+        return (Message){size < sizeof *fragment ? 0 : sizeof *fragment + be32toh(fragment->size), 0, 0};
+    }
     if (header->kind != LINK_FRAME) return (Message){size < 5 ? 0 : 5 + be32toh(*(const uint32_t *)(data + 1)), 0, 0};
     if (size < sizeof *header) return (Message){0};
     size_t length = be32toh(header->record.length);
@@ -135,6 +142,15 @@ static Message parse_http_chunk(const char *data, size_t size) {
     return (Message){line_size + length + 2, line_size + sizeof *header, length - sizeof *header};
 }
 
+static void add_fragment(Sink *sink, Subscriber *subscriber, const FragmentHeader *fragment, uint64_t now_ns) {
+    size_t offset = be32toh(fragment->offset), size = be32toh(fragment->size);
+    if (!subscriber->assembled_payload) subscriber->assembled_payload = malloc(BUFFER_SIZE);
+    if (offset + size > BUFFER_SIZE) errx(1, "a fragment ends at offset %zu, above the buffer size", offset + size);
+    memcpy(subscriber->assembled_payload + offset, fragment + 1, size);
+    if (offset + size == be32toh(fragment->frame.record.length))
+        verify_payload(sink, subscriber, subscriber->assembled_payload, offset + size, now_ns);
+}
+
 static void read_subscriber(Sink *sink, Subscriber *subscriber) {
     ssize_t count = read(subscriber->descriptor, subscriber->buffer + subscriber->size, BUFFER_SIZE - subscriber->size);
     if (count < 0 && errno == EAGAIN) return;
@@ -150,6 +166,8 @@ static void read_subscriber(Sink *sink, Subscriber *subscriber) {
         if (!message.size || message.size > size) break;
         if (message.payload_size)
             verify_payload(sink, subscriber, data + message.payload_offset, message.payload_size, now_ns);
+        if (subscriber->protocol == LINK && *data == LINK_LIVE_FRAGMENT)
+            add_fragment(sink, subscriber, (const FragmentHeader *)data, now_ns);
         data += message.size;
         size -= message.size;
     }

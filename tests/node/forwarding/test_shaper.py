@@ -8,7 +8,8 @@ from hypothesis import strategies as st
 
 from relaytree.node.forwarding.channel_table import ChannelTable
 from relaytree.node.io import tick
-from relaytree.node.links.parser import FragmentAssembler, MessageParser
+from relaytree.node.links.fragments import FragmentAssembler
+from relaytree.node.links.parser import MessageParser
 from relaytree.node.links.shaper import BackgroundQueue, RepairQueue, Shaper
 from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_ROUTING_HEADER, MessageKind, encode_frame
 from relaytree.node.recovery.replay_buffer import ReplayBuffer
@@ -43,8 +44,8 @@ class AuditedConnection:
             message, offset = parser.read_message(data, offset, len(data))
             if message[0] == MessageKind.FRAME:
                 frames[0].append(message)
-            elif (frame := assembler.add_fragment(message)) is not None:
-                frames[1].append(frame)
+            elif (frame := assembler.add_fragment(message)[1]) is not None:
+                frames[message[0] == MessageKind.FRAGMENT].append(frame)
         return frames
 
 
@@ -114,11 +115,11 @@ def test_reconnection_gives_no_second_burst():
 
 
 def test_frames_that_were_queued_as_one_buffer_are_demoted_one_by_one():
-    connection, frames = AuditedConnection(), [encode_frame(0, 0, 0, index, 0, bytes(50_000)) for index in range(5)]
+    connection, frames = AuditedConnection(), [encode_frame(0, 0, 0, index, 0, bytes(25_000)) for index in range(9)]
     shaper = create_shaper(connection, 4000)
     shaper.queue.append(memoryview(b"".join(frames)))
     shaper.flush(connection.now_s)
-    assert shaper.remove_backlog_frames() == frames[2:]
+    assert shaper.remove_backlog_frames() == frames[4:]
 
 
 def test_large_replayed_frame_does_not_delay_a_live_frame():

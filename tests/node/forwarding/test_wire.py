@@ -10,7 +10,7 @@ from relaytree.model.records import MAX_FRAME_SIZE_BYTES, encode_record
 from relaytree.node.interface import RECORD_OFFSET
 from relaytree.node.links import wire
 from relaytree.node.links.handshake import HELLO_SIZE, Handshake, Hello
-from relaytree.node.links.parser import FragmentAssembler, MessageParser
+from relaytree.node.links.parser import MessageParser
 from relaytree.node.links.wire import LinkProtocolError
 from tests.support.forwarding.fuzzing import run_fuzz_case
 
@@ -18,6 +18,7 @@ COUNTERS = st.integers(0, 2**63 - 1)
 FRAMES = st.builds(
     wire.encode_frame, st.integers(0, 0xFFFF), COUNTERS, st.integers(0, 255), COUNTERS, COUNTERS, st.binary()
 )
+FRAGMENTS = st.builds(wire.encode_fragment, st.just(wire.MessageKind.LIVE_FRAGMENT), FRAMES, st.just(0), st.just(5))
 CONTROL_MESSAGES = st.builds(wire.encode_message, st.builds(wire.ReplayLimit, st.integers(0, 0xFFFF), COUNTERS))
 
 
@@ -37,7 +38,7 @@ def parse_chunks(chunks):
     return messages
 
 
-@given(st.lists(FRAMES | CONTROL_MESSAGES), st.lists(st.integers(0, 10_000)))
+@given(st.lists(FRAMES | FRAGMENTS | CONTROL_MESSAGES), st.lists(st.integers(0, 10_000)))
 def test_messages_do_not_depend_on_read_boundaries(messages, offsets):
     assert parse_chunks(split_data(b"".join(messages), offsets)) == messages
 
@@ -51,17 +52,6 @@ def test_arbitrary_bytes_give_a_prefix_or_a_protocol_error(data, offsets):
     assert data.startswith(b"".join(messages))
 
 
-@given(FRAMES, st.lists(st.integers(0, 10_000)), st.binary())
-def test_fragments_form_the_frame_after_an_abandoned_one(frame, offsets, abandoned_data):
-    assembler, parts = FragmentAssembler(), split_data(frame, offsets)
-    assembler.add_fragment(wire.encode_fragment_header(len(abandoned_data), wire.FIRST_FRAGMENT_FLAG) + abandoned_data)
-    results = []
-    for index, part in enumerate(parts):
-        flags = (index == 0) * wire.FIRST_FRAGMENT_FLAG | (index == len(parts) - 1) * wire.LAST_FRAGMENT_FLAG
-        results.append(assembler.add_fragment(wire.encode_fragment_header(len(part), flags) + part))
-    assert results == [None] * (len(parts) - 1) + [frame]
-
-
 def test_frame_ends_with_the_viewer_record():
     frame = wire.replace_watermark(wire.encode_frame(3, 9, 1, 7, 123, b"payload"), 3, 5)
     assert frame[RECORD_OFFSET:] == encode_record(0, b"payload", 1, 7, 123)
@@ -72,23 +62,16 @@ def test_frame_ends_with_the_viewer_record():
     "header",
     [
         wire.FRAME_HEADER.pack(0, 0, 0, 0, 0, MAX_FRAME_SIZE_BYTES + 1, 0, 0),
-        wire.MESSAGE_HEADER.pack(wire.MessageKind.FRAGMENT, wire.MAX_FRAME_MESSAGE_SIZE + 2),
+        wire.FRAME_HEADER.pack(1, 0, 0, 0, 0, 10, 0, 0) + wire.FRAGMENT_RANGE.pack(6, 5),
+        wire.FRAME_HEADER.pack(3, 0, 0, 0, 0, 2**31, 0, 0) + wire.FRAGMENT_RANGE.pack(MAX_FRAME_SIZE_BYTES, 1),
         wire.MESSAGE_HEADER.pack(wire.MessageKind.CONTROL, wire.MAX_CONTROL_SIZE_BYTES + 1),
         wire.MESSAGE_HEADER.pack(wire.MessageKind.CONTROL, 0),
-        b"\x03",
+        b"\x04",
     ],
 )
 def test_invalid_header_is_rejected_before_its_body(header):
     with pytest.raises(LinkProtocolError):
         parse_chunks([header])
-
-
-def test_endless_fragments_are_rejected():
-    assembler, data = FragmentAssembler(), bytes(1 << 20)
-    assembler.add_fragment(wire.encode_fragment_header(len(data), wire.FIRST_FRAGMENT_FLAG) + data)
-    with pytest.raises(LinkProtocolError, match="the limit is"):
-        for _ in range(4):
-            assembler.add_fragment(wire.encode_fragment_header(len(data), 0) + data)
 
 
 def test_fuzzed_link_affects_no_other_link():

@@ -26,6 +26,7 @@ def draw_message(generator: random.Random, is_from_parent: bool, identifier: int
     channel, is_set = generator.choice((0, 0, 0, 2, 0xFFFF)), generator.random() < 0.5
     state = wire.Keepalive(channel, draw_counter(), draw_counter(), draw_counter(), is_set, draw_counter())
     frame = wire.encode_frame(channel, draw_counter() * 2, 1, draw_counter() * generator.choice((1, 2)), 0, b"data")
+    fragment_kind = generator.choice((wire.MessageKind.FRAGMENT, wire.MessageKind.LIVE_FRAGMENT))
     kind = generator.choice(list(wire.RequestKind))
     child_messages = [
         wire.Prepare(channel, draw_counter(), draw_counter(), draw_counter()),
@@ -38,7 +39,7 @@ def draw_message(generator: random.Random, is_from_parent: bool, identifier: int
     ]
     parent_messages = [
         frame,
-        wire.encode_fragment_header(len(frame), generator.choice((3, 3, 3, 1, 2, 0))) + frame,
+        wire.encode_fragment(fragment_kind, frame, generator.choice((0, 0, 2)), generator.choice((2, 4))),
         state,
         wire.Ready(channel, draw_counter()),
         wire.Grant(channel, draw_counter(), state, draw_counter(), draw_counter(), 1e9),

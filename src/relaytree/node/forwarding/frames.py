@@ -8,12 +8,15 @@ from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.node.forwarding.channel_table import NO_RECEIVERS, STAGE_SIZE, ChannelTable, Receivers
 from relaytree.node.forwarding.state import Channel, Downstream, IncomingLink, NodeState, Upstream
 from relaytree.node.interface import Buffer
+from relaytree.node.links.fragments import PartialFrame
 from relaytree.node.links.wire import (
     EXCESS_WATERMARK,
     FRAME_HEADER_SIZE,
     FRAME_ROUTING_HEADER,
     Keepalive,
+    MessageKind,
     ReplayLimit,
+    encode_fragment,
     replace_watermark,
 )
 from relaytree.node.recovery.replay_demand import create_notice, handle_catch_up, request_replay_rate
@@ -90,7 +93,25 @@ def receive_watermark(upstream: Upstream, watermark: int) -> None:
         upstream.channel.watermark = max(upstream.channel.watermark, watermark)
 
 
-def receive_live_frame(node: NodeState, upstream: Upstream, frame: Buffer) -> None:
+def receive_fragment(node: NodeState, upstream: Upstream, fragment: bytes) -> None:
+    """Forward a live fragment at once, so that a large frame does not wait for its last byte again on each link."""
+    channel = upstream.channel
+    partial, frame = channel.assembler.add_fragment(fragment)
+    if fragment[0] != MessageKind.LIVE_FRAGMENT:
+        if frame is not None:
+            receive_background_frame(node, channel, frame)
+    elif frame is not None:
+        receive_live_frame(node, upstream, frame, partial)
+    elif partial is not None:
+        if not (partial.forwarded_size or channel.stale_times_us or _unpack_header(fragment)[5] in channel.buffer):
+            partial.receivers = frozenset(channel.get_granted_downstreams())
+        partial.forwarded_size = partial.received_size
+        for downstream in channel.downstreams.values():
+            if downstream in partial.receivers:
+                downstream.link.shaper.queue.append(fragment)
+
+
+def receive_live_frame(node: NodeState, upstream: Upstream, frame: Buffer, partial: PartialFrame | None = None) -> None:
     channel = upstream.channel
     _, _, watermark, flags, _, sequence = _unpack_header(frame)
     receive_watermark(upstream, watermark)
@@ -102,11 +123,11 @@ def receive_live_frame(node: NodeState, upstream: Upstream, frame: Buffer) -> No
     if watermark > channel.watermark:
         frame = replace_watermark(frame, channel.index, channel.watermark)
     if _store_frame(node, channel, sequence, frame, flags):
-        forward_live_frame(channel, sequence, frame)
+        forward_live_frame(channel, sequence, frame, partial)
 
 
 def receive_background_frame(node: NodeState, channel: Channel, frame: Buffer) -> None:
-    """Take a frame that arrived as fragments. Its watermark is not the sender's, and does not raise this node's."""
+    """Take a low-priority frame. Its watermark is not the sender's, and does not raise this node's."""
     _, _, watermark, flags, _, sequence = _unpack_header(frame)
     if not _store_frame(node, channel, sequence, frame, flags):
         return
@@ -127,9 +148,15 @@ def _store_frame(node: NodeState, channel: Channel, sequence: int, frame: Buffer
     return is_new
 
 
-def forward_live_frame(channel: Channel, sequence: int, frame: Buffer) -> None:
-    for queue in channel.queues:
-        queue.append(frame)
+def forward_live_frame(channel: Channel, sequence: int, frame: Buffer, partial: PartialFrame | None = None) -> None:
+    """Forward `frame`. The children that have been sent its first fragments get only the rest."""
+    if partial is None or not partial.receivers:
+        for queue in channel.queues:
+            queue.append(frame)
+    else:
+        last_fragment = encode_fragment(MessageKind.LIVE_FRAGMENT, frame, partial.forwarded_size, len(frame))
+        for downstream in channel.get_granted_downstreams():
+            downstream.link.shaper.queue.append(last_fragment if downstream in partial.receivers else frame)
     if channel.listener is not None:
         channel.listener.handle_frame(sequence, frame)
 

@@ -13,8 +13,9 @@ from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import REPLAY_DURATION_S, Load
 from relaytree.node.forwarding.channel_table import ChannelTable
 from relaytree.node.interface import Buffer, ChannelListener, NodeCounters
+from relaytree.node.links.fragments import FragmentAssembler
 from relaytree.node.links.heartbeats import HeartbeatTimer
-from relaytree.node.links.parser import FragmentAssembler, MessageParser
+from relaytree.node.links.parser import MessageParser
 from relaytree.node.links.shaper import BackgroundQueue, Clock, Connection, Shaper
 from relaytree.node.links.wire import ChildMessage, ParentMessage, PathState, Prepare, RequestKind, encode_message
 from relaytree.node.recovery.replay_buffer import ReplayBuffer
@@ -66,7 +67,6 @@ class IncomingLink:
     received_size: int = 0  # Bytes since the handshake.
     outbox: bytearray = field(default_factory=bytearray)
     parser: MessageParser = field(default_factory=MessageParser)
-    assembler: FragmentAssembler = field(default_factory=FragmentAssembler)
 
     @property
     def is_reachable(self) -> bool:
@@ -82,7 +82,7 @@ class IncomingLink:
         self.connection, self.is_silent, self.min_round_trip_ms = None, False, math.inf
         self.is_probed, self.received_size = False, 0
         self.outbox, self.delay_samples_ms = bytearray(), []
-        self.parser, self.assembler = MessageParser(), FragmentAssembler()
+        self.parser = MessageParser()
 
 
 @dataclass(slots=True, eq=False)
@@ -193,6 +193,7 @@ class Channel:
     index: int
     is_origin: bool
     buffer: ReplayBuffer
+    assembler: FragmentAssembler = field(default_factory=FragmentAssembler)
     queues: list[list[Buffer]] = field(default_factory=list)  # `Shaper.queue` of each granted downstream.
     listener: ChannelListener | None = None  # `watcher`, from its first `handle_grant` on.
     watcher: ChannelListener | None = None

@@ -15,7 +15,7 @@ from typing import NamedTuple
 from relaytree.node.links.wire import LinkProtocolError
 
 MAGIC = b"RLYT"
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 NONCE_SIZE = PROOF_SIZE = 16
 _HELLO_FIELDS = struct.Struct(f"!4sB?HQ{NONCE_SIZE}s")
 HELLO_SIZE = _HELLO_FIELDS.size + PROOF_SIZE

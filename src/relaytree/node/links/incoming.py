@@ -17,6 +17,7 @@ from relaytree.node.links.wire import (
     MessageKind,
     Ping,
     decode_parent_message,
+    is_end_of_frame,
 )
 from relaytree.node.recovery import replay_demand, stale_frames
 
@@ -138,17 +139,15 @@ class IncomingLinkManager:
                 if message.ping_time_ms is not None:
                     self._record_round_trip(link, now_s * 1000 - message.ping_time_ms)
             return
-        frame = data if data[0] == MessageKind.FRAME else link.assembler.add_fragment(data)
-        if frame is None:
-            self.token_wait_end_s = now_s + TOKEN_WAIT_DURATION_S
-            return
-        upstream = link.upstreams.get(FRAME_ROUTING_HEADER.unpack_from(frame)[1])
+        upstream = link.upstreams.get(FRAME_ROUTING_HEADER.unpack_from(data)[1])
         if upstream is None or upstream.phase is not Phase.GRANTED:
             return
-        if frame is data:
-            frames.receive_live_frame(self._node, upstream, frame)
-        else:
-            frames.receive_background_frame(self._node, upstream.channel, frame)
+        if data[0] == MessageKind.FRAME:
+            frames.receive_live_frame(self._node, upstream, data)
+            return
+        if not is_end_of_frame(data):
+            self.token_wait_end_s = now_s + TOKEN_WAIT_DURATION_S
+        frames.receive_fragment(self._node, upstream, data)
 
     def _record_round_trip(self, link: IncomingLink, round_trip_ms: float) -> None:
         """The answer to a ping waits in the queue of live frames; the lowest round trip is that of an empty queue."""

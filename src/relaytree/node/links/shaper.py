@@ -1,7 +1,8 @@
 """The send queues of one link, and the token bucket that keeps it within its reservation.
 
 Live frames and control messages share one FIFO queue. Replayed and excess frames are sent only while that queue is
-empty, as fragments that fit the available tokens, so they never occupy the link when a live frame arrives.
+empty, as fragments that fit the available tokens, so they never occupy the link when a live frame arrives. A large live
+frame that must wait for tokens is split too, so that the receiver can forward its first bytes meanwhile.
 """
 
 import heapq
@@ -15,12 +16,12 @@ from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, Load
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.interface import Buffer
 from relaytree.node.links.wire import (
-    FIRST_FRAGMENT_FLAG,
-    FRAGMENT_HEADER,
+    FRAGMENT_HEADER_SIZE,
     FRAME_ROUTING_HEADER,
-    LAST_FRAGMENT_FLAG,
     MessageKind,
-    encode_fragment_header,
+    encode_fragment,
+    get_payload_range,
+    is_end_of_frame,
     split_frames,
 )
 from relaytree.node.recovery.replay_buffer import ReplayBuffer
@@ -44,6 +45,11 @@ JITTER_DURATION_S = 0.1
 # deadline. Taking more would make keyframes late long after the failure.
 REFILL_DURATION_S = 0.3
 MIN_FRAGMENT_BYTES = 1024
+# A live fragment has the larger of these sizes. A receiver polls once per tick, so shorter ones would save no delay.
+LIVE_FRAGMENT_DURATION_S = 0.005
+MIN_LIVE_FRAGMENT_BYTES = 32768
+
+_LIVE_KINDS = MessageKind.FRAME, MessageKind.LIVE_FRAGMENT
 
 
 class Connection(Protocol):
@@ -99,6 +105,14 @@ class RepairQueue(BackgroundQueue):
         return overdue_sequences
 
 
+def _get_frame_key(message: Buffer) -> tuple[int, int] | None:
+    """Return the channel and the sequence number of a frame or fragment, or None for a control message."""
+    if message[0] == MessageKind.CONTROL:
+        return None
+    _, channel, _, _, _, sequence = FRAME_ROUTING_HEADER.unpack_from(message)
+    return channel, sequence
+
+
 class Shaper:
     def __init__(self, clock: Clock, is_new_link: bool) -> None:
         self._clock = clock
@@ -113,6 +127,7 @@ class Shaper:
         self.has_backlog = False  # A flush is required even if `queue` is empty.
         self.backlog_bytes = 0
         self._backlog: deque[Buffer] = deque()
+        self._is_inside_message = False  # The first item of the backlog is the rest of a partly sent message.
         # Ordered sets, each served round-robin.
         self._repair_queues: dict[BackgroundQueue, None] = {}
         self._spare_queues: dict[BackgroundQueue, None] = {}
@@ -148,6 +163,7 @@ class Shaper:
         for collection in (self.queue, self._backlog, self._repair_queues, self._spare_queues):
             collection.clear()
         self.has_backlog, self.backlog_bytes, self._fragmented_queue = False, 0, None
+        self._is_inside_message = False
         if connection is not None:
             connection.set_unsent_limit(self._unsent_limit)
 
@@ -199,13 +215,17 @@ class Shaper:
             self.queue.insert(0, message)
 
     def remove_backlog_frames(self) -> list[Buffer]:
-        """Remove and return the live frames of the backlog, except for its first message."""
+        """Remove the live frames of the backlog, except for its first message. Return the last message of each."""
         if not self._backlog:
             return []
         first_message, *messages = self._backlog
-        self._backlog = deque([first_message, *(message for message in messages if message[0] != MessageKind.FRAME)])
+        frames = [message for message in messages if message[0] in _LIVE_KINDS and is_end_of_frame(message)]
+        keys = set(map(_get_frame_key, frames))
+        self._backlog = deque(
+            [first_message, *(message for message in messages if _get_frame_key(message) not in keys)]
+        )
         self.backlog_bytes = sum(map(len, self._backlog))
-        return [message for message in messages if message[0] == MessageKind.FRAME]
+        return frames
 
     def flush(self, now_s: float) -> float:
         """Send what the bucket allows. Return the delay until the next flush, which is infinite if nothing is left."""
@@ -245,14 +265,34 @@ class Shaper:
         self.has_backlog = True
 
     def _select_buffers(self, budget: int) -> tuple[list[Buffer], int]:
+        """Return the first `budget` bytes of the backlog, or as many as one write takes, and their number."""
         buffers: list[Buffer] = []
         size = 0
         for buffer in self._backlog:
-            buffers.append(buffer if size + len(buffer) <= budget else memoryview(buffer)[: budget - size])
-            size += len(buffers[-1])
+            if size + len(buffer) > budget:
+                if self._split_live_frame(len(buffers)):
+                    return self._select_buffers(budget)
+                return [*buffers, memoryview(buffer)[: budget - size]], budget
+            buffers.append(buffer)
+            size += len(buffer)
             if size == budget or len(buffers) == MAX_BUFFER_COUNT:
                 break
         return buffers, size
+
+    def _split_live_frame(self, index: int) -> bool:
+        """Replace the message at `index` of the backlog by fragments, and return True, if it is large and unsent."""
+        message = self._backlog[index]
+        max_size = max(MIN_LIVE_FRAGMENT_BYTES, int(self.bucket.rate * LIVE_FRAGMENT_DURATION_S))
+        is_partly_sent = index == 0 and self._is_inside_message
+        if is_partly_sent or len(message) <= FRAGMENT_HEADER_SIZE + max_size or message[0] not in _LIVE_KINDS:
+            return False
+        del self._backlog[index]
+        self.backlog_bytes -= len(message)
+        for offset in reversed(get_payload_range(message)[::max_size]):
+            fragment = encode_fragment(MessageKind.LIVE_FRAGMENT, message, offset, max_size)
+            self._backlog.insert(index, fragment)
+            self.backlog_bytes += len(fragment)
+        return True
 
     def _finish_write(self, connection: Connection, sent_size: int, size: int) -> bool:
         """Remove `sent_size` bytes from the backlog, and return whether the connection accepted all `size` bytes."""
@@ -262,8 +302,9 @@ class Shaper:
         backlog, remaining_size = self._backlog, sent_size
         while remaining_size and remaining_size >= len(backlog[0]):
             remaining_size -= len(backlog.popleft())
+            self._is_inside_message = False
         if remaining_size:
-            backlog[0] = memoryview(backlog[0])[remaining_size:]
+            backlog[0], self._is_inside_message = memoryview(backlog[0])[remaining_size:], True
         if sent_size < size:
             # The kernel may exceed its unsent limit by one segment of up to BURST_SIZE_BYTES.
             ceiling = self.bucket.capacity - self._unsent_limit - BURST_SIZE_BYTES
@@ -286,7 +327,7 @@ class Shaper:
         """Append low-priority frames to the backlog, as far as `budget` covers the whole backlog."""
         while queues := self._repair_queues or self._spare_queues:
             reserve = int(self._compute_reserve_bytes())
-            room = budget - reserve - self.backlog_bytes - FRAGMENT_HEADER.size
+            room = budget - reserve - self.backlog_bytes - FRAGMENT_HEADER_SIZE
             if room < MIN_FRAGMENT_BYTES:
                 return
             queue = self._fragmented_queue
@@ -313,14 +354,12 @@ class Shaper:
 
     def _add_fragment(self, queue: BackgroundQueue, room: int) -> bool:
         """Append the next part of the fragmented frame, and return whether it is the last."""
-        frame, offset = queue.frames[self._fragmented_sequence], self._fragment_offset
-        data = memoryview(frame)[offset : offset + room]
-        self._fragment_offset += len(data)
-        is_last = self._fragment_offset == len(frame)
-        flags = (offset == 0) * FIRST_FRAGMENT_FLAG | is_last * LAST_FRAGMENT_FLAG
-        self._backlog.append(encode_fragment_header(len(data), flags) + data)
-        self.backlog_bytes += FRAGMENT_HEADER.size + len(data)
-        return is_last
+        frame = queue.frames[self._fragmented_sequence]
+        fragment = encode_fragment(MessageKind.FRAGMENT, frame, self._fragment_offset, room)
+        self._fragment_offset += len(fragment) - FRAGMENT_HEADER_SIZE
+        self._backlog.append(fragment)
+        self.backlog_bytes += len(fragment)
+        return is_end_of_frame(fragment)
 
     def _compute_flush_delay_s(self) -> float:
         if self._backlog:

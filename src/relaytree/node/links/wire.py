@@ -1,7 +1,7 @@
 """The messages of a link, after its handshake. The first byte of each is a `MessageKind`; integers are big-endian.
 
 frame     kind, channel (2), watermark (8), then a record of the frames API. Relays forward these bytes unchanged.
-fragment  kind, length (4), flags (1), then a part of a frame that travels at low priority.
+fragment  the header of a frame, with another kind; offset (4) and size (4) of a part of its payload; then that part.
 control   kind, length (4), then a MessagePack array.
 """
 
@@ -23,9 +23,9 @@ FRAME_ROUTING_HEADER = struct.Struct("!BHqxBIq8x")
 FRAME_HEADER_SIZE = FRAME_HEADER.size
 MAX_FRAME_MESSAGE_SIZE = FRAME_HEADER_SIZE + MAX_FRAME_SIZE_BYTES
 MESSAGE_HEADER = struct.Struct("!BI")
-FRAGMENT_HEADER = struct.Struct("!BIB")
+FRAGMENT_RANGE = struct.Struct("!II")  # offset, size
+FRAGMENT_HEADER_SIZE = FRAME_HEADER_SIZE + FRAGMENT_RANGE.size
 MAX_CONTROL_SIZE_BYTES = 4096
-FIRST_FRAGMENT_FLAG, LAST_FRAGMENT_FLAG = 1, 2
 
 EXCESS_WATERMARK = 0  # Marks a frame that is stale or exceeds its channel's envelope. It is never forwarded as live.
 
@@ -43,8 +43,9 @@ class LinkProtocolError(Exception):
 
 class MessageKind(IntEnum):
     FRAME = 0
-    FRAGMENT = 1
+    FRAGMENT = 1  # Of a frame that travels at low priority.
     CONTROL = 2
+    LIVE_FRAGMENT = 3
 
 
 class RequestKind(IntEnum):
@@ -207,8 +208,25 @@ def replace_watermark(frame: bytes | memoryview, channel: int, watermark: int) -
     return _FRAME_PREFIX.pack(MessageKind.FRAME, channel, watermark) + memoryview(frame)[_FRAME_PREFIX.size :]
 
 
-def encode_fragment_header(data_size: int, flags: int) -> bytes:
-    return FRAGMENT_HEADER.pack(MessageKind.FRAGMENT, data_size + 1, flags)
+def get_payload_range(message: bytes | memoryview) -> range:
+    """Return the offsets, in its frame's payload, of the bytes at the end of a frame or fragment."""
+    if message[0] == MessageKind.FRAME:
+        return range(len(message) - FRAME_HEADER_SIZE)
+    offset, size = FRAGMENT_RANGE.unpack_from(message, FRAME_HEADER_SIZE)
+    return range(offset, offset + size)
+
+
+def is_end_of_frame(message: bytes | memoryview) -> bool:
+    """Return whether a frame or fragment contains the last byte of its frame."""
+    return bool(get_payload_range(message).stop == FRAME_ROUTING_HEADER.unpack_from(message)[4])
+
+
+def encode_fragment(kind: MessageKind, message: bytes | memoryview, offset: int, max_size: int) -> bytes:
+    """Return the part of a frame or fragment that starts at `offset` of its frame's payload."""
+    view = memoryview(message)
+    start = len(view) - (get_payload_range(view).stop - offset)
+    data = view[start : start + max_size]
+    return b"".join((kind.to_bytes(), view[1:FRAME_HEADER_SIZE], FRAGMENT_RANGE.pack(offset, len(data)), data))
 
 
 def split_frames(buffer: bytes | memoryview) -> Iterator[bytes | memoryview]:
@@ -230,12 +248,17 @@ def compute_message_size(prefix: bytes | memoryview) -> int:
             return FRAME_HEADER_SIZE
         length: int = FRAME_ROUTING_HEADER.unpack_from(prefix)[4]
         header_size, min_length, max_length = FRAME_HEADER_SIZE, 0, MAX_FRAME_SIZE_BYTES
-    elif kind in (MessageKind.FRAGMENT, MessageKind.CONTROL):
+    elif kind == MessageKind.CONTROL:
         if len(prefix) < MESSAGE_HEADER.size:
             return MESSAGE_HEADER.size
         length = MESSAGE_HEADER.unpack_from(prefix)[1]
-        header_size, min_length = MESSAGE_HEADER.size, 1
-        max_length = MAX_CONTROL_SIZE_BYTES if kind == MessageKind.CONTROL else MAX_FRAME_MESSAGE_SIZE + 1
+        header_size, min_length, max_length = MESSAGE_HEADER.size, 1, MAX_CONTROL_SIZE_BYTES
+    elif kind in (MessageKind.FRAGMENT, MessageKind.LIVE_FRAGMENT):
+        if len(prefix) < FRAGMENT_HEADER_SIZE:
+            return FRAGMENT_HEADER_SIZE
+        offset, length = FRAGMENT_RANGE.unpack_from(prefix, FRAME_HEADER_SIZE)
+        payload_size = min(FRAME_ROUTING_HEADER.unpack_from(prefix)[4], MAX_FRAME_SIZE_BYTES)
+        header_size, min_length, max_length = FRAGMENT_HEADER_SIZE, 0, payload_size - offset
     else:
         raise LinkProtocolError(f"unknown message kind {kind}")
     if not min_length <= length <= max_length:
