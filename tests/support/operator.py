@@ -54,6 +54,9 @@ class Deployment:
     async def initialize(self, scenario_directory: Path, *options: str) -> None:
         planners = [f"--planner={self.host}:{7000 + index}" for index in range(3)]
         await self.operator.run_command("init", scenario_directory, *planners, *options)
+        self.load_configuration()
+
+    def load_configuration(self) -> None:
         self.config, self.tokens = load_config(self.config_directory), load_tokens(self.config_directory)
         self.planners = [planner.name for planner in self.config.planners]
         self.ssl_context = create_http_client_context(self.config_directory)

@@ -1,0 +1,69 @@
+"""What the first release stored opens whole. `create_files.py` wrote the archive."""
+
+import contextlib
+import json
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from tests.support.cluster import run_command
+from tests.support.operator import Deployment
+
+NODES = ("origin", "hub-1", "hub-2", "far-1")
+
+
+@pytest.fixture
+def expected(tmp_path: Path) -> dict:
+    """Extract the files into `tmp_path`, and return what the release read from them."""
+    with tarfile.open(Path(__file__).with_name("version-1.tar.xz")) as archive:
+        archive.extractall(tmp_path)
+    return json.loads((tmp_path / "expected.json").read_text())
+
+
+@pytest.mark.parametrize("grouping", ["link", "trunk", "channel", "interval"])
+def test_backup_gives_the_same_bill(expected: dict, tmp_path: Path, grouping: str) -> None:
+    result = run_command("bill", "--by", grouping, "--backup", tmp_path / "backup", "--json")
+    assert result.returncode == 0, result.stderr
+    bill, expected_bill = json.loads(result.stdout), expected["bills"][grouping]
+    assert (bill["epoch"], bill["total"]) == (expected_bill["epoch"], pytest.approx(expected_bill["total"]))
+    for row, expected_row in zip(bill["rows"], expected_bill["rows"], strict=True):
+        assert {key: row[key] for key in expected_row} == pytest.approx(expected_row)
+
+
+def test_run_history_gives_the_same_report(expected: dict, tmp_path: Path) -> None:
+    report_path = tmp_path / "run" / "report.json"
+    expected_report = json.loads(report_path.read_text())
+    report_path.unlink()
+    result = run_command("verify", report_path.parent)
+    assert result.returncode == 0, result.stdout + result.stderr
+    report = json.loads(report_path.read_text())
+    for key in ("bill", "lower_bound", "request_count", "epoch_count", "frame_count", "worst_p99_delay_ms"):
+        assert report[key] == pytest.approx(expected_report[key]), key
+
+
+async def test_cluster_continues_from_its_epoch_logs_and_from_its_backup(expected: dict, tmp_path: Path) -> None:
+    async def assert_service(deployment: Deployment) -> None:
+        for name in (*deployment.planners, "frontend-1", *NODES):
+            deployment.start_process(name)
+        await deployment.wait_until_ready(*deployment.planners, *NODES)
+        status = await deployment.operator.fetch_json("status")
+        assert status["drained_nodes"] == ["hub-1"]
+        (event,) = (await deployment.operator.fetch_json("event", "list"))["events"]
+        assert event["name"] == "final"
+        record = await deployment.fetch_document(status["leader"], f"/v1/epochs/{expected['backup']['epoch']}")
+        assert record["epoch_hash"] == expected["backup"]["epoch_hash"]
+        async with deployment.publish_frames("origin", "news"), deployment.watch_without_gaps("far-1", "news"):
+            assert not list((tmp_path / "data").rglob("*.damaged"))
+
+    with contextlib.closing(Deployment(tmp_path)) as deployment:
+        deployment.host = expected["host"]
+        await deployment.operator.run_command("renew")  # The stored certificates are valid for a limited period.
+        deployment.load_configuration()
+        await assert_service(deployment)
+        deployment.close()
+        shutil.rmtree(tmp_path / "data")
+        data_directory = deployment.get_data_directory("planner-1")
+        await deployment.operator.run_command("restore", tmp_path / "backup", "--data-directory", data_directory)
+        await assert_service(deployment)
