@@ -105,7 +105,7 @@ def get_origin(cluster: LocalCluster) -> str:
 
 def get_publisher_output(cluster: LocalCluster) -> list[str]:
     url = f"{cluster.urls[get_origin(cluster)]}{get_stream_path(cluster)}?token={cluster.tokens['publish']}"
-    return ["-c", "copy", "-f", "mpegts", "-method", "PUT", url]
+    return ["-map", "0", "-c", "copy", "-f", "mpegts", "-method", "PUT", url]
 
 
 async def wait_for_frames(cluster: LocalCluster, frame_count: int) -> dict:

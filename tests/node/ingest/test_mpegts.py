@@ -1,5 +1,6 @@
 import itertools
-from contextlib import suppress
+import shutil
+import subprocess
 
 import pytest
 from hypothesis import given
@@ -9,10 +10,10 @@ from relaytree.model.errors import InputError
 from relaytree.node.ingest.mpegts import (
     MAX_SEGMENT_SIZE_BYTES,
     NULL_PACKET,
-    PACKET_SIZE,
     Segment,
     TransportStreamSegmenter,
 )
+from relaytree.node.ingest.mpegts_packets import PACKET_SIZE, is_unit_start, read_pid, split_packets
 
 PMT_PID, VIDEO_PID, AUDIO_PID = 0x1000, 0x100, 0x101
 H264, AAC = 0x1B, 0x0F
@@ -58,11 +59,7 @@ AUDIO = create_packet(AUDIO_PID, b"\0\0\x01\xc0", True, True)
 
 def segment_stream(*chunks: bytes) -> list[Segment]:
     segmenter = TransportStreamSegmenter()
-    return [segment for chunk in chunks for segment in segmenter.parse_chunk(chunk)] + segmenter.close_segment()
-
-
-def split_packets(data: bytes) -> list[bytes]:
-    return [data[offset : offset + PACKET_SIZE] for offset in range(0, len(data), PACKET_SIZE)]
+    return [segment for chunk in chunks for segment in segmenter.parse_chunk(chunk)] + segmenter.close_stream()
 
 
 @given(st.lists(st.integers(0, 3000)))
@@ -114,21 +111,21 @@ def test_stream_without_picture_starts_is_not_accumulated(packet: bytes) -> None
     assert sum(segment.is_keyframe for segment in segments) == 1
 
 
-def test_lost_synchronization_names_the_offset() -> None:
-    with pytest.raises(InputError, match="byte 376 of the body is 0x00"):
-        segment_stream(TABLES, bytes(PACKET_SIZE))
+@pytest.mark.parametrize("chunks", [[b"FLV"], [bytes(1000)], [TABLES, bytes(70_000)]])
+def test_input_that_is_no_transport_stream_is_rejected(chunks: list[bytes]) -> None:
+    with pytest.raises(InputError, match="bytes of the body are not MPEG-TS"):
+        segment_stream(*chunks)
 
 
 @given(st.lists(st.tuples(st.integers(0, 11), st.integers(0, 30), st.integers(0, 255)), max_size=12))
-def test_mutated_stream_gives_whole_packets_or_an_input_error(mutations: list[tuple[int, int, int]]) -> None:
+def test_mutated_stream_gives_whole_packets_and_recovers(mutations: list[tuple[int, int, int]]) -> None:
     data = bytearray(TABLES + KEYFRAME + TABLES + PICTURE + AUDIO + KEYFRAME + NULL_PACKET)
     for packet_index, offset, value in mutations:
         data[packet_index * PACKET_SIZE + offset] = value
-    with suppress(InputError):
-        segments = segment_stream(bytes(data))
-        assert all(segment.payload and len(segment.payload) % PACKET_SIZE == 0 for segment in segments)
-        assert sum(len(segment.payload) for segment in segments) >= len(data)
-        assert all(segment.payload[1] & 0x1F == segment.payload[2] == 0 for segment in segments if segment.is_keyframe)
+    segments = segment_stream(bytes(data), NULL_PACKET + TABLES + IDR_PICTURE + PICTURE)
+    assert all(segment.payload and len(segment.payload) % PACKET_SIZE == 0 for segment in segments)
+    assert segments[-2].is_keyframe and segments[-2].payload.endswith(IDR_PICTURE) and segments[-1].payload == PICTURE
+    assert all(segment.payload[1] & 0x1F == segment.payload[2] == 0 for segment in segments if segment.is_keyframe)
 
 
 def create_pmt_body(video_pid: int, descriptor_size: int = 0) -> bytes:
@@ -174,3 +171,101 @@ def test_random_access_indicator_before_the_pes_packet_marks_it() -> None:
     flagged_continuation = create_packet(VIDEO_PID, b"data", is_random_access=True)
     segments = segment_stream(TABLES, PICTURE, clock_packet, PICTURE, flagged_continuation, PICTURE)
     assert [segment.is_keyframe for segment in segments] == [False, True, False]
+
+
+IDR_PICTURE = create_packet(VIDEO_PID, PES_HEADER + b"\0\0\x01\x67\0\0\x01\x65\x88", True) + CONTINUATION
+GOP = TABLES + IDR_PICTURE + PICTURE * 3
+
+
+def list_keyframe_times_s(chunks: list[bytes]) -> list[int]:
+    """Send one chunk a second."""
+    times_s = [0]
+    segmenter, keyframe_times_s = TransportStreamSegmenter(lambda: times_s[-1]), []
+    for time_s, chunk in enumerate(chunks):
+        times_s.append(time_s)
+        segments = segmenter.parse_chunk(chunk) + segmenter.close_segment()
+        keyframe_times_s += [time_s for segment in segments if segment.is_keyframe]
+    return keyframe_times_s
+
+
+def create_multiplex_tables(first_program: list[tuple[int, int]] | None) -> bytes:
+    """The second program has `VIDEO_PID`. None omits the first program's PMT."""
+    pat = create_table(0, 0, b"\0\x01\xf0\x00\0\x02\xf0\x01")
+    first_pmt = b"" if first_program is None else create_tables(first_program)[PACKET_SIZE:]
+    return pat + first_pmt + AUDIO + create_table(PMT_PID + 1, 2, create_pmt_body(VIDEO_PID), extension=2)
+
+
+@pytest.mark.parametrize("first_program", [None, [], [(AAC, AUDIO_PID)], [(H264, 0x300)], [(0x06, AUDIO_PID)]])
+def test_keyframes_are_those_of_the_first_video_that_has_packets(first_program) -> None:
+    chunks = [create_multiplex_tables(first_program) + PICTURE, *[AUDIO + IDR_PICTURE, AUDIO + PICTURE] * 3]
+    assert list_keyframe_times_s(chunks) == [1, 3, 5]
+
+
+def test_audio_has_the_keyframes_while_the_listed_video_is_absent() -> None:
+    chunks = [TABLES + AUDIO, AUDIO, AUDIO, IDR_PICTURE + AUDIO, PICTURE + AUDIO, *[AUDIO] * 6]
+    assert list_keyframe_times_s(chunks) == [1, 2, 3, 9, 10]
+
+
+def scramble_packets(data: bytes) -> bytes:
+    return b"".join(packet[:3] + bytes([packet[3] | 0x80]) + packet[4:] for packet in split_packets(data))
+
+
+def test_scrambled_video_starts_at_the_indicator_and_otherwise_at_any_picture() -> None:
+    picture, keyframe = scramble_packets(PICTURE), scramble_packets(KEYFRAME)
+    assert list_keyframe_times_s([TABLES, picture, picture, keyframe, *[picture] * 14]) == [1, 2, 3, 16, 17]
+
+
+def test_keyframes_are_recognized_after_the_indicator_stops() -> None:
+    assert list_keyframe_times_s([TABLES, KEYFRAME, PICTURE, IDR_PICTURE, PICTURE]) == [1, 3]
+
+
+def test_video_before_the_first_keyframe_is_discarded() -> None:
+    segmenter = TransportStreamSegmenter(lambda: 0.0)
+    chunks = [CONTINUATION + PICTURE, TABLES + PICTURE + AUDIO, GOP]
+    segments = [each for chunk in chunks for each in segmenter.parse_chunk(chunk) + segmenter.close_segment()]
+    assert b"".join(segment.payload for segment in segments) == TABLES + AUDIO + GOP
+
+
+@given(st.integers(0, len(GOP)), st.integers(1, 400), st.integers(1, 2000))
+def test_stream_continues_after_missing_bytes(offset: int, missing_bytes: int, chunk_size: int) -> None:
+    data = (GOP * 4)[:offset] + (GOP * 4)[offset + missing_bytes :]
+    segments = segment_stream(*(data[start : start + chunk_size] for start in range(0, len(data), chunk_size)))
+    assert [segment.is_keyframe for segment in segments[-8:]] == [True, False, False, False] * 2
+    packets = split_packets(b"".join(segment.payload for segment in segments[-8:]))
+    assert [packet[4:] for packet in packets] == [packet[4:] for packet in split_packets(GOP * 2)]
+
+
+@pytest.mark.parametrize(("prefix", "suffix"), [(bytes(4), b""), (b"", bytes(16)), (b"\x47\x01\x02\x03", b"")])
+@pytest.mark.parametrize("chunk_size", [1, 190, 10_000])
+def test_packets_of_192_and_204_bytes_give_the_same_frames(prefix: bytes, suffix: bytes, chunk_size: int) -> None:
+    data = b"".join(prefix + packet + suffix for packet in split_packets(NULL_PACKET + GOP * 2))
+    segments = segment_stream(*(data[start : start + chunk_size] for start in range(0, len(data), chunk_size)))
+    assert segments[-8:] == segment_stream(GOP * 2)
+
+
+@pytest.mark.skipif(shutil.which("ffmpeg") is None, reason="ffmpeg is not installed")
+@pytest.mark.parametrize(
+    "encoder",
+    [
+        "libx264 -sc_threshold 0",
+        "libx264 -x264-params open-gop=1:scenecut=0",
+        "libx264 -x264-params intra-refresh=1:scenecut=0",
+        "libx265 -x265-params scenecut=0:log-level=none",
+        "mpeg2video",
+        "mpeg4",
+    ],
+)
+def test_keyframes_of_real_video_do_not_depend_on_the_indicator(encoder: str) -> None:
+    command = f"ffmpeg -v error -f lavfi -i testsrc2=rate=25 -f lavfi -i sine -t 4 -g 25 -c:v {encoder} -f mpegts -"
+    packets = split_packets(subprocess.check_output(command.split(), stdin=subprocess.DEVNULL))
+    starts = [index for index, packet in enumerate(packets) if read_pid(packet) == VIDEO_PID and is_unit_start(packet)]
+    expected = [bool(packets[index][3] & 0x20 and packets[index][5] & 0x40) for index in starts]
+    assert 3 <= sum(expected) <= 5
+    for announcement in (b"", b"\x47\x01\0\x20\xb7\x40".ljust(PACKET_SIZE, b"\xff")):
+        changed_packets = packets.copy()
+        for index, is_keyframe in zip(starts, expected, strict=True):
+            packet = packets[index]
+            changed_packets[index] = announcement + packet[:5] + bytes([packet[5] ^ is_keyframe << 6]) + packet[6:]
+        segments = segment_stream(*changed_packets)
+        pictures = [each for each in segments if any(read_pid(p) == VIDEO_PID for p in split_packets(each.payload))]
+        assert [picture.is_keyframe for picture in pictures] == expected

@@ -176,4 +176,4 @@ async def _read_transport_stream(body: StreamReader, publication: Publication) -
             deadline_s = None
         elif segments or deadline_s is None:
             deadline_s = asyncio.get_running_loop().time() + SEGMENT_TIMEOUT_S
-    publish_segments(segmenter.close_segment())
+    publish_segments(segmenter.close_stream())

@@ -1,0 +1,89 @@
+"""Finding the packets of a transport stream in a byte stream that may begin, or lose bytes, anywhere."""
+
+import re
+
+from relaytree.model.errors import InputError
+
+PACKET_SIZE = 188
+MAX_SKIPPED_BYTES = 65_536
+
+_SYNC_BYTE = b"\x47"
+_STRIDES = (PACKET_SIZE, 192, 204)  # Plain, with a timestamp (M2TS), and with Reed-Solomon parity (DVB).
+_CONFIRMATION_COUNT = 4  # Further sync bytes that distinguish a packet start from a payload byte.
+_SYNC_RUN = b"|".join(rb"\x47(?:.{%d}\x47){%d}" % (stride - 1, _CONFIRMATION_COUNT) for stride in _STRIDES)
+# The high bytes of a timestamp change slowly, so they can form such a run just before the real one.
+_PACKET_START_PATTERN = re.compile(rb"(?=\x47)(?!.{3,4}(?:%b))(?:%b)(?=.{4})" % (_SYNC_RUN, _SYNC_RUN), re.DOTALL)
+
+
+class PacketReader:
+    def __init__(self) -> None:
+        self._data = b""
+        self._offset = 0  # Of the next packet in `_data`. It exceeds the length inside a timestamp or parity field.
+        self._stride: int | None = PACKET_SIZE  # None while synchronization is lost.
+        self._skipped_bytes = 0
+        self._has_packets = False
+
+    def read_packets(self, chunk: bytes) -> bytes:
+        """Return the 188-byte packets that `chunk` completes. Raise `InputError` after `MAX_SKIPPED_BYTES`."""
+        data, offset, parts = self._data + chunk, self._offset, []
+        while len(data) - offset >= PACKET_SIZE:
+            if self._stride is None:
+                offset = self._synchronize(data, offset)
+            if (stride := self._stride) is None:
+                break
+            sync_bytes = data[offset : len(data) - PACKET_SIZE + 1 : stride]
+            invalid_count = len(sync_bytes.lstrip(_SYNC_BYTE))
+            end = offset + (len(sync_bytes) - invalid_count) * stride
+            if stride == PACKET_SIZE:
+                parts.append(data[offset:end])
+            else:
+                parts += [data[start : start + PACKET_SIZE] for start in range(offset, end, stride)]
+            offset, self._stride = end, None if invalid_count else stride
+        self._data, self._offset = data[offset:], max(offset - len(data), 0)
+        self._has_packets |= any(parts)
+        return b"".join(parts)
+
+    def check_end(self) -> None:
+        """Raise `InputError` if the input had bytes but no packet."""
+        if self._data and not self._has_packets:
+            raise _create_error(self._skipped_bytes + len(self._data))
+
+    def _synchronize(self, data: bytes, offset: int) -> int:
+        """Return the offset of the next packet and set `_stride`, or return where the search continues."""
+        if match := _PACKET_START_PATTERN.search(data, offset):
+            self._stride, self._skipped_bytes = len(match[0]) // _CONFIRMATION_COUNT, 0
+            return match.start()
+        next_offset = max(offset, len(data) - _CONFIRMATION_COUNT * max(_STRIDES) - PACKET_SIZE)
+        self._skipped_bytes += next_offset - offset
+        if self._skipped_bytes > MAX_SKIPPED_BYTES:
+            raise _create_error(self._skipped_bytes)
+        return next_offset
+
+
+def _create_error(size_bytes: int) -> InputError:
+    return InputError(
+        f"{size_bytes} consecutive bytes of the body are not MPEG-TS; "
+        "expected the sync byte 0x47 every 188, 192 or 204 bytes"
+    )
+
+
+def split_packets(data: bytes) -> list[bytes]:
+    return [data[offset : offset + PACKET_SIZE] for offset in range(0, len(data), PACKET_SIZE)]
+
+
+def read_pid(data: bytes, offset: int = 1) -> int:
+    return (data[offset] & 0x1F) << 8 | data[offset + 1]
+
+
+def is_unit_start(packet: bytes) -> bool:
+    return bool(packet[1] & 0x40)
+
+
+def has_random_access_indicator(packet: bytes) -> bool:
+    return bool(packet[3] & 0x20 and packet[4] and packet[5] & 0x40)
+
+
+def get_payload(packet: bytes) -> bytes:
+    if not packet[3] & 0x10:
+        return b""
+    return packet[5 + packet[4] :] if packet[3] & 0x20 else packet[4:]

@@ -1,0 +1,84 @@
+"""The elementary streams that a transport stream's PAT and PMTs list, and which of them defines the keyframes."""
+
+from dataclasses import dataclass
+
+from relaytree.node.ingest.mpegts_keyframes import KeyframeDetector
+from relaytree.node.ingest.mpegts_packets import read_pid
+from relaytree.node.ingest.mpegts_tables import Section, Table
+
+# A listed table or stream is absent if it has not begun by then. Tables repeat within 0.5 s (ETSI TR 101 290).
+START_TIMEOUT_S = 1.0
+# A stream that has begun is absent after this long without a PES packet. Radio may have a picture every few seconds.
+SILENCE_TIMEOUT_S = 5.0
+
+_PAT_PID = 0
+_PAT_TABLE_ID, _PMT_TABLE_ID = 0, 2
+
+
+@dataclass(eq=False)
+class Stream:
+    pid: int
+    stream_type: int
+    pmt_pid: int
+    program_number: bytes
+    detector: KeyframeDetector
+    expiry_s: float  # When the stream counts as absent.
+
+
+class ProgramMap:
+    def __init__(self) -> None:
+        self.tables = {_PAT_PID: Table(_PAT_PID, _PAT_TABLE_ID)}
+        self.streams: dict[int, Stream] = {}  # By PID: video first, and otherwise in the order of the tables.
+        self._pmt_pids: dict[bytes, int] = {}  # By program_number.
+        self._pmt_deadline_s: float | None = None  # None if every listed PMT has arrived.
+
+    def add_packet(self, table: Table, packet: bytes, now_s: float) -> bool:
+        """Return whether `packet` changed a table."""
+        section = table.add_packet(packet)
+        if section is None:
+            return False
+        if table.pid == _PAT_PID:
+            self._load_pat(section)
+            self._pmt_deadline_s = now_s + START_TIMEOUT_S
+        self._load_streams(now_s)
+        return True
+
+    def select_reference_stream(self, now_s: float) -> Stream | None:
+        """Return the first stream that is present, unless a PMT that is still due may list video before it."""
+        stream = next((stream for stream in self.streams.values() if stream.expiry_s > now_s), None)
+        is_pmt_due = self._pmt_deadline_s is not None and now_s < self._pmt_deadline_s
+        return stream if stream is not None and (stream.detector.is_video or not is_pmt_due) else None
+
+    def get_sections(self, stream: Stream) -> list[tuple[Table, Section]]:
+        """Return the PAT and the PMT through which a player finds `stream`."""
+        pat, pmt = self.tables[_PAT_PID], self.tables[stream.pmt_pid]
+        (pat_section,) = pat.sections.values()
+        return [(pat, pat_section), (pmt, pmt.sections[stream.program_number])]
+
+    def _load_pat(self, section: Section) -> None:
+        body, pat = section.body, self.tables[_PAT_PID]
+        pat.sections = {section.extension: section}  # Another transport_stream_id replaces the previous one.
+        self._pmt_pids = {body[index : index + 2]: read_pid(body, index + 2) for index in range(0, len(body) - 3, 4)}
+        self._pmt_pids.pop(b"\0\0", None)  # The network information table.
+        tables = {pid: self.tables.get(pid) or Table(pid, _PMT_TABLE_ID) for pid in self._pmt_pids.values()}
+        self.tables = tables | {_PAT_PID: pat}
+
+    def _load_streams(self, now_s: float) -> None:
+        streams: dict[int, Stream] = {}
+        is_complete = True
+        for program_number, pmt_pid in self._pmt_pids.items():
+            if (section := self.tables[pmt_pid].sections.get(program_number)) is None:
+                is_complete = False
+                continue
+            body = section.body
+            offset = 4 + (int.from_bytes(body[2:4]) & 0x0FFF)
+            while offset + 5 <= len(body):
+                stream_type, pid = body[offset], read_pid(body, offset + 1)
+                detector, expiry_s = KeyframeDetector(stream_type), now_s + START_TIMEOUT_S
+                if (previous := self.streams.get(pid)) is not None and previous.stream_type == stream_type:
+                    detector, expiry_s = previous.detector, previous.expiry_s
+                streams.setdefault(pid, Stream(pid, stream_type, pmt_pid, program_number, detector, expiry_s))
+                offset += 5 + (int.from_bytes(body[offset + 3 : offset + 5]) & 0x0FFF)
+        self.streams = dict(sorted(streams.items(), key=lambda item: not item[1].detector.is_video))
+        if is_complete:
+            self._pmt_deadline_s = None
