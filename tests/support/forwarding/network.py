@@ -4,7 +4,7 @@ import heapq
 import itertools
 import math
 import random
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Sequence
 from functools import partial
 
@@ -13,12 +13,17 @@ from relaytree.node.links.handshake import CHALLENGE_SIZE
 from relaytree.node.links.shaper import Buffer
 from relaytree.node.links.wire import LinkProtocolError
 from relaytree.node.viewers.feed import ChannelFeed
+from tests.support.forwarding.bottleneck import SEGMENT_SIZE_BYTES, Bottleneck
 from tests.support.forwarding.checks import ByteAuditor, LoopChecker
 
 SOCKET_BUFFER_BYTES = 200_000
 CONNECT_TIMEOUT_S = 1.0
 HANDSHAKE_POLL_INTERVAL_S = 0.02
 MIN_PROCESSING_INTERVAL_S = 0.002
+TRAFFIC_WINDOW_S = 2.0
+MIN_THROTTLED_BYTES_PER_S = 2000.0
+
+Path = tuple[int | None, int | None]  # The sender and the receiver; None stands for every node.
 
 
 class Network:
@@ -30,6 +35,9 @@ class Network:
         self.delays_s = {}
         for first, second in itertools.combinations(range(node_count), 2):
             self.delays_s[first, second] = self.delays_s[second, first] = generator.uniform(0.0005, max_delay_s)
+        self.socket_buffer_bytes = SOCKET_BUFFER_BYTES
+        self.bottlenecks: dict[Path, Bottleneck] = {}
+        self._writes: dict[tuple[int, int], list[tuple[float, int]]] = defaultdict(list)  # Time and size.
         self._heal_times_s: dict[tuple[int, int], float] = {}
         self._events: list[tuple[float, int, Process | None, Callable[[], None]]] = []
         self._event_numbers = itertools.count()
@@ -70,6 +78,36 @@ class Network:
     def pause_process(self, node: int, duration_s: float) -> None:
         if (process := self.processes[node]) is not None:
             process.resume_time_s = max(process.resume_time_s, self.now_s + duration_s)
+
+    def slow_process(self, node: int, level: float, period_s: float, duration_s: float) -> None:
+        """Let `node` run for only the share `level` of each `period_s`."""
+        for index in range(int(duration_s / period_s)):
+            self.call_later(index * period_s, partial(self.pause_process, node, (1 - level) * period_s))
+
+    def throttle_path(self, path: Path, level: float, duration_s: float, is_fair: bool = False) -> None:
+        """Limit `path` to the share `level` of its traffic in the last `TRAFFIC_WINDOW_S`."""
+        size = sum(
+            size
+            for key, writes in self._writes.items()
+            if path in (key, (key[0], None), (None, key[1]))
+            for time_s, size in writes
+            if time_s > self.now_s - TRAFFIC_WINDOW_S
+        )
+        bytes_per_s = max(level * size / TRAFFIC_WINDOW_S, MIN_THROTTLED_BYTES_PER_S)
+        if path not in self.bottlenecks:
+            self.bottlenecks[path] = Bottleneck(bytes_per_s, is_fair, self.call_later)
+            self.call_later(duration_s, lambda: self.bottlenecks.pop(path).flush_segments())
+
+    def throttle_node(self, node: int, level: float, duration_s: float, is_fair: bool = False) -> None:
+        self.throttle_path((node, None), level, duration_s, is_fair)
+        self.throttle_path((None, node), level, duration_s, is_fair)
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> None:
+        self.schedule(self.now_s + delay_s, None, callback)
+
+    def record_write(self, sender: int, receiver: int, size: int) -> None:
+        self.byte_auditor.record_bytes(sender, receiver, size, self.now_s)
+        self._writes[sender, receiver].append((self.now_s, size))
 
     def reset_connections(self, node: int) -> None:
         """Break each connection of `node`, as a firewall that loses its state does."""
@@ -113,10 +151,11 @@ class Socket:
 
     def send_buffers(self, buffers: Sequence[Buffer]) -> int:
         assert not self.is_closed
-        data, network = b"".join(buffers)[: SOCKET_BUFFER_BYTES - self.peer._unread_bytes], self.process.network
+        network = self.process.network
+        data = b"".join(buffers)[: network.socket_buffer_bytes - self.peer._unread_bytes]
         if data and not self.peer.is_closed:
             if self.is_source:
-                network.byte_auditor.record_bytes(self.process.node, self.peer.process.node, len(data), network.now_s)
+                network.record_write(self.process.node, self.peer.process.node, len(data))
             self._send_data(data)
         return len(data)
 
@@ -140,9 +179,21 @@ class Socket:
         self.peer._send_data(b"")
 
     def _send_data(self, data: bytes) -> None:
+        sender, receiver, bottlenecks = self.process.node, self.peer.process.node, self.process.network.bottlenecks
+        paths = [path for path in ((sender, None), (sender, receiver), (None, receiver)) if path in bottlenecks]
+        self.peer._unread_bytes += len(data)
+        segment_size = SEGMENT_SIZE_BYTES if paths else len(data) + 1
+        for offset in range(0, len(data) or 1, segment_size):
+            self.peer._inbox.append(segment := data[offset : offset + segment_size])
+            self._forward_segment(len(segment), paths)
+
+    def _forward_segment(self, size: int, paths: list[Path]) -> None:
         network, peer = self.process.network, self.peer
-        peer._inbox.append(data)
-        peer._unread_bytes += len(data)
+        for index, path in enumerate(paths):
+            if path in network.bottlenecks:
+                forward_segment = partial(self._forward_segment, size, paths[index + 1 :])
+                network.bottlenecks[path].add_segment(self, size, forward_segment)
+                return
         time_s = network.compute_arrival_time_s(self.process.node, peer.process.node)
         peer._arrival_time_s = max(peer._arrival_time_s, time_s)
         network.schedule(peer._arrival_time_s, peer.process, peer._handle_arrival)

@@ -1,0 +1,61 @@
+"""The timeouts of forwarding and recovery, as shares of the promised recovery time, and their relations."""
+
+from relaytree.model.sizing import REPLAY_DURATION_S
+
+# Within this time of a fault, a heal or a request, a viewer has a live frame, an `end` record or a refusal.
+RECOVERY_BOUND_S = 2.0
+# Left to a busy machine and to the viewer's connection.
+RESPONSE_MARGIN_S = 0.15 * RECOVERY_BOUND_S
+CHECK_INTERVAL_S = RECOVERY_BOUND_S / 40
+
+# Failure detection. See journal/silent-failures.md.
+
+HEARTBEAT_INTERVAL_S = 2 * CHECK_INTERVAL_S
+# An origin sends a keepalive on a channel that has had no frame for this long.
+KEEPALIVE_INTERVAL_S = 5 * CHECK_INTERVAL_S
+# The silence after which a node suspects a parent and starts repairs.
+SUSPICION_TIMEOUT_S = 2 * HEARTBEAT_INTERVAL_S
+# The suspicion timeout grows by the longest recent stall of the node itself, up to this much.
+MAX_SUSPICION_EXTENSION_S = RECOVERY_BOUND_S / 4
+# For the answer to `Subscribe`, and the silence after which a child closes the connection.
+PARENT_TIMEOUT_S = RECOVERY_BOUND_S / 2
+PING_INTERVAL_S = PARENT_TIMEOUT_S
+# For the answer to `Prepare`, and the silence after which a parent closes the connection.
+CHILD_TIMEOUT_S = PREPARE_TIMEOUT_S = 3 * PING_INTERVAL_S
+
+# Recovery.
+
+# A stream ends this long after the origin sent its last live data.
+STALL_TIMEOUT_S = RECOVERY_BOUND_S - RESPONSE_MARGIN_S
+# A stream waits for a missing frame for this long after the origin sent the last data before it.
+GAP_TIMEOUT_S = STALL_TIMEOUT_S - SUSPICION_TIMEOUT_S
+# The deadline of a request for those frames, from the detection of the loss.
+REPAIR_DURATION_S = GAP_TIMEOUT_S - SUSPICION_TIMEOUT_S
+# How long a node keeps a working parent after the grant of another, and waits before it returns to its primary parent.
+OVERLAP_DURATION_S = RECOVERY_BOUND_S / 4
+MIN_RETRY_DELAY_S = 2 * CHECK_INTERVAL_S
+MAX_RETRY_DELAY_S = RECOVERY_BOUND_S / 5
+
+# Overload. See journal/overload.md.
+
+# A link or a process that lags by more than this takes no new load.
+MAX_ADMISSION_LAG_S = CHECK_INTERVAL_S
+# Above this lag, load is removed.
+MAX_LAG_S = 0.06 * RECOVERY_BOUND_S
+# After an overload, a new subscription must run for this long without lag before a stream depends on it.
+TRIAL_DURATION_S = 0.3 * RECOVERY_BOUND_S
+# How long a node avoids a link that it has left, and admits on trial after it has shed load.
+AVOIDANCE_DURATION_S = 5 * RECOVERY_BOUND_S
+
+# A stalled node suspects a parent before it closes the connection.
+assert SUSPICION_TIMEOUT_S + MAX_SUSPICION_EXTENSION_S < PARENT_TIMEOUT_S
+# A repair can ask the second parent, and still get the frames, if the first does not answer.
+assert PARENT_TIMEOUT_S < REPAIR_DURATION_S < GAP_TIMEOUT_S < STALL_TIMEOUT_S < REPLAY_DURATION_S
+# A move can request what its previous parent did not deliver.
+assert OVERLAP_DURATION_S <= TRIAL_DURATION_S < REPAIR_DURATION_S
+# After a heal, a connection attempt that is under way times out and the next one succeeds.
+assert PARENT_TIMEOUT_S + MAX_RETRY_DELAY_S < STALL_TIMEOUT_S
+# After an overload, a request waits for one retry and for its trial, which a late sample may extend once.
+assert MAX_RETRY_DELAY_S + 2 * TRIAL_DURATION_S < STALL_TIMEOUT_S
+# A lagging link is left before it seems silent.
+assert MAX_ADMISSION_LAG_S < MAX_LAG_S < SUSPICION_TIMEOUT_S

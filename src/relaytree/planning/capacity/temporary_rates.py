@@ -1,0 +1,94 @@
+"""Grants the nodes' requests for temporary rate within a budget. See journal/overload.md."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.rate_requests import Purpose, RateRequest
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import NO_LINK
+
+# These are shares of the *standing bill*, which is the bill without temporary rate and overlaps.
+MAX_TOTAL_SHARE = 0.3  # At any instant.
+VIEWER_SHARE = 0.04  # On average, for resumes and keyframe starts together.
+# Viewers may be ahead of their share by this many seconds of the standing bill. After a heal many resume at once.
+_MAX_DEBTS_S = {Purpose.LIVE: np.inf, Purpose.RESUME: 2.0, Purpose.KEYFRAME: 0.2}
+# About the time from a grant to the release of its reservation.
+_GRANT_DURATION_S = 1.0
+# A cluster with few channels may exceed the shares, or it could not replay even one: its budget is that of a standing
+# bill of this many times its most expensive requested branch.
+_MIN_BRANCH_COUNT = 20
+
+
+class TemporaryRates:
+    """A grant lasts as long as the sender's reports request it, so the planner keeps no timer."""
+
+    def __init__(self) -> None:
+        self._requests: dict[int, dict[int, RateRequest]] = {}  # By source, then by target.
+        self._viewer_kbps: dict[tuple[int, int], float] = {}  # Granted for viewers, and not yet released.
+        self._viewer_share = self._debt_s = 0.0
+        self._update_time_s: float | None = None
+
+    def record_requests(self, source: int, requests: dict[int, RateRequest]) -> tuple[bool, bool]:
+        """Replace the requests of `source`. Return whether they have changed, and whether one has risen."""
+        old_requests = self._requests.pop(source, {})
+        if requests:
+            self._requests[source] = requests
+        has_risen = any(
+            limit_kbps > old_kbps
+            for target, request in requests.items()
+            for limit_kbps, old_kbps in zip(request, old_requests.get(target, (0, 0, 0)), strict=True)
+        )
+        return requests != old_requests, has_risen
+
+    def grant_limits(self, network: Network, now_s: float) -> dict[int, dict[int, int]]:
+        """Return the temporary limits in kbit/s by source and target. Call it after each release of reservations."""
+        elapsed_s = 0.0 if self._update_time_s is None else now_s - self._update_time_s
+        self._debt_s = max(0.0, self._debt_s + (self._viewer_share - VIEWER_SHARE) * elapsed_s)
+        self._update_time_s, self._viewer_share = now_s, 0.0
+        requests = dict.fromkeys(self._viewer_kbps, (0, 0, 0)) | {
+            (source, target): request for source, each in self._requests.items() for target, request in each.items()
+        }
+        if not requests:
+            return {}
+        state, links = network.state, network.links
+        prices = np.nan_to_num(state.hops["price"][links["hop"]], posinf=0.0)
+        rows = state.link_indexes[tuple(np.array(list(requests)).T)]
+        ledger, row_prices = state.ledger[rows], prices[rows]
+        standing_bill = max(
+            float((prices * state.ledger["lease_kbps"][: len(links)]).sum()),
+            _MIN_BRANCH_COUNT * float(row_prices.max() * np.median(state.channels["rate_kbps"])),
+        )
+        limits_kbps = np.array(list(requests.values()), np.float64) * (rows != NO_LINK)[:, None]
+        granted_kbps = self._divide_budget(limits_kbps, ledger["lease_kbps"], row_prices, standing_bill)
+        unreleased_kbps = ledger["reserved_kbps"] - ledger["lease_kbps"] - granted_kbps[:, Purpose.LIVE]
+        viewer_kbps = np.minimum([self._viewer_kbps.get(key, 0.0) for key in requests], unreleased_kbps)
+        viewer_kbps = np.maximum(viewer_kbps, granted_kbps[:, Purpose.RESUME :].sum(axis=1))
+        self._viewer_kbps = {key: rate for key, rate in zip(requests, viewer_kbps.tolist(), strict=True) if rate > 0}
+        self._viewer_share = float(row_prices @ viewer_kbps) / standing_bill if standing_bill else 0.0
+        grants: dict[int, dict[int, int]] = {}
+        for (source, target), lease_kbps, extra_kbps in zip(
+            requests, ledger["lease_kbps"], granted_kbps.sum(axis=1), strict=True
+        ):
+            if extra_kbps:
+                grants.setdefault(source, {})[target] = int(lease_kbps + extra_kbps)
+        return grants
+
+    def _divide_budget(
+        self,
+        limits_kbps: NDArray[np.float64],
+        leases_kbps: NDArray[np.float64],
+        prices: NDArray[np.float64],
+        bill: float,
+    ) -> NDArray[np.float64]:
+        """Return the rates above `leases_kbps` by [link, purpose]. A purpose's requests all get the same fraction."""
+        rates_kbps = np.diff(np.maximum.accumulate(np.column_stack([leases_kbps, limits_kbps]), axis=1))
+        total_budget, viewer_cost = MAX_TOTAL_SHARE * bill, 0.0
+        for purpose in Purpose:
+            viewer_budget = (_MAX_DEBTS_S[purpose] - self._debt_s) / _GRANT_DURATION_S * bill - viewer_cost
+            cost = float(prices @ rates_kbps[:, purpose])
+            if cost > (budget := max(0.0, min(total_budget, viewer_budget))):
+                rates_kbps[:, purpose] *= budget / cost
+                cost = budget
+            total_budget -= cost
+            viewer_cost += cost * (purpose is not Purpose.LIVE)
+        return rates_kbps
