@@ -109,6 +109,8 @@ def test_demand_may_have_no_rows(tmp_path):
         ("demand", "edge-2,1", "edge-2,1.5", "demand.csv:3: column 'viewers' has value '1.5': expected an integer"),
         ("faults", "cut", "kill", "faults.csv:2: column 'target' has value 'trunk:München/cloud': expected node:"),
         ("faults", "kill", "cut", "faults.csv:3: column 'target' has value 'relay:busiest': action 'cut' expects"),
+        ("faults", "kill", "slow", "faults.csv:3: column 'level' has value '': actions 'slow' and 'throttle' expect"),
+        ("faults", "kill,relay:busiest", "throttle,planner:all", "value 'planner:all': action 'throttle' expects"),
     ],
 )
 def test_error_names_file_line_column_and_cause(tmp_path, name, old, new, expected_message):

@@ -7,6 +7,7 @@ from relaytree.model.scenario_files import read_scenario, write_scenario
 from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.faults.random_schedule import FINAL_RECOVERY_TIME_S, REPLICA_RECOVERY_TIME_S, generate_faults
 from relaytree.testbed.faults.targets import count_downstream_edges
+from relaytree.testbed.faults.throttling import create_rate_limits
 
 SCENARIO = load_scenario("curlew-24")
 
@@ -26,10 +27,11 @@ def test_random_schedule_is_valid_overlaps_and_covers_every_action_and_target(tm
         (fault.action, fault.target if fault.target.startswith("planner") else fault.target.partition(":")[0])
         for fault in faults
     }
-    actions = ("kill", "kill_wipe", "kill_rollback", "pause", "isolate")
+    actions = ("kill", "kill_wipe", "kill_rollback", "pause", "isolate", "slow")
     targets = ("node", "site", "relay", "planner:leader", "planner:follower", "planner:all")
     majority_disk_losses = {("kill_wipe", "planner:all"), ("kill_rollback", "planner:all")}
-    assert kinds == {("cut", "trunk"), *itertools.product(actions, targets)} - majority_disk_losses
+    throttles = {("throttle", target) for target in ("node", "site", "relay", "trunk")}
+    assert kinds == {("cut", "trunk"), *throttles, *itertools.product(actions, targets)} - majority_disk_losses
 
 
 def test_random_schedule_lets_a_replica_recover_its_disk_before_another_loses_one():
@@ -55,3 +57,11 @@ def test_downstream_edges_are_counted_transitively_once_and_per_channel():
         for node, channels in children.items()
     }
     assert count_downstream_edges(statuses) == {"a": 3, "b": 3, "c": 2}
+
+
+def test_throttle_limits_both_directions_to_a_share_of_the_busier_one():
+    name, rates = SCENARIO.topology.nodes[5].name, {(4, 5): 100_000, (5, 6): 100_000, (5, 7): 60_000, (4, 7): 900_000}
+    egress, ingress = create_rate_limits(SCENARIO.topology, f"node:{name}", [name], 0.5, rates, itertools.count())
+    assert egress.sources == ingress.targets == {5}
+    assert egress.bytes_per_s == ingress.bytes_per_s == 80_000
+    assert egress.bucket_index != ingress.bucket_index

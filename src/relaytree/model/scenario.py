@@ -11,7 +11,8 @@ from relaytree.model.topology import Topology
 
 DEMAND_DTYPE = np.dtype([("time_s", "f8"), ("channel", "i4"), ("edge", "i4"), ("viewers", "i4")])
 
-FaultAction = Literal["kill", "kill_wipe", "kill_rollback", "pause", "isolate", "cut"]
+FaultAction = Literal["kill", "kill_wipe", "kill_rollback", "pause", "isolate", "cut", "slow", "throttle"]
+SLOWDOWN_ACTIONS = ("slow", "throttle")
 
 
 class Fault(msgspec.Struct, frozen=True):
@@ -19,6 +20,8 @@ class Fault(msgspec.Struct, frozen=True):
     action: FaultAction
     target: str  # As in faults.csv, such as "node:chicago-001".
     duration_s: float | None  # None: never undone.
+    level: float | None = None  # For SLOWDOWN_ACTIONS: the share of the time, or of the traffic, that remains.
+    period_s: float | None = None  # For `slow`: the target stops once in each period. None: the default period.
 
 
 @dataclass(frozen=True, eq=False)

@@ -16,7 +16,7 @@ from relaytree.model.addresses import is_valid_address, is_valid_http_url
 from relaytree.model.csv_table import CsvTable, escape_cell
 from relaytree.model.errors import InputError
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES
-from relaytree.model.scenario import DEMAND_DTYPE, Fault, FaultAction, Scenario
+from relaytree.model.scenario import DEMAND_DTYPE, SLOWDOWN_ACTIONS, Fault, FaultAction, Scenario
 from relaytree.model.topology import (
     DEFAULT_DELAY_BOUND_MS,
     MAX_CHANNEL_COUNT,
@@ -40,7 +40,7 @@ _COLUMNS = {
         ("delay_bound_ms",),
     ),
     "demand": (("time_s", "channel", "edge", "viewers"), ()),
-    "faults": (("time_s", "action", "target"), ("duration_s",)),
+    "faults": (("time_s", "action", "target"), ("duration_s", "level", "period_s")),
 }
 _MAX_DELAY_MS = 60_000
 _MAX_PRICE = 1e9
@@ -91,7 +91,7 @@ def write_scenario(scenario: Scenario, directory: Path) -> None:
         ],
     }
     if scenario.faults:
-        rows["faults"] = [(fault.time_s, fault.action, fault.target, fault.duration_s) for fault in scenario.faults]
+        rows["faults"] = [(f.time_s, f.action, f.target, f.duration_s, f.level, f.period_s) for f in scenario.faults]
     directory.mkdir(parents=True, exist_ok=True)
     for name in _COLUMNS:
         for path in _find_files(directory, name):
@@ -235,6 +235,7 @@ def _read_faults(table: CsvTable, topology: Topology) -> tuple[Fault, ...]:
         *(f"node:{node.name}" for node in topology.nodes),
         *(f"site:{site.name}" for site in topology.sites),
     }
+    throttle_targets = trunk_targets | {target for target in process_targets if not target.startswith("planner:")}
     targets = table.get_texts("target")
     rows = list(zip(actions, targets, strict=True))
     table.require(
@@ -244,9 +245,22 @@ def _read_faults(table: CsvTable, topology: Topology) -> tuple[Fault, ...]:
     )
     table.require(
         "target",
-        [action == "cut" or target in process_targets for action, target in rows],
+        [action != "throttle" or target in throttle_targets for action, target in rows],
+        "action 'throttle' expects node:NAME, site:NAME or trunk:SITE_A/SITE_B with known names, or relay:busiest",
+    )
+    table.require(
+        "target",
+        [action in ("cut", "throttle") or target in process_targets for action, target in rows],
         f"expected node:NAME or site:NAME with a known name, or one of {', '.join(_SYMBOLIC_FAULT_TARGETS)}",
     )
     times_s = table.get_numbers("time_s", 0, _MAX_TIME_S).tolist()
-    faults = map(Fault, times_s, actions, targets, table.get_optional_numbers("duration_s", 0, _MAX_TIME_S))
+    durations_s = table.get_optional_numbers("duration_s", 0, _MAX_TIME_S)
+    levels = table.get_optional_numbers("level", 0, 1)
+    table.require(
+        "level",
+        [action not in SLOWDOWN_ACTIONS or bool(level) for action, level in zip(actions, levels, strict=True)],
+        "actions 'slow' and 'throttle' expect a share above 0 and at most 1",
+    )
+    periods_s = table.get_optional_numbers("period_s", 0.01, 60)
+    faults = map(Fault, times_s, actions, targets, durations_s, levels, periods_s)
     return tuple(sorted(faults, key=lambda fault: fault.time_s))

@@ -36,6 +36,9 @@ class Pair:
         self.frame_period_s = observations.manifest.load.get_frame_period_s(specification)
         self.publication = observations.publications[channel]
         self.pauses = observations.faults.select_pauses(edge)
+        self.slowdowns = [each for each in observations.faults.outages if each.is_slowdown and self._depends_on(each)]
+        # A slow edge pauses in every period.
+        self.own_slowdowns = [each for each in self.slowdowns if each.fault.action == "slow" and edge in each.nodes]
         self.upstream_outages = [
             each
             for each in observations.faults.outages
@@ -43,9 +46,29 @@ class Pair:
         ]
         self.streams: list[Stream] = []
 
+    def _depends_on(self, slowdown: Outage) -> bool:
+        """Return whether, at some time during `slowdown`, no path avoided both it and the other faults."""
+        faults, (first_time_s, last_time_s) = self.observations.faults, (slowdown.start_time_s, slowdown.end_time_s)
+        for each in faults.select_outages(first_time_s, last_time_s):
+            time_s = max(first_time_s, each.start_time_s)
+            outages = faults.select_outages(time_s, time_s)
+            if faults.is_cut_off(self.channel, self.edge, outages) and self.observations.subscriptions.is_downstream(
+                self.channel, self.edge, slowdown, last_time_s
+            ):
+                return True
+        return False
+
+    def extend_deadline_s(self, start_time_s: float, deadline_s: float) -> float:
+        """Return `deadline_s` in the running time of a slow edge, which ends at most 2 s after its slowdown."""
+        for slowdown in self.own_slowdowns:
+            if slowdown.overlaps(start_time_s, deadline_s):
+                scaled_deadline_s = start_time_s + (deadline_s - start_time_s) / (slowdown.fault.level or 1)
+                deadline_s = max(deadline_s, min(scaled_deadline_s, slowdown.end_time_s + RECOVERY_LIMIT_S))
+        return deadline_s
+
     def get_recovery_window_s(self, outage: Outage) -> tuple[float, float]:
         """Return the interval in which one of `upstream_outages` may affect the pair's viewers."""
-        last_time_s = outage.end_time_s if outage in self.pauses else outage.start_time_s
+        last_time_s = outage.end_time_s if outage in (*self.pauses, *self.own_slowdowns) else outage.start_time_s
         offset_s = self.observations.clock_offset_s
         return outage.start_time_s - offset_s, last_time_s + RECOVERY_LIMIT_S + offset_s
 

@@ -15,7 +15,7 @@ from relaytree.model.topology import Topology
 from relaytree.testbed.cluster.layout import StateDirectory
 from relaytree.testbed.cluster.supervisor_protocol import send_request
 from relaytree.testbed.cluster_file import read_cluster_file
-from relaytree.testbed.emulator.network import Partitions
+from relaytree.testbed.emulator.network import NetworkFaults
 
 REQUEST_TIMEOUT_S = 10
 LOG_TAIL_LINE_COUNT = 12
@@ -71,16 +71,24 @@ class LocalCluster:
         await asyncio.to_thread(send_request, self.file, "start", name)
         self.file = read_cluster_file(self.state.path)
 
-    async def set_partitions(self, partitions: Partitions) -> None:
-        async def send_partitions(name: str) -> None:
-            url = f"{self.urls[name]}/v1/partitions"
-            try:
-                async with self.session.put(url, data=msgspec.json.encode(partitions), raise_for_status=True):
-                    pass
-            except (aiohttp.ClientError, TimeoutError) as error:
-                raise OperationError(f"cannot set the partitions of {name}: {error!r}") from error
+    async def set_network_faults(self, faults: NetworkFaults) -> None:
+        await self._call_emulators("PUT", "/v1/faults", msgspec.json.encode(faults))
 
-        await asyncio.gather(*(send_partitions(process.name) for process in self.file.select_processes("emulator")))
+    async def fetch_link_rates(self) -> dict[tuple[int, int], float]:
+        """Return the recent bytes per second of each overlay link, by (source, target) node indexes."""
+        bodies = await self._call_emulators("GET", "/v1/link-rates")
+        return {(source, target): rate for body in bodies for source, target, rate in msgspec.json.decode(body)}
+
+    async def _call_emulators(self, method: str, path: str, body: bytes | None = None) -> list[bytes]:
+        async def call_emulator(name: str) -> bytes:
+            try:
+                async with self.session.request(method, self.urls[name] + path, data=body) as response:
+                    response.raise_for_status()
+                    return await response.read()
+            except (aiohttp.ClientError, TimeoutError) as error:
+                raise OperationError(f"{method} {path} failed on {name}: {error!r}") from error
+
+        return await asyncio.gather(*(call_emulator(each.name) for each in self.file.select_processes("emulator")))
 
     async def describe_unexpected_exits(self) -> list[str]:
         """Describe, with the end of its log, each process that exited without a signal from `signal_process`."""

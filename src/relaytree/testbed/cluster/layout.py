@@ -51,6 +51,7 @@ class StateDirectory:
         self.layout_path = self.path / "layout.json"
         self.config_directory = self.path / "config"
         self.data_root = self.path / "data"
+        self.bucket_path = self.data_root / "token-buckets.bin"  # Shared by the emulators.
         self.log_directory = self.path / "logs"
 
     def get_data_directory(self, planner_name: str) -> Path:

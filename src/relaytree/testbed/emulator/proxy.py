@@ -1,7 +1,8 @@
 """A TCP proxy that behaves like a network path.
 
 Bytes, ends of stream and resets arrive after the path's delay. A partition holds all three until it heals, as TCP
-retransmission does. A receiver that stops reading eventually blocks the sender.
+retransmission does. A receiver that stops reading eventually blocks the sender. So does a rate limit, which the
+overlay links that it covers share equally.
 
 The proxy polls its own epoll instance once per tick. Its cost is then two system calls per write of the sender, and
 each poll proves that the sockets which it does not report were empty, which bounds the send time of later bytes.
@@ -15,16 +16,21 @@ import select
 import socket
 import struct
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 
 from relaytree.testbed.cluster.layout import ADVERTISED_PORT, LISTEN_PORT, ProcessLayout
-from relaytree.testbed.emulator.network import EmulatedNetwork, Partitions
+from relaytree.testbed.emulator.network import EmulatedNetwork, NetworkFaults
+from relaytree.testbed.emulator.rate_limits import SharedBuckets
 
 # Reading stops at these queue sizes. The first is the bandwidth-delay product of 1 Gbit/s and 64 ms.
 MAX_IN_FLIGHT_BYTES = 8 << 20
 MAX_STALLED_BYTES = 256 << 10
 RECEIVE_BUFFER_SIZE_BYTES = 1 << 20
+# The queue in front of a rate limit. The kernel doubles it. With less, loopback's 64 KiB segments stall a connection.
+THROTTLED_BUFFER_SIZE_BYTES = 128 << 10
+# That queue can drop segments. Until they are retransmitted, an empty socket does not bound the send time.
+RETRANSMISSION_TIME_S = 1.0
 # After a read of this size the receive window may have been closed, so more can be waiting at the sender.
 LARGE_READ_SIZE_BYTES = 64 << 10
 MAX_EVENT_COUNT = 4096
@@ -41,7 +47,7 @@ class _Side:
     __slots__ = (
         *("process", "socket", "other", "link", "event_mask", "delay_s", "open_time_s", "reset_time_s", "queue"),
         *("queued_bytes", "pause_time_s", "is_partitioned", "is_write_blocked", "is_at_end", "is_shut_down"),
-        "is_closed",
+        *("is_closed", "buckets", "throttle_interval_s"),
     )
     other: "_Side"
 
@@ -49,6 +55,8 @@ class _Side:
         self.process = process
         self.socket: socket.socket | None = None
         self.link: tuple[int, int] | None = None  # The overlay link whose bytes are read from this socket.
+        self.buckets: tuple[int, ...] = ()  # Of the rate limits on that link.
+        self.throttle_interval_s = 0.0, 0.0  # The Unix times between which bytes may be retransmitted ones.
         self.event_mask = 0
         self.delay_s = delay_s
         self.open_time_s = open_time_s  # The TCP handshake lets no byte arrive earlier.
@@ -67,9 +75,13 @@ class _Side:
 
 
 class DelayProxy:
-    def __init__(self, network: EmulatedNetwork, record_link_bytes: LinkBytesRecorder | None = None) -> None:
+    def __init__(
+        self, network: EmulatedNetwork, buckets: SharedBuckets, record_link_bytes: LinkBytesRecorder | None = None
+    ) -> None:
         self.forwarded_bytes = 0
-        self._network, self._record_link_bytes = network, record_link_bytes
+        self.link_bytes: Counter[tuple[int, int]] = Counter()
+        self._network, self._buckets, self._record_link_bytes = network, buckets, record_link_bytes
+        self._throttled_sides: set[_Side] = set()  # Readable, and waiting for tokens.
         self._epoll = select.epoll()
         self._listeners: dict[int, tuple[socket.socket, ProcessLayout]] = {}  # By descriptor.
         self._registered_sides: dict[int, _Side] = {}  # By descriptor.
@@ -89,10 +101,11 @@ class DelayProxy:
         self._listeners[listener.fileno()] = listener, process
         self._epoll.register(listener, select.EPOLLIN)
 
-    def set_partitions(self, partitions: Partitions) -> None:
-        self._network.partitions = partitions
+    def set_network_faults(self, faults: NetworkFaults) -> None:
+        self._network.faults = faults
         now_s = time.monotonic()
         for side in self._open_sides:
+            self._update_buckets(side)
             was_partitioned = side.is_partitioned
             side.is_partitioned = self._network.is_partitioned(side.process, side.other.process)
             if was_partitioned and not side.is_partitioned:
@@ -117,6 +130,8 @@ class DelayProxy:
                     self._add_timer(now_s, side)
             elif descriptor in self._listeners:
                 self._accept_connections(*self._listeners[descriptor])
+        if self._throttled_sides:
+            self._read_throttled_sides(now_s)
         if len(events) < MAX_EVENT_COUNT:
             self._drain_time_s = poll_time_s
         now_s, timers = time.monotonic(), self._timers
@@ -150,7 +165,7 @@ class DelayProxy:
         server_side.other, client_side.other = client_side, server_side
         server_side.is_partitioned = client_side.is_partitioned = self._network.is_partitioned(client, server)
         # The target of an overlay link opens the connection.
-        if self._record_link_bytes is not None and server.node is not None and client.node is not None:
+        if server.node is not None and client.node is not None:
             server_side.link = server.node, client.node
         self._open_sides.update((server_side, client_side))
         self._attach_socket(client_side, client_socket)
@@ -160,6 +175,7 @@ class DelayProxy:
     def _connect_side(self, side: _Side) -> None:
         server_socket = socket.socket()
         self._attach_socket(side, server_socket)
+        self._update_buckets(side)
         server_socket.bind((side.other.process.host, 0))
         if server_socket.connect_ex((side.process.host, LISTEN_PORT)) in (0, errno.EINPROGRESS):
             self._update_events(side)
@@ -172,12 +188,44 @@ class DelayProxy:
         connected_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, RECEIVE_BUFFER_SIZE_BYTES)
         side.socket = connected_socket
 
-    def _read_side(self, side: _Side, earliest_time_s: float) -> None:
+    def _update_buckets(self, side: _Side) -> None:
+        if side.link is not None and side.socket is not None:
+            side.buckets = self._network.select_buckets(*side.link)
+            size_bytes = THROTTLED_BUFFER_SIZE_BYTES if side.buckets else RECEIVE_BUFFER_SIZE_BYTES
+            side.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size_bytes)
+
+    def _read_throttled_sides(self, now_s: float) -> None:
+        """Give each waiting socket an equal share of its buckets. What one leaves goes to the following ones."""
+        sides, self._throttled_sides = self._throttled_sides, set()
+        side_counts = Counter(bucket for side in sides for bucket in side.buckets)
+        with self._buckets.lock_tokens(self._network.faults.rate_limits, now_s) as tokens:
+            for side in sides:
+                shares = (tokens[bucket] / side_counts[bucket] for bucket in side.buckets)
+                max_byte_count, previous_bytes = int(min([len(self._buffer), *shares])), self.forwarded_bytes
+                if max_byte_count > 0:
+                    self._resume_reading(side, max_byte_count)
+                else:
+                    self._throttled_sides.add(side)
+                for bucket in side.buckets:
+                    tokens[bucket] -= self.forwarded_bytes - previous_bytes
+                    side_counts[bucket] -= 1
+
+    def _read_side(self, side: _Side, earliest_time_s: float, max_byte_count: int = 0) -> None:
+        """Read until the socket is empty. Under a rate limit, read at most `max_byte_count` and wait for tokens."""
         assert side.socket is not None
         receiver = side.other
+        if earliest_time_s < side.throttle_interval_s[1]:
+            earliest_time_s = side.throttle_interval_s[0]
+        if side.buckets:
+            side.throttle_interval_s = earliest_time_s, time.time() + RETRANSMISSION_TIME_S
         while True:
+            if side.buckets and not max_byte_count:
+                side.pause_time_s = earliest_time_s
+                self._throttled_sides.add(side)
+                self._update_events(side)
+                return
             try:
-                byte_count = side.socket.recv_into(self._buffer)
+                byte_count = side.socket.recv_into(self._buffer, max_byte_count if side.buckets else 0)
             except BlockingIOError:
                 return
             except OSError:
@@ -197,13 +245,17 @@ class DelayProxy:
                 self._update_events(side)
                 return
             self.forwarded_bytes += byte_count
-            if side.link is not None and self._record_link_bytes is not None:
-                self._record_link_bytes(*side.link, byte_count, earliest_time_s, time.time())
+            if side.link is not None:
+                self.link_bytes[side.link] += byte_count
+                if self._record_link_bytes is not None:
+                    self._record_link_bytes(*side.link, byte_count, earliest_time_s, time.time())
             if receiver.is_full():
                 side.pause_time_s = earliest_time_s
                 self._update_events(side)
                 return
-            if byte_count < LARGE_READ_SIZE_BYTES:
+            if side.buckets:
+                max_byte_count -= byte_count
+            elif byte_count < LARGE_READ_SIZE_BYTES:
                 return
 
     def _deliver_due(self, side: _Side, now_s: float) -> None:
@@ -217,10 +269,15 @@ class DelayProxy:
         sender = side.other
         if side.reset_time_s is not None and side.reset_time_s <= now_s:
             self._close_side(side, is_reset=True)
-        elif sender.pause_time_s is not None and not sender.is_closed and not side.is_full():
-            earliest_time_s, sender.pause_time_s = sender.pause_time_s, None
-            self._read_side(sender, earliest_time_s)
-            self._update_events(sender)
+        elif sender.pause_time_s is not None and sender not in self._throttled_sides:
+            self._resume_reading(sender)
+
+    def _resume_reading(self, side: _Side, max_byte_count: int = 0) -> None:
+        if side.pause_time_s is not None and not side.is_closed and not side.other.is_full():
+            earliest_time_s, side.pause_time_s = side.pause_time_s, None
+            self._read_side(side, earliest_time_s, max_byte_count)
+            if not side.is_closed:
+                self._update_events(side)
 
     def _write_next(self, side: _Side) -> None:
         assert side.socket is not None

@@ -1,6 +1,7 @@
 """Applying and undoing faults, which may overlap, on a local cluster."""
 
 import asyncio
+import itertools
 import shutil
 import signal
 import time
@@ -9,11 +10,16 @@ from pathlib import Path
 
 from relaytree.model.scenario import FaultAction
 from relaytree.testbed.cluster.handle import LocalCluster
-from relaytree.testbed.emulator.network import Partitions
+from relaytree.testbed.emulator.network import NetworkFaults
+from relaytree.testbed.emulator.rate_limits import RateLimit
 from relaytree.testbed.faults.targets import parse_trunk, resolve_target
+from relaytree.testbed.faults.throttling import create_rate_limits
 from relaytree.testbed.history.manifest import AppliedFault
 
 KILL_ACTIONS = ("kill", "kill_wipe", "kill_rollback")
+NETWORK_ACTIONS = ("isolate", "cut", "throttle")
+# The period of a Linux CPU quota.
+DEFAULT_SLOW_PERIOD_S = 0.1
 _SIGNAL_DELIVERY_TIME_S = 0.01
 
 
@@ -25,6 +31,10 @@ class InjectedFault:
     start_time_s: float
     end_time_s: float | None = None
     signal_intervals_s: dict[str, tuple[float, float]] = field(default_factory=dict)
+    level: float | None = None
+    rate_limits: list[RateLimit] = field(default_factory=list)  # Of `throttle`.
+    duty_cycle_task: asyncio.Task[None] | None = None  # Of `slow`.
+    is_stopping: bool = False  # Always for `pause`, and in a part of each period for `slow`.
 
 
 class FaultInjector:
@@ -36,9 +46,12 @@ class FaultInjector:
         self._lock = asyncio.Lock()
         self._planners = [process.name for process in cluster.file.select_processes("planner")]
         self._disk_actions: dict[str, FaultAction] = {}  # By planner: what happens to its disk before it restarts.
+        self._copied_planner: str | None = None
+        self._bucket_indexes = itertools.count()
 
     async def resolve_target(self, target: str) -> list[str]:
-        return await resolve_target(self._cluster, target, self._get_affected_names(*KILL_ACTIONS, "pause", "isolate"))
+        faulty_names = self._get_affected_names(*KILL_ACTIONS, "pause", "isolate", "slow")
+        return await resolve_target(self._cluster, target, faulty_names)
 
     async def apply_fault(
         self,
@@ -46,15 +59,30 @@ class FaultInjector:
         target: str,
         names: list[str] | None = None,
         kill_signal: signal.Signals = signal.SIGKILL,
+        level: float | None = None,
+        period_s: float | None = None,
     ) -> InjectedFault:
         """`names` is the result of an earlier `resolve_target(target)`, if that must not delay the fault."""
         names = await self.resolve_target(target) if names is None else names
+        rate_limits = []
+        if action == "throttle":
+            assert level is not None
+            topology, link_rates = self._cluster.topology, await self._cluster.fetch_link_rates()
+            names = [node.name for node in topology.nodes if node.name in names]
+            rate_limits = create_rate_limits(topology, target, names, level, link_rates, self._bucket_indexes)
         async with self._lock:
             killed_names = self._get_affected_names(*KILL_ACTIONS)
-            fault = InjectedFault(action, target, names, time.time())
+            fault = InjectedFault(
+                action, target, names, time.time(), level=level, rate_limits=rate_limits, is_stopping=action == "pause"
+            )
             self._faults.append(fault)
-            if action in ("isolate", "cut"):
-                await self._update_partitions()
+            if action in NETWORK_ACTIONS:
+                await self._update_network()
+                return fault
+            if action == "slow":
+                assert level is not None
+                duty_cycle = self._run_duty_cycle(fault, level, period_s or DEFAULT_SLOW_PERIOD_S)
+                fault.duty_cycle_task = asyncio.create_task(duty_cycle)
                 return fault
             for name in names:
                 if name not in killed_names:
@@ -69,27 +97,28 @@ class FaultInjector:
     async def undo_fault(self, fault: InjectedFault) -> None:
         async with self._lock:
             fault.end_time_s = time.time()
-            if fault.action in ("isolate", "cut"):
-                await self._update_partitions()
+            if fault.duty_cycle_task is not None:
+                fault.duty_cycle_task.cancel()
+            if fault.action in NETWORK_ACTIONS:
+                await self._update_network()
             else:
-                killed_names, paused_names = self._get_affected_names(*KILL_ACTIONS), self._get_affected_names("pause")
+                killed_names = self._get_affected_names(*KILL_ACTIONS)
                 for name in (name for name in fault.names if name not in killed_names):
                     if fault.action in KILL_ACTIONS:
                         await self._restart_process(name)
-                    self._cluster.signal_process(name, signal.SIGSTOP if name in paused_names else signal.SIGCONT)
+                    self._update_run_states([name])
             fault.end_time_s = time.time()
 
     async def copy_planner_disks(self) -> None:
         """Take the copies that `kill_rollback` restores. Each planner is stopped while its files are copied."""
         async with self._lock:
             for name in self._planners:
-                is_running = name not in self._get_affected_names(*KILL_ACTIONS, "pause")
-                if is_running:
-                    self._cluster.signal_process(name, signal.SIGSTOP)
+                self._copied_planner = name
+                self._update_run_states([name])
                 await asyncio.sleep(_SIGNAL_DELIVERY_TIME_S)
                 _replace_directory(self._get_copy_directory(name), self._cluster.state.get_data_directory(name))
-                if is_running:
-                    self._cluster.signal_process(name, signal.SIGCONT)
+                self._copied_planner = None
+                self._update_run_states([name])
 
     def list_applied_faults(self) -> list[AppliedFault]:
         node_names = {node.name for node in self._cluster.topology.nodes}
@@ -101,8 +130,9 @@ class FaultInjector:
                 fault.end_time_s,
                 nodes=tuple(name for name in fault.names if name in node_names),
                 planners=tuple(name for name in fault.names if name in self._planners),
-                trunk=parse_trunk(self._cluster.topology, fault.target) if fault.action == "cut" else None,
+                trunk=parse_trunk(self._cluster.topology, fault.target) if fault.target.startswith("trunk:") else None,
                 signal_intervals_s=fault.signal_intervals_s,
+                level=fault.level,
             )
             for fault in self._faults
         ]
@@ -113,14 +143,34 @@ class FaultInjector:
     def _get_affected_names(self, *actions: str) -> set[str]:
         return {name for fault in self._select_active_faults(*actions) for name in fault.names}
 
-    async def _update_partitions(self) -> None:
+    async def _run_duty_cycle(self, fault: InjectedFault, level: float, period_s: float) -> None:
+        """Timers fire late, so each stop is proportional to the time for which the processes really ran."""
+        run_time_s = level * period_s
+        while True:
+            fault.is_stopping = True
+            self._update_run_states(fault.names)
+            await asyncio.sleep(min(run_time_s / level, 2 * period_s) * (1 - level))
+            fault.is_stopping, resume_time_s = False, time.monotonic()
+            self._update_run_states(fault.names)
+            await asyncio.sleep(resume_time_s + level * period_s - time.monotonic())
+            run_time_s = time.monotonic() - resume_time_s
+
+    def _update_run_states(self, names: list[str]) -> None:
+        """Stop each of `names` that any fault stops now, and continue the others."""
+        faults = self._select_active_faults("pause", "slow")
+        stopped_names = {self._copied_planner, *(name for each in faults if each.is_stopping for name in each.names)}
+        for name in set(names) - self._get_affected_names(*KILL_ACTIONS):
+            self._cluster.signal_process(name, signal.SIGSTOP if name in stopped_names else signal.SIGCONT)
+
+    async def _update_network(self) -> None:
         groups: list[frozenset[str]] = []
         for fault in self._select_active_faults("isolate"):
             # The processes of an isolated site still reach each other.
             is_site = fault.target.startswith("site:")
             groups += [frozenset(fault.names)] if is_site else [frozenset([name]) for name in fault.names]
         trunks = [parse_trunk(self._cluster.topology, fault.target) for fault in self._select_active_faults("cut")]
-        await self._cluster.set_partitions(Partitions(tuple(groups), tuple(trunks)))
+        limits = [limit for fault in self._select_active_faults("throttle") for limit in fault.rate_limits]
+        await self._cluster.set_network_faults(NetworkFaults(tuple(groups), tuple(trunks), tuple(limits)))
 
     async def _restart_process(self, name: str) -> None:
         if (disk_action := self._disk_actions.pop(name, None)) is not None:

@@ -4,7 +4,7 @@ import asyncio
 import time
 from collections.abc import Callable, Sequence
 
-from relaytree.model.scenario import Fault
+from relaytree.model.scenario import SLOWDOWN_ACTIONS, Fault
 from relaytree.testbed.faults.injector import FaultInjector
 from relaytree.testbed.load.timing import sleep_until
 
@@ -27,9 +27,12 @@ async def play_faults(
         await sleep_until(due_time_s - (RELAY_QUERY_LEAD_S if fault.target == "relay:busiest" else 0))
         names = await injector.resolve_target(fault.target)
         await sleep_until(due_time_s)
-        injected_fault = await injector.apply_fault(fault.action, fault.target, names)
+        injected_fault = await injector.apply_fault(
+            fault.action, fault.target, names, level=fault.level, period_s=fault.period_s
+        )
         is_resolved_by_role = fault.target.startswith(("relay:", "planner:"))
         description = f"{fault.action} {fault.target}" + (f" ({', '.join(names)})" if is_resolved_by_role else "")
+        description += f" to {fault.level:.0%}" if fault.action in SLOWDOWN_ACTIONS else ""
         show_event(f"{injected_fault.start_time_s - start_time_s:6.1f} s  {description}")
         if fault.duration_s is not None:
             await sleep_until(injected_fault.start_time_s + fault.duration_s)

@@ -3,20 +3,31 @@
 import math
 import random
 
-from relaytree.model.scenario import Fault, FaultAction
+from relaytree.model.scenario import SLOWDOWN_ACTIONS, Fault, FaultAction
 from relaytree.model.topology import Topology
 
 DEFAULT_MEAN_INTERVAL_S = 3.0
 FIRST_FAULT_TIME_S = 1.0
 # Log-uniform, so that some faults end before they are detected and others outlast the planner's repair.
 DURATION_RANGE_S = (0.2, 8.0)
+LEVEL_RANGE = (0.05, 0.95)
+# From stops that no viewer notices to stops above the default delay bound.
+SLOW_PERIOD_RANGE_S = (0.05, 0.7)
 # Every fault ends this long before the run does, so that the recovery is checked too.
 FINAL_RECOVERY_TIME_S = 4.0
 # With no other planner fault, a replica with an old or empty disk has caught up after this time.
 REPLICA_RECOVERY_TIME_S = 5.0
 MAX_PLANNER_COUNT = 5
 
-_PROCESS_ACTIONS: tuple[FaultAction, ...] = ("kill", "kill_wipe", "kill_rollback", "pause", "isolate")
+_PROCESS_ACTIONS: tuple[FaultAction, ...] = (
+    "kill",
+    "kill_wipe",
+    "kill_rollback",
+    "pause",
+    "isolate",
+    "slow",
+    "throttle",
+)
 _DISK_ACTIONS = ("kill_wipe", "kill_rollback")
 _TARGET_KINDS = ("edge", "origin", "site", "relay:busiest", "planner:leader", "planner:follower", "planner:all")
 _TRUNK_FAULT_WEIGHT = 4
@@ -42,7 +53,9 @@ def generate_faults(
         remaining_kinds.remove((action, target_kind))
         fault_duration_s = min(math.exp(rng.uniform(*map(math.log, DURATION_RANGE_S))), last_end_time_s - time_s)
         target = _draw_target(topology, target_kind, rng)
-        faults.append(Fault(round(time_s, 2), action, target, round(fault_duration_s, 2)))
+        level = round(rng.uniform(*LEVEL_RANGE), 2) if action in SLOWDOWN_ACTIONS else None
+        period_s = round(rng.uniform(*SLOW_PERIOD_RANGE_S), 2) if action == "slow" else None
+        faults.append(Fault(round(time_s, 2), action, target, round(fault_duration_s, 2), level, period_s))
         is_disk_lost |= _loses_disk(action, target_kind)
         if target_kind.startswith(("planner", "site", "trunk")):
             end_time_s = time_s + fault_duration_s
@@ -53,12 +66,13 @@ def generate_faults(
 def _list_fault_kinds(topology: Topology) -> list[tuple[FaultAction, str]]:
     # With few sites, one site holds several replicas.
     majority_kinds = ("planner:all", "site") if len(topology.sites) < MAX_PLANNER_COUNT else ("planner:all",)
-    kinds: list[tuple[FaultAction, str]] = [("cut", "trunk")] * (_TRUNK_FAULT_WEIGHT if topology.trunks else 0)
-    return kinds + [
+    kinds: list[tuple[FaultAction, str]] = [("cut", "trunk"), ("throttle", "trunk")]
+    return kinds * (_TRUNK_FAULT_WEIGHT if topology.trunks else 0) + [
         (action, target_kind)
         for action in _PROCESS_ACTIONS
         for target_kind in _TARGET_KINDS
         if not (action in _DISK_ACTIONS and target_kind in majority_kinds)
+        and not (action == "throttle" and target_kind.startswith("planner"))
     ]
 
 

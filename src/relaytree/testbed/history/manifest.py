@@ -80,9 +80,10 @@ class AppliedFault(msgspec.Struct, frozen=True):
     end_time_s: float | None  # Taken immediately after it was undone; None if it never was.
     nodes: tuple[str, ...] = ()  # The origins and edges to which `target` resolved.
     planners: tuple[str, ...] = ()  # The planner replicas to which it resolved, also as part of a site.
-    trunk: tuple[str, str] | None = None  # The two site names of a cut.
+    trunk: tuple[str, str] | None = None  # The two site names of a `trunk:` target.
     # By process: the times before and after its SIGKILL or SIGSTOP. Without an entry, both are `start_time_s`.
     signal_intervals_s: dict[str, tuple[float, float]] = {}
+    level: float | None = None  # As in faults.csv.
 
     def get_signal_interval_s(self, process: str) -> tuple[float, float]:
         return self.signal_intervals_s.get(process, (self.start_time_s, self.start_time_s))

@@ -57,7 +57,7 @@ def _compute_deadline_s(pair: Pair, send_time_s: float, receive_time_s: float) -
         first_time_s, last_time_s = pair.get_recovery_window_s(pause)
         if send_time_s < pause.end_time_s and first_time_s <= deadline_s:
             deadline_s = max(deadline_s, last_time_s + extension_s)
-    return deadline_s
+    return pair.extend_deadline_s(receive_time_s, deadline_s)
 
 
 def check_interruption(stream: Stream) -> Iterator[Violation]:

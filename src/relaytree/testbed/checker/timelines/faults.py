@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass
 from functools import cache
 
+from relaytree.model.scenario import SLOWDOWN_ACTIONS
 from relaytree.testbed.history.manifest import AppliedFault
 from relaytree.testbed.history.run import RunHistory
 
@@ -29,6 +30,11 @@ class Outage:
     @property
     def is_kill(self) -> bool:
         return self.fault.action.startswith("kill")
+
+    @property
+    def is_slowdown(self) -> bool:
+        """The target of a slowdown may or may not carry a stream, so no rule relies on either."""
+        return self.fault.action in SLOWDOWN_ACTIONS
 
     @property
     def is_planner_fault(self) -> bool:
@@ -62,11 +68,11 @@ class FaultTimeline:
         return tuple(outage for outage in self.outages if outage.overlaps(first_time_s, last_time_s))
 
     def select_lasting_outages(self, first_time_s: float, last_time_s: float) -> tuple[Outage, ...]:
-        """Return the outages of which no part was undone, for any of their targets, during the whole interval."""
+        """Return the outages whose targets were all certainly out of service during the whole interval."""
         return tuple(
             outage
             for outage in self.outages
-            if outage.start_time_s < first_time_s and last_time_s < min(outage.heal_times_s)
+            if outage.start_time_s < first_time_s and last_time_s < min(outage.heal_times_s) and not outage.is_slowdown
         )
 
     def select_pauses(self, node: int) -> list[Outage]:
@@ -79,7 +85,7 @@ class FaultTimeline:
         """Return whether some replica reaches a majority. A cut trunk separates the replicas at its two ends."""
         planners = self._history.manifest.planners
         failed_names = {name for outage in outages for name in outage.fault.planners}
-        cuts = {frozenset(outage.fault.trunk) for outage in outages if outage.fault.trunk}
+        cuts = {frozenset(outage.fault.trunk) for outage in outages if outage.fault.trunk and not outage.is_slowdown}
         sites = [site for name, site in planners.items() if name not in failed_names]
         return any(sum({site, other} not in cuts for other in sites) > len(planners) / 2 for site in sites)
 

@@ -46,15 +46,15 @@ class SubscriptionTimeline:
                         pending_nodes.append(subscription.parent)
         return upstream
 
-    def is_downstream(self, channel: int, edge: int, outage: Outage) -> bool:
-        """Return whether the pair's frames passed through the fault's target when it failed or during the repair."""
+    def is_downstream(self, channel: int, edge: int, outage: Outage, last_time_s: float = 0.0) -> bool:
+        """Return whether the pair's frames passed the fault's target in its first 2 s or until `last_time_s`."""
         if outage.is_planner_fault:
             return False
         if edge in outage.nodes or self._topology.channels[channel].origin in outage.nodes:
             return True
         nodes, fault_time_s = self._topology.nodes, outage.start_time_s
         upstream = self.select_upstream(
-            channel, edge, fault_time_s - self._clock_offset_s, fault_time_s + RECOVERY_LIMIT_S
+            channel, edge, fault_time_s - self._clock_offset_s, max(last_time_s, fault_time_s + RECOVERY_LIMIT_S)
         )
         return any(
             each.parent in outage.nodes or (nodes[each.parent].site, nodes[each.child].site) in outage.trunks
