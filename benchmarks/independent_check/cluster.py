@@ -149,7 +149,7 @@ class Cluster:
                 "isolated_groups": groups,
                 "cut_trunks": [fault.trunk for fault in self.active_faults if fault.trunk],
             }
-            urls = [self.processes[name]["http_url"] + "/v1/faults" for name in self.list_names("emulator")]
+            urls = [self.processes[name]["http_url"] + "/v1/partitions" for name in self.list_names("emulator")]
             for response in await asyncio.gather(*(self.session.put(url, json=body) for url in urls)):
                 response.raise_for_status()
                 response.release()

@@ -72,7 +72,7 @@ class LocalCluster:
         self.file = read_cluster_file(self.state.path)
 
     async def set_network_faults(self, faults: NetworkFaults) -> None:
-        await self._call_emulators("PUT", "/v1/faults", msgspec.json.encode(faults))
+        await self._call_emulators("PUT", "/v1/partitions", msgspec.json.encode(faults))
 
     async def fetch_link_rates(self) -> dict[tuple[int, int], float]:
         """Return the recent bytes per second of each overlay link, by (source, target) node indexes."""

@@ -7,7 +7,7 @@ from relaytree.testbed.emulator.rate_limits import RateLimit
 
 
 class NetworkFaults(msgspec.Struct, frozen=True):
-    """The body of an emulator's `PUT /v1/faults`. It replaces the previous one."""
+    """The body of an emulator's `PUT /v1/partitions`. It replaces the previous one."""
 
     # The processes of a group reach each other, and no process outside the group.
     isolated_groups: tuple[frozenset[str], ...] = ()

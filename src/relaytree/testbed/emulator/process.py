@@ -88,7 +88,7 @@ def _create_server(state: StateDirectory, proxy: DelayProxy) -> HttpServer:
         return create_json_response(faults)
 
     server = HttpServer(load_config(state.config_directory).get_token_role, lambda: None)
-    server.add_route("PUT", "/v1/faults", "admin", replace_faults)
+    server.add_route("PUT", "/v1/partitions", "admin", replace_faults)
     server.metrics.add_gauge("emulator_sockets", "Open sockets, two for each connection.", proxy.count_sockets)
     server.metrics.add_counter("emulator_bytes", "Bytes read in both directions.", lambda: proxy.forwarded_bytes)
     return server
