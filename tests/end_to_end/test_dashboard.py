@@ -2,13 +2,11 @@
 
 import asyncio
 import dataclasses
-import os
 import shutil
 import signal
 
 import msgspec
 import pytest
-from selenium import webdriver
 from selenium.webdriver.common.by import By
 
 from relaytree.client import Client, Frame
@@ -25,24 +23,6 @@ def scenario():
     base = create_scenario()
     channels = (msgspec.structs.replace(base.topology.channels[0], name=MARKUP_NAME), *base.topology.channels[1:])
     return dataclasses.replace(base, topology=msgspec.structs.replace(base.topology, channels=channels))
-
-
-@pytest.fixture
-def browser():
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium") or ""
-    for name in (
-        "headless",
-        "disable-gpu",
-        "disable-background-networking",
-        "disable-component-update",
-        "no-first-run",
-    ):
-        options.add_argument(f"--{name}")
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    with webdriver.Chrome(options, webdriver.ChromeService(shutil.which("chromedriver"))) as driver:
-        yield driver
 
 
 async def generate_frames():

@@ -35,6 +35,13 @@ _REJECTED_HANDSHAKE_COUNT = 64
 _SHUTDOWN_TIMEOUT_S = 0.25
 # After an early error response the rest of the body is discarded for this long, so that the client can read the error.
 _LINGERING_TIME_S = 1.0
+# Any page may read a viewer's response: the credential is a token that the page supplies, never a cookie.
+_CORS_HEADERS = {"Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "*"}
+_PREFLIGHT_HEADERS = {
+    "Access-Control-Allow-Methods": "GET, HEAD, PATCH",
+    "Access-Control-Allow-Headers": "Authorization, *",  # The wildcard does not cover Authorization.
+    "Access-Control-Max-Age": "86400",
+}
 
 _Body = TypeVar("_Body")
 
@@ -101,6 +108,9 @@ class HttpServer:
             middlewares=[web.middleware(lambda request, handler: self._convert_errors(request, handler))],
             client_max_size=limits.max_body_size_bytes,
         )
+        self._cors_resources: set[web.AbstractResource | None] = set()
+        self._preflight_paths: set[str] = set()
+        self._application.on_response_prepare.append(self._add_cors_headers)
         self._runner = web.AppRunner(
             self._application,
             access_log=None,  # A request target can contain a token.
@@ -119,13 +129,24 @@ class HttpServer:
         self.metrics.add_labeled_counter("http_errors", "HTTP error responses.", "reason", lambda: self._error_counts)
 
     def add_route(self, method: str, path: str, role: TokenRole | None, handler: Handler) -> None:
-        """Serve `path` to the holders of the token of `role`, or to everybody if `role` is None."""
+        """Serve `path` to the holders of the token of `role`, or to everybody if `role` is None.
+
+        Public and `view` handlers of GET also receive HEAD. `view` routes allow cross-origin requests.
+        """
 
         async def authorize_and_handle(request: web.Request) -> web.StreamResponse:
             self._authorize(request, role)
             return await handler(request)
 
-        self._application.router.add_route(method, path, authorize_and_handle)
+        router = self._application.router
+        routes = [router.add_route(method, path, authorize_and_handle)]
+        if method == hdrs.METH_GET and role in (None, "view"):
+            routes.append(router.add_route(hdrs.METH_HEAD, path, authorize_and_handle))
+        if role == "view":
+            if path not in self._preflight_paths:
+                self._preflight_paths.add(path)
+                routes.append(router.add_route(hdrs.METH_OPTIONS, path, _answer_preflight))
+            self._cors_resources.update(route.resource for route in routes)
 
     async def start(self, address: str, ssl_context: ssl.SSLContext | None = None) -> int:
         """Listen on `address` (host:port) and return the port."""
@@ -218,6 +239,10 @@ class HttpServer:
             response.force_close()
         return response
 
+    async def _add_cors_headers(self, request: web.Request, response: web.StreamResponse) -> None:
+        if request.match_info.route.resource in self._cors_resources:
+            response.headers.update(_CORS_HEADERS)
+
     async def _get_health(self, request: web.Request) -> web.Response:
         return create_json_response({"status": "alive"})
 
@@ -228,6 +253,10 @@ class HttpServer:
     async def _get_metrics(self, request: web.Request) -> web.Response:
         headers = {hdrs.CONTENT_TYPE: "text/plain; version=0.0.4; charset=utf-8"}
         return web.Response(body=self.metrics.render_text(), headers=headers)
+
+
+async def _answer_preflight(request: web.Request) -> web.Response:
+    return web.Response(status=204, headers=_PREFLIGHT_HEADERS)
 
 
 def _create_request_bucket(limits: HttpLimits) -> TokenBucket:
@@ -245,6 +274,7 @@ class _RejectedConnection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         body = msgspec.json.encode(self._refusal)
         head = b"HTTP/1.1 503 Service Unavailable\r\nContent-Type: application/json\r\nConnection: close\r\n"
+        head += b"Retry-After: 1\r\nAccess-Control-Allow-Origin: *\r\n"
         transport.write(head + b"Content-Length: %d\r\n\r\n%b" % (len(body), body))  # type: ignore[attr-defined]
         # Closing with the request unread would reset the connection and could discard the response.
         asyncio.get_running_loop().call_later(0.05, transport.close)

@@ -132,6 +132,36 @@ async def test_errors_have_a_status_and_a_reason(
     assert edge.data_plane.listener is None
 
 
+@pytest.mark.parametrize("resource", ["frames", "stream.ts"])
+async def test_head_has_the_status_and_headers_of_get(origin, edge, session, resource) -> None:
+    url = f"{edge.url}/v1/channels/channel-1/{resource}?token=view-token"
+    async with session.head(url) as response:
+        assert response.status == 503
+    async with open_publisher(origin), session.head(url) as response:
+        assert (response.status, response.headers["X-Accel-Buffering"], await response.read()) == (200, "no", b"")
+        await wait_until(lambda: edge.data_plane.listener is None)
+
+
+@pytest.mark.parametrize(
+    ("method", "target", "expected_status", "expected_origin"),
+    [
+        ("OPTIONS", FRAMES_PATH, 204, "*"),
+        ("OPTIONS", "/v1/subscriptions/1", 204, "*"),
+        ("GET", FRAMES_PATH, 401, "*"),
+        ("GET", f"{FRAMES_PATH}?token=view-token", 503, "*"),
+        ("GET", "/v1/status?token=admin-token", 200, None),
+        ("GET", "/metrics", 200, None),
+        ("HEAD", "/readyz", 200, None),
+    ],
+)
+async def test_only_viewer_routes_allow_other_origins(
+    origin, edge, session, method, target, expected_status, expected_origin
+) -> None:
+    async with session.request(method, edge.url + target) as response:
+        assert response.status == expected_status
+        assert response.headers.get("Access-Control-Allow-Origin") == expected_origin
+
+
 async def test_node_without_an_epoch_refuses_service(edge, session) -> None:
     edge.data_plane.plan.epoch = None
     for target in ("/readyz", f"{FRAMES_PATH}?token=view-token"):

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from typing import Annotated
 
 import msgspec
-from aiohttp import HttpVersion11, web
+from aiohttp import HttpVersion11, hdrs, web
 
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
 from relaytree.model.errors import InputError
@@ -24,6 +24,7 @@ from relaytree.runtime.http import HttpError, create_json_response, parse_intege
 MAX_VIEWER_COUNT = 100_000_000
 # A player cannot retry as a program does, so stream.ts waits out a keyframe interval above the replay duration.
 PLAYER_KEYFRAME_TIMEOUT_S = 15.0
+_STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}  # The second disables buffering in nginx.
 
 
 class _SubscriptionChange(msgspec.Struct):
@@ -76,6 +77,9 @@ class SubscriptionService:
     ) -> web.StreamResponse:
         after_sequence = parse_integer("after", request.query["after"]) if "after" in request.query else None
         viewer_count = parse_integer("viewers", request.query.get("viewers", "1"), 1, MAX_VIEWER_COUNT)
+        content_type = sink_type.content_type
+        if request.method == hdrs.METH_HEAD:  # Any live record decides the status, so it causes no replay.
+            sink_type, after_sequence, keyframe_timeout_s = RecordResponse, None, None
         feed = self._get_feed(resolve_channel(self._data_plane, request))
         transport = request.transport
         if transport is None:
@@ -89,16 +93,20 @@ class SubscriptionService:
             await sink.decided.wait()
             if sink.refusal is not None:
                 raise HttpError(503, sink.refusal.reason, sink.refusal.message)
-            response = web.StreamResponse(headers={"Cache-Control": "no-store", "Subscription-Id": subscription_id})
-            response.content_type = sink.content_type
+            response = web.StreamResponse(headers=_STREAM_HEADERS | {"Subscription-Id": subscription_id})
+            response.content_type = content_type
             response.force_close()
             await response.prepare(request)
+            if request.method == hdrs.METH_HEAD:
+                return response
             sink.attach_transport(transport)
             await sink.closed.wait()
         finally:
             feed.remove_viewer(viewer)
             del self.subscriptions[subscription_id]
         sink.flush()
+        if sink_type is TransportStreamResponse:  # After a final chunk, ffmpeg would exit instead of reconnecting.
+            transport.close()
         return response
 
     def _get_feed(self, channel: int) -> ChannelFeed:
