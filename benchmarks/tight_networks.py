@@ -11,7 +11,7 @@ import numpy as np
 import typer
 
 from relaytree.model.plan import create_empty_plan
-from relaytree.model.sizing import compute_channel_load, compute_declared_envelope, compute_required_kbps
+from relaytree.model.sizing import compute_channel_load, compute_declared_descriptor, compute_required_kbps
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.planning.engine import PlanningEngine
 
@@ -67,7 +67,7 @@ def create_network(seed: int, slack_factor: float) -> tuple[Topology, np.ndarray
                 branches.add((relays[parents[site]], relays[site]))
                 site = parents[site]
         for branch in branches - {(relay, relay) for relay in relays}:
-            loads[branch] += np.array(compute_channel_load(compute_declared_envelope(channels[-1])))
+            loads[branch] += np.array(compute_channel_load(compute_declared_descriptor(channels[-1])))
     egress_mbps = np.full(len(node_sites), 0.1 if seed % 3 != 0 else AMPLE_MBPS)
     capacities_mbps = defaultdict(lambda: 0.1 if seed % 3 != 1 else AMPLE_MBPS)
     for (source, target), load in loads.items():

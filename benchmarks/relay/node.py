@@ -31,7 +31,7 @@ from relaytree.model.node_plan import (
     SiteUpdate,
     encode_directory,
 )
-from relaytree.model.sizing import compute_channel_load, compute_declared_envelope, compute_required_kbps
+from relaytree.model.sizing import compute_channel_load, compute_declared_descriptor, compute_required_kbps
 from relaytree.model.topology import Node, Site, Topology
 from relaytree.node.links import handshake, wire
 from relaytree.node.links.handshake import Handshake, Hello
@@ -115,7 +115,7 @@ class NodeEnvironment:
     def _encode_links(self, epoch: int) -> bytes:
         """Every reservation changes in every epoch."""
         profile, rows = self._profile, []
-        channel_load = compute_channel_load(compute_declared_envelope(profile.create_channel(0)))
+        channel_load = compute_channel_load(compute_declared_descriptor(profile.create_channel(0)))
         parent_channel_count = math.ceil(profile.channel_count / profile.parent_count)
         links = [(parent, RELAY, parent_channel_count) for parent in range(FIRST_PARENT, self._first_child)]
         links += [(RELAY, child, len(channels)) for child, channels in enumerate(profile.children, self._first_child)]

@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 from relaytree.controller.planner.report_table import ReportTable, compute_current_demand, find_report_error
 from relaytree.model.control_messages import SequencedReport
 from relaytree.model.reports import NodeReport
-from relaytree.model.sizing import Envelope
+from relaytree.model.sizing import Descriptor
 from tests.support.plans import create_topology
 
 EDGE = 1
@@ -78,7 +78,7 @@ def test_compaction_of_changes_keeps_the_end_of_a_demand():
         (create_report(suspected_sources=[8]), "node index"),
         (create_report(excess_kbps={2: -5}), "count"),
         (create_report(slow_sources_ms={2: math.nan}), "not a number"),
-        (create_report(requested_envelopes={0: Envelope(1, 1)}), "another origin"),
+        (create_report(descriptors={0: Descriptor(1, 1, 1)}), "another origin"),
     ],
 )
 def test_invalid_report_is_described(report, expected_error):

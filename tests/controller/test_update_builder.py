@@ -13,7 +13,7 @@ from relaytree.model.node_plan import Link, NodePlan, NodeUpdate, decompress_upd
 from relaytree.model.plan import Plan, compute_parents
 from relaytree.model.plan_delta import PlanDelta, compute_delta, compute_snapshot
 from relaytree.model.refusal import describe_refusal
-from relaytree.model.sizing import compute_declared_envelope
+from relaytree.model.sizing import compute_declared_descriptor
 from tests.support.plans import create_random_plans
 
 
@@ -27,7 +27,7 @@ def assert_node_holds_plan(node_plan: NodePlan, plan: Plan) -> None:
     refusals = [row for row in plan.refusals.tolist() if row[0] == node]
     assert node_plan.refusals == {row[1]: describe_refusal(plan.topology, *row) for row in refusals}
     for index, channel in enumerate(plan.topology.channels):
-        assert node_plan.get_envelope(index) == plan.envelopes.get(index, compute_declared_envelope(channel))
+        assert node_plan.get_descriptor(index) == plan.descriptors.get(index, compute_declared_descriptor(channel))
 
 
 @settings(deadline=None, max_examples=40)

@@ -52,8 +52,8 @@ def test_delta_for_another_base_is_rejected():
 
 
 def test_unknown_version_is_rejected():
-    with pytest.raises(PlanDeltaError, match="version 02; expected 01"):
-        decode_delta(b"\x02" + encode_delta(plan_delta.PlanDelta(1))[1:])
+    with pytest.raises(PlanDeltaError, match="version 03; expected 01 to 02"):
+        decode_delta(b"\x03" + encode_delta(plan_delta.PlanDelta(1))[1:])
 
 
 def test_oversized_entry_is_rejected_before_decompression(monkeypatch):

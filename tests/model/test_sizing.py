@@ -4,43 +4,43 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from relaytree.model.sizing import (
-    ALIGNED_QUEUE_DELAY_MS,
     BURST_DURATION_S,
     BURST_SIZE_BYTES,
-    Envelope,
+    Descriptor,
     compute_channel_load,
     compute_required_kbps,
 )
 
-envelopes = st.builds(Envelope, st.floats(10, 50_000), st.floats(100, 2e6))
+descriptors = st.builds(Descriptor, st.floats(10, 50_000), st.floats(1, 16_000), st.floats(0, 10_000))
 queue_delays_ms = st.floats(0, 150)
 
 
-def size_link(link_envelopes: list[Envelope], queue_delay_ms: float) -> float:
-    return compute_required_kbps(*np.sum([compute_channel_load(e) for e in link_envelopes], axis=0), queue_delay_ms)
+def size_link(link_descriptors: list[Descriptor], queue_delay_ms: float) -> float:
+    return compute_required_kbps(*np.sum([compute_channel_load(e) for e in link_descriptors], axis=0), queue_delay_ms)
 
 
 def compute_drain_time_ms(size_bytes: float, rate_kbps: float) -> float:
     return 1000 * ((size_bytes - BURST_SIZE_BYTES) / (125 * rate_kbps) - BURST_DURATION_S)
 
 
-@given(st.lists(envelopes, min_size=2, max_size=30), queue_delays_ms)
-def test_removing_a_channel_lowers_the_requirement_or_keeps_it(link_envelopes: list[Envelope], delay_ms: float) -> None:
-    assert size_link(link_envelopes[1:], delay_ms) <= size_link(link_envelopes, delay_ms)
+@given(st.lists(descriptors, min_size=2, max_size=30), queue_delays_ms)
+def test_removing_a_channel_lowers_the_requirement_or_keeps_it(
+    link_descriptors: list[Descriptor], delay_ms: float
+) -> None:
+    assert size_link(link_descriptors[1:], delay_ms) <= size_link(link_descriptors, delay_ms)
 
 
-@given(st.lists(envelopes, min_size=1, max_size=30), queue_delays_ms, queue_delays_ms)
-def test_longer_queue_never_requires_more(link_envelopes: list[Envelope], delay_ms: float, extra_ms: float) -> None:
-    assert size_link(link_envelopes, delay_ms + extra_ms) <= size_link(link_envelopes, delay_ms) + 1e-6
+@given(st.lists(descriptors, min_size=1, max_size=30), queue_delays_ms, queue_delays_ms)
+def test_longer_queue_never_requires_more(link_descriptors: list[Descriptor], delay_ms: float, extra_ms: float) -> None:
+    assert size_link(link_descriptors, delay_ms + extra_ms) <= size_link(link_descriptors, delay_ms) + 1e-6
 
 
-@given(st.lists(envelopes, min_size=1, max_size=30), queue_delays_ms)
-def test_each_keyframe_and_all_together_drain_in_time(link_envelopes: list[Envelope], delay_ms: float) -> None:
-    rate_kbps, sizes_bytes = size_link(link_envelopes, delay_ms), [e.burst_bytes for e in link_envelopes]
-    assert rate_kbps > sum(envelope.rate_kbps for envelope in link_envelopes)
+@given(st.lists(descriptors, min_size=1, max_size=30), queue_delays_ms)
+def test_each_keyframe_drains_in_time(link_descriptors: list[Descriptor], delay_ms: float) -> None:
+    rate_kbps, sizes_bytes = size_link(link_descriptors, delay_ms), [125 * e.burst_kbit for e in link_descriptors]
+    assert rate_kbps > sum(descriptor.mean_kbps for descriptor in link_descriptors)
     assert compute_drain_time_ms(max(sizes_bytes), rate_kbps) <= delay_ms + 1e-6
-    assert compute_drain_time_ms(sum(sizes_bytes), rate_kbps) <= ALIGNED_QUEUE_DELAY_MS + 1e-6
 
 
 def test_full_link_requires_little_more_than_its_mean_rate() -> None:
-    assert size_link([Envelope(4000, 100_000)] * 100, 10) == pytest.approx(400_000, rel=0.005)
+    assert size_link([Descriptor(4000, 800, 0)] * 100, 10) == pytest.approx(400_000, rel=0.005)

@@ -10,8 +10,8 @@ from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.model.node_plan import OriginStart
 from relaytree.model.plan import Plan
 from relaytree.model.reports import NodeReport
-from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, Envelope
-from relaytree.model.topology import Channel, Node
+from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, Descriptor
+from relaytree.model.topology import Node
 from relaytree.planning.settings import PlannerSettings
 from relaytree.testbed.builtin_scenarios import load_scenario
 from tests.support.plan_validation import PlanInspector, validate_plan
@@ -172,15 +172,6 @@ def test_audience_event_is_reserved_before_it_starts_and_released_after_it_ends(
             assert len(validate_plan(driver.plan, event_pairs).served_pairs) == 3
 
 
-def test_envelope_that_cannot_leave_the_origin_is_not_granted_without_viewers() -> None:
-    driver = EngineDriver(create_topology([1], [create_trunk(0, 1, capacity_mbps=3)]), [])
-    driver.settle()
-    for rate_kbps in (2000.0, 4000.0):
-        send_report(driver, ORIGIN, requested_envelopes={0: Envelope(rate_kbps, 30_000.0)})
-        driver.settle()
-        assert driver.plan.envelopes == {0: Envelope(2000.0, 30_000.0)}
-
-
 def test_replay_rate_is_reserved_with_a_margin_only_while_it_is_reported() -> None:
     driver = EngineDriver(create_topology([1], [create_trunk(0, 1, capacity_mbps=30)]), [(0, 1)])
     driver.settle()
@@ -204,24 +195,14 @@ def test_replay_on_a_full_trunk_takes_the_join_headroom_of_other_links_until_it_
     assert driver.settle().links == inspector.links
 
 
-def test_envelope_is_granted_only_if_every_viewer_keeps_its_branch() -> None:
-    driver = EngineDriver(create_topology([1], [create_trunk(0, 1, capacity_mbps=3)]), [(0, 1)])
+def test_stream_that_outgrows_one_trunk_loses_only_the_edges_behind_it() -> None:
+    topology = create_topology([1, 1], [create_trunk(0, 1), create_trunk(1, 2, capacity_mbps=3)])
+    driver = EngineDriver(topology, [(0, 1), (0, 2)])
     driver.settle()
-    for rate_kbps in (2000.0, 4000.0):
-        send_report(driver, ORIGIN, requested_envelopes={0: Envelope(rate_kbps, 30_000.0)})
-        assert driver.settle().served_pairs == {(0, 1)}
-        assert driver.plan.envelopes == {0: Envelope(2000.0, 30_000.0)}
-
-
-def test_envelope_is_revoked_if_a_join_that_preceded_it_does_not_fit() -> None:
-    driver = EngineDriver(create_topology([1, 1], [create_trunk(0, 1), create_trunk(1, 2, capacity_mbps=3)]), [(0, 1)])
-    driver.settle()
-    send_report(driver, ORIGIN, requested_envelopes={0: Envelope(4000.0, 30_000.0)})
-    driver.run_for(0.1)
-    assert driver.plan.envelopes[0].rate_kbps == 4000
-    driver.set_viewers([(0, 2)], 1)
-    assert driver.settle(0.2).served_pairs == {(0, 1), (0, 2)}
-    assert not any(len(result.plan.refusals) for result in driver.results)
+    for mean_kbps, expected_pairs in ((4000.0, {(0, 1)}), (2000.0, {(0, 1), (0, 2)})):
+        send_report(driver, ORIGIN, descriptors={0: Descriptor(mean_kbps, 240.0, 50.0)})
+        assert driver.settle().served_pairs == expected_pairs
+        assert driver.plan.get_descriptor(0).mean_kbps == mean_kbps
 
 
 def test_link_of_a_lost_sender_is_deleted_only_after_its_bucket_has_refilled(driver: EngineDriver) -> None:
@@ -236,16 +217,11 @@ def test_link_of_a_lost_sender_is_deleted_only_after_its_bucket_has_refilled(dri
     assert key not in get_limits(driver.plan)
 
 
-def test_large_plan_reserves_for_aligned_keyframes_only_while_they_are_reported() -> None:
-    channels = [Channel(f"channel-{index}", ORIGIN, 6000.0, 30.0, 2.0, 9.0) for index in range(8)]
-    topology, settings = (
-        create_topology([2], [create_trunk(0, 1)], channels),
-        PlannerSettings(max_aligned_branch_count=0),
-    )
-    driver = EngineDriver(topology, [(channel, 1) for channel in range(8)], settings)
+def test_floor_is_reserved_only_while_it_is_reported() -> None:
+    driver = EngineDriver(create_topology([1], [create_trunk(0, 1)]), [(0, 1)])
     old_limit = get_limits(driver.settle().plan)[ORIGIN, 1]
-    send_report(driver, ORIGIN, has_aligned_keyframes=True)
-    assert get_limits(driver.settle(0.1).plan)[ORIGIN, 1] > 1.1 * old_limit
+    send_report(driver, ORIGIN, floor_kbps={1: 3 * old_limit})
+    assert get_limits(driver.settle(0.1).plan)[ORIGIN, 1] >= 3 * old_limit
     send_report(driver, ORIGIN)
     assert get_limits(driver.settle(31).plan)[ORIGIN, 1] == old_limit
 
@@ -379,7 +355,7 @@ def test_report_with_unknown_indexes_is_ignored(driver: EngineDriver) -> None:
     driver.settle()
     bad_indexes = {-1: 1, 70_000: 1}
     send_report(driver, 99, viewer_counts={0: 1})
-    send_report(driver, ORIGIN, viewer_counts={0: 1}, requested_envelopes={0: Envelope(float("nan"), 1.0)})
+    send_report(driver, ORIGIN, viewer_counts={0: 1}, descriptors={0: Descriptor(float("nan"), 1.0, 0.0)})
     send_report(driver, 1, viewer_counts=bad_indexes, excess_kbps=bad_indexes, slow_sources_ms=bad_indexes)
     send_report(driver, 2, blocked_channels=list(bad_indexes), closed_sources=list(bad_indexes))
     assert driver.run_for(10) == []

@@ -14,7 +14,7 @@ from relaytree.model.sizing import (
     BURST_SIZE_BYTES,
     FRAME_OVERHEAD_BYTES,
     compute_channel_load,
-    compute_declared_envelope,
+    compute_declared_descriptor,
     compute_required_kbps,
 )
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
@@ -34,7 +34,7 @@ TOPOLOGY = Topology(
 
 
 QUEUE_DELAY_MS = 200
-CHANNEL_LOAD = np.array(compute_channel_load(compute_declared_envelope(TOPOLOGY.channels[0])))
+CHANNEL_LOAD = np.array(compute_channel_load(compute_declared_descriptor(TOPOLOGY.channels[0])))
 ONE_CHANNEL_KBPS, TWO_CHANNELS_KBPS = (
     math.ceil(compute_required_kbps(*count * CHANNEL_LOAD, QUEUE_DELAY_MS)) for count in (1, 2)
 )

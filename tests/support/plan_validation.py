@@ -8,7 +8,7 @@ import numpy as np
 
 from relaytree.model.node_plan import NO_NODE, Link
 from relaytree.model.plan import Plan, compute_parents
-from relaytree.model.sizing import compute_channel_load, compute_declared_envelope, compute_required_kbps
+from relaytree.model.sizing import compute_channel_load, compute_required_kbps
 
 Pair = tuple[int, int]  # (channel, edge)
 _DELAY_TOLERANCE_MS = 1e-3
@@ -26,8 +26,8 @@ class PlanInspector:
         self.refused_pairs = {(channel, edge) for edge, channel, *_ in plan.refusals.tolist()}
         self.served_pairs = {pair for pair in pairs if pair[1] not in plan.lost_nodes} - self.refused_pairs
         self.loads = [
-            np.array(compute_channel_load(plan.envelopes.get(index) or compute_declared_envelope(channel)))
-            for index, channel in enumerate(self.topology.channels)
+            np.array(compute_channel_load(plan.get_descriptor(channel)))
+            for channel in range(len(self.topology.channels))
         ]
         self.paths = {pair: self.get_path(*pair) for pair in self.served_pairs}
         self.link_channels: dict[tuple[int, int], set[int]] = defaultdict(set)

@@ -8,7 +8,7 @@ import numpy as np
 from relaytree.model.directives import Directives
 from relaytree.model.node_plan import INGRESS, NO_NODE, OriginStart
 from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan
-from relaytree.model.sizing import Envelope
+from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 
 TREE_COUNT = 3
@@ -60,7 +60,7 @@ def _create_successor(plan: Plan, generator: np.random.Generator) -> Plan:
             nodes=(*topology.nodes, Node(f"added-{epoch}", 1, "edge", 10.0)),
             channels=(*topology.channels, Channel(f"added-{epoch}", 0, 1.0, 1.0, 1.0, 1.0)),
         )
-        plan = dataclasses.replace(create_empty_plan(topology), envelopes=plan.envelopes)
+        plan = dataclasses.replace(create_empty_plan(topology), descriptors=plan.descriptors)
     node_count, channel_count = len(topology.nodes), len(topology.channels)
     local_trees = tuple(
         generator.choice([*nodes, INGRESS, NO_NODE], (TREE_COUNT, len(nodes))).astype(np.uint16)
@@ -71,7 +71,7 @@ def _create_successor(plan: Plan, generator: np.random.Generator) -> Plan:
     is_rerouted = generator.random((*plan.routes.shape[:2], 1)) < generator.choice([0, 0.1, 0.9])
     new_routes = generator.integers(0, [TREE_COUNT, node_count] * 2, plan.routes.shape).astype(np.uint16)
     changes = {
-        "envelopes": plan.envelopes | {int(generator.integers(channel_count)): Envelope(epoch, 2.0)},
+        "descriptors": plan.descriptors | {int(generator.integers(channel_count)): Descriptor(epoch, 2.0, 1.0)},
         "origin_starts": {0: OriginStart(int(generator.integers(1 << 62)), epoch)},
         "lost_nodes": frozenset(generator.integers(node_count, size=generator.integers(3)).tolist()),
         "lost_trunks": frozenset([(1, 2)][: generator.integers(2)]),

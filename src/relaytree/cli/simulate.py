@@ -48,8 +48,6 @@ def command(
         progress.show_status("Planning the first epoch; the first run also compiles the planner")
         compile_kernels()
         engine = PlanningEngine(create_empty_plan(loaded_scenario.topology), PlannerSettings(protection=protection))
-        if aligned_keyframes:
-            engine.set_aligned_origins(frozenset(channel.origin for channel in loaded_scenario.topology.channels))
         report = Simulator(loaded_scenario, engine, settings).run_scenario(
             lambda time_s: progress.show_status(f"Simulating: {time_s:.0f} of {duration_s:.0f} s")
         )

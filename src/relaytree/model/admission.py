@@ -16,12 +16,10 @@ def add_load(total: Load, load: Load, factor: int = 1) -> Load:
 
 
 def is_admissible(
-    rate_kbps: float, burst_kbit: float, squared_burst: float, queue_delay_ms: float, limit_kbps: float
+    rate_kbps: float, burst_power: float, variance: float, queue_delay_ms: float, limit_kbps: float
 ) -> bool:
     """Return whether a link can carry a summed `Load` within `limit_kbps`. It uses only scalars, for numba."""
-    return (
-        compute_required_kbps(rate_kbps, burst_kbit, squared_burst, queue_delay_ms) <= limit_kbps + RATE_TOLERANCE_KBPS
-    )
+    return compute_required_kbps(rate_kbps, burst_power, variance, queue_delay_ms) <= limit_kbps + RATE_TOLERANCE_KBPS
 
 
 def compute_link_requirement_kbps(link: Link, load: Load) -> int:

@@ -14,7 +14,7 @@ import msgspec
 import zstandard
 
 from relaytree.model.refusal import Refusal
-from relaytree.model.sizing import Descriptor, Envelope, compute_declared_descriptor, compute_declared_envelope
+from relaytree.model.sizing import Descriptor, Envelope, compute_declared_descriptor, compute_envelope
 from relaytree.model.topology import Channel, Node
 
 NO_NODE = 0xFFFF  # Also the tree index of a plane that has no route.
@@ -34,6 +34,11 @@ class Link(NamedTuple):
     join_limit_kbps: int  # A join or a move must also keep the summed rate, without repairs, at or below this.
     queue_delay_ms: float  # The parameter of compute_required_kbps.
     hop_delay_ms: float  # Predicted propagation, scheduling and queueing delay.
+
+    @property
+    def fixed_delay_ms(self) -> float:
+        """The predicted delay of a frame that does not wait for the reservation."""
+        return self.hop_delay_ms - self.queue_delay_ms
 
 
 class OriginStart(msgspec.Struct, frozen=True, array_like=True):
@@ -73,7 +78,6 @@ class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     directory: bytes | None = None  # From encode_directory; omitted if the node has the current one.
     site: SiteUpdate | None = None
     links: bytes = b""  # LINK_FORMAT rows whose source or target is the node.
-    envelopes: dict[int, Envelope] = {}
     descriptors: dict[int, Descriptor] = {}
     refusals: dict[int, Refusal | None] = {}  # By channel; None withdraws a refusal.
     origin_start: OriginStart | None = None  # Origins only; omitted if unchanged.
@@ -105,7 +109,6 @@ class NodePlan:
         self.refusals: dict[int, Refusal] = {}
         self.origin_start: OriginStart | None = None
         self.is_drained = self.is_topology_changing = False
-        self._envelopes: dict[int, Envelope] = {}
         self._descriptors: dict[int, Descriptor] = {}
         self._routes = array("H")
         self._local_parents = array("H")  # This node's column of the local trees.
@@ -116,8 +119,7 @@ class NodePlan:
         if update.directory is not None:
             self._load_directory(update.directory)
         if update.base_epoch is None:
-            self.outgoing_links, self.incoming_links, self.refusals, self._envelopes = {}, {}, {}, {}
-            self._descriptors = {}
+            self.outgoing_links, self.incoming_links, self.refusals, self._descriptors = {}, {}, {}, {}
         if update.site is not None:
             self._apply_site_update(update.site)
         for link in map(Link._make, LINK_FORMAT.iter_unpack(update.links)):
@@ -132,7 +134,6 @@ class NodePlan:
                 self.refusals.pop(channel, None)
             else:
                 self.refusals[channel] = refusal
-        self._envelopes.update(update.envelopes)
         self._descriptors.update(update.descriptors)
         self.origin_start = update.origin_start or self.origin_start
         self.is_drained, self.is_topology_changing = update.is_drained, update.is_topology_changing
@@ -154,7 +155,7 @@ class NodePlan:
         return self._descriptors.get(channel) or compute_declared_descriptor(self.directory.channels[channel])
 
     def get_envelope(self, channel: int) -> Envelope:
-        return self._envelopes.get(channel) or compute_declared_envelope(self.directory.channels[channel])
+        return compute_envelope(self.get_descriptor(channel))
 
     def _get_parent(self, tree: int, source: int) -> int:
         if tree == NO_NODE:

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.directives import Directives
 from relaytree.model.node_plan import INGRESS, NO_NODE, ROUTE_FIELD_COUNT, Link, OriginStart
-from relaytree.model.sizing import Envelope, compute_declared_envelope
+from relaytree.model.sizing import Descriptor, compute_declared_descriptor
 from relaytree.model.topology import Topology
 
 # A table is a structured array that is sorted by its first two fields, which are its key.
@@ -38,7 +38,7 @@ class Plan:
     local_trees: tuple[NDArray[np.uint16], ...]  # By site: [tree, position of the node in the site]
     links: Table  # LINK_DTYPE; every row has reserved_kbps > 0.
     refusals: Table  # REFUSAL_DTYPE
-    envelopes: dict[int, Envelope] = field(default_factory=dict)  # Replace declared envelopes; never deleted.
+    descriptors: dict[int, Descriptor] = field(default_factory=dict)  # Replace the declared ones; never deleted.
     origin_starts: dict[int, OriginStart] = field(default_factory=dict)
     lost_nodes: frozenset[int] = frozenset()
     lost_trunks: frozenset[tuple[int, int]] = frozenset()  # (source_site, target_site)
@@ -46,8 +46,8 @@ class Plan:
     # Opaque to all but the planning package: what a new leader requires to continue from this plan without churn.
     planner_state: bytes = b""
 
-    def get_envelope(self, channel: int) -> Envelope:
-        return self.envelopes.get(channel) or compute_declared_envelope(self.topology.channels[channel])
+    def get_descriptor(self, channel: int) -> Descriptor:
+        return self.descriptors.get(channel) or compute_declared_descriptor(self.topology.channels[channel])
 
 
 def create_empty_plan(topology: Topology) -> Plan:

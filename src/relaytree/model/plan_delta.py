@@ -16,10 +16,10 @@ from numpy.typing import NDArray
 from relaytree.model.directives import Directives
 from relaytree.model.node_plan import ROUTE_FIELD_COUNT, OriginStart, SiteUpdate
 from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan, find_keys
-from relaytree.model.sizing import Envelope
+from relaytree.model.sizing import KBIT_PER_BYTE, Descriptor, Envelope
 from relaytree.model.topology import Topology
 
-ENTRY_VERSION = 1
+ENTRY_VERSION = 2
 MAX_DECOMPRESSED_SIZE_BYTES = 2 << 30
 _COMPRESSION_LEVEL = 1
 _MAP_32_TYPE = 0xDF
@@ -44,7 +44,7 @@ class PlanDelta(msgspec.Struct, frozen=True, omit_defaults=True):
     sites: dict[int, SiteUpdate] = {}
     links: TableDelta = TableDelta()
     refusals: TableDelta = TableDelta()
-    envelopes: dict[int, Envelope] = {}
+    descriptors: dict[int, Descriptor] = {}
     origin_starts: dict[int, OriginStart] = {}
     lost_nodes: frozenset[int] | None = None
     lost_trunks: frozenset[tuple[int, int]] | None = None
@@ -57,6 +57,10 @@ class PlanDelta(msgspec.Struct, frozen=True, omit_defaults=True):
     @property
     def is_snapshot(self) -> bool:
         return self.topology is not None
+
+
+class _Version1Delta(PlanDelta, frozen=True):
+    envelopes: dict[int, Envelope] = {}
 
 
 def compute_delta(base: Plan, plan: Plan) -> PlanDelta:
@@ -91,7 +95,7 @@ def apply_delta(base: Plan | None, delta: PlanDelta, *, overwrite_routes: bool =
         local_trees=local_trees,
         links=links,
         refusals=refusals,
-        envelopes=base.envelopes | delta.envelopes if delta.envelopes else base.envelopes,
+        descriptors=base.descriptors | delta.descriptors if delta.descriptors else base.descriptors,
         origin_starts=base.origin_starts | delta.origin_starts,
         lost_nodes=base.lost_nodes if delta.lost_nodes is None else delta.lost_nodes,
         lost_trunks=base.lost_trunks if delta.lost_trunks is None else delta.lost_trunks,
@@ -119,16 +123,27 @@ def _encode_parts(delta: PlanDelta) -> list[bytes]:
 
 
 def decode_delta(entry: bytes) -> PlanDelta:
-    if entry[:1] != bytes([ENTRY_VERSION]):
-        raise PlanDeltaError(f"the entry has version {entry[:1].hex() or None}; expected {ENTRY_VERSION:02x}")
+    if not entry or not 1 <= entry[0] <= ENTRY_VERSION:
+        raise PlanDeltaError(f"the entry has version {entry[:1].hex() or None}; expected 01 to {ENTRY_VERSION:02x}")
     frame = memoryview(entry)[1:]
     try:
         size_bytes = zstandard.frame_content_size(frame)
         if not 0 <= size_bytes <= MAX_DECOMPRESSED_SIZE_BYTES:
             raise PlanDeltaError(f"the entry declares {size_bytes} bytes; the limit is {MAX_DECOMPRESSED_SIZE_BYTES}")
-        return msgspec.msgpack.decode(zstandard.ZstdDecompressor().decompress(frame), type=PlanDelta)
+        content = zstandard.ZstdDecompressor().decompress(frame)
+        return _decode_version_1(content) if entry[0] == 1 else msgspec.msgpack.decode(content, type=PlanDelta)
     except (zstandard.ZstdError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise PlanDeltaError(f"the entry is malformed: {error}") from error
+
+
+def _decode_version_1(content: bytes) -> PlanDelta:
+    """A peak envelope becomes a descriptor without deviation, which is policed to the same rate and burst."""
+    fields = msgspec.structs.asdict(msgspec.msgpack.decode(content, type=_Version1Delta))
+    fields["descriptors"] = {
+        channel: Descriptor(envelope.rate_kbps, envelope.burst_bytes * KBIT_PER_BYTE, 0.0)
+        for channel, envelope in fields.pop("envelopes").items()
+    }
+    return PlanDelta(**fields)
 
 
 def get_changed_keys(table: Table, delta: TableDelta) -> NDArray[np.uint32]:
@@ -159,7 +174,7 @@ def _compute_changes(base: Plan, plan: Plan) -> PlanDelta:
         sites=_compute_site_updates(base, plan),
         links=_compute_table_delta(base.links, plan.links),
         refusals=_compute_table_delta(base.refusals, plan.refusals),
-        envelopes=_select_changed_items(base.envelopes, plan.envelopes),
+        descriptors=_select_changed_items(base.descriptors, plan.descriptors),
         origin_starts=_select_changed_items(base.origin_starts, plan.origin_starts),
         lost_nodes=_select_changed_value(base.lost_nodes, plan.lost_nodes),
         lost_trunks=_select_changed_value(base.lost_trunks, plan.lost_trunks),

@@ -24,6 +24,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     excess_kbps: dict[int, int] = {}
     # By target: the limit that each outgoing link should have while it carries replays. Granted after all headroom.
     replay_kbps: dict[int, int] = {}
+    # By target: the rate that the measured aggregate of a link's channels requires, where it exceeds the sizing rule.
+    floor_kbps: dict[int, int] = {}
     # Sources of incoming links with reserved_kbps > limit_kbps to which the node has no connection.
     closed_sources: list[int] = []
     # Sources that the node requires and that are silent or refuse connections.

@@ -20,21 +20,23 @@ HEARTBEAT_KBPS = 8
 RATE_MARGIN = 1.003
 # A further share at 1 Mbit/s. It falls with the root of the rate, because a fuller link has smoother input.
 _THIN_LINK_MARGIN = 0.03
-# The longest queue on one link if the keyframes of all its channels arrive at once.
-ALIGNED_QUEUE_DELAY_MS = 190.0
 # A frame stays in a node's replay buffer for at least this long, unless its channel far exceeds its envelope.
 REPLAY_DURATION_S = 3.0
 
 KBIT_PER_BYTE = 0.008
 _BURST_SIZE_KBIT = BURST_SIZE_BYTES * KBIT_PER_BYTE
-# A queue delay below this one belongs to a channel with little slack, so it gets up to this many more deviations.
-_STRICT_QUEUE_DELAY_MS = 8.0
-_STRICT_DEVIATION_COUNT = 0.3
+# A link's rate covers this many standard deviations of its summed rate.
+_RATE_DEVIATION_COUNT = 4.0
+# Bursts count in this unit, and up to this size, so that their fourth powers sum to an exact integer below 2^53.
+_BURST_UNIT_KBIT, _MAX_BURST_KBIT = 32.0, 65536.0
 # Policing allows this many deviations above the mean rate, and this long at one deviation above the burst.
 _POLICED_DEVIATION_COUNT = 4.0
 _POLICED_BURST_S = 8.0
 
-Load = tuple[float, float, float]  # Rate in kbit/s, burst in kbit, and the square of the burst.
+# The mean rate in kbit/s, the fourth power of the burst, and the variance of the rate. The last two are integers:
+# otherwise the rounding error that a large channel leaves when it is subtracted could exceed a small channel's value.
+Load = tuple[float, float, float]
+LOAD_FIELDS = ("rate_kbps", "burst_power", "variance")
 
 
 class Envelope(msgspec.Struct, frozen=True, gc=False, array_like=True):
@@ -70,28 +72,26 @@ def compute_envelope(descriptor: Descriptor) -> Envelope:
 
 
 def compute_declared_envelope(channel: Channel) -> Envelope:
-    """Return the envelope of a periodic stream with the parameters of `channel`."""
-    return Envelope(
-        rate_kbps=channel.bitrate_kbps + channel.fps * FRAME_OVERHEAD_BYTES * KBIT_PER_BYTE,
-        burst_bytes=max(channel.keyframe_size_bytes, channel.frame_size_bytes) + FRAME_OVERHEAD_BYTES,
-    )
+    return compute_envelope(compute_declared_descriptor(channel))
 
 
-def compute_channel_load(envelope: Envelope) -> Load:
-    burst_kbit = envelope.burst_bytes * KBIT_PER_BYTE
-    return envelope.rate_kbps, burst_kbit, burst_kbit * burst_kbit
+def compute_channel_load(descriptor: Descriptor) -> Load:
+    burst_power = math.ceil((min(descriptor.burst_kbit, _MAX_BURST_KBIT) / _BURST_UNIT_KBIT) ** 4)
+    return descriptor.mean_kbps, float(burst_power), float(math.ceil(descriptor.deviation_kbps**2))
 
 
-def compute_required_kbps(rate_kbps: float, burst_kbit: float, squared_burst: float, queue_delay_ms: float) -> float:
+def compute_burst_kbit(load: Load) -> float:
+    """Return the most that independent channels with this summed `load` are expected to send at once."""
+    return _BURST_UNIT_KBIT * math.sqrt(math.sqrt(load[1]))
+
+
+def compute_required_kbps(rate_kbps: float, burst_power: float, variance: float, queue_delay_ms: float) -> float:
     """Return the reservation at which a link with this summed `Load` queues for about `queue_delay_ms` at most.
 
-    The limit is exact for one channel, and statistical for several whose keyframe phases are independent. The result
-    never falls when a channel is added or `queue_delay_ms` is lowered. journal/link-sizing.md has the calibration.
+    The limit is exact for one periodic channel, and statistical for independent ones. The result never falls when a
+    channel is added or `queue_delay_ms` is lowered. journal/link-sizing.md has the calibration.
     """
-    # With independent phases, the largest backlog is about the root of the summed squares of the keyframe sizes.
-    deviation_count = 1 + _STRICT_DEVIATION_COUNT * max(1 - queue_delay_ms / _STRICT_QUEUE_DELAY_MS, 0.0)
-    backlog_kbit = min(burst_kbit, deviation_count * math.sqrt(max(squared_burst, 0.0)))
-    independent_kbps = (backlog_kbit - _BURST_SIZE_KBIT) / (BURST_DURATION_S + queue_delay_ms / 1000)
-    aligned_kbps = (burst_kbit - _BURST_SIZE_KBIT) / (BURST_DURATION_S + ALIGNED_QUEUE_DELAY_MS / 1000)
+    burst_kbit = _BURST_UNIT_KBIT * math.sqrt(math.sqrt(max(burst_power, 0.0)))
+    burst_kbps = (burst_kbit - _BURST_SIZE_KBIT) / (BURST_DURATION_S + queue_delay_ms / 1000)
     steady_kbps = rate_kbps * RATE_MARGIN + _THIN_LINK_MARGIN * math.sqrt(1000 * max(rate_kbps, 0.0))
-    return max(steady_kbps, independent_kbps, aligned_kbps) + HEARTBEAT_KBPS
+    return max(burst_kbps, steady_kbps + _RATE_DEVIATION_COUNT * math.sqrt(max(variance, 0.0))) + HEARTBEAT_KBPS

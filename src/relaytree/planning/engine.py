@@ -13,7 +13,7 @@ from relaytree.model.node_plan import OriginStart
 from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan
 from relaytree.model.refusal import Resource
 from relaytree.model.reports import NodeReport
-from relaytree.model.sizing import Envelope
+from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.planning.capacity.reservations import Acknowledgements, issue_reservations, release_reservations
 from relaytree.planning.capacity.unadmitted_pairs import UnadmittedPairs
@@ -35,8 +35,6 @@ _CAUSE_DELAYS_S = {
     "origin": -math.inf,
     "blocked": 0.02,
     "replay": 0.02,
-    "envelope": 0.05,
-    "alignment": 0.05,
     "capacity": 0.02,  # A release that a raise is waiting for.
     "headroom": 0.1,
     "release": 0.5,
@@ -81,9 +79,8 @@ class PlanningEngine:
         self._lost_nodes, self._lost_trunks = saved_plan.lost_nodes, saved_plan.lost_trunks
         self._directives = saved_plan.directives
         self._draining_nodes: set[int] = set()
-        self._aligned_origins: frozenset[int] = frozenset()
         self._incarnations: dict[int, int] = {}
-        self._requested_envelopes: dict[int, Envelope] = {}
+        self._floor_kbps: dict[int, dict[int, int]] = {}
         self._replay_kbps: dict[int, dict[int, int]] = {}
         self._causes = {"availability"}
         self._steps: Iterator[None] | None = None  # Of a full plan, or of a very large plan's headroom.
@@ -98,7 +95,7 @@ class PlanningEngine:
         self._is_started = self._is_headroom_stale = self._is_raise_waiting = self._has_unreleased_links = False
 
     def handle_report(self, report: NodeReport) -> None:
-        """Record a node's demand, blocked channels, acknowledgements, slow links, envelopes and drain request."""
+        """Record a node's demand, blocked channels, acknowledgements, slow links, descriptors and drain request."""
         state, node = self._planner.network.state, report.node
         node_count = len(state.nodes)
         if not 0 <= node < node_count:
@@ -122,14 +119,10 @@ class PlanningEngine:
         if report.is_draining != (node in self._draining_nodes):
             self._draining_nodes ^= {node}
             self._causes.add("availability")
-        if report.has_aligned_keyframes != (node in self._aligned_origins):
-            self.set_aligned_origins(self._aligned_origins ^ {node})
-        for channel, envelope in report.requested_envelopes.items():
-            is_own = 0 <= channel < len(state.channels) and state.channels["origin"][channel] == node
-            is_valid = 0 < envelope.rate_kbps < 1e9 and 0 < envelope.burst_bytes < 1e12
-            if is_own and is_valid and self._planner.envelope_grants.envelopes.get(channel) != envelope:
-                self._requested_envelopes[channel] = envelope
-                self._causes.add("envelope")
+        self.set_floors(node, {target: rate for target, rate in report.floor_kbps.items() if 0 <= target < node_count})
+        if report.descriptors:
+            own_channels = set(np.flatnonzero(state.channels["origin"] == node).tolist())
+            self.set_descriptors({key: value for key, value in report.descriptors.items() if key in own_channels})
 
     def update_demand(self, channels: NDArray[Any], edges: NDArray[Any], viewer_counts: NDArray[Any]) -> None:
         """Set the viewer count of each (channel, edge) pair; the last row of a pair wins."""
@@ -137,8 +130,7 @@ class PlanningEngine:
         old_count = demand.changed_pair_count
         demand.set_viewer_counts(channels, edges, viewer_counts)
         if demand.changed_pair_count > old_count:
-            is_provisional = demand.check_pending(list(self._planner.envelope_grants.provisional_channels)).any()
-            self._causes.add("envelope" if is_provisional else "demand")
+            self._causes.add("demand")
 
     def report_blocked(self, channels: NDArray[Any], edges: NDArray[Any]) -> None:
         """Record pairs with viewers that no parent admitted; the array form of `NodeReport.blocked_channels`."""
@@ -169,10 +161,20 @@ class PlanningEngine:
             self._lost_nodes, self._lost_trunks = nodes, trunks
             self._causes.add("availability")
 
-    def set_aligned_origins(self, nodes: frozenset[int]) -> None:
-        """Replace the origins that report `has_aligned_keyframes`."""
-        self._aligned_origins = nodes
-        self._causes.add("alignment")
+    def set_descriptors(self, descriptors: dict[int, Descriptor]) -> None:
+        """Record what the origins' meters have published, by channel."""
+        if self._planner.descriptors.record_descriptors(descriptors):
+            # A channel's first descriptor must reach its links before its second keyframe does.
+            self._causes.add("demand" if descriptors.keys() <= self.plan.descriptors.keys() else "headroom")
+
+    def set_floors(self, source: int, floor_kbps: dict[int, int]) -> None:
+        """Replace `NodeReport.floor_kbps` of the node `source`."""
+        old_kbps = self._floor_kbps.pop(source, {})
+        if floor_kbps:
+            self._floor_kbps[source] = floor_kbps
+        if floor_kbps != old_kbps:
+            is_raised = any(rate_kbps > old_kbps.get(target, 0) for target, rate_kbps in floor_kbps.items())
+            self._causes.add("replay" if is_raised else "demand")
 
     def set_directives(self, directives: Directives) -> None:
         """Replace the operator's directives. Their `capacity_change` is ignored."""
@@ -256,7 +258,6 @@ class PlanningEngine:
             self._full_plan_s = now_s + self._settings.full_plan_interval_s
         is_grown = planner.demand.pair_count > (1 + _RENEWAL_GROWTH_FRACTION) * self._renewed_pair_count
         self._is_renewal_due |= is_full or ("surge" in causes and is_grown and self._surge_s == math.inf)
-        planner.update_alignment(self._aligned_origins)
         is_renewing = self._update_headroom(causes, is_full, now_s) and self._is_renewal_due
         if is_renewing:
             self._renewed_pair_count, self._is_renewal_due = planner.demand.pair_count, False
@@ -329,13 +330,14 @@ class PlanningEngine:
             causes |= {"slow", "availability"}
         if planner.lost_origins.update_origins(self._lost_nodes, now_s):
             causes.add("availability")
+        if self.plan.epoch == 0:
+            planner.descriptors.adopt_pending()
         if "availability" in causes:
             drained_nodes = directives.drained_nodes | self._draining_nodes | planner.slow_links.slowness.nodes
             drained_trunks = directives.drained_trunks | planner.slow_links.slowness.trunks
             planner.update_availability(self._lost_nodes, drained_nodes, self._lost_trunks, drained_trunks)
+        planner.descriptors.adopt_pending()
         planner.serve_changed_demand()
-        if planner.envelope_grants.revoke_envelopes(now_s):
-            causes.add("envelope")
         if "overlap" in causes or ("demand" in causes and "blocked" not in causes):
             planner.resolver.retry_congested_channels()
         if now_s >= self._surge_s and is_full:
@@ -353,9 +355,6 @@ class PlanningEngine:
             has_origin = ~np.isin(rows[:, 0], planner.lost_origins.find_retained_channels())
             planner.editor.widen_blocked_paths(rows[has_origin], is_largest_added)
         self._new_blocked_pairs = []
-        if self._requested_envelopes:
-            planner.envelope_grants.grant_envelopes(self._requested_envelopes, now_s)
-            self._requested_envelopes = {}
 
     def _relieve_congestion(self, is_full: bool, now_s: float) -> None:
         if now_s >= self._relief_end_s:
@@ -397,7 +396,7 @@ class PlanningEngine:
             causes.add("headroom")
         else:
             self._is_headroom_stale |= self._is_renewal_due or (has_drifted and now_s >= self._next_sizing_s)
-        self._is_headroom_stale |= bool(causes & {"availability", "envelope"})
+        self._is_headroom_stale |= "availability" in causes
         may_wait = is_large and (is_sized or not is_full)
         if self._is_headroom_stale and not (may_wait and self._postpone_sizing(causes, now_s)):
             planner.compute_headroom(self._is_renewal_due)
@@ -450,7 +449,7 @@ class PlanningEngine:
         # The demand of a node that has not reported is unknown, so no limit may fall.
         is_renewing &= not self._find_unreported_nodes().any()
         links, components_kbps, self._is_raise_waiting = issue_reservations(
-            network, epoch, is_renewing, self._replay_kbps
+            network, epoch, is_renewing, self._replay_kbps, self._floor_kbps
         )
         self._has_unreleased_links = bool((links["reserved_kbps"] > links["limit_kbps"]).any())
         base = old_plan if epoch > self._topology_epoch else create_empty_plan(topology)
@@ -467,7 +466,7 @@ class PlanningEngine:
             local_trees,
             links,
             refusals,
-            planner.envelope_grants.envelopes,
+            planner.descriptors.adopted,
             old_plan.origin_starts | origin_starts,
             self._lost_nodes,
             self._lost_trunks,
@@ -493,7 +492,7 @@ class PlanningEngine:
 
 
 def _is_same_content(plan: Plan, other: Plan) -> bool:
-    values = ("envelopes", "origin_starts", "lost_nodes", "lost_trunks", "directives", "planner_state")
+    values = ("descriptors", "origin_starts", "lost_nodes", "lost_trunks", "directives", "planner_state")
     return (
         plan.topology is other.topology
         and all(getattr(plan, name) == getattr(other, name) for name in values)

@@ -8,11 +8,10 @@ from numpy.typing import NDArray
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Plan
 from relaytree.model.topology import Topology
-from relaytree.planning.capacity.aligned_keyframes import correct_aligned_delays
 from relaytree.planning.capacity.headroom import iterate_join_headroom, iterate_protection, size_heal_headroom
 from relaytree.planning.capacity.reservations import find_short_links, restore_reservations
 from relaytree.planning.demand.demand import Demand
-from relaytree.planning.demand.envelope_grants import EnvelopeGrants
+from relaytree.planning.demand.descriptors import ChannelDescriptors
 from relaytree.planning.failures.disconnected_pairs import DisconnectedPairs
 from relaytree.planning.failures.lost_origins import LostOrigins
 from relaytree.planning.failures.slow_links import SlowLinks
@@ -33,9 +32,6 @@ from relaytree.planning.tables.state import DRAINED, PINNED, REQUESTED, STALE, S
 # A small first plan chooses every relay again. In a large one, the loads balance in a single pass.
 _REFINEMENT_COUNT, _MAX_REFINED_PAIR_COUNT = 2, 100_000
 _MAX_SHORTAGE_ROUND_COUNT = 3
-# A full plan keeps this share of the links' extra rate for aligned keyframes, and raises it again where required.
-_ALIGNED_RETENTION = 0.8
-_MIN_ALIGNED_SHARE = 0.2
 _SHUFFLE_SEED = 1
 # A plan with more branches sizes its headroom in steps of about 0.3 s, between which epochs pass.
 BRANCHES_PER_SIZING_STEP = 4_000_000
@@ -46,13 +42,15 @@ class Planner:
     def __init__(self, topology: Topology, saved_plan: Plan, settings: PlannerSettings, strategy: Strategy) -> None:
         """Continue from `saved_plan`, whose topology may have fewer sites, nodes and channels than `topology`."""
         self._settings, self._rng = settings, np.random.default_rng(_SHUFFLE_SEED)
-        self.network = Network(topology, saved_plan.envelopes)
+        self.network = Network(topology, saved_plan.descriptors)
         self.demand = Demand(self.network)
         self.graph = SiteGraph(self.network, settings)
         self.editor = TreeEditor(self.network, self.graph, settings, strategy)
         self.resolver = CongestionResolver(self.network, self.graph, self.demand, self.editor)
         self.router = Router(self.network, self.graph, self.demand, self.editor, self.resolver)
-        self.envelope_grants = EnvelopeGrants(self.network, self.editor, self.router, saved_plan.envelopes)
+        self.descriptors = ChannelDescriptors(
+            self.network, self.demand, self.editor, self.router, saved_plan.descriptors
+        )
         self._saved_state, self._encoded_state = decode_state(saved_plan.planner_state), saved_plan.planner_state
         retained_nodes = self._saved_state.retained_nodes
         self.lost_origins = LostOrigins(self.network, self.demand, self.editor, saved_plan.lost_nodes, retained_nodes)
@@ -178,13 +176,6 @@ class Planner:
         returned_nodes = [node for node in saved_plan.lost_nodes if ranks[node] < UNUSABLE]
         self.demand.is_changed |= (state.flags[:, returned_nodes] & REQUESTED).any(axis=1)
 
-    def update_alignment(self, aligned_origins: frozenset[int]) -> None:
-        """Size all links for aligned keyframes if these origins have enough of the channels, and the plan is large."""
-        channels = self.network.state.channels
-        is_played = channels["branch_count"].sum() <= self._settings.max_aligned_branch_count
-        aligned_count = np.isin(channels["origin"], list(aligned_origins)).sum()
-        self.network.has_aligned_keyframes = not is_played and aligned_count > _MIN_ALIGNED_SHARE * len(channels)
-
     def serve_changed_demand(self) -> None:
         channels, is_incremental = self.demand.pop_changed_channels()
         self.router.serve_channels(channels, is_incremental=is_incremental)
@@ -245,10 +236,6 @@ class Planner:
 
     def _iterate_sizing_attempt(self, is_full: bool, step_count: int) -> Iterator[None]:
         branches, self.demand.changed_pair_count = list_branches(self.network), 0
-        if is_full:
-            self.network.links["aligned_factor"] = 1 + (self.network.links["aligned_factor"] - 1) * _ALIGNED_RETENTION
-        if len(branches) <= self._settings.max_aligned_branch_count:
-            correct_aligned_delays(self.network, branches)
         is_short = yield from self._iterate_protection(branches, None, step_count)
         for _ in range(_MAX_SHORTAGE_ROUND_COUNT * is_full):
             if not is_short.any():

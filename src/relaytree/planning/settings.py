@@ -22,8 +22,5 @@ class PlannerSettings:
     max_relays_per_site: int = 32
     # Standing headroom admits the joins that are forecast for this time without a new epoch. 0 reserves none.
     join_horizon_s: float = 20.0
-    # Plans up to this size are checked frame by frame with aligned keyframes, and their late paths get more rate.
-    # The check takes seconds for a larger plan and would delay its joins; see journal/aligned-keyframes.md.
-    max_aligned_branch_count: int = 20_000
     # How much longer than planned a hop may take on a busy host. A larger margin gives shallower, costlier trees.
     hop_margin_ms: float = DEDICATED_HOST_HOP_MARGIN_MS

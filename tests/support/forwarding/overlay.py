@@ -17,7 +17,7 @@ from relaytree.model.node_plan import (
     SiteUpdate,
     encode_directory,
 )
-from relaytree.model.sizing import compute_channel_load, compute_declared_envelope
+from relaytree.model.sizing import compute_channel_load, compute_declared_descriptor
 from relaytree.model.topology import Channel, Node
 from relaytree.node.viewers.viewer import Viewer
 from tests.support.forwarding.checks import RecordingSink, require
@@ -54,7 +54,7 @@ def create_update(
 
 def compute_limit_kbps(channel: Channel, channel_count: int = 1) -> int:
     """Return the lowest limit that admits `channel_count` channels like `channel`."""
-    load = add_load(NO_LOAD, compute_channel_load(compute_declared_envelope(channel)), channel_count)
+    load = add_load(NO_LOAD, compute_channel_load(compute_declared_descriptor(channel)), channel_count)
     return compute_link_requirement_kbps(Link(0, 0, 0, 0, 0, QUEUE_DELAY_MS, HOP_DELAY_MS), load)
 
 

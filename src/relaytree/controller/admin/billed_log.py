@@ -153,7 +153,7 @@ def replay_log(log: Log) -> tuple[Ledger, Plan | None]:
 def compute_channel_shares(plan: Plan, demand: DemandRows) -> NDArray[np.float32]:
     """Divide each link's cost among its channels by their rates. Links that carry none belong to no channel."""
     topology, link_count = plan.topology, len(plan.links)
-    rates_kbps = np.array([plan.get_envelope(channel).rate_kbps for channel in range(len(topology.channels))])
+    rates_kbps = np.array([plan.get_descriptor(channel).mean_kbps for channel in range(len(topology.channels))])
     is_served = ~find_refused_pairs(plan, demand.channels, demand.edges)
     link_keys, branches = compute_table_keys(plan.links), []
     for first_channel, parents in iterate_used_parents(plan, demand.channels[is_served], demand.edges[is_served]):
@@ -169,7 +169,7 @@ def compute_channel_shares(plan: Plan, demand: DemandRows) -> NDArray[np.float32
 
 def _check_entry_version(entry: bytes) -> None:
     """Stop with status 2, which a service manager does not answer with a restart."""
-    if entry[0] != ENTRY_VERSION:
+    if entry[0] > ENTRY_VERSION:
         raise InputError(f"the log has a plan entry of version {entry[0]}; this release reads version {ENTRY_VERSION}")
 
 

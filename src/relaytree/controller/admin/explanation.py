@@ -66,7 +66,7 @@ def _trace_path(plan: Plan, channel: int, edge: int, is_backup: bool) -> list[Ho
     """Return the hops from the origin, or nothing unless each of them has a reserved link."""
     topology, pricing = plan.topology, LinkPricing(plan.topology)
     parents = compute_parents(plan, np.array([channel]), is_backup)[0].tolist()
-    envelope = plan.get_envelope(channel)
+    mean_kbps = plan.get_descriptor(channel).mean_kbps
     hops: list[Hop] = []
     node = edge
     while node != topology.channels[channel].origin:
@@ -78,7 +78,7 @@ def _trace_path(plan: Plan, channel: int, edge: int, is_backup: bool) -> list[Ho
         link = Link(*rows[0].tolist())
         price = float(pricing.compute_costs(rows["source"], rows["target"], np.array([1000]))[0])
         names = topology.nodes[link.source].name, topology.nodes[node].name
-        cost = price * envelope.rate_kbps / 1000
+        cost = price * mean_kbps / 1000
         hops.append(Hop(*names, round(link.hop_delay_ms, 2), price, cost, link.reserved_kbps / 1000))
         node = link.source
     return hops[::-1]

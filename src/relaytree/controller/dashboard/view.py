@@ -38,7 +38,7 @@ class SiteTraffic:
         viewer_counts = np.bincount(pair_keys, demand.viewer_counts, site_count * channel_count)
         self.viewer_counts = viewer_counts.reshape(site_count, channel_count)
         self.branches = self._find_branches()
-        rates_kbps = [plan.get_envelope(channel).rate_kbps for channel in range(channel_count)]
+        rates_kbps = [plan.get_descriptor(channel).mean_kbps for channel in range(channel_count)]
         channels, source_sites, target_sites = self.branches.T
         self.traffic_mbps = self._sum_by_trunk(source_sites, target_sites, np.array(rates_kbps)[channels])
         link_sites = self.node_sites[plan.links["source"]], self.node_sites[plan.links["target"]]

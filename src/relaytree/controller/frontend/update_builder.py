@@ -26,7 +26,7 @@ class _ChangedKeys:
     local_tree_sites: frozenset[int]
     link_keys: NDArray[np.uint32]
     refusal_keys: NDArray[np.uint32]
-    envelope_channels: tuple[int, ...]
+    descriptor_channels: tuple[int, ...]
 
 
 class UpdateBuilder:
@@ -53,7 +53,7 @@ class UpdateBuilder:
             local_tree_sites=frozenset(site for site, update in delta.sites.items() if update.local_trees is not None),
             link_keys=get_changed_keys(self.plan.links, delta.links),
             refusal_keys=get_changed_keys(self.plan.refusals, delta.refusals),
-            envelope_channels=tuple(delta.envelopes),
+            descriptor_channels=tuple(delta.descriptors),
         )
         self._history.append(keys)
         link_ends = _sort_distinct(keys.link_keys.view(np.uint16))
@@ -79,9 +79,11 @@ class UpdateBuilder:
             site=None if compressed_site else changes.get_site_update(site),
             compressed_site=compressed_site,
             links=changes.get_links(node),
-            envelopes=changes.envelopes,
+            descriptors=changes.descriptors,
             refusals=changes.describe_refusals(node),
             origin_start=plan.origin_starts.get(node),
+            is_drained=node in plan.directives.drained_nodes,
+            is_topology_changing=plan.directives.capacity_change is not None,
         )
 
     def _load_topology(self) -> None:
@@ -103,14 +105,14 @@ class _Changes:
         if history is None:
             links, self._refusals = plan.links, plan.refusals
             self._is_refused = np.ones(len(plan.refusals), np.bool_)
-            self.envelopes = plan.envelopes
+            self.descriptors = plan.descriptors
         else:
             links, _ = _select_changed_rows(plan.links, [keys.link_keys for keys in history])
             self._refusals, self._is_refused = _select_changed_rows(
                 plan.refusals, [keys.refusal_keys for keys in history]
             )
-            self.envelopes = {
-                channel: plan.envelopes[channel] for keys in history for channel in keys.envelope_channels
+            self.descriptors = {
+                channel: plan.descriptors[channel] for keys in history for channel in keys.descriptor_channels
             }
         node_bounds = np.arange(len(plan.topology.nodes) + 1)
         link_ends = np.concatenate([links["source"], links["target"]])

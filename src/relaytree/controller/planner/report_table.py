@@ -99,10 +99,16 @@ def find_report_error(report: SequencedReport, node: int, topology: Topology) ->
         return f"viewer counts must be packed as pairs of {_PAIR_SIZE_BYTES} bytes"
     if counts and topology.nodes[node].role != "edge":
         return "an origin has viewer counts"
-    words, envelopes = memoryview(counts).cast("I"), state.requested_envelopes
-    channels = [*words[::2], *state.blocked_channels, *state.detoured_channels, *envelopes]
-    nodes = [*state.excess_kbps, *state.closed_sources, *state.suspected_sources, *state.slow_sources_ms]
-    integers = [state.child_subscription_count, *words[1::2], *state.excess_kbps.values()]
+    words, descriptors = memoryview(counts).cast("I"), state.descriptors
+    channels = [*words[::2], *state.blocked_channels, *state.detoured_channels, *state.published_channels, *descriptors]
+    nodes = [
+        *state.excess_kbps,
+        *state.floor_kbps,
+        *state.closed_sources,
+        *state.suspected_sources,
+        *state.slow_sources_ms,
+    ]
+    integers = [state.child_subscription_count, *words[1::2], *state.excess_kbps.values(), *state.floor_kbps.values()]
     nodes += state.replay_kbps
     integers += state.replay_kbps.values()
     for name, values, limit in (
@@ -114,12 +120,12 @@ def find_report_error(report: SequencedReport, node: int, topology: Topology) ->
         if values and (min(values) < 0 or max(values) >= limit):
             return f"a {name} is outside the range from 0 to {limit - 1}"
     measurements = list(state.slow_sources_ms.values())
-    for channel, envelope in envelopes.items():
+    for channel, descriptor in descriptors.items():
         if topology.channels[channel].origin != node:
-            return f"an envelope is requested for channel {channel} of another origin"
-        measurements += envelope.rate_kbps, envelope.burst_bytes
+            return f"a descriptor is reported for channel {channel} of another origin"
+        measurements += descriptor.mean_kbps, descriptor.burst_kbit, descriptor.deviation_kbps
     if not all(0 <= value < _MAX_INTEGER for value in measurements):
-        return f"a delay or an envelope is not a number from 0 to {_MAX_INTEGER}"
+        return f"a delay or a descriptor is not a number from 0 to {_MAX_INTEGER}"
     return None
 
 

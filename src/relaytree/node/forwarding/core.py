@@ -188,13 +188,13 @@ class ForwardingCore:
         plan.apply_update(update)
         node.epoch_time_s = node.clock()
         node.environment.record_event("epoch_adopted", epoch=update.epoch, epoch_hash=update.epoch_hash)
-        have_envelopes_changed = bool(update.envelopes) or update.directory is not None or update.base_epoch is None
+        have_envelopes_changed = bool(update.descriptors) or update.directory is not None or update.base_epoch is None
         for channel in self._select_affected_channels(update):
             self._apply_route(channel)
         self.links.handle_epoch(bool(update.links), have_envelopes_changed)
         if have_envelopes_changed:
             self._origin.handle_epoch()
-        if update.links or update.envelopes:  # The planner revokes an envelope that an unreported join cannot carry.
+        if update.links or update.descriptors:  # The planner revokes an envelope that an unreported join cannot carry.
             node.report_callback()
         node.environment.schedule_processing()
 

@@ -69,7 +69,7 @@ class DownstreamManager:
         if have_envelopes_changed:
             link.load = admission.NO_LOAD
             for index, downstream in link.downstreams.items():
-                downstream.load = compute_channel_load(self._node.plan.get_envelope(index))
+                downstream.load = compute_channel_load(self._node.plan.get_descriptor(index))
                 link.load = admission.add_load(link.load, downstream.load)
         self._update_rate(link)
 
@@ -151,7 +151,7 @@ class DownstreamManager:
         if refusal is not None:
             self._send_refusal(link, request.channel, request.subscription_id, refusal)
             return None
-        load = compute_channel_load(node.plan.get_envelope(request.channel))
+        load = compute_channel_load(node.plan.get_descriptor(request.channel))
         total_load = admission.add_load(link.load, load)
         if (refusal := self._check_capacity(link, total_load, kind)) is not None:
             self._send_refusal(link, request.channel, request.subscription_id, refusal)

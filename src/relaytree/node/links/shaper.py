@@ -12,7 +12,7 @@ from collections.abc import Callable, Mapping, Sequence
 from typing import Protocol
 
 from relaytree.model.records import KEYFRAME_FLAG
-from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, Load
+from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, Load, compute_burst_kbit
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.interface import Buffer
 from relaytree.node.links.wire import (
@@ -141,8 +141,8 @@ class Shaper:
     def set_load(self, load: Load) -> None:
         """Set the summed load of the live channels, for which low-priority frames leave tokens."""
         self._live_rate = load[0] * 125
-        self._typical_burst_bytes = math.sqrt(max(load[2], 0.0)) * 125
-        self._live_burst_bytes = load[1] * 125 + self._live_rate * JITTER_DURATION_S
+        self._typical_burst_bytes = compute_burst_kbit(load) * 125
+        self._live_burst_bytes = 2 * self._typical_burst_bytes + self._live_rate * JITTER_DURATION_S
 
     def set_rate(self, rate_kbps: int) -> None:
         if rate_kbps == self.rate_kbps:

@@ -4,8 +4,7 @@ A link is reserved for little more than its mean rate, so the backlog that one s
 frame for minutes. The sender asks the planner for rate to drain it, and its descendants ask at the same time.
 """
 
-import math
-
+from relaytree.model.sizing import compute_burst_kbit
 from relaytree.node.forwarding.state import NodeState, OutgoingLink, Phase
 from relaytree.node.links.wire import FRAME_ROUTING_HEADER, encode_message
 from relaytree.node.recovery.missing_frames import REPAIR_DURATION_S
@@ -37,7 +36,7 @@ def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:
         return
     excess_s = shaper.backlog_bytes / bucket.rate - link.row.queue_delay_ms / 1000
     # Behind an empty bucket a keyframe is a backlog too, but one that drains before the next keyframe.
-    stale_s = max(STALE_BACKLOG_S, KEYFRAME_MARGIN * math.sqrt(max(link.load[2], 0.0)) * 125 / bucket.rate)
+    stale_s = max(STALE_BACKLOG_S, KEYFRAME_MARGIN * compute_burst_kbit(link.load) * 125 / bucket.rate)
     if excess_s < BACKLOG_TOLERANCE_S:
         link.short_backlog_time_s = now_s
     is_standing = now_s >= link.short_backlog_time_s + BACKLOG_DURATION_S or excess_s > 2 * stale_s

@@ -32,7 +32,8 @@ def handle_catch_up(node: NodeState, channel: Channel, notice: CatchUp) -> None:
         return
     channel.catch_up_time_s, channel.catch_up_duration_ms = now_s + REQUEST_INTERVAL_S, notice.duration_ms
     for downstream in channel.get_granted_downstreams():
-        rate_kbps, burst_kbit, _ = downstream.load  # Any of the late frames may be a keyframe.
+        # Any of the late frames may be a keyframe.
+        rate_kbps, burst_kbit = downstream.load[0], node.plan.get_descriptor(channel.index).burst_kbit
         request_link_rate(node, downstream.link, rate_kbps * notice.duration_ms / 1000 + burst_kbit)
         downstream.link.shaper.send_first(encode_message(notice))
 
@@ -45,7 +46,7 @@ def request_replay_rate(node: NodeState, downstream: Downstream, frame_count: in
     duration_s = frame_count / node.plan.directory.channels[channel.index].fps
     if not 0 < duration_s <= _MAX_REPLAY_AGE_S:
         return
-    rate_kbps, burst_kbit, _ = downstream.load
+    rate_kbps, burst_kbit = downstream.load[0], node.plan.get_descriptor(channel.index).burst_kbit
     size_kbit = rate_kbps * min(duration_s, REPLAY_DURATION_S)
     has_viewer_replay = downstream.after_sequence != downstream.repair_sequence
     if has_viewer_replay or now_s >= channel.repair_deadline_s:  # A viewer's replay often begins with a keyframe.

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import INGRESS, NO_NODE
-from relaytree.model.sizing import REPLAY_DURATION_S
+from relaytree.model.sizing import LOAD_FIELDS, REPLAY_DURATION_S
 from relaytree.planning.failures.disconnected_pairs import HealDemand
 from relaytree.planning.jit.parallel import map_batches
 from relaytree.planning.jit.prefetch import prefetch
@@ -70,10 +70,8 @@ _BACKUP_NODE_DTYPE = create_dtype(
     standby="u2",  # The site's main standby if it relays nothing, else NO_NODE.
     is_usable="?",
 )
-_BACKUP_LINK_DTYPE = create_dtype(
-    **dict.fromkeys(("rate_kbps", "burst_kbit", "squared_burst", *FAILURE_FIELDS), "f4"), is_short="?"
-)
-_WORST_JOINS_DTYPE = create_dtype(rate_kbps="f8", squared_burst="f8", density="f8")
+_BACKUP_LINK_DTYPE = create_dtype(**dict.fromkeys(LOAD_FIELDS + FAILURE_FIELDS, "f4"), is_short="?")
+_WORST_JOINS_DTYPE = create_dtype(rate_kbps="f8", total="f8", density="f8")
 _EDGE_JOINS_DTYPE = create_dtype(**dict.fromkeys((*JOIN_SUM_FIELDS, *JOIN_MAX_FIELDS, "arrival_share"), "f4"))
 
 
@@ -156,12 +154,12 @@ def _prepare_link(state: State, source: int, target: int) -> int:
 
 
 @kernel
-def _size_with_failure(link: Record, headroom: Record, rate_kbps: float, burst_kbit: float, squared: float) -> float:
+def _size_with_failure(link: Record, headroom: Record, rate_kbps: float, burst_power: float, variance: float) -> float:
     """Return the requirement of `link` with this added load, under the worst failure."""
     required_kbps: float = size_link(
         link.rate_kbps + headroom.worst_rate_kbps + rate_kbps,
-        link.burst_kbit + headroom.worst_burst_kbit + burst_kbit,
-        link.squared_burst + headroom.worst_squared_burst + squared,
+        link.burst_power + headroom.worst_burst_power + burst_power,
+        link.variance + headroom.worst_variance + variance,
         to_float(link.queue_delay_ms),
     )
     return required_kbps
@@ -257,15 +255,15 @@ def _replay_failures(
                         touched_links[touched_count] = path[step, 1]
                         touched_count += link.rate_kbps == 0
                         link.rate_kbps += channel.rate_kbps
-                        link.burst_kbit += channel.burst_kbit
-                        link.squared_burst += channel.burst_kbit * channel.burst_kbit
-        # A requirement is the largest of three terms, one for each element of a load, so their maxima cover every case.
+                        link.burst_power += channel.burst_power
+                        link.variance += channel.variance
+        # A requirement is monotone in each element of a load, so their maxima cover every failure.
         for position in range(touched_count):
             link = links[touched_links[position]]
             link.worst_rate_kbps = max(link.worst_rate_kbps, link.rate_kbps)
-            link.worst_burst_kbit = max(link.worst_burst_kbit, link.burst_kbit)
-            link.worst_squared_burst = max(link.worst_squared_burst, link.squared_burst)
-            link.rate_kbps = link.burst_kbit = link.squared_burst = 0.0
+            link.worst_burst_power = max(link.worst_burst_power, link.burst_power)
+            link.worst_variance = max(link.worst_variance, link.variance)
+            link.rate_kbps = link.burst_power = link.variance = 0.0
 
 
 @entry_kernel
@@ -279,13 +277,13 @@ def _size_protection(state: State, link_indexes: Positions) -> None:
 
 
 @inline_kernel
-def _add_join(joins: Record, rate_kbps: float, burst_kbit: float, burst_s: float, probability: Any) -> None:
+def _add_join(joins: Record, rate_kbps: float, burst_density: float, variance_density: float, probability: Any) -> None:
     joins.join_mean_kbps += probability * rate_kbps
     joins.join_variance += probability * rate_kbps * rate_kbps
     joins.join_total_kbps += rate_kbps
     joins.join_max_rate_kbps = max(joins.join_max_rate_kbps, rate_kbps)
-    joins.join_max_burst_kbit = max(joins.join_max_burst_kbit, burst_kbit)
-    joins.join_max_burst_s = max(joins.join_max_burst_s, burst_s)
+    joins.join_max_burst_density = max(joins.join_max_burst_density, burst_density)
+    joins.join_max_variance_density = max(joins.join_max_variance_density, variance_density)
 
 
 @inline_kernel
@@ -293,8 +291,8 @@ def _get_load(channel: Record) -> tuple[Any, Any, Any]:
     """Return the first three values of `_add_join` in the width of the sums."""
     return (
         np.float32(channel.rate_kbps),
-        np.float32(channel.burst_kbit),
-        np.float32(channel.burst_kbit / channel.rate_kbps),
+        np.float32(channel.burst_power / channel.rate_kbps),
+        np.float32(channel.variance / channel.rate_kbps),
     )
 
 
@@ -318,19 +316,21 @@ def iterate_join_headroom(network: Network, arrivals: Rates, step_count: int) ->
 
 
 def _tabulate_worst_joins(channels: Records) -> Records:
-    """Return the running sums of the channels' loads, those with the most squared burst per rate first."""
-    densities = channels["burst_kbit"] ** 2 / channels["rate_kbps"]
-    order, table = np.argsort(-densities, kind="stable"), np.empty(len(channels), _WORST_JOINS_DTYPE)
-    table["rate_kbps"], table["density"] = np.cumsum(channels["rate_kbps"][order]), densities[order]
-    table["squared_burst"] = np.cumsum(channels["burst_kbit"][order] ** 2)
-    return table
+    """Return the running sums of the burst powers (row 0) and the variances, by descending value per rate."""
+    tables = np.empty((2, len(channels)), _WORST_JOINS_DTYPE)
+    for table, field in zip(tables, LOAD_FIELDS[1:], strict=True):
+        densities = channels[field] / channels["rate_kbps"]
+        order = np.argsort(-densities, kind="stable")
+        table["rate_kbps"], table["density"] = np.cumsum(channels["rate_kbps"][order]), densities[order]
+        table["total"] = np.cumsum(channels[field][order])
+    return tables
 
 
 @inline_kernel
-def _bound_squared_burst(worst_joins: Records, rate_kbps: float) -> float:
+def _bound_total(worst_joins: Records, rate_kbps: float, max_density: float) -> float:
     """Return an upper bound for distinct channels with this summed rate: the optimum of the fractional knapsack."""
     row = worst_joins[np.searchsorted(worst_joins["rate_kbps"][:-1], rate_kbps)]
-    return to_float(row.squared_burst - row.density * (row.rate_kbps - rate_kbps))
+    return to_float(min(row.total - row.density * (row.rate_kbps - rate_kbps), rate_kbps * max_density))
 
 
 @entry_kernel
@@ -349,7 +349,7 @@ def _sum_joins(
                 state.flags[channel_index],
                 state.parents[channel_index],
             )
-            rate_kbps, burst_kbit, burst_s = _get_load(channel)
+            rate_kbps, burst_density, variance_density = _get_load(channel)
             for site in range(len(sites)):
                 sites[site].arrival_count, sources[channel_index, site] = 0.0, NO_NODE
             for site in range(len(sites)):
@@ -361,7 +361,11 @@ def _sum_joins(
                     if not flags[edge] & ACTIVE and parents[edge] != NO_NODE:
                         site_share += item.arrival_share
                         _add_join(
-                            item, rate_kbps, burst_kbit, burst_s, min(arrival_count * item.arrival_share, np.float32(1))
+                            item,
+                            rate_kbps,
+                            burst_density,
+                            variance_density,
+                            min(arrival_count * item.arrival_share, np.float32(1)),
                         )
                 # The inactive ancestors of a main standby are main standbys too.
                 while node != channel.origin and not flags[node] & ACTIVE and parents[node] != NO_NODE:
@@ -388,11 +392,12 @@ def _size_joins(
             )
             headroom.join_mean_kbps, headroom.join_variance = item.join_mean_kbps, item.join_variance
             headroom.join_total_kbps, headroom.join_max_rate_kbps = item.join_total_kbps, item.join_max_rate_kbps
-            headroom.join_max_burst_kbit, headroom.join_max_burst_s = item.join_max_burst_kbit, item.join_max_burst_s
+            headroom.join_max_burst_density = item.join_max_burst_density
+            headroom.join_max_variance_density = item.join_max_variance_density
     # The links into one block of sites stay in the cache.
     for first_site in range(0, sources.shape[1], _SITES_PER_BLOCK):
         for channel_index in range(len(sources)):
-            rate_kbps, burst_kbit, burst_s = _get_load(state.channels[channel_index])
+            rate_kbps, burst_density, variance_density = _get_load(state.channels[channel_index])
             for site in range(first_site, min(first_site + _SITES_PER_BLOCK, sources.shape[1])):
                 if sources[channel_index, site] != NO_NODE:
                     index = _prepare_link(
@@ -401,8 +406,8 @@ def _size_joins(
                     _add_join(
                         headrooms[index],
                         rate_kbps,
-                        burst_kbit,
-                        burst_s,
+                        burst_density,
+                        variance_density,
                         min(arrivals[channel_index, site], np.float32(1)),
                     )
     for index in range(1, state.counters[LINK_COUNT]):
@@ -422,9 +427,9 @@ def _size_join_headroom(link: Record, headroom: Record, min_count: int, worst_jo
 
 @inline_kernel
 def _compute_join_kbps(link: Record, headroom: Record, rate_kbps: float, worst_joins: Records) -> float:
-    burst_kbit = rate_kbps * headroom.join_max_burst_s
-    squared_burst = min(burst_kbit * headroom.join_max_burst_kbit, _bound_squared_burst(worst_joins, rate_kbps))
-    required_kbps = _size_with_failure(link, headroom, rate_kbps, burst_kbit, squared_burst)
+    burst_power = _bound_total(worst_joins[0], rate_kbps, headroom.join_max_burst_density)
+    variance = _bound_total(worst_joins[1], rate_kbps, headroom.join_max_variance_density)
+    required_kbps = _size_with_failure(link, headroom, rate_kbps, burst_power, variance)
     return to_float(max(math.ceil(required_kbps) + 1 - link.required_kbps - headroom.protection_kbps, 0.0))
 
 

@@ -28,7 +28,7 @@ from relaytree.planning.tables.state import (
 # The stages up to `_RESUME` divide the capacities among the limits, and the others divide them again among the
 # reservations. The requests of `REQUIRED` and `RESERVED` are granted already.
 STAGE_COUNT = 15
-REQUIRED, _ALIGNED, _PROTECTION, _MIN_REPLAY, _JOIN, _LEASE, _REPLAY, _HEAL, _RESUME = range(9)
+REQUIRED, _FLOOR, _PROTECTION, _MIN_REPLAY, _JOIN, _LEASE, _REPLAY, _HEAL, _RESUME = range(9)
 RESERVED, _RAISE, _HEADROOM, _SHORTER_QUEUE, _HEAL_RESERVATION, _RESUME_RESERVATION = range(_RESUME + 1, STAGE_COUNT)
 # A viewer waits for a replay, so up to this multiple of a link's traffic, it precedes the other links' join headroom.
 _MIN_REPLAY_FACTOR = 2.0
@@ -54,7 +54,7 @@ class RateInputs(NamedTuple):
     links: Records
     headrooms: Records
     ledger: Records
-    aligned_kbps: Floats
+    floor_kbps: Floats
     replay_kbps: Floats
     overlap_kbps: Floats
     overlap_counts: NDArray[np.intp]
@@ -67,7 +67,7 @@ class RateInputs(NamedTuple):
 
 class _LinkRates(NamedTuple):
     required_kbps: float
-    aligned_kbps: float
+    floor_kbps: float
     protection_kbps: float
     overlap_kbps: float
     lease_kbps: float
@@ -97,21 +97,22 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     is_joinable = source.can_send_joins & target.can_receive_joins & hop.can_send_joins
     requests_kbps[REQUIRED] = required_kbps = link.required_kbps * is_usable
     overlap_kbps = required_kbps if inputs.overlap_counts[row] == link.branch_count else inputs.overlap_kbps[row]
-    aligned_kbps = inputs.aligned_kbps[row] * is_usable - required_kbps
-    aligned_kbps = _grant_rate(inputs, link, requests_kbps, _ALIGNED, aligned_kbps)
+    floor_kbps = inputs.floor_kbps[row] * (is_usable and ledger.limit_kbps > 0) - required_kbps
+    floor_kbps = _grant_rate(inputs, link, requests_kbps, _FLOOR, floor_kbps)
     protection_kbps = np.ceil(to_float(headroom.protection_kbps)) * is_usable
     protection_kbps = _grant_rate(inputs, link, requests_kbps, _PROTECTION, protection_kbps)
     full_join_kbps = np.ceil(to_float(headroom.join_kbps))
     replay_kbps = inputs.replay_kbps[row] * (is_usable and ledger.limit_kbps > 0)
     min_replay_kbps = min(replay_kbps, _MIN_REPLAY_FACTOR * link.rate_kbps)
-    min_replay_kbps -= required_kbps + aligned_kbps + protection_kbps + full_join_kbps
+    min_replay_kbps -= required_kbps + floor_kbps + protection_kbps + full_join_kbps
     min_replay_kbps = _grant_rate(inputs, link, requests_kbps, _MIN_REPLAY, min_replay_kbps)
     join_kbps = _grant_rate(inputs, link, requests_kbps, _JOIN, full_join_kbps * is_joinable)
-    target_kbps = required_kbps + aligned_kbps + protection_kbps + join_kbps
+    target_kbps = required_kbps + floor_kbps + protection_kbps + join_kbps
     lease_kbps = max(np.floor(target_kbps - overlap_kbps), ledger.lease_kbps * (is_usable and not inputs.is_renewing))
     target_kbps += _grant_rate(inputs, link, requests_kbps, _LEASE, lease_kbps - target_kbps)
     join_limit_kbps = target_kbps  # Without failure spare, joins may use all but the temporary rate for replay.
-    if protection_kbps > 0:
+    has_spare = protection_kbps + floor_kbps > 0
+    if has_spare:
         join_limit_kbps = np.ceil(link.rate_kbps + (join_kbps + 1) / (full_join_kbps + 1) * headroom.join_rate_kbps)
     target_kbps += min(min_replay_kbps, max(replay_kbps - target_kbps, 0.0))
     target_kbps += _grant_rate(inputs, link, requests_kbps, _REPLAY, replay_kbps - target_kbps)
@@ -143,13 +144,13 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     heal_kbps -= max(target_kbps - reserved_kbps, 0.0)
     if headroom.heal_rate_kbps > 0 and heal_kbps >= 0 and join_kbps == full_join_kbps:
         heal_rate_kbps = np.floor((heal_kbps + 1) / (full_heal_kbps + 1) * np.ceil(headroom.heal_rate_kbps))
-        join_limit_kbps += heal_rate_kbps if protection_kbps > 0 else heal_kbps
+        join_limit_kbps += heal_rate_kbps if has_spare else heal_kbps
     target_kbps += resume_kbps
     missing_kbps = min(target_kbps - reserved_kbps, resume_kbps)
     reserved_kbps += _grant_rate(inputs, link, requests_kbps, _RESUME_RESERVATION, missing_kbps)
     return _LinkRates(
         required_kbps,
-        aligned_kbps,
+        floor_kbps,
         protection_kbps,
         overlap_kbps,
         lease_kbps,
@@ -238,7 +239,7 @@ def write_rates(
 @inline_kernel
 def _write_components(rates: _LinkRates, rate_kbps: float, components_kbps: Rates) -> None:
     traffic_kbps, lower_kbps = max(rate_kbps - rates.overlap_kbps, 0.0), 0.0
-    steady_kbps = max(rates.required_kbps + rates.aligned_kbps - rates.overlap_kbps, traffic_kbps)
+    steady_kbps = max(rates.required_kbps + rates.floor_kbps - rates.overlap_kbps, traffic_kbps)
     # A lease above the current requirement is headroom for joins. The remainder waits for a move or a release.
     protected_kbps, leased_kbps = steady_kbps + rates.protection_kbps, rates.target_kbps - rates.overlap_kbps
     for column, level_kbps in enumerate((traffic_kbps, steady_kbps, protected_kbps, leased_kbps, rates.reserved_kbps)):

@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 
 from relaytree.model.plan import LINK_DTYPE, Table
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES
-from relaytree.planning.capacity.aligned_keyframes import compute_aligned_rates_kbps
 from relaytree.planning.capacity.link_rates import (
     MAX_HEAL_UTILIZATION,
     RESOURCE_DTYPE,
@@ -30,6 +29,8 @@ from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import UNUSABLE, Positions
 
 _MIN_LINKS_PER_THREAD = 50_000
+
+ReportedRates = dict[int, dict[int, int]]  # In kbit/s, by source and then by target.
 
 
 @dataclass
@@ -55,7 +56,7 @@ def find_short_links(network: Network) -> NDArray[np.bool_]:
     """Return whether each link's failure spare exceeds what the capacities leave."""
     state, links = network.state, network.links
     spare_kbps = state.headrooms["protection_kbps"][: len(links)].astype(np.float64)
-    rates_kbps = np.maximum(links["required_kbps"], compute_aligned_rates_kbps(network)) + spare_kbps
+    rates_kbps = links["required_kbps"] + spare_kbps
     is_node_full = np.bincount(links["source"], rates_kbps, len(state.nodes)) > state.nodes["egress_kbps"]
     is_hop_full = np.bincount(links["hop"], rates_kbps, len(state.hops)) > state.hops["capacity_kbps"]
     return np.asarray((spare_kbps > 0) & (is_node_full[links["source"]] | is_hop_full[links["hop"]]))
@@ -117,22 +118,28 @@ def _select_join_resources(network: Network) -> tuple[NDArray[np.bool_], NDArray
     return np.append(can_send, has_hop), np.append(is_present, has_hop)
 
 
-def _create_rate_inputs(network: Network, is_renewing: bool, replay_kbps: dict[int, dict[int, int]]) -> RateInputs:
+def _tabulate_rates(network: Network, rates_kbps: ReportedRates) -> Floats:
+    link_rates_kbps = np.zeros(network.link_count)
+    for source, by_target in rates_kbps.items():
+        link_rates_kbps[network.state.link_indexes[source, list(by_target)]] = list(by_target.values())
+    return link_rates_kbps
+
+
+def _create_rate_inputs(
+    network: Network, is_renewing: bool, replay_kbps: ReportedRates, floor_kbps: ReportedRates
+) -> RateInputs:
     state, link_count, overlaps = network.state, network.link_count, network.overlaps
     resources = np.zeros(len(state.nodes) + len(state.hops), RESOURCE_DTYPE)
     resources["is_usable"] = np.append(state.nodes["rank"] < UNUSABLE, state.hops["is_usable"])
     resources["can_send_joins"], resources["can_receive_joins"] = _select_join_resources(network)
-    link_replay_kbps = np.zeros(link_count)
-    for source, by_target in replay_kbps.items():
-        link_replay_kbps[state.link_indexes[source, list(by_target)]] = list(by_target.values())
     return RateInputs(
         nodes=state.nodes,
         hops=state.hops,
         links=network.links,
         headrooms=state.headrooms,
         ledger=state.ledger,
-        aligned_kbps=compute_aligned_rates_kbps(network),
-        replay_kbps=link_replay_kbps,
+        floor_kbps=_tabulate_rates(network, floor_kbps),
+        replay_kbps=_tabulate_rates(network, replay_kbps),
         overlap_kbps=np.asarray(np.bincount(overlaps["link"], overlaps["rate_kbps"], link_count), np.float64),
         overlap_counts=np.bincount(overlaps["link"], minlength=link_count),
         resources=resources,
@@ -143,14 +150,15 @@ def _create_rate_inputs(network: Network, is_renewing: bool, replay_kbps: dict[i
 
 
 def issue_reservations(
-    network: Network, epoch: int, is_renewing: bool, replay_kbps: dict[int, dict[int, int]]
+    network: Network, epoch: int, is_renewing: bool, replay_kbps: ReportedRates, floor_kbps: ReportedRates
 ) -> tuple[Table, NDArray[np.float32], bool]:
     """Set the limits of `epoch`. Returns its links, their components, and whether a raise waits for a release.
 
     A limit falls only if `is_renewing`, if the overlap of a move ends, or if other links require the capacity.
     `replay_kbps` has `NodeReport.replay_kbps` by source. It is never leased, so it ends when the report does.
+    `floor_kbps` has `NodeReport.floor_kbps` by source.
     """
-    inputs, all_rows = _create_rate_inputs(network, is_renewing, replay_kbps), np.arange(network.link_count)
+    inputs, all_rows = _create_rate_inputs(network, is_renewing, replay_kbps, floor_kbps), np.arange(network.link_count)
     capacities_kbps = np.append(network.state.nodes["egress_kbps"], network.state.hops["capacity_kbps"])
     keys, positions = np.empty_like(all_rows), np.empty_like(all_rows)
 

@@ -95,11 +95,9 @@ def _divide_slack(state: State, channel_index: int, mask: int, count: int) -> No
 
 
 @inline_kernel
-def _resize_link(
-    link: Record, sender: Record, hop: Record, rate_kbps: float, burst_kbit: float, queue_ms: float
-) -> bool:
+def _resize_link(link: Record, sender: Record, hop: Record, channel: Record, count: float, queue_ms: float) -> bool:
     """Size `link` for this queue delay and added load if its sender and hop have capacity, and return whether so."""
-    required_kbps = size_link_with(link, rate_kbps, burst_kbit, queue_ms)
+    required_kbps = size_link_with(link, channel, count, queue_ms)
     available_kbps = min(sender.egress_kbps - sender.used_kbps, hop.capacity_kbps - hop.used_kbps)
     if required_kbps - link.required_kbps > max(available_kbps, 0.0):
         return False
@@ -135,21 +133,21 @@ def admit_channel(state: State, channel_index: int, mask: int, options: Record) 
         sender, is_new = state.nodes[parent], not flags[node] & ACTIVE
         allowance_ms = to_float(math.floor(min(item.scale, hop.max_queue_delay_ms)))
         link.allowed_queue_ms = min(link.allowed_queue_ms, allowance_ms) if link.branch_count > 0 else allowance_ms
-        old_queue_ms, rate_kbps, burst_kbit = to_float(link.queue_delay_ms), channel.rate_kbps, channel.burst_kbit
+        old_queue_ms = to_float(link.queue_delay_ms)
         queue_ms = min(allowance_ms, old_queue_ms) if link.branch_count > 0 else allowance_ms
         if options.is_restoring and state.ledger[state.link_indexes[parent, node]].reserved_kbps > 0:
             queue_ms = old_queue_ms
         if is_new:
             # Where capacity is short, the link keeps its longer queue, and the path's unallocated slack covers it.
             if not (
-                _resize_link(link, sender, hop, rate_kbps, burst_kbit, queue_ms)
-                or _resize_link(link, sender, hop, rate_kbps, burst_kbit, old_queue_ms)
+                _resize_link(link, sender, hop, channel, 1.0, queue_ms)
+                or _resize_link(link, sender, hop, channel, 1.0, old_queue_ms)
             ):
                 continue
             flags[node] |= ACTIVE
             change_branch(state, channel_index, parent, node, 1)
         elif queue_ms < old_queue_ms:
-            _resize_link(link, sender, hop, 0.0, 0.0, queue_ms)
+            _resize_link(link, sender, hop, channel, 0.0, queue_ms)
         if link.queue_delay_ms != old_queue_ms:
             change = state.queue_changes[state.counters[QUEUE_CHANGE_COUNT]]
             change.link, change.queue_delay_ms = state.link_indexes[parent, node], old_queue_ms

@@ -145,7 +145,7 @@ class CongestionResolver:
     def _extend_trees(self, channels: NDArray[Any]) -> None:
         """Extend the trees of `channels` over the resources with capacity for the one with the largest keyframes."""
         graph, batch = self._graph, self._editor.describe_channels(channels)
-        largest_channel = channels[self._network.state.channels["burst_kbit"][channels].argmax()]
+        largest_channel = channels[self._network.state.channels["burst_power"][channels].argmax()]
         has_capacity, has_egress = self._find_open_resources(largest_channel, _CAUTIOUS)
         # A finite cost keeps the branches that the trees have on full trunks.
         is_full = ~(has_capacity & has_egress[graph.sources])
@@ -192,9 +192,11 @@ class CongestionResolver:
         """Return whether each trunk, and some sender of each site, has capacity for one more branch of `channel`."""
         network = self._network
         nodes, trunks, record = network.state.nodes, network.trunks, network.state.channels[channel]
-        rate_kbps, burst_kbit = record["rate_kbps"], record["burst_kbit"]
+        rate_kbps = record["rate_kbps"]
         if attempt == _CAUTIOUS:
-            rate_kbps = compute_required_kbps(rate_kbps, burst_kbit, burst_kbit**2, _TYPICAL_QUEUE_DELAY_MS)
+            rate_kbps = compute_required_kbps(
+                rate_kbps, record["burst_power"], record["variance"], _TYPICAL_QUEUE_DELAY_MS
+            )
         can_send = nodes["is_edge"] & (nodes["rank"] < UNUSABLE)
         can_send[record["origin"]] = True
         has_egress = network.sum_by_site(can_send & (nodes["egress_kbps"] - nodes["used_kbps"] > rate_kbps)) > 0

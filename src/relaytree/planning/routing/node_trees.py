@@ -103,7 +103,7 @@ def _expand_node(state: State, move: Record, sender: int, labels: Records, resou
                 continue
             link, link_count = state.links[state.link_indexes[sender, edge]], link_count + 1
             queue_ms = min(to_float(link.queue_delay_ms), max_queue_ms) if link.branch_count > 0 else max_queue_ms
-            growth_kbps = size_link_with(link, channel.rate_kbps, channel.burst_kbit, queue_ms) - link.required_kbps
+            growth_kbps = size_link_with(link, channel, 1.0, queue_ms) - link.required_kbps
             cost = _compute_growth_cost(resources[sender], growth_kbps)
             cost += _compute_growth_cost(resources[len(nodes) + hop_index], growth_kbps)
             cost += move.moved_branch_cost * _is_moved(target, sender)

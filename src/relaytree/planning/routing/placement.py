@@ -35,7 +35,6 @@ from relaytree.planning.tables.state import (
     State,
     inline_kernel,
     kernel,
-    size_link,
     to_float,
     to_int,
 )
@@ -175,10 +174,9 @@ def _select_relay(state: State, channel_index: int, site: int, sender: int, bran
         link = state.links[link_index]
         queue_ms = to_float(link.queue_delay_ms) if link.branch_count > 0 else _ESTIMATED_QUEUE_DELAY_MS
         queue_ms = min(queue_ms, _MAX_QUEUE_FRACTION * channel.delay_bound_ms**2 / DEFAULT_DELAY_BOUND_MS)
-        growth_kbps = size_link_with(link, channel.rate_kbps, channel.burst_kbit, queue_ms) - link.required_kbps
+        growth_kbps = size_link_with(link, channel, 1.0, queue_ms) - link.required_kbps
         if edge == loaded_relay and state.parents[channel_index, edge] == sender:
-            rest = link.rate_kbps - channel.rate_kbps, link.burst_kbit - channel.burst_kbit
-            rest_kbps = size_link(*rest, link.squared_burst - channel.burst_kbit**2, queue_ms)
+            rest_kbps = size_link_with(link, channel, -1.0, queue_ms)
             growth_kbps = link.required_kbps - rest_kbps * (link.branch_count > 1)
         elif options.move_cost == math.inf and channel.is_live:
             # Between two full plans, the rate that a departed channel has left is already billed.
@@ -335,7 +333,7 @@ def _index_sites(state: State, channel_index: int, site_tree: Indexes) -> int:
 
 @inline_kernel
 def _estimate_branch_kbps(state: State, channel: Record, options: Record) -> float:
-    single_kbps = size_link_with(state.links[NO_LINK], channel.rate_kbps, channel.burst_kbit, _ESTIMATED_QUEUE_DELAY_MS)
+    single_kbps = size_link_with(state.links[NO_LINK], channel, 1.0, _ESTIMATED_QUEUE_DELAY_MS)
     return to_float(channel.rate_kbps + options.burst_share * (single_kbps - channel.rate_kbps))
 
 

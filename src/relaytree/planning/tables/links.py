@@ -68,10 +68,10 @@ def prefetch_link(state: State, index: int) -> None:
 
 
 @inline_kernel
-def size_link_with(link: Record, rate_kbps: float, burst_kbit: float, queue_delay_ms: float) -> float:
-    """Return the requirement of `link` with one more channel, in whole kbit/s."""
-    squared_burst = link.squared_burst + burst_kbit * burst_kbit
-    return math.ceil(size_link(link.rate_kbps + rate_kbps, link.burst_kbit + burst_kbit, squared_burst, queue_delay_ms))
+def size_link_with(link: Record, channel: Record, count: float, queue_delay_ms: float) -> float:
+    """Return the requirement of `link` with `count` more copies of `channel` (1, 0 or -1), in whole kbit/s."""
+    rate_kbps, burst_power = link.rate_kbps + count * channel.rate_kbps, link.burst_power + count * channel.burst_power
+    return math.ceil(size_link(rate_kbps, burst_power, link.variance + count * channel.variance, queue_delay_ms))
 
 
 @inline_kernel
@@ -89,19 +89,19 @@ def set_requirement(link: Record, source: Record, hop: Record, required_kbps: fl
 
 
 @inline_kernel
-def change_load(state: State, index: int, rate_kbps: float, burst_kbit: float, sign: int) -> None:
+def change_load(state: State, index: int, load: Record, sign: int) -> None:
     """Add (`sign` = 1) or remove (-1) one channel's load on the link at `index`."""
     link = state.links[index]
     old_rate_kbps = link.rate_kbps
     link.branch_count += sign
     required_kbps = 0.0
     if link.branch_count == 0:
-        link.rate_kbps = link.burst_kbit = link.squared_burst = 0.0
+        link.rate_kbps = link.burst_power = link.variance = 0.0
     else:
-        link.rate_kbps += sign * rate_kbps
-        link.burst_kbit += sign * burst_kbit
-        link.squared_burst += sign * burst_kbit * burst_kbit
-        required_kbps = size_link_with(link, 0.0, 0.0, to_float(link.queue_delay_ms))
+        link.rate_kbps += sign * load.rate_kbps
+        link.burst_power += sign * load.burst_power
+        link.variance += sign * load.variance
+        required_kbps = size_link_with(link, link, 0.0, to_float(link.queue_delay_ms))
     hop = state.hops[link.hop]
     set_requirement(link, state.nodes[link.source], hop, required_kbps)
     source, target = state.nodes[link.source], state.nodes[link.target]
@@ -136,7 +136,7 @@ def change_exposure(state: State, channel_index: int, node: int, site: int, sign
 @inline_kernel
 def change_branch(state: State, channel_index: int, source: int, target: int, sign: int) -> None:
     channel = state.channels[channel_index]
-    change_load(state, state.link_indexes[source, target], channel.rate_kbps, channel.burst_kbit, sign)
+    change_load(state, state.link_indexes[source, target], channel, sign)
     channel.branch_count += sign
     state.route_states[channel_index, state.nodes[target].site] = STALE
     if state.nodes[source].site != state.nodes[target].site:
@@ -149,9 +149,9 @@ def change_branch(state: State, channel_index: int, source: int, target: int, si
 def add_overlap(state: State, channel_index: int, source: int, target: int, expiry_s: float) -> None:
     channel, overlap = state.channels[channel_index], state.overlaps[state.counters[OVERLAP_COUNT]]
     state.counters[OVERLAP_COUNT] += 1
-    overlap.expiry_s, overlap.rate_kbps, overlap.burst_kbit = expiry_s, channel.rate_kbps, channel.burst_kbit
-    overlap.link = state.link_indexes[source, target]
-    change_load(state, overlap.link, overlap.rate_kbps, overlap.burst_kbit, 1)
+    overlap.rate_kbps, overlap.burst_power, overlap.variance = channel.rate_kbps, channel.burst_power, channel.variance
+    overlap.expiry_s, overlap.link = expiry_s, state.link_indexes[source, target]
+    change_load(state, overlap.link, overlap, 1)
 
 
 @entry_kernel
@@ -161,7 +161,7 @@ def remove_overlaps(state: State, first_index: int, now_s: float) -> None:
     for index in range(first_index, state.counters[OVERLAP_COUNT]):
         overlap = state.overlaps[index]
         if overlap.expiry_s <= now_s:
-            change_load(state, overlap.link, overlap.rate_kbps, overlap.burst_kbit, -1)
+            change_load(state, overlap.link, overlap, -1)
         else:
             state.overlaps[count] = overlap
             count += 1
@@ -172,7 +172,7 @@ def remove_overlaps(state: State, first_index: int, now_s: float) -> None:
 def _set_queue_delay(state: State, link: Record, queue_delay_ms: float) -> None:
     link.queue_delay_ms = queue_delay_ms
     if link.branch_count > 0:
-        required_kbps = size_link_with(link, 0.0, 0.0, queue_delay_ms)
+        required_kbps = size_link_with(link, link, 0.0, queue_delay_ms)
         set_requirement(link, state.nodes[link.source], state.hops[link.hop], required_kbps)
 
 

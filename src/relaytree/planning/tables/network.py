@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Table
-from relaytree.model.sizing import Envelope, compute_channel_load, compute_declared_envelope
+from relaytree.model.sizing import LOAD_FIELDS, Descriptor, compute_channel_load, compute_declared_descriptor
 from relaytree.model.topology import Topology
 from relaytree.planning.jit.parallel import MAX_THREAD_COUNT, count_threads, create_filled_array, run_threads
 from relaytree.planning.scheduling import IDLE_SCHEDULING_DELAY_MS, compute_scheduling_delays_ms
@@ -69,8 +69,8 @@ def _grow_table(table: Records, used_count: int, row_count: int) -> Records:
 class Network:
     """`state` is replaced when a table grows, so do not keep it across a call that can add links."""
 
-    def __init__(self, topology: Topology, envelopes: Mapping[int, Envelope]) -> None:
-        self.topology, self.has_aligned_keyframes, self.has_heal_headroom = topology, False, False
+    def __init__(self, topology: Topology, descriptors: Mapping[int, Descriptor]) -> None:
+        self.topology, self.has_heal_headroom = topology, False
         node_count, site_count, channel_count = len(topology.nodes), len(topology.sites), len(topology.channels)
         nodes = _create_nodes(topology)
         hops = _create_hops(topology)
@@ -83,7 +83,7 @@ class Network:
         nodes["local_row"][site_edges] = np.cumsum(row_lengths) - row_lengths
         flag_words = create_filled_array((channel_count, node_count // layout.FLAGS_PER_WORD + 1), 0, np.int64)
         channels = np.zeros(channel_count, layout.CHANNEL_DTYPE)
-        for field in ("origin", "delay_bound_ms", "fps", "keyframe_interval_s"):
+        for field in ("origin", "delay_bound_ms"):
             channels[field] = [getattr(channel, field) for channel in topology.channels]
         self.origins, channels["origin_slot"] = np.unique(channels["origin"], return_inverse=True)
         self.is_node_removed = np.array([node.is_removed for node in topology.nodes], np.bool_)
@@ -123,8 +123,8 @@ class Network:
         self._thread_scratch = [
             {name: getattr(self.state, name).copy() for name in layout.SCRATCH_FIELDS} for _ in range(MAX_THREAD_COUNT)
         ]
-        declared_envelopes = enumerate(map(compute_declared_envelope, topology.channels))
-        self.set_envelopes(dict(declared_envelopes) | dict(envelopes))
+        declared_descriptors = enumerate(map(compute_declared_descriptor, topology.channels))
+        self.set_descriptors(dict(declared_descriptors) | dict(descriptors))
 
     @property
     def link_count(self) -> int:
@@ -176,11 +176,13 @@ class Network:
         for name, saved_array in snapshot._asdict().items():
             getattr(self.state, name)[: len(saved_array)] = saved_array
 
-    def set_envelopes(self, envelopes: Mapping[int, Envelope]) -> None:
+    def set_descriptors(self, descriptors: Mapping[int, Descriptor]) -> None:
         """Set the loads of channels that have no active branch."""
         channels, nodes = self.state.channels, self.state.nodes
-        loads = np.array([compute_channel_load(envelope) for envelope in envelopes.values()]).reshape(-1, 3)
-        channels["rate_kbps"][list(envelopes)], channels["burst_kbit"][list(envelopes)] = loads[:, 0], loads[:, 1]
+        loads = np.array([compute_channel_load(descriptor) for descriptor in descriptors.values()]).reshape(-1, 3)
+        for field, values in zip(LOAD_FIELDS, loads.T, strict=True):
+            channels[field][list(descriptors)] = values
+        channels["burst_kbit"][list(descriptors)] = [descriptor.burst_kbit for descriptor in descriptors.values()]
         origin_kbps = np.bincount(channels["origin"], channels["rate_kbps"] * ~self.is_channel_removed, len(nodes))
         copy_counts = _ORIGIN_COPY_UTILIZATION * nodes["egress_kbps"] / origin_kbps.clip(1)
         nodes["max_copy_count"] = copy_counts.clip(1, len(nodes))

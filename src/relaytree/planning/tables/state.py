@@ -11,7 +11,7 @@ import numpy as np
 from numba.extending import register_jitable
 from numpy.typing import NDArray
 
-from relaytree.model.sizing import compute_required_kbps
+from relaytree.model.sizing import LOAD_FIELDS, compute_required_kbps
 from relaytree.planning.jit.compilation import njit
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
@@ -69,6 +69,7 @@ def create_dtype(**fields: str) -> np.dtype[Any]:
     return np.dtype(list(fields.items()), align=True)
 
 
+_LOAD_COLUMNS = dict.fromkeys(LOAD_FIELDS, "f8")
 NODE_DTYPE = create_dtype(
     egress_kbps="f8",
     used_kbps="f8",  # The summed required_kbps of outgoing links.
@@ -96,13 +97,10 @@ HOP_DTYPE = create_dtype(
     is_usable="?",
 )
 LINK_DTYPE = create_dtype(
-    rate_kbps="f8",  # This and the next two fields are a sizing.Load.
-    burst_kbit="f8",
-    squared_burst="f8",
+    **_LOAD_COLUMNS,
     required_kbps="f8",
     queue_delay_ms="f4",
     allowed_queue_ms="f4",  # The smallest allowance of the branches that the current full plan has visited.
-    aligned_factor="f4",  # The multiple of rate_kbps that aligned keyframes require, if it exceeds required_kbps.
     extra_delay_ms="f4",  # Measured delay above the model's.
     branch_count="i4",
     source="i4",
@@ -110,13 +108,13 @@ LINK_DTYPE = create_dtype(
     hop="i4",
 )
 # By link: the parts of a reservation above required_kbps, and the loads from which they follow.
-FAILURE_FIELDS = (
-    "worst_rate_kbps",
-    "worst_burst_kbit",
-    "worst_squared_burst",
-)  # The largest of each under any failure.
+FAILURE_FIELDS = tuple(f"worst_{field}" for field in LOAD_FIELDS)  # The largest of each under any failure.
 JOIN_SUM_FIELDS = ("join_mean_kbps", "join_variance", "join_total_kbps")  # The total is of every possible join.
-JOIN_MAX_FIELDS = ("join_max_rate_kbps", "join_max_burst_kbit", "join_max_burst_s")  # The last is burst per rate.
+JOIN_MAX_FIELDS = (
+    "join_max_rate_kbps",
+    "join_max_burst_density",
+    "join_max_variance_density",
+)  # Density: per kbit/s.
 HEADROOM_DTYPE = create_dtype(
     **dict.fromkeys(FAILURE_FIELDS + JOIN_SUM_FIELDS + JOIN_MAX_FIELDS, "f4"),
     join_rate_kbps="f4",  # The summed rate of the joins that join_kbps admits.
@@ -137,11 +135,9 @@ LEDGER_DTYPE = create_dtype(
     queue_delay_ms="f4",
 )
 CHANNEL_DTYPE = create_dtype(
-    rate_kbps="f8",
+    **_LOAD_COLUMNS,
     burst_kbit="f8",
     delay_bound_ms="f8",
-    fps="f8",
-    keyframe_interval_s="f8",
     origin="i4",
     origin_slot="i4",  # The origin's row in State.standby_sources.
     branch_count="i4",
@@ -152,7 +148,7 @@ CHANNEL_DTYPE = create_dtype(
     is_changed="?",  # Its routes may differ from the last epoch's.
 )
 # The old branch of a move, which stays in its link's load until the move is complete.
-OVERLAP_DTYPE = create_dtype(expiry_s="f8", rate_kbps="f8", burst_kbit="f8", link="i4")
+OVERLAP_DTYPE = create_dtype(expiry_s="f8", **_LOAD_COLUMNS, link="i4")
 # The undo log of one channel's change: the queue delay that a link had before.
 QUEUE_CHANGE_DTYPE = create_dtype(link="i4", queue_delay_ms="f4")
 # Scratch space by node. `stamp` equals the STAMP counter if the current traversal has visited the node.

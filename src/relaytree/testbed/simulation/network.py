@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from relaytree.model.errors import OperationError
 from relaytree.model.node_plan import PRIMARY_TREE
 from relaytree.model.plan import Plan, compute_table_keys, find_keys
-from relaytree.model.sizing import compute_channel_load, compute_declared_envelope
+from relaytree.model.sizing import compute_channel_load
 from relaytree.testbed.simulation import subscriptions
 from relaytree.testbed.simulation.frame_delay import DelayConditions, compute_branch_delays_ms
 
@@ -19,14 +19,15 @@ class Network:
     def __init__(self, plan: Plan) -> None:
         topology, self.plan = plan.topology, plan
         rows = [
-            (channel.origin, channel.delay_bound_ms, *compute_channel_load(compute_declared_envelope(channel)))
-            for channel in topology.channels
+            (channel.origin, channel.delay_bound_ms, *compute_channel_load(plan.get_descriptor(index)))
+            for index, channel in enumerate(topology.channels)
         ]
         self._channels = np.array(rows, subscriptions.CHANNEL_DTYPE)
         self._site_nodes = topology.group_nodes_by_site()
         self._subscriptions = np.zeros((len(topology.channels), len(topology.nodes)), subscriptions.SUBSCRIPTION_DTYPE)
         self._overlay = self._create_overlay(np.zeros(len(plan.links), subscriptions.LOAD_DTYPE))
         self._may_have_detour = np.zeros(len(topology.channels), np.bool_)
+        self._open_moves: dict[int, Indexes] = {}  # The unfinished results of `start_moves`, by identity.
         self.detour_count = 0  # Subscriptions whose last move to the primary parent was refused.
 
     def adopt_plan(self, plan: Plan) -> None:
@@ -48,6 +49,12 @@ class Network:
                 self._may_have_detour |= np.isin(plan.routes[site, :, PRIMARY_TREE], changed_trees)
         self.plan = plan
         self._overlay = self._create_overlay(loads)
+        if plan.descriptors is not old_plan.descriptors:
+            old_branches = np.concatenate([np.empty((0, 3), np.int64), *self._open_moves.values()])
+            for channel, descriptor in plan.descriptors.items():
+                if descriptor != old_plan.descriptors.get(channel):
+                    branches = old_branches[old_branches[:, 0] == channel]
+                    subscriptions.resize_channel(self._overlay, channel, compute_channel_load(descriptor), branches)
 
     def join_channels(self, channels: Indexes, edges: Indexes) -> NDArray[np.bool_]:
         """Request each (channel, edge) pair in turn, and return whether it was admitted."""
@@ -65,9 +72,12 @@ class Network:
         self._may_have_detour[:] = False
         self._may_have_detour[refused_channels] = True
         self.detour_count = len(refused_channels)
+        if len(old_branches):
+            self._open_moves[id(old_branches)] = old_branches
         return old_branches
 
     def finish_moves(self, old_branches: Indexes) -> None:
+        self._open_moves.pop(id(old_branches), None)
         subscriptions.close_branches(self._overlay, old_branches)
 
     def compute_requirements_kbps(self) -> Indexes:

@@ -21,9 +21,9 @@ for _, _function in inspect.getmembers(admission, inspect.isfunction):
 
 NO_LINK = -1
 CHANNEL_DTYPE = np.dtype(
-    [("origin", "i8"), ("delay_bound_ms", "f8"), ("rate_kbps", "f8"), ("burst_kbit", "f8"), ("squared_burst", "f8")]
+    [("origin", "i8"), ("delay_bound_ms", "f8"), ("rate_kbps", "f8"), ("burst_power", "f8"), ("variance", "f8")]
 )
-LOAD_DTYPE = np.dtype([("channel_count", "i8"), ("rate_kbps", "f8"), ("burst_kbit", "f8"), ("squared_burst", "f8")])
+LOAD_DTYPE = np.dtype([("channel_count", "i8"), ("rate_kbps", "f8"), ("burst_power", "f8"), ("variance", "f8")])
 # A node's entry of local tree t is local_trees[tree_offset + t * site_node_count].
 NODE_DTYPE = np.dtype([("site", "i8"), ("tree_offset", "i8"), ("site_node_count", "i8")])
 # `user_count` counts children, and the node's own viewers as one. `parent` is valid while it is positive.
@@ -64,15 +64,29 @@ def _find_link(links: NDArray[Any], link_offsets: NDArray[np.int64], source: int
 
 @njit(cache=True)
 def _get_load(record: Any) -> Load:
-    return record.rate_kbps, record.burst_kbit, record.squared_burst
+    return record.rate_kbps, record.burst_power, record.variance
 
 
 @njit(cache=True)
 def _add_load(load: Any, channel: Any, count: int) -> None:
     load.channel_count += count
     load.rate_kbps += count * channel.rate_kbps
-    load.burst_kbit += count * channel.burst_kbit
-    load.squared_burst += count * channel.squared_burst
+    load.burst_power += count * channel.burst_power
+    load.variance += count * channel.variance
+
+
+@njit(cache=True)
+def resize_channel(overlay: Overlay, channel: int, load: Load, old_branches: NDArray[np.int64]) -> None:
+    """Replace the load of `channel` on the links that carry it, which include `old_branches` of its open moves."""
+    record = overlay.channels[channel]
+    for count in (-1, 1):
+        for node, subscription in enumerate(overlay.subscriptions[channel]):
+            if subscription.user_count > 0 and node != record.origin:
+                link = _find_link(overlay.links, overlay.link_offsets, subscription.parent, node)
+                _add_load(overlay.loads[link], record, count)
+        for _, parent, node in old_branches:
+            _add_load(overlay.loads[_find_link(overlay.links, overlay.link_offsets, parent, node)], record, count)
+        record.rate_kbps, record.burst_power, record.variance = load
 
 
 @njit(cache=True)
