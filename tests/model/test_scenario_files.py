@@ -169,3 +169,11 @@ def test_headers_in_words_and_capitalized_keywords_give_the_same_scenario(tmp_pa
         (tmp_path / name).write_text((tmp_path / name).read_text().replace(old_text, new_text))
     result = read_scenario(tmp_path)
     assert (result.topology, result.faults) == (topology, scenario.faults)
+
+
+@pytest.mark.parametrize(("name", "message"), [("origin", "other than origin"), ("edge-1", "role"), ("x", "role")])
+def test_invalid_backup_origin_is_rejected(tmp_path, name, message):
+    header = "channel,origin,bitrate_kbps,fps,keyframe_interval_s,keyframe_ratio,backup_origin"
+    write_files(tmp_path, channels=f"{header}\nnews,origin,1500,30,2,5,{name}\n")
+    with pytest.raises(InputError, match=f"channels.csv:2: column 'backup_origin' .*{message}"):
+        read_scenario(tmp_path)

@@ -37,7 +37,7 @@ _COLUMNS = {
     "trunks": (("source_site", "target_site", "delay_ms", "price_per_mbps", "capacity_mbps"), ()),
     "channels": (
         ("channel", "origin", "bitrate_kbps", "fps", "keyframe_interval_s", "keyframe_ratio"),
-        ("delay_bound_ms",),
+        ("delay_bound_ms", "backup_origin"),
     ),
     "demand": (("time_s", "channel", "edge", "viewers"), ()),
     "faults": (("time_s", "action", "target"), ("duration_s", "level", "period_s")),
@@ -85,6 +85,7 @@ def write_scenario(scenario: Scenario, directory: Path) -> None:
             (
                 *(c.name, nodes[c.origin].name),
                 *(c.bitrate_kbps, c.fps, c.keyframe_interval_s, c.keyframe_ratio, c.delay_bound_ms),
+                None if c.backup_origin is None else nodes[c.backup_origin].name,
             )
             for c in channels
             if not c.is_removed
@@ -182,6 +183,11 @@ def _read_trunks(table: CsvTable, site_names: list[str]) -> tuple[Trunk, ...]:
 
 def _read_channels(table: CsvTable, nodes: Sequence[Node]) -> tuple[Channel, ...]:
     table.require_row_count(0, MAX_CHANNEL_COUNT)
+    origin_indexes = {node.name: index for index, node in enumerate(nodes) if node.role == "origin"}
+    names = table.get_texts("backup_origin")
+    is_known = [not name or name in origin_indexes for name in names]
+    table.require("backup_origin", is_known, "expected a node of nodes.csv with role 'origin'")
+    backup_origins = [origin_indexes.get(name) for name in names]
     channels = tuple(
         map(
             Channel,
@@ -192,8 +198,12 @@ def _read_channels(table: CsvTable, nodes: Sequence[Node]) -> tuple[Channel, ...
             table.get_numbers("keyframe_interval_s", 0.001, 600).tolist(),
             table.get_numbers("keyframe_ratio", 1, 999).tolist(),
             table.get_numbers("delay_bound_ms", 0.001, _MAX_DELAY_MS, DEFAULT_DELAY_BOUND_MS).tolist(),
+            [False] * table.row_count,
+            backup_origins,
         )
     )
+    is_distinct = [channel.backup_origin != channel.origin for channel in channels]
+    table.require("backup_origin", is_distinct, "expected a node other than origin")
     # HTTP clients remove these segments from a URL's path, also if they are percent-encoded.
     table.require("channel", [channel.name not in (".", "..") for channel in channels], "cannot be part of a URL")
     is_within_limit = [math.ceil(channel.keyframe_size_bytes) <= MAX_FRAME_SIZE_BYTES for channel in channels]

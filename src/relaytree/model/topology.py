@@ -57,6 +57,7 @@ class Channel(msgspec.Struct, frozen=True, gc=False):
     keyframe_ratio: float
     delay_bound_ms: float = DEFAULT_DELAY_BOUND_MS
     is_removed: bool = False
+    backup_origin: int | None = None  # `origin_assignment` decides which of the two is active.
 
     @property
     def frames_per_keyframe(self) -> int:

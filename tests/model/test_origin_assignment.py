@@ -1,0 +1,71 @@
+"""When a channel changes its active origin."""
+
+import pytest
+
+from relaytree.model.origin_assignment import OriginAssignment, OriginState, select_assignment
+from relaytree.model.topology import Channel
+
+MAIN, BACKUP, FORMER, EPOCH = 0, 1, 2, 9
+CHANNEL = Channel("news", MAIN, 1000, 25, 2, 5, backup_origin=BACKUP)
+LIVE = OriginState(is_lost=False, is_drained=False, has_publisher=True, final_sequence=None)
+LOST, DRAINED = LIVE._replace(is_lost=True), LIVE._replace(is_drained=True)
+SILENT, UNREPORTED = LIVE._replace(has_publisher=False), LIVE._replace(has_publisher=None)
+STOPPED = DRAINED._replace(final_sequence=77)
+FAILOVER, HANDOVER = OriginAssignment(BACKUP, EPOCH), OriginAssignment(MAIN, handover_epoch=5)
+
+
+def select_from_states(current, *states):
+    return select_assignment(CHANNEL, current, states.__getitem__, EPOCH)
+
+
+@pytest.mark.parametrize(
+    ("main", "backup", "expected"),
+    [
+        (LOST, LIVE, FAILOVER),
+        (LOST, DRAINED, FAILOVER),
+        (SILENT, LIVE, FAILOVER),
+        (DRAINED, LIVE, OriginAssignment(MAIN, handover_epoch=EPOCH)),
+    ],
+)
+def test_backup_with_a_publisher_takes_over(main, backup, expected):
+    assert select_from_states(OriginAssignment(MAIN), main, backup) == expected
+
+
+@pytest.mark.parametrize(
+    ("main", "backup"),
+    [(LIVE, LIVE), (UNREPORTED, LIVE), (LOST, SILENT), (LOST, LOST), (DRAINED, SILENT), (DRAINED, DRAINED)],
+)
+def test_main_origin_stays_active(main, backup):
+    assert select_from_states(OriginAssignment(MAIN), main, backup) == OriginAssignment(MAIN)
+
+
+def test_former_origin_that_returns_does_not_become_active():
+    assert select_from_states(OriginAssignment(BACKUP, 3), LIVE, LIVE) == OriginAssignment(BACKUP, 3)
+
+
+@pytest.mark.parametrize(
+    ("main", "backup", "expected"),
+    [
+        (DRAINED, LIVE, HANDOVER),
+        (SILENT, LIVE, HANDOVER),
+        (STOPPED, LIVE, OriginAssignment(BACKUP, EPOCH, 77)),
+        (STOPPED, LOST, OriginAssignment(MAIN, EPOCH, 77)),
+        (STOPPED, SILENT, OriginAssignment(MAIN, EPOCH, 77)),
+        (LOST, LIVE, FAILOVER),
+    ],
+)
+def test_handover_ends_only_with_the_final_sequence_or_a_loss(main, backup, expected):
+    assert select_from_states(HANDOVER, main, backup) == expected
+
+
+@pytest.mark.parametrize(
+    ("main", "former", "expected"),
+    [
+        (SILENT, LIVE, OriginAssignment(FORMER)),
+        (LIVE, LIVE, OriginAssignment(FORMER, handover_epoch=EPOCH)),
+        (SILENT, SILENT, OriginAssignment(FORMER, handover_epoch=EPOCH)),
+        (SILENT, LOST, OriginAssignment(MAIN, EPOCH)),
+    ],
+)
+def test_replaced_origin_stays_active_while_it_has_the_only_publisher(main, former, expected):
+    assert select_from_states(OriginAssignment(FORMER), main, SILENT, former) == expected
