@@ -7,7 +7,7 @@ import json
 import numpy as np
 import pytest
 
-from relaytree.model.scenario import DEMAND_DTYPE, Fault, Scenario
+from relaytree.model.scenario import DEMAND_DTYPE, SLOWDOWN_ACTIONS, Fault, Scenario
 from relaytree.testbed.cluster.provisioning import ClusterSettings
 from relaytree.testbed.faults.random_schedule import generate_faults
 from relaytree.testbed.faults.targets import find_busiest_relay, find_planner
@@ -128,10 +128,11 @@ async def test_origin_and_edge_restart_and_their_viewers_resume(tmp_path):
     assert report.retry_count > 0
 
 
+@pytest.mark.parametrize("excluded_actions", [SLOWDOWN_ACTIONS, ()], ids=["without slowdowns", "with slowdowns"])
 @pytest.mark.parametrize(("seed", "planner_count"), [(1, 3), (2, 5)])
-async def test_random_overlapping_faults(tmp_path, seed, planner_count):
+async def test_random_overlapping_faults(tmp_path, seed, planner_count, excluded_actions):
     scenario = create_scenario(seed)
-    faults = generate_faults(scenario.topology, 25, seed, mean_interval_s=2)
+    faults = generate_faults(scenario.topology, 25, seed, mean_interval_s=2, excluded_actions=excluded_actions)
     scenario = dataclasses.replace(scenario, faults=faults)
     report = await run_scenario(scenario, tmp_path, 25, cluster=ClusterSettings(planner_count))
     assert_passed(report)

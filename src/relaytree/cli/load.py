@@ -4,6 +4,7 @@ import asyncio
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from relaytree.cli.process_options import ConfigDirectory
@@ -17,6 +18,14 @@ from relaytree.cli.testbed_options import (
     ScenarioArgument,
     Seed,
     WarmUp,
+)
+from relaytree.cli.video_options import (
+    BitrateFactorOption,
+    ChannelsPerFeedOption,
+    CorrelationStartOption,
+    FrameTracesOption,
+    VideoOption,
+    create_video_settings,
 )
 from relaytree.model.errors import InputError
 from relaytree.runtime.config import load_config, load_tokens
@@ -45,14 +54,28 @@ def command(
         float, typer.Option(min=0, help="The largest difference between two machines' clocks.")
     ] = 0.0,
     seed: Seed = 1,
+    video: VideoOption = None,
+    frame_traces: FrameTracesOption = None,
     aligned_keyframes: AlignedKeyframes = False,
+    channels_per_feed: ChannelsPerFeedOption = 1,
+    correlation_start: CorrelationStartOption = None,
+    bitrate_factor: BitrateFactorOption = 1.0,
     frame_rate_scale: FrameRateScale = 1.0,
     frame_size_scale: FrameSizeScale = 1.0,
     channel_share: ChannelShare = 1.0,
     warm_up: WarmUp = DEFAULT_WARM_UP_S,
 ) -> None:
     """Play the publishers and viewers of some nodes of a running cluster, and record them for `verify`."""
-    settings = LoadSettings(frame_rate_scale, frame_size_scale, channel_share, aligned_keyframes, warm_up, seed)
+    video_settings = create_video_settings(
+        video, frame_traces, seed, aligned_keyframes, channels_per_feed, correlation_start, bitrate_factor
+    )
+    settings = LoadSettings(
+        frame_rate_scale=frame_rate_scale,
+        frame_size_scale=frame_size_scale,
+        channel_share=channel_share,
+        warm_up_s=warm_up,
+        **msgspec.structs.asdict(video_settings),
+    )
     loaded_scenario = load_scenario(scenario, seed)
     duration_s = resolve_duration_s(loaded_scenario, duration)
     if not 0 < duration_s < float("inf"):

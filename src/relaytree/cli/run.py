@@ -21,6 +21,14 @@ from relaytree.cli.testbed_options import (
     Seed,
 )
 from relaytree.cli.verify import conclude_run
+from relaytree.cli.video_options import (
+    BitrateFactorOption,
+    ChannelsPerFeedOption,
+    CorrelationStartOption,
+    FrameTracesOption,
+    VideoOption,
+    create_video_settings,
+)
 from relaytree.model.errors import InputError
 from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.cluster.provisioning import ClusterSettings
@@ -46,7 +54,12 @@ def command(
     seed: Seed = 1,
     planner_count: PlannerCount = 3,
     data_tls: DataTls = False,
+    video: VideoOption = None,
+    frame_traces: FrameTracesOption = None,
     aligned_keyframes: AlignedKeyframes = False,
+    channels_per_feed: ChannelsPerFeedOption = 1,
+    correlation_start: CorrelationStartOption = None,
+    bitrate_factor: BitrateFactorOption = 1.0,
     frame_rate_scale: FrameRateScale = 1.0,
     frame_size_scale: FrameSizeScale = 1.0,
     channel_share: ChannelShare = 1.0,
@@ -60,12 +73,14 @@ def command(
     """Play a scenario's demand and faults on a local cluster, and check every promise."""
     if random_faults is not None and not faults:
         raise InputError("--random-faults and --no-faults exclude each other")
+    video_settings = create_video_settings(
+        video, frame_traces, seed, aligned_keyframes, channels_per_feed, correlation_start, bitrate_factor
+    )
     load_settings = LoadSettings(
         frame_rate_scale=frame_rate_scale,
         frame_size_scale=frame_size_scale,
         channel_share=channel_share,
-        has_aligned_keyframes=aligned_keyframes,
-        seed=seed,
+        **msgspec.structs.asdict(video_settings),
     )
     cluster_settings = ClusterSettings(planner_count, data_tls=data_tls)
     with Progress() as progress:

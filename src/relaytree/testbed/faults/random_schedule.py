@@ -2,6 +2,7 @@
 
 import math
 import random
+from collections.abc import Collection
 
 from relaytree.model.scenario import SLOWDOWN_ACTIONS, Fault, FaultAction
 from relaytree.model.topology import Topology
@@ -34,7 +35,11 @@ _TRUNK_FAULT_WEIGHT = 4
 
 
 def generate_faults(
-    topology: Topology, duration_s: float, seed: int, mean_interval_s: float = DEFAULT_MEAN_INTERVAL_S
+    topology: Topology,
+    duration_s: float,
+    seed: int,
+    mean_interval_s: float = DEFAULT_MEAN_INTERVAL_S,
+    excluded_actions: Collection[str] = (),
 ) -> tuple[Fault, ...]:
     """Return faults with Poisson arrivals, which draw all combinations of action and target without replacement.
 
@@ -48,7 +53,7 @@ def generate_faults(
     while (time_s := time_s + rng.expovariate(1 / mean_interval_s)) < last_end_time_s - DURATION_RANGE_S[0]:
         is_disk_lost &= time_s < planners_recovered_time_s
         while not (allowed_kinds := [kind for kind in remaining_kinds if not (is_disk_lost and _loses_disk(*kind))]):
-            remaining_kinds += _list_fault_kinds(topology)
+            remaining_kinds += [kind for kind in _list_fault_kinds(topology) if kind[0] not in excluded_actions]
         action, target_kind = rng.choice(allowed_kinds)
         remaining_kinds.remove((action, target_kind))
         fault_duration_s = min(math.exp(rng.uniform(*map(math.log, DURATION_RANGE_S))), last_end_time_s - time_s)

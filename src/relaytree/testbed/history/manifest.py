@@ -15,6 +15,7 @@ from relaytree.model.json_files import read_json_file, write_json_file
 from relaytree.model.scenario import FaultAction, Scenario
 from relaytree.model.scenario_files import write_scenario
 from relaytree.model.topology import Channel
+from relaytree.testbed.video.settings import VideoSettings
 
 FORMAT_VERSION = 1
 DEFAULT_WARM_UP_S = 3.0
@@ -22,15 +23,13 @@ CPU_WAIT_WINDOW_S = 2.0
 _SUBDIRECTORY_NAMES = ("scenario", "events", "load", "links", "lag")
 
 
-class LoadSettings(msgspec.Struct, frozen=True):
+class LoadSettings(VideoSettings, frozen=True, kw_only=True):
     """The defaults play the scenario unchanged. Reducing the load does not change the declared bitrates."""
 
     frame_rate_scale: float = 1.0
     frame_size_scale: float = 1.0
     channel_share: float = 1.0  # The other channels have no publisher and no viewer.
-    has_aligned_keyframes: bool = False
     warm_up_s: float = DEFAULT_WARM_UP_S  # The demand of time 0 is requested during this period before time 0.
-    seed: int = 1
 
     def __post_init__(self) -> None:
         for name in ("frame_rate_scale", "frame_size_scale", "channel_share"):

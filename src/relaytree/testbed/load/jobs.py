@@ -27,9 +27,7 @@ _INITIAL_JOINS_PER_S = 500
 
 class PublisherJob(msgspec.Struct, frozen=True):
     channel_index: int
-    channel: Channel
     origin_url: str
-    phase: float  # The fraction of a keyframe interval by which keyframes follow time 0.
 
 
 class DemandChange(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -48,7 +46,7 @@ class WorkerJob(msgspec.Struct, frozen=True):
     config_directory: str | None = None  # Holds the certificate authority of https:// URLs.
     publishers: list[PublisherJob] = []
     demand: list[DemandChange] = []  # Sorted by time_s.
-    channel_names: list[str] = []
+    channels: tuple[Channel, ...] = ()
     edge_urls: dict[int, str] = {}
 
 
@@ -60,9 +58,9 @@ def create_jobs(
     urls = {index: node_urls[node.name] for index, node in enumerate(topology.nodes) if node.name in node_urls}
     frame_rates = np.array([1 / settings.get_frame_period_s(channel) for channel in topology.channels])
 
-    phases = np.random.default_rng(settings.seed).random(len(topology.channels)) * (not settings.has_aligned_keyframes)
+    base_job = msgspec.structs.replace(base_job, channels=topology.channels)
     publishers = [
-        PublisherJob(index, channel, urls[channel.origin], float(phases[index]))
+        PublisherJob(index, urls[channel.origin])
         for index, channel in enumerate(topology.channels)
         if settings.is_channel_played(index) and channel.origin in urls
     ]
@@ -100,7 +98,6 @@ def create_jobs(
             name=f"{base_job.name}-viewers-{index}",
             token=view_token,
             demand=_spread_initial_demand(rows[edge_ranks % viewer_worker_count == index], settings),
-            channel_names=[channel.name for channel in topology.channels],
             edge_urls=urls,
         )
         for index in range(viewer_worker_count)

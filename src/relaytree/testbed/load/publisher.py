@@ -1,7 +1,6 @@
-"""A periodic publisher of one channel."""
+"""The publisher of one channel."""
 
 import asyncio
-import math
 import time
 import zlib
 from collections.abc import AsyncIterator
@@ -11,11 +10,11 @@ import aiohttp
 
 from relaytree.client import Client, Frame, RequestError
 from relaytree.testbed.history.clients import PublisherConnection, WorkerHistory
-from relaytree.testbed.history.manifest import LoadSettings
 from relaytree.testbed.history.tables import PUBLISHED_FRAMES
-from relaytree.testbed.load.jobs import PublisherJob
+from relaytree.testbed.load.jobs import PublisherJob, WorkerJob
 from relaytree.testbed.load.payloads import create_payload
 from relaytree.testbed.load.timing import RETRY_INTERVAL_S, sleep_until
+from relaytree.testbed.video.streams import Stream, create_streams
 
 # Like a live encoder, a publisher that its origin has blocked for longer than this skips to the present.
 _MAX_BACKLOG_S = 0.5
@@ -23,24 +22,19 @@ _MAX_BACKLOG_S = 0.5
 
 class Publisher:
     def __init__(
-        self, job: PublisherJob, settings: LoadSettings, start_time_s: float, file: BinaryIO, history: WorkerHistory
+        self, job: PublisherJob, channel_name: str, stream: Stream, file: BinaryIO, history: WorkerHistory
     ) -> None:
-        self._job, self._file, self._history = job, file, history
-        channel = job.channel
-        self._period_s = settings.get_frame_period_s(channel)
-        self._frames_per_keyframe = max(1, round(channel.keyframe_interval_s / self._period_s))
-        self._keyframe_time_s = start_time_s + job.phase * self._frames_per_keyframe * self._period_s
-        self._frame_size_bytes = int(channel.frame_size_bytes * settings.frame_size_scale)
-        self._keyframe_size_bytes = int(channel.keyframe_size_bytes * settings.frame_size_scale)
+        self._job, self._channel_name, self._stream = job, channel_name, stream
+        self._file, self._history = file, history
         self._frame_number = 0
 
-    async def publish_frames(self, client: Client) -> None:
+    async def publish_frames(self, client: Client, start_time_s: float) -> None:
         """Publish until cancelled, and reconnect after each failure."""
         while True:
             connection = PublisherConnection(self._job.channel_index, self._frame_number, time.time())
             self._history.publisher_connections.append(connection)
             try:
-                await client.publish(self._job.origin_url, self._job.channel.name, self._generate_frames())
+                await client.publish(self._job.origin_url, self._channel_name, self._generate_frames(start_time_s))
                 connection.error = "the origin completed the request before the end of its body"
             except (RequestError, aiohttp.ClientError, OSError) as error:
                 connection.error = f"{type(error).__name__}: {error}"
@@ -48,22 +42,28 @@ class Publisher:
                 connection.end_time_s = time.time()
             await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _generate_frames(self) -> AsyncIterator[Frame]:
-        channel_index, period_index = self._job.channel_index, self._get_next_period_index()
+    async def _generate_frames(self, start_time_s: float) -> AsyncIterator[Frame]:
+        channel_index, stream = self._job.channel_index, self._stream
+        frame_index = stream.get_next_index(time.time() - start_time_s)
         while True:
-            due_time_s = self._keyframe_time_s + period_index * self._period_s
+            due_time_s = start_time_s + stream.get_time_s(frame_index)
             if time.time() - due_time_s > _MAX_BACKLOG_S:
-                period_index = self._get_next_period_index()
+                frame_index = stream.get_next_index(time.time() - start_time_s)
                 continue
             await sleep_until(due_time_s)
-            is_keyframe = period_index % self._frames_per_keyframe == 0
-            size_bytes = self._keyframe_size_bytes if is_keyframe else self._frame_size_bytes
+            size_bytes, is_keyframe = stream.get_frame(frame_index)
             payload = create_payload(channel_index, self._frame_number, size_bytes)
             row = (channel_index, self._frame_number, zlib.crc32(payload), is_keyframe, time.time())
             self._file.write(PUBLISHED_FRAMES.pack_row(*row))
             self._frame_number += 1
-            period_index += 1
+            frame_index += 1
             yield Frame(payload, is_keyframe)
 
-    def _get_next_period_index(self) -> int:
-        return math.ceil((time.time() - self._keyframe_time_s) / self._period_s)
+
+def create_job_streams(job: WorkerJob) -> list[Stream]:
+    """Return a stream for each of `job.publishers`. This can take a second, so it precedes the worker's readiness."""
+    if not job.publishers:
+        return []
+    periods_s = [job.settings.get_frame_period_s(channel) for channel in job.channels]
+    streams = create_streams(job.settings, job.channels, periods_s, job.settings.frame_size_scale)
+    return [streams[publisher.channel_index] for publisher in job.publishers]

@@ -24,7 +24,7 @@ class Viewer:
 
     def __init__(self, job: WorkerJob, demand: DemandChange, file: BinaryIO, history: WorkerHistory) -> None:
         self._channel, self._edge, self._viewer_count = demand.channel, demand.edge, demand.viewer_count
-        self._channel_name, self._edge_url = job.channel_names[demand.channel], job.edge_urls[demand.edge]
+        self._channel_name, self._edge_url = job.channels[demand.channel].name, job.edge_urls[demand.edge]
         self._file, self._history = file, history
         self._last_sequence: int | None = None
         self._count_changed = asyncio.Event()

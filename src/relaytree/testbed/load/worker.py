@@ -18,26 +18,29 @@ from relaytree.runtime.tls import create_http_client_context
 from relaytree.testbed.history.clients import WorkerHistory, get_worker_history_path
 from relaytree.testbed.history.lag import record_scheduling_lag
 from relaytree.testbed.history.tables import PUBLISHED_FRAMES, RECEIVED_FRAMES
-from relaytree.testbed.load.jobs import WorkerJob
-from relaytree.testbed.load.publisher import Publisher
+from relaytree.testbed.load.jobs import PublisherJob, WorkerJob
+from relaytree.testbed.load.publisher import Publisher, create_job_streams
 from relaytree.testbed.load.timing import PUBLISHER_LEAD_S, sleep_until
 from relaytree.testbed.load.viewer import follow_demand
 from relaytree.testbed.priority import raise_session_priority
+from relaytree.testbed.video.streams import Stream
 
 # A full collection visits every open connection, and its pause would be measured as delay.
 _GC_THRESHOLDS = (20_000, 20, 1_000)
 
 
-async def run_job(job: WorkerJob, start_time_s: float, stop_event: asyncio.Event) -> None:
+async def run_job(job: WorkerJob, streams: list[Stream], start_time_s: float, stop_event: asyncio.Event) -> None:
     """Play `job` until its end or until `stop_event` is set, and write its history."""
     directory, history = Path(job.directory), WorkerHistory()
     ssl_context = create_http_client_context(Path(job.config_directory)) if job.config_directory else None
     with (PUBLISHED_FRAMES if job.publishers else RECEIVED_FRAMES).open_file(directory, job.name) as file:
         async with Client(job.token, ssl_context, silence_timeout_s=None) as client, asyncio.TaskGroup() as task_group:
 
-            async def publish_frames(publisher: Publisher) -> None:
+            async def publish_frames(publisher_job: PublisherJob, stream: Stream) -> None:
+                channel_name = job.channels[publisher_job.channel_index].name
+                publisher = Publisher(publisher_job, channel_name, stream, file, history)
                 await sleep_until(start_time_s - job.settings.warm_up_s - PUBLISHER_LEAD_S)
-                await publisher.publish_frames(client)
+                await publisher.publish_frames(client, start_time_s)
 
             async def stop_at_end() -> None:
                 # Publishers outlast viewers, which would otherwise see the end of the run as a stall.
@@ -48,10 +51,7 @@ async def run_job(job: WorkerJob, start_time_s: float, stop_event: asyncio.Event
                 stop_at_end(),
                 record_scheduling_lag(directory, job.name),
                 follow_demand(client, job, start_time_s, file, history),
-                *(
-                    publish_frames(Publisher(each, job.settings, start_time_s, file, history))
-                    for each in job.publishers
-                ),
+                *map(publish_frames, job.publishers, streams),
             ]
             tasks = [task_group.create_task(coroutine) for coroutine in coroutines]
             await stop_event.wait()
@@ -60,21 +60,22 @@ async def run_job(job: WorkerJob, start_time_s: float, stop_event: asyncio.Event
     get_worker_history_path(directory, job.name).write_bytes(msgspec.json.encode(history))
 
 
-async def _run_until_stdin_closes(job: WorkerJob, start_time_s: float) -> None:
+async def _run_until_stdin_closes(job: WorkerJob, streams: list[Stream], start_time_s: float) -> None:
     stop_event = asyncio.Event()
     asyncio.get_running_loop().add_reader(sys.stdin, stop_event.set)
-    await run_job(job, start_time_s, stop_event)
+    await run_job(job, streams, start_time_s, stop_event)
 
 
 def main() -> None:
     raise_descriptor_limit()
     job = msgspec.json.decode(sys.stdin.buffer.readline(), type=WorkerJob)
     raise_session_priority(len(job.edge_urls))
+    streams = create_job_streams(job)
     gc.freeze()
     gc.set_threshold(*_GC_THRESHOLDS)
     print(flush=True)
     if start_time_line := sys.stdin.buffer.readline():
-        uvloop.run(_run_until_stdin_closes(job, float(start_time_line)))
+        uvloop.run(_run_until_stdin_closes(job, streams, float(start_time_line)))
 
 
 if __name__ == "__main__":
