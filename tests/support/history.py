@@ -119,21 +119,29 @@ class History:
     def adopt_epoch(self, epoch, time_s, node):
         self.log("epoch_adopted", time_s, node, epoch=epoch, epoch_hash=f"hash-{epoch}")
 
-    def subscribe(self, parent, child, grant_time_s, close_time_s=None, closer=None):
-        fields = {"channel": "news", "parent": parent, "child": child, "subscription": len(self.events)}
+    def subscribe(self, parent, child, grant_time_s, close_time_s=None, closer=None, channel="news"):
+        fields = {"channel": channel, "parent": parent, "child": child, "subscription": len(self.events)}
         self.log("subscription_granted", grant_time_s, parent, **fields)
         if close_time_s is not None:
             self.log("subscription_closed", close_time_s, closer or child, **fields)
 
-    def add_fault(self, action, target, time_s, duration_s):
+    def add_channel(self, name, **fields):
+        """Return the index of a new channel, whose publisher is connected. Its frames are not recorded."""
+        channels = self.topology.channels
+        channel = msgspec.structs.replace(channels[0], name=name, **fields)
+        self.topology = msgspec.structs.replace(self.topology, channels=(*channels, channel))
+        self.connections.append(msgspec.structs.replace(self.connections[0], channel=len(channels)))
+        return len(channels)
+
+    def add_fault(self, action, target, time_s, duration_s, level=None):
         """A killed node restarts at the end of the fault, and the tree's subscriptions return."""
         kind, name = target.split(":")
         nodes = {"node": (name,), "site": tuple(node for node in NODES if node.startswith(name))}.get(kind, ())
         planners = {"all": PLANNERS, "leader": PLANNERS[:1]}[name] if kind == "planner" else ()
         trunk = tuple(name.split("/")) if kind == "trunk" else None
         times_s = START_TIME_S + time_s, START_TIME_S + time_s + duration_s
-        self.faults.append(manifest.AppliedFault(action, target, *times_s, nodes, planners, trunk))
-        self.scenario_faults.append(Fault(time_s, action, target, duration_s))
+        self.faults.append(manifest.AppliedFault(action, target, *times_s, nodes, planners, trunk, level=level))
+        self.scenario_faults.append(Fault(time_s, action, target, duration_s, level))
         if action == "kill" and kind == "node":
             self.log("process_started", time_s + duration_s, name)
             self.adopt_epoch(1, time_s + duration_s + 0.01, name)

@@ -55,6 +55,8 @@ class Report(msgspec.Struct):
     pair_count: int
     frame_count: int
     gap_frame_count: int
+    requested_pair_time_s: float
+    unserved_share: float
     worst_p99_delay_ms: float
     worst_keyframe_p99_delay_ms: float
     p99_first_frame_ms: float
@@ -105,6 +107,8 @@ def create_report(directory: Path) -> Report:
         pair_count=viewers.pair_count,
         frame_count=viewers.frame_count,
         gap_frame_count=int(viewers.gap_frames_by_second.sum()),
+        requested_pair_time_s=round(viewers.requested_pair_time_s, 1),
+        unserved_share=round(viewers.unserved_pair_time_s / (viewers.requested_pair_time_s or 1), 6),
         worst_p99_delay_ms=_convert_to_ms(viewers.worst_p99_delay_s),
         worst_keyframe_p99_delay_ms=_convert_to_ms(viewers.worst_keyframe_p99_delay_s),
         p99_first_frame_ms=_convert_to_ms(compute_p99(np.array(viewers.first_frame_delays_s))),

@@ -4,6 +4,9 @@ from rich import box
 from rich.console import Console
 from rich.table import Table
 
+from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
+from relaytree.testbed.checker.promises.overload import MAX_CPU_WAIT_SHARE, MAX_LAG_S
+from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S
 from relaytree.testbed.report import REPORT_FILE_NAME, Report
 
 _MAX_PRINTED_VIOLATIONS_PER_KIND = 3
@@ -20,37 +23,69 @@ def print_summary(report: Report) -> None:
     console.print(_create_totals_table(report))
     if report.faults:
         console.print(_create_faults_table(report))
+        console.print("A pair is a channel at an edge. Those cut off had no path left; those below had another one.")
     for kind, count in report.violation_counts.items():
         console.print(f"{kind}: {count} in all; see {REPORT_FILE_NAME}", style="bold red")
         for violation in [each for each in report.violations if each.kind == kind][:_MAX_PRINTED_VIOLATIONS_PER_KIND]:
             console.print(f"  t={violation.time_s:.3f} s {violation.message} [{violation.evidence}]", soft_wrap=True)
     if not report.has_link_records:
         console.print("The byte limit was not checked: this run has no link records.")
-    if report.verdict == "passed" and report.faults and (report.refusal_count or report.gap_frame_count):
-        console.print("The promises allow these refusals and gaps, such as those of a killed edge's own viewers.")
+    for line in explain_gaps(report):
+        console.print(line)
     text, style = _VERDICTS[report.verdict]
     console.print(text, style=style)
+    console.print(
+        f"{report.unserved_share:.2%} of the {report.requested_pair_time_s:,.0f} requested pair-seconds "
+        "had no live video."
+    )
+
+
+def explain_gaps(report: Report) -> list[str]:
+    """Return a sentence for each cause of the frames in gaps."""
+    lines, remaining_count = [], report.gap_frame_count
+    for fault in report.faults:
+        name = f"{fault.action} {fault.format_target()} at {fault.time_s:.1f} s"
+        remaining_count -= fault.cut_off_lost_frame_count + fault.lost_frame_count
+        if fault.cut_off_lost_frame_count:
+            lines.append(
+                f"{fault.cut_off_lost_frame_count:,} frames in gaps: {name} left {fault.cut_off_pair_count:,} pairs "
+                "without any healthy path, and they missed these until they resumed."
+            )
+        if fault.lost_frame_count:
+            lines.append(f"{fault.lost_frame_count:,} frames in gaps: lost while the paths below {name} were repaired.")
+    if remaining_count:
+        lines.append(f"{remaining_count:,} frames in gaps: no single fault explains them.")
+    return lines
 
 
 def _create_totals_table(report: Report) -> Table:
-    bill, table = report.bill, Table(show_header=False, box=None, padding=(0, 2, 0, 0))
+    bill, table = report.bill, Table("", "measured", "target", box=None, padding=(0, 2, 0, 0))
+    table.add_row("Video", "frame traces" if report.load.trace_directory else report.load.kind)
     ratio = f" = {bill.total / report.lower_bound:.3f}" if report.lower_bound else ""
     table.add_row("Bill / lower bound", f"{bill.total:,.2f} / {report.lower_bound:,.2f}{ratio}")
     table.add_row("Bill by link", f"origin {bill.origin:,.2f}, trunk {bill.trunk:,.2f}, local {bill.local:,.2f}")
     table.add_row(
-        "Requests", f"{report.request_count:,} ({report.retry_count:,} retries), {report.refusal_count:,} refused"
+        "Requests",
+        f"{report.request_count:,} ({report.retry_count:,} retries), {report.refusal_count:,} refused",
+        "0 that are feasible",
     )
-    table.add_row("Frames", f"{report.frame_count:,} delivered, {report.gap_frame_count:,} in gaps")
     table.add_row(
-        "Worst p99 delay", f"{report.worst_p99_delay_ms:.0f} ms, keyframes {report.worst_keyframe_p99_delay_ms:.0f} ms"
+        "Frames", f"{report.frame_count:,} delivered, {report.gap_frame_count:,} in gaps", "0 without a fault"
     )
-    table.add_row("p99 first frame", f"{report.p99_first_frame_ms:.0f} ms")
-    table.add_row("Longest stall", f"{report.max_stall_ms:.0f} ms")
+    table.add_row(
+        "Worst p99 delay",
+        f"{report.worst_p99_delay_ms:.0f} ms, keyframes {report.worst_keyframe_p99_delay_ms:.0f} ms",
+        f"{DEFAULT_DELAY_BOUND_MS:g} ms by default",
+    )
+    table.add_row("p99 first frame", f"{report.p99_first_frame_ms:.0f} ms", f"{RECOVERY_LIMIT_S * 1000:g} ms")
+    table.add_row("Longest stall", f"{report.max_stall_ms:.0f} ms", f"{RECOVERY_LIMIT_S * 1000:g} ms")
     table.add_row("Epochs", f"{report.epoch_count:,}, which moved {report.moved_branch_count:,} branches")
     if report.node_cpu_us_per_frame is not None:
         table.add_row("Node CPU", f"{report.node_cpu_us_per_frame:.0f} us per delivered frame")
-    table.add_row("Test bed lag", f"at most {report.max_scheduling_lag_ms:.0f} ms")
-    table.add_row("Nodes' CPU wait", f"at most {report.max_cpu_wait_share:.0%} of the time")
+    table.add_row("Test bed lag", f"at most {report.max_scheduling_lag_ms:.0f} ms", f"{MAX_LAG_S * 1000:g} ms")
+    table.add_row(
+        "Nodes' CPU wait", f"at most {report.max_cpu_wait_share:.0%} of the time", f"{MAX_CPU_WAIT_SHARE:.0%}"
+    )
     return table
 
 
@@ -59,11 +94,9 @@ def _create_faults_table(report: Report) -> Table:
     for header in ("t (s)", "fault", "pairs\ncut off", "pairs\nbelow", "stall\n(ms)", "lost\nframes", "epoch\n(ms)"):
         table.add_column(header, justify="left" if header == "fault" else "right", overflow="fold")
     for fault in report.faults:
-        is_resolved = len(fault.resolved_targets) == 1 and not fault.target.startswith("node:")
-        resolved_target = f" ({fault.resolved_targets[0]})" if is_resolved else ""
         table.add_row(
             f"{fault.time_s:.1f}",
-            f"{fault.action} {fault.target}{resolved_target}",
+            f"{fault.action} {fault.format_target()}",
             str(fault.cut_off_pair_count),
             str(fault.downstream_pair_count),
             f"{fault.max_stall_ms:.0f}",

@@ -16,7 +16,7 @@ _MAX_HISTOGRAM_DELAY_MS = 2000
 
 
 class FaultEffect(msgspec.Struct):
-    """The effect of one fault on the pairs that it did not cut off from their origin."""
+    """The pairs that one fault cut off from their origin, and its effect on the others."""
 
     action: str
     target: str
@@ -25,10 +25,15 @@ class FaultEffect(msgspec.Struct):
     duration_s: float | None
     next_epoch_ms: float | None  # From the fault to the next saved epoch.
     cut_off_pair_count: int = 0
+    cut_off_lost_frame_count: int = 0  # What the cut-off pairs missed until they resumed.
     downstream_pair_count: int = 0
     max_stall_ms: float = 0.0  # The longest interval without a frame that overlaps the 2 s after the fault.
     lost_frame_count: int = 0
     ended_stream_count: int = 0
+
+    def format_target(self) -> str:
+        is_resolved_by_role = self.target.startswith(("relay:", "planner:"))
+        return f"{self.target} ({', '.join(self.resolved_targets)})" if is_resolved_by_role else self.target
 
 
 class ViewerStatistics:
@@ -44,6 +49,7 @@ class ViewerStatistics:
         self.first_frame_delays_s: list[float] = []
         self.pair_count = self.retry_count = self.frame_count = 0
         self.worst_p99_delay_s = self.worst_keyframe_p99_delay_s = self.max_stall_s = 0.0
+        self.requested_pair_time_s = self.unserved_pair_time_s = 0.0
         self.fault_effects = [self._create_fault_effect(outage) for outage in observations.faults.outages]
 
     def measure_pair(self, pair: Pair, samples: DelaySamples) -> None:
@@ -61,6 +67,7 @@ class ViewerStatistics:
                 viewers.append([])
             viewers[-1].append(stream)
         for streams in viewers:
+            self._measure_service_time(pair, streams)
             self._measure_fault_effects(pair, streams)
 
     def compute_delay_percentiles_ms(self, fraction: float) -> list[int | None]:
@@ -87,33 +94,45 @@ class ViewerStatistics:
         if not any(pause.overlaps(request.start_time_s, times_s[0]) for pause in stream.pair.pauses):
             self.first_frame_delays_s.append(stream.first_frame_time_s - request.start_time_s)
 
+    def _measure_service_time(self, pair: Pair, streams: list[Stream]) -> None:
+        """An interval between live frames counts as unserved, in full, if jitter within the bound cannot explain it."""
+        live_times_s = (stream.receive_times_s[stream.is_live] for stream in streams)
+        times_s = np.concatenate([[streams[0].request.start_time_s], *live_times_s, [streams[-1].request.end_time_s]])
+        intervals_s = np.diff(times_s.clip(self._start_time_s, self._observations.manifest.end_time_s))
+        is_unserved = np.diff(times_s) > pair.delay_bound_s + pair.frame_period_s
+        self.requested_pair_time_s += float(intervals_s.sum())
+        self.unserved_pair_time_s += float(intervals_s[is_unserved].sum())
+
     def _measure_fault_effects(self, pair: Pair, streams: list[Stream]) -> None:
         faults, end_time_s = self._observations.faults, streams[-1].request.end_time_s
         times_s = np.concatenate([*(stream.receive_times_s for stream in streams), [end_time_s]])
+        gaps = [(gap.time_s, stream.count_lost_frames(gap)) for stream in streams for gap in stream.request.gaps]
         for outage, effect in zip(faults.outages, self.fault_effects, strict=True):
             first_time_s, last_time_s = outage.start_time_s, outage.start_time_s + RECOVERY_LIMIT_S
-            if not times_s[0] < first_time_s < end_time_s:
+            if not times_s[0] < first_time_s < end_time_s or outage not in pair.upstream_outages:
                 continue
+            other_outages = tuple(each for each in faults.select_outages(first_time_s, first_time_s) if each != outage)
+            if faults.is_cut_off(pair.channel, pair.edge, other_outages):
+                continue
+            is_cut_off = faults.is_cut_off(pair.channel, pair.edge, (*other_outages, outage))
+            if is_cut_off or outage.is_slowdown:
+                last_time_s = outage.end_time_s + RECOVERY_LIMIT_S
             first_index, last_index = times_s.searchsorted([first_time_s, last_time_s])
             nearby_times_s = times_s[first_index - 1 : last_index + 1]
-            nearby_outages = faults.select_outages(nearby_times_s[0] - RECOVERY_LIMIT_S, nearby_times_s[-1])
-            if faults.is_cut_off(pair.channel, pair.edge, nearby_outages):
+            # A gap marker precedes the first frame after a stall, and counts for the first fault that explains it.
+            lost_frame_count = sum(count for time_s, count in gaps if first_time_s <= time_s <= nearby_times_s[-1])
+            gaps = [gap for gap in gaps if gap[0] > nearby_times_s[-1]]
+            if is_cut_off:
                 effect.cut_off_pair_count += 1
+                effect.cut_off_lost_frame_count += lost_frame_count
                 continue
-            effect.downstream_pair_count += outage in pair.upstream_outages
-            stall_s = np.diff(nearby_times_s).max()
-            effect.max_stall_ms = max(effect.max_stall_ms, round(float(stall_s) * 1000, 1))
-            is_interrupted = False  # The viewer lost its stream to this fault, and has had no frame since.
-            for stream in streams:
-                request = stream.request
-                if request.outcome == "ended" and first_time_s <= request.end_time_s <= last_time_s:
-                    effect.ended_stream_count += 1
-                # A resumed request reports the frames that were lost while the viewer had no stream.
-                for gap in request.gaps:
-                    if first_time_s <= gap.time_s <= last_time_s or (is_interrupted and not gap.frame_count):
-                        effect.lost_frame_count += stream.count_lost_frames(gap)
-                is_interrupted &= not len(stream.receive_times_s)
-                is_interrupted |= first_time_s <= request.end_time_s <= last_time_s
+            effect.downstream_pair_count += 1
+            effect.lost_frame_count += lost_frame_count
+            effect.max_stall_ms = max(effect.max_stall_ms, round(float(np.diff(nearby_times_s).max()) * 1000, 1))
+            effect.ended_stream_count += sum(
+                stream.request.outcome == "ended" and first_time_s <= stream.request.end_time_s <= last_time_s
+                for stream in streams
+            )
 
     def _create_fault_effect(self, outage: Outage) -> FaultEffect:
         fault = outage.fault

@@ -24,7 +24,7 @@ def test_one_late_keyframe_is_rejected(history):
 def test_channels_own_bound_applies_with_stated_clock_offset(history, clock_offset_s, expected):
     history.topology = replace(TOPOLOGY, channels=(replace(TOPOLOGY.channels[0], delay_bound_ms=40),))
     history.manifest = replace(history.manifest, clock_offset_s=clock_offset_s)
-    assert history.check() - {"stall"} == expected
+    assert history.check() - {"stall", "slow_answer"} == expected
 
 
 @pytest.mark.parametrize(
@@ -82,29 +82,77 @@ def test_end_before_first_frame_is_judged_as_refusal(history):
 
 @pytest.mark.parametrize(
     ("channel_fields", "expected"),
-    [({}, {"feasible_refusal"}), ({"bitrate_kbps": 90_000}, set()), ({"delay_bound_ms": 5}, set())],
+    [
+        ({}, {"feasible_refusal"}),
+        ({"bitrate_kbps": 90_000}, set()),
+        ({"delay_bound_ms": 5}, set()),
+        ({"delay_bound_ms": 50}, {"feasible_refusal"}),
+    ],
 )
 def test_refusal_passes_only_if_no_path_has_capacity_and_delay(history, channel_fields, expected):
-    history.topology = replace(
-        TOPOLOGY, channels=(*TOPOLOGY.channels, replace(TOPOLOGY.channels[0], name="film", **channel_fields))
-    )
-    history.connections.append(replace(history.connections[0], channel=1))
-    history.refuse("east-1", 10).request.channel = 1
+    history.refuse("east-1", 10).request.channel = history.add_channel("film", **channel_fields)
     assert history.check() - {"missing_evidence"} == expected
+
+
+def check_refusal_of_second_join(history, time_s, reason="capacity"):
+    """One join uses the least headroom that a plan must have, and the next one is refused."""
+    history.add_channel("sport")
+    history.subscribe("origin", "east-1", time_s - 0.2, channel="sport")
+    history.refuse("east-1", time_s, reason).request.channel = history.add_channel("film")
+    return history.check() - {"missing_evidence"}
 
 
 @pytest.mark.parametrize(("reason", "expected"), [("capacity", set()), ("no_planner", {"feasible_refusal"})])
 def test_without_planner_majority_only_headroom_limits_joins(history, reason, expected):
     history.add_fault("pause", "planner:all", 5, 10)
-    history.refuse("east-1", 10, reason)
+    assert check_refusal_of_second_join(history, 10, reason) == expected
+
+
+def test_without_planner_majority_first_join_has_headroom(history):
+    history.add_fault("pause", "planner:all", 5, 10)
+    history.refuse("east-1", 10).request.channel = history.add_channel("film")
+    assert history.check() - {"missing_evidence"} == {"feasible_refusal"}
+
+
+def test_without_planner_majority_headroom_covers_the_recent_rate_of_joins(history):
+    history.add_fault("pause", "planner:all", 5, 10)
+    for name in ("music", "weather"):
+        history.add_channel(name)
+        history.subscribe("origin", "east-1", 1, channel=name)
+    assert check_refusal_of_second_join(history, 10) == {"feasible_refusal"}
+
+
+@pytest.mark.parametrize(
+    ("fault_time_s", "reason", "expected"),
+    [(9.5, "capacity", set()), (9.5, "unreachable", {"feasible_refusal"}), (4.5, "capacity", {"feasible_refusal"})],
+    ids=["beyond the headroom", "nodes still join", "the old leader's return is no failover"],
+)
+def test_nodes_keep_joining_during_failover(history, fault_time_s, reason, expected):
+    history.add_fault("pause", "planner:leader", fault_time_s, 5)
+    assert check_refusal_of_second_join(history, 10, reason) == expected
+
+
+@pytest.mark.parametrize(
+    ("action", "target", "expected"),
+    [
+        ("isolate", "node:east-1", set()),
+        ("cut", "trunk:source/east", set()),
+        ("isolate", "node:west-1", {"feasible_refusal"}),
+        ("cut", "trunk:source/west", {"feasible_refusal"}),
+    ],
+)
+def test_fault_excuses_refusal_only_downstream(history, action, target, expected):
+    history.add_fault(action, target, 9.5, 5)
+    history.refuse("east-2", 10, "unreachable")
     assert history.check() == expected
 
 
-@pytest.mark.parametrize(("reason", "expected"), [("capacity", set()), ("unreachable", {"feasible_refusal"})])
-def test_nodes_keep_joining_during_failover(history, reason, expected):
-    history.add_fault("pause", "planner:leader", 9.5, 5)
-    history.refuse("east-1", 10, reason)
-    assert history.check() == expected
+@pytest.mark.parametrize(("fault_time_s", "expected"), [(9, set()), (5, {"feasible_refusal"})])
+def test_fault_excuses_refusal_on_resource_that_its_repair_fills(history, fault_time_s, expected):
+    history.add_fault("cut", "trunk:source/west", fault_time_s, 10)
+    history.save_epoch(2, fault_time_s + 0.1, {("origin", "east-1"): 80_000})
+    history.refuse("east-1", 10).request.channel = history.add_channel("film")
+    assert history.check() - {"missing_evidence"} == expected
 
 
 @pytest.mark.parametrize(
@@ -120,7 +168,7 @@ def test_without_planner_majority_nodes_join_around_one_failed_edge(history, act
 
 @pytest.mark.parametrize("fields", [{"message": ""}, {"message": "no room"}, {"status": 500}])
 def test_refusal_names_resource_and_values(history, fields):
-    history.add_fault("pause", "planner:leader", 9, 1)
+    history.add_fault("isolate", "node:east-1", 9, 1)
     history.refuse("east-1", 10, **fields)
     assert history.check() == {"wrong_answer"}
 
@@ -130,43 +178,66 @@ def test_rejected_viewer_count_change_is_rejected(history):
     assert history.check() == {"wrong_answer"}
 
 
-@pytest.mark.parametrize(("is_leader_paused", "expected"), [(True, set()), (False, {"feasible_refusal"})])
-def test_cut_between_last_two_replicas_is_outage_of_majority(history, is_leader_paused, expected):
+@pytest.mark.parametrize(("has_restarted", "expected"), [(True, set()), (False, {"feasible_refusal"})])
+def test_cut_between_last_two_replicas_ends_majority_only_after_a_restart(history, has_restarted, expected):
     history.add_fault("cut", "trunk:east/west", 5, 10)
-    if is_leader_paused:
-        history.add_fault("pause", "planner:leader", 5, 10)
-    history.refuse("east-1", 10, "unreachable")
-    assert history.check() == expected
+    history.add_fault("pause", "planner:leader", 5, 10)
+    if has_restarted:
+        history.add_fault("kill", "planner:all", 0.5, 0.5)
+    assert check_refusal_of_second_join(history, 10) == expected
 
 
 @pytest.mark.parametrize(
     ("target", "ready_time_s", "refusal_time_s", "reason", "expected"),
     [
-        ("planner:all", 6, 7.5, "capacity", set()),
-        ("planner:all", 6, 7.5, "unreachable", {"feasible_refusal"}),
-        ("planner:all", 6, 8.5, "capacity", {"feasible_refusal"}),
-        ("planner:all", 18, 15, "capacity", {"feasible_refusal"}),
-        ("planner:leader", 6, 7.5, "capacity", {"feasible_refusal"}),
+        ("planner:all", 3, 4.5, "capacity", set()),
+        ("planner:all", 3, 4.5, "unreachable", {"feasible_refusal"}),
+        ("planner:all", 3, 5.5, "capacity", {"feasible_refusal"}),
+        ("planner:all", 18, 6.5, "capacity", {"feasible_refusal"}),
+        ("planner:leader", 3, 4.5, "capacity", {"feasible_refusal"}),
     ],
-    ids=["starting", "nodes still join", "ready for 2 s", "starting for too long", "the others are a majority"],
+    ids=["starting", "nodes still join", "ready for 2 s", "starting for over 2 s", "the others are a majority"],
 )
 def test_restarted_replica_counts_once_it_can_plan(history, target, ready_time_s, refusal_time_s, reason, expected):
     history.add_fault("kill", target, 1, 1)
-    history.save_epoch(2, 3)
+    history.save_epoch(2, 2.3)
     for planner in history.faults[-1].planners:
-        history.log("epoch_saved", 3.5, planner, epoch=2, epoch_hash="hash-2")
+        history.log("epoch_saved", 2.5, planner, epoch=2, epoch_hash="hash-2")
         history.log("worker_ready", ready_time_s, planner)
-    history.refuse("east-1", refusal_time_s, reason)
-    assert history.check() == expected
+    assert check_refusal_of_second_join(history, refusal_time_s, reason) == expected
 
 
-@pytest.mark.parametrize(("recovery_time_s", "expected"), [(4, {"feasible_refusal"}), (8, set())])
+@pytest.mark.parametrize(("recovery_time_s", "expected"), [(3, {"feasible_refusal"}), (3.9, set())])
 def test_replica_that_applied_its_old_log_counts_only_once_it_has_recovered(history, recovery_time_s, expected):
     history.add_fault("kill", "planner:all", 1, 1)
-    history.save_epoch(2, 3)
+    history.save_epoch(2, 2.3)
     for planner in history.faults[-1].planners:
-        history.log("epoch_saved", 3.5, planner, epoch=2, epoch_hash="hash-2")
-        history.log("worker_ready", 3.6, planner)
+        history.log("epoch_saved", 2.5, planner, epoch=2, epoch_hash="hash-2")
+        history.log("worker_ready", 2.6, planner)
         history.log("replica_recovered", recovery_time_s, planner)
-    history.refuse("east-1", 8.5, "capacity")
+    assert check_refusal_of_second_join(history, 5.5) == expected
+
+
+@pytest.mark.parametrize(("live_time_s", "expected"), [(9.4, set()), (9.8, {"slow_answer"})])
+def test_time_until_first_live_frame_counts_from_the_request(history, live_time_s, expected):
+    viewing = history.watch("east-2", 5)
+    viewing.request.start_time_s, viewing.request.after_sequence = START_TIME_S + 7.5, viewing.frames[0].sequence - 1
+    viewing.hold_frames(5, 8.5)
+    for frame in viewing.frames[25 : viewing.get_index(live_time_s)]:
+        frame.time_s = live_time_s
+    assert history.check() - {"delay", "keyframe_delay"} == expected
+
+
+@pytest.mark.parametrize(
+    ("action", "target", "expected"),
+    [
+        ("slow", "node:east-2", set()),
+        ("throttle", "node:origin", set()),
+        ("slow", "node:east-1", {"delay"}),
+        ("throttle", "trunk:source/east", {"delay"}),
+    ],
+)
+def test_after_two_seconds_slowdown_excuses_delay_only_without_another_path(history, action, target, expected):
+    history.add_fault(action, target, 2, 15, level=0.5)
+    history.east.hold_frames(5.2, 6.5)
     assert history.check() == expected

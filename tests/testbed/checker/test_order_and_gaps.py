@@ -336,3 +336,64 @@ def test_edge_of_restarted_site_may_serve_while_another_kill_keeps_its_neighbor_
     history.watch("east-1", 10)
     history.refuse("east-1", 12, "unreachable")
     assert history.check() == {"feasible_refusal"}
+
+
+@pytest.mark.parametrize(("capacity_mbps", "expected"), [(20, {"interruption"}), (0.5, set())])
+def test_end_is_rejected_if_a_path_with_capacity_remains(history, capacity_mbps, expected):
+    *trunks, west_to_east = history.topology.trunks
+    history.topology = replace(history.topology, trunks=(*trunks, replace(west_to_east, capacity_mbps=capacity_mbps)))
+    history.add_fault("cut", "trunk:source/east", 5, 6)
+    history.east.end(5, 6.8)
+    history.resume(history.east, 11.5)
+    assert history.check() == expected
+
+
+@pytest.mark.parametrize(("spare_kbps", "expected"), [(2000, {"interruption", "feasible_refusal"}), (500, set())])
+def test_without_planner_majority_cut_trunk_is_repaired_within_reservations(history, spare_kbps, expected):
+    history.save_epoch(2, 1, {("west-1", "east-2"): spare_kbps})
+    history.add_fault("pause", "planner:all", 2, 15)
+    history.add_fault("cut", "trunk:source/east", 5, 6)
+    history.east.end(5, 6.8)
+    history.refuse("east-2", 9).request.is_retry = True
+    history.resume(history.east, 11.5)
+    assert history.check() == expected
+
+
+def test_without_planner_majority_admitted_viewer_survives_failure_of_one_edge(history):
+    history.add_fault("pause", "planner:all", 2, 15)
+    history.add_fault("pause", "node:east-1", 5, 6)
+    history.east.end(5, 6.8)
+    history.resume(history.east, 11.5)
+    assert history.check() == {"interruption"}
+
+
+def test_age_of_after_counts_at_the_request_and_not_at_the_answer(history):
+    history.add_fault("isolate", "site:east", 5, 2)
+    history.east.end(5, 6.8)
+    history.resume(history.east, 8.3).request.start_time_s -= 1
+    assert history.check() == {"gap"}
+
+
+@pytest.mark.parametrize(
+    ("action", "target", "gap_time_s", "expected"),
+    [
+        ("slow", "node:east-1", 6, set()),
+        ("slow", "node:east-1", 8, {"gap"}),
+        ("throttle", "trunk:source/east", 8, {"gap"}),
+        ("throttle", "node:east-2", 8, {"gap"}),
+        ("slow", "node:east-2", 8, set()),
+    ],
+)
+def test_slowdown_is_a_fault_that_begins_with_it(history, action, target, gap_time_s, expected):
+    history.add_fault(action, target, 5, 10, level=0.5)
+    history.east.lose_frames(gap_time_s - 0.5, gap_time_s)
+    assert history.check() == expected
+
+
+@pytest.mark.parametrize(
+    ("action", "stall_s", "expected"), [("slow", 3, set()), ("slow", 5, {"stall"}), ("throttle", 3, {"stall"})]
+)
+def test_slowed_edge_has_two_seconds_of_its_running_time(history, action, stall_s, expected):
+    history.add_fault(action, "node:east-2", 5, 12, level=0.5)
+    history.east.hold_frames(8, 8 + stall_s)
+    assert history.check() == expected

@@ -85,3 +85,22 @@ def test_long_fault_is_not_charged_with_the_resumption_after_a_later_one(history
     history.east.end(8, 9.5)
     history.resume(history.east, 12)
     assert [effect.lost_frame_count > 0 for effect in create_report(history.write()).faults] == [False, True]
+
+
+def test_verdict_gives_share_without_live_video_and_explains_gaps_by_their_fault(history, monkeypatch, capsys):
+    history.add_fault("kill", "node:east-2", 5, 4)
+    history.add_fault("kill", "planner:leader", 10, 4)
+    history.east.end(5, 5.01, "lost")
+    history.resume(history.east, 9.9)
+    assert run_verify(history.write(), monkeypatch) == 0
+    output = " ".join(capsys.readouterr().out.split())
+    assert "12.50% of the 40 requested pair-seconds had no live video" in output
+    assert "124 frames in gaps: kill node:east-2 at 5.0 s" in output
+    assert [effect.cut_off_pair_count for effect in create_report(history.directory).faults] == [1, 0]
+
+
+def test_late_frames_are_no_live_video(history):
+    assert create_report(history.write()).unserved_share == 0
+    for frame in history.east.frames[history.east.get_index(10) :]:
+        frame.time_s += 0.5
+    assert create_report(history.write()).unserved_share == pytest.approx(0.25, abs=0.002)

@@ -1,40 +1,81 @@
-"""Proves that a request was feasible by constructing a path for it in the capacity that served viewers left unused.
+"""Proves that a pair could be served, by constructing a path for it in the capacity that other viewers left.
 
-The proof is one-sided. Its margins are larger than a planner needs and it moves no other channel, so a path shows
-that a plan exists, and the absence of one shows nothing.
+The proof is one-sided. Its rates are larger than a planner needs and it moves no other channel, so a path shows that
+a plan exists, and the absence of one shows nothing.
 """
 
 import heapq
 import math
 from collections import Counter, defaultdict
+from collections.abc import Iterable
+from enum import Enum, auto
 from functools import lru_cache
 
-from relaytree.model.topology import Channel
 from relaytree.testbed.checker.observations import Observations
+from relaytree.testbed.checker.promises.byte_limits import BURST_DURATION_S, BURST_SIZE_BYTES, BYTES_PER_KBIT
+from relaytree.testbed.checker.timelines.epochs import LinkKey
+from relaytree.testbed.checker.timelines.faults import Outage
 
-_HOP_MARGIN_MS = 60.0  # Scheduling and queueing on one link.
-_KEYFRAME_DRAIN_S = 0.1  # The burst duration of a reservation plus the queueing share of _HOP_MARGIN_MS.
+_HOP_DELAY_MS = 15.0  # A relay's scheduling delay.
+_QUEUE_DELAY_SHARE = 0.25  # Of the delay bound. Relays forward fragments at once, so a keyframe waits once per path.
 _RATE_MARGIN = 1.1
+# For real video, relative to its mean rate: the duration of the largest burst, and the peak rate above the mean.
+_VIDEO_BURST_S, _VIDEO_RATE_EXCESS = 1.5, 1.5
 
 
-def find_feasible_path(observations: Observations, channel: int, edge: int, time_s: float) -> list[int] | None:
-    """Return nodes from the origin to `edge`, over existing subscriptions and new links, or None if none is found."""
-    topology = observations.topology
-    required_kbps = _compute_required_kbps(topology.channels[channel])
-    used_egress_kbps, used_trunk_kbps, children = _measure_usage(observations, math.floor(time_s))
-    outages = observations.faults.select_outages(time_s, time_s)
+class Capacity(Enum):
+    """What a new branch may use."""
+
+    UNUSED = auto()  # Egress and trunk capacity. Failure spare and join headroom rank below viewers, so they count.
+    UNRESERVED = auto()  # Egress and trunk capacity outside all reservations, which include those of a repair.
+    RESERVED = auto()  # The unused part of each link's reservation.
+
+
+class _Usage:
+    """The subscriptions and reservations of one second."""
+
+    def __init__(self, observations: Observations, second: int) -> None:
+        self.link_channels: defaultdict[LinkKey, set[int]] = defaultdict(set)
+        self.children: defaultdict[tuple[int, int], list[int]] = defaultdict(list)  # By (channel, parent).
+        for each in observations.subscriptions.subscriptions:
+            if each.grant_time_s <= second + 1 and second <= each.close_time_s:
+                self.link_channels[each.parent, each.child].add(each.channel)
+                if each.grant_time_s <= second and second + 1 <= each.close_time_s:
+                    self.children[each.channel, each.parent].append(each.child)
+        self.reserved_kbps: defaultdict[int, dict[int, int]] = defaultdict(dict)  # By source and target.
+        # By node index for egress, and by (source_site, target_site) for trunks.
+        self.taken_kbps: dict[Capacity, Counter[int | tuple[int, int]]] = defaultdict(Counter)
+        nodes = observations.topology.nodes
+        for link in observations.epochs.link_changes:
+            rates_kbps = [observations.epochs.get_reserved_kbps(link, each) for each in (second, second + 1)]
+            self.reserved_kbps[link[0]][link[1]] = min(rates_kbps)
+            used_kbps = min(max(rates_kbps), _compute_required_kbps(observations, self.link_channels[link]))
+            for resource in (link[0], (nodes[link[0]].site, nodes[link[1]].site)):
+                self.taken_kbps[Capacity.UNUSED][resource] += used_kbps
+                self.taken_kbps[Capacity.UNRESERVED][resource] += max(rates_kbps)
+
+
+_measure_usage = lru_cache(maxsize=256)(_Usage)
+
+
+def find_feasible_path(
+    observations: Observations, channel: int, edge: int, time_s: float, outages: tuple[Outage, ...], capacity: Capacity
+) -> list[int] | None:
+    """Return nodes from the origin to `edge` that avoid `outages`, over existing subscriptions and new branches."""
+    topology, usage = observations.topology, _measure_usage(observations, math.floor(time_s))
+    required_kbps, taken_kbps = _compute_required_kbps(observations, [channel]), usage.taken_kbps[capacity]
     unavailable_nodes = {node for outage in outages for node in outage.unavailable_nodes}
-    cut_trunks = {trunk for outage in outages for trunk in outage.trunks}
+    cut_trunks = {trunk for outage in outages for trunk in outage.trunks if trunk[0] != trunk[1]}
 
     def get_spare_egress_kbps(node: int) -> float:
-        return 0.0 if node in unavailable_nodes else topology.nodes[node].egress_mbps * 1000 - used_egress_kbps[node]
+        return 0.0 if node in unavailable_nodes else topology.nodes[node].egress_mbps * 1000 - taken_kbps[node]
 
     delays_ms = {(site, site): specification.local_delay_ms for site, specification in enumerate(topology.sites)}
     open_sites = {site: [site] for site in range(len(topology.sites))}
     for trunk in topology.trunks:
         if (sites := (trunk.source_site, trunk.target_site)) not in cut_trunks:
             delays_ms[sites] = trunk.delay_ms
-            if trunk.capacity_mbps * 1000 - used_trunk_kbps[sites] >= required_kbps:
+            if trunk.capacity_mbps * 1000 - taken_kbps[sites] >= required_kbps:
                 open_sites[trunk.source_site].append(trunk.target_site)
     # A new link ends at `edge` itself, or at the edge of its site that has the most spare egress.
     link_targets = [
@@ -42,51 +83,50 @@ def find_feasible_path(observations: Observations, channel: int, edge: int, time
     ]
     link_targets[topology.nodes[edge].site].append(edge)
 
+    def list_new_children(node: int) -> list[int]:
+        if capacity is Capacity.RESERVED:
+            return [
+                target
+                for target, reserved_kbps in usage.reserved_kbps[node].items()
+                if reserved_kbps >= _compute_required_kbps(observations, {channel, *usage.link_channels[node, target]})
+            ]
+        if get_spare_egress_kbps(node) < required_kbps:
+            return []
+        return [target for site in open_sites[topology.nodes[node].site] for target in link_targets[site]]
+
+    max_delay_ms = topology.channels[channel].delay_bound_ms * (1 - _QUEUE_DELAY_SHARE)
     queue, visited_nodes = [(0.0, [topology.channels[channel].origin])], set(unavailable_nodes)
     while queue:
         delay_ms, path = heapq.heappop(queue)
         node, site = path[-1], topology.nodes[path[-1]].site
-        if node in visited_nodes or delay_ms >= topology.channels[channel].delay_bound_ms:
+        if node in visited_nodes or delay_ms >= max_delay_ms:
             continue
         if node == edge:
             return path
         visited_nodes.add(node)
-        targets = set(children.get((channel, node), ()))
-        if get_spare_egress_kbps(node) >= required_kbps:
-            targets.update(target for target_site in open_sites[site] for target in link_targets[target_site])
-        for target in targets - visited_nodes:
-            hop_delay_ms = delays_ms.get((site, topology.nodes[target].site), math.inf) + _HOP_MARGIN_MS
+        for target in {*usage.children.get((channel, node), ()), *list_new_children(node)} - visited_nodes:
+            hop_delay_ms = delays_ms.get((site, topology.nodes[target].site), math.inf) + _HOP_DELAY_MS
             heapq.heappush(queue, (delay_ms + hop_delay_ms, [*path, target]))
     return None
 
 
-def _compute_required_kbps(channel: Channel) -> float:
-    return channel.bitrate_kbps * _RATE_MARGIN + channel.keyframe_size_bytes * 0.008 / _KEYFRAME_DRAIN_S
+def _compute_required_kbps(observations: Observations, channel_indexes: Iterable[int]) -> int:
+    """Return a reservation that suffices for one link with these channels."""
+    load, channels = observations.manifest.load, [observations.topology.channels[each] for each in channel_indexes]
+    if not channels:
+        return 0
 
+    def add_peaks(peaks: list[float]) -> float:
+        return sum(peaks) if load.has_aligned_keyframes or load.channels_per_feed > 1 else math.hypot(*peaks)
 
-@lru_cache(maxsize=256)
-def _measure_usage(
-    observations: Observations, second: int
-) -> tuple[Counter[int], Counter[tuple[int, int]], dict[tuple[int, int], list[int]]]:
-    """Return the kbit/s in use by node and by trunk during one second, and the children by (channel, parent).
-
-    Failure protection and join headroom rank below new viewers, so they count as unused.
-    """
-    topology = observations.topology
-    rates_kbps = [math.ceil(_compute_required_kbps(channel)) for channel in topology.channels]
-    link_kbps: Counter[tuple[int, int]] = Counter()
-    children = defaultdict(list)
-    for each in observations.subscriptions.subscriptions:
-        if each.grant_time_s <= second + 1 and second <= each.close_time_s:
-            link_kbps[each.parent, each.child] += rates_kbps[each.channel]
-            if each.grant_time_s <= second and second + 1 <= each.close_time_s:
-                children[each.channel, each.parent].append(each.child)
-    egress_kbps: Counter[int] = Counter()
-    trunk_kbps: Counter[tuple[int, int]] = Counter()
-    for (source, target), rate_kbps in link_kbps.items():
-        reserved_kbps = max(
-            observations.epochs.get_reserved_kbps((source, target), each) for each in (second, second + 1)
-        )
-        egress_kbps[source] += min(rate_kbps, reserved_kbps)
-        trunk_kbps[topology.nodes[source].site, topology.nodes[target].site] += min(rate_kbps, reserved_kbps)
-    return egress_kbps, trunk_kbps, children
+    rates_kbps = [channel.bitrate_kbps for channel in channels]
+    steady_kbps = _RATE_MARGIN * sum(rates_kbps)
+    if load.is_periodic:
+        burst_kbit = add_peaks([channel.keyframe_size_bytes / BYTES_PER_KBIT for channel in channels])
+    else:
+        burst_kbit = _VIDEO_BURST_S * add_peaks(rates_kbps)
+        steady_kbps += _VIDEO_RATE_EXCESS * add_peaks(rates_kbps)
+    factor = max(1.0, load.bitrate_factor)
+    drain_time_s = BURST_DURATION_S + _QUEUE_DELAY_SHARE * min(each.delay_bound_ms for each in channels) / 1000
+    burst_kbps = (factor * burst_kbit - BURST_SIZE_BYTES / BYTES_PER_KBIT) / drain_time_s
+    return math.ceil(max(factor * steady_kbps, burst_kbps))

@@ -109,6 +109,7 @@ class Stream:
             send_times_s = publication.send_times_s.take(self.frame_numbers, mode="clip")
             self.send_times_s = np.where(self.is_intact, send_times_s, self.receive_times_s)
         self.delays_s: NDArray[np.float64] = self.receive_times_s - self.send_times_s
+        self.is_live: NDArray[np.bool_] = self.delays_s <= pair.delay_bound_s + pair.observations.clock_offset_s
         self.first_frame_time_s = float(self.receive_times_s[0]) if len(frames) else math.inf
         self.first_record_time_s = min([self.first_frame_time_s, *(gap.time_s for gap in request.gaps[:1])])
         self.previous_stream = pair.streams[-1] if request.is_retry and pair.streams else None
@@ -121,6 +122,11 @@ class Stream:
     def is_refused(self) -> bool:
         """An `end` record before the first frame is a refusal too."""
         return self.request.outcome == "refused" or (self.request.outcome == "ended" and not len(self.sequences))
+
+    @property
+    def was_admitted(self) -> bool:
+        """The viewer has received a frame, on this request or on one that it retries."""
+        return self.get_frame_before(len(self.sequences)) is not None
 
     def get_frame_before(self, index: int) -> FrameIdentity | None:
         if index:

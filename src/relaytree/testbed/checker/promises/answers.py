@@ -12,9 +12,12 @@ RESOURCE_REASONS = ("capacity", "delay")
 
 
 def check_answer_time(stream: Stream) -> Iterator[Violation]:
+    """Cached frames are no answer, unless a fault interrupts them; the deadline of a stall applies then."""
     pair, request = stream.pair, stream.request
-    answer_time_s = min(stream.first_frame_time_s, request.end_time_s)
     deadline_s = request.start_time_s + RECOVERY_LIMIT_S
+    answer_time_s = min([request.end_time_s, *stream.receive_times_s[stream.is_live][:1]])
+    if any(request.start_time_s < outage.start_time_s < deadline_s for outage in pair.upstream_outages):
+        answer_time_s = min(answer_time_s, stream.first_frame_time_s)
     if answer_time_s <= deadline_s:
         return
     for pause in pair.pauses:
@@ -22,8 +25,11 @@ def check_answer_time(stream: Stream) -> Iterator[Violation]:
             deadline_s = pair.get_recovery_window_s(pause)[1]
     deadline_s = pair.extend_deadline_s(request.start_time_s, deadline_s)
     if min([answer_time_s, *stream.get_idle_keepalive_times_s()]) > deadline_s:
-        answer = "first frame" if len(stream.sequences) else f"outcome {request.outcome!r} {request.reason}".strip()
-        message = f"no frame or refusal for {answer_time_s - request.start_time_s:.3f} s after the request ({answer})"
+        message = (
+            f"no live frame or refusal for {answer_time_s - request.start_time_s:.3f} s after the request "
+            f"({stream.receive_times_s.searchsorted(answer_time_s)} older frames; outcome {request.outcome!r} "
+            f"{request.reason}); {pair.describe_last_fault(deadline_s)}"
+        )
         yield stream.create_violation(Kind.SLOW_ANSWER, deadline_s, message)
 
 

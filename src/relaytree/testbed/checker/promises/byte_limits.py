@@ -12,10 +12,10 @@ from relaytree.testbed.checker.timelines.epochs import LinkKey
 from relaytree.testbed.checker.violations import Kind, Violation
 from relaytree.testbed.history.tables import LINK_BYTES, group_rows
 
-# A reservation of R bit/s permits R / 8 * (T + _BURST_DURATION_S) + _BURST_SIZE_BYTES bytes in any T seconds.
-_BURST_DURATION_S = 0.05
-_BURST_SIZE_BYTES = 65536
-_BYTES_PER_KBIT = 125
+# A reservation of R bit/s permits R / 8 * (T + BURST_DURATION_S) + BURST_SIZE_BYTES bytes in any T seconds.
+BURST_DURATION_S = 0.05
+BURST_SIZE_BYTES = 65536
+BYTES_PER_KBIT = 125
 _ROUNDING_BYTES = 1.0
 
 
@@ -83,7 +83,7 @@ def find_largest_excess(
     times_s = np.clip(np.append(-np.inf, change_times_s), earliest_times_s[0], np.nextafter(read_times_s[-1], np.inf))
     has_duration = np.append(times_s[1:] > times_s[:-1], True)
     times_s, rates_kbps = times_s[has_duration], np.append(0.0, rates_kbps)[has_duration]
-    rates_bytes = rates_kbps * _BYTES_PER_KBIT
+    rates_bytes = rates_kbps * BYTES_PER_KBIT
     integrals = np.append(0.0, np.cumsum(rates_bytes[:-1] * np.diff(times_s)))
     first_periods = times_s.searchsorted(earliest_times_s, "right") - 1
     last_periods = times_s.searchsorted(read_times_s, "right") - 1
@@ -93,10 +93,10 @@ def find_largest_excess(
     end_levels = (
         total_bytes - integrals[last_periods] - rates_bytes[last_periods] * (read_times_s - times_s[last_periods])
     )
-    end_levels -= _BURST_SIZE_BYTES + _ROUNDING_BYTES
+    end_levels -= BURST_SIZE_BYTES + _ROUNDING_BYTES
 
     # The rate at an interval's end is a lower bound of its largest rate, so this pass can only overstate the excess.
-    upper_bounds = end_levels - np.minimum.accumulate(start_levels) - rates_bytes[last_periods] * _BURST_DURATION_S
+    upper_bounds = end_levels - np.minimum.accumulate(start_levels) - rates_bytes[last_periods] * BURST_DURATION_S
     if upper_bounds.max() <= 0:
         return None
     largest_excess = None
@@ -105,9 +105,7 @@ def find_largest_excess(
         restart_counts = np.append(0, np.cumsum(rates_kbps > rate_kbps))
         shifted_starts = start_levels - restart_step * restart_counts[first_periods]
         shifted_ends = end_levels - restart_step * restart_counts[last_periods + 1]
-        excesses = (
-            shifted_ends - np.minimum.accumulate(shifted_starts) - rate_kbps * _BYTES_PER_KBIT * _BURST_DURATION_S
-        )
+        excesses = shifted_ends - np.minimum.accumulate(shifted_starts) - rate_kbps * BYTES_PER_KBIT * BURST_DURATION_S
         last_index = int(excesses.argmax())
         if excesses[last_index] > (largest_excess.excess_bytes - _ROUNDING_BYTES if largest_excess else 0):
             first_index = int(shifted_starts[: last_index + 1].argmin())

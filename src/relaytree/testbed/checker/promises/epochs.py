@@ -54,7 +54,8 @@ def _check_first_adoption(observations: Observations, event: Event, start_time_s
         message = f"is older than epoch {saved_epoch}, which was saved before the process started"
         yield _create_violation(Kind.UNCONFIRMED_START, event, message)
     lasting_outages = observations.faults.select_lasting_outages(first_time_s, last_time_s)
-    if not observations.faults.has_planner_majority(lasting_outages):
+    # Replicas may find a way around any cut trunk.
+    if not observations.faults.has_planner_majority(tuple(each for each in lasting_outages if each.fault.planners)):
         message = "came while there had been no planner majority since the process started"
         yield _create_violation(Kind.UNCONFIRMED_START, event, message)
 

@@ -42,12 +42,12 @@ def _is_older_than_replay_buffer(stream: Stream, gap: GapRecord) -> bool:
     frame_number = previous_frame.frame_number + gap.first_sequence - previous_frame.sequence
     if not 0 <= frame_number < len(send_times_s):
         return False
-    # An `after` that was still buffered when the stream began must be replayed completely.
+    # An `after` that was still buffered at the request must be replayed completely.
     after_frame = stream.get_frame_before(0) or previous_frame
     oldest_time_s = send_times_s[min(frame_number, after_frame.frame_number + 1)]
     offset_s = stream.pair.observations.clock_offset_s
     return bool(
         send_times_s[frame_number] < stream.request.start_time_s
         and send_times_s[frame_number] + REPLAY_BUFFER_S - offset_s <= gap.time_s
-        and oldest_time_s + REPLAY_BUFFER_S - offset_s <= stream.first_record_time_s
+        and oldest_time_s + REPLAY_BUFFER_S - offset_s <= stream.request.start_time_s
     )

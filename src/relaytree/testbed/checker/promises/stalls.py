@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from relaytree.testbed.checker.obligations import find_obligation
 from relaytree.testbed.checker.streams import Pair, Stream
 from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S
 from relaytree.testbed.checker.violations import Kind, Violation
@@ -19,7 +20,7 @@ _PAUSE_ONSET_S = 0.1
 def check_stalls(stream: Stream) -> Iterator[Violation]:
     """After its first frame, a stream has a live frame, a truthful keepalive or its end by each deadline."""
     pair, request = stream.pair, stream.request
-    is_live = stream.delays_s <= pair.delay_bound_s + pair.observations.clock_offset_s
+    is_live = stream.is_live.copy()
     is_live[:1] = True
     times_s, send_times_s = stream.receive_times_s[is_live], stream.send_times_s[is_live]
     if request.keepalive_times_s:
@@ -61,7 +62,7 @@ def _compute_deadline_s(pair: Pair, send_time_s: float, receive_time_s: float) -
 
 
 def check_interruption(stream: Stream) -> Iterator[Violation]:
-    """Only a fault upstream ends a served stream, and only the edge's death breaks a connection."""
+    """Only a fault that leaves no path ends a served stream, and only the edge's death breaks a connection."""
     pair, request, faults = stream.pair, stream.request, stream.pair.observations.faults
     time_s = request.end_time_s
     recent_outages = faults.select_outages(time_s - RECOVERY_LIMIT_S, time_s + pair.observations.clock_offset_s)
@@ -74,8 +75,11 @@ def check_interruption(stream: Stream) -> Iterator[Violation]:
         )
         description = "the connection was lost"
     elif request.outcome == "ended" and not stream.is_refused:
-        is_excused = pair.is_recovering(time_s) or faults.is_cut_off(pair.channel, pair.edge, recent_outages)
-        description = "the edge ended the stream"
+        is_below_slowdown = any(each.is_slowdown and each in recent_outages for each in pair.upstream_outages)
+        is_cut_off = faults.is_cut_off(pair.channel, pair.edge, recent_outages)
+        evidence = find_obligation(stream)
+        is_excused = not evidence and (is_cut_off or is_below_slowdown or pair.is_recovering(time_s))
+        description = f"{evidence}, but the edge ended the stream" if evidence else "the edge ended the stream"
     else:
         return
     if not is_excused:

@@ -10,8 +10,6 @@ from relaytree.testbed.history.run import RunHistory
 
 # The time that every promise allows after a fault, a heal or a request.
 RECOVERY_LIMIT_S = 2.0
-# A restarted replica has caught up and loaded its planning worker this long after the last fault that hindered it.
-REPLICA_RECOVERY_LIMIT_S = 10.0
 
 
 @dataclass(frozen=True, eq=False)
@@ -82,16 +80,31 @@ class FaultTimeline:
         return [outage for outage in self.outages if outage.is_kill and node in outage.nodes]
 
     def has_planner_majority(self, outages: tuple[Outage, ...]) -> bool:
-        """Return whether some replica reaches a majority. A cut trunk separates the replicas at its two ends."""
+        """Return whether some replica must reach a majority."""
         planners = self._history.manifest.planners
-        failed_names = {name for outage in outages for name in outage.fault.planners}
-        cuts = {frozenset(outage.fault.trunk) for outage in outages if outage.fault.trunk and not outage.is_slowdown}
-        sites = [site for name, site in planners.items() if name not in failed_names]
-        return any(sum({site, other} not in cuts for other in sites) > len(planners) / 2 for site in sites)
+        names = set(planners).difference(*(outage.fault.planners for outage in outages))
+        return any(
+            sum(self._are_replicas_connected(name, other, outages) for other in names) > len(planners) / 2
+            for name in names
+        )
 
-    def select_unrecovered_kills(self, first_time_s: float, last_time_s: float) -> list[Outage]:
-        """Return the kills after which a replica was still starting at some time in the interval."""
-        return [kill for each, kill in self._kills_by_recovery.items() if each.overlaps(first_time_s, last_time_s)]
+    def find_planner_absence_time_s(self, first_time_s: float, last_time_s: float) -> float | None:
+        """Return since when no leader may have been planning, or None if one had to throughout the interval."""
+        outages = self.select_outages(first_time_s, last_time_s)
+        if self.has_planner_majority(outages) and not self.is_majority_recovering(first_time_s, last_time_s):
+            causes = [
+                each
+                for each in outages
+                if each.start_time_s >= first_time_s and each.fault.target != "planner:follower"
+            ]
+        else:
+            recoveries = self._kills_by_recovery.items()
+            causes = [*outages, *(kill for each, kill in recoveries if each.overlaps(first_time_s, last_time_s))]
+        time_s = min((each.start_time_s for each in causes if each.fault.planners), default=None)
+        if time_s is None:
+            return None
+        # An absence that ended less than 2 s earlier continues.
+        return self.find_planner_absence_time_s(time_s - RECOVERY_LIMIT_S, math.nextafter(time_s, 0)) or time_s
 
     def is_majority_recovering(self, first_time_s: float, last_time_s: float) -> bool:
         """Return whether, at some time in the interval, a majority depended on a replica that was still starting."""
@@ -115,6 +128,20 @@ class FaultTimeline:
             return True
         origin_site, edge_site = self._topology.nodes[origin].site, self._topology.nodes[edge].site
         return edge_site not in self._find_reachable_sites(origin_site, outages)
+
+    def _are_replicas_connected(self, first: str, second: str, outages: tuple[Outage, ...]) -> bool:
+        """Across a cut trunk, replicas that have not restarted reach each other through a third site's frontend."""
+        planners = self._history.manifest.planners
+        cuts = {frozenset(outage.fault.trunk or ()) for outage in outages if outage.fault.action == "cut"}
+        if (sites := {planners[first], planners[second]}) not in cuts:
+            return True
+        end_time_s = min(outage.end_time_s for outage in outages if set(outage.fault.trunk or ()) == sites)
+        kills = (each for each in self.outages if each.is_kill and each.start_time_s < end_time_s)
+        targets = {outage.fault.target for outage in outages}
+        return not any({first, second} & set(kill.fault.planners) for kill in kills) and any(
+            f"site:{third_site}" not in targets and all({site, third_site} not in cuts for site in sites)
+            for third_site in set(planners.values()) - sites
+        )
 
     def _search_reachable_sites(self, origin_site: int, outages: tuple[Outage, ...]) -> set[int]:
         unavailable_nodes = {node for outage in outages for node in outage.unavailable_nodes}
@@ -150,17 +177,17 @@ class FaultTimeline:
         )
 
     def _find_replica_recovery(self, planner: str, kill: Outage) -> Outage:
-        """Return the period from the end of `kill` until the replica has caught up and can plan."""
+        """Return the period from the end of `kill` until the replica has caught up and can plan, at most 2 s."""
         events, kinds = self._history.events.get(planner, []), ["epoch_saved", "worker_ready"]
         # A recovering replica may apply its old log. Histories of earlier releases lack this event.
         if any(event.event == "replica_recovered" for event in events):
             kinds.append("replica_recovered")
         events = [event for event in events if event.time_s > kill.start_time_s]
         ready_time_s = max(next((event.time_s for event in events if event.event == kind), math.inf) for kind in kinds)
-        limit_s = kill.end_time_s + REPLICA_RECOVERY_LIMIT_S
+        limit_s = kill.end_time_s + RECOVERY_LIMIT_S
         for outage in sorted(self.outages, key=lambda outage: outage.start_time_s):
             if (outage.fault.planners or outage.fault.trunk) and outage.overlaps(kill.end_time_s, limit_s):
-                limit_s = max(limit_s, outage.end_time_s + REPLICA_RECOVERY_LIMIT_S)
+                limit_s = max(limit_s, outage.end_time_s + RECOVERY_LIMIT_S)
         fault = AppliedFault("kill", kill.fault.target, kill.end_time_s, None, planners=(planner,))
         return Outage(fault, kill.end_time_s, min(ready_time_s, limit_s), frozenset(), frozenset(), frozenset())
 

@@ -1,0 +1,117 @@
+"""Decides whether the cluster had to serve a request that it refused, or a stream that it ended."""
+
+from collections.abc import Collection
+
+from relaytree.testbed.checker.feasibility import Capacity, find_feasible_path
+from relaytree.testbed.checker.observations import Observations
+from relaytree.testbed.checker.promises.answers import RESOURCE_REASONS
+from relaytree.testbed.checker.streams import Pair, Stream
+from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S, Outage
+
+# Standing reservations cover the joins that are forecast for this time.
+JOIN_HORIZON_S = 20.0
+
+
+def find_obligation(stream: Stream) -> str | None:
+    """Return the evidence that the pair could be served when its request ended, or None if there is none."""
+    pair, request, faults = stream.pair, stream.request, stream.pair.observations.faults
+    time_s, offset_s = request.end_time_s, pair.observations.clock_offset_s
+    first_time_s, last_time_s = time_s - RECOVERY_LIMIT_S - offset_s, time_s + offset_s
+    outages = faults.select_outages(first_time_s, last_time_s)
+    if faults.is_cut_off(pair.channel, pair.edge, outages):
+        return None
+    changes = _select_changes(pair, first_time_s, last_time_s) if stream.is_refused else []
+    if any(_is_join_downstream(pair, outage) for outage in changes):
+        return None
+    # A stream ends up to 2 s after the fault that required a planner.
+    need_time_s = request.start_time_s - offset_s if stream.is_refused else first_time_s
+    absence_time_s = faults.find_planner_absence_time_s(need_time_s - RECOVERY_LIMIT_S, last_time_s)
+    if absence_time_s is not None:
+        return _find_standing_obligation(stream, outages, absence_time_s - RECOVERY_LIMIT_S)
+    return _describe_path(stream, outages, Capacity.UNRESERVED if changes else Capacity.UNUSED)
+
+
+def _find_standing_obligation(stream: Stream, outages: tuple[Outage, ...], plan_time_s: float) -> str | None:
+    """Without a planner, only reservations count. The last epoch covers everything until `plan_time_s`."""
+    pair, time_s = stream.pair, stream.request.end_time_s
+    changes = _select_changes(pair, plan_time_s, time_s + pair.observations.clock_offset_s)
+    # A restarted node waits for a majority.
+    outages += tuple(outage for outage in changes if outage.is_kill and outage not in outages)
+    if stream.was_admitted and (evidence := _describe_path(stream, outages, Capacity.RESERVED)):
+        return evidence
+    is_one_edge = len({outage.nodes for outage in changes}) <= 1 and all(
+        len(outage.nodes) == 1 and not outage.trunks for outage in changes
+    )
+    if not is_one_edge or not (evidence := _describe_path(stream, outages, Capacity.UNUSED)):
+        return None
+    if stream.was_admitted:
+        return f"an admitted viewer must survive the failure of one edge without a planner, and {evidence}"
+    if stream.request.reason not in RESOURCE_REASONS:
+        return f"running nodes must join without a planner, and {evidence}"
+    if not changes and _is_join_forecast(pair, plan_time_s, time_s):
+        return f"the joins since the last epoch were within those of the {JOIN_HORIZON_S:g} s before it, and {evidence}"
+    return None
+
+
+def _describe_path(stream: Stream, outages: tuple[Outage, ...], capacity: Capacity) -> str | None:
+    pair, observations = stream.pair, stream.pair.observations
+    path = find_feasible_path(observations, pair.channel, pair.edge, stream.request.end_time_s, outages, capacity)
+    if path is None:
+        return None
+    names = " -> ".join(observations.topology.nodes[node].name for node in path)
+    return f"{names} had {capacity.name.lower()} capacity and met the delay bound"
+
+
+def _select_changes(pair: Pair, first_time_s: float, last_time_s: float) -> list[Outage]:
+    """Return the faults of nodes and trunks that began or ended in the interval."""
+    outages = pair.observations.faults.outages
+    return [each for each in outages if not each.is_planner_fault and each.has_change(first_time_s, last_time_s)]
+
+
+def _is_join_downstream(pair: Pair, outage: Outage) -> bool:
+    """A refused join logs no path. It follows the channel's subscriptions into the site, or else any reserved link."""
+    observations, nodes = pair.observations, pair.observations.topology.nodes
+    subscriptions, time_s = observations.subscriptions, outage.start_time_s
+    site_edges = observations.faults.site_edges[nodes[pair.edge].site]
+    if any(subscriptions.is_downstream(pair.channel, edge, outage) for edge in site_edges):
+        return True
+    if any(subscriptions.select_upstream(pair.channel, edge, time_s, time_s) for edge in site_edges):
+        return False
+    links = [link for link in observations.epochs.link_changes if observations.epochs.get_reserved_kbps(link, time_s)]
+    ancestors = {pair.edge}
+    while new_ancestors := {source for source, target in links if target in ancestors} - ancestors:
+        ancestors |= new_ancestors
+    return any(nodes[node].role == "edge" for node in ancestors & outage.nodes) or any(
+        target in ancestors and (nodes[source].site, nodes[target].site) in outage.trunks for source, target in links
+    )
+
+
+def _is_join_forecast(pair: Pair, plan_time_s: float, time_s: float) -> bool:
+    """Return whether the joins since `plan_time_s` fit the forecast at the edge, in its site and in the cluster.
+
+    The forecast is what joined in the preceding horizon, and at least the largest channel.
+    """
+    observations, topology = pair.observations, pair.observations.topology
+    # The joins of the warm-up are a snapshot, and no rate of arrivals.
+    first_time_s = max(plan_time_s - JOIN_HORIZON_S, observations.manifest.start_time_s)
+    largest_kbps = max(channel.bitrate_kbps for channel in topology.channels)
+    site_edges = observations.faults.site_edges[topology.nodes[pair.edge].site]
+    return all(
+        _sum_joined_kbps(observations, edges, plan_time_s, time_s) + topology.channels[pair.channel].bitrate_kbps
+        <= max(largest_kbps, _sum_joined_kbps(observations, edges, first_time_s, plan_time_s))
+        for edges in ({pair.edge}, set(site_edges), range(len(topology.nodes)))
+    )
+
+
+def _sum_joined_kbps(
+    observations: Observations, edges: Collection[int], first_time_s: float, last_time_s: float
+) -> float:
+    """Return the bitrate of the channels that `edges` began to receive in the interval."""
+    earlier_pairs, new_pairs = set(), set()
+    for each in observations.subscriptions.subscriptions:
+        if each.child in edges and each.grant_time_s <= last_time_s and first_time_s <= each.close_time_s:
+            if each.grant_time_s < first_time_s:
+                earlier_pairs.add((each.channel, each.child))
+            else:
+                new_pairs.add((each.channel, each.child))
+    return sum(observations.topology.channels[channel].bitrate_kbps for channel, _ in new_pairs - earlier_pairs)
