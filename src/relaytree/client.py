@@ -18,6 +18,7 @@ from urllib.parse import quote
 
 import aiohttp
 import msgspec
+from yarl import URL
 
 from relaytree.model.records import KEYFRAME_FLAG, GapPayload, Record, RecordKind, RecordParser, encode_record
 from relaytree.model.refusal import Refusal
@@ -25,6 +26,7 @@ from relaytree.model.refusal import Refusal
 # An edge answers within 2 s and sends a record at least every 2 s, so a longer silence means that it has failed.
 DEFAULT_SILENCE_TIMEOUT_S = 2.5
 _RETRY_INTERVAL_S = 0.2
+_MAX_REDIRECT_COUNT = 10
 
 
 class RequestError(Exception):
@@ -51,9 +53,12 @@ def decode_end(record: Record) -> Refusal:
 class Subscription:
     """An open stream. Iteration yields records of every kind, and stops when the edge closes the stream."""
 
-    def __init__(self, session: aiohttp.ClientSession, edge_url: str, response: aiohttp.ClientResponse) -> None:
+    def __init__(
+        self, session: aiohttp.ClientSession, edge_url: str, response: aiohttp.ClientResponse, redirect_count: int
+    ) -> None:
         self.id = response.headers["Subscription-Id"]
-        self._session, self._edge_url, self._response = session, edge_url, response
+        self.edge_url, self.redirect_count = edge_url, redirect_count
+        self._session, self._response = session, response
         self._parser = RecordParser()
 
     async def read_records(self) -> list[Record]:
@@ -69,7 +74,7 @@ class Subscription:
                 yield record
 
     async def set_viewer_count(self, viewer_count: int) -> None:
-        url = f"{self._edge_url}/v1/subscriptions/{self.id}"
+        url = f"{self.edge_url}/v1/subscriptions/{self.id}"
         async with self._session.patch(url, json={"viewers": viewer_count}) as response:
             await _raise_for_error(response)
             await response.read()
@@ -115,16 +120,28 @@ class Client:
         viewer_count: int = 1,
         after: int | None = None,
         start_at_keyframe: bool = False,
+        steering: bool = False,
     ) -> AsyncIterator[Subscription]:
-        """Open one stream. Raise `RequestError` if the edge refuses it."""
+        """Open one stream. Raise `RequestError` if the edge refuses it.
+
+        With `steering`, the edge may redirect to another edge of its site; see `Subscription.edge_url`.
+        """
         parameters = {"viewers": str(viewer_count)}
         if after is not None:
             parameters["after"] = str(after)
         elif start_at_keyframe:
             parameters["start"] = "keyframe"
-        async with self._session.get(_get_frames_url(edge_url, channel), params=parameters) as response:
-            await _raise_for_error(response)
-            yield Subscription(self._session, edge_url, response)
+        url = URL(_get_frames_url(edge_url, channel, "watch" if steering else "channels")).with_query(parameters)
+        # aiohttp would drop the Authorization header on a redirect to another host.
+        for redirect_count in range(_MAX_REDIRECT_COUNT + 1):
+            async with self._session.get(url, allow_redirects=False) as response:
+                await _raise_for_error(response)
+                if response.status == 200:
+                    yield Subscription(self._session, edge_url, response, redirect_count)
+                    return
+                url = url.join(URL(response.headers.get("Location", ""), encoded=True))
+                edge_url = str(url.with_query(None)).rpartition("/v1/")[0]
+        raise aiohttp.TooManyRedirects(response.request_info, ())
 
     async def follow_channel(
         self,
@@ -134,6 +151,7 @@ class Client:
         viewer_count: int = 1,
         after: int | None = None,
         start_at_keyframe: bool = False,
+        steering: bool = False,
     ) -> AsyncGenerator[Record, None]:
         """Yield frame and gap records without end, each sequence number once and in order.
 
@@ -143,7 +161,12 @@ class Client:
         for edge_url in itertools.cycle(edge_urls):
             try:
                 async with self.subscribe(
-                    edge_url, channel, viewer_count=viewer_count, after=after, start_at_keyframe=start_at_keyframe
+                    edge_url,
+                    channel,
+                    viewer_count=viewer_count,
+                    after=after,
+                    start_at_keyframe=start_at_keyframe,
+                    steering=steering,
                 ) as subscription:
                     async for record in subscription:
                         if record.kind == RecordKind.FRAME:
@@ -167,8 +190,8 @@ async def _encode_frames(frames: AsyncIterable[Frame]) -> AsyncIterator[bytes]:
         yield encode_record(RecordKind.FRAME, frame.payload, KEYFRAME_FLAG if frame.is_keyframe else 0)
 
 
-def _get_frames_url(node_url: str, channel: str) -> str:
-    return f"{node_url}/v1/channels/{quote(channel, safe='')}/frames"
+def _get_frames_url(node_url: str, channel: str, collection: str = "channels") -> str:
+    return f"{node_url}/v1/{collection}/{quote(channel, safe='')}/frames"
 
 
 async def _raise_for_error(response: aiohttp.ClientResponse) -> None:

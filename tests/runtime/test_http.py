@@ -11,8 +11,10 @@ import uvloop
 from aiohttp import web
 
 from relaytree.model.errors import OperationError
+from relaytree.runtime.authorization import Authorizer
 from relaytree.runtime.http import HttpLimits, HttpServer, create_json_response, read_json_body
-from relaytree.runtime.tls import create_http_client_context, create_http_server_context
+from relaytree.runtime.https_certificate import ServerCertificate
+from relaytree.runtime.tls import create_http_client_context
 from tests.support.replicas import create_replica_config
 from tests.support.waiting import wait_until
 
@@ -25,7 +27,7 @@ async def echo_numbers(request: web.Request) -> web.Response:
 
 @asynccontextmanager
 async def serve(limits: HttpLimits = HttpLimits()) -> AsyncIterator[tuple[aiohttp.ClientSession, int]]:  # noqa: B008
-    server = HttpServer(TOKEN_ROLES.get, lambda: None, limits)
+    server = HttpServer(Authorizer(TOKEN_ROLES), lambda: None, limits)
     server.add_route("POST", "/echo", "admin", echo_numbers)
     port = await server.start("127.0.0.1:0")
     async with aiohttp.ClientSession(f"http://127.0.0.1:{port}") as session:
@@ -85,7 +87,7 @@ async def test_connection_without_a_complete_first_request_is_closed(sent_bytes:
 
 async def test_address_in_use_is_an_operation_error() -> None:
     async with serve() as (_, port):
-        server = HttpServer(TOKEN_ROLES.get, lambda: None)
+        server = HttpServer(Authorizer(TOKEN_ROLES), lambda: None)
         with pytest.raises(OperationError, match=f"127.0.0.1:{port}"):
             await server.start(f"127.0.0.1:{port}")
         await server.close()
@@ -115,8 +117,8 @@ def test_unfinished_tls_handshakes_count_toward_the_connection_limit(tmp_path: P
     create_replica_config(tmp_path)
 
     async def open_silent_connections() -> None:
-        server = HttpServer(TOKEN_ROLES.get, lambda: None, HttpLimits(max_connection_count=1))
-        port = await server.start("127.0.0.1:0", create_http_server_context(tmp_path, "planner-1"))
+        server = HttpServer(Authorizer(TOKEN_ROLES), lambda: None, HttpLimits(max_connection_count=1))
+        port = await server.start("127.0.0.1:0", ServerCertificate(tmp_path / "processes" / "planner-1").get_context)
         connections = [await asyncio.open_connection("127.0.0.1", port) for _ in range(100)]
         await wait_until(lambda: sum(not reader.at_eof() for reader, _ in connections) == 1 + 64, timeout_s=5)
         for _, writer in connections:

@@ -12,9 +12,11 @@ import pytest
 from cryptography import x509
 
 from relaytree.model.addresses import split_address
+from relaytree.model.credentials import InvalidTokenError
 from relaytree.model.errors import InputError
 from relaytree.model.topology import Node
 from relaytree.runtime import config, identity
+from relaytree.runtime.authorization import Authorizer
 from relaytree.runtime.identity import create_cluster_directory
 from relaytree.runtime.tls import Credentials, load_credentials
 from tests.support.cluster import run_command
@@ -25,8 +27,12 @@ def test_init_writes_private_files_and_loopback_addresses(tmp_path: Path) -> Non
     result = run_command("init", "curlew-24", "--config-directory", tmp_path)
     assert result.returncode == 0, result.stderr
     cluster, tokens = config.load_config(tmp_path), msgspec.structs.asdict(config.load_tokens(tmp_path))
-    assert {role: cluster.get_token_role(token) for role, token in tokens.items()} == {role: role for role in tokens}
-    assert cluster.get_token_role("") is None
+    authorizer = Authorizer(cluster.token_roles)
+    assert {role: authorizer.verify_token(token).role for role, token in tokens.items()} == {
+        role: role for role in tokens
+    }
+    with pytest.raises(InvalidTokenError):
+        authorizer.verify_token("")
     names = [
         item.name for item in (*cluster.planners, *cluster.frontends, *config.load_initial_topology(tmp_path).nodes)
     ]

@@ -12,6 +12,7 @@ from relaytree.model.topology import Channel, Node
 from relaytree.node.interface import RECORD_OFFSET, ChannelListener, NodeCounters, NodeStatus
 from relaytree.node.requests import get_unready_reason
 from relaytree.node.server import NodeApi
+from relaytree.runtime.authorization import Authorizer
 from relaytree.runtime.http import HttpServer
 
 CHANNEL = Channel("channel-1", origin=0, bitrate_kbps=4000, fps=30, keyframe_interval_s=2, keyframe_ratio=8)
@@ -64,6 +65,12 @@ class FakeDataPlane:
 
     def get_status(self) -> NodeStatus:
         return NodeStatus(self.plan.name, self.plan.epoch, self.plan.epoch_hash, False, {}, [], NodeCounters())
+
+    def set_viewer_load(self, load) -> None:
+        self.viewer_load = load
+
+    async def probe_free_share(self, node: int, timeout_s: float) -> None:
+        """The site has no other edge."""
 
     def watch_channel(self, channel: int, listener: ChannelListener) -> None:
         assert self.listener is None
@@ -138,7 +145,7 @@ async def serve_fake_node(data_plane: FakeDataPlane) -> AsyncIterator[ServedNode
             if data_plane.last_sequence == last_sequence:
                 data_plane.send_keepalive()
 
-    server = HttpServer(TOKEN_ROLES.get, lambda: get_unready_reason(data_plane))
+    server = HttpServer(Authorizer(TOKEN_ROLES), lambda: get_unready_reason(data_plane))
     api = NodeApi(data_plane, server)
     port = await server.start("127.0.0.1:0")
     task = asyncio.create_task(send_keepalives())

@@ -44,6 +44,7 @@ COMMAND_SUMMARIES = {
         "backup": "Copy the saved epochs to a file.",
         "restore": "Write a backup to a planner's disk.",
         "replace": "Move a planner replica to a new address.",
+        "token": "Issue signed tokens; rotate tokens and signing keys.",
         "renew": "Issue new certificates.",
     },
 }

@@ -2,6 +2,8 @@
 
 import msgspec
 
+from relaytree.model.credentials import Credential
+
 
 class AudienceEvent(msgspec.Struct, frozen=True):
     """An expected audience, for which capacity is reserved from shortly before `start_time_s` to `end_time_s`."""
@@ -27,3 +29,4 @@ class Directives(msgspec.Struct, frozen=True):
     drained_trunks: frozenset[tuple[int, int]] = frozenset()  # (source_site, target_site)
     events: tuple[AudienceEvent, ...] = ()
     capacity_change: CapacityChange | None = None  # Set by the planner; see planning.topology_transition.
+    credentials: tuple[Credential, ...] = ()  # Empty: the tokens of config.json.

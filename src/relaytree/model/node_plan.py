@@ -13,6 +13,7 @@ from typing import NamedTuple
 import msgspec
 import zstandard
 
+from relaytree.model.credentials import Credential
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Descriptor, Envelope, compute_declared_descriptor, compute_envelope
 from relaytree.model.topology import Channel, Node
@@ -84,6 +85,7 @@ class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     compressed_site: bytes | None = None  # Replaces a large `site`, if the node's hello allows that.
     is_drained: bool = False  # By the operator.
     is_topology_changing: bool = False  # Refusals also end the streams that were admitted earlier.
+    credentials: tuple[Credential, ...] = ()
 
 
 def decompress_update(update: NodeUpdate) -> NodeUpdate:
@@ -110,9 +112,11 @@ class NodePlan:
         self.origin_start: OriginStart | None = None
         self.is_drained = self.is_topology_changing = False
         self._descriptors: dict[int, Descriptor] = {}
-        self._routes = array("H")
-        self._local_parents = array("H")  # This node's column of the local trees.
-        self._site_position = self._site_node_count = 0
+        self.credentials: tuple[Credential, ...] = ()
+        self.site_edges: list[int] = []
+        self._site_nodes: list[int] = []
+        self._routes, self._local_trees = array("H"), array("H")
+        self._site_position = 0
 
     def apply_update(self, update: NodeUpdate) -> None:
         """Adopt `update`: a snapshot of a later epoch, or a delta whose `base_epoch` is the current epoch."""
@@ -137,6 +141,7 @@ class NodePlan:
         self._descriptors.update(update.descriptors)
         self.origin_start = update.origin_start or self.origin_start
         self.is_drained, self.is_topology_changing = update.is_drained, update.is_topology_changing
+        self.credentials = update.credentials
         self.epoch, self.epoch_hash = update.epoch, update.epoch_hash
 
     def is_channel_revoked(self, channel: int) -> bool:
@@ -157,10 +162,22 @@ class NodePlan:
     def get_envelope(self, channel: int) -> Envelope:
         return compute_envelope(self.get_descriptor(channel))
 
+    def list_ingress_nodes(self, channel: int, tree_field: int) -> list[int]:
+        """Return the nodes of this site that may receive `channel` from another site, in one plane."""
+        tree, node_count = self._routes[channel * ROUTE_FIELD_COUNT + tree_field], len(self._site_nodes)
+        parents = self._local_trees[tree * node_count : (tree + 1) * node_count]  # Empty for NO_NODE.
+        return [node for node, parent in zip(self._site_nodes, parents, strict=False) if parent == INGRESS]
+
+    def list_viewer_edges(self, channel: int) -> list[int]:
+        """Return the edges of this site at which the plan expects the steered viewers of `channel`."""
+        standbys = self.list_ingress_nodes(channel, BACKUP_TREE)
+        edges = [node for node in self.list_ingress_nodes(channel, PRIMARY_TREE) if node in self.site_edges]
+        return [edge for edge in edges if edge not in standbys] or edges
+
     def _get_parent(self, tree: int, source: int) -> int:
         if tree == NO_NODE:
             return NO_NODE
-        parent = self._local_parents[tree]
+        parent = self._local_trees[tree * len(self._site_nodes) + self._site_position]
         return source if parent == INGRESS else parent
 
     def _load_directory(self, encoded_directory: bytes) -> None:
@@ -168,14 +185,15 @@ class NodePlan:
         nodes = self.directory.nodes
         self.index = {node.name: index for index, node in enumerate(nodes)}[self.name]
         site_nodes = [index for index, node in enumerate(nodes) if node.site == nodes[self.index].site]
-        self._site_position, self._site_node_count = site_nodes.index(self.index), len(site_nodes)
+        self._site_position, self._site_nodes = site_nodes.index(self.index), site_nodes
+        self.site_edges = [index for index in site_nodes if nodes[index].role == "edge" and not nodes[index].is_removed]
         self.channel_indexes = {
             channel.name: index for index, channel in enumerate(self.directory.channels) if not channel.is_removed
         }
 
     def _apply_site_update(self, update: SiteUpdate) -> None:
         if update.local_trees is not None:
-            self._local_parents = array("H", update.local_trees)[self._site_position :: self._site_node_count]
+            self._local_trees = array("H", update.local_trees)
         if update.channels is None:
             self._routes = array("H", update.routes)
             return

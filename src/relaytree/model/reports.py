@@ -1,5 +1,7 @@
 """What nodes tell the planner."""
 
+from typing import Annotated
+
 import msgspec
 
 from relaytree.model.sizing import Descriptor, Envelope
@@ -43,3 +45,5 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     # The node received SIGTERM and asks to be relieved of its children.
     is_draining: bool = False
     child_subscription_count: int = 0
+    # The share of the open subscriptions that came through /v1/watch.
+    steered_percent: Annotated[int, msgspec.Meta(ge=0, le=100)] = 0

@@ -57,6 +57,14 @@ class ChannelListener(Protocol):
         """No parent provides the channel. This is not final: the node retries until `unwatch_channel`."""
 
 
+class ViewerLoad(Protocol):
+    def get_free_share(self) -> float:
+        """Return the share of the node's viewer capacity that is free; 0 if it accepts no new viewer."""
+
+    def get_steered_share(self) -> float:
+        """Return the share of the open subscriptions that came through /v1/watch."""
+
+
 class ChannelStatus(msgspec.Struct):
     parents: list[str]
     children: list[str]
@@ -119,6 +127,12 @@ class DataPlane(Protocol):
         """Return whether the operator has drained the node, or it is stopping."""
 
     def get_status(self) -> NodeStatus: ...
+
+    def set_viewer_load(self, load: ViewerLoad) -> None:
+        """Set the source of the figures that other edges and the planner receive."""
+
+    async def probe_free_share(self, node: int, timeout_s: float) -> float | None:
+        """Return `ViewerLoad.get_free_share` of `node`, or None if it does not answer on its data address."""
 
     # Viewers. These methods require `is_ready`.
 

@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager
+from functools import partial
 
 import msgspec
 from aiohttp import web
@@ -14,6 +15,7 @@ from relaytree.node.ingest.publishing import PublishingService
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import get_drain_reason, get_unready_reason
 from relaytree.node.viewers.subscriptions import SubscriptionService
+from relaytree.runtime.authorization import Authorizer
 from relaytree.runtime.config import ClusterConfig, ProcessOptions
 from relaytree.runtime.http import HttpServer, create_json_response
 from relaytree.runtime.metrics import METRIC_PREFIX
@@ -33,9 +35,14 @@ class NodeApi:
         server.add_route("GET", stream_path, "view", subscriptions.get_transport_stream)
         server.add_route("PUT", stream_path, "publish", publishing.put_transport_stream)
         server.add_route("POST", stream_path, "publish", publishing.put_transport_stream)  # The default of ffmpeg.
+        for name, handler in (("frames", subscriptions.get_frames), ("stream.ts", subscriptions.get_transport_stream)):
+            server.add_route("GET", "/v1/watch/{channel:[^/]+}/" + name, "view", partial(handler, is_steered=True))
         server.add_route("PATCH", "/v1/subscriptions/{id}", "view", subscriptions.patch_subscription)
         server.add_route("GET", "/v1/status", "admin", self._get_status)
         server.metrics.add_source(self._collect_metrics)
+        server.metrics.add_counter(
+            "viewer_redirects", "Steered redirects.", lambda: subscriptions.router.redirect_count
+        )
         end_counts = subscriptions.scheduler.end_counts
         server.metrics.add_labeled_counter("viewer_ends", "Streams that the edge ended.", "reason", lambda: end_counts)
 
@@ -103,7 +110,8 @@ class NodeApi:
 @asynccontextmanager
 async def serve_api(data_plane: DataPlane, config: ClusterConfig, options: ProcessOptions) -> AsyncIterator[NodeApi]:
     """Serve the node's HTTP API. On exit, viewers get an end record and publishers an error."""
-    server = HttpServer(config.get_token_role, lambda: get_unready_reason(data_plane) or get_drain_reason(data_plane))
+    authorizer = Authorizer(config.token_roles, lambda: data_plane.plan.credentials)
+    server = HttpServer(authorizer, lambda: get_unready_reason(data_plane) or get_drain_reason(data_plane))
     api = NodeApi(data_plane, server)
     try:
         await server.start_for_process(config, options)

@@ -13,6 +13,7 @@ from typing import Literal
 
 import msgspec
 
+from relaytree.model.credentials import TokenRole
 from relaytree.model.errors import InputError
 from relaytree.model.file_names import encode_file_name
 from relaytree.model.json_files import read_json_file
@@ -24,14 +25,15 @@ TOPOLOGY_FILE = "topology.json"
 CA_CERTIFICATE_FILE = "ca.pem"
 CA_KEY_FILE = "operator/ca.key"
 TOKENS_FILE = "operator/tokens.json"
+SIGNING_KEY_FILE = "operator/signing.key"
 PROCESSES_DIRECTORY = "processes"
 PROCESS_FILE = "process.json"
 IDENTITY_FILE = "identity.pem"
+HTTPS_IDENTITY_FILE = "https.pem"  # Optional: the operator's own key and certificate chain.
 LOOPBACK_HOST = "127.0.0.1"
 FIRST_NODE_PORT = 10_000
 
 ProcessRole = Literal["planner", "frontend", "origin", "edge"]
-TokenRole = Literal["admin", "publish", "view"]
 
 
 class Endpoint(msgspec.Struct, frozen=True):
@@ -53,13 +55,10 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     cluster_id: str
     planners: list[Endpoint]
     frontends: list[Endpoint]
-    token_roles: dict[str, TokenRole]  # By `hash_token`, so that no process holds a token.
+    token_roles: dict[str, TokenRole]  # By `hash_token`, so no process holds a token. Epochs can replace them.
     data_tls: bool = False
     http_tls: bool = False
     format_version: int = FORMAT_VERSION
-
-    def get_token_role(self, token: str) -> TokenRole | None:
-        return self.token_roles.get(hash_token(token))
 
 
 class ProcessConfig(msgspec.Struct, frozen=True):
@@ -68,6 +67,7 @@ class ProcessConfig(msgspec.Struct, frozen=True):
     http_address: str
     link_secret: bytes = b""  # Nodes only: the key that authenticates data links.
     site: str = ""  # Nodes only: it decides which frontends the node prefers.
+    http_url: str | None = None  # Nodes only: the certificate also names its host.
 
 
 @dataclass(frozen=True)

@@ -15,17 +15,20 @@ from aiohttp import hdrs, web
 from aiohttp.http_exceptions import HttpProcessingError
 
 from relaytree.model.addresses import split_address
+from relaytree.model.credentials import InvalidTokenError, TokenRole
 from relaytree.model.errors import InputError, OperationError
 from relaytree.model.refusal import Refusal
 from relaytree.model.token_bucket import TokenBucket
-from relaytree.runtime.config import ClusterConfig, ProcessOptions, TokenRole
+from relaytree.runtime.authorization import Authorizer, Permission
+from relaytree.runtime.config import ClusterConfig, ProcessOptions, get_process_directory
+from relaytree.runtime.https_certificate import ServerCertificate
 from relaytree.runtime.limits import raise_descriptor_limit
 from relaytree.runtime.metrics import Metrics
-from relaytree.runtime.tls import create_http_server_context
 from relaytree.runtime.tls_listener import TlsListener
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
+PERMISSION_KEY = web.RequestKey("permission", Permission)  # Set on each request to a route that has a role.
 MAX_INTEGER_PARAMETER = (1 << 64) - 1
 # Descriptors that HTTP connections leave free for overlay links, control connections and files.
 _RESERVED_DESCRIPTOR_COUNT = 512
@@ -92,12 +95,12 @@ class HttpServer:
 
     def __init__(
         self,
-        get_token_role: Callable[[str], TokenRole | None],
+        authorizer: Authorizer,
         get_unready_reason: Callable[[], Refusal | None],
         limits: HttpLimits = HttpLimits(),
     ) -> None:
         self.metrics = Metrics()
-        self._get_token_role = get_token_role
+        self._authorizer = authorizer
         self._get_unready_reason = get_unready_reason
         self._limits = limits
         self._request_buckets = {
@@ -148,7 +151,7 @@ class HttpServer:
                 routes.append(router.add_route(hdrs.METH_OPTIONS, path, _answer_preflight))
             self._cors_resources.update(route.resource for route in routes)
 
-    async def start(self, address: str, ssl_context: ssl.SSLContext | None = None) -> int:
+    async def start(self, address: str, get_ssl_context: Callable[[], ssl.SSLContext] | None = None) -> int:
         """Listen on `address` (host:port) and return the port."""
         descriptor_limit = raise_descriptor_limit()
         max_connection_count = min(self._limits.max_connection_count, descriptor_limit - _RESERVED_DESCRIPTOR_COUNT)
@@ -167,21 +170,27 @@ class HttpServer:
 
         host, port = split_address(address)
         try:
-            if ssl_context is None:
+            if get_ssl_context is None:
                 loop = asyncio.get_running_loop()
                 self._listener = await loop.create_server(create_protocol, host, port, backlog=_LISTEN_BACKLOG)
             else:
                 family = socket.AF_INET6 if ":" in host else socket.AF_INET
                 listener = socket.create_server((host, port), family=family, backlog=_LISTEN_BACKLOG)
-                self._listener = TlsListener(listener, ssl_context, create_protocol, get_handshake_limit)
+                self._listener = TlsListener(listener, get_ssl_context, create_protocol, get_handshake_limit)
         except OSError as error:
             raise OperationError(f"cannot listen for HTTP on {address}: {error.strerror}") from error
         return int(self._listener.sockets[0].getsockname()[1])
 
     async def start_for_process(self, config: ClusterConfig, options: ProcessOptions) -> int:
         """Listen on `options.http_address`, with TLS if `config.http_tls` is set, and return the port."""
-        ssl_context = create_http_server_context(options.config_directory, options.name) if config.http_tls else None
-        return await self.start(options.http_address, ssl_context)
+        certificate = ServerCertificate(get_process_directory(options.config_directory, options.name))
+        self.metrics.add_labeled_gauge(
+            "certificate_expiry_timestamp_seconds",
+            "When a certificate in use ends.",
+            "use",
+            certificate.get_expiry_times_s,
+        )
+        return await self.start(options.http_address, certificate.get_context if config.http_tls else None)
 
     async def close(self) -> None:
         if self._listener is not None:
@@ -195,12 +204,16 @@ class HttpServer:
         if required_role is None:
             self._count_request("public")
             return
-        role = self._find_role(request)
-        self._count_request(role or "unauthenticated")
-        if role is None:
-            raise HttpError(401, "unauthorized", f"the token is missing or unknown; expected the {required_role} token")
+        try:
+            request[PERMISSION_KEY] = role, channel, _ = self._authorizer.verify_token(_read_token(request))
+        except InvalidTokenError as error:
+            self._count_request("unauthenticated")
+            raise HttpError(401, "unauthorized", f"{error}; expected the {required_role} token") from error
+        self._count_request(role)
         if role != required_role:
             raise HttpError(403, "forbidden", f"the token has the role {role}; expected the {required_role} token")
+        if channel is not None and channel != request.match_info.get("channel", channel):
+            raise HttpError(403, "forbidden", f"the token is valid only for channel {channel[:200]!r}")
 
     def _count_request(self, client_class: str) -> None:
         bucket = self._request_buckets[client_class]
@@ -208,11 +221,6 @@ class HttpServer:
             limit = f"{self._limits.requests_per_s:g} requests per second after a burst of {bucket.capacity}"
             raise HttpError(429, "rate_limit", f"the request rate exceeds {limit}")
         bucket.tokens -= 1
-
-    def _find_role(self, request: web.Request) -> str | None:
-        scheme, _, credentials = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
-        token = credentials.strip() if scheme.lower() == "bearer" else request.query.get("token", "")
-        return self._get_token_role(token)
 
     async def _convert_errors(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         headers: dict[str, str] = {}
@@ -253,6 +261,11 @@ class HttpServer:
     async def _get_metrics(self, request: web.Request) -> web.Response:
         headers = {hdrs.CONTENT_TYPE: "text/plain; version=0.0.4; charset=utf-8"}
         return web.Response(body=self.metrics.render_text(), headers=headers)
+
+
+def _read_token(request: web.Request) -> str:
+    scheme, _, credentials = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
+    return credentials.strip() if scheme.lower() == "bearer" else request.query.get("token", "")
 
 
 async def _answer_preflight(request: web.Request) -> web.Response:

@@ -7,26 +7,30 @@ import secrets
 from collections.abc import Collection, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, get_args
+from urllib.parse import urlsplit
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+from msgspec.structs import replace
 
 from relaytree.model.addresses import add_port_offset, split_address
+from relaytree.model.credentials import TokenRole
 from relaytree.model.errors import InputError
 from relaytree.model.json_files import format_json, read_json_file
 from relaytree.model.topology import Node, Topology
 from relaytree.runtime import config
-from relaytree.runtime.config import LOOPBACK_HOST, ClusterConfig, Endpoint, ProcessConfig, TokenRole, Tokens
+from relaytree.runtime.config import LOOPBACK_HOST, ClusterConfig, Endpoint, ProcessConfig, Tokens
 from relaytree.runtime.private_files import write_private_file
 from relaytree.runtime.tls import Identity, format_identity_uri, parse_identity_uri
 
 HTTP_PORT_OFFSET = 100
 FIRST_NODE_HTTP_PORT = 8080
-CERTIFICATE_LIFETIME = datetime.timedelta(days=3650)
+AUTHORITY_LIFETIME = datetime.timedelta(days=3650)
+CERTIFICATE_LIFETIME = datetime.timedelta(days=823)  # With the margin, within the 825 days that Apple clients accept.
 CLOCK_SKEW_MARGIN = datetime.timedelta(days=1)
 WRITER_THREAD_COUNT = 16  # Concurrent calls of fsync share a commit of the file system's journal.
 
@@ -52,13 +56,12 @@ def create_cluster_directory(
     names = [process.name for processes in (planners, frontends, topology.nodes) for process in processes]
     if duplicate_names := [name for name, count in collections.Counter(names).items() if count > 1]:
         raise InputError(f"name {duplicate_names[0]!r} is used twice; planners, frontends and nodes need unique names")
-    tokens = Tokens(*(secrets.token_hex(24) for _ in range(3)))
-    roles: dict[str, TokenRole] = {tokens.admin: "admin", tokens.publish: "publish", tokens.view: "view"}
-    token_roles = {config.hash_token(token): role for token, role in roles.items()}
+    tokens = Tokens(*(generate_token() for _ in range(3)))
+    token_roles = _hash_tokens(tokens)
     cluster = ClusterConfig(secrets.token_hex(16), list(planners), list(frontends), token_roles, data_tls, http_tls)
-    authority = _create_authority(_create_name(f"relaytree cluster {cluster.cluster_id}"), _generate_key())
+    authority = _create_authority(_create_name(f"relaytree cluster {cluster.cluster_id}"), generate_key())
     topology = config.assign_node_addresses(topology)
-    write_private_file(directory / config.CA_KEY_FILE, _encode_key(authority.key))
+    write_private_file(directory / config.CA_KEY_FILE, encode_key(authority.key))
     write_private_file(directory / config.CA_CERTIFICATE_FILE, _encode_certificate(authority.certificate))
     _write_private_json(directory / config.TOKENS_FILE, tokens)
     _write_private_json(directory / config.TOPOLOGY_FILE, topology)
@@ -73,6 +76,19 @@ def create_cluster_directory(
     # Written last, so that an interrupted call can be repeated.
     _write_private_json(directory / config.CONFIG_FILE, cluster)
     return cluster
+
+
+def generate_token() -> str:
+    return secrets.token_hex(24)
+
+
+def write_tokens(directory: Path, cluster: ClusterConfig, tokens: Tokens) -> None:
+    _write_private_json(directory / config.TOKENS_FILE, tokens)
+    _write_private_json(directory / config.CONFIG_FILE, replace(cluster, token_roles=_hash_tokens(tokens)))
+
+
+def _hash_tokens(tokens: Tokens) -> dict[str, TokenRole]:
+    return {config.hash_token(getattr(tokens, role)): role for role in get_args(TokenRole)}
 
 
 def create_endpoint(name: str, site: str, address: str) -> Endpoint:
@@ -92,7 +108,7 @@ def create_node_directories(
 ) -> None:
     """Issue the identities of the nodes in `names`. The nodes of one host get consecutive loopback HTTP ports."""
     authority = _load_authority(directory)
-    link_secret = HKDF(hashes.SHA256(), 32, None, b"relaytree link secret").derive(_encode_key(authority.key))
+    link_secret = HKDF(hashes.SHA256(), 32, None, b"relaytree link secret").derive(encode_key(authority.key))
     node_counts: collections.Counter[str] = collections.Counter()
     processes = {}
     for node in topology.nodes:
@@ -102,7 +118,9 @@ def create_node_directories(
             default_http_address = f"{LOOPBACK_HOST}:{FIRST_NODE_HTTP_PORT + node_counts[host]}"
             http_address = (http_addresses or {}).get(node.name, default_http_address)
             site = topology.sites[node.site].name
-            processes[node.name] = ProcessConfig(node.role, node.address, http_address, link_secret, site)
+            processes[node.name] = ProcessConfig(
+                node.role, node.address, http_address, link_secret, site, node.http_url
+            )
         node_counts[host] += 1
     _write_process_directories(directory, authority, processes)
 
@@ -119,7 +137,7 @@ def renew_certificates(directory: Path) -> tuple[int, datetime.datetime]:
         processes[_read_process_name(path)] = read_json_file(path.with_name(config.PROCESS_FILE), ProcessConfig, "init")
     write_private_file(directory / config.CA_CERTIFICATE_FILE, _encode_certificate(authority.certificate))
     _write_process_directories(directory, authority, processes)
-    return len(processes), authority.certificate.not_valid_after_utc
+    return len(processes), datetime.datetime.now(datetime.UTC) + CERTIFICATE_LIFETIME
 
 
 def _read_process_name(identity_path: Path) -> str:
@@ -144,11 +162,12 @@ def _write_private_json(path: Path, document: object) -> None:
 
 def _write_process_directory(directory: Path, authority: Authority, name: str, process: ProcessConfig) -> None:
     hosts = {split_address(address)[0] for address in (process.address, process.http_address)}
+    hosts.add(urlsplit(process.http_url or "").hostname or LOOPBACK_HOST)
     alternative_names = [
         x509.UniformResourceIdentifier(format_identity_uri(Identity(process.role, name))),
         *map(_create_host_name, sorted({*hosts, LOOPBACK_HOST, "localhost"})),
     ]
-    key = _generate_key()
+    key = generate_key()
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     certificate = (
         _create_builder(_create_name(f"relaytree {process.role}"), authority.certificate.subject, key)
@@ -159,11 +178,11 @@ def _write_process_directory(directory: Path, authority: Authority, name: str, p
         .sign(authority.key, hashes.SHA256())
     )
     process_directory = config.get_process_directory(directory, name)
-    write_private_file(process_directory / config.IDENTITY_FILE, _encode_key(key) + _encode_certificate(certificate))
+    write_private_file(process_directory / config.IDENTITY_FILE, encode_key(key) + _encode_certificate(certificate))
     _write_private_json(process_directory / config.PROCESS_FILE, process)
 
 
-def _generate_key() -> ec.EllipticCurvePrivateKey:
+def generate_key() -> ec.EllipticCurvePrivateKey:
     return ec.generate_private_key(ec.SECP256R1())
 
 
@@ -206,7 +225,7 @@ def _create_builder(subject: x509.Name, issuer: x509.Name, key: ec.EllipticCurve
         public_key=key.public_key(),
         serial_number=x509.random_serial_number(),
         not_valid_before=now - CLOCK_SKEW_MARGIN,
-        not_valid_after=now + CERTIFICATE_LIFETIME,
+        not_valid_after=now + (AUTHORITY_LIFETIME if subject == issuer else CERTIFICATE_LIFETIME),
     ).add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
 
 
@@ -221,7 +240,7 @@ def _create_host_name(host: str) -> x509.GeneralName:
         return x509.DNSName(host.encode("idna").decode())
 
 
-def _encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
+def encode_key(key: ec.EllipticCurvePrivateKey) -> bytes:
     return key.private_bytes(
         serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )

@@ -49,13 +49,6 @@ def load_credentials(config_directory: Path, name: str) -> Credentials:
     return credentials
 
 
-def create_http_server_context(config_directory: Path, name: str) -> ssl.SSLContext:
-    """Return the context of an HTTPS listener, whose clients present a token and no certificate."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    _load_identity(context, config_directory, name)
-    return context
-
-
 def create_http_client_context(config_directory: Path) -> ssl.SSLContext:
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     _load_authority(context, config_directory)

@@ -17,13 +17,13 @@ class TlsListener:
     def __init__(
         self,
         listener: socket.socket,
-        ssl_context: ssl.SSLContext,
+        get_ssl_context: Callable[[], ssl.SSLContext],
         create_protocol: Callable[[], asyncio.BaseProtocol],
         get_handshake_limit: Callable[[], int],
     ) -> None:
         listener.setblocking(False)
         self.sockets = (listener,)
-        self._ssl_context, self._create_protocol = ssl_context, create_protocol
+        self._get_ssl_context, self._create_protocol = get_ssl_context, create_protocol
         self._get_handshake_limit = get_handshake_limit
         self._loop = asyncio.get_running_loop()
         self._handshakes: set[asyncio.Task[None]] = set()
@@ -51,5 +51,8 @@ class TlsListener:
     async def _run_handshake(self, tcp_socket: socket.socket) -> None:
         with contextlib.suppress(OSError):  # The transport has closed the socket.
             await self._loop.connect_accepted_socket(
-                self._create_protocol, tcp_socket, ssl=self._ssl_context, ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S
+                self._create_protocol,
+                tcp_socket,
+                ssl=self._get_ssl_context(),
+                ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
             )

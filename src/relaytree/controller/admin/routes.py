@@ -10,7 +10,7 @@ from aiohttp import web
 
 from relaytree.consensus.backup import encode_backup
 from relaytree.consensus.service import ReplicaService
-from relaytree.controller.admin import drains, events, names, topology_changes
+from relaytree.controller.admin import credentials, drains, events, names, topology_changes
 from relaytree.controller.admin.bill_report import create_bill_report, encode_bill_report, parse_bill_query
 from relaytree.controller.admin.billed_log import BilledLog
 from relaytree.controller.admin.cluster_status import create_cluster_status
@@ -21,12 +21,14 @@ from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.planner.report_table import DemandRows
 from relaytree.controller.planner.worker import WorkerState
+from relaytree.model.credentials import Credential, CredentialKind
 from relaytree.model.directives import Directives
 from relaytree.model.errors import InputError, OperationError
 from relaytree.model.plan import Plan
 from relaytree.model.refusal import describe_refusal
 from relaytree.model.topology import Topology
 from relaytree.planning.settings import PlannerSettings
+from relaytree.runtime.authorization import list_initial_credentials
 from relaytree.runtime.config import ClusterConfig
 from relaytree.runtime.http import HttpError, HttpServer, create_json_response, read_json_body
 
@@ -58,6 +60,8 @@ class AdminApi:
             ("GET", "/v1/events", self._list_events),
             ("PUT", "/v1/events/{name:.+}", self._put_event),
             ("DELETE", "/v1/events/{name:.+}", self._delete_event),
+            ("GET", "/v1/credentials", self._list_credentials),
+            ("PUT", "/v1/credentials/{kind:admin|publish|view|key}", self._put_credential),
             ("GET", "/v1/bill", self._get_bill),
             ("GET", "/v1/export", self._get_export),
             ("GET", "/v1/backup", self._get_backup),
@@ -200,6 +204,23 @@ class AdminApi:
         name = request.match_info["name"]
         epoch = await self._save_change(lambda plan: (plan.topology, events.remove_event(plan.directives, name)))
         return create_json_response({"epoch": epoch})
+
+    def _get_credentials(self, plan: Plan) -> tuple[Credential, ...]:
+        return plan.directives.credentials or list_initial_credentials(self._config.token_roles)
+
+    async def _list_credentials(self, _request: web.Request) -> web.Response:
+        saved_credentials = self._get_credentials(await self._get_confirmed_plan())
+        return create_json_response({"credentials": [each for each in saved_credentials if each.is_valid(time.time())]})
+
+    async def _put_credential(self, request: web.Request) -> web.Response:
+        kind = msgspec.convert(request.match_info["kind"], CredentialKind)
+        rotation = await read_json_body(request, credentials.Rotation)
+
+        def create_change(plan: Plan) -> tuple[Topology, Directives]:
+            rotated = credentials.rotate_credential(self._get_credentials(plan), kind, rotation, time.time())
+            return plan.topology, msgspec.structs.replace(plan.directives, credentials=rotated)
+
+        return create_json_response({"epoch": await self._save_change(create_change)})
 
     async def _get_bill(self, request: web.Request) -> web.Response:
         query = parse_bill_query(dict(request.query))

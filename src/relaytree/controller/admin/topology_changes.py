@@ -83,10 +83,11 @@ def list_differences(current: Topology, merged: Topology) -> list[Difference]:
 
 def prune_directives(directives: Directives, topology: Topology) -> Directives:
     """Drop the drains and events of what `topology` no longer has."""
-    return Directives(
-        frozenset(node for node in directives.drained_nodes if not topology.nodes[node].is_removed),
-        directives.drained_trunks & {trunk.sites for trunk in topology.trunks},
-        tuple(event for event in directives.events if not topology.channels[event.channel].is_removed),
+    return replace(
+        directives,
+        drained_nodes=frozenset(node for node in directives.drained_nodes if not topology.nodes[node].is_removed),
+        drained_trunks=directives.drained_trunks & {trunk.sites for trunk in topology.trunks},
+        events=tuple(event for event in directives.events if not topology.channels[event.channel].is_removed),
     )
 
 

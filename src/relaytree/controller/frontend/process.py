@@ -9,6 +9,7 @@ from relaytree.controller.lifecycle import run_until_terminated
 from relaytree.model.control_messages import PlannerMessage
 from relaytree.model.refusal import Refusal
 from relaytree.runtime import messages
+from relaytree.runtime.authorization import Authorizer
 from relaytree.runtime.config import Endpoint, ProcessOptions, load_config, load_planner_address
 from relaytree.runtime.control_protocols import FRONTEND_PROTOCOL, NODE_PROTOCOL
 from relaytree.runtime.http import HttpServer, create_json_response
@@ -52,7 +53,11 @@ async def serve_frontend(options: ProcessOptions) -> None:
         )
 
     frontend = Frontend(config.planners, connect_planner)
-    http_server = HttpServer(config.get_token_role, get_unready_reason)
+    authorizer = Authorizer(
+        config.token_roles,
+        lambda: builder.plan.directives.credentials if (builder := frontend.distributor.builder) else None,
+    )
+    http_server = HttpServer(authorizer, get_unready_reason)
     http_server.add_route("GET", "/v1/status", "admin", get_status)
     _add_metrics(http_server.metrics, frontend)
     async with AsyncExitStack() as stack:

@@ -81,6 +81,7 @@ class UpdateBuilder:
             links=changes.get_links(node),
             descriptors=changes.descriptors,
             refusals=changes.describe_refusals(node),
+            credentials=plan.directives.credentials,
             origin_start=plan.origin_starts.get(node),
             is_drained=node in plan.directives.drained_nodes,
             is_topology_changing=plan.directives.capacity_change is not None,

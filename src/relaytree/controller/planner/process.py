@@ -16,6 +16,7 @@ from relaytree.controller.planner.replica import RECOVERING_MESSAGE, PlannerRepl
 from relaytree.model.refusal import Refusal
 from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime import messages
+from relaytree.runtime.authorization import Authorizer
 from relaytree.runtime.config import ProcessOptions, load_config, load_initial_topology
 from relaytree.runtime.control_protocols import FRONTEND_PROTOCOL
 from relaytree.runtime.http import HttpError, HttpServer, create_json_response, parse_integer
@@ -49,7 +50,10 @@ async def serve_planner(
         replica.handle_frontend_epoch = service.handle_witnessed_epoch
         replica.get_leader_silence_s = service.get_leader_silence_s
 
-        http_server = HttpServer(config.get_token_role, lambda: _get_unready_reason(replica, service))
+        authorizer = Authorizer(
+            config.token_roles, lambda: plan.directives.credentials if (plan := replica.saved.plan) else None
+        )
+        http_server = HttpServer(authorizer, lambda: _get_unready_reason(replica, service))
         _add_routes(http_server, replica, service)
         AdminApi(config, settings, replica, billed_log, service).add_routes(http_server)
         dashboard = Dashboard(replica, service)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ipaddress
+import math
 import random
 import socket
 import time
@@ -13,7 +14,9 @@ import structlog
 
 from relaytree.model.addresses import split_address
 from relaytree.model.errors import OperationError
+from relaytree.model.reports import NodeReport
 from relaytree.node.forwarding.core import ForwardingCore
+from relaytree.node.interface import ViewerLoad
 from relaytree.node.io.connections import PlainConnection, TlsConnection, avoid_pacing, restore_pacing
 from relaytree.node.io.poller import Poller
 from relaytree.node.links import handshake
@@ -44,6 +47,7 @@ class NetworkNode(ForwardingCore):
         self._poller = Poller(self)
         self._tasks: set[asyncio.Task[None]] = set()
         self._pending_handshake_count = 0
+        self._viewer_load: ViewerLoad | None = None
         self._congestion_control: bytes | None = None  # The system's default, unless the listener has it.
 
     @contextlib.asynccontextmanager
@@ -60,16 +64,28 @@ class NetworkNode(ForwardingCore):
                 await asyncio.wait(self._tasks)
 
     async def probe_peer(self, node: int, timeout_s: float) -> bool:
+        return await self.probe_free_share(node, timeout_s) is not None
+
+    def set_viewer_load(self, load: ViewerLoad) -> None:
+        self._viewer_load = load
+
+    def create_report(self, is_snapshot: bool) -> NodeReport:
+        report = super().create_report(is_snapshot)
+        if self._viewer_load is not None:
+            report.steered_percent = round(100 * self._viewer_load.get_steered_share())
+        return report
+
+    async def probe_free_share(self, node: int, timeout_s: float) -> float | None:
         if not 0 <= node < len(self.plan.directory.nodes):
-            return False
+            return None
         try:
             async with asyncio.timeout(timeout_s):
                 with contextlib.closing(await self._open_connection(node)) as connection:
                     exchange = Handshake(self._link_secret, self.state.get_node_name(node))
                     await connection.write_all(exchange.create_hello(Hello(True, self.plan.index, 0)))
-                    return await connection.read_exactly(1) == handshake.PROBE_ANSWER
+                    return (await connection.read_exactly(1))[0] / 255
         except OSError:
-            return False
+            return None
 
     def connect_to_source(self, source: int, epoch: int) -> None:
         timeout_s = CONNECT_TIMEOUT_S + 2 * self.state.incoming_links[source].answer_delay_s
@@ -167,7 +183,8 @@ class NetworkNode(ForwardingCore):
         exchange = Handshake(self._link_secret, self.plan.name)
         hello = exchange.verify_hello(await connection.read_exactly(handshake.HELLO_SIZE))
         if hello.is_probe:
-            await connection.write_all(handshake.PROBE_ANSWER)
+            free_share = 0 if self._viewer_load is None else self._viewer_load.get_free_share()
+            await connection.write_all(bytes([math.ceil(255 * free_share)]))
             return False
 
         async def write_within_reservation(data: bytes) -> None:

@@ -4,7 +4,7 @@ target -> source  hello: magic, version, purpose, the target's index and epoch, 
 source -> target  a nonce and a proof; sent only when the source has that epoch and it contains the link
 target -> source  a proof
 
-A probe ends after the hello, which the source answers with `PROBE_ANSWER`.
+A probe ends after the hello, which the source answers with one byte: its free viewer capacity, from 0 to 255.
 """
 
 import hmac
@@ -20,7 +20,6 @@ NONCE_SIZE = PROOF_SIZE = 16
 _HELLO_FIELDS = struct.Struct(f"!4sB?HQ{NONCE_SIZE}s")
 HELLO_SIZE = _HELLO_FIELDS.size + PROOF_SIZE
 CHALLENGE_SIZE = NONCE_SIZE + PROOF_SIZE
-PROBE_ANSWER = b"\x01"
 
 
 class Hello(NamedTuple):

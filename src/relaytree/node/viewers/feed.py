@@ -51,8 +51,14 @@ class ChannelFeed:
         self._cancel_timer: Callable[[], None] | None = None
         self._admission = Admission(channel, data_plane, self._liveness)
 
-    def add_viewer(self, viewer: Viewer) -> None:
-        viewer.request_time_s = now_s = self._clock.get_time_s()
+    @property
+    def is_blocked(self) -> bool:
+        """Whether every parent has refused the channel, and none has granted it since."""
+        return self._admission.upstream_refusal is not None and math.isinf(self._admission.grant_time_s)
+
+    def add_viewer(self, viewer: Viewer, request_time_s: float | None = None) -> None:
+        now_s = self._clock.get_time_s()
+        viewer.request_time_s = now_s if request_time_s is None else request_time_s
         if not self._is_watched:
             self._is_watched = True
             self._data_plane.watch_channel(self._channel, self)

@@ -2,6 +2,7 @@
 
 import asyncio
 import bisect
+import contextlib
 import secrets
 import time
 from collections.abc import Callable
@@ -14,12 +15,13 @@ from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET
 from relaytree.model.errors import InputError
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import DataPlane
-from relaytree.node.requests import resolve_channel
+from relaytree.node.requests import get_drain_reason, resolve_channel
 from relaytree.node.viewers.admission import ADMISSION_TIMEOUT_S
 from relaytree.node.viewers.feed import ChannelFeed
 from relaytree.node.viewers.output import OutputScheduler, RecordResponse, TransportStreamResponse
+from relaytree.node.viewers.steering import BLOCKED_TIMEOUT_S, Router, SteeredRequest
 from relaytree.node.viewers.viewer import Viewer
-from relaytree.runtime.http import HttpError, create_json_response, parse_integer, read_json_body
+from relaytree.runtime.http import PERMISSION_KEY, HttpError, create_json_response, parse_integer, read_json_body
 
 MAX_VIEWER_COUNT = 100_000_000
 # A player cannot retry as a program does, so stream.ts waits out a keyframe interval above the replay duration.
@@ -40,6 +42,11 @@ class _LoopClock:
         return asyncio.get_running_loop().call_later(deadline_s - time.monotonic() + 0.0015, callback).cancel
 
 
+def _check_viewer_count(request: web.Request, viewer_count: int) -> None:
+    if (limit := request[PERMISSION_KEY].max_viewer_count) is not None and viewer_count > limit:
+        raise HttpError(403, "forbidden", f"viewers={viewer_count}; the token stands for at most {limit}")
+
+
 class SubscriptionService:
     def __init__(self, data_plane: DataPlane) -> None:
         self.scheduler = OutputScheduler()
@@ -48,19 +55,22 @@ class SubscriptionService:
         self.delay_sum_s = 0.0
         self._data_plane = data_plane
         self._feeds: dict[int, ChannelFeed] = {}
+        self.router = Router(data_plane.plan, data_plane.probe_free_share, self.get_free_share)
+        data_plane.set_viewer_load(self)
 
-    async def get_frames(self, request: web.Request) -> web.StreamResponse:
+    async def get_frames(self, request: web.Request, is_steered: bool = False) -> web.StreamResponse:
         start = request.query.get("start", "live")
         if start not in ("live", "keyframe"):
             raise InputError(f"start={start[:40]!r}; expected 'keyframe' or 'live'")
         keyframe_timeout_s = ADMISSION_TIMEOUT_S if start == "keyframe" else None
-        return await self._serve_viewer(request, RecordResponse, keyframe_timeout_s)
+        return await self._route_viewer(request, RecordResponse, keyframe_timeout_s, is_steered)
 
-    async def get_transport_stream(self, request: web.Request) -> web.StreamResponse:
-        return await self._serve_viewer(request, TransportStreamResponse, PLAYER_KEYFRAME_TIMEOUT_S)
+    async def get_transport_stream(self, request: web.Request, is_steered: bool = False) -> web.StreamResponse:
+        return await self._route_viewer(request, TransportStreamResponse, PLAYER_KEYFRAME_TIMEOUT_S, is_steered)
 
     async def patch_subscription(self, request: web.Request) -> web.Response:
         change = await read_json_body(request, _SubscriptionChange)
+        _check_viewer_count(request, change.viewers)
         subscription_id = request.match_info["id"]
         if subscription_id not in self.subscriptions:
             raise HttpError(404, "unknown_subscription", f"no open stream has the id {subscription_id[:200]!r}")
@@ -72,11 +82,41 @@ class SubscriptionService:
         for _, viewer in self.subscriptions.values():
             viewer.sink.close(refusal)
 
+    def get_free_share(self) -> float:
+        """Return the share of this edge's viewer capacity that is open to steered viewers."""
+        return float(self._data_plane.is_ready() and not self._data_plane.is_draining())
+
+    def get_steered_share(self) -> float:
+        return sum(viewer.is_steered for _, viewer in self.subscriptions.values()) / max(len(self.subscriptions), 1)
+
+    async def _route_viewer(
+        self, request: web.Request, sink_type: type[RecordResponse], keyframe_timeout_s: float | None, is_steered: bool
+    ) -> web.StreamResponse:
+        if not is_steered:
+            return await self._serve_viewer(request, sink_type, keyframe_timeout_s, None)
+        steering = SteeredRequest(self.router, request, resolve_channel(self._data_plane, request))
+        if (redirect := await steering.find_redirect(can_serve_here=self.get_free_share() > 0)) is not None:
+            return redirect
+        if (refusal := get_drain_reason(self._data_plane)) is not None:
+            raise HttpError(503, refusal.reason, f"{refusal.message}, and no other edge of its site accepts viewers")
+        try:
+            return await self._serve_viewer(request, sink_type, keyframe_timeout_s, steering)
+        except HttpError as error:
+            if error.reason != "capacity" or (redirect := await steering.find_redirect(can_serve_here=False)) is None:
+                raise
+            return redirect
+
     async def _serve_viewer(
-        self, request: web.Request, sink_type: type[RecordResponse], keyframe_timeout_s: float | None
+        self,
+        request: web.Request,
+        sink_type: type[RecordResponse],
+        keyframe_timeout_s: float | None,
+        steering: SteeredRequest | None,
     ) -> web.StreamResponse:
         after_sequence = parse_integer("after", request.query["after"]) if "after" in request.query else None
-        viewer_count = parse_integer("viewers", request.query.get("viewers", "1"), 1, MAX_VIEWER_COUNT)
+        default_count = str(request[PERMISSION_KEY].max_viewer_count or 1)
+        viewer_count = parse_integer("viewers", request.query.get("viewers", default_count), 1, MAX_VIEWER_COUNT)
+        _check_viewer_count(request, viewer_count)
         content_type = sink_type.content_type
         if request.method == hdrs.METH_HEAD:  # Any live record decides the status, so it causes no replay.
             sink_type, after_sequence, keyframe_timeout_s = RecordResponse, None, None
@@ -85,11 +125,19 @@ class SubscriptionService:
         if transport is None:
             raise ConnectionResetError("the viewer disconnected before its request was handled")
         sink = sink_type(self.scheduler, request.version >= HttpVersion11, feed.check_stall)
-        viewer = Viewer(sink, viewer_count, after_sequence, keyframe_timeout_s)
+        viewer = Viewer(sink, viewer_count, after_sequence, keyframe_timeout_s, is_steered=steering is not None)
         subscription_id = secrets.token_hex(12)
         self.subscriptions[subscription_id] = feed, viewer
         try:
-            feed.add_viewer(viewer)
+            feed.add_viewer(viewer, None if steering is None else steering.start_time_s)
+            if steering is not None:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(BLOCKED_TIMEOUT_S):
+                        await sink.decided.wait()
+                if not sink.decided.is_set() and feed.is_blocked:
+                    redirect = await steering.find_redirect(can_serve_here=False)
+                    if redirect is not None and not sink.decided.is_set():
+                        return redirect
             await sink.decided.wait()
             if sink.refusal is not None:
                 raise HttpError(503, sink.refusal.reason, sink.refusal.message)

@@ -40,6 +40,7 @@ class Viewer:
     after_sequence: int | None = None
     # For a start at a keyframe: how long to wait for one. Ignored if `after_sequence` is set.
     keyframe_timeout_s: float | None = None
+    is_steered: bool = False
     request_time_s: float = field(default=0.0, init=False)
     replay_sequence: int | None = field(default=None, init=False)  # The first frame of its latest replay request.
     # Both are finite from the time at which the viewer is behind until it has live data in order again.

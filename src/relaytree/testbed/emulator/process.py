@@ -11,6 +11,7 @@ from pathlib import Path
 import uvloop
 from aiohttp import web
 
+from relaytree.runtime.authorization import Authorizer
 from relaytree.runtime.config import load_config
 from relaytree.runtime.http import HttpServer, create_json_response, read_json_body
 from relaytree.runtime.logs import configure_logging
@@ -87,7 +88,7 @@ def _create_server(state: StateDirectory, proxy: DelayProxy) -> HttpServer:
         proxy.set_network_faults(faults)
         return create_json_response(faults)
 
-    server = HttpServer(load_config(state.config_directory).get_token_role, lambda: None)
+    server = HttpServer(Authorizer(load_config(state.config_directory).token_roles), lambda: None)
     server.add_route("PUT", "/v1/partitions", "admin", replace_faults)
     server.metrics.add_gauge("emulator_sockets", "Open sockets, two for each connection.", proxy.count_sockets)
     server.metrics.add_counter("emulator_bytes", "Bytes read in both directions.", lambda: proxy.forwarded_bytes)

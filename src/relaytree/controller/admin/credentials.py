@@ -1,0 +1,41 @@
+"""The rotation of tokens and signing keys."""
+
+import re
+from typing import Annotated
+
+import msgspec
+from msgspec.structs import replace
+
+from relaytree.model.credentials import Credential, CredentialKind
+from relaytree.model.errors import InputError
+from relaytree.runtime.signed_tokens import encode_public_key, load_public_key
+
+MAX_CREDENTIAL_COUNT = 32
+MAX_OVERLAP_S = 366 * 86_400
+
+
+class Rotation(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    value: str  # As in `Credential`.
+    overlap_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_OVERLAP_S)]
+
+
+def rotate_credential(
+    credentials: tuple[Credential, ...], kind: CredentialKind, rotation: Rotation, now_s: float
+) -> tuple[Credential, ...]:
+    """Make `rotation.value` the current credential of `kind`; the others of that kind end within the overlap."""
+    value, end_time_s = rotation.value, now_s + rotation.overlap_s
+    if kind == "key":
+        value = encode_public_key(load_public_key(value)[0])
+    elif not re.fullmatch("[0-9a-f]{64}", value):
+        raise InputError("value is invalid; expected the token's SHA-256 hash as 64 lower-case hexadecimal digits")
+    if any(each.value == value and each.kind != kind for each in credentials):
+        raise InputError(f"the token already has another role than {kind}")
+    limited_credentials = (
+        replace(each, expiry_time_s=end_time_s) if each.kind == kind and each.is_valid(end_time_s) else each
+        for each in credentials
+        if each.value != value
+    )
+    result = (Credential(kind, value), *(each for each in limited_credentials if each.is_valid(now_s)))
+    if len(result) > MAX_CREDENTIAL_COUNT:
+        raise InputError(f"{len(result)} credentials would be valid; the limit is {MAX_CREDENTIAL_COUNT}")
+    return result

@@ -1,0 +1,107 @@
+"""Which edge of this site serves a request to /v1/watch. See journal/steering-redirects.md.
+
+The plan says where a channel should be watched, and the edges themselves say whether they are alive and have capacity,
+so a redirect needs no planner. Each redirect appends the edge to `via`, and no request returns to an edge in `via`.
+"""
+
+import asyncio
+import random
+import time
+from collections.abc import Awaitable, Callable, Collection, Sequence
+
+from aiohttp import hdrs, web
+
+from relaytree.model.errors import InputError
+from relaytree.model.node_plan import BACKUP_TREE, NO_NODE, NodePlan
+from relaytree.model.steering import SMALL_CHANNEL_SHARE, order_overflow_edges
+from relaytree.runtime.http import parse_integer
+
+MAX_REDIRECT_COUNT = 3  # ffmpeg follows 8, and VLC 5.
+PROBE_TIMEOUT_S = 0.25  # Also how long an answer is reused.
+# A join that no link has admitted by then is not about to get its epoch, so another edge may do better.
+BLOCKED_TIMEOUT_S = 0.5
+_MAX_WAITED_MS = 1000
+_PROBE_BATCH_SIZE = 8
+
+# Takes an edge and a timeout. Returns the free share of that edge's viewer capacity, or None if it does not answer.
+ProbeEdge = Callable[[int, float], Awaitable[float | None]]
+
+
+class Router:
+    def __init__(self, plan: NodePlan, probe_edge: ProbeEdge, get_free_share: Callable[[], float]) -> None:
+        self.plan, self._probe_edge, self._get_free_share = plan, probe_edge, get_free_share
+        self.redirect_count = 0
+        self._probes: dict[int, asyncio.Future[float | None]] = {}
+
+    async def select_edge(self, channel: int, excluded_edges: Collection[int]) -> int | None:
+        """Return the edge that should serve the next viewer of `channel`, or None if none accepts viewers."""
+        plan, deadline_s = self.plan, time.monotonic() + 2 * PROBE_TIMEOUT_S
+        nodes, planned_edges = plan.directory.nodes, plan.list_viewer_edges(channel)
+
+        def filter_edges(edges: Sequence[int]) -> list[int]:
+            return [
+                edge for edge in edges if edge not in excluded_edges and (edge == plan.index or nodes[edge].http_url)
+            ]
+
+        edges = filter_edges(random.sample(planned_edges, len(planned_edges)))
+        shares: dict[int, float | None] = {}
+        if (edge := await self._find_free_edge(edges, SMALL_CHANNEL_SHARE, shares, deadline_s)) is not None:
+            return edge
+        if any(shares.values()):
+            return max(shares, key=lambda edge: shares[edge] or 0)
+        standbys, has_failed_edge = plan.list_ingress_nodes(channel, BACKUP_TREE), None in shares.values()
+        edges = filter_edges(order_overflow_edges(channel, plan.site_edges, planned_edges, standbys, has_failed_edge))
+        return await self._find_free_edge(edges, 0, shares, deadline_s)
+
+    async def _find_free_edge(
+        self, edges: list[int], min_share: float, shares: dict[int, float | None], deadline_s: float
+    ) -> int | None:
+        """Return the first of `edges` with over `min_share` free, and record the answers in `shares`."""
+        probes = [self._start_probe(edge) for edge in edges[:_PROBE_BATCH_SIZE]]
+        for index, edge in enumerate(edges):
+            if index == len(probes):
+                if time.monotonic() > deadline_s - PROBE_TIMEOUT_S:
+                    break
+                probes += map(self._start_probe, edges[index : index + _PROBE_BATCH_SIZE])
+            share = shares[edge] = await asyncio.shield(probes[index])
+            if share is not None and share > min_share:
+                return edge
+        return None
+
+    def _start_probe(self, edge: int) -> asyncio.Future[float | None]:
+        loop = asyncio.get_running_loop()
+        if edge == self.plan.index:
+            (own_share := loop.create_future()).set_result(self._get_free_share())
+            return own_share
+        if edge not in self._probes:
+            self._probes[edge] = probe = asyncio.ensure_future(self._probe_edge(edge, PROBE_TIMEOUT_S))
+            probe.add_done_callback(lambda _: loop.call_later(PROBE_TIMEOUT_S, self._probes.pop, edge))
+        return self._probes[edge]
+
+
+class SteeredRequest:
+    def __init__(self, router: Router, request: web.Request, channel: int) -> None:
+        self._router, self._request, self._channel = router, request, channel
+        self._visited_edges = [parse_integer("via", text, 0, NO_NODE) for text in request.query.getall("via", [])]
+        if len(self._visited_edges) > MAX_REDIRECT_COUNT:
+            raise InputError(f"via is given {len(self._visited_edges)} times; expected at most {MAX_REDIRECT_COUNT}")
+        waited_ms = sum(parse_integer("waited_ms", text) for text in request.query.getall("waited_ms", []))
+        self._arrival_time_s = time.monotonic()
+        # The promised time to an answer counts from the viewer's first request.
+        self.start_time_s = self._arrival_time_s - min(waited_ms, _MAX_WAITED_MS) / 1000
+
+    async def find_redirect(self, can_serve_here: bool) -> web.Response | None:
+        """Return the response that sends the viewer to a better edge, if there is one."""
+        plan, visited_edges = self._router.plan, self._visited_edges
+        is_late = time.monotonic() > self.start_time_s + _MAX_WAITED_MS / 1000
+        if is_late or len(visited_edges) == MAX_REDIRECT_COUNT or (visited_edges and can_serve_here):
+            return None
+        excluded_edges = visited_edges if can_serve_here else [*visited_edges, plan.index]
+        edge = await self._router.select_edge(self._channel, excluded_edges)
+        if edge is None or edge == plan.index:
+            return None
+        url, waited_ms = self._request.rel_url, round((time.monotonic() - self._arrival_time_s) * 1000)
+        query = "&".join(filter(None, [url.raw_query_string, f"via={plan.index}", f"waited_ms={waited_ms}"]))
+        self._router.redirect_count += 1
+        location = f"{plan.directory.nodes[edge].http_url}{url.raw_path}?{query}"
+        return web.Response(status=307, headers={hdrs.LOCATION: location, hdrs.CACHE_CONTROL: "no-store"})

@@ -1,0 +1,45 @@
+"""What the holder of a token may do."""
+
+import time
+from collections.abc import Callable, Mapping, Sequence
+from typing import NamedTuple
+
+from relaytree.model.credentials import Credential, InvalidTokenError, TokenRole
+from relaytree.runtime.config import hash_token
+
+
+class Permission(NamedTuple):
+    role: TokenRole
+    channel: str | None = None  # None: every channel.
+    max_viewer_count: int | None = None  # For one subscription. None: any number.
+
+
+class Authorizer:
+    """`get_credentials` returns those of the process's epoch, or None if that has none, so `token_roles` applies."""
+
+    def __init__(
+        self,
+        token_roles: Mapping[str, TokenRole],
+        get_credentials: Callable[[], Sequence[Credential] | None] = lambda: None,
+    ) -> None:
+        self._initial_credentials, self._get_credentials = list_initial_credentials(token_roles), get_credentials
+
+    def verify_token(self, token: str) -> Permission:
+        now_s, token_hash, public_keys = time.time(), hash_token(token), []
+        for credential in self._get_credentials() or self._initial_credentials:
+            if not credential.is_valid(now_s):
+                continue
+            if credential.kind == "key":
+                public_keys.append(credential.value)
+            elif credential.value == token_hash:
+                return Permission(credential.kind)
+        if not public_keys or token.count(".") != 2:
+            raise InvalidTokenError("the token is missing or unknown")
+        from relaytree.runtime.signed_tokens import verify_signed_token  # It adds 8 MiB to a node.
+
+        claims = verify_signed_token(token, public_keys)
+        return Permission(claims.role, claims.channel, claims.viewers)
+
+
+def list_initial_credentials(token_roles: Mapping[str, TokenRole]) -> tuple[Credential, ...]:
+    return tuple(Credential(role, token_hash) for token_hash, role in token_roles.items())

@@ -1,0 +1,59 @@
+"""The certificate of a process's HTTPS listener, which the operator may replace while the process runs."""
+
+import functools
+import ssl
+from pathlib import Path
+
+import structlog
+
+from relaytree.model.errors import InputError
+from relaytree.runtime.config import HTTPS_IDENTITY_FILE, IDENTITY_FILE
+
+_logger = structlog.get_logger()
+
+
+class ServerCertificate:
+    """Each connection keeps the context with which it began. Clients present a token and no certificate."""
+
+    def __init__(self, process_directory: Path) -> None:
+        self._directory = process_directory
+        self._file_version: tuple[Path, int, int] | None = None
+        self._contents: dict[str, bytes] = {}  # By use.
+        self._load_file(process_directory / IDENTITY_FILE)
+        self._contents["identity"] = self._contents["https"]  # Other listeners keep it until a restart.
+        self._load_file(self._select_path())
+
+    def get_context(self) -> ssl.SSLContext:
+        try:
+            self._load_file(self._select_path())
+        except InputError as error:
+            _logger.warning("certificate_not_reloaded", error=str(error))
+        return self._context
+
+    def get_expiry_times_s(self) -> dict[str, float]:
+        self.get_context()
+        return {use: _parse_expiry_time_s(content) for use, content in self._contents.items()}
+
+    def _select_path(self) -> Path:
+        own_path = self._directory / HTTPS_IDENTITY_FILE
+        return own_path if own_path.exists() else self._directory / IDENTITY_FILE
+
+    def _load_file(self, path: Path) -> None:
+        try:
+            status = path.stat()
+            if (file_version := (path, status.st_ctime_ns, status.st_size)) == self._file_version:
+                return
+            self._file_version, context = file_version, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            context.load_cert_chain(path, password="")  # Without a password, OpenSSL would prompt for one.
+            self._contents["https"] = path.read_bytes()
+        except OSError as error:
+            raise InputError(f"{path}: expected an unencrypted key and its certificate chain: {error}") from error
+        self._context = context
+
+
+@functools.lru_cache(maxsize=2)
+def _parse_expiry_time_s(pem: bytes) -> float:
+    from cryptography import x509  # It adds 7 MiB, which the nodes of a local cluster never need.
+
+    certificates = x509.load_pem_x509_certificates(pem)
+    return min(certificate.not_valid_after_utc.timestamp() for certificate in certificates)

@@ -1,0 +1,70 @@
+"""JSON Web Tokens (RFC 7519). Only asymmetric algorithms are accepted, so no node can issue a token."""
+
+import contextlib
+import functools
+from collections.abc import Iterable
+from typing import Annotated, Literal
+
+import jwt
+import msgspec
+from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
+
+from relaytree.model.credentials import InvalidTokenError
+from relaytree.model.errors import InputError
+
+PublicKey = ec.EllipticCurvePublicKey | ed25519.Ed25519PublicKey | rsa.RSAPublicKey
+
+AUDIENCE = "relaytree"  # Optional in a token. One that names only other audiences is rejected.
+_MIN_RSA_KEY_BITS = 2048
+
+
+class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
+    role: Literal["publish", "view"]
+    exp: float
+    channel: str | None = None
+    viewers: Annotated[int, msgspec.Meta(ge=1)] = 1
+    aud: str | list[str] = AUDIENCE
+
+
+@functools.lru_cache(maxsize=64)
+def load_public_key(pem: str) -> tuple[PublicKey, str]:
+    """Return the key and the one algorithm that it verifies."""
+    try:
+        key = serialization.load_pem_public_key(pem.encode())
+    except (ValueError, UnsupportedAlgorithm) as error:
+        raise InputError("the key is not a public key in PEM format (BEGIN PUBLIC KEY)") from error
+    if isinstance(key, ec.EllipticCurvePublicKey) and isinstance(key.curve, ec.SECP256R1):
+        return key, "ES256"
+    if isinstance(key, ed25519.Ed25519PublicKey):
+        return key, "EdDSA"
+    if isinstance(key, rsa.RSAPublicKey) and key.key_size >= _MIN_RSA_KEY_BITS:
+        return key, "RS256"
+    raise InputError(
+        f"the key's type is unsupported; expected P-256, Ed25519 or RSA with {_MIN_RSA_KEY_BITS} bits or more"
+    )
+
+
+def encode_public_key(key: PublicKey) -> str:
+    return key.public_bytes(serialization.Encoding.PEM, serialization.PublicFormat.SubjectPublicKeyInfo).decode()
+
+
+def sign_token(claims: Claims, private_key_pem: bytes) -> str:
+    """`private_key_pem` is a P-256 key."""
+    return jwt.encode(msgspec.to_builtins(claims), private_key_pem, "ES256")
+
+
+def verify_signed_token(token: str, public_key_pems: Iterable[str]) -> Claims:
+    try:
+        for key, algorithm in map(load_public_key, public_key_pems):
+            with contextlib.suppress(jwt.InvalidSignatureError, jwt.InvalidAlgorithmError):
+                # An issuer's clock may be ahead of this one, so `iat` can be in the future.
+                payload = jwt.decode(token, key, [algorithm], options={"verify_iat": False, "verify_aud": False})
+                claims = msgspec.convert(payload, Claims)
+                if AUDIENCE not in ([claims.aud] if isinstance(claims.aud, str) else claims.aud):
+                    raise jwt.InvalidAudienceError(f"aud does not name {AUDIENCE}")
+                return claims
+    except (jwt.PyJWTError, msgspec.ValidationError, UnicodeError) as error:
+        raise InvalidTokenError(f"the signed token is invalid: {error}") from error
+    raise InvalidTokenError("the token is signed by no current key")

@@ -1,0 +1,63 @@
+from array import array
+
+import pytest
+from aiohttp.test_utils import make_mocked_request
+from yarl import URL
+
+from relaytree.model.node_plan import INGRESS, Directory, NodePlan, NodeUpdate, SiteUpdate, encode_directory
+from relaytree.model.topology import Node
+from relaytree.node.viewers.steering import MAX_REDIRECT_COUNT, Router, SteeredRequest
+from tests.support.fake_data_plane import CHANNEL
+
+EDGES, HOME, STANDBY = range(1, 21), 2, 3
+NODES = (
+    Node("origin", 0, "origin", 1),
+    *(Node(f"edge-{edge}", 1, "edge", 1, http_url=f"https://edge-{edge}") for edge in EDGES),
+    Node("other-site", 2, "edge", 1, http_url="https://other-site"),
+)
+
+
+def create_router(edge: int, shares: dict[int, float | None], home: int = HOME) -> Router:
+    """Edges that `shares` omits are empty."""
+    trees = array("H", [INGRESS if node == root else root for root in (home, STANDBY) for node in EDGES])
+    site, plan = SiteUpdate(None, array("H", [0, 0, 1, 0]).tobytes(), trees.tobytes()), NodePlan(NODES[edge].name)
+    plan.apply_update(NodeUpdate(1, "hash", None, encode_directory(Directory(NODES, (CHANNEL,))), site))
+
+    async def probe_edge(node: int, timeout_s: float) -> float | None:
+        return shares.get(node, 1.0)
+
+    return Router(plan, probe_edge, lambda: shares.get(edge, 1.0))
+
+
+async def select_from_every_edge(shares: dict[int, float | None]) -> set[int | None]:
+    return {await create_router(edge, shares).select_edge(0, []) for edge in EDGES if shares.get(edge, 1) is not None}
+
+
+@pytest.mark.parametrize(("shares", "expected"), [({}, HOME), ({HOME: 0.01}, HOME), ({HOME: None}, STANDBY)])
+async def test_viewers_go_to_the_home_edge_and_after_its_failure_to_the_standby(shares, expected) -> None:
+    assert await select_from_every_edge(shares) == {expected}
+
+
+async def test_full_edges_overflow_to_one_edge_at_a_time_and_to_the_standby_last() -> None:
+    shares: dict[int, float | None] = {}
+    for _ in EDGES:
+        (edge,) = await select_from_every_edge(shares)
+        shares[edge] = 0
+    assert (sorted(shares), list(shares)[-1]) == (list(EDGES), STANDBY)
+    assert await select_from_every_edge(shares) == {None}
+
+
+@pytest.mark.parametrize(("can_serve", "expected_count"), [(True, 1), (False, MAX_REDIRECT_COUNT)])
+async def test_redirects_end_although_each_edge_takes_the_other_for_the_home(can_serve, expected_count) -> None:
+    target, edges = "/v1/watch/a%2Fb/frames?token=x%26y&after=7", [4]
+    first_target = target
+    while True:
+        router = create_router(edges[-1], {}, home=5 if edges[-1] == 4 else 4)
+        response = await SteeredRequest(router, make_mocked_request("GET", target), 0).find_redirect(can_serve)
+        if response is None:
+            break
+        url = URL(response.headers["Location"], encoded=True)
+        target = url.raw_path_qs
+        edges.append(int(url.host.removeprefix("edge-")))
+        assert response.status == 307 and target.startswith(first_target)
+    assert len(set(edges)) == len(edges) == 1 + expected_count

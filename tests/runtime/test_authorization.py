@@ -1,0 +1,65 @@
+import time
+
+import jwt
+import pytest
+from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
+
+from relaytree.controller.admin.credentials import Rotation, rotate_credential
+from relaytree.model.credentials import Credential, InvalidTokenError
+from relaytree.model.errors import InputError
+from relaytree.runtime.authorization import Authorizer, Permission
+from relaytree.runtime.config import hash_token
+from relaytree.runtime.signed_tokens import encode_public_key
+
+KEYS = {
+    "ES256": ec.generate_private_key(ec.SECP256R1()),
+    "EdDSA": ed25519.Ed25519PrivateKey.generate(),
+    "RS256": rsa.generate_private_key(65537, 2048),
+}
+AUTHORIZER = Authorizer({}, lambda: [Credential("key", encode_public_key(key.public_key())) for key in KEYS.values()])
+CLAIMS = {"role": "view", "exp": 1 << 33}
+
+
+@pytest.mark.parametrize("algorithm", KEYS)
+def test_signed_token_gives_its_role_and_channel_and_counts_as_one_viewer(algorithm: str) -> None:
+    token = jwt.encode(CLAIMS | {"channel": "news", "sub": "subscriber-7"}, KEYS[algorithm], algorithm)
+    assert AUTHORIZER.verify_token(token) == Permission("view", "news", 1)
+
+
+@pytest.mark.parametrize(
+    ("claims", "cause"),
+    [
+        ({"role": "view"}, "exp"),
+        (CLAIMS | {"exp": 1000}, "expired"),
+        (CLAIMS | {"nbf": 1 << 32}, "not yet valid"),
+        (CLAIMS | {"role": "admin"}, "role"),
+        (CLAIMS | {"viewers": 0}, "viewers"),
+        (CLAIMS | {"aud": "billing"}, "aud"),
+    ],
+)
+def test_invalid_claims_are_named(claims: dict, cause: str) -> None:
+    with pytest.raises(InvalidTokenError, match=cause):
+        AUTHORIZER.verify_token(jwt.encode(claims, KEYS["ES256"], "ES256"))
+
+
+def test_token_without_the_signature_of_a_current_key_is_rejected() -> None:
+    other_key = ec.generate_private_key(ec.SECP256R1())
+    signers = [(other_key, "ES256"), (None, "none"), ("x" * 32, "HS256")]
+    for token in ["..", "a.b.c", "é.\udc80.c", *(jwt.encode(CLAIMS, *signer) for signer in signers)]:
+        with pytest.raises(InvalidTokenError):
+            AUTHORIZER.verify_token(token)
+
+
+def test_replaced_token_ends_with_its_overlap_and_a_later_rotation_cannot_extend_it() -> None:
+    now_s = time.time()
+    credentials = (Credential("admin", hash_token("admin")), Credential("view", hash_token("first")))
+    credentials = rotate_credential(credentials, "view", Rotation(hash_token("second"), 60), now_s - 100)
+    credentials = rotate_credential(credentials, "view", Rotation(hash_token("third"), 3600), now_s - 90)
+    authorizer = Authorizer({hash_token("first"): "view"}, lambda: credentials)
+    assert [authorizer.verify_token(token).role for token in ("admin", "second", "third")] == ["admin", "view", "view"]
+    with pytest.raises(InvalidTokenError):
+        authorizer.verify_token("first")
+    with pytest.raises(InputError, match="another role"):
+        rotate_credential(credentials, "view", Rotation(hash_token("admin"), 0), now_s)
+    with pytest.raises(InputError, match="not a public key"):
+        rotate_credential(credentials, "key", Rotation("text", 0), now_s)
