@@ -11,7 +11,7 @@ async with Client(view_token) as client:
 import asyncio
 import itertools
 import ssl
-from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 from typing import NamedTuple, Self
 from urllib.parse import quote
@@ -53,11 +53,9 @@ def decode_end(record: Record) -> Refusal:
 class Subscription:
     """An open stream. Iteration yields records of every kind, and stops when the edge closes the stream."""
 
-    def __init__(
-        self, session: aiohttp.ClientSession, edge_url: str, response: aiohttp.ClientResponse, redirect_count: int
-    ) -> None:
+    def __init__(self, session: aiohttp.ClientSession, edge_url: str, response: aiohttp.ClientResponse) -> None:
         self.id = response.headers["Subscription-Id"]
-        self.edge_url, self.redirect_count = edge_url, redirect_count
+        self.edge_url = edge_url
         self._session, self._response = session, response
         self._parser = RecordParser()
 
@@ -120,27 +118,29 @@ class Client:
         viewer_count: int = 1,
         after: int | None = None,
         start_at_keyframe: bool = False,
-        steering: bool = False,
+        is_steered: bool = False,
+        on_redirect: Callable[[str], None] = lambda edge_url: None,
     ) -> AsyncIterator[Subscription]:
         """Open one stream. Raise `RequestError` if the edge refuses it.
 
-        With `steering`, the edge may redirect to another edge of its site; see `Subscription.edge_url`.
+        With `is_steered`, the edge may redirect to another edge of its site; see `Subscription.edge_url`.
         """
         parameters = {"viewers": str(viewer_count)}
         if after is not None:
             parameters["after"] = str(after)
         elif start_at_keyframe:
             parameters["start"] = "keyframe"
-        url = URL(_get_frames_url(edge_url, channel, "watch" if steering else "channels")).with_query(parameters)
+        url = URL(_get_frames_url(edge_url, channel, "watch" if is_steered else "channels")).with_query(parameters)
         # aiohttp would drop the Authorization header on a redirect to another host.
-        for redirect_count in range(_MAX_REDIRECT_COUNT + 1):
+        for _ in range(_MAX_REDIRECT_COUNT + 1):
             async with self._session.get(url, allow_redirects=False) as response:
                 await _raise_for_error(response)
                 if response.status == 200:
-                    yield Subscription(self._session, edge_url, response, redirect_count)
+                    yield Subscription(self._session, edge_url, response)
                     return
                 url = url.join(URL(response.headers.get("Location", ""), encoded=True))
                 edge_url = str(url.with_query(None)).rpartition("/v1/")[0]
+                on_redirect(edge_url)
         raise aiohttp.TooManyRedirects(response.request_info, ())
 
     async def follow_channel(
@@ -151,7 +151,7 @@ class Client:
         viewer_count: int = 1,
         after: int | None = None,
         start_at_keyframe: bool = False,
-        steering: bool = False,
+        is_steered: bool = False,
     ) -> AsyncGenerator[Record, None]:
         """Yield frame and gap records without end, each sequence number once and in order.
 
@@ -166,7 +166,7 @@ class Client:
                     viewer_count=viewer_count,
                     after=after,
                     start_at_keyframe=start_at_keyframe,
-                    steering=steering,
+                    is_steered=is_steered,
                 ) as subscription:
                     async for record in subscription:
                         if record.kind == RecordKind.FRAME:

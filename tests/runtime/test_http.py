@@ -12,13 +12,14 @@ from aiohttp import web
 
 from relaytree.model.errors import OperationError
 from relaytree.runtime.authorization import Authorizer
+from relaytree.runtime.config import hash_token
 from relaytree.runtime.http import HttpLimits, HttpServer, create_json_response, read_json_body
 from relaytree.runtime.https_certificate import ServerCertificate
 from relaytree.runtime.tls import create_http_client_context
 from tests.support.replicas import create_replica_config
 from tests.support.waiting import wait_until
 
-TOKEN_ROLES = {"admin-secret": "admin", "view-secret": "view"}
+TOKEN_ROLES = {hash_token("admin-secret"): "admin", hash_token("view-secret"): "view"}
 
 
 async def echo_numbers(request: web.Request) -> web.Response:

@@ -13,11 +13,16 @@ from relaytree.node.interface import RECORD_OFFSET, ChannelListener, NodeCounter
 from relaytree.node.requests import get_unready_reason
 from relaytree.node.server import NodeApi
 from relaytree.runtime.authorization import Authorizer
+from relaytree.runtime.config import hash_token
 from relaytree.runtime.http import HttpServer
 
 CHANNEL = Channel("channel-1", origin=0, bitrate_kbps=4000, fps=30, keyframe_interval_s=2, keyframe_ratio=8)
 FIRST_SEQUENCE = 5 << 32
-TOKEN_ROLES = {"admin-token": "admin", "publish-token": "publish", "view-token": "view"}
+TOKEN_ROLES = {
+    hash_token("admin-token"): "admin",
+    hash_token("publish-token"): "publish",
+    hash_token("view-token"): "view",
+}
 _DIRECTORY = Directory((Node("origin-1", 0, "origin", 1000), Node("edge-1", 1, "edge", 1000)), (CHANNEL,))
 _BUFFERED_FRAME_COUNT = 90
 
