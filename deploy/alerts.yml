@@ -37,6 +37,10 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "The p99 delay at {{ $labels.instance }} exceeds 400 ms, or its clock is wrong."}
+      - alert: RelaytreeCertificateExpiry
+        expr: relaytree_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The {{ $labels.use }} certificate of {{ $labels.instance }} ends within 21 days."}
       - alert: RelaytreeViewerGaps
         expr: sum(rate(relaytree_viewer_gaps_total[1m])) > 0
         for: 5m
