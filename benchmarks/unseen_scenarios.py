@@ -86,7 +86,7 @@ def simulate_variant(data_directory: Path, name: str, seed: int, duration_s: int
         f"{report.blocked_join_count / max(report.request_count - report.samples[0].request_count, 1):.2%}",
         f"{report.max_unprotected_pair_count:,}",
         f"{max(plan.moved_trunk_fraction for plan in report.full_plans):.2%}",
-        f"{report.delay_checks[0].random_keyframes.worst_ms:.0f}",
+        f"{report.worst_delay_ms:.0f}",
         f"{report.wall_time_s:.0f}",
     )
     return f"| {name} | {' | '.join(values)} |"

@@ -7,7 +7,7 @@ import pytest
 from typer.testing import CliRunner
 
 from relaytree.cli.main import create_application
-from relaytree.model.errors import InputError
+from relaytree.model.errors import InputError, OperationError
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.model.scenario_files import write_scenario
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
@@ -84,8 +84,22 @@ def test_simulation_serves_every_request_and_is_reproducible(run_command):
     assert output["lower_bound"] == pytest.approx(compute_average_lower_bound(scenario, scenario.duration_s), rel=0.01)
     assert output["lower_bound"] < output["bill"]["total"] <= output["peak_bill"]
     assert sum(output["bill_components"].values()) == pytest.approx(output["bill"]["total"], rel=1e-4)
-    assert all(0 < check["random_keyframes"]["worst_ms"] < 400 for check in output["delay_checks"])
+    assert all(0 < check["worst_ms"] < 400 for check in output["delay_checks"])
     assert output["samples"] == second_output["samples"]
+
+
+def test_plan_reserves_more_for_more_variable_video(run_command):
+    bills = [
+        run_command("plan", "curlew-24", "--video", video)["bill"]["total"] for video in ("periodic", "cbr", "vbr")
+    ]
+    assert bills[0] < bills[1] < bills[2]
+    output = run_command("simulate", "curlew-24", "--video", "vbr", "--duration", 0)
+    assert output["bill"]["total"] == pytest.approx(bills[2])
+
+
+def test_late_pairs_fail_simulation(run_command):
+    with pytest.raises(OperationError, match=r"[1-9]\d* pairs had a p99 delay above"):
+        run_command("simulate", "curlew-24", "--duration", 3, "--node-delay-ms", 150)
 
 
 def test_planner_does_not_see_future_demand(run_command, tmp_path):
@@ -120,4 +134,5 @@ def test_baselines_serve_same_demand_at_their_cheapest_settings(run_command):
         assert policy["settings"] == min(policy["trials"], key=lambda trial: trial["bill"])["settings"]
     bills = {name: policy["simulation"]["bill"] for name, policy in policies.items()}
     assert bills["origin-direct"]["origin"] > 1.5 * bills["relaytree"]["origin"]
+    assert output["cheapest_policy"] == min(bills, key=lambda name: bills[name]["total"])
     assert bills["origin-direct"]["total"] > bills["relaytree"]["total"]

@@ -20,9 +20,12 @@ from relaytree.model.sizing import (
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.planning.result import PlanResult
 from relaytree.testbed.simulation.billing import BillMeter
-from relaytree.testbed.simulation.frame_delay import DelayConditions
+from relaytree.testbed.simulation.frames import FramePlayer
 from relaytree.testbed.simulation.network import Network
+from relaytree.testbed.simulation.origins import Origins
 from relaytree.testbed.simulation.viewers import Viewers
+from relaytree.testbed.video.settings import VideoKind, VideoSettings
+from relaytree.testbed.video.streams import create_streams
 
 NODE_COUNT = 4
 TOPOLOGY = Topology(
@@ -126,6 +129,13 @@ def test_blocked_request_is_refused_once_and_served_by_later_epoch():
     assert (viewers.request_count, viewers.blocked_count, len(viewers.get_served_pairs()[0])) == (2, 1, 2)
 
 
+def play_video(network, video, duration_s, node_delay_s=0.0):
+    origins, player = Origins(TOPOLOGY.channels, video, 0.0), FramePlayer(network, node_delay_s)
+    for tick in range(1, 10 * duration_s + 1):
+        player.play_frames(origins.publish_frames(tick / 10), tick / 10)
+    return player
+
+
 @pytest.mark.parametrize("channel_count", [1, 2])
 def test_aligned_keyframe_delay_matches_token_bucket_formula(channel_count):
     rate_kbps = (ONE_CHANNEL_KBPS, TWO_CHANNELS_KBPS)[channel_count - 1]
@@ -134,11 +144,48 @@ def test_aligned_keyframe_delay_matches_token_bucket_formula(channel_count):
     assert network.join_channels(channels, edges).all()
     excess_bytes = channel_count * (TOPOLOGY.channels[0].keyframe_size_bytes + FRAME_OVERHEAD_BYTES) - BURST_SIZE_BYTES
     expected_ms = 10 + 1000 * (excess_bytes / (125 * rate_kbps) - BURST_DURATION_S)
-    assert network.compute_delays_ms(channels, edges, DelayConditions(None)).max() == pytest.approx(expected_ms)
-    assert network.compute_delays_ms(channels, edges, DelayConditions(None, 0.02)).max() == pytest.approx(
-        expected_ms + 40
+    aligned = VideoSettings(has_aligned_keyframes=True)
+    assert play_video(network, aligned, 5).finish_check().worst_ms == pytest.approx(expected_ms, abs=1)
+    assert play_video(network, aligned, 5, 0.02).finish_check().worst_ms == pytest.approx(expected_ms + 40, abs=1)
+    assert 10 <= play_video(network, VideoSettings(), 5).finish_check().worst_ms <= expected_ms + 1
+
+
+def test_fragments_wait_only_once_on_path_of_equal_links():
+    parents, links = {1: (0, 0), 2: (1, 1), 3: (2, 2)}, dict.fromkeys([(0, 1), (1, 2), (2, 3)], ONE_CHANNEL_KBPS)
+    network = Network(create_plan(parents, links))
+    assert join_channel(network, 0, 1)
+    one_hop_ms = play_video(network, VideoSettings(), 5).finish_check().worst_ms
+    assert join_channel(network, 0, 3)
+    assert play_video(network, VideoSettings(), 5).finish_check().worst_ms == pytest.approx(one_hop_ms + 20, abs=2)
+
+
+def test_late_frames_match_explicit_token_bucket():
+    """40 s span several generations of blocks. Edge 1 relays channel 0 without watching it."""
+    rate_kbps, duration_s, video = TWO_CHANNELS_KBPS, 40, VideoSettings(kind=VideoKind.VBR)
+    network = Network(create_plan({1: (0, 0), 2: (1, 1)}, {(0, 1): rate_kbps, (1, 2): 100 * rate_kbps}))
+    assert network.join_channels(np.array([0, 1]), np.array([2, 1])).all()
+    frames = sorted(
+        (stream.get_time_s(index), channel, stream.get_frame(index)[0])
+        for channel, stream in enumerate(create_streams(video, TOPOLOGY.channels))
+        for index in range(stream.get_next_index(duration_s))
     )
-    assert 10 <= network.compute_delays_ms(channels, edges, DelayConditions(1)).max() <= expected_ms + 1e-6
+    capacity_bytes = tokens_bytes = 125 * rate_kbps * BURST_DURATION_S + BURST_SIZE_BYTES
+    previous_s, expected_counts = 0.0, [0, 0]
+    for time_s, channel, size_bytes in frames:
+        tokens_bytes = min(tokens_bytes + 125 * rate_kbps * (time_s - previous_s), capacity_bytes)
+        tokens_bytes -= size_bytes + FRAME_OVERHEAD_BYTES * math.ceil(size_bytes / 32768)
+        previous_s, delay_s = time_s, max(-tokens_bytes, 0) / (125 * rate_kbps) + 0.01 * (2 - channel)
+        expected_counts[channel] += delay_s >= 0.7 and (channel == 1 or time_s + delay_s < duration_s)
+    channels, edges, late_counts = play_video(network, video, duration_s).get_late_counts()
+    assert (channels.tolist(), edges.tolist()) == ([0, 1], [2, 1])
+    assert min(expected_counts) > 20 and late_counts.sum(axis=1) == pytest.approx(expected_counts, abs=2)
+
+
+def test_served_duration_excludes_time_without_viewers():
+    viewers = Viewers(Network(create_plan({1: (0, 0)}, {(0, 1): TWO_CHANNELS_KBPS})))
+    for row in [(0, 0, 1, 1), (3, 0, 1, 0), (4, 1, 1, 1), (8, 0, 1, 2)]:
+        viewers.apply_demand(np.array([row], DEMAND_DTYPE), row[0])
+    assert viewers.compute_served_durations_s(np.array([0, 1]), np.array([1, 1]), 10.0).tolist() == [5, 6]
 
 
 def test_peak_bill_charges_each_link_at_its_maximum_in_window():
@@ -154,3 +201,5 @@ def test_peak_bill_charges_each_link_at_its_maximum_in_window():
     assert (bill.total, bill.origin, bill.trunk) == pytest.approx((3.5, 1, 2.5))
     assert meter.compute_average_components()["burst"] == pytest.approx(3.5 / 4)
     assert meter.compute_peak_bill() == pytest.approx((9 + 3) / 2)
+    assert (meter.compute_stepped_bill(), meter.compute_trunk_count()) == (1000, 1)
+    assert meter.compute_changes_per_minute() == 2

@@ -13,8 +13,26 @@ from relaytree.model.scenario import Scenario
 from relaytree.planning.bill import Bill
 from relaytree.planning.settings import Protection
 
+
+def _require_number(value: float) -> float:
+    if math.isnan(value):
+        raise typer.BadParameter("expected a number")
+    return value
+
+
 OutputOption = Annotated[Path | None, typer.Option(dir_okay=False, help="Receives the result as JSON.")]
 ProtectionOption = Annotated[Protection, typer.Option(help="`none` omits the spare for the failure of one edge.")]
+StreamAgeOption = Annotated[
+    float,
+    typer.Option(min=0, max=86_400, callback=_require_number, help="Seconds for which streams have run at time 0."),
+]
+HopMarginOption = Annotated[
+    float, typer.Option(min=0, max=1000, callback=_require_number, help="The planner's option of this name.")
+]
+NodeDelayOption = Annotated[
+    float,
+    typer.Option(min=0, max=1000, callback=_require_number, help="Further delay at every node, as on a busy host."),
+]
 
 
 def resolve_duration_s(scenario: Scenario, duration_s: float | None) -> float:

@@ -6,48 +6,78 @@ from typing import Annotated
 import typer
 
 from relaytree.cli.scenario_options import (
+    HopMarginOption,
+    NodeDelayOption,
     OutputOption,
     ProtectionOption,
+    StreamAgeOption,
     format_bill,
     prepare_output,
     resolve_duration_s,
     write_output,
 )
-from relaytree.cli.testbed_options import Duration, ScenarioArgument, Seed
+from relaytree.cli.testbed_options import AlignedKeyframes, Duration, ScenarioArgument, Seed
+from relaytree.cli.video_options import (
+    BitrateFactorOption,
+    ChannelsPerFeedOption,
+    CorrelationStartOption,
+    FrameTracesOption,
+    VideoOption,
+    create_video_settings,
+)
 from relaytree.model.errors import OperationError
 from relaytree.model.plan import create_empty_plan
 from relaytree.planning.engine import PlanningEngine, compile_kernels
-from relaytree.planning.settings import PlannerSettings, Protection
+from relaytree.planning.settings import DEDICATED_HOST_HOP_MARGIN_MS, PlannerSettings, Protection
 from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.html_reports import render_simulation_report
 from relaytree.testbed.progress import Progress
-from relaytree.testbed.simulation.billing import PEAK_WINDOW_S
+from relaytree.testbed.simulation.billing import PEAK_WINDOW_S, TRUNK_STEP_MBPS
 from relaytree.testbed.simulation.report import SimulationReport
 from relaytree.testbed.simulation.simulator import SimulationSettings, Simulator
+from relaytree.testbed.video.settings import DEFAULT_STREAM_AGE_S
+
+_PRINTED_WAIT_COUNT = 3
 
 
 def command(
     scenario: ScenarioArgument,
     output: OutputOption = None,
     duration: Duration = None,
+    video: VideoOption = None,
+    frame_traces: FrameTracesOption = None,
+    stream_age: StreamAgeOption = DEFAULT_STREAM_AGE_S,
+    hop_margin_ms: HopMarginOption = DEDICATED_HOST_HOP_MARGIN_MS,
     protection: ProtectionOption = Protection.EDGE,
     outage_start: Annotated[float | None, typer.Option(min=0, help="Stop the planner at this time.")] = None,
     outage_duration: Annotated[float, typer.Option(min=0, help="Seconds until the planner resumes.")] = 30.0,
-    delay_checks: Annotated[int, typer.Option(min=0, help="Number of frame-level delay checks.")] = 2,
-    aligned_keyframes: Annotated[bool, typer.Option(help="The origins report aligned keyframes.")] = False,
+    delay_checks: Annotated[
+        int, typer.Option(min=0, max=100_000, help="Number of intervals whose delays are reported; 0 sends no frames.")
+    ] = 2,
+    aligned_keyframes: AlignedKeyframes = False,
+    channels_per_feed: ChannelsPerFeedOption = 1,
+    correlation_start: CorrelationStartOption = None,
+    bitrate_factor: BitrateFactorOption = 1.0,
+    node_delay_ms: NodeDelayOption = 0.0,
     seed: Seed = 1,
 ) -> None:
     """Play the demand in virtual time through the real forecast, planner and admission code."""
+    video_settings = create_video_settings(
+        video, frame_traces, seed, aligned_keyframes, channels_per_feed, correlation_start, bitrate_factor
+    )
+    planner_settings = PlannerSettings(protection=protection, hop_margin_ms=hop_margin_ms)
     with Progress() as progress:
         progress.show_status("Loading the scenario")
         loaded_scenario = load_scenario(scenario, seed)
         duration_s = resolve_duration_s(loaded_scenario, duration)
         prepare_output(output)
         outage_start_s = math.inf if outage_start is None else outage_start
-        settings = SimulationSettings(duration_s, outage_start_s, outage_duration, delay_checks, seed)
+        settings = SimulationSettings(
+            duration_s, outage_start_s, outage_duration, delay_checks, video_settings, stream_age, node_delay_ms / 1000
+        )
         progress.show_status("Planning the first epoch; the first run also compiles the planner")
         compile_kernels()
-        engine = PlanningEngine(create_empty_plan(loaded_scenario.topology), PlannerSettings(protection=protection))
+        engine = PlanningEngine(create_empty_plan(loaded_scenario.topology), planner_settings)
         report = Simulator(loaded_scenario, engine, settings).run_scenario(
             lambda time_s: progress.show_status(f"Simulating: {time_s:.0f} of {duration_s:.0f} s")
         )
@@ -58,7 +88,7 @@ def command(
     if report.overloaded_link_count or report.late_pair_count:
         raise OperationError(
             f"{report.overloaded_link_count} links required more than their reservation, and "
-            f"{report.late_pair_count} pairs exceeded delay_bound_ms with random keyframe phases"
+            f"{report.late_pair_count} pairs had a p99 delay above delay_bound_ms"
         )
 
 
@@ -66,19 +96,25 @@ def _print_summary(report: SimulationReport) -> None:
     print(format_bill(report.bill, report.lower_bound))
     print(", ".join(f"{name} {cost:,.2f}" for name, cost in report.bill_components.items()))
     print(f"with each link at its {PEAK_WINDOW_S:.0f} s maximum: {report.peak_bill:,.2f}")
+    print(f"with {report.trunk_count:,} trunks in steps of {TRUNK_STEP_MBPS:,} Mbit/s: {report.stepped_bill:,.2f}")
     print(
         f"{report.request_count:,} requests; {report.refusal_count:,} refused; {report.blocked_join_count:,} were "
         f"blocked at first, for up to {report.max_join_wait_s:.2f} s"
     )
-    print(f"{report.epoch_count:,} epochs moved {report.moved_branch_count:,} branches")
+    print(
+        f"{report.epoch_count:,} epochs moved {report.moved_branch_count:,} branches, and changed "
+        f"{report.reservation_changes_per_minute:,.0f} reservations per minute"
+    )
+    print(f"up to {report.max_unprotected_pair_count:,} pairs without failure protection")
     if report.outage is not None:
         print(f"planner outage: {report.outage.served_join_count:,} of {report.outage.join_count:,} joins served")
-    for check in report.delay_checks:
-        summaries = {
-            "random keyframes": check.random_keyframes,
-            "aligned keyframes": check.aligned_keyframes,
-            "busy machine": check.busy_machine,
-        }
-        values = (f"{name} {each.worst_ms:.0f} ms ({each.late_pair_count:,} late)" for name, each in summaries.items())
-        print(f"worst p99 delay at {check.time_s:.0f} s: {', '.join(values)}")
+    if report.delay_checks:
+        print(f"worst frame delay {report.worst_delay_ms:.0f} ms; {report.late_pair_count:,} pairs late at p99")
+    if report.last_late_frame_s is not None:
+        print(f"{report.late_frame_pair_count:,} pairs had a late frame, the last at {report.last_late_frame_s:g} s")
+        for wait in report.longest_waits[:_PRINTED_WAIT_COUNT]:
+            print(
+                f"  {wait.source}/{wait.target} queued for {wait.wait_ms:.0f} ms at {wait.time_s:g} s: "
+                f"{wait.channel_count} channels of {wait.mean_mbps:g} Mbit/s, shaped to {wait.rate_mbps:g}"
+            )
     print(f"simulated {report.duration_s:.0f} s in {report.wall_time_s:.0f} s")

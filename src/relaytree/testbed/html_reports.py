@@ -9,12 +9,13 @@ from relaytree.pages.rendering import render_report
 from relaytree.planning.bill import Bill
 from relaytree.planning.result import RESERVATION_COMPONENTS
 from relaytree.testbed.report import Report
-from relaytree.testbed.simulation.billing import PEAK_WINDOW_S
+from relaytree.testbed.simulation.billing import PEAK_WINDOW_S, TRUNK_STEP_MBPS
 from relaytree.testbed.simulation.comparison import Comparison
 from relaytree.testbed.simulation.report import SimulationReport
 
 _LINK_CATEGORIES = ("origin", "trunk", "local")
 _PEAK_BILL_LABEL = f"Bill at {PEAK_WINDOW_S:.0f} s maxima"
+_STEPPED_BILL_LABEL = f"Bill in {TRUNK_STEP_MBPS / 1000:g} Gbit/s steps"
 
 
 def write_run_report(report: Report, directory: Path) -> None:
@@ -74,15 +75,15 @@ def render_simulation_report(report: SimulationReport) -> str:
     figures = [
         *_create_bill_figures(report.bill, report.lower_bound),
         Figure(_PEAK_BILL_LABEL, format_number(report.peak_bill)),
+        Figure(_STEPPED_BILL_LABEL, format_number(report.stepped_bill)),
+        Figure("Reservation changes per minute", f"{report.reservation_changes_per_minute:,.0f}"),
         Figure("Refused / requests", f"{report.refusal_count:,} / {report.request_count:,}", report.refusal_count > 0),
         Figure("Epochs", f"{report.epoch_count:,}"),
         Figure("Late pairs", f"{report.late_pair_count:,}", report.late_pair_count > 0),
     ]
-    delays = [
-        (check.time_s, name, *msgspec.structs.astuple(summary))
-        for check in report.delay_checks
-        for name, summary in (("random", check.random_keyframes), ("aligned", check.aligned_keyframes))
-    ]
+    delays = [msgspec.structs.astuple(check) for check in report.delay_checks]
+    waits = [msgspec.structs.astuple(wait) for wait in report.longest_waits]
+    wait_headers = ["source", "target", "time, s", "wait, ms", "rate, Mbit/s", "mean, Mbit/s", "channels"]
     panels: list[Panel] = [
         Figures(figures),
         create_chart("Bill per month", bill="bill", lower_bound="lower bound"),
@@ -93,7 +94,8 @@ def render_simulation_report(report: SimulationReport) -> str:
         create_chart(
             "Totals since time 0", moved_branch_count="moved branches", blocked_join_count="joins that needed an epoch"
         ),
-        Table("p99 delay of pairs, ms", ["time, s", "keyframes", "worst", "p99", "median", "late pairs"], delays),
+        Table("Delay, ms", ["until, s", "worst frame", "p99 keyframe", "median keyframe", "late frames"], delays),
+        Table("Longest waits for tokens", wait_headers, waits, is_wide=True),
     ]
     return render_report(f"relaytree simulate: {report.duration_s:g} s", panels)
 
@@ -105,13 +107,20 @@ def render_comparison_report(comparison: Comparison) -> str:
         (
             *(policy.name, policy.settings, report.bill.total, f"{report.bill_ratio:.3f}", report.peak_bill),
             *(report.refusal_count, report.max_unprotected_pair_count),
-            report.late_pair_count,
+            *(report.late_pair_count, report.stepped_bill, round(report.reservation_changes_per_minute)),
         )
         for policy, report in zip(comparison.policies, reports.values(), strict=True)
     ]
     headers = ["policy", "settings", "bill", "/ bound", _PEAK_BILL_LABEL.lower(), "refused", "unprotected", "late"]
+    headers += [_STEPPED_BILL_LABEL.replace("Bill", "bill"), "changes per minute"]
+    cheapest_bill = reports[comparison.cheapest_policy].bill.total
+    figures = [
+        Figure("Cheapest policy with the fewest refusals", comparison.cheapest_policy),
+        Figure(f"Bill of {comparison.cheapest_policy} per month", format_number(cheapest_bill)),
+        Figure("Bill of relaytree / lower bound", f"{product.bill_ratio:.3f}" if product.lower_bound else "-"),
+    ]
     panels: list[Panel] = [
-        Figures(_create_bill_figures(product.bill, product.lower_bound)),
+        Figures(figures),
         *_create_split_charts(reports),
         Table("Policies", headers, rows, is_wide=True),
     ]

@@ -16,7 +16,6 @@ from scipy.sparse import csgraph
 from relaytree.model.scenario import Scenario
 from relaytree.planning.bill import LinkPricing
 from relaytree.planning.demand.counts import count_by_site
-from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.steiner import solver as steiner
 from relaytree.planning.steiner.graph import NO_ARC, Floats, Graph, Tree
 from relaytree.planning.strategy import Strategy
@@ -35,7 +34,7 @@ class Variant:
 
     description: str
     strategy: Strategy = field(default_factory=Strategy)
-    settings: PlannerSettings = field(default_factory=PlannerSettings)
+    settings: dict[str, Any] = field(default_factory=dict)  # The fields of PlannerSettings that it replaces.
 
 
 class _SiteNetwork:
@@ -206,9 +205,7 @@ def _create_static_tree_variants(network: _SiteNetwork) -> Iterator[Variant]:
 
 def _create_hashed_relay_variants(network: _SiteNetwork) -> Iterator[Variant]:
     for count in _HASHED_RELAY_COUNTS:
-        yield Variant(
-            f"{count} relays per site", Strategy(is_relay_hashed=True), PlannerSettings(max_relays_per_site=count)
-        )
+        yield Variant(f"{count} relays per site", Strategy(is_relay_hashed=True), {"max_relays_per_site": count})
 
 
 _VARIANT_FACTORIES = {

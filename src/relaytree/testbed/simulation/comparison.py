@@ -11,8 +11,9 @@ from relaytree.model.plan import create_empty_plan
 from relaytree.model.scenario import Scenario
 from relaytree.planning.bill import compute_bill
 from relaytree.planning.engine import PlanningEngine, compile_kernels
-from relaytree.planning.settings import Protection
+from relaytree.planning.settings import PlannerSettings
 from relaytree.testbed.simulation.baselines import POLICY_NAMES, Variant, create_variants
+from relaytree.testbed.simulation.origins import Origins
 from relaytree.testbed.simulation.report import SimulationReport
 from relaytree.testbed.simulation.simulator import SimulationSettings, Simulator
 from relaytree.testbed.simulation.snapshot import compute_first_plan
@@ -36,12 +37,13 @@ class PolicyResult(msgspec.Struct):
 
 class Comparison(msgspec.Struct):
     policies: list[PolicyResult]  # In the order of POLICY_NAMES, which begins with the product.
+    cheapest_policy: str  # Among those with the fewest refusals, because a refusal lowers the bill.
 
 
 def compare_policies(
     scenario: Scenario,
     settings: SimulationSettings,
-    protection: Protection,
+    planner_settings: PlannerSettings,
     process_count: int,
     report_progress: Callable[[int], None],
 ) -> Comparison:
@@ -49,24 +51,29 @@ def compare_policies(
     compile_kernels()  # Once, into the cache from which the workers load.
     report_progress(0)
     with ProcessPoolExecutor(min(process_count, len(POLICY_NAMES)), multiprocessing.get_context("spawn")) as executor:
-        futures = [executor.submit(evaluate_policy, scenario, name, settings, protection) for name in POLICY_NAMES]
+        futures = [
+            executor.submit(evaluate_policy, scenario, name, settings, planner_settings) for name in POLICY_NAMES
+        ]
         for finished_count, _ in enumerate(as_completed(futures), 1):
             report_progress(finished_count)
-    return Comparison([future.result() for future in futures])
+    policies = [future.result() for future in futures]
+    cheapest = min(policies, key=lambda policy: (policy.simulation.refusal_count, policy.simulation.bill.total))
+    return Comparison(policies, cheapest.name)
 
 
 def evaluate_policy(
-    scenario: Scenario, name: str, settings: SimulationSettings, protection: Protection
+    scenario: Scenario, name: str, settings: SimulationSettings, planner_settings: PlannerSettings
 ) -> PolicyResult:
     """Simulate the variant whose first plan refuses the fewest pairs, and among those has the lowest bill."""
 
     def create_engine(variant: Variant) -> PlanningEngine:
-        planner_settings = dataclasses.replace(variant.settings, protection=protection)
-        return PlanningEngine(create_empty_plan(scenario.topology), planner_settings, variant.strategy)
+        variant_settings = dataclasses.replace(planner_settings, **variant.settings)
+        return PlanningEngine(create_empty_plan(scenario.topology), variant_settings, variant.strategy)
 
     variants, demand, trials = create_variants(scenario, name), scenario.get_demand_at(0.0), []
+    descriptors = Origins(scenario.topology.channels, settings.video, settings.stream_age_s).pop_descriptors()
     for variant in variants:
-        result = compute_first_plan(create_engine(variant), demand)
+        result = compute_first_plan(create_engine(variant), demand, descriptors)
         bill, counts = compute_bill(scenario.topology, result.plan.links), result.statistics
         trials.append(Trial(variant.description, counts.refused_pair_count, counts.unprotected_pair_count, bill.total))
     _, best = min(zip(trials, variants, strict=True), key=lambda pair: (pair[0].refused_pair_count, pair[0].bill))

@@ -10,7 +10,6 @@ from relaytree.model.node_plan import PRIMARY_TREE
 from relaytree.model.plan import Plan, compute_table_keys, find_keys
 from relaytree.model.sizing import compute_channel_load
 from relaytree.testbed.simulation import subscriptions
-from relaytree.testbed.simulation.frame_delay import DelayConditions, compute_branch_delays_ms
 
 Indexes = NDArray[np.int64]
 
@@ -25,14 +24,15 @@ class Network:
         self._channels = np.array(rows, subscriptions.CHANNEL_DTYPE)
         self._site_nodes = topology.group_nodes_by_site()
         self._subscriptions = np.zeros((len(topology.channels), len(topology.nodes)), subscriptions.SUBSCRIPTION_DTYPE)
-        self._overlay = self._create_overlay(np.zeros(len(plan.links), subscriptions.LOAD_DTYPE))
+        self.overlay = self._create_overlay(np.zeros(len(plan.links), subscriptions.LOAD_DTYPE))
         self._may_have_detour = np.zeros(len(topology.channels), np.bool_)
         self._open_moves: dict[int, Indexes] = {}  # The unfinished results of `start_moves`, by identity.
+        self._is_changed = np.zeros(len(topology.channels), np.bool_)
         self.detour_count = 0  # Subscriptions whose last move to the primary parent was refused.
 
     def adopt_plan(self, plan: Plan) -> None:
         """Raise OperationError if `plan` deletes a link that has a subscription."""
-        old_plan, old_loads = self.plan, self._overlay.loads
+        old_plan, old_loads = self.plan, self.overlay.loads
         busy_links = np.flatnonzero(old_loads["channel_count"])
         busy_keys, keys = compute_table_keys(old_plan.links)[busy_links], compute_table_keys(plan.links)
         rows, is_kept = find_keys(keys, busy_keys)
@@ -48,29 +48,30 @@ class Network:
                 changed_trees = np.flatnonzero((old_trees[:count] != trees[:count]).any(axis=1))
                 self._may_have_detour |= np.isin(plan.routes[site, :, PRIMARY_TREE], changed_trees)
         self.plan = plan
-        self._overlay = self._create_overlay(loads)
+        self.overlay = self._create_overlay(loads)
         if plan.descriptors is not old_plan.descriptors:
             old_branches = np.concatenate([np.empty((0, 3), np.int64), *self._open_moves.values()])
             for channel, descriptor in plan.descriptors.items():
                 if descriptor != old_plan.descriptors.get(channel):
                     branches = old_branches[old_branches[:, 0] == channel]
-                    subscriptions.resize_channel(self._overlay, channel, compute_channel_load(descriptor), branches)
+                    subscriptions.resize_channel(self.overlay, channel, compute_channel_load(descriptor), branches)
 
     def join_channels(self, channels: Indexes, edges: Indexes) -> NDArray[np.bool_]:
         """Request each (channel, edge) pair in turn, and return whether it was admitted."""
-        is_admitted: NDArray[np.bool_] = subscriptions.join_channels(self._overlay, channels, edges)
-        self._may_have_detour[channels[is_admitted]] = True
+        is_admitted: NDArray[np.bool_] = subscriptions.join_channels(self.overlay, channels, edges)
+        self._may_have_detour[channels[is_admitted]] = self._is_changed[channels[is_admitted]] = True
         return is_admitted
 
     def leave_channels(self, channels: Indexes, edges: Indexes) -> None:
-        subscriptions.leave_channels(self._overlay, channels, edges)
+        subscriptions.leave_channels(self.overlay, channels, edges)
+        self._is_changed[channels] = True
 
     def start_moves(self) -> Indexes:
         """Move subscriptions to their primary parents, and return the old branches for `finish_moves`."""
         old_branches: Indexes
-        old_branches, refused_channels = subscriptions.move_branches(self._overlay, self._may_have_detour.nonzero()[0])
+        old_branches, refused_channels = subscriptions.move_branches(self.overlay, self._may_have_detour.nonzero()[0])
         self._may_have_detour[:] = False
-        self._may_have_detour[refused_channels] = True
+        self._may_have_detour[refused_channels] = self._is_changed[old_branches[:, 0]] = True
         self.detour_count = len(refused_channels)
         if len(old_branches):
             self._open_moves[id(old_branches)] = old_branches
@@ -78,11 +79,18 @@ class Network:
 
     def finish_moves(self, old_branches: Indexes) -> None:
         self._open_moves.pop(id(old_branches), None)
-        subscriptions.close_branches(self._overlay, old_branches)
+        subscriptions.close_branches(self.overlay, old_branches)
+        self._is_changed[old_branches[:, 0]] = True
+
+    def pop_changed_channels(self) -> Indexes:
+        """Return the channels whose subscriptions changed since the previous call."""
+        channels = np.flatnonzero(self._is_changed)
+        self._is_changed[channels] = False
+        return channels
 
     def compute_requirements_kbps(self) -> Indexes:
         """Return the rate that each link of `plan` requires for its subscriptions."""
-        requirements_kbps: Indexes = subscriptions.compute_requirements_kbps(self._overlay)
+        requirements_kbps: Indexes = subscriptions.compute_requirements_kbps(self.overlay)
         return requirements_kbps
 
     def compute_excess_kbps(self) -> dict[tuple[int, int], int]:
@@ -91,17 +99,9 @@ class Network:
         rows = np.flatnonzero(requirements_kbps > links["limit_kbps"])
         return dict(zip(links[["source", "target"]][rows].tolist(), requirements_kbps[rows].tolist(), strict=True))
 
-    def compute_delays_ms(self, channels: Indexes, edges: Indexes, conditions: DelayConditions) -> NDArray[np.float64]:
-        """Return the frame-level delay of these served pairs."""
-        has_parent = self._subscriptions["user_count"] > 0
-        has_parent[np.arange(len(self._channels)), self._channels["origin"]] = False
-        keys, node_count = np.flatnonzero(has_parent), has_parent.shape[1]
-        branches = np.stack([keys // node_count, self._subscriptions.ravel()["parent"][keys], keys % node_count], 1)
-        links = self.plan.links
-        rates_kbps = self.compute_requirements_kbps().clip(links["limit_kbps"], links["reserved_kbps"])
-        delays_ms = compute_branch_delays_ms(self.plan, rates_kbps, branches, conditions)
-        rows: Indexes = np.searchsorted(keys, channels * node_count + edges)
-        return delays_ms[rows]
+    def compute_rates_kbps(self) -> Indexes:
+        """Return the rate of each link's shaper."""
+        return self.compute_requirements_kbps().clip(self.plan.links["limit_kbps"], self.plan.links["reserved_kbps"])
 
     def _create_overlay(self, loads: NDArray[Any]) -> subscriptions.Overlay:
         plan, offset = self.plan, 0

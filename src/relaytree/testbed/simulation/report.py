@@ -3,7 +3,7 @@
 import msgspec
 
 from relaytree.planning.bill import Bill
-from relaytree.testbed.simulation.frame_delay import DelaySummary
+from relaytree.testbed.video.settings import VideoSettings
 
 
 class Sample(msgspec.Struct):
@@ -31,10 +31,25 @@ class FullPlan(msgspec.Struct):
 
 
 class DelayCheck(msgspec.Struct):
+    """The frames that edges delivered between the previous check and `time_s`."""
+
     time_s: float
-    random_keyframes: DelaySummary
-    aligned_keyframes: DelaySummary
-    busy_machine: DelaySummary  # Random phases, and every node waits for its longest tick, as in a large local cluster.
+    worst_ms: float
+    p99_keyframe_ms: float
+    median_keyframe_ms: float
+    late_frame_count: int
+
+
+class LinkWait(msgspec.Struct):
+    """The longest wait for tokens on one link, and the state of the link at that time."""
+
+    source: str
+    target: str
+    time_s: float
+    wait_ms: float
+    rate_mbps: float
+    mean_mbps: float
+    channel_count: int
 
 
 class Outage(msgspec.Struct):
@@ -55,9 +70,13 @@ class PlanningTimes(msgspec.Struct):
 
 class SimulationReport(msgspec.Struct):
     duration_s: float
+    video: VideoSettings
     bill: Bill
     bill_components: dict[str, float]
     peak_bill: float
+    stepped_bill: float
+    trunk_count: int
+    reservation_changes_per_minute: float
     lower_bound: float
     request_count: int
     refusal_count: int
@@ -68,7 +87,11 @@ class SimulationReport(msgspec.Struct):
     moved_branch_count: int
     overloaded_link_count: int
     outage: Outage | None
+    late_pair_count: int
+    late_frame_pair_count: int
+    last_late_frame_s: float | None
     delay_checks: list[DelayCheck]
+    longest_waits: list[LinkWait]
     full_plans: list[FullPlan]
     samples: list[Sample]
     planning_times: PlanningTimes
@@ -79,8 +102,8 @@ class SimulationReport(msgspec.Struct):
         return self.bill.total / self.lower_bound if self.lower_bound else float("nan")
 
     @property
-    def late_pair_count(self) -> int:
-        return max((check.random_keyframes.late_pair_count for check in self.delay_checks), default=0)
+    def worst_delay_ms(self) -> float:
+        return max((check.worst_ms for check in self.delay_checks), default=0.0)
 
     @property
     def max_unprotected_pair_count(self) -> int:

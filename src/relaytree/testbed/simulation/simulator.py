@@ -10,8 +10,7 @@ import statistics
 import time
 from collections import Counter
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
@@ -21,18 +20,19 @@ from relaytree.model.control_messages import REPORT_INTERVAL_S
 from relaytree.model.plan import find_refused_pairs
 from relaytree.model.scenario import Scenario
 from relaytree.node.forwarding.upstream import RETURN_DELAY_S
-from relaytree.node.io.tick import MAX_TICK_S
 from relaytree.planning.demand.counts import count_by_site
 from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.planner import BRANCHES_PER_SIZING_STEP
 from relaytree.planning.result import PlanResult
 from relaytree.planning.steiner.lower_bound import LowerBound
 from relaytree.testbed.simulation.billing import BillMeter
-from relaytree.testbed.simulation.frame_delay import DelayConditions, summarize_delays
+from relaytree.testbed.simulation.frames import FramePlayer
 from relaytree.testbed.simulation.network import Indexes, Network
+from relaytree.testbed.simulation.origins import Origins
 from relaytree.testbed.simulation.report import DelayCheck, FullPlan, Outage, PlanningTimes, Sample, SimulationReport
 from relaytree.testbed.simulation.snapshot import compute_first_plan
 from relaytree.testbed.simulation.viewers import Viewers
+from relaytree.testbed.video.settings import DEFAULT_STREAM_AGE_S, VideoSettings
 
 _TICK_S = 0.1
 # The lower bound of a sample takes time in proportion to channels times sites, so large scenarios get fewer samples.
@@ -53,8 +53,10 @@ class SimulationSettings:
     duration_s: float
     outage_start_s: float = math.inf  # The planner neither receives reports nor plans from then on ...
     outage_duration_s: float = 30.0  # ... for this long.
-    delay_check_count: int = 2  # Evenly spaced; the last one is at the end.
-    seed: int = 1  # Of the keyframe phases.
+    delay_check_count: int = 2  # The number of equal intervals whose delays are reported. 0 sends no frames.
+    video: VideoSettings = field(default_factory=VideoSettings)
+    stream_age_s: float = DEFAULT_STREAM_AGE_S
+    node_delay_s: float = 0.0  # Added to the planned scheduling delay at every node.
 
 
 class Simulator:
@@ -77,8 +79,9 @@ class Simulator:
         self._outage = Outage(settings.outage_start_s, settings.outage_duration_s)
         self._deferred_inputs: list[tuple[Callable[..., None], tuple[Any, ...]]] = []
 
+        self._origins = Origins(scenario.topology.channels, settings.video, settings.stream_age_s)
         demand, start_time_s = scenario.get_demand_at(0.0), time.perf_counter()
-        self._result = compute_first_plan(engine, demand)
+        self._result = compute_first_plan(engine, demand, self._origins.pop_descriptors())
         self._first_planning_time_s = time.perf_counter() - start_time_s
         self._meter, self._network = BillMeter(self._result), Network(self._result.plan)
         self._count_epoch(self._result)
@@ -87,6 +90,7 @@ class Simulator:
         self._viewers.apply_demand(demand[~is_refused], 0.0)
         self._viewers.apply_demand(demand[is_refused], 0.0)
         self._viewers.retry_requests(0.0)
+        self._frames = FramePlayer(self._network, settings.node_delay_s)
 
     def run_scenario(self, report_progress: Callable[[float], None] = lambda time_s: None) -> SimulationReport:
         """Play the demand, and call `report_progress` with the virtual time of each tick."""
@@ -98,13 +102,9 @@ class Simulator:
         for time_s in np.linspace(0, duration_s, min(interval_count, math.ceil(duration_s)) + 1).tolist():
             scheduler.enterabs(time_s, 1, self._record_sample)
         for time_s in np.unique(np.linspace(0, duration_s, self._settings.delay_check_count + 1)[1:]).tolist():
-            scheduler.enterabs(time_s, 1, self._check_delays)
+            scheduler.enterabs(time_s - _TICK_S / 100, 1, self._check_delays)
         scheduler.run()
         return self._create_report()
-
-    def compute_delays_ms(self, conditions: DelayConditions) -> NDArray[np.float64]:
-        """Return the frame-level delay of each served pair now."""
-        return self._network.compute_delays_ms(*self._viewers.get_served_pairs(), conditions)
 
     def _advance_time(self, elapsed_s: float) -> None:
         self._now_s += elapsed_s
@@ -133,7 +133,20 @@ class Simulator:
         self._send_demand_reports(tick)
         if tick == 0 or (self._has_excess and tick % _TICKS_PER_REPORT == 0):
             self._send_acknowledgements()
-        self._schedule_call(round((tick + 1) * _TICK_S, 6) - self._now_s, self._handle_tick, tick + 1, report_progress)
+        self._send_descriptors(tick)
+        next_time_s = round((tick + 1) * _TICK_S, 6)
+        self._play_frames(min(next_time_s, self._settings.duration_s))
+        self._schedule_call(next_time_s - self._now_s, self._handle_tick, tick + 1, report_progress)
+
+    def _play_frames(self, end_time_s: float) -> None:
+        frames = self._origins.publish_frames(end_time_s)
+        if self._settings.delay_check_count:
+            self._frames.play_frames(frames, end_time_s)
+
+    def _send_descriptors(self, tick: int) -> None:
+        is_due = self._network.overlay.channels["origin"] % _TICKS_PER_REPORT == tick % _TICKS_PER_REPORT
+        if descriptors := self._origins.pop_descriptors(is_due):
+            self._schedule_call(_REPORT_LATENCY_S, self._receive_input, self._engine.set_descriptors, descriptors)
 
     def _send_demand_reports(self, tick: int) -> None:
         """Edges report in turn, each once per REPORT_INTERVAL_S, and at once if they have a blocked join."""
@@ -157,6 +170,8 @@ class Simulator:
         )
         self._move_branches()
         self._viewers.retry_requests(self._now_s)
+        if self._settings.delay_check_count:
+            self._frames.update_links()
         self._send_acknowledgements()
 
     def _move_branches(self) -> None:
@@ -253,25 +268,31 @@ class Simulator:
         self._samples.append(sample)
 
     def _check_delays(self) -> None:
-        channels, _ = self._viewers.get_served_pairs()
-        bounds_ms = np.array([channel.delay_bound_ms for channel in self._scenario.topology.channels])[channels]
-        seed = self._settings.seed + len(self._delay_checks)
-        conditions = DelayConditions(seed), DelayConditions(None), DelayConditions(seed, MAX_TICK_S)
-        with ThreadPoolExecutor() as executor:
-            delays_ms = executor.map(self.compute_delays_ms, conditions)
-        summaries = [summarize_delays(each, bounds_ms) for each in delays_ms]
-        self._delay_checks.append(DelayCheck(round(self._now_s, 6), *summaries))
+        self._delay_checks.append(self._frames.finish_check())
+
+    def _count_late_pairs(self) -> tuple[int, int]:
+        """Return the number of pairs whose p99 of frames or of keyframes is late, and of pairs with any late frame."""
+        channels, edges, late_counts = self._frames.get_late_counts()
+        durations_s = self._viewers.compute_served_durations_s(channels, edges, self._settings.duration_s)
+        late_counts = np.stack([late_counts.sum(axis=1), late_counts[:, 1]], axis=1)
+        is_late = 100 * late_counts > durations_s[:, None] * self._origins.frame_rates[channels]
+        return int(is_late.any(axis=1).sum()), len(channels)
 
     def _create_report(self) -> SimulationReport:
         duration_s, meter, viewers = self._settings.duration_s, self._meter, self._viewers
         meter.advance_time(duration_s)
         bounds = [sample.lower_bound for sample in self._samples]
         incremental_times_s = self._planning_times_s[False] or [0.0]
+        late_pair_count, late_frame_pair_count = self._count_late_pairs()
         return SimulationReport(
             duration_s=duration_s,
+            video=self._settings.video,
             bill=meter.compute_average_bill(),
             bill_components=meter.compute_average_components(),
             peak_bill=meter.compute_peak_bill(),
+            stepped_bill=meter.compute_stepped_bill(),
+            trunk_count=meter.compute_trunk_count(),
+            reservation_changes_per_minute=meter.compute_changes_per_minute(),
             lower_bound=float(np.trapezoid(bounds)) / (len(bounds) - 1) if len(bounds) > 1 else bounds[0],
             request_count=viewers.request_count,
             refusal_count=viewers.refusal_count,
@@ -282,7 +303,11 @@ class Simulator:
             moved_branch_count=self._moved_branch_count,
             overloaded_link_count=self._overloaded_link_count,
             outage=self._outage if self._outage.start_s < duration_s else None,
+            late_pair_count=late_pair_count,
+            late_frame_pair_count=late_frame_pair_count,
+            last_late_frame_s=self._frames.last_late_frame_s,
             delay_checks=self._delay_checks,
+            longest_waits=self._frames.get_longest_waits(),
             full_plans=self._full_plans,
             samples=self._samples,
             planning_times=PlanningTimes(

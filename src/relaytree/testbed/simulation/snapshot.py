@@ -11,11 +11,14 @@ from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import create_empty_plan, find_refused_pairs, iterate_used_parents
 from relaytree.model.refusal import describe_refusal
 from relaytree.model.scenario import Scenario
+from relaytree.model.sizing import Descriptor
 from relaytree.planning.bill import Bill, compute_bill
 from relaytree.planning.engine import PlanningEngine, compile_kernels
 from relaytree.planning.result import PlanResult, PlanStatistics
 from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.steiner.lower_bound import compute_lower_bound
+from relaytree.testbed.simulation.origins import Origins
+from relaytree.testbed.video.settings import VideoSettings
 
 
 class PlannedLink(msgspec.Struct, gc=False):
@@ -38,19 +41,25 @@ class PlanReport(msgspec.Struct):
     channels: dict[str, PlannedChannel]
 
 
-def compute_first_plan(engine: PlanningEngine, demand: NDArray[Any]) -> PlanResult:
+def compute_first_plan(
+    engine: PlanningEngine, demand: NDArray[Any], descriptors: dict[int, Descriptor] | None = None
+) -> PlanResult:
     """Return the first epoch of a new `engine`, for the rows of `demand`."""
+    engine.set_descriptors(descriptors or {})
     engine.update_demand(demand["channel"], demand["edge"], demand["viewers"])
     result = engine.compute_plan(0.0)
     assert result is not None, "the first epoch is due at once"
     return result
 
 
-def create_plan_report(scenario: Scenario, settings: PlannerSettings) -> PlanReport:
+def create_plan_report(
+    scenario: Scenario, settings: PlannerSettings, video: VideoSettings, stream_age_s: float
+) -> PlanReport:
     topology, demand = scenario.topology, scenario.get_demand_at(0.0)
+    descriptors = Origins(topology.channels, video, stream_age_s).pop_descriptors()
     compile_kernels()
     start_time_s = time.perf_counter()
-    result = compute_first_plan(PlanningEngine(create_empty_plan(topology), settings), demand)
+    result = compute_first_plan(PlanningEngine(create_empty_plan(topology), settings), demand, descriptors)
     planning_time_s = time.perf_counter() - start_time_s
     plan, names = result.plan, np.array([node.name for node in topology.nodes], object)
     served = demand[~find_refused_pairs(plan, demand["channel"], demand["edge"])]

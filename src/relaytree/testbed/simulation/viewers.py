@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.plan import find_refused_pairs
+from relaytree.model.plan import compute_pair_keys, find_keys, find_refused_pairs
 from relaytree.model.scenario import find_last_rows
 from relaytree.node.viewers.admission import ADMISSION_TIMEOUT_S
 from relaytree.testbed.simulation.network import Indexes, Network
@@ -21,6 +21,7 @@ class Viewers:
         self._network = network
         self._states = np.zeros((len(network.plan.topology.channels), len(network.plan.topology.nodes)), np.uint8)
         self._waiting = np.empty(0, _REQUEST_DTYPE)
+        self._changes: list[tuple[float, int, NDArray[np.uint32]]] = []  # Time, 1 or -1 for an end, pair keys.
         self.request_count = self.refusal_count = 0
         self.blocked_count = 0  # Requests that the standing headroom did not admit.
         self.max_wait_s = 0.0  # Of the blocked requests that were admitted before a refusal.
@@ -32,6 +33,14 @@ class Viewers:
     def get_waiting_pairs(self) -> tuple[Indexes, Indexes]:
         return self._waiting["channel"].copy(), self._waiting["edge"].copy()
 
+    def compute_served_durations_s(self, channels: Indexes, edges: Indexes, now_s: float) -> NDArray[np.float64]:
+        """Return for how long each of these pairs, which are sorted, has been served."""
+        keys, durations_s = compute_pair_keys(channels, edges), np.zeros(len(channels))
+        for time_s, sign, changed_keys in self._changes if len(keys) else ():
+            rows, is_selected = find_keys(keys, changed_keys)
+            durations_s[rows[is_selected]] += sign * (now_s - time_s)
+        return durations_s
+
     def apply_demand(self, rows: NDArray[Any], now_s: float) -> None:
         """Apply demand rows, of which the last of each pair counts."""
         rows = rows[find_last_rows(rows["channel"].astype(np.int64) * self._states.shape[1] + rows["edge"])]
@@ -39,12 +48,13 @@ class Viewers:
         states, has_viewers = self._states[channels, edges], rows["viewers"] > 0
         is_leaving = (states == _SERVED) & ~has_viewers
         self._network.leave_channels(channels[is_leaving], edges[is_leaving])
+        self._changes.append((now_s, -1, compute_pair_keys(channels[is_leaving], edges[is_leaving])))
         self._states[channels[~has_viewers], edges[~has_viewers]] = _IDLE
         self._waiting = self._waiting[self._states[self.get_waiting_pairs()] == _WAITING]
         is_new = (states == _IDLE) & has_viewers
         requests = np.zeros(is_new.sum(), _REQUEST_DTYPE)
         requests["channel"], requests["edge"], requests["time_s"] = channels[is_new], edges[is_new], now_s
-        blocked_requests = requests[~self._send_requests(requests)]
+        blocked_requests = requests[~self._send_requests(requests, now_s)]
         self._waiting = np.concatenate([self._waiting, blocked_requests])
         self.request_count += len(requests)
         self.blocked_count += len(blocked_requests)
@@ -53,7 +63,7 @@ class Viewers:
         if not len(self._waiting):
             return
         self._refuse_requests(now_s - self._waiting["time_s"] > ADMISSION_TIMEOUT_S)
-        is_admitted = self._send_requests(self._waiting)
+        is_admitted = self._send_requests(self._waiting, now_s)
         request_times_s = self._waiting["time_s"][is_admitted & ~self._waiting["is_refused"]]
         self.max_wait_s = max(self.max_wait_s, now_s - float(request_times_s.min(initial=now_s)))
         self._waiting = self._waiting[~is_admitted]
@@ -63,8 +73,9 @@ class Viewers:
         self.refusal_count += int((is_refused & ~self._waiting["is_refused"]).sum())
         self._waiting["is_refused"] |= is_refused
 
-    def _send_requests(self, requests: NDArray[Any]) -> NDArray[np.bool_]:
+    def _send_requests(self, requests: NDArray[Any], now_s: float) -> NDArray[np.bool_]:
         channels, edges = requests["channel"].copy(), requests["edge"].copy()
         is_admitted = self._network.join_channels(channels, edges)
         self._states[channels, edges] = np.where(is_admitted, _SERVED, _WAITING)
+        self._changes.append((now_s, 1, compute_pair_keys(channels[is_admitted], edges[is_admitted])))
         return is_admitted

@@ -4,6 +4,8 @@ from enum import StrEnum
 
 import msgspec
 
+DEFAULT_STREAM_AGE_S = 240.0  # At time 0 of `plan`, `simulate` and `compare`.
+
 
 class VideoKind(StrEnum):
     PERIODIC = "periodic"  # Exactly the two frame sizes that channels.csv declares.
