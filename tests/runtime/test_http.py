@@ -1,12 +1,15 @@
 import asyncio
 import logging
 import random
+import socket
+import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 import aiohttp
 import pytest
+import structlog
 import uvloop
 from aiohttp import web
 
@@ -136,3 +139,34 @@ def test_unfinished_tls_handshakes_count_toward_the_connection_limit(tmp_path: P
         await server.close()
 
     uvloop.run(open_silent_connections())
+
+
+def test_rejected_https_publisher_is_logged_and_disconnected(tmp_path: Path) -> None:
+    create_replica_config(tmp_path)
+
+    def send_without_reading(port: int) -> None:
+        tcp_socket = socket.create_connection(("127.0.0.1", port))
+        with create_http_client_context(tmp_path).wrap_socket(tcp_socket, server_hostname="127.0.0.1") as connection:
+            connection.sendall(b"PUT /news?token=view-secret HTTP/1.1\r\nHost: x\r\nContent-Length: 9999999\r\n\r\n")
+            for _ in range(60):
+                connection.sendall(bytes(1000))
+                time.sleep(0.05)
+
+    async def reject_publisher() -> None:
+        server = HttpServer(Authorizer(TOKEN_ROLES), lambda: None)
+        server.add_route("PUT", "/{channel}", "publish", echo_numbers)
+        port = await server.start("127.0.0.1:0", ServerCertificate(tmp_path / "processes" / "planner-1").get_context)
+        with pytest.raises(OSError):
+            await asyncio.to_thread(send_without_reading, port)
+        await server.close()
+
+    with structlog.testing.capture_logs() as events:
+        uvloop.run(reject_publisher())
+    (event,) = (event for event in events if event["event"] == "publisher_rejected")
+    assert (event["channel"], event["peer"], event["status"], event["reason"]) == (
+        "news",
+        "127.0.0.1",
+        403,
+        "forbidden",
+    )
+    assert "secret" not in str(event)

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from relaytree.model.node_plan import Directory, NodePlan, NodeUpdate, encode_directory
 from relaytree.model.records import KEYFRAME_FLAG, RecordKind, encode_record
-from relaytree.model.sizing import Envelope
+from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Channel, Node
 from relaytree.node.interface import RECORD_OFFSET, ChannelListener, NodeCounters, NodeStatus
 from relaytree.node.requests import get_unready_reason
@@ -46,8 +46,8 @@ class FakeDataPlane:
         self.keyframe_sequence: int | None = None
         self.replay_limit = 0
         self.replay_requests: list[int] = []
-        self.requested_envelope: Envelope | None = None
-        self.has_publisher = False
+        self.descriptor: Descriptor | None = None
+        self.has_publisher = self.is_flowing = False
         self.last_sequence = FIRST_SEQUENCE - 1
 
     def receive_frame(self, sequence: int, frame: bytes) -> None:
@@ -126,8 +126,8 @@ class FakeDataPlane:
         self.child.receive_frame(self.last_sequence, create_frame(self.last_sequence, origin_time_us, payload, flags))
         return self.last_sequence
 
-    def request_envelope(self, channel: int, envelope: Envelope | None) -> None:
-        self.requested_envelope = envelope
+    def report_input(self, channel: int, descriptor: Descriptor, is_flowing: bool) -> None:
+        self.descriptor, self.is_flowing = descriptor, is_flowing
 
 
 @dataclass

@@ -14,6 +14,7 @@ import msgspec
 import zstandard
 
 from relaytree.model.credentials import Credential
+from relaytree.model.origin_assignment import OriginAssignment
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Descriptor, Envelope, compute_declared_descriptor, compute_envelope
 from relaytree.model.topology import Channel, Node
@@ -80,6 +81,7 @@ class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     site: SiteUpdate | None = None
     links: bytes = b""  # LINK_FORMAT rows whose source or target is the node.
     descriptors: dict[int, Descriptor] = {}
+    origin_assignments: dict[int, OriginAssignment] = {}  # By channel. An entry is never deleted.
     refusals: dict[int, Refusal | None] = {}  # By channel; None withdraws a refusal.
     origin_start: OriginStart | None = None  # Origins only; omitted if unchanged.
     compressed_site: bytes | None = None  # Replaces a large `site`, if the node's hello allows that.
@@ -112,6 +114,7 @@ class NodePlan:
         self.origin_start: OriginStart | None = None
         self.is_drained = self.is_topology_changing = False
         self._descriptors: dict[int, Descriptor] = {}
+        self._assignments: dict[int, OriginAssignment] = {}
         self.credentials: tuple[Credential, ...] = ()
         self.site_edges: list[int] = []
         self._site_nodes: list[int] = []
@@ -139,6 +142,7 @@ class NodePlan:
             else:
                 self.refusals[channel] = refusal
         self._descriptors.update(update.descriptors)
+        self._assignments.update(update.origin_assignments)
         self.origin_start = update.origin_start or self.origin_start
         self.is_drained, self.is_topology_changing = update.is_drained, update.is_topology_changing
         self.credentials = update.credentials
@@ -155,6 +159,15 @@ class NodePlan:
         offset = channel * ROUTE_FIELD_COUNT
         primary_tree, primary_source, backup_tree, backup_source = self._routes[offset : offset + ROUTE_FIELD_COUNT]
         return self._get_parent(primary_tree, primary_source), self._get_parent(backup_tree, backup_source)
+
+    def get_assignment(self, channel: int) -> OriginAssignment:
+        return self._assignments.get(channel) or OriginAssignment(self.directory.channels[channel].origin)
+
+    def can_publish(self, channel: int) -> bool:
+        """Return whether this node is the channel's active origin, and is not handing it over."""
+        if (assignment := self._assignments.get(channel)) is None:
+            return self.directory.channels[channel].origin == self.index
+        return assignment.node == self.index and not assignment.handover_epoch
 
     def get_descriptor(self, channel: int) -> Descriptor:
         return self._descriptors.get(channel) or compute_declared_descriptor(self.directory.channels[channel])

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from relaytree.model.sizing import Descriptor, Envelope
+from relaytree.model.sizing import Descriptor
 
 
 class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
@@ -34,14 +34,12 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     suspected_sources: list[int] = []
     # By source: the measured delay of each incoming link that is slower than its hop_delay_ms.
     slow_sources_ms: dict[int, float] = {}
-    # Origins only: envelopes that the measured streams require, where they differ from the plan's.
-    requested_envelopes: dict[int, Envelope] = {}
     # Origins only: the descriptors that the meters have published, where they differ from the plan's.
     descriptors: dict[int, Descriptor] = {}
-    # Origins only: many of the node's channels have recently sent a keyframe at the same time.
-    has_aligned_keyframes: bool = False
-    # Origins only: the channels that have a publisher.
+    # Origins only: the channels that have a working publisher, which may stand by.
     published_channels: list[int] = []
+    # Origins only: the last frame of each channel that the node hands over, once that frame has reached every edge.
+    final_sequences: dict[int, int] = {}
     # The node received SIGTERM and asks to be relieved of its children.
     is_draining: bool = False
     child_subscription_count: int = 0

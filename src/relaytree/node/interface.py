@@ -13,7 +13,7 @@ import msgspec
 from relaytree.model.node_plan import NodePlan, NodeUpdate
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
-from relaytree.model.sizing import Envelope
+from relaytree.model.sizing import Descriptor
 
 Buffer = bytes | memoryview
 
@@ -175,20 +175,20 @@ class DataPlane(Protocol):
         Frames that a failure interrupts are fetched without this call.
         """
 
-    # Publishers. These methods require `is_ready` and a channel whose origin is this node.
+    # Publishers. These methods require `is_ready` and a node with the role origin.
 
     def set_publisher_state(self, channel: int, has_publisher: bool) -> None: ...
 
     def publish_frame(
         self, channel: int, payload: bytes | memoryview, flags: int, origin_time_us: int
     ) -> int | Refusal:
-        """Number and forward a frame; return its sequence number.
+        """Number and forward a frame; return its sequence number. Requires `plan.can_publish(channel)`.
 
         A frame above `plan.get_envelope(channel)` travels at low priority on every link, so it delays no other channel.
         """
 
-    def request_envelope(self, channel: int, envelope: Envelope | None) -> None:
-        """Set the entry of `NodeReport.requested_envelopes`; None removes it."""
+    def report_input(self, channel: int, descriptor: Descriptor, is_flowing: bool) -> None:
+        """Set the channel's entries of `NodeReport.descriptors` and `NodeReport.published_channels`."""
 
     # Control connection.
 

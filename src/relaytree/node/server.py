@@ -58,20 +58,13 @@ class NodeApi:
         self._publishing.close_all(refusal)
 
     async def _get_status(self, request: web.Request) -> web.Response:
-        plan = self._data_plane.plan
         publishers = {
-            plan.directory.channels[channel].name: {
-                "frame_count": publication.frame_count,
-                "last_sequence": publication.last_sequence,
-                "size_bytes": publication.size_bytes,
-                "envelope": msgspec.structs.asdict(plan.get_envelope(channel)),
-                "requested_envelope": msgspec.structs.asdict(publication.requested_envelope),
-            }
-            for channel, publication in self._publishing.publications.items()
+            "publishers": self._publishing.describe_publishers("main"),
+            "backup_publishers": self._publishing.describe_publishers("backup"),
         }
         status = msgspec.structs.asdict(self._data_plane.get_status())
         return create_json_response(
-            status | {"subscription_count": len(self._subscriptions.subscriptions), "publishers": publishers}
+            status | {"subscription_count": len(self._subscriptions.subscriptions), **publishers}
         )
 
     def _collect_metrics(self) -> Iterator[Metric]:

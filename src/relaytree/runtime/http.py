@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import TypeVar, get_args
 
 import msgspec
+import structlog
 from aiohttp import hdrs, web
 from aiohttp.http_exceptions import HttpProcessingError
 
@@ -47,6 +48,7 @@ _PREFLIGHT_HEADERS = {
 }
 
 _Body = TypeVar("_Body")
+_logger = structlog.get_logger()
 
 
 @dataclass(frozen=True)
@@ -107,6 +109,7 @@ class HttpServer:
             name: _create_request_bucket(limits) for name in (*get_args(TokenRole), "unauthenticated", "public")
         }
         self._error_counts: Counter[str] = Counter()
+        self._publisher_routes: set[web.AbstractRoute] = set()
         self._application = web.Application(
             middlewares=[web.middleware(lambda request, handler: self._convert_errors(request, handler))],
             client_max_size=limits.max_body_size_bytes,
@@ -145,6 +148,8 @@ class HttpServer:
         routes = [router.add_route(method, path, authorize_and_handle)]
         if method == hdrs.METH_GET and role in (None, "view"):
             routes.append(router.add_route(hdrs.METH_HEAD, path, authorize_and_handle))
+        if role == "publish":
+            self._publisher_routes.update(routes)
         if role == "view":
             if path not in self._preflight_paths:
                 self._preflight_paths.add(path)
@@ -245,6 +250,13 @@ class HttpServer:
             response.headers[hdrs.RETRY_AFTER] = "1"
         if not request.content.is_eof():
             response.force_close()
+            if request.transport is not None:  # A TLS shutdown would wait for a client that only sends.
+                asyncio.get_running_loop().call_later(_LINGERING_TIME_S, request.transport.abort)
+        if request.match_info.route in self._publisher_routes and reason != "rate_limit":
+            channel = request.match_info["channel"][:200]
+            _logger.warning(
+                "publisher_rejected", channel=channel, peer=request.remote, status=status, reason=reason, error=message
+            )
         return response
 
     async def _add_cors_headers(self, request: web.Request, response: web.StreamResponse) -> None:

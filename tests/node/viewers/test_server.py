@@ -13,7 +13,7 @@ import pytest
 
 from relaytree.client import Client, Frame, RequestError, decode_end
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES, RECORD_HEADER, RecordKind, RecordParser, encode_record
-from relaytree.node.ingest import publishing
+from relaytree.node.ingest import channel_input
 from relaytree.node.viewers import output
 from relaytree.node.viewers.feed import STALL_TIMEOUT_S
 from tests.support.fake_data_plane import FIRST_SEQUENCE, FakeDataPlane, ServedNode, serve_fake_node
@@ -207,7 +207,7 @@ async def test_new_publisher_replaces_a_silent_one(origin, edge, viewer) -> None
 
 
 async def test_silent_publisher_counts_as_absent_until_its_next_frame(origin, monkeypatch) -> None:
-    monkeypatch.setattr(publishing, "PUBLISHER_IDLE_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(channel_input, "PUBLISHER_IDLE_TIMEOUT_S", 0.2)
     async with open_publisher(origin) as (queue, _):
         await wait_until(lambda: not origin.data_plane.has_publisher)
         queue.put_nowait(Frame(b"frame"))
@@ -228,17 +228,6 @@ async def test_malformed_body_publishes_nothing(origin, edge, session, resource,
         assert response.status == expected_status
     assert not edge.data_plane.frames
     assert not origin.data_plane.has_publisher
-
-
-async def test_publisher_above_an_envelope_that_is_not_raised_gets_an_error(origin) -> None:
-    async def generate_frames() -> AsyncIterator[Frame]:
-        while True:
-            yield Frame(bytes(100_000))
-            await asyncio.sleep(1 / 30)
-
-    async with Client("publish-token") as client:
-        with pytest.raises(RequestError, match=r"503 capacity: channel-1 requires \d+ kbit/s .* only 4012 kbit/s"):
-            await client.publish(origin.url, "channel-1", generate_frames())
 
 
 async def test_stalled_viewer_gets_end_and_delays_nobody(origin, edge, viewer) -> None:

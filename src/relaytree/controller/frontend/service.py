@@ -153,7 +153,7 @@ class Frontend:
         session.epoch = max(session.epoch, state.epoch)
         for link in self.links:
             link.pending.reports.append(report)
-        if state.blocked_channels or state.suspected_sources or state.requested_envelopes or state.is_draining:
+        if state.blocked_channels or state.suspected_sources or state.descriptors or state.is_draining:
             self.distributor.waiting_nodes.add(node)
             self._schedule_flush()
         else:

@@ -19,8 +19,6 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
             report.blocked_channels.append(channel.index)
         elif channel.is_detoured and channel.active is not None:
             report.detoured_channels.append(channel.index)
-    if node.plan.directory.nodes[node.plan.index].role == "origin":
-        report.published_channels = sorted(index for index, each in node.channels.items() if each.has_publisher)
     now_s = node.clock()
     for target, outgoing_link in node.outgoing_links.items():
         if rate_kbps := update_requested_rate_kbps(outgoing_link, now_s):

@@ -20,7 +20,7 @@ from collections.abc import Callable, Mapping
 from relaytree.model.node_plan import NodePlan, NodeUpdate
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
-from relaytree.model.sizing import Envelope
+from relaytree.model.sizing import Descriptor
 from relaytree.node.control import reporting
 from relaytree.node.forwarding import frames
 from relaytree.node.forwarding.downstream import DownstreamManager
@@ -55,7 +55,6 @@ class ForwardingCore:
         self._trim_order: deque[Channel] = deque()
         self._replaying_channels: dict[Channel, None] = {}  # Until their `viewer_replay_deadline_s`.
         self._changed_viewer_counts: dict[int, int] = {}
-        self._requested_envelopes: dict[int, Envelope] = {}
 
     # The driver's methods.
 
@@ -176,12 +175,8 @@ class ForwardingCore:
         self.state.environment.schedule_processing()
         return self._origin.publish_frame(channel, payload, flags, origin_time_us)
 
-    def request_envelope(self, channel: int, envelope: Envelope | None) -> None:
-        if envelope is None:
-            self._requested_envelopes.pop(channel, None)
-        elif envelope != self._requested_envelopes.get(channel):
-            self._requested_envelopes[channel] = envelope
-            self.state.report_callback()
+    def report_input(self, channel: int, descriptor: Descriptor, is_flowing: bool) -> None:
+        self._origin.report_input(channel, descriptor, is_flowing)
 
     def apply_update(self, update: NodeUpdate) -> None:
         node, plan = self.state, self.plan
@@ -192,8 +187,7 @@ class ForwardingCore:
         for channel in self._select_affected_channels(update):
             self._apply_route(channel)
         self.links.handle_epoch(bool(update.links), have_envelopes_changed)
-        if have_envelopes_changed:
-            self._origin.handle_epoch()
+        self._origin.handle_epoch(update)
         if update.links or update.descriptors:  # The planner revokes an envelope that an unreported join cannot carry.
             node.report_callback()
         node.environment.schedule_processing()
@@ -203,8 +197,7 @@ class ForwardingCore:
         if not is_snapshot:
             report.viewer_counts = self._changed_viewer_counts
         self._changed_viewer_counts = {}
-        report.requested_envelopes = dict(self._requested_envelopes)
-        report.has_aligned_keyframes = self._origin.alignment.is_aligned(self.state.clock())
+        self._origin.complete_report(report)
         report.child_subscription_count = self.count_child_subscriptions()
         return report
 

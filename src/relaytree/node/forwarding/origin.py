@@ -3,23 +3,26 @@
 import math
 from dataclasses import dataclass
 
+from relaytree.model.node_plan import NodeUpdate
+from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.refusal import Refusal
-from relaytree.model.sizing import RATE_MARGIN, REPLAY_DURATION_S, Envelope
+from relaytree.model.reports import NodeReport
+from relaytree.model.sizing import RATE_MARGIN, REPLAY_DURATION_S, Descriptor, compute_declared_descriptor
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.forwarding import frames
-from relaytree.node.forwarding.keyframe_alignment import AlignmentDetector
 from relaytree.node.forwarding.state import Channel, NodeState
 from relaytree.node.interface import KEEPALIVE_INTERVAL_S
 from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, encode_frame
 from relaytree.node.recovery import replay_demand
 from relaytree.node.recovery.stale_frames import MAX_LIVE_LATENESS_S, MIN_SILENCE_S
 
-EPOCH_SHIFT = 32
 # The usual variation of a publisher's delay, and the largest after which its frames still conform to the envelope.
 PUBLISHER_JITTER_S = 0.1
 MAX_PUBLISHER_JITTER_S = 0.2
-# After a stall of the origin: how long the publishers' queued frames may take to be read.
+# The frames that a publisher sends at once after a stall of up to this long conform too.
+MAX_PUBLISHER_STALL_S = 0.7
+# After a stall of the origin or a publisher: how long the queued frames may take to be read.
 CREDIT_DURATION_S = 0.5
 BACKDATING_DURATION_S = 0.25
 # Edges count their timeouts from origin times, so the error of a shorter stall must fit the timeouts' slack.
@@ -27,7 +30,7 @@ MIN_BACKDATED_STALL_S = 0.15
 INTERVAL_SMOOTHING_FACTOR = 0.05
 # The longest time for which conforming frames stay demoted after an excess.
 MAX_RECOVERY_S = 0.5
-# Frames above this multiple of the envelope are refused, which bounds the replay buffer.
+# Frames above this multiple of the envelope, or the origin's egress, are refused, which bounds the replay buffer.
 PEAK_RATE_FACTOR = 8
 PEAK_BURST_BYTES = 4 * MAX_FRAME_MESSAGE_SIZE
 
@@ -49,6 +52,8 @@ class _Stream:
     stale_end_s: float = 0.0  # Equals `backdating_end_s` after a long stall, until the first frame that is not stale.
     excess_bytes: int = 0  # In the interval that ends at `excess_end_s`.
     excess_end_s: float = 0.0
+    assignment_epoch: int | None = None  # Of the latest assignment to this node, for which the counters are set.
+    handover_end_s: float = math.inf  # When the last frame before a handover has reached every edge.
     has_unannounced_limit: bool = False  # The children do not know yet that the latest frames have expired.
 
 
@@ -69,6 +74,10 @@ def _estimate_socket_wait_s(stream: _Stream, now_s: float) -> float:
         stream.frame_time_s = min(now_s, stream.frame_time_s + stream.frame_interval_s)
         return max(0.0, now_s - stream.frame_time_s - PUBLISHER_JITTER_S / 2)
     interval_s = now_s - stream.frame_time_s
+    stall_s = interval_s - stream.frame_interval_s
+    if MAX_PUBLISHER_JITTER_S < stall_s < MAX_PUBLISHER_STALL_S and now_s >= stream.credit_end_s:
+        stream.credit_bytes = stream.committed_bucket.rate * stall_s
+        stream.credit_end_s = now_s + CREDIT_DURATION_S
     if interval_s < REPLAY_DURATION_S:
         stream.frame_interval_s += INTERVAL_SMOOTHING_FACTOR * (interval_s - stream.frame_interval_s)
     stream.frame_time_s = now_s
@@ -92,7 +101,10 @@ def _expect_burst(stream: _Stream, stall_s: float, resume_time_s: float) -> None
 
 class Origin:
     def __init__(self, node: NodeState) -> None:
-        self._node, self.alignment = node, AlignmentDetector()
+        self._node = node
+        self._descriptors: dict[int, Descriptor] = {}  # As measured.
+        self._flowing_channels: set[int] = set()
+        self._final_sequences: dict[int, int] = {}
         self._streams: dict[int, _Stream] = {}  # Never removed, so that counters continue.
         self._long_stall: tuple[float, float] | None = None  # The duration and the end of the latest one.
 
@@ -104,22 +116,36 @@ class Origin:
         """Initialize the counters of `channel`, unless that is done. Requires `is_started`."""
         if channel.index in self._streams:
             return
-        start = self._node.plan.origin_start
-        assert start is not None
-        channel.watermark = channel.keepalive_watermark = start.epoch << EPOCH_SHIFT
-        channel.buffer.abandon_frames_before(start.epoch << EPOCH_SHIFT)
-        channel.ended_sequence = channel.buffer.last_sequence
         now_s = self._node.clock()
         buckets = TokenBucket(now_s, PEAK_BURST_BYTES), TokenBucket(now_s, PEAK_BURST_BYTES)
         stream = self._streams[channel.index] = _Stream(channel, *buckets)
         stream.frame_interval_s = 1 / self._node.plan.directory.channels[channel.index].fps
-        self._set_envelope(stream, self._node.plan.get_envelope(channel.index))
+        self._apply_assignment(stream)
+        self._apply_envelope(stream)
         if self._long_stall is not None:
             _expect_burst(stream, *self._long_stall)
 
-    def handle_epoch(self) -> None:
-        for index, stream in self._streams.items():
-            self._set_envelope(stream, self._node.plan.get_envelope(index))
+    def handle_epoch(self, update: NodeUpdate) -> None:
+        is_complete = update.base_epoch is None or update.directory is not None
+        for index in self._streams if is_complete else (*update.descriptors, *update.origin_assignments):
+            if (stream := self._streams.get(index)) is not None:
+                self._apply_assignment(stream)
+                self._apply_envelope(stream)
+
+    def report_input(self, index: int, descriptor: Descriptor, is_flowing: bool) -> None:
+        if (descriptor, is_flowing) != (self._descriptors.get(index), index in self._flowing_channels):
+            self._descriptors[index] = descriptor
+            (self._flowing_channels.add if is_flowing else self._flowing_channels.discard)(index)
+            self._node.report_callback()
+
+    def complete_report(self, report: NodeReport) -> None:
+        plan = self._node.plan
+        report.published_channels, report.final_sequences = sorted(self._flowing_channels), dict(self._final_sequences)
+        report.descriptors = {
+            index: descriptor
+            for index, descriptor in self._descriptors.items()
+            if descriptor != plan.get_descriptor(index) and plan.can_publish(index)
+        }
 
     def handle_own_stall(self, stall_s: float) -> None:
         now_s = self._node.clock()
@@ -137,9 +163,9 @@ class Origin:
         stream = self._get_stream(index)
         channel, now_s, size = stream.channel, self._node.clock(), FRAME_HEADER_SIZE + len(payload)
         if stream.peak_bucket.refill_tokens(now_s) < size:
-            rate_kbps = self._node.plan.get_envelope(index).rate_kbps
+            rate_kbps, limit_kbps = self._node.plan.get_envelope(index).rate_kbps, stream.peak_bucket.rate / 125
             return Refusal(
-                "capacity", f"the stream exceeds {PEAK_RATE_FACTOR} times its {rate_kbps:.0f} kbit/s envelope"
+                "capacity", f"the stream exceeds {limit_kbps:.0f} kbit/s; its envelope has {rate_kbps:.0f} kbit/s"
             )
         if not self._advance_watermark(channel):
             return Refusal("unreachable", f"the sequence numbers of epoch {self._node.plan.epoch} are exhausted")
@@ -164,8 +190,6 @@ class Origin:
             index, channel.watermark if is_conforming else EXCESS_WATERMARK, flags, sequence, origin_time_us, payload
         )
         channel.buffer.add_frame(sequence, frame, bool(flags & KEYFRAME_FLAG))
-        if flags & KEYFRAME_FLAG and now_s >= stream.credit_end_s and self._is_large_frame(index, size):
-            self.alignment.record_keyframe(now_s, len(self._streams))
         if is_conforming:
             stream.keepalive_time_s = now_s + KEEPALIVE_INTERVAL_S
             frames.forward_live_frame(channel, sequence, frame)
@@ -185,19 +209,18 @@ class Origin:
         for stream in self._streams.values():
             if stream.keepalive_time_s <= now_s and stream.channel.queues:
                 self.send_keepalive(stream.channel)
+            if stream.handover_end_s <= now_s and stream.channel.index not in self._final_sequences:
+                self._final_sequences[stream.channel.index] = stream.channel.buffer.last_sequence
+                self._node.report_callback()
 
     def send_keepalive(self, channel: Channel) -> None:
         stream, now_s = self._streams[channel.index], self._node.clock()
         if now_s < stream.backdating_end_s:  # Older frames may wait in the publisher's socket, so it is not idle.
             self._node.channel_deadlines_s[channel] = stream.backdating_end_s
-        elif self._advance_watermark(channel):
+        elif self._is_assigned(channel.index) and self._advance_watermark(channel):
             channel.keepalive_watermark = channel.watermark
             stream.keepalive_time_s = now_s + KEEPALIVE_INTERVAL_S
             frames.forward_keepalive(self._node, channel, frames.create_keepalive(channel))
-
-    def _is_large_frame(self, index: int, size: int) -> bool:
-        """Return False for the keyframes of a stream, such as audio, in which every frame is one."""
-        return size > 2 * (FRAME_HEADER_SIZE + self._node.plan.directory.channels[index].frame_size_bytes)
 
     def _announce_excess(self, stream: _Stream, size: int, now_s: float) -> None:
         """Make every link of the tree ask for rate, because a link without spare would never send an excess frame."""
@@ -219,15 +242,40 @@ class Origin:
         channel.watermark += 1
         return True
 
+    def _is_assigned(self, index: int) -> bool:
+        return self._node.plan.get_assignment(index).node == self._node.plan.index
+
+    def _apply_assignment(self, stream: _Stream) -> None:
+        """Raise the counters above those of the previous origin, and of an earlier process of this one."""
+        plan, channel = self._node.plan, stream.channel
+        assignment, start = plan.get_assignment(channel.index), plan.origin_start
+        assert start is not None
+        if (assignment.node, assignment.epoch) != (plan.index, stream.assignment_epoch):
+            self._final_sequences.pop(channel.index, None)
+            stream.handover_end_s = math.inf
+            if assignment.node != plan.index:
+                return
+            stream.assignment_epoch = assignment.epoch
+            channel.watermark = channel.keepalive_watermark = max(start.epoch, assignment.epoch) << EPOCH_SHIFT
+            is_continued = assignment.last_sequence and start.epoch < assignment.epoch
+            channel.buffer.abandon_frames_before(assignment.last_sequence + 1 if is_continued else channel.watermark)
+            channel.ended_sequence = channel.buffer.last_sequence
+        if assignment.handover_epoch and stream.handover_end_s == math.inf:
+            stream.handover_end_s = self._node.clock() + plan.directory.channels[channel.index].delay_bound_ms / 1000
+
     def _get_stream(self, index: int) -> _Stream:
         if index not in self._streams:
             self.start_channel(self._node.get_or_create_channel(index))
         return self._streams[index]
 
-    def _set_envelope(self, stream: _Stream, envelope: Envelope) -> None:
+    def _apply_envelope(self, stream: _Stream) -> None:
+        plan, index = self._node.plan, stream.channel.index
+        envelope = plan.get_envelope(index)
         now_s, rate, bucket = self._node.clock(), envelope.rate_kbps * 125, stream.committed_bucket
         capacity = envelope.burst_bytes + rate * MAX_PUBLISHER_JITTER_S
         added_capacity = max(0.0, capacity - bucket.capacity)
         bucket.set_rate(now_s, rate * RATE_MARGIN, capacity)
         bucket.tokens += added_capacity
-        stream.peak_bucket.set_rate(now_s, rate * PEAK_RATE_FACTOR, PEAK_BURST_BYTES)
+        declared_kbps = compute_declared_descriptor(plan.directory.channels[index]).mean_kbps
+        max_kbps = max(plan.directory.nodes[plan.index].egress_mbps * 1000, PEAK_RATE_FACTOR * declared_kbps)
+        stream.peak_bucket.set_rate(now_s, min(rate * PEAK_RATE_FACTOR, max_kbps * 125), PEAK_BURST_BYTES)

@@ -1,92 +1,75 @@
 """Publishers' requests: PUT frames and PUT stream.ts."""
 
 import asyncio
+import math
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
+from typing import cast, get_args
 
+import msgspec
 from aiohttp import StreamReader, web
 
 from relaytree.model.errors import InputError
 from relaytree.model.records import KEYFRAME_FLAG, RecordKind, RecordParser, RecordSizeError
 from relaytree.model.refusal import Refusal
-from relaytree.model.sizing import compute_declared_envelope
-from relaytree.node.ingest.envelope import EnvelopeMeter
-from relaytree.node.ingest.mpegts import Segment, TransportStreamSegmenter
+from relaytree.model.sizing import compute_envelope
+from relaytree.model.token_bucket import TokenBucket
+from relaytree.node.ingest.channel_input import ChannelInput, Publisher, Role
+from relaytree.node.ingest.mpegts import TransportStreamSegmenter
+from relaytree.node.ingest.stream_meter import StreamMeter
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import resolve_channel
 from relaytree.runtime.http import HttpError, create_json_response
 
-# A publisher that sends no frame for this long counts as absent until its next frame. It is not disconnected.
-PUBLISHER_IDLE_TIMEOUT_S = 10.0
-# A raised envelope stays reserved this long for a publisher that reconnects.
-ENVELOPE_RETENTION_S = 30.0
 # MPEG-TS packets wait at most this long for the start of the next picture.
 SEGMENT_TIMEOUT_S = 0.01
+# A record takes CPU time on every node of its tree, whatever its size. A channel declares at most 999 frames a second.
+MAX_RECORDS_PER_S = 2000
+MAX_RECORD_BURST_COUNT = 10_000
+# A publisher yields the event loop after this many frames of one read.
+_FRAME_BATCH_COUNT = 64
+_TIMER_RESOLUTION_S = 0.002
 
 
-class Publication:
-    """One publisher's connection."""
+class Publication(Publisher):
+    """One publisher's request."""
 
-    def __init__(self, data_plane: DataPlane, channel: int) -> None:
-        self.frame_count = self.size_bytes = 0
-        self.last_sequence: int | None = None
+    def __init__(self, channel_input: ChannelInput, role: Role, meter: StreamMeter) -> None:
+        super().__init__(role, meter, time.monotonic())
         self.error: HttpError | None = None
         self.timeout = asyncio.timeout(None)  # Expires when the publication is aborted.
-        self._data_plane, self._channel = data_plane, channel
-        plan = data_plane.plan
-        self._meter = EnvelopeMeter(plan.directory.channels[channel], plan.get_envelope(channel))
-        self.requested_envelope = self._meter.requested_envelope
-        self._frame_time_s = time.monotonic()
-        self._idle_timer: asyncio.TimerHandle | None = None
-
-    def announce_publisher(self) -> None:
-        self._data_plane.set_publisher_state(self._channel, True)
-        self._idle_timer = asyncio.get_running_loop().call_later(PUBLISHER_IDLE_TIMEOUT_S, self._check_idle_time)
-
-    def stop_idle_timer(self) -> None:
-        if self._idle_timer is not None:
-            self._idle_timer.cancel()
+        self._input = channel_input
+        self._record_bucket = TokenBucket(self.frame_time_s, MAX_RECORD_BURST_COUNT)
+        self._record_bucket.rate = MAX_RECORDS_PER_S
 
     def abort(self, error: HttpError) -> None:
         """Publish no further frame, and answer with `error` even if the connection is silent."""
         if self.error is None:
             self.error = error
-            self.stop_idle_timer()
             self.timeout.reschedule(0)
 
-    def publish_frame(self, payload: bytes, flags: int, is_picture_start: bool = True) -> None:
-        if self.error is not None:
-            raise self.error
-        data_plane, channel = self._data_plane, self._channel
-        self._frame_time_s = now_s = time.monotonic()
-        if self._idle_timer is None:
-            self.announce_publisher()
-        envelope, is_keyframe = data_plane.plan.get_envelope(channel), bool(flags & KEYFRAME_FLAG)
-        refusal = self._meter.record_frame(len(payload), is_keyframe, is_picture_start, envelope, now_s)
-        if self._meter.requested_envelope is not self.requested_envelope:
-            self.requested_envelope = self._meter.requested_envelope
-            data_plane.request_envelope(channel, self.requested_envelope)
-        result = refusal or data_plane.publish_frame(channel, payload, flags, time.time_ns() // 1000)
-        if isinstance(result, Refusal):
-            raise HttpError(503, result.reason, result.message)
-        self.last_sequence = result
-        self.frame_count += 1
-        self.size_bytes += len(payload)
-
-    def _check_idle_time(self) -> None:
-        remaining_s = self._frame_time_s + PUBLISHER_IDLE_TIMEOUT_S - time.monotonic()
-        if remaining_s > 0.01:
-            self._idle_timer = asyncio.get_running_loop().call_later(remaining_s, self._check_idle_time)
-        else:
-            self._idle_timer = None
-            self._data_plane.set_publisher_state(self._channel, False)
+    async def publish_frames(self, frames: Iterable[tuple[bytes, int, bool]], record_count: int) -> None:
+        """Take each frame's payload, flags, and whether it starts a picture. `record_count` has all kinds."""
+        now_s, time_us = time.monotonic(), time.time_ns() // 1000
+        self._record_bucket.consume_tokens(now_s, record_count)
+        if self._record_bucket.tokens < 0:
+            limit = f"{MAX_RECORDS_PER_S} frames per second after a burst of {MAX_RECORD_BURST_COUNT}"
+            raise HttpError(503, "capacity", f"the stream exceeds {limit}")
+        for payload, flags, is_picture_start in frames:
+            if self.error is not None:
+                raise self.error
+            if refusal := self._input.receive_frame(self, payload, flags, is_picture_start, now_s, time_us):
+                raise HttpError(503, refusal.reason, refusal.message)
+            if record_count > _FRAME_BATCH_COUNT and not self.frame_count % _FRAME_BATCH_COUNT:
+                await asyncio.sleep(0)
 
 
 class PublishingService:
     def __init__(self, data_plane: DataPlane) -> None:
-        self.publications: dict[int, Publication] = {}
+        self.publications: dict[tuple[int, Role], Publication] = {}
         self._data_plane = data_plane
-        self._release_timers: dict[int, asyncio.TimerHandle] = {}
+        self._inputs: dict[int, ChannelInput] = {}
+        self._timers: dict[int, asyncio.TimerHandle] = {}
 
     async def put_frames(self, request: web.Request) -> web.Response:
         return await self._serve_publisher(request, _read_records)
@@ -98,50 +81,83 @@ class PublishingService:
         for publication in self.publications.values():
             publication.abort(HttpError(503, refusal.reason, refusal.message))
 
+    def describe_publishers(self, role: Role) -> dict[str, dict[str, object]]:
+        """Return the status of the publishers with `role`, by channel name."""
+        plan = self._data_plane.plan
+        return {
+            plan.directory.channels[channel].name: {
+                "frame_count": publication.frame_count,
+                "last_sequence": publication.last_sequence,
+                "size_bytes": publication.size_bytes,
+                "is_active": self._inputs[channel].is_published(publication),
+                "envelope": msgspec.structs.asdict(plan.get_envelope(channel)),
+                "requested_envelope": msgspec.structs.asdict(compute_envelope(publication.meter.descriptor)),
+            }
+            for (channel, _), publication in self.publications.items()
+            if publication.role == role
+        }
+
     async def _serve_publisher(
         self, request: web.Request, read_body: Callable[[StreamReader, Publication], Awaitable[None]]
     ) -> web.Response:
-        channel = resolve_channel(self._data_plane, request)
-        plan = self._data_plane.plan
-        name, origin = plan.directory.channels[channel].name, plan.directory.channels[channel].origin
-        if origin != plan.index:
-            origin_name = plan.directory.nodes[origin].name
-            raise HttpError(409, "wrong_node", f"the origin of {name} is {origin_name}, not {plan.name}")
-        if channel in self.publications:
-            self.publications[channel].abort(HttpError(409, "replaced", f"a new publisher of {name} has connected"))
-        if channel in self._release_timers:
-            self._release_timers.pop(channel).cancel()
-        self._data_plane.request_envelope(channel, None)
-        self.publications[channel] = publication = Publication(self._data_plane, channel)
+        channel, role, plan = resolve_channel(self._data_plane, request), _parse_role(request), self._data_plane.plan
+        if (error := self._check_origin(channel)) is not None:
+            raise error
+        if not request.body_exists:
+            if request.content_length is None:
+                raise HttpError(411, "length_required", "expected Transfer-Encoding: chunked, or a Content-Length")
+            return create_json_response({"frame_count": 0, "last_sequence": None})
+        if channel not in self._inputs:
+            self._inputs[channel] = ChannelInput(self._data_plane, channel)
+        channel_input, definition = self._inputs[channel], plan.directory.channels[channel]
+        if (replaced := self.publications.get((channel, role))) is not None:
+            replaced.abort(HttpError(409, "replaced", f"a new publisher of {definition.name} has connected"))
+            if channel_input.is_published(replaced):
+                channel_input.end_stream()
+        publication = Publication(channel_input, role, StreamMeter(definition, plan.get_descriptor(channel)))
+        self.publications[channel, role] = channel_input.publishers[role] = publication
         try:
             async with publication.timeout:
-                publication.announce_publisher()
+                self._update_input(channel)
                 await read_body(request.content, publication)
         except TimeoutError:
             if publication.error is None:
                 raise
             raise publication.error from None
         finally:
-            publication.stop_idle_timer()
-            if self.publications.get(channel) is publication:
-                self._end_stream(channel)
+            if self.publications.get((channel, role)) is publication:
+                del self.publications[channel, role], channel_input.publishers[role]
+                self._update_input(channel)
         return create_json_response(
             {"frame_count": publication.frame_count, "last_sequence": publication.last_sequence}
         )
 
-    def _end_stream(self, channel: int) -> None:
-        del self.publications[channel]
-        self._data_plane.set_publisher_state(channel, False)
-        self._data_plane.request_envelope(channel, None)
-        loop = asyncio.get_running_loop()
-        self._release_timers[channel] = loop.call_later(ENVELOPE_RETENTION_S, self._release_envelope, channel)
-
-    def _release_envelope(self, channel: int) -> None:
-        del self._release_timers[channel]
+    def _check_origin(self, channel: int) -> HttpError | None:
         plan = self._data_plane.plan
-        declared_envelope = compute_declared_envelope(plan.directory.channels[channel])
-        if plan.get_envelope(channel) != declared_envelope:
-            self._data_plane.request_envelope(channel, declared_envelope)
+        definition = plan.directory.channels[channel]
+        if plan.index in (definition.origin, definition.backup_origin, plan.get_assignment(channel).node):
+            return None
+        origin_name = plan.directory.nodes[definition.origin].name
+        return HttpError(409, "wrong_node", f"the origin of {definition.name} is {origin_name}, not {plan.name}")
+
+    def _update_input(self, channel: int) -> None:
+        channel_input, now_s = self._inputs[channel], time.monotonic()
+        if (error := self._check_origin(channel)) is not None:
+            for role in channel_input.publishers:
+                self.publications[channel, role].abort(error)
+        channel_input.update_state(now_s)
+        if (timer := self._timers.pop(channel, None)) is not None:
+            timer.cancel()
+        if channel_input.deadline_s < math.inf:
+            delay_s = channel_input.deadline_s - now_s + _TIMER_RESOLUTION_S
+            self._timers[channel] = asyncio.get_running_loop().call_later(delay_s, self._update_input, channel)
+
+
+def _parse_role(request: web.Request) -> Role:
+    role = request.query.get("role", "main")
+    if role not in get_args(Role):
+        raise InputError(f"role={role[:40]!r}; expected {' or '.join(get_args(Role))}")
+    return cast(Role, role)
 
 
 async def _read_records(body: StreamReader, publication: Publication) -> None:
@@ -151,18 +167,14 @@ async def _read_records(body: StreamReader, publication: Publication) -> None:
             records = parser.parse_chunk(chunk)
         except RecordSizeError as error:
             raise HttpError(413, "frame_too_large", str(error)) from error
-        for record in records:
-            if record.kind == RecordKind.FRAME:
-                publication.publish_frame(record.payload, record.flags)
+        frames = [(record.payload, record.flags, True) for record in records if record.kind == RecordKind.FRAME]
+        await publication.publish_frames(frames, len(records))
     if parser.has_partial_record:
         raise InputError(f"the body ends inside a record, after {publication.frame_count} complete frames")
 
 
 async def _read_transport_stream(body: StreamReader, publication: Publication) -> None:
-    def publish_segments(segments: list[Segment]) -> None:
-        for payload, is_keyframe, is_picture_start in segments:
-            publication.publish_frame(payload, KEYFRAME_FLAG if is_keyframe else 0, is_picture_start)
-
+    assert KEYFRAME_FLAG == 1, "Segment.is_keyframe is passed as the flags"
     segmenter = TransportStreamSegmenter()
     deadline_s: float | None = None
     while not body.at_eof():
@@ -171,9 +183,10 @@ async def _read_transport_stream(body: StreamReader, publication: Publication) -
                 segments = segmenter.parse_chunk(await body.readany())
         except TimeoutError:
             segments = segmenter.close_segment()
-        publish_segments(segments)
+        await publication.publish_frames(segments, len(segments))
         if not segmenter.has_open_segment:
             deadline_s = None
         elif segments or deadline_s is None:
             deadline_s = asyncio.get_running_loop().time() + SEGMENT_TIMEOUT_S
-    publish_segments(segmenter.close_stream())
+    segments = segmenter.close_stream()
+    await publication.publish_frames(segments, len(segments))

@@ -1,0 +1,131 @@
+"""The main and the backup publisher of one channel at one origin, and which of them is published (sans-I/O).
+
+A publisher *stands by* while the other one is selected, or while another node is the channel's active origin. It then
+retains its frames from the latest keyframe on, so that viewers need not wait for the next one after a takeover.
+"""
+
+import math
+from typing import Literal
+
+from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
+from relaytree.model.refusal import Refusal
+from relaytree.model.sizing import REPLAY_DURATION_S, compute_declared_descriptor
+from relaytree.node.ingest.stream_meter import StreamMeter
+from relaytree.node.interface import DataPlane
+from relaytree.node.timing import RECOVERY_BOUND_S
+
+Role = Literal["main", "backup"]
+
+# A publisher whose next frame is this late yields to one that stands by. Encoders stall for up to 0.5 s.
+TAKEOVER_TIMEOUT_S = 0.3 * RECOVERY_BOUND_S
+# A backup origin offers a publisher after this long, so that the main origin stays active if both start together.
+BACKUP_START_DELAY_S = 2 * TAKEOVER_TIMEOUT_S
+# A publisher that sends no frame for this long counts as absent until its next frame. It is not disconnected.
+PUBLISHER_IDLE_TIMEOUT_S = 10.0
+# A measured descriptor stays reserved this long for a publisher that reconnects.
+DESCRIPTOR_RETENTION_S = 3 * PUBLISHER_IDLE_TIMEOUT_S
+MAX_RETAINED_BYTES = 2 * MAX_FRAME_SIZE_BYTES
+
+
+class Publisher:
+    def __init__(self, role: Role, meter: StreamMeter, now_s: float) -> None:
+        self.role, self.meter = role, meter
+        self.frame_count = self.size_bytes = 0  # Received, also while it stands by.
+        self.last_sequence: int | None = None
+        self.frame_time_s = now_s  # Of the latest frame, or of the request.
+        self.flow_start_s = math.inf  # Of the first frame after its latest silence.
+        self.retained_frames: list[tuple[bytes, int]] = []  # Payload and flags.
+        self._retention_end_s, self._retention_end_bytes = -math.inf, 0
+
+    def retain_frame(self, payload: bytes, flags: int, now_s: float) -> None:
+        if flags & KEYFRAME_FLAG:
+            self.retained_frames = [(payload, flags)]
+            self._retention_end_s = now_s + REPLAY_DURATION_S
+            self._retention_end_bytes = self.size_bytes + MAX_RETAINED_BYTES
+        elif now_s > self._retention_end_s or self.size_bytes > self._retention_end_bytes:
+            self.retained_frames = []
+        elif self.retained_frames:
+            self.retained_frames.append((payload, flags))
+
+
+class ChannelInput:
+    """After a change of `publishers`, and at `deadline_s`, call `update_state`."""
+
+    def __init__(self, data_plane: DataPlane, channel: int) -> None:
+        self.publishers: dict[Role, Publisher] = {}
+        self.deadline_s = math.inf
+        self._data_plane, self._channel = data_plane, channel
+        self._selected: Publisher | None = None
+        self._descriptor = data_plane.plan.get_descriptor(channel)
+        self._silence_timeout_s = TAKEOVER_TIMEOUT_S
+        self._release_time_s = math.inf
+        self._has_publisher = self._is_flowing = False
+
+    def is_published(self, publisher: Publisher) -> bool:
+        return publisher is self._selected and self._data_plane.plan.can_publish(self._channel)
+
+    def receive_frame(
+        self, publisher: Publisher, payload: bytes, flags: int, is_picture_start: bool, now_s: float, time_us: int
+    ) -> Refusal | None:
+        """Publish or retain a frame that arrived at the wall-clock time `time_us`. A refusal ends the publisher."""
+        if now_s > publisher.frame_time_s + self._silence_timeout_s or not publisher.frame_count:
+            publisher.flow_start_s = now_s
+        if publisher is not self._selected and self._can_take_over(publisher, now_s):
+            self._selected = publisher
+        publisher.frame_time_s = now_s
+        publisher.frame_count += 1
+        publisher.size_bytes += len(payload)
+        publisher.meter.record_frame(len(payload), flags & KEYFRAME_FLAG != 0, is_picture_start, now_s)
+        is_published = self.is_published(publisher)
+        if is_published and publisher.meter.descriptor is not self._descriptor:
+            self._descriptor = publisher.meter.descriptor
+            self.update_state(now_s)
+        elif not self._is_flowing:
+            self.update_state(now_s)
+        if publisher.retained_frames or not is_published:
+            publisher.retain_frame(payload, flags, now_s)
+        if not is_published:
+            return None
+        for frame in publisher.retained_frames or [(payload, flags)]:
+            result = self._data_plane.publish_frame(self._channel, *frame, time_us)
+            if isinstance(result, Refusal):
+                return result
+            publisher.last_sequence = result
+        publisher.retained_frames.clear()
+        return None
+
+    def end_stream(self) -> None:
+        """Serve none of the published frames to new viewers, because their publisher was replaced."""
+        self._data_plane.set_publisher_state(self._channel, self._has_publisher)
+
+    def update_state(self, now_s: float) -> None:
+        """Tell the viewers and the planner whether the channel has a publisher here, and what its stream requires."""
+        plan, publishers = self._data_plane.plan, self.publishers.values()
+        definition, active_origin = plan.directory.channels[self._channel], plan.get_assignment(self._channel).node
+        self._silence_timeout_s = timeout_s = TAKEOVER_TIMEOUT_S + 1 / definition.fps
+        has_publisher = any(now_s < each.frame_time_s + PUBLISHER_IDLE_TIMEOUT_S for each in publishers)
+        if has_publisher != self._has_publisher:
+            self._has_publisher = has_publisher
+            self._data_plane.set_publisher_state(self._channel, has_publisher)
+        flowing = [each for each in publishers if now_s < each.frame_time_s + timeout_s]
+        start_delay_s = BACKUP_START_DELAY_S if plan.index == definition.backup_origin != active_origin else 0.0
+        self._is_flowing = has_publisher
+        if definition.backup_origin is not None or active_origin != definition.origin:
+            self._is_flowing = any(now_s >= each.flow_start_s + start_delay_s for each in flowing)
+        if publishers:
+            self._release_time_s = now_s + DESCRIPTOR_RETENTION_S
+            self.deadline_s = min((each.frame_time_s for each in flowing), default=now_s) + timeout_s
+        elif now_s < self._release_time_s:
+            self.deadline_s = self._release_time_s
+        else:
+            self._descriptor, self.deadline_s = compute_declared_descriptor(definition), math.inf
+        self._data_plane.report_input(self._channel, self._descriptor, self._is_flowing)
+
+    def _can_take_over(self, publisher: Publisher, now_s: float) -> bool:
+        selected = self._selected
+        if selected is None or self.publishers.get(selected.role) is not selected:
+            return True
+        if publisher.role == "main" and not publisher.frame_count:
+            return True
+        # After a pause of this process both publishers seem silent, so `publisher` must have sent during the silence.
+        return now_s >= max(selected.frame_time_s, publisher.flow_start_s) + self._silence_timeout_s

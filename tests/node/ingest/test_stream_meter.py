@@ -1,0 +1,92 @@
+"""The descriptor of a published stream does not depend on the publisher's jitter, or on one outsized frame."""
+
+import random
+
+import pytest
+
+from relaytree.model.records import MAX_FRAME_SIZE_BYTES
+from relaytree.model.sizing import compute_channel_load, compute_declared_descriptor, compute_required_kbps
+from relaytree.model.topology import Channel
+from relaytree.node.ingest.stream_meter import StreamMeter
+
+CHANNEL = Channel("channel-1", origin=0, bitrate_kbps=4000, fps=30, keyframe_interval_s=2, keyframe_ratio=8)
+DECLARED = compute_declared_descriptor(CHANNEL)
+
+
+class PeriodicStream:
+    def __init__(self, channel: Channel = CHANNEL, fps: float | None = None) -> None:
+        self.channel, self.fps = channel, fps or channel.fps
+        self.meter = StreamMeter(channel, compute_declared_descriptor(channel))
+        self.frame_index, self.now_s = 0, 0.0
+        self.descriptors = set()
+
+    def publish_frames(self, duration_s: float, scale: float = 1.0, get_lateness_s=lambda: 0.0) -> None:
+        for _ in range(round(duration_s * self.fps)):
+            is_keyframe = self.frame_index % self.channel.frames_per_keyframe == 0
+            size_bytes = self.channel.keyframe_size_bytes if is_keyframe else self.channel.frame_size_bytes
+            self.now_s = max(self.now_s, self.frame_index / self.fps + get_lateness_s())
+            self.frame_index += 1
+            self.meter.record_frame(round(size_bytes * scale), is_keyframe, True, self.now_s)
+            self.descriptors.add(self.meter.descriptor)
+
+
+@pytest.mark.parametrize("channel", [CHANNEL, Channel("low-rate", 0, 20, 2, 2, 8), Channel("flat", 0, 500, 25, 1, 1)])
+@pytest.mark.parametrize("seed", range(5))
+def test_declared_stream_with_jitter_and_stalls_keeps_its_descriptor(channel: Channel, seed: int) -> None:
+    generator, stream = random.Random(seed), PeriodicStream(channel)
+
+    def get_lateness_s() -> float:
+        is_stalled = stream.frame_index and generator.random() < 0.003
+        return generator.uniform(0, 3 if is_stalled else 0.2)
+
+    stream.publish_frames(200, get_lateness_s=get_lateness_s)
+    assert stream.descriptors == {compute_declared_descriptor(channel)}
+
+
+@pytest.mark.parametrize("start_s", [0, 10.5])
+@pytest.mark.parametrize("pause_s", [2, 4.8, 8, 20])
+def test_frames_that_waited_for_a_paused_origin_keep_the_declared_descriptor(start_s: float, pause_s: float) -> None:
+    stream = PeriodicStream()
+    stream.publish_frames(start_s)
+    stream.now_s = start_s + pause_s
+    stream.publish_frames(40)
+    assert stream.descriptors == {DECLARED}
+
+
+@pytest.mark.parametrize("pause_s", [1.8, 7.8])
+def test_encoder_that_drops_pictures_keeps_the_declared_descriptor(pause_s: float) -> None:
+    stream = PeriodicStream()
+    stream.publish_frames(10.1)
+    stream.frame_index += round(pause_s * CHANNEL.fps)
+    stream.publish_frames(20)
+    assert stream.descriptors == {DECLARED}
+
+
+@pytest.mark.parametrize("start_s", [0, 0.5, 100])
+def test_one_outsized_frame_keeps_the_declared_descriptor(start_s: float) -> None:
+    stream = PeriodicStream()
+    stream.publish_frames(start_s)
+    stream.publish_frames(1 / CHANNEL.fps, scale=MAX_FRAME_SIZE_BYTES / CHANNEL.keyframe_size_bytes)
+    stream.publish_frames(40)
+    assert stream.descriptors == {DECLARED}
+
+
+@pytest.mark.parametrize(("scale", "fps"), [(1.05, 30), (1.0, 31.5), (3.0, 30), (7.0, 30)])
+def test_steady_stream_above_its_declaration_settles(scale: float, fps: float) -> None:
+    stream = PeriodicStream(fps=fps)
+    stream.publish_frames(200, scale)
+    assert stream.meter.descriptor.mean_kbps == pytest.approx(4000 * scale * fps / 30, rel=0.09)
+    assert stream.meter.descriptor.burst_kbit >= scale * DECLARED.burst_kbit
+
+
+@pytest.mark.parametrize("start_probability", [0.25, 0.0])
+def test_constant_rate_multiplex_requires_about_its_rate(start_probability: float) -> None:
+    """A segment arrives every 10 ms. A multiplex without a reference stream has no picture starts."""
+    channel = Channel("multiplex", 0, 43_000, 25, 1, 1)
+    meter = StreamMeter(channel, compute_declared_descriptor(channel))
+    generator, now_s = random.Random(0), 0.0
+    for index in range(3500):
+        is_picture_start = generator.random() < start_probability
+        now_s = max(now_s, index / 100 + generator.uniform(0, 0.5 if generator.random() < 0.003 else 0.03))
+        meter.record_frame(53_768, is_picture_start and index % 25 == 1, is_picture_start, now_s)
+    assert 43_000 < compute_required_kbps(*compute_channel_load(meter.descriptor), 100.0) < 1.1 * 43_000
