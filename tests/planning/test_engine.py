@@ -135,14 +135,6 @@ def test_lost_origin_keeps_its_trees_for_a_minute_although_its_viewers_end(drive
     assert ORIGIN not in driver.plan.links["source"][driver.plan.links["limit_kbps"] > 0]
 
 
-def test_returned_origin_gets_extra_rate_to_catch_up(driver: EngineDriver) -> None:
-    driver.engine.set_lost(frozenset([ORIGIN]), frozenset())
-    driver.run_for(1)
-    driver.engine.set_lost(frozenset(), frozenset())
-    inspector = driver.settle(0)
-    assert all(inspector.links[key].limit_kbps > 2000 * len(value) for key, value in inspector.link_channels.items())
-
-
 def test_drained_relay_keeps_its_viewers_and_its_old_limits_during_the_move(driver: EngineDriver) -> None:
     old_inspector = driver.settle()
     relay = min(get_relays(old_inspector) - {ORIGIN})

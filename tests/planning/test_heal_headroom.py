@@ -6,7 +6,6 @@ from itertools import product
 import msgspec
 import pytest
 
-from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.model.topology import Topology
 from relaytree.planning.planner import Planner
 from relaytree.planning.tables.saved_state import SavedState, decode_state
@@ -50,15 +49,6 @@ def test_headroom_survives_full_plans_until_the_edges_are_removed() -> None:
     driver.settle(35)
     assert sum_rates_kbps(driver, "reserved_kbps", 0, 2) == 0
     assert not decode_state(driver.plan.planner_state).disconnected_channels
-
-
-def test_rate_for_replay_admits_no_joins_and_ends_when_the_missed_frames_have_expired() -> None:
-    driver = lose_second_site(create_two_sites(), REPLAY_DURATION_S - 0.1)
-    assert sum_rates_kbps(driver, "limit_kbps", 0, 2) > 4 * LOST_RATE_KBPS
-    join_limit_kbps = sum_join_limits_kbps(driver, 0, 2)
-    driver.settle(1)
-    assert sum_rates_kbps(driver, "reserved_kbps", 0, 2) < 2 * LOST_RATE_KBPS
-    assert sum_join_limits_kbps(driver, 0, 2) == join_limit_kbps
 
 
 @pytest.mark.parametrize("has_last_reports", [True, False])

@@ -86,9 +86,13 @@ class PlanInspector:
             assert source not in self.plan.lost_nodes and sites not in self.plan.lost_trunks, f"{link} is lost"
         for (channel, edge), path in self.paths.items():
             assert all(nodes[node].role == "edge" for node in path[:-1]), f"channel {channel} crosses another origin"
-            delay_ms = sum(self.links[key].hop_delay_ms for key in zip(path[1:], path, strict=False))
-            bound_ms = self.topology.channels[channel].delay_bound_ms
-            assert delay_ms <= bound_ms + _DELAY_TOLERANCE_MS, f"channel {channel} takes {delay_ms} ms to edge {edge}"
+            keys = list(zip(path[1:], path, strict=False))
+            delay_ms = sum(self.links[key].fixed_delay_ms for key in keys)
+            slack_ms = self.topology.channels[channel].delay_bound_ms + _DELAY_TOLERANCE_MS - delay_ms
+            assert slack_ms >= 0, f"channel {channel} takes {delay_ms} ms to edge {edge}"
+            for key in (key for key in keys if self.links[key].queue_delay_ms > slack_ms):
+                load = sum(self.loads[channel] for channel in self.link_channels[key])
+                assert compute_required_kbps(*load, slack_ms) <= self.links[key].limit_kbps, f"{key} queues too long"
 
     def find_unprotected_pairs(self) -> set[Pair]:
         """Return the served pairs that have no backup path with capacity after the failure of some other edge."""

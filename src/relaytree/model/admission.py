@@ -8,6 +8,8 @@ from relaytree.model.sizing import Load, compute_required_kbps
 # The planner sums loads and delays in another order than a node, and stores delays as 32-bit floats.
 RATE_TOLERANCE_KBPS = 1.0
 DELAY_TOLERANCE_MS = 0.01
+# Only the frames behind a large burst wait for the whole queue delay of a link.
+TYPICAL_QUEUE_DELAY_MS = 30.0
 NO_LOAD: Load = (0.0, 0.0, 0.0)
 
 
@@ -37,6 +39,16 @@ def is_within_join_limit(link: Link, rate_kbps: float) -> bool:
     return rate_kbps <= link.join_limit_kbps + RATE_TOLERANCE_KBPS
 
 
-def is_within_delay_bound(path_delay_ms: float, delay_bound_ms: float) -> bool:
-    """Return whether a cold join may use a path whose values of `hop_delay_ms` sum to `path_delay_ms`."""
-    return path_delay_ms <= delay_bound_ms + DELAY_TOLERANCE_MS
+def compute_typical_delay_ms(link: Link) -> float:
+    """Return the delay that most frames on `link` stay below."""
+    return min(link.hop_delay_ms, link.fixed_delay_ms + TYPICAL_QUEUE_DELAY_MS)
+
+
+def is_within_delay_bound(link: Link, load: Load, path_delay_ms: float, delay_bound_ms: float) -> bool:
+    """Return whether a cold join may use `link`, whose `load` includes it.
+
+    `path_delay_ms` is the summed `fixed_delay_ms` from the origin to the link's target. Queue delays do not add up, so
+    the rest of the bound must cover only this link's queue, which is shorter than planned if the link has spare rate.
+    """
+    slack_ms = delay_bound_ms + DELAY_TOLERANCE_MS - path_delay_ms
+    return slack_ms >= link.queue_delay_ms or (slack_ms >= 0 and is_admissible(*load, slack_ms, link.limit_kbps))

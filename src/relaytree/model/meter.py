@@ -10,7 +10,13 @@ of this module, so the origin runs it on a list and the simulator compiles it wi
 import math
 from collections.abc import MutableSequence, Sequence
 
-from relaytree.model.sizing import RATE_MARGIN, Descriptor, compute_declared_descriptor
+from relaytree.model.sizing import (
+    POLICED_BURST_S,
+    POLICED_DEVIATION_COUNT,
+    RATE_MARGIN,
+    Descriptor,
+    compute_declared_descriptor,
+)
 from relaytree.model.topology import Channel
 
 RATE_WINDOW_S = 2.0
@@ -24,12 +30,21 @@ _PRIOR_DECAY = 1 - _BIN_DURATION_S / (2 * _PRIOR_WEIGHT_S)
 _PRIOR_BURST_S = 0.8
 _PRIOR_VARIATION = 0.3
 # A burst is this multiple of the 4-norm of the largest picture in each bin.
-_BURST_FACTOR = 3.0
+_BURST_FACTOR = 2.1
 # A rise by `_RAISE_FRACTION` is published at once, and any change by `_REFRESH_FRACTION` at the next refresh.
 _RAISE_FRACTION = 0.4
 _REFRESH_FRACTION = 0.25
 _REFRESH_BIN_COUNT = 120
 _MEAN_SENSITIVITY = 3.0
+# Each time that a stream's age doubles, a change by this fraction is published, which removes the prior's bias.
+_SETTLING_FRACTION = 0.05
+# A picture above this multiple of the burst and of a second's data is ignored, unless another one came recently.
+_OUTLIER_FACTOR, _OUTLIER_INTERVAL_S = 2.0, 30.0
+# The averages restart when the recent rate stays this many deviations above or below the mean for this many bins.
+_STEP_DEVIATION_COUNT, _STEP_BIN_COUNT = 2.0, 100
+_RECENT_WEIGHT = _BIN_DURATION_S / 6.0
+# When a stream has used this share of the burst that policing adds, its deviation rises at once to cover its rate.
+_SURGE_SHARE, _SURGE_DEVIATION_COUNT = 0.3, 3.0
 # The backlog above the declared burst, in seconds at the declared rate, up to which a stream conforms.
 _CONFORMANCE_TOLERANCE_S = 0.06
 # A stream is variable once this many pictures other than keyframes differed from the previous one by this factor.
@@ -58,8 +73,13 @@ _VARIABLE_SIZE_RATIO = 1.2
     _RATE_SUM,
     _VARIANCE_SUM,
     _BURST_POWER_SUM,
+    _PRIOR_KBPS,
+    _POLICED_BACKLOG_KBIT,
+    _OUTLIER_TIMEOUT_S,
+    _STEP_BINS,
+    _RECENT_KBPS,
     _FIRST_BIN,
-) = range(21)
+) = range(26)
 METER_FIELD_COUNT = _FIRST_BIN + _BIN_COUNT
 
 
@@ -69,7 +89,8 @@ def create_meter(channel: Channel, descriptor: Descriptor | None = None) -> list
     descriptor = descriptor or declared
     meter[:3] = descriptor.mean_kbps, descriptor.burst_kbit, descriptor.deviation_kbps
     meter[_DECLARED_KBPS], meter[_DECLARED_BURST_KBIT] = declared.mean_kbps, declared.burst_kbit
-    meter[_MIN_PICTURE_KBIT] = declared.mean_kbps / channel.fps / 10
+    meter[_PRIOR_KBPS], meter[_MIN_PICTURE_KBIT] = declared.mean_kbps, declared.mean_kbps / channel.fps / 10
+    meter[_RECENT_KBPS] = declared.mean_kbps
     # The offset keeps the pictures of common frame rates off the boundaries of the bins.
     meter[_PRIOR_S], meter[_BIN_ELAPSED_S] = _PRIOR_WEIGHT_S, 0.001
     return meter
@@ -86,58 +107,91 @@ def record_frame(meter: MutableSequence[float], size_kbit: float, interval_s: fl
     `size_kbit` includes the link headers. `interval_s` is the stream time since the previous frame, without the
     publisher's jitter: 1 / fps for the next picture, and 0 for a further part of the same picture.
     """
+    if interval_s <= 0:
+        meter[_PICTURE_KBIT] += size_kbit
+        meter[_IS_KEYFRAME] += is_keyframe
+        return False
+
+    # The previous picture is complete.
+    picture_kbit, was_keyframe = meter[_PICTURE_KBIT], meter[_IS_KEYFRAME] > 0
+    meter[_PICTURE_KBIT], meter[_IS_KEYFRAME] = size_kbit, 1.0 * is_keyframe
     declared_kbps, declared_burst_kbit = meter[_DECLARED_KBPS], meter[_DECLARED_BURST_KBIT]
-    was_variable = meter[_VARIABLE_COUNT] >= _VARIABLE_PICTURE_COUNT
-    if interval_s > 0:
-        picture_kbit, previous_kbit = meter[_PICTURE_KBIT], meter[_PREVIOUS_PICTURE_KBIT]
-        if meter[_IS_KEYFRAME] == 0:
+    meter[_OUTLIER_TIMEOUT_S] -= interval_s
+    if picture_kbit > _OUTLIER_FACTOR * max(meter[BURST_KBIT], meter[MEAN_KBPS]):
+        picture_kbit, was_keyframe = picture_kbit * (meter[_OUTLIER_TIMEOUT_S] > 0), True
+        meter[_OUTLIER_TIMEOUT_S] = _OUTLIER_INTERVAL_S
+    is_variable = was_variable = meter[_VARIABLE_COUNT] >= _VARIABLE_PICTURE_COUNT
+    if not was_variable:
+        if not was_keyframe:
+            previous_kbit, meter[_PREVIOUS_PICTURE_KBIT] = meter[_PREVIOUS_PICTURE_KBIT], picture_kbit
             threshold_kbit = max(_VARIABLE_SIZE_RATIO * min(picture_kbit, previous_kbit), meter[_MIN_PICTURE_KBIT])
             meter[_VARIABLE_COUNT] += previous_kbit > 0 and max(picture_kbit, previous_kbit) > threshold_kbit
-            meter[_PREVIOUS_PICTURE_KBIT] = picture_kbit
-        meter[_PICTURE_KBIT] = meter[_IS_KEYFRAME] = 0.0
-    backlog_kbit = max(meter[_DECLARED_BACKLOG_KBIT] - declared_kbps * RATE_MARGIN * interval_s, 0.0) + size_kbit
-    meter[_DECLARED_BACKLOG_KBIT] = backlog_kbit
-    if backlog_kbit > declared_burst_kbit + declared_kbps * _CONFORMANCE_TOLERANCE_S:
-        meter[_VARIABLE_COUNT] += _VARIABLE_PICTURE_COUNT
-    is_variable = meter[_VARIABLE_COUNT] >= _VARIABLE_PICTURE_COUNT
+        backlog_kbit = meter[_DECLARED_BACKLOG_KBIT] + picture_kbit
+        if backlog_kbit > declared_burst_kbit + declared_kbps * _CONFORMANCE_TOLERANCE_S:
+            meter[_VARIABLE_COUNT] = _VARIABLE_PICTURE_COUNT
+        meter[_DECLARED_BACKLOG_KBIT] = max(backlog_kbit - declared_kbps * RATE_MARGIN * interval_s, 0.0)
+        is_variable = meter[_VARIABLE_COUNT] >= _VARIABLE_PICTURE_COUNT
+    policed_kbps = meter[MEAN_KBPS] * RATE_MARGIN + POLICED_DEVIATION_COUNT * meter[DEVIATION_KBPS]
+    meter[_POLICED_BACKLOG_KBIT] = max(meter[_POLICED_BACKLOG_KBIT] + picture_kbit - policed_kbps * interval_s, 0.0)
+    meter[_BIN_PEAK_KBIT] = max(meter[_BIN_PEAK_KBIT], picture_kbit)
+    meter[_FIRST_BIN + int(meter[_BIN_INDEX]) % _BIN_COUNT] += picture_kbit
+    meter[_WINDOW_KBIT] += picture_kbit
+    # A pause of the publisher says nothing about the rate after it.
+    meter[_BIN_ELAPSED_S] += interval_s if interval_s <= RATE_WINDOW_S else _BIN_DURATION_S
+    if meter[_BIN_ELAPSED_S] < _BIN_DURATION_S and is_variable == was_variable:
+        return False
 
-    is_due, is_refresh_due = is_variable and not was_variable, False
-    meter[_BIN_ELAPSED_S] += min(interval_s, RATE_WINDOW_S)  # A pause says nothing about the rate after it.
+    # Each complete bin adds one sample to the averages.
+    rate_kbps, min_change = meter[_WINDOW_KBIT] / RATE_WINDOW_S, math.inf
     while meter[_BIN_ELAPSED_S] >= _BIN_DURATION_S:
         meter[_BIN_ELAPSED_S] -= _BIN_DURATION_S
         meter[_BIN_INDEX] += 1
-        bin_index = int(meter[_BIN_INDEX])
+        bin_index, rate_kbps = int(meter[_BIN_INDEX]), meter[_WINDOW_KBIT] / RATE_WINDOW_S
         if bin_index >= _BIN_COUNT:
-            rate_kbps = meter[_WINDOW_KBIT] / RATE_WINDOW_S
-            meter[_PRIOR_S] *= _PRIOR_DECAY
-            meter[_WEIGHT_S] = meter[_WEIGHT_S] * _DECAY + _BIN_DURATION_S
+            error_kbps, weight_s = rate_kbps - meter[MEAN_KBPS], meter[_WEIGHT_S] * _DECAY + _BIN_DURATION_S
+            meter[_PRIOR_S], meter[_WEIGHT_S] = meter[_PRIOR_S] * _PRIOR_DECAY, weight_s
             meter[_RATE_SUM] = meter[_RATE_SUM] * _DECAY + _BIN_DURATION_S * rate_kbps
-            meter[_VARIANCE_SUM] = meter[_VARIANCE_SUM] * _DECAY + _BIN_DURATION_S * (rate_kbps - meter[MEAN_KBPS]) ** 2
+            meter[_VARIANCE_SUM] = meter[_VARIANCE_SUM] * _DECAY + _BIN_DURATION_S * error_kbps**2
             meter[_BURST_POWER_SUM] = meter[_BURST_POWER_SUM] * _DECAY + _BIN_DURATION_S * meter[_BIN_PEAK_KBIT] ** 4
+            meter[_RECENT_KBPS] += (rate_kbps - meter[_RECENT_KBPS]) * _RECENT_WEIGHT
+            variance = min(meter[_VARIANCE_SUM] / weight_s, (_PRIOR_VARIATION * meter[MEAN_KBPS]) ** 2)
+            is_far = (meter[_RECENT_KBPS] - meter[MEAN_KBPS]) ** 2 > _STEP_DEVIATION_COUNT**2 * variance
+            meter[_STEP_BINS] = (meter[_STEP_BINS] + 1) * is_far
+            if meter[_STEP_BINS] == _STEP_BIN_COUNT:
+                meter[_PRIOR_KBPS], meter[_PRIOR_S], meter[_STEP_BINS] = meter[_RECENT_KBPS], _PRIOR_WEIGHT_S, 0.0
+                meter[_WEIGHT_S] = meter[_RATE_SUM] = meter[_VARIANCE_SUM] = meter[_BURST_POWER_SUM] = 0.0
+                min_change = _SETTLING_FRACTION
         meter[_WINDOW_KBIT] -= meter[_FIRST_BIN + bin_index % _BIN_COUNT]
         meter[_FIRST_BIN + bin_index % _BIN_COUNT] = meter[_BIN_PEAK_KBIT] = 0.0
-        is_due, is_refresh_due = True, is_refresh_due or bin_index % _REFRESH_BIN_COUNT == 0
-    meter[_PICTURE_KBIT] += size_kbit
-    meter[_IS_KEYFRAME] += is_keyframe
-    meter[_BIN_PEAK_KBIT] = max(meter[_BIN_PEAK_KBIT], meter[_PICTURE_KBIT])
-    meter[_FIRST_BIN + int(meter[_BIN_INDEX]) % _BIN_COUNT] += size_kbit
-    meter[_WINDOW_KBIT] += size_kbit
-    if not is_due:
-        return False
+        if bin_index % _REFRESH_BIN_COUNT == 0:
+            refresh_count = bin_index // _REFRESH_BIN_COUNT
+            min_change = _REFRESH_FRACTION if refresh_count & (refresh_count - 1) else _SETTLING_FRACTION
 
     mean_kbps, burst_kbit, deviation_kbps = declared_kbps, declared_burst_kbit, 0.0
     if is_variable:
-        prior_s, weight_s = meter[_PRIOR_S], meter[_PRIOR_S] + meter[_WEIGHT_S]
-        prior_burst_power = max(_PRIOR_BURST_S * declared_kbps, declared_burst_kbit) ** 4
-        prior_variance = (_PRIOR_VARIATION * declared_kbps) ** 2
-        mean_kbps = (meter[_RATE_SUM] + prior_s * declared_kbps) / weight_s
-        burst_kbit = ((_BURST_FACTOR**4 * meter[_BURST_POWER_SUM] + prior_s * prior_burst_power) / weight_s) ** 0.25
-        deviation_kbps = math.sqrt((meter[_VARIANCE_SUM] + prior_s * prior_variance) / weight_s)
+        prior_kbps, prior_s, weight_s = meter[_PRIOR_KBPS], meter[_PRIOR_S], meter[_PRIOR_S] + meter[_WEIGHT_S]
+        prior_burst_power = max(_PRIOR_BURST_S * prior_kbps, declared_burst_kbit) ** 4
+        mean_kbps = max((meter[_RATE_SUM] + prior_s * prior_kbps) / weight_s, 1.0)
+        burst_kbit = ((_BURST_FACTOR**4 * meter[_BURST_POWER_SUM] + prior_s * prior_burst_power) / weight_s + 1) ** 0.25
+        deviation_kbps = math.sqrt((meter[_VARIANCE_SUM] + prior_s * (_PRIOR_VARIATION * prior_kbps) ** 2) / weight_s)
+        # A stream may return to its declared rate at any time without being policed.
+        deviation_kbps = max(deviation_kbps, (declared_kbps - mean_kbps) / POLICED_DEVIATION_COUNT)
+        surge_kbit = meter[_POLICED_BACKLOG_KBIT] - max(burst_kbit, meter[BURST_KBIT])
+        if surge_kbit > _SURGE_SHARE * POLICED_BURST_S * deviation_kbps:
+            rate_kbps = max(rate_kbps, mean_kbps) + surge_kbit / RATE_WINDOW_S
+            deviation_kbps = max(deviation_kbps, (rate_kbps - mean_kbps) / _SURGE_DEVIATION_COUNT)
+        # The published deviation does not fall while the rate still requires it.
+        deviation_kbps = max(
+            deviation_kbps, min(meter[DEVIATION_KBPS], (rate_kbps - mean_kbps) / _SURGE_DEVIATION_COUNT)
+        )
     mean_change = _MEAN_SENSITIVITY * (mean_kbps / meter[MEAN_KBPS] - 1)
     burst_change = burst_kbit / meter[BURST_KBIT] - 1
     deviation_change = (deviation_kbps - meter[DEVIATION_KBPS]) / max(meter[DEVIATION_KBPS], mean_kbps / 100)
     rise, fall = max(mean_change, burst_change, deviation_change), -min(mean_change, burst_change, deviation_change)
-    if rise <= _RAISE_FRACTION and not (is_refresh_due and max(rise, fall) > _REFRESH_FRACTION):
+    if max(rise, fall) > min_change:
+        meter[MEAN_KBPS] = meter[BURST_KBIT] = meter[DEVIATION_KBPS] = 0.0
+    elif rise <= _RAISE_FRACTION:
         return False
-    meter[MEAN_KBPS], meter[BURST_KBIT], meter[DEVIATION_KBPS] = mean_kbps, burst_kbit, deviation_kbps
+    meter[MEAN_KBPS], meter[BURST_KBIT] = mean_kbps, max(burst_kbit, meter[BURST_KBIT])
+    meter[DEVIATION_KBPS] = max(deviation_kbps, meter[DEVIATION_KBPS])
     return True

@@ -25,13 +25,20 @@ REPLAY_DURATION_S = 3.0
 
 KBIT_PER_BYTE = 0.008
 _BURST_SIZE_KBIT = BURST_SIZE_BYTES * KBIT_PER_BYTE
-# A link's rate covers this many standard deviations of its summed rate.
-_RATE_DEVIATION_COUNT = 4.0
+# A link must absorb the largest excess over its mean rate in two windows. In the short one, that is a multiple of the
+# burst, which grows with the deviation from the periodic to the variable factor, and some seconds at one deviation.
+_SHORT_WINDOW_S, _SHORT_DEVIATION_S = 0.57, 2.0
+_PERIODIC_BURST_FACTOR, _VARIABLE_BURST_FACTOR, _VARIABLE_BURST_S = 1.5, 3.0, 9.0
+# In the long one, the rate is this many deviations above the mean.
+_LONG_WINDOW_S, _LONG_DEVIATION_COUNT = 16.0, 3.3
+# Every link of a path may queue for this share of the path's slack. Relays forward fragments at once, so a burst waits
+# only on the slowest link, and the links of a path rarely have long queues at the same time.
+_QUEUE_SLACK_FRACTION, _MAX_QUEUE_DELAY_MS, _QUEUE_DELAY_STEP_MS = 0.46, 150.0, 10.0
 # Bursts count in this unit, and up to this size, so that their fourth powers sum to an exact integer below 2^53.
 _BURST_UNIT_KBIT, _MAX_BURST_KBIT = 32.0, 65536.0
 # Policing allows this many deviations above the mean rate, and this long at one deviation above the burst.
-_POLICED_DEVIATION_COUNT = 4.0
-_POLICED_BURST_S = 8.0
+POLICED_DEVIATION_COUNT = 4.0
+POLICED_BURST_S = 8.0
 
 # The mean rate in kbit/s, the fourth power of the burst, and the variance of the rate. The last two are integers:
 # otherwise the rounding error that a large channel leaves when it is subtracted could exceed a small channel's value.
@@ -66,8 +73,8 @@ def compute_declared_descriptor(channel: Channel) -> Descriptor:
 def compute_envelope(descriptor: Descriptor) -> Envelope:
     """Return the token bucket to which the origin polices a channel with `descriptor`."""
     return Envelope(
-        rate_kbps=descriptor.mean_kbps + _POLICED_DEVIATION_COUNT * descriptor.deviation_kbps,
-        burst_bytes=(descriptor.burst_kbit + _POLICED_BURST_S * descriptor.deviation_kbps) / KBIT_PER_BYTE,
+        rate_kbps=descriptor.mean_kbps + POLICED_DEVIATION_COUNT * descriptor.deviation_kbps,
+        burst_bytes=(descriptor.burst_kbit + POLICED_BURST_S * descriptor.deviation_kbps) / KBIT_PER_BYTE,
     )
 
 
@@ -88,10 +95,28 @@ def compute_burst_kbit(load: Load) -> float:
 def compute_required_kbps(rate_kbps: float, burst_power: float, variance: float, queue_delay_ms: float) -> float:
     """Return the reservation at which a link with this summed `Load` queues for about `queue_delay_ms` at most.
 
-    The limit is exact for one periodic channel, and statistical for independent ones. The result never falls when a
+    The limit holds for one periodic channel, and statistically for independent ones. The result never falls when a
     channel is added or `queue_delay_ms` is lowered. journal/link-sizing.md has the calibration.
     """
     burst_kbit = _BURST_UNIT_KBIT * math.sqrt(math.sqrt(max(burst_power, 0.0)))
-    burst_kbps = (burst_kbit - _BURST_SIZE_KBIT) / (BURST_DURATION_S + queue_delay_ms / 1000)
-    steady_kbps = rate_kbps * RATE_MARGIN + _THIN_LINK_MARGIN * math.sqrt(1000 * max(rate_kbps, 0.0))
-    return max(burst_kbps, steady_kbps + _RATE_DEVIATION_COUNT * math.sqrt(max(variance, 0.0))) + HEARTBEAT_KBPS
+    deviation_kbps, rate_kbps = math.sqrt(max(variance, 0.0)), max(rate_kbps, 0.0)
+    buffer_s = BURST_DURATION_S + queue_delay_ms / 1000
+    buffer_kbit = _BURST_SIZE_KBIT + rate_kbps * buffer_s
+    short_kbit = _SHORT_DEVIATION_S * deviation_kbps + min(
+        _PERIODIC_BURST_FACTOR * burst_kbit + _VARIABLE_BURST_S * deviation_kbps, _VARIABLE_BURST_FACTOR * burst_kbit
+    )
+    excess_kbps = max(
+        (burst_kbit - buffer_kbit) / buffer_s,
+        (short_kbit - buffer_kbit) / (_SHORT_WINDOW_S + buffer_s),
+        (_LONG_DEVIATION_COUNT * deviation_kbps * _LONG_WINDOW_S - buffer_kbit) / (_LONG_WINDOW_S + buffer_s),
+        rate_kbps * (RATE_MARGIN - 1) + _THIN_LINK_MARGIN * math.sqrt(1000 * rate_kbps),
+    )
+    return rate_kbps + excess_kbps + HEARTBEAT_KBPS
+
+
+def compute_queue_allowance_ms(slack_ms: float) -> float:
+    """Return the queue delay for each link of a path whose delay without queueing is `slack_ms` below its bound."""
+    allowance_ms = min(_QUEUE_SLACK_FRACTION * slack_ms, _MAX_QUEUE_DELAY_MS)
+    # A change of a link's queue delay needs the sender's acknowledgement, so long delays change in steps.
+    step_ms = _QUEUE_DELAY_STEP_MS if allowance_ms > 5 * _QUEUE_DELAY_STEP_MS else 1.0
+    return step_ms * math.floor(allowance_ms / step_ms)

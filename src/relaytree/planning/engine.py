@@ -217,7 +217,7 @@ class PlanningEngine:
         overlap_s = max(expiry_s, self._last_run_s + _CAUSE_DELAYS_S["headroom"])
         timers_s = [self._full_plan_s, self._event_s, self._surge_s, self._relief_end_s, overlap_s]
         timers_s += [self._unadmitted_pairs.get_deadline_s(), self._planner.slow_links.deadline_s]
-        timers_s += [self._planner.lost_origins.get_deadline_s(), self._planner.disconnected_pairs.replay_deadline_s]
+        timers_s.append(self._planner.lost_origins.get_deadline_s())
         timers_s.append(self._next_relief_s if self._is_relief_deferred else math.inf)
         timers_s.append(max(self._refill_s, self._get_cause_deadline_s({self._get_release_cause()})))
         return float(min(self._get_cause_deadline_s(self._causes), *timers_s))
@@ -403,9 +403,6 @@ class PlanningEngine:
             self._is_headroom_stale, self._sizing_deadline_s, is_sized = False, math.inf, True
         if is_sized:
             self._next_sizing_s = now_s + is_large * branch_count / _SIZED_BRANCHES_PER_S
-        if now_s >= planner.disconnected_pairs.replay_deadline_s:
-            planner.update_heal_headroom()
-            causes.add("headroom")
         return is_sized
 
     def _postpone_sizing(self, causes: set[str], now_s: float) -> bool:
@@ -514,6 +511,7 @@ def compile_kernels() -> None:
     engine = PlanningEngine(create_empty_plan(topology))
     engine.update_demand(np.array([0]), np.array([1]), np.array([1]))
     engine.compute_plan(0.0)
+    engine.set_descriptors({0: Descriptor(1000.0, 400.0, 100.0)})
     engine.handle_report(NodeReport(node=1, incarnation=0, epoch=1, blocked_channels=[0]))
     for now_s in (1.0, 2.0):
         engine.compute_plan(now_s)

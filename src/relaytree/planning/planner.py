@@ -8,7 +8,8 @@ from numpy.typing import NDArray
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Plan
 from relaytree.model.topology import Topology
-from relaytree.planning.capacity.headroom import iterate_join_headroom, iterate_protection, size_heal_headroom
+from relaytree.planning.capacity.joins import iterate_join_headroom, size_heal_headroom
+from relaytree.planning.capacity.protection import iterate_protection
 from relaytree.planning.capacity.reservations import find_short_links, restore_reservations
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.demand.descriptors import ChannelDescriptors
@@ -53,7 +54,7 @@ class Planner:
         )
         self._saved_state, self._encoded_state = decode_state(saved_plan.planner_state), saved_plan.planner_state
         retained_nodes = self._saved_state.retained_nodes
-        self.lost_origins = LostOrigins(self.network, self.demand, self.editor, saved_plan.lost_nodes, retained_nodes)
+        self.lost_origins = LostOrigins(self.network, self.demand, saved_plan.lost_nodes, retained_nodes)
         self.disconnected_pairs = DisconnectedPairs(self.network, self.graph, self._saved_state.disconnected_channels)
         self.slow_links = SlowLinks(self.network, self._saved_state.slow_resources)
         self.standby_plane = StandbyPlane(self.network, self.graph, settings, self._saved_state)
@@ -147,7 +148,6 @@ class Planner:
         self.serve_changed_demand()
         if is_plane_changed:
             self.editor.complete_routes(other_channels)
-        self.editor.widen_interrupted_paths(damaged_channels)
 
     def _invalidate_default_routes(self, old_nodes: Records, old_standby_sources: NDArray[np.uint16]) -> None:
         state, nodes = self.network.state, self.network.state.nodes

@@ -6,6 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from relaytree.model.sizing import Descriptor, compute_channel_load
 from relaytree.node.forwarding.channel_table import ChannelTable
 from relaytree.node.io import tick
 from relaytree.node.links.fragments import FragmentAssembler
@@ -138,7 +139,7 @@ def test_large_replayed_frame_does_not_delay_a_live_frame():
 def test_replay_leaves_the_tokens_for_a_keyframe(repair_duration_s):
     connection, keyframe = AuditedConnection(), encode_frame(0, 0, 1, 2, 0, bytes(30_000))
     shaper = create_shaper(connection, 1000)
-    shaper.set_load((1000, len(keyframe) / 125, (len(keyframe) / 125) ** 2))
+    shaper.set_load(compute_channel_load(Descriptor(1000, len(keyframe) / 125, 0)))
     shaper.add_background_frame(BackgroundQueue({1: encode_frame(0, 0, 0, 1, 0, bytes(1 << 20))}), 1, repair_duration_s)
     shaper.flush(0.0)
     assert len(connection.data) > 25_000  # The rest of the bucket is not left unused.

@@ -55,7 +55,7 @@ def create_update(
 def compute_limit_kbps(channel: Channel, channel_count: int = 1) -> int:
     """Return the lowest limit that admits `channel_count` channels like `channel`."""
     load = add_load(NO_LOAD, compute_channel_load(compute_declared_descriptor(channel)), channel_count)
-    return compute_link_requirement_kbps(Link(0, 0, 0, 0, 0, QUEUE_DELAY_MS, HOP_DELAY_MS), load)
+    return compute_link_requirement_kbps(Link(0, 0, 0, 0, 0, QUEUE_DELAY_MS, QUEUE_DELAY_MS + HOP_DELAY_MS), load)
 
 
 def draw_tree(generator: random.Random, node_count: int) -> Parents:
@@ -109,7 +109,7 @@ class Overlay:
             limits_kbps = dict.fromkeys(get_route_links(routes), limits_kbps)
         self.routes = routes
         for key in sorted(self.links.keys() | limits_kbps.keys()):
-            link = self.links.get(key, Link(*key, 0, 0, 0, QUEUE_DELAY_MS, HOP_DELAY_MS))
+            link = self.links.get(key, Link(*key, 0, 0, 0, QUEUE_DELAY_MS, QUEUE_DELAY_MS + HOP_DELAY_MS))
             limit_kbps = limits_kbps.get(key, 0)
             if limit_kbps < link.limit_kbps:
                 self._lowering_epochs[key] = self.epoch + 1

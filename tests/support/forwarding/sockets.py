@@ -49,7 +49,7 @@ def apply_plan(
 ) -> None:
     """Adopt the next epoch, in which each link of `routes` has `limit_kbps`. The node's earlier links stay reserved."""
     keys = get_route_links(routes)
-    links = [Link(*key, limit_kbps, limit_kbps, limit_kbps, 50.0, 20.0) for key in keys]
+    links = [Link(*key, limit_kbps, limit_kbps, limit_kbps, 50.0, 70.0) for key in keys]
     old_links = [*node.plan.incoming_links.values(), *node.plan.outgoing_links.values()]
     links += [link._replace(limit_kbps=0, join_limit_kbps=0) for link in old_links if link[:2] not in keys]
     index, epoch = int(node.plan.name.removeprefix("node-")), (node.plan.epoch or 0) + 1

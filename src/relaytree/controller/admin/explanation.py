@@ -13,7 +13,7 @@ from relaytree.planning.bill import LinkPricing
 class Hop(msgspec.Struct, frozen=True):
     source: str
     target: str
-    delay_ms: float  # Predicted propagation, scheduling and queueing delay.
+    delay_ms: float  # Predicted propagation and scheduling delay. The hop with the longest queue includes that.
     price_per_mbps: float
     cost: float  # Per month, of the channel's mean rate on this hop.
     reserved_mbps: float  # Of the whole link.
@@ -68,6 +68,7 @@ def _trace_path(plan: Plan, channel: int, edge: int, is_backup: bool) -> list[Ho
     parents = compute_parents(plan, np.array([channel]), is_backup)[0].tolist()
     mean_kbps = plan.get_descriptor(channel).mean_kbps
     hops: list[Hop] = []
+    queue_delays_ms = []
     node = edge
     while node != topology.channels[channel].origin:
         if parents[node] == NO_NODE or len(hops) > len(parents):
@@ -79,6 +80,10 @@ def _trace_path(plan: Plan, channel: int, edge: int, is_backup: bool) -> list[Ho
         price = float(pricing.compute_costs(rows["source"], rows["target"], np.array([1000]))[0])
         names = topology.nodes[link.source].name, topology.nodes[node].name
         cost = price * mean_kbps / 1000
-        hops.append(Hop(*names, round(link.hop_delay_ms, 2), price, cost, link.reserved_kbps / 1000))
+        hops.append(Hop(*names, round(link.fixed_delay_ms, 2), price, cost, link.reserved_kbps / 1000))
+        queue_delays_ms.append(link.queue_delay_ms)
         node = link.source
+    if hops:
+        index = int(np.argmax(queue_delays_ms))
+        hops[index] = msgspec.structs.replace(hops[index], delay_ms=hops[index].delay_ms + queue_delays_ms[index])
     return hops[::-1]

@@ -61,7 +61,7 @@ class DownstreamManager:
 
     def apply_row(self, link: OutgoingLink, row: Link, have_envelopes_changed: bool) -> None:
         """Adopt the link's row of a new epoch. Admitted subscriptions stay, whatever the new limit."""
-        if row.hop_delay_ms != link.row.hop_delay_ms:
+        if row.fixed_delay_ms != link.row.fixed_delay_ms:
             for downstream in link.downstreams.values():
                 downstream.channel.notified_delay_ms = None
                 self._node.mark_changed(downstream.channel)
@@ -103,7 +103,7 @@ class DownstreamManager:
             return
         channel.path_state, channel.notified_delay_ms = state, channel.delay_ms
         for downstream in channel.get_granted_downstreams():
-            delay_ms = channel.delay_ms + downstream.link.row.hop_delay_ms
+            delay_ms = channel.delay_ms + downstream.link.row.fixed_delay_ms
             change_ms = delay_ms - downstream.notified_delay_ms
             if is_forced or not -DELAY_DECREASE_THRESHOLD_MS < change_ms < DELAY_INCREASE_THRESHOLD_MS:
                 downstream.notified_delay_ms = delay_ms
@@ -225,9 +225,11 @@ class DownstreamManager:
 
     def _grant_subscription(self, downstream: Downstream) -> None:
         node, channel, link = self._node, downstream.channel, downstream.link
-        delay_ms = downstream.notified_delay_ms = channel.delay_ms + link.row.hop_delay_ms
+        delay_ms = downstream.notified_delay_ms = channel.delay_ms + link.row.fixed_delay_ms
         bound_ms = node.plan.directory.channels[channel.index].delay_bound_ms
-        if downstream.kind is RequestKind.JOIN and not admission.is_within_delay_bound(delay_ms, bound_ms):
+        is_join = downstream.kind is RequestKind.JOIN
+        if is_join and not admission.is_within_delay_bound(link.row, link.load, delay_ms, bound_ms):
+            delay_ms += link.row.queue_delay_ms
             message = f"the path through {node.plan.name} takes {delay_ms:.1f} ms; delay_bound_ms is {bound_ms:g}"
             self.refuse_downstream(downstream, Refusal("delay", message))
             return

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import Protocol
 
-from relaytree.model.admission import NO_LOAD
+from relaytree.model.admission import NO_LOAD, compute_typical_delay_ms
 from relaytree.model.node_plan import NO_NODE, Link, NodePlan
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import REPLAY_DURATION_S, Load
@@ -76,7 +76,7 @@ class IncomingLink:
     @property
     def answer_delay_s(self) -> float:
         """The time from a request to the first byte of its answer; a handshake adds two round trips."""
-        return self.row.hop_delay_ms / 1000 * (6 if self.connection is None else 2)
+        return compute_typical_delay_ms(self.row) / 1000 * (6 if self.connection is None else 2)
 
     def reset_connection(self) -> None:
         self.connection, self.is_silent, self.min_round_trip_ms = None, False, math.inf

@@ -3,6 +3,7 @@
 import statistics
 from collections.abc import Sequence
 
+from relaytree.model.admission import compute_typical_delay_ms
 from relaytree.model.refusal import Refusal
 from relaytree.node.forwarding import frames
 from relaytree.node.forwarding.state import IncomingLink, NodeState, Phase
@@ -155,7 +156,7 @@ class IncomingLinkManager:
         link.delay_samples_ms.append(round_trip_ms - link.min_round_trip_ms / 2)
         del link.delay_samples_ms[:-DELAY_SAMPLE_COUNT]
         delay_ms = statistics.median(link.delay_samples_ms)
-        if len(link.delay_samples_ms) == DELAY_SAMPLE_COUNT and delay_ms > link.row.hop_delay_ms:
+        if len(link.delay_samples_ms) == DELAY_SAMPLE_COUNT and delay_ms > compute_typical_delay_ms(link.row):
             self._node.slow_links[link] = delay_ms
         else:
             self._node.slow_links.pop(link, None)

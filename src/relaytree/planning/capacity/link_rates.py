@@ -25,11 +25,11 @@ from relaytree.planning.tables.state import (
     to_int,
 )
 
-# The stages up to `_RESUME` divide the capacities among the limits, and the others divide them again among the
+# The stages up to `_HEAL` divide the capacities among the limits, and the others divide them again among the
 # reservations. The requests of `REQUIRED` and `RESERVED` are granted already.
-STAGE_COUNT = 15
-REQUIRED, _FLOOR, _PROTECTION, _MIN_REPLAY, _JOIN, _LEASE, _REPLAY, _HEAL, _RESUME = range(9)
-RESERVED, _RAISE, _HEADROOM, _SHORTER_QUEUE, _HEAL_RESERVATION, _RESUME_RESERVATION = range(_RESUME + 1, STAGE_COUNT)
+STAGE_COUNT = 13
+REQUIRED, _FLOOR, _PROTECTION, _MIN_REPLAY, _JOIN, _LEASE, _REPLAY, _HEAL = range(8)
+RESERVED, _RAISE, _HEADROOM, _SHORTER_QUEUE, _HEAL_RESERVATION = range(_HEAL + 1, STAGE_COUNT)
 # A viewer waits for a replay, so up to this multiple of a link's traffic, it precedes the other links' join headroom.
 _MIN_REPLAY_FACTOR = 2.0
 # Headroom for a heal leaves the rest of a resource free, so that most raises need not wait for its release.
@@ -112,8 +112,9 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     target_kbps += _grant_rate(inputs, link, requests_kbps, _LEASE, lease_kbps - target_kbps)
     join_limit_kbps = target_kbps  # Without failure spare, joins may use all but the temporary rate for replay.
     has_spare = protection_kbps + floor_kbps > 0
+    planned_rate_kbps = np.ceil(link.rate_kbps + (join_kbps + 1) / (full_join_kbps + 1) * headroom.join_rate_kbps)
     if has_spare:
-        join_limit_kbps = np.ceil(link.rate_kbps + (join_kbps + 1) / (full_join_kbps + 1) * headroom.join_rate_kbps)
+        join_limit_kbps = planned_rate_kbps
     target_kbps += min(min_replay_kbps, max(replay_kbps - target_kbps, 0.0))
     target_kbps += _grant_rate(inputs, link, requests_kbps, _REPLAY, replay_kbps - target_kbps)
     max_heal_kbps = math.inf if is_joinable else 0.0
@@ -121,9 +122,6 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
         max_heal_kbps = min(max_heal_kbps, _MAX_UNRELEASABLE_SHARE * inputs.hops[link.hop].capacity_kbps)
     full_heal_kbps = np.ceil(to_float(headroom.heal_kbps))
     heal_kbps = _grant_rate(inputs, link, requests_kbps, _HEAL, min(full_heal_kbps, max_heal_kbps))
-    # A replay has low priority, so it can use the link's other headroom too.
-    resume_kbps = link.rate_kbps + headroom.resume_kbps - target_kbps - heal_kbps if headroom.resume_kbps > 0 else 0.0
-    resume_kbps = _grant_rate(inputs, link, requests_kbps, _RESUME, min(resume_kbps, max_heal_kbps - heal_kbps))
 
     requests_kbps[RESERVED] = reserved_kbps = ledger.reserved_kbps
     reserved_kbps += _grant_rate(inputs, link, requests_kbps, _RAISE, required_kbps - reserved_kbps)
@@ -136,8 +134,12 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     grown_kbps = 0.0
     if queue_delay_ms < ledger.queue_delay_ms:
         growth = (_BURST_DURATION_MS + ledger.queue_delay_ms) / (_BURST_DURATION_MS + queue_delay_ms)
-        grown_kbps = math.ceil(growth * ledger.limit_kbps)
-    reserved_kbps += _grant_rate(inputs, link, requests_kbps, _SHORTER_QUEUE, grown_kbps - reserved_kbps)
+        grown_kbps = math.ceil(growth * ledger.reserved_kbps)
+    missing_kbps = grown_kbps - reserved_kbps
+    if _grant_rate(inputs, link, requests_kbps, _SHORTER_QUEUE, missing_kbps) >= missing_kbps:
+        reserved_kbps = max(reserved_kbps, grown_kbps)
+    else:  # The planned channels have the rate for the shorter queue already, and joins must leave it to them.
+        queue_delay_ms, join_limit_kbps, has_spare = to_float(ledger.queue_delay_ms), planned_rate_kbps, True
     target_kbps += heal_kbps
     missing_kbps = min(target_kbps - reserved_kbps, heal_kbps)
     reserved_kbps += _grant_rate(inputs, link, requests_kbps, _HEAL_RESERVATION, missing_kbps)
@@ -145,9 +147,6 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     if headroom.heal_rate_kbps > 0 and heal_kbps >= 0 and join_kbps == full_join_kbps:
         heal_rate_kbps = np.floor((heal_kbps + 1) / (full_heal_kbps + 1) * np.ceil(headroom.heal_rate_kbps))
         join_limit_kbps += heal_rate_kbps if has_spare else heal_kbps
-    target_kbps += resume_kbps
-    missing_kbps = min(target_kbps - reserved_kbps, resume_kbps)
-    reserved_kbps += _grant_rate(inputs, link, requests_kbps, _RESUME_RESERVATION, missing_kbps)
     return _LinkRates(
         required_kbps,
         floor_kbps,
@@ -196,7 +195,7 @@ def divide_capacities(
             for resource in (to_int(link.source), inputs.node_count + link.hop):
                 granted_kbps[resource] += previous_kbps
                 requested_kbps[resource] += requests_kbps[stage]
-        utilization = MAX_HEAL_UTILIZATION if stage in (_HEAL, _RESUME) else 1.0
+        utilization = MAX_HEAL_UTILIZATION if stage == _HEAL else 1.0
         for resource, capacity_kbps in enumerate(capacities_kbps):
             free_kbps = max(utilization * capacity_kbps - granted_kbps[resource], 0.0)
             if requested_kbps[resource] > free_kbps:

@@ -3,14 +3,30 @@
 from collections.abc import Mapping
 
 import numpy as np
+from numpy.typing import NDArray
 
-from relaytree.model.sizing import Descriptor
+from relaytree.model.sizing import POLICED_DEVIATION_COUNT, Descriptor
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.routing.router import Router
 from relaytree.planning.routing.tree_editor import TreeEditor
+from relaytree.planning.tables.links import change_branch, list_flagged_nodes, set_queue_delay
 from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import (
+    ACTIVE,
+    LINK_COUNT,
+    Indexes,
+    Record,
+    Records,
+    State,
+    entry_kernel,
+    inline_kernel,
+    to_float,
+    to_int,
+)
 
 _MAX_VALUE = 1e9
+# Before an admitted stream ends because it has grown, a link's queue takes this multiple of its allowance.
+_GROWTH_QUEUE_FACTOR = 1.8
 
 
 class ChannelDescriptors:
@@ -37,14 +53,49 @@ class ChannelDescriptors:
             return
         state, descriptors, self.pending = self._network.state, self.pending, {}
         self.adopted = self.adopted | descriptors
-        # A channel that grows less is admitted first, so the shortage falls on the one that causes it.
-        channels = np.array(list(descriptors), np.int32)
-        rates_kbps = np.array([descriptor.mean_kbps for descriptor in descriptors.values()])
-        channels = channels[np.argsort(rates_kbps / state.channels["rate_kbps"][channels], kind="stable")]
-        self._demand.changed_pair_count += len(channels) + int(state.channels["served_count"][channels].sum())
-        channels = channels[state.channels["branch_count"][channels] + state.channels["unserved_count"][channels] > 0]
-        routes = state.parents[channels]
-        self._editor.admit_channels(channels, mask=0)
+        channels, old_records = np.array(list(descriptors), np.int32), state.channels[list(descriptors)]
+        _change_branches(state, channels, -1)
         self._network.set_descriptors(descriptors)
-        self._editor.restore_routes(channels, routes)
+        _change_branches(state, channels, 1)
+        self._demand.changed_pair_count += len(channels) + int(old_records["served_count"].sum())
+        # A channel that grows less is admitted first, so a shortage falls on the one that causes it.
+        growths = _compute_policed_rates_kbps(state.channels[channels]) / _compute_policed_rates_kbps(old_records)
+        order = np.argsort(growths, kind="stable")
+        channels = channels[order[(old_records["branch_count"] + old_records["unserved_count"])[order] > 0]]
+        if _lengthen_queues(state):
+            self._editor.complete_routes(channels)
+        else:
+            routes = state.parents[channels]
+            self._editor.admit_channels(channels, mask=0)
+            self._editor.restore_routes(channels, routes)
         self._router.serve_channels(channels[state.channels["unserved_count"][channels] > 0])
+
+
+def _compute_policed_rates_kbps(channels: Records) -> NDArray[np.float64]:
+    return np.asarray(channels["rate_kbps"] + POLICED_DEVIATION_COUNT * np.sqrt(channels["variance"]))
+
+
+@entry_kernel
+def _change_branches(state: State, channels: Indexes, sign: int) -> None:
+    """Add or remove the load of every active branch of `channels`, whatever the capacities."""
+    for channel_index in channels:
+        for node in state.flagged_nodes[: list_flagged_nodes(state, to_int(channel_index), ACTIVE)]:
+            change_branch(state, to_int(channel_index), to_int(state.parents[channel_index, node]), to_int(node), sign)
+
+
+@inline_kernel
+def _is_above_capacity(state: State, link: Record) -> bool:
+    sender, hop = state.nodes[link.source], state.hops[link.hop]
+    return bool(link.branch_count > 0 and (sender.used_kbps > sender.egress_kbps or hop.used_kbps > hop.capacity_kbps))
+
+
+@entry_kernel
+def _lengthen_queues(state: State) -> bool:
+    """Give longer queues to the links of each resource that is above its capacity, and return whether all fit now."""
+    links, is_fitting = state.links[: state.counters[LINK_COUNT]], True
+    for link in links:
+        if _is_above_capacity(state, link):
+            set_queue_delay(state, link, max(to_float(link.queue_delay_ms), _GROWTH_QUEUE_FACTOR * link.allowance_ms))
+    for link in links:
+        is_fitting &= not _is_above_capacity(state, link)
+    return is_fitting

@@ -1,13 +1,10 @@
 """The last demand of the edges that are lost or cut off. They may heal while no epoch can be saved."""
 
-import math
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
-from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import UNUSABLE, WATCHED, Positions
@@ -20,18 +17,14 @@ class HealDemand(NamedTuple):
 
     channels: Positions  # In ascending order.
     edges: Positions
-    is_replaying: NDArray[np.bool_]  # By node: its viewers can still get the frames that they have missed.
 
 
 class DisconnectedPairs:
     def __init__(self, network: Network, graph: SiteGraph, saved_bitmaps: dict[int, bytes]) -> None:
         self._network, self._graph, node_count = network, graph, len(network.state.nodes)
         self.channel_bitmaps = saved_bitmaps  # `_keys` in the form of `SavedState.disconnected_channels`.
-        self.replay_deadline_s = math.inf  # When `is_replaying` next changes.
         self._is_disconnected = np.isin(np.arange(node_count), list(saved_bitmaps))
         self._expiry_times_s = np.where(self._is_disconnected, np.inf, -np.inf)
-        # The time of a saved loss is unknown, so its replay expires as if it were new at the first update.
-        self._replay_expiry_times_s = self._expiry_times_s.copy()
         keys = [
             np.flatnonzero(np.unpackbits(np.frombuffer(bitmap, np.uint8))) * node_count + edge
             for edge, bitmap in saved_bitmaps.items()
@@ -60,7 +53,7 @@ class DisconnectedPairs:
             self._set_keys(np.union1d(self._keys[is_retained], keys[has_no_path & is_new[edges]]))
         channels, edges = np.divmod(np.sort(np.append(self._keys, keys[has_no_path])), node_count)
         is_kept = has_origin[slots[channels]] & ~network.is_channel_removed[channels]
-        return HealDemand(channels[is_kept], edges[is_kept], self._update_replays(is_new, now_s))
+        return HealDemand(channels[is_kept], edges[is_kept])
 
     def _set_keys(self, keys: Positions) -> None:
         channels, edges = np.divmod(keys, len(self._network.state.nodes))
@@ -69,10 +62,3 @@ class DisconnectedPairs:
         is_watched[rows, channels] = True
         bitmaps = map(bytes, np.packbits(is_watched, axis=1))
         self._keys, self.channel_bitmaps = keys, dict(zip(edges.tolist(), bitmaps, strict=True))
-
-    def _update_replays(self, is_new: NDArray[np.bool_], now_s: float) -> NDArray[np.bool_]:
-        expiry_times_s = np.where(is_new, np.inf, self._replay_expiry_times_s).clip(max=now_s + REPLAY_DURATION_S)
-        is_replaying: NDArray[np.bool_] = expiry_times_s > now_s
-        self._replay_expiry_times_s = expiry_times_s
-        self.replay_deadline_s = float(expiry_times_s[is_replaying].min(initial=math.inf))
-        return is_replaying

@@ -7,9 +7,8 @@ from numpy.typing import NDArray
 
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.failures.disconnected_pairs import RETURN_DURATION_S
-from relaytree.planning.routing.tree_editor import TreeEditor
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import ACTIVE, INTERRUPTED, PINNED
+from relaytree.planning.tables.state import ACTIVE, PINNED
 
 _RETENTION_S = 60.0
 
@@ -19,11 +18,10 @@ class LostOrigins:
         self,
         network: Network,
         demand: Demand,
-        editor: TreeEditor,
         saved_lost_nodes: frozenset[int],
         saved_bitmaps: dict[int, bytes],
     ) -> None:
-        self._network, self._demand, self._editor = network, demand, editor
+        self._network, self._demand = network, demand
         self._origins = frozenset(network.origins.tolist())
         self._lost_origins = saved_lost_nodes & self._origins
         origins = network.state.channels["origin"]
@@ -51,10 +49,6 @@ class LostOrigins:
             self._expiry_times_s[origin] = now_s + (_RETENTION_S if origin in lost_origins else RETURN_DURATION_S)
         for origin in (self._lost_origins - lost_origins).intersection(self._expiry_times_s):
             self._expiry_times_s[origin] = now_s + RETURN_DURATION_S
-            # A restarted origin's links start with empty token buckets, and its viewers ask for replays.
-            channels = self._find_channels(frozenset([origin]))
-            flags[channels] |= (flags[channels] & ACTIVE != 0) * np.uint8(INTERRUPTED)
-            self._editor.widen_interrupted_paths(channels)
         self._expiry_times_s |= dict.fromkeys(lost_origins - self._lost_origins, now_s + _RETENTION_S)
         channels = self._find_channels(lost_origins - self._lost_origins)
         bitmaps = map(bytes, np.packbits(flags[channels] & ACTIVE != 0, axis=1))

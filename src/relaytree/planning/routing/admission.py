@@ -27,15 +27,16 @@ from relaytree.planning.tables.state import (
     UNUSABLE,
     Record,
     State,
+    allow_queue_delay,
     inline_kernel,
     kernel,
     to_float,
     to_int,
 )
 
-# A link's queue delay is a statistical limit, so part of each path's slack stays unallocated.
-_UNALLOCATED_SLACK_FRACTION = 0.4
-_MAX_UNALLOCATED_SLACK_MS = 120.0
+# Where capacity is short, a link's queue may take this multiple of its allowance. The rest of the slack remains for
+# the growth of admitted streams.
+_SHORTAGE_QUEUE_FACTOR = 1.4
 
 
 @kernel
@@ -79,15 +80,13 @@ def order_routes(state: State, channel_index: int, mask: int) -> int:
 
 @kernel
 def _divide_slack(state: State, channel_index: int, mask: int, count: int) -> None:
-    """Set each node's `scale`: the queue delay per hop that every requested edge below it can afford."""
+    """Set each node's `scale`: the queue delay that every requested edge below it can afford."""
     work, bound_ms = state.node_work, state.channels[channel_index].delay_bound_ms
     for position in range(count - 1, -1, -1):
         node = work[position].order
         item = work[node]
         if state.flags[channel_index, node] & mask and item.delay_ms <= bound_ms:
-            slack_ms = bound_ms - item.delay_ms
-            slack_ms -= min(_UNALLOCATED_SLACK_FRACTION * slack_ms, _MAX_UNALLOCATED_SLACK_MS)
-            item.scale = min(item.scale, slack_ms / item.weight)
+            item.scale = min(item.scale, allow_queue_delay(bound_ms - item.delay_ms))
         if item.scale < math.inf:
             prefetch(state.link_indexes[state.parents[channel_index, node]], node)
             parent_item = work[state.parents[channel_index, node]]
@@ -121,8 +120,9 @@ def admit_channel(state: State, channel_index: int, mask: int, options: Record) 
         node = work[position].order
         if work[node].scale < math.inf:
             prefetch_link(state, state.link_indexes[parents[node], node])
-    is_allowance_exceeded = False
-    # From here on `delay_ms` includes queueing, and is infinite for a node that does not receive the channel.
+    work[channel.origin].margin_ms = 0.0
+    # From here on `delay_ms` includes `margin_ms`, the longest queue of the path, and is infinite for a node that does
+    # not receive the channel.
     for position in range(count):
         node = work[position].order
         item, parent = work[node], to_int(parents[node])
@@ -131,17 +131,18 @@ def admit_channel(state: State, channel_index: int, mask: int, options: Record) 
             continue
         link, hop = state.links[get_or_create_link(state, parent, node)], state.hops[item.hop]
         sender, is_new = state.nodes[parent], not flags[node] & ACTIVE
-        allowance_ms = to_float(math.floor(min(item.scale, hop.max_queue_delay_ms)))
-        link.allowed_queue_ms = min(link.allowed_queue_ms, allowance_ms) if link.branch_count > 0 else allowance_ms
+        if link.branch_count == 0:
+            link.allowance_ms = link.allowed_queue_ms = math.inf
+        link.allowed_queue_ms, allowance_ms = min(link.allowed_queue_ms, item.scale), min(link.allowance_ms, item.scale)
         old_queue_ms = to_float(link.queue_delay_ms)
-        queue_ms = min(allowance_ms, old_queue_ms) if link.branch_count > 0 else allowance_ms
+        queue_ms = min(item.scale, old_queue_ms) if link.branch_count > 0 else item.scale
         if options.is_restoring and state.ledger[state.link_indexes[parent, node]].reserved_kbps > 0:
             queue_ms = old_queue_ms
         if is_new:
-            # Where capacity is short, the link keeps its longer queue, and the path's unallocated slack covers it.
+            longest_queue_ms = max(min(old_queue_ms, 2 * item.scale), _SHORTAGE_QUEUE_FACTOR * allowance_ms)
             if not (
                 _resize_link(link, sender, hop, channel, 1.0, queue_ms)
-                or _resize_link(link, sender, hop, channel, 1.0, old_queue_ms)
+                or _resize_link(link, sender, hop, channel, 1.0, longest_queue_ms)
             ):
                 continue
             flags[node] |= ACTIVE
@@ -152,16 +153,10 @@ def admit_channel(state: State, channel_index: int, mask: int, options: Record) 
             change = state.queue_changes[state.counters[QUEUE_CHANGE_COUNT]]
             change.link, change.queue_delay_ms = state.link_indexes[parent, node], old_queue_ms
             state.counters[QUEUE_CHANGE_COUNT] += 1
-        is_allowance_exceeded |= link.queue_delay_ms > allowance_ms
-        hop_delay_ms = sender.scheduling_ms + hop.delay_ms + link.extra_delay_ms + link.queue_delay_ms
-        item.delay_ms = work[parent].delay_ms + hop_delay_ms
+        link.allowance_ms, item.margin_ms = allowance_ms, max(work[parent].margin_ms, link.queue_delay_ms)
+        fixed_delay_ms = sender.scheduling_ms + hop.delay_ms + link.extra_delay_ms
+        item.delay_ms = work[parent].delay_ms + fixed_delay_ms + (item.margin_ms - work[parent].margin_ms)
     _prune_tree(state, channel_index, mask, count, options.is_incremental)
-    # A link above its allowance has used the slack of the others, so their queues must not grow.
-    for position in range(count * is_allowance_exceeded):
-        node = work[position].order
-        if flags[node] & ACTIVE:
-            link = state.links[state.link_indexes[parents[node], node]]
-            link.allowed_queue_ms = min(link.allowed_queue_ms, link.queue_delay_ms)
 
 
 @inline_kernel

@@ -19,7 +19,7 @@ from relaytree.planning.tables.state import REQUESTED, UNUSABLE, Record
 # Attempt 0 expects a single channel's burst headroom on each new branch, 1 expects none, and 2 rebuilds the whole tree.
 _CAUTIOUS, _OPTIMISTIC, _REBUILDING = range(3)
 _MAX_RETRY_COUNT = 12
-_TYPICAL_QUEUE_DELAY_MS = 30.0
+_TYPICAL_QUEUE_DELAY_MS = 130.0
 # This many congested channels are first routed together, for as long as each round leaves at most this share of them.
 _MIN_BATCH_SIZE, _MAX_REMAINING_FRACTION = 16, 0.9
 _FULL_COST_FACTOR = 100.0  # Of the highest trunk price.

@@ -51,7 +51,7 @@ LABEL_DTYPE = create_dtype(
     is_expanded="?",
 )
 # The queue delay of a new branch is known only when the tree is complete.
-_ESTIMATED_QUEUE_FRACTION = 0.06  # Of the delay bound.
+_ESTIMATED_QUEUE_FRACTION = 0.33  # Of the delay bound.
 _MAX_COST_PERTURBATION = 0.5
 _OVERLOADED_CUT_PROBABILITY = 0.5
 _STEPS_PER_LINK = 8  # A step is the time to read one label.

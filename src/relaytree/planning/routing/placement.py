@@ -42,9 +42,9 @@ from relaytree.planning.tables.state import (
 # A relay is chosen from the best tier that has a node; see _get_tier.
 _FULL_TIER, _PARTIAL_TIER, _STANDBY_TIER, _EXHAUSTED_TIER, _DRAINED_TIER, _NO_TIER = range(2, 8)
 _MAX_PREFERRED_UTILIZATION = 0.85
-_ESTIMATED_QUEUE_DELAY_MS = 15.0
+_ESTIMATED_QUEUE_DELAY_MS = 130.0
 # At the default bound a channel tolerates a queue of this share of it. The tolerance falls with the bound's square.
-_MAX_QUEUE_FRACTION = 0.1
+_MAX_QUEUE_FRACTION = 0.375
 # A new link costs its endpoints CPU time, which is valued as this share of a local branch.
 _LINK_COST_FRACTION = 0.1
 # The norm grows with every load, but the spare only with the largest, so its full price would overstate the cost.

@@ -20,7 +20,6 @@ from relaytree.planning.tables.links import (
 from relaytree.planning.tables.state import (
     ACTIVE,
     ADMITTED,
-    INTERRUPTED,
     LINK_COUNT,
     OVERLAP_COUNT,
     QUEUE_CHANGE_COUNT,
@@ -29,6 +28,7 @@ from relaytree.planning.tables.state import (
     STALE,
     STAMP,
     TOGGLED,
+    UNADMITTED,
     UNENCODED,
     UNUSABLE,
     Indexes,
@@ -133,8 +133,6 @@ def _update_channel(
     for position in range(old_count):
         item = work[work[position].old_node]
         item.old_delay_ms = item.delay_ms
-        if item.delay_ms == math.inf:
-            state.flags[channel_index, work[position].old_node] |= INTERRUPTED
     find_ingresses(state, channel_index)
     deactivate_channel(state, channel_index)
     first_overlap = state.counters[OVERLAP_COUNT]
@@ -294,13 +292,13 @@ def describe_channels(
 def widen_paths(
     state: State, channels: Indexes, added_channels: Indexes, expiry_s: float, max_utilization: float
 ) -> None:
-    """Until `expiry_s`, add a load of `added_channels` to each branch above an `INTERRUPTED` node. Clears the flag."""
+    """Until `expiry_s`, add a load of `added_channels` to each branch above an `UNADMITTED` node. Clears the flag."""
     for row, channel_index in enumerate(channels):
         flags, rate_kbps = state.flags[channel_index], state.channels[added_channels[row]].rate_kbps
         state.counters[STAMP] += 1
-        for position in range(list_flagged_nodes(state, to_int(channel_index), INTERRUPTED)):
+        for position in range(list_flagged_nodes(state, to_int(channel_index), UNADMITTED)):
             node = to_int(state.flagged_nodes[position])
-            flags[node] ^= INTERRUPTED
+            flags[node] ^= UNADMITTED
             while flags[node] & ACTIVE and state.node_work[node].stamp != state.counters[STAMP]:
                 state.node_work[node].stamp, parent = state.counters[STAMP], to_int(state.parents[channel_index, node])
                 sender, hop = state.nodes[parent], state.hops[state.links[state.link_indexes[parent, node]].hop]

@@ -23,10 +23,10 @@ from relaytree.planning.steiner.graph import NO_ARC, Floats, Tree
 from relaytree.planning.strategy import Strategy
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import (
-    INTERRUPTED,
     REQUESTED,
     ROWS_PER_NODE,
     STALE,
+    UNADMITTED,
     UNUSABLE,
     Indexes,
     Record,
@@ -35,10 +35,7 @@ from relaytree.planning.tables.state import (
 
 # A moved branch keeps its old link's limit for this long. Its reservation stays until the sender has closed it.
 OVERLAP_DURATION_S = 1.5
-# After a repair, the new paths carry replayed frames and the detours that the nodes found on their own.
-_CATCH_UP_DURATION_S = 4.0
-# The utilization up to which paths are widened. Placement fills many relays to the first value.
-_MAX_CATCH_UP_UTILIZATION, _MAX_BLOCKED_PATH_UTILIZATION = 0.85, 0.9
+_MAX_WIDENED_UTILIZATION = 0.9
 # Trees of one batch see the same utilization, so a batch is a small share of the channels.
 _MIN_BATCH_SIZE, _MAX_BATCH_SIZE, _MIN_BATCH_COUNT = 8, 512, 12
 # In a large network, threads propose the relays of a group of channels, all of which see the same loads. A group is
@@ -171,18 +168,9 @@ class TreeEditor:
         """
         state, channels = self._network.state, np.unique(pairs[:, 0])
         if len(channels):
-            state.flags[pairs[:, 0], pairs[:, 1]] |= INTERRUPTED
+            state.flags[pairs[:, 0], pairs[:, 1]] |= UNADMITTED
             largest_channels = np.full_like(channels, state.channels["rate_kbps"].argmax())
             added_channels = largest_channels if is_largest_added else channels
-            self._widen_paths(channels, added_channels, OVERLAP_DURATION_S, _MAX_BLOCKED_PATH_UTILIZATION)
-
-    def widen_interrupted_paths(self, channels: NDArray[Any]) -> None:
-        """Give each branch above an `INTERRUPTED` pair twice its rate for a few seconds, where capacity allows."""
-        self._widen_paths(channels, channels, _CATCH_UP_DURATION_S, _MAX_CATCH_UP_UTILIZATION)
-
-    def _widen_paths(
-        self, channels: NDArray[Any], added_channels: NDArray[Any], duration_s: float, max_utilization: float
-    ) -> None:
-        self._network.reserve_overlaps(int(self._network.state.channels["branch_count"][channels].sum()))
-        arguments = channels.astype(np.int32), added_channels.astype(np.int32), self.now_s + duration_s
-        widen_paths(self._network.state, *arguments, max_utilization)
+            self._network.reserve_overlaps(int(state.channels["branch_count"][channels].sum()))
+            arguments = channels.astype(np.int32), added_channels.astype(np.int32), self.now_s + OVERLAP_DURATION_S
+            widen_paths(self._network.state, *arguments, _MAX_WIDENED_UTILIZATION)

@@ -169,7 +169,7 @@ def remove_overlaps(state: State, first_index: int, now_s: float) -> None:
 
 
 @kernel
-def _set_queue_delay(state: State, link: Record, queue_delay_ms: float) -> None:
+def set_queue_delay(state: State, link: Record, queue_delay_ms: float) -> None:
     link.queue_delay_ms = queue_delay_ms
     if link.branch_count > 0:
         required_kbps = size_link_with(link, link, 0.0, queue_delay_ms)
@@ -180,7 +180,7 @@ def _set_queue_delay(state: State, link: Record, queue_delay_ms: float) -> None:
 def undo_queue_changes(state: State) -> None:
     for position in range(state.counters[QUEUE_CHANGE_COUNT] - 1, -1, -1):
         change = state.queue_changes[position]
-        _set_queue_delay(state, state.links[change.link], to_float(change.queue_delay_ms))
+        set_queue_delay(state, state.links[change.link], to_float(change.queue_delay_ms))
     state.counters[QUEUE_CHANGE_COUNT] = 0
 
 
@@ -189,5 +189,7 @@ def relax_queue_delays(state: State) -> None:
     """Raise each link's queue delay to what its current branches allow, after every channel was admitted again."""
     for index in range(1, state.counters[LINK_COUNT]):
         link = state.links[index]
-        if link.branch_count > 0 and link.queue_delay_ms < link.allowed_queue_ms < math.inf:
-            _set_queue_delay(state, link, to_float(link.allowed_queue_ms))
+        if link.branch_count > 0 and link.allowed_queue_ms < math.inf:
+            link.allowance_ms = link.allowed_queue_ms
+            if link.queue_delay_ms < link.allowance_ms:
+                set_queue_delay(state, link, to_float(link.allowance_ms))

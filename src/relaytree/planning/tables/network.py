@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.admission import TYPICAL_QUEUE_DELAY_MS
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Table
 from relaytree.model.sizing import LOAD_FIELDS, Descriptor, compute_channel_load, compute_declared_descriptor
@@ -25,8 +26,8 @@ from relaytree.planning.tables.state import (
     State,
 )
 
-# A link with a long queue is useless to a later join whose path is longer.
-_MAX_LOCAL_QUEUE_DELAY_MS, _MAX_TRUNK_QUEUE_DELAY_MS = 60.0, 150.0
+# The queue delay of a link that has headroom only, as a share of the tightest delay bound, and its range.
+_STANDBY_QUEUE_FRACTION, _STANDBY_QUEUE_RANGE_MS = 0.3, (40.0, 120.0)
 _ORIGIN_COPY_UTILIZATION = 0.7
 _INITIAL_LINKS_PER_NODE = 160  # Unused rows take no physical memory, but growing the tables delays an epoch.
 _MIN_ROUTES_PER_THREAD = 30_000  # Channels times nodes.
@@ -47,7 +48,8 @@ def _create_hops(topology: Topology) -> Records:
     hops = np.zeros(trunk_count + site_count + 1, layout.HOP_DTYPE)
     trunks, local_hops = hops[:trunk_count], hops[trunk_count:-1]
     hops["capacity_kbps"] = np.inf
-    hops["max_queue_delay_ms"], trunks["max_queue_delay_ms"] = _MAX_LOCAL_QUEUE_DELAY_MS, _MAX_TRUNK_QUEUE_DELAY_MS
+    min_bound_ms = min((channel.delay_bound_ms for channel in topology.channels if not channel.is_removed), default=0)
+    hops["standby_queue_ms"] = np.clip(round(_STANDBY_QUEUE_FRACTION * min_bound_ms), *_STANDBY_QUEUE_RANGE_MS)
     for field in ("source_site", "target_site", "delay_ms"):
         trunks[field] = [getattr(trunk, field) for trunk in topology.trunks]
     trunks["price"] = [trunk.price_per_mbps for trunk in topology.trunks]
@@ -276,8 +278,9 @@ class Network:
         return np.flatnonzero(is_affected)
 
     def compute_hop_delays_ms(self, links: Records) -> NDArray[np.float64]:
-        """Return the planned propagation, scheduling and queueing delay of these rows of the link table."""
-        return np.asarray(compute_hop_delay_ms(self.state.nodes, self.state.hops, links, links["queue_delay_ms"]))
+        """Return `Link.typical_delay_ms` of these rows of the link table."""
+        queue_delays_ms = links["queue_delay_ms"].clip(max=TYPICAL_QUEUE_DELAY_MS)
+        return np.asarray(compute_hop_delay_ms(self.state.nodes, self.state.hops, links, queue_delays_ms))
 
     def sum_by_site(self, node_values: NDArray[Any]) -> NDArray[np.float64]:
         return np.bincount(self.state.nodes["site"], node_values, len(self.topology.sites)).astype(np.float64)

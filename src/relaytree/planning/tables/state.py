@@ -11,7 +11,7 @@ import numpy as np
 from numba.extending import register_jitable
 from numpy.typing import NDArray
 
-from relaytree.model.sizing import LOAD_FIELDS, compute_required_kbps
+from relaytree.model.sizing import LOAD_FIELDS, compute_queue_allowance_ms, compute_required_kbps
 from relaytree.planning.jit.compilation import njit
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
@@ -31,6 +31,7 @@ inline_kernel: _Decorator = register_jitable(forceinline=True, **_OPTIONS)
 # In numba, int() and float() keep their argument's width. These widen it, so each kernel is compiled only once.
 to_int = cast(Callable[[Any], int], np.int64)
 to_float = cast(Callable[[Any], float], np.float64)
+allow_queue_delay = inline_kernel(compute_queue_allowance_ms)
 size_link = inline_kernel(compute_required_kbps)
 
 Records = NDArray[Any]
@@ -47,7 +48,7 @@ FLAGS_PER_WORD = 8
 WATCHED = 1  # The edge has viewers.
 EXPECTED = 2  # An audience event lists the edge.
 PINNED = 16  # The edge keeps its branch while the demand is unknown: for a new leader, or without the origin.
-INTERRUPTED = 32  # A failure broke the pair's route, and its new path has no extra rate to catch up yet.
+UNADMITTED = 32  # The pair's parent has refused it, although the plan has its branch.
 REQUESTED = WATCHED | EXPECTED | PINNED
 ACTIVE = 4  # The branch into the node is part of its link's load.
 TOGGLED = 64  # The edge gained its first viewer or lost its last one since the pair was last admitted or pruned.
@@ -91,7 +92,7 @@ HOP_DTYPE = create_dtype(
     delay_ms="f8",
     capacity_kbps="f8",
     used_kbps="f8",
-    max_queue_delay_ms="f8",
+    standby_queue_ms="f8",  # The queue delay of a link that has headroom only.
     source_site="i4",
     target_site="i4",
     is_usable="?",
@@ -100,6 +101,7 @@ LINK_DTYPE = create_dtype(
     **_LOAD_COLUMNS,
     required_kbps="f8",
     queue_delay_ms="f4",
+    allowance_ms="f4",  # The smallest queue allowance of its branches. `queue_delay_ms` is at most twice as long.
     allowed_queue_ms="f4",  # The smallest allowance of the branches that the current full plan has visited.
     extra_delay_ms="f4",  # Measured delay above the model's.
     branch_count="i4",
@@ -122,7 +124,6 @@ HEADROOM_DTYPE = create_dtype(
     join_kbps="f4",
     heal_rate_kbps="f4",  # The further rate that heal_kbps admits, for the channels of disconnected edges.
     heal_kbps="f4",
-    resume_kbps="f4",  # The rate of those channels, and of the replay for their viewers that resume with `after`.
     backup_index="i4",  # Among the links of the backup plane, from 1.
 )
 # By link: what the epochs have promised.

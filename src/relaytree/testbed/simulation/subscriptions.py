@@ -119,13 +119,15 @@ def _find_path(overlay: Overlay, channel: int, node: int, is_join: bool, path: N
             if parent != parameters.origin and subscriptions[parent].user_count == 0:
                 continue
             delay_ms = 0.0
-            for index in range(length):
-                delay_ms += links[path[index]].hop_delay_ms
             while child != parameters.origin and child != node:
                 parent = subscriptions[child].parent
-                delay_ms += links[_find_link(links, overlay.link_offsets, parent, child)].hop_delay_ms
-                child = parent
-            if child != node and (not is_join or admission.is_within_delay_bound(delay_ms, parameters.delay_bound_ms)):
+                row = links[_find_link(links, overlay.link_offsets, parent, child)]
+                delay_ms, child = delay_ms + row.hop_delay_ms - row.queue_delay_ms, parent
+            for link in path[:length][::-1]:
+                delay_ms += links[link].hop_delay_ms - links[link].queue_delay_ms
+                load = admission.add_load(_get_load(overlay.loads[link]), _get_load(parameters), 1)
+                is_granted &= admission.is_within_delay_bound(links[link], load, delay_ms, parameters.delay_bound_ms)
+            if child != node and (is_granted or not is_join):
                 return length
         is_receiving = fallback_node == parameters.origin or subscriptions[fallback_node].user_count > 0
         if tree_field == BACKUP_TREE or is_receiving:

@@ -1,0 +1,237 @@
+"""Each link's headroom for the forecast joins and for the return of disconnected edges, beside its failure spare."""
+
+import math
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.node_plan import INGRESS, NO_NODE
+from relaytree.model.sizing import LOAD_FIELDS
+from relaytree.planning.capacity.protection import clear_headroom, prepare_link, reserve_backup_links, size_with_failure
+from relaytree.planning.failures.disconnected_pairs import HealDemand
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import (
+    ACTIVE,
+    JOIN_MAX_FIELDS,
+    JOIN_SUM_FIELDS,
+    LINK_COUNT,
+    NO_INDEX,
+    Positions,
+    Rates,
+    Record,
+    Records,
+    State,
+    create_dtype,
+    entry_kernel,
+    inline_kernel,
+    kernel,
+    to_float,
+    to_int,
+)
+
+_JOIN_DEVIATIONS = 2.0
+_MIN_EDGE_JOIN_COUNT = 2
+_SITES_PER_BLOCK = 64
+# Joins are summed in this many groups of channels, so that rounding does not depend on the number of threads.
+_JOIN_GROUP_COUNT = 8
+
+_WORST_JOINS_DTYPE = create_dtype(rate_kbps="f8", total="f8", density="f8")
+_EDGE_JOINS_DTYPE = create_dtype(**dict.fromkeys((*JOIN_SUM_FIELDS, *JOIN_MAX_FIELDS, "arrival_share"), "f4"))
+
+
+@inline_kernel
+def _add_join(joins: Record, rate_kbps: float, burst_density: float, variance_density: float, probability: Any) -> None:
+    joins.join_mean_kbps += probability * rate_kbps
+    joins.join_variance += probability * rate_kbps * rate_kbps
+    joins.join_total_kbps += rate_kbps
+    joins.join_max_rate_kbps = max(joins.join_max_rate_kbps, rate_kbps)
+    joins.join_max_burst_density = max(joins.join_max_burst_density, burst_density)
+    joins.join_max_variance_density = max(joins.join_max_variance_density, variance_density)
+
+
+@inline_kernel
+def _get_load(channel: Record) -> tuple[Any, Any, Any]:
+    """Return the first three values of `_add_join` in the width of the sums."""
+    return (
+        np.float32(channel.rate_kbps),
+        np.float32(channel.burst_power / channel.rate_kbps),
+        np.float32(channel.variance / channel.rate_kbps),
+    )
+
+
+def iterate_join_headroom(network: Network, arrivals: Rates, step_count: int) -> Iterator[None]:
+    """Write `join_kbps`. `arrivals` has the viewers expected in the horizon by [channel, site], negative to skip one.
+
+    A join finds no headroom on its primary link, so it loads the edge's backup link and the standby's primary route.
+    """
+    state, sources = network.state, np.empty(arrivals.shape, np.uint16)
+    joins = np.zeros((_JOIN_GROUP_COUNT, len(state.site_edges)), _EDGE_JOINS_DTYPE)
+    joins["arrival_share"] = state.nodes["arrival_share"][state.site_edges]
+    for channels in np.array_split(np.arange(len(arrivals)), step_count):
+        arguments, group_size = (channels, arrivals, sources, joins), len(channels) // _JOIN_GROUP_COUNT
+        network.run_kernel(_sum_joins, _JOIN_GROUP_COUNT, *arguments, channels_per_item=group_size)
+        yield
+    for field in JOIN_SUM_FIELDS + JOIN_MAX_FIELDS:
+        joins[field][0] = joins[field].sum(axis=0) if field in JOIN_SUM_FIELDS else joins[field].max(axis=0)
+    clear_headroom(network, (*JOIN_MAX_FIELDS, *JOIN_SUM_FIELDS, "join_rate_kbps", "join_kbps"))
+    reserve_backup_links(network)
+    _size_joins(network.state, arrivals, sources, joins[0], _tabulate_worst_joins(state.channels))
+
+
+def _tabulate_worst_joins(channels: Records) -> Records:
+    """Return the running sums of the burst powers (row 0) and the variances, by descending value per rate."""
+    tables = np.empty((2, len(channels)), _WORST_JOINS_DTYPE)
+    for table, field in zip(tables, LOAD_FIELDS[1:], strict=True):
+        densities = channels[field] / channels["rate_kbps"]
+        order = np.argsort(-densities, kind="stable")
+        table["rate_kbps"], table["density"] = np.cumsum(channels["rate_kbps"][order]), densities[order]
+        table["total"] = np.cumsum(channels[field][order])
+    return tables
+
+
+@inline_kernel
+def _bound_total(worst_joins: Records, rate_kbps: float, max_density: float) -> float:
+    """Return an upper bound for distinct channels with this summed rate: the optimum of the fractional knapsack."""
+    row = worst_joins[np.searchsorted(worst_joins["rate_kbps"][:-1], rate_kbps)]
+    return to_float(min(row.total - row.density * (row.rate_kbps - rate_kbps), rate_kbps * max_density))
+
+
+@entry_kernel
+def _sum_joins(
+    state: State, groups: Positions, channels: Positions, arrivals: Rates, sources: NDArray[np.uint16], joins: Records
+) -> None:
+    """Sum the joins of each edge in `joins[group, edge offset]`.
+
+    Replaces `arrivals` by those that pass each main standby. `sources` gets its parent, or NO_NODE if none can.
+    """
+    sites, standbys = state.site_work, state.main_standbys
+    for group in groups:
+        for channel_index in channels[group::_JOIN_GROUP_COUNT]:
+            channel, flags, parents = (
+                state.channels[channel_index],
+                state.flags[channel_index],
+                state.parents[channel_index],
+            )
+            rate_kbps, burst_density, variance_density = _get_load(channel)
+            for site in range(len(sites)):
+                sites[site].arrival_count, sources[channel_index, site] = 0.0, NO_NODE
+            for site in range(len(sites)):
+                node, arrival_count, site_share = to_int(standbys[site]), arrivals[channel_index, site], np.float32(0)
+                if arrival_count < 0 or node == NO_NODE:
+                    continue
+                for offset in range(state.site_offsets[site], state.site_offsets[site + 1]):
+                    edge, item = np.uint32(state.site_edges[offset]), joins[group, np.uint32(offset)]
+                    if not flags[edge] & ACTIVE and parents[edge] != NO_NODE:
+                        site_share += item.arrival_share
+                        _add_join(
+                            item,
+                            rate_kbps,
+                            burst_density,
+                            variance_density,
+                            min(arrival_count * item.arrival_share, np.float32(1)),
+                        )
+                # The inactive ancestors of a main standby are main standbys too.
+                while node != channel.origin and not flags[node] & ACTIVE and parents[node] != NO_NODE:
+                    ancestor = state.nodes[node].site
+                    if arrival_count == 0 and sources[channel_index, ancestor] != NO_NODE:
+                        break
+                    sites[ancestor].arrival_count += arrival_count * min(site_share, 1.0)
+                    sources[channel_index, ancestor] = node = to_int(parents[node])
+            for site in range(len(sites)):
+                arrivals[channel_index, site] = sites[site].arrival_count
+
+
+@entry_kernel
+def _size_joins(
+    state: State, arrivals: Rates, sources: NDArray[np.uint16], edge_joins: Records, worst_joins: Records
+) -> None:
+    """Add the results of `_sum_joins` to the links, and size their headroom."""
+    nodes, headrooms = state.nodes, state.headrooms
+    for offset, edge in enumerate(state.site_edges):
+        if nodes[edge].local_backup < INGRESS:
+            headroom, item = (
+                headrooms[prepare_link(state, to_int(nodes[edge].local_backup), to_int(edge))],
+                edge_joins[offset],
+            )
+            headroom.join_mean_kbps, headroom.join_variance = item.join_mean_kbps, item.join_variance
+            headroom.join_total_kbps, headroom.join_max_rate_kbps = item.join_total_kbps, item.join_max_rate_kbps
+            headroom.join_max_burst_density = item.join_max_burst_density
+            headroom.join_max_variance_density = item.join_max_variance_density
+    # The links into one block of sites stay in the cache.
+    for first_site in range(0, sources.shape[1], _SITES_PER_BLOCK):
+        for channel_index in range(len(sources)):
+            rate_kbps, burst_density, variance_density = _get_load(state.channels[channel_index])
+            for site in range(first_site, min(first_site + _SITES_PER_BLOCK, sources.shape[1])):
+                if sources[channel_index, site] != NO_NODE:
+                    index = prepare_link(state, to_int(sources[channel_index, site]), to_int(state.main_standbys[site]))
+                    _add_join(
+                        headrooms[index],
+                        rate_kbps,
+                        burst_density,
+                        variance_density,
+                        min(arrivals[channel_index, site], np.float32(1)),
+                    )
+    for index in range(1, state.counters[LINK_COUNT]):
+        if headrooms[index].join_total_kbps > 0:
+            link = state.links[index]
+            is_edge_backup = nodes[link.target].local_backup == link.source
+            _size_join_headroom(link, headrooms[index], _MIN_EDGE_JOIN_COUNT if is_edge_backup else 1, worst_joins)
+
+
+@kernel
+def _size_join_headroom(link: Record, headroom: Record, min_count: int, worst_joins: Records) -> None:
+    """Any channels with a summed rate of `join_rate_kbps` fit beside the worst failure, and share its replay rate."""
+    rate_kbps = to_float(headroom.join_mean_kbps) + _JOIN_DEVIATIONS * math.sqrt(headroom.join_variance)
+    rate_kbps = min(max(rate_kbps, min_count * headroom.join_max_rate_kbps), headroom.join_total_kbps)
+    headroom.join_rate_kbps, headroom.join_kbps = rate_kbps, _compute_join_kbps(link, headroom, rate_kbps, worst_joins)
+
+
+@inline_kernel
+def _compute_join_kbps(link: Record, headroom: Record, rate_kbps: float, worst_joins: Records) -> float:
+    burst_power = _bound_total(worst_joins[0], rate_kbps, headroom.join_max_burst_density)
+    variance = _bound_total(worst_joins[1], rate_kbps, headroom.join_max_variance_density)
+    required_kbps = size_with_failure(link, headroom, rate_kbps, burst_power, variance)
+    return to_float(max(math.ceil(required_kbps) + 1 - link.required_kbps - headroom.protection_kbps, 0.0))
+
+
+def size_heal_headroom(network: Network, demand: HealDemand) -> None:
+    """Write `heal_kbps`, with which all pairs of `demand` can join beside the forecast joins, and `resume_kbps`."""
+    state, (channels, edges) = network.state, demand
+    if network.has_heal_headroom:
+        clear_headroom(network, ("heal_rate_kbps", "heal_kbps"))
+    network.has_heal_headroom = len(channels) > 0
+    # The call without pairs lets `compile_kernels` compile the kernel.
+    worst_joins = _tabulate_worst_joins(state.channels[: None if len(channels) else 0])
+    _size_heals(state, channels, edges, np.full(len(state.nodes), NO_INDEX), worst_joins)
+
+
+@inline_kernel
+def _get_join_source(state: State, channel_index: int, node: int) -> int:
+    """Return the parent that has a branch or join headroom for the channel into `node`, or NO_NODE."""
+    source, backup = to_int(state.parents[channel_index, node]), to_int(state.nodes[node].local_backup)
+    is_cold = source != NO_NODE and not state.flags[channel_index, node] & ACTIVE
+    return backup if is_cold and backup < INGRESS else source
+
+
+@entry_kernel
+def _size_heals(
+    state: State, channels: Positions, edges: Positions, visited_channels: Positions, worst_joins: Records
+) -> None:
+    """Follow each pair's join path as `_sum_joins` does, and count each channel once on each link."""
+    for row, channel_index in enumerate(channels):
+        channel, flags, node = state.channels[channel_index], state.flags[channel_index], edges[row]
+        while node != channel.origin and not flags[node] & ACTIVE and visited_channels[node] != channel_index:
+            visited_channels[node], source = channel_index, _get_join_source(state, channel_index, node)
+            if source == NO_NODE:
+                break
+            headroom, node = state.headrooms[state.link_indexes[source, node]], source
+            max_rate_kbps = max(headroom.join_total_kbps - headroom.join_rate_kbps, 0.0)
+            headroom.heal_rate_kbps = min(headroom.heal_rate_kbps + channel.rate_kbps, max_rate_kbps)
+    for index in range(1, state.counters[LINK_COUNT] if len(channels) else 0):
+        headroom = state.headrooms[index]
+        if headroom.heal_rate_kbps > 0:
+            rate_kbps = to_float(headroom.join_rate_kbps) + headroom.heal_rate_kbps
+            total_kbps = _compute_join_kbps(state.links[index], headroom, rate_kbps, worst_joins)
+            headroom.heal_kbps = max(total_kbps - headroom.join_kbps, 0.0)
