@@ -62,6 +62,22 @@ def publish_video(cluster: LocalCluster, log_path: Path):
     return run_ffmpeg(*arguments.split(), url, log_path=log_path)
 
 
+def list_watch_urls(cluster: LocalCluster) -> list[str]:
+    """At least one of the two edges redirects."""
+    path = get_stream_path(cluster).replace("/channels/", "/watch/")
+    return [f"{cluster.urls[edge]}{path}?token={cluster.tokens['view']}" for edge in (EDGE, "houston-002")]
+
+
+async def test_ffmpeg_follows_a_redirect(cluster, tmp_path) -> None:
+    async with publish_video(cluster, tmp_path / "source.log"):
+        await wait_for_frames(cluster, 25)
+        for url in list_watch_urls(cluster):
+            arguments = f"-analyzeduration 500000 -i {url} -frames:v 25 -f framecrc -y".split()
+            async with run_ffmpeg(*arguments, tmp_path / "player.crc", log_path=tmp_path / "player.log") as player:
+                assert await player.wait() == 0
+            assert (tmp_path / "player.crc").read_text().count("\n0,") == 25
+
+
 @pytest.mark.skipif(not shutil.which("chromedriver"), reason="requires chromium and chromedriver")
 async def test_mpegts_js_plays_from_another_origin_and_sees_errors(page_url, browser, cluster, tmp_path) -> None:
     async def run_script(script: str, *arguments: object):
@@ -71,7 +87,8 @@ async def test_mpegts_js_plays_from_another_origin_and_sees_errors(page_url, bro
     await asyncio.to_thread(browser.get, page_url)
     async with publish_video(cluster, tmp_path / "source.log"):
         await wait_for_frames(cluster, 25)
-        for arguments in ((f"{url}?token={token}", {}), (url, {"Authorization": f"Bearer {token}"})):
+        steered_requests = [(watch_url, {}) for watch_url in list_watch_urls(cluster)]
+        for arguments in ((f"{url}?token={token}", {}), (url, {"Authorization": f"Bearer {token}"}), *steered_requests):
             await run_script(PLAY_SCRIPT, *arguments)
             await wait_until(lambda: run_script("return video.getVideoPlaybackQuality().totalVideoFrames > 25"), 20)
             assert await run_script("return [errors, video.videoWidth]") == [[], 320]

@@ -47,7 +47,7 @@ async def test_cluster_continues_from_its_epoch_logs_and_from_its_backup(expecte
     async def assert_service(deployment: Deployment) -> None:
         for name in (*deployment.planners, "frontend-1", *NODES):
             deployment.start_process(name)
-        await deployment.wait_until_ready(*deployment.planners, *NODES)
+        await deployment.wait_until_ready(*deployment.planners, *set(NODES) - {"hub-1"})  # That one is drained.
         status = await deployment.operator.fetch_json("status")
         assert status["drained_nodes"] == ["hub-1"]
         (event,) = (await deployment.operator.fetch_json("event", "list"))["events"]
