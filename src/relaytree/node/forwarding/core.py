@@ -28,6 +28,7 @@ from relaytree.node.forwarding.origin import Origin
 from relaytree.node.forwarding.state import Channel, Environment, NodeState
 from relaytree.node.forwarding.upstream import UpstreamManager
 from relaytree.node.interface import Buffer, ChannelListener, NodeStatus
+from relaytree.node.links.floors import FloorMonitor
 from relaytree.node.links.incoming import CHECK_INTERVAL_S
 from relaytree.node.links.operations import LinkManager
 from relaytree.node.links.shaper import Clock
@@ -50,6 +51,7 @@ class ForwardingCore:
         self._upstreams = UpstreamManager(node)
         self._downstreams = DownstreamManager(node, self._origin, self._upstreams)
         self.links = LinkManager(node, self._upstreams, self._downstreams)
+        self._floors = FloorMonitor(node)
         self._check_time_s = math.inf
         self._running_time_s = math.inf  # The node has stalled if it finds the clock far past this time.
         self._trim_order: deque[Channel] = deque()
@@ -198,6 +200,7 @@ class ForwardingCore:
             report.viewer_counts = self._changed_viewer_counts
         self._changed_viewer_counts = {}
         self._origin.complete_report(report)
+        report.floor_kbps = self._floors.get_floors_kbps()
         report.child_subscription_count = self.count_child_subscriptions()
         return report
 
@@ -244,6 +247,7 @@ class ForwardingCore:
         is_check_required = self.links.check_links(now_s) or bool(node.channels) or self._may_be_origin()
         self._check_time_s = self._running_time_s = now_s + CHECK_INTERVAL_S if is_check_required else math.inf
         self._origin.send_due_keepalives(now_s)
+        self._floors.check_links(now_s)
         for channel, deadline_s in node.channel_deadlines_s.items():
             if deadline_s <= now_s:
                 node.mark_changed(channel)

@@ -1,0 +1,73 @@
+"""A link's floor: the rate that its measured aggregate requires, where that exceeds the sizing rule.
+
+The rule assumes independent channels. Renditions of one event, copies of one feed and aligned keyframes are not.
+The functions use only scalar arithmetic, so nodes run them on lists and the simulator compiles them with numba.
+See journal/link-floors.md.
+"""
+
+from collections.abc import MutableSequence, Sequence
+
+from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, KBIT_PER_BYTE
+
+# A measurement covers `BIN_COUNT` bins of origin time, which is more than most keyframe intervals.
+BIN_DURATION_S = 0.02
+BIN_COUNT = 125
+WINDOW_S = BIN_COUNT * BIN_DURATION_S
+# A link is measured after a burst has used this share of its bucket and its queue, and while it has a floor.
+_TRIGGER_SHARE = 0.6
+_FLOOR_MARGIN = 1.1
+# A floor outlasts the latest excess by twice the time for which excesses have recurred, within these limits. So one
+# stall of many publishers is billed for seconds, and a lasting correlation keeps the floor of its rare peaks.
+_MIN_HOLD_S = 5 * WINDOW_S
+_MAX_HOLD_S = 120.0
+_BURST_SIZE_KBIT = BURST_SIZE_BYTES * KBIT_PER_BYTE
+
+FLOOR_STATE_SIZE = 7
+_PEAK_KBPS, _PREVIOUS_PEAK_KBPS, _PERIOD_END_S, _MEAN_KBPS, _FIRST_EXCESS_S, _HISTORY_END_S, _EXPIRY_S = range(7)
+
+
+def is_measurement_due(deficit_kbit: float, rate_kbps: float, queue_delay_ms: float) -> bool:
+    """`deficit_kbit` is the backlog plus the tokens that the link's bucket, of rate `rate_kbps`, lacks."""
+    return deficit_kbit > _TRIGGER_SHARE * (_BURST_SIZE_KBIT + rate_kbps * (BURST_DURATION_S + queue_delay_ms / 1000))
+
+
+def compute_aggregate_kbps(sizes_kbit: Sequence[float], queue_delay_ms: float) -> float:
+    """Return the lowest reservation at which traffic with these bin sizes queues for at most `queue_delay_ms`."""
+    rate_kbps, previous_kbps = 0.0, -1.0
+    # Each pass finds the intervals with the largest backlogs at the current rate, and the rate that they require.
+    while rate_kbps > previous_kbps * 1.001:
+        previous_kbps, size_kbit, duration_s = rate_kbps, 0.0, 0.0
+        for bin_kbit in sizes_kbit:
+            duration_s += BIN_DURATION_S
+            if size_kbit <= previous_kbps * duration_s:
+                size_kbit = duration_s = 0.0
+            size_kbit += bin_kbit
+            required_kbps = (size_kbit - _BURST_SIZE_KBIT) / (duration_s + BURST_DURATION_S + queue_delay_ms / 1000)
+            if required_kbps > rate_kbps:
+                rate_kbps = required_kbps
+    return rate_kbps
+
+
+def update_floor_kbps(
+    state: MutableSequence[float], now_s: float, aggregate_kbps: float, rule_kbps: float, mean_kbps: float
+) -> float:
+    """Return the link's floor, or 0 if `rule_kbps` suffices.
+
+    `state` starts as `FLOOR_STATE_SIZE` zeros, and `now_s` is not negative. `aggregate_kbps` is the result of
+    `compute_aggregate_kbps`, or 0 without a measurement. `mean_kbps` is the summed mean rate of the link's channels.
+    """
+    if now_s >= state[_PERIOD_END_S]:
+        state[_PREVIOUS_PEAK_KBPS] = state[_PEAK_KBPS] if now_s < state[_PERIOD_END_S] + _MAX_HOLD_S else 0.0
+        state[_PEAK_KBPS], state[_PERIOD_END_S] = 0.0, now_s + _MAX_HOLD_S
+    # Channels that have left take their share of the floor with them.
+    share = min(1.0, mean_kbps / max(state[_MEAN_KBPS], 1e-9))
+    if _FLOOR_MARGIN * aggregate_kbps > rule_kbps:
+        if now_s >= state[_HISTORY_END_S]:
+            state[_FIRST_EXCESS_S], state[_PREVIOUS_PEAK_KBPS] = now_s, 0.0
+        state[_HISTORY_END_S] = now_s + _MAX_HOLD_S
+        state[_EXPIRY_S] = now_s + min(max(2 * (now_s - state[_FIRST_EXCESS_S]), _MIN_HOLD_S), _MAX_HOLD_S)
+        state[_PEAK_KBPS] = max(share * state[_PEAK_KBPS], _FLOOR_MARGIN * aggregate_kbps)
+        state[_PREVIOUS_PEAK_KBPS] *= share
+        state[_MEAN_KBPS], share = mean_kbps, 1.0
+    floor_kbps = share * max(state[_PEAK_KBPS], state[_PREVIOUS_PEAK_KBPS])
+    return floor_kbps if now_s < state[_EXPIRY_S] and floor_kbps > rule_kbps else 0.0
