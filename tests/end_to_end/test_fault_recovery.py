@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import json
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -11,9 +12,10 @@ from relaytree.model.scenario import DEMAND_DTYPE, SLOWDOWN_ACTIONS, Fault, Scen
 from relaytree.testbed.cluster.provisioning import ClusterSettings
 from relaytree.testbed.faults.random_schedule import generate_faults
 from relaytree.testbed.faults.targets import find_busiest_relay, find_planner
-from relaytree.testbed.history.manifest import read_applied_faults
+from relaytree.testbed.history.manifest import LoadSettings, read_applied_faults
 from relaytree.testbed.load.timing import sleep_until
 from relaytree.testbed.run import ActiveRun
+from relaytree.testbed.video.settings import VideoKind
 from tests.support.cluster import assert_passed, create_scenario, run_command, run_scenario
 
 RELAY_ACTIONS = ("kill", "pause", "isolate")
@@ -137,3 +139,32 @@ async def test_random_overlapping_faults(tmp_path, seed, planner_count, excluded
     report = await run_scenario(scenario, tmp_path, 25, cluster=ClusterSettings(planner_count))
     assert_passed(report)
     assert len(report.faults) == len(faults) >= 5
+
+
+@pytest.mark.parametrize("planner_faults", [(), (Fault(3, "pause", "planner:all", None),)], ids=["planners", "none"])
+async def test_steered_viewers_of_a_killed_edge_continue_at_another_one(tmp_path, planner_faults):
+    scenario = create_scenario()
+    faults = (*planner_faults, Fault(4, "kill", "relay:busiest", None))
+    scenario = Scenario(scenario.topology, scenario.get_demand_at(0), faults)
+    report = await run_scenario(scenario, tmp_path, 8, load=LoadSettings(is_steered=True, warm_up_s=1))
+    assert_passed(report)
+    assert report.redirected_request_count > 0
+    assert report.retry_count > 0
+    assert report.gap_frame_count == report.faults[-1].cut_off_pair_count == 0
+
+
+@pytest.mark.parametrize("action", RELAY_ACTIONS)
+async def test_viewers_keep_their_streams_when_a_backup_origin_takes_over(tmp_path, action):
+    scenario = create_scenario()
+    topology = scenario.topology
+    first, second = (index for index, node in enumerate(topology.nodes) if node.role == "origin")
+    channels = tuple(
+        msgspec.structs.replace(channel, backup_origin=second if channel.origin == first else first)
+        for channel in topology.channels
+    )
+    faults = (Fault(2, action, f"node:{topology.nodes[channels[0].origin].name}", 3),)
+    scenario = Scenario(msgspec.structs.replace(topology, channels=channels), scenario.get_demand_at(0), faults)
+    report = await run_scenario(scenario, tmp_path, 8, load=LoadSettings(kind=VideoKind.VBR, warm_up_s=1))
+    assert_passed(report)
+    assert report.faults[0].downstream_pair_count > 0
+    assert report.retry_count == 0

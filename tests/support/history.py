@@ -93,6 +93,7 @@ class History:
         self.faults, self.scenario_faults, self.events, self.viewings = [], [], [], []
         self.send_times_s = np.arange(-1, DURATION_S + 1, FRAME_PERIOD_S).tolist()
         self.connections = [PublisherConnection(0, 0, START_TIME_S - 5, START_TIME_S + DURATION_S + 1)]
+        self.backup_frame_numbers = ()
         self.lag_samples = [(time_s, 0.001) for time_s in np.arange(0, DURATION_S, 0.05)]
         self.link_records = [
             (parent, child, 5000, time_s, time_s + 0.001) for parent, child in TREE for time_s in self.send_times_s
@@ -194,7 +195,13 @@ class History:
         worker = WorkerHistory([viewing.request for viewing in self.viewings], self.connections)
         write_json_file(get_worker_history_path(directory, "worker"), worker)
         published_rows = [
-            (0, number, number, number % FRAMES_PER_KEYFRAME == 0, START_TIME_S + time_s)
+            (
+                0,
+                number,
+                number,
+                (number % FRAMES_PER_KEYFRAME == 0) | tables.BACKUP_FLAG * (number in self.backup_frame_numbers),
+                START_TIME_S + time_s,
+            )
             for number, time_s in enumerate(self.send_times_s)
         ]
         received_rows = [

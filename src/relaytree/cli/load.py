@@ -17,6 +17,7 @@ from relaytree.cli.testbed_options import (
     FrameSizeScale,
     ScenarioArgument,
     Seed,
+    Steering,
     WarmUp,
 )
 from relaytree.cli.video_options import (
@@ -54,6 +55,7 @@ def command(
         float, typer.Option(min=0, help="The largest difference between two machines' clocks.")
     ] = 0.0,
     seed: Seed = 1,
+    steering: Steering = False,
     video: VideoOption = None,
     frame_traces: FrameTracesOption = None,
     aligned_keyframes: AlignedKeyframes = False,
@@ -74,6 +76,7 @@ def command(
         frame_size_scale=frame_size_scale,
         channel_share=channel_share,
         warm_up_s=warm_up,
+        is_steered=steering,
         **msgspec.structs.asdict(video_settings),
     )
     loaded_scenario = load_scenario(scenario, seed)

@@ -19,6 +19,7 @@ from relaytree.cli.testbed_options import (
     PlannerCount,
     ScenarioArgument,
     Seed,
+    Steering,
 )
 from relaytree.cli.verify import conclude_run
 from relaytree.cli.video_options import (
@@ -54,6 +55,7 @@ def command(
     seed: Seed = 1,
     planner_count: PlannerCount = 3,
     data_tls: DataTls = False,
+    steering: Steering = False,
     video: VideoOption = None,
     frame_traces: FrameTracesOption = None,
     aligned_keyframes: AlignedKeyframes = False,
@@ -80,6 +82,7 @@ def command(
         frame_rate_scale=frame_rate_scale,
         frame_size_scale=frame_size_scale,
         channel_share=channel_share,
+        is_steered=steering,
         **msgspec.structs.asdict(video_settings),
     )
     cluster_settings = ClusterSettings(planner_count, data_tls=data_tls)

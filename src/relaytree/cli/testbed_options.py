@@ -18,3 +18,6 @@ FrameRateScale = Annotated[float, typer.Option(help="Multiplies the frame rate; 
 FrameSizeScale = Annotated[float, typer.Option(help="Multiplies the frame size; at most 1.")]
 ChannelShare = Annotated[float, typer.Option(help="Share of the channels that are played.")]
 WarmUp = Annotated[float, typer.Option(help="Seconds before time 0 in which the initial viewers join.")]
+Steering = Annotated[
+    bool, typer.Option("--steering", help="Viewers ask their edge at /v1/watch, which may redirect them.")
+]

@@ -49,6 +49,8 @@ class Report(msgspec.Struct):
     lower_bound: float
     request_count: int
     retry_count: int
+    redirected_request_count: int
+    twice_redirected_request_count: int
     refusal_count: int
     epoch_count: int
     moved_branch_count: int
@@ -101,6 +103,8 @@ def create_report(directory: Path) -> Report:
         lower_bound=compute_average_lower_bound(played_scenario, duration_s),
         request_count=int(viewers.requests_by_second.sum()),
         retry_count=viewers.retry_count,
+        redirected_request_count=viewers.redirected_request_count,
+        twice_redirected_request_count=viewers.twice_redirected_request_count,
         refusal_count=int(viewers.refusals_by_second.sum()),
         epoch_count=len(epochs),
         moved_branch_count=sum(epoch.event.moved_branch_count for epoch in epochs),

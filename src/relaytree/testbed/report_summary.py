@@ -69,6 +69,9 @@ def _create_totals_table(report: Report) -> Table:
         f"{report.request_count:,} ({report.retry_count:,} retries), {report.refusal_count:,} refused",
         "0 that are feasible",
     )
+    if report.load.is_steered:
+        counts = report.redirected_request_count, report.twice_redirected_request_count
+        table.add_row("Redirected", f"{counts[0]:,} requests, {counts[1]:,} more than once")
     table.add_row(
         "Frames", f"{report.frame_count:,} delivered, {report.gap_frame_count:,} in gaps", "0 without a fault"
     )

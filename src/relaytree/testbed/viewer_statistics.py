@@ -48,27 +48,29 @@ class ViewerStatistics:
         self._delay_histogram = np.zeros((self.second_count, _MAX_HISTOGRAM_DELAY_MS + 1), np.int64)
         self.first_frame_delays_s: list[float] = []
         self.pair_count = self.retry_count = self.frame_count = 0
+        self.redirected_request_count = self.twice_redirected_request_count = 0
         self.worst_p99_delay_s = self.worst_keyframe_p99_delay_s = self.max_stall_s = 0.0
         self.requested_pair_time_s = self.unserved_pair_time_s = 0.0
         self.fault_effects = [self._create_fault_effect(outage) for outage in observations.faults.outages]
 
     def measure_pair(self, pair: Pair, samples: DelaySamples) -> None:
-        self.pair_count += 1
+        self.pair_count += any(stream.request.outcome != "redirected" for stream in pair.streams)
         self.worst_p99_delay_s = max(self.worst_p99_delay_s, compute_p99(samples.delays_s))
         keyframe_p99_delay_s = compute_p99(samples.delays_s[samples.is_keyframe])
         self.worst_keyframe_p99_delay_s = max(self.worst_keyframe_p99_delay_s, keyframe_p99_delay_s)
         delays_ms = (samples.delays_s * 1000).clip(0, _MAX_HISTOGRAM_DELAY_MS).astype(np.intp)
         cells = self._get_seconds(samples.receive_times_s) * self._delay_histogram.shape[1] + delays_ms
         np.add.at(self._delay_histogram.ravel(), cells, 1)
-        viewers: list[list[Stream]] = []  # Each is a request with its retries.
         for stream in pair.streams:
             self._measure_stream(stream)
-            if stream.previous_stream is None:
-                viewers.append([])
-            viewers[-1].append(stream)
-        for streams in viewers:
-            self._measure_service_time(pair, streams)
-            self._measure_fault_effects(pair, streams)
+            if not stream.is_continued:
+                self._measure_service_time(pair, streams := stream.list_viewer_streams())
+                self._measure_fault_effects(streams)
+        # Several steered viewers share a pair, and each of its frames counts once.
+        indexes = np.unique(np.concatenate([stream.sequences for stream in pair.streams]), return_index=True)[1]
+        times_s = np.concatenate([stream.receive_times_s for stream in pair.streams])[indexes]
+        self.frame_count += len(times_s)
+        np.add.at(self.frames_by_second, self._get_seconds(times_s[times_s >= self._start_time_s]), 1)
 
     def compute_delay_percentiles_ms(self, fraction: float) -> list[int | None]:
         """Return each second's percentile, rounded up, of the frames to which the delay bound applies."""
@@ -77,22 +79,25 @@ class ViewerStatistics:
 
     def _measure_stream(self, stream: Stream) -> None:
         request, times_s = stream.request, stream.receive_times_s
-        self.retry_count += request.is_retry
-        self.requests_by_second[self._get_seconds(request.start_time_s)] += 1
+        if (redirect := stream.redirect) is None:
+            self.retry_count += request.is_retry
+            self.requests_by_second[self._get_seconds(request.start_time_s)] += 1
+        elif redirect.redirect is None:
+            self.redirected_request_count += 1
+        elif redirect.redirect.redirect is None:
+            self.twice_redirected_request_count += 1
         self.refusals_by_second[self._get_seconds(request.end_time_s)] += stream.is_refused
         for gap in request.gaps:
             self.gap_frames_by_second[self._get_seconds(gap.time_s)] += stream.count_lost_frames(gap)
         if not len(times_s):
             return
-        self.frame_count += len(times_s)
-        np.add.at(self.frames_by_second, self._get_seconds(times_s[times_s >= self._start_time_s]), 1)
         next_times_s = np.append(times_s[1:], request.end_time_s)
         stalls_s = next_times_s - times_s
         for pause in stream.pair.pauses:
             stalls_s[(times_s < pause.end_time_s) & (pause.start_time_s < next_times_s)] = 0
         self.max_stall_s = max(self.max_stall_s, float(stalls_s.max()))
         if not any(pause.overlaps(request.start_time_s, times_s[0]) for pause in stream.pair.pauses):
-            self.first_frame_delays_s.append(stream.first_frame_time_s - request.start_time_s)
+            self.first_frame_delays_s.append(stream.first_frame_time_s - stream.arrival_time_s)
 
     def _measure_service_time(self, pair: Pair, streams: list[Stream]) -> None:
         """An interval between live frames counts as unserved, in full, if jitter within the bound cannot explain it."""
@@ -103,18 +108,23 @@ class ViewerStatistics:
         self.requested_pair_time_s += float(intervals_s.sum())
         self.unserved_pair_time_s += float(intervals_s[is_unserved].sum())
 
-    def _measure_fault_effects(self, pair: Pair, streams: list[Stream]) -> None:
+    def _measure_fault_effects(self, streams: list[Stream]) -> None:
         faults, end_time_s = self._observations.faults, streams[-1].request.end_time_s
         times_s = np.concatenate([*(stream.receive_times_s for stream in streams), [end_time_s]])
         gaps = [(gap.time_s, stream.count_lost_frames(gap)) for stream in streams for gap in stream.request.gaps]
         for outage, effect in zip(faults.outages, self.fault_effects, strict=True):
             first_time_s, last_time_s = outage.start_time_s, outage.start_time_s + RECOVERY_LIMIT_S
-            if not times_s[0] < first_time_s < end_time_s or outage not in pair.upstream_outages:
+            if not times_s[0] < first_time_s < end_time_s:
+                continue
+            pair = next(each.pair for each in reversed(streams) if each.request.start_time_s < first_time_s)
+            if outage not in pair.upstream_outages:
                 continue
             other_outages = tuple(each for each in faults.select_outages(first_time_s, first_time_s) if each != outage)
             if faults.is_cut_off(pair.channel, pair.edge, other_outages):
                 continue
             is_cut_off = faults.is_cut_off(pair.channel, pair.edge, (*other_outages, outage))
+            if outage.is_kill and self._observations.manifest.load.is_steered:
+                is_cut_off = pair.is_site_cut_off((*other_outages, outage))
             if is_cut_off or outage.is_slowdown:
                 last_time_s = outage.end_time_s + RECOVERY_LIMIT_S
             first_index, last_index = times_s.searchsorted([first_time_s, last_time_s])

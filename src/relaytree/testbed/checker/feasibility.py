@@ -95,7 +95,10 @@ def find_feasible_path(
         return [target for site in open_sites[topology.nodes[node].site] for target in link_targets[site]]
 
     max_delay_ms = topology.channels[channel].delay_bound_ms * (1 - _QUEUE_DELAY_SHARE)
-    queue, visited_nodes = [(0.0, [topology.channels[channel].origin])], set(unavailable_nodes)
+    queue, visited_nodes = (
+        [(0.0, [origin]) for origin in observations.faults.list_origins(channel)],
+        set(unavailable_nodes),
+    )
     while queue:
         delay_ms, path = heapq.heappop(queue)
         node, site = path[-1], topology.nodes[path[-1]].site

@@ -37,6 +37,8 @@ def _find_standing_obligation(stream: Stream, outages: tuple[Outage, ...], plan_
     changes = _select_changes(pair, plan_time_s, time_s + pair.observations.clock_offset_s)
     # A restarted node waits for a majority.
     outages += tuple(outage for outage in changes if outage.is_kill and outage not in outages)
+    if pair.observations.faults.is_cut_off(pair.channel, pair.edge, outages):
+        return None
     if stream.was_admitted and (evidence := _describe_path(stream, outages, Capacity.RESERVED)):
         return evidence
     is_one_edge = len({outage.nodes for outage in changes}) <= 1 and all(

@@ -17,6 +17,7 @@ from relaytree.testbed.checker.promises import (
     publishers,
     refusals,
     stalls,
+    steering,
 )
 from relaytree.testbed.checker.streams import Pair, read_pairs
 from relaytree.testbed.checker.violations import Violation
@@ -31,6 +32,8 @@ _STREAM_CHECKS = (
     answers.check_answer_time,
     answers.check_answer_content,
     answers.check_heal,
+    steering.check_redirect,
+    steering.check_failovers,
 )
 _RUN_CHECKS = (
     overload.check_cpu_wait,

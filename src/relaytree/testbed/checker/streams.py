@@ -79,7 +79,11 @@ class Pair:
     def is_cut_off_throughout(self, first_time_s: float, last_time_s: float) -> bool:
         faults, offset_s = self.observations.faults, self.observations.clock_offset_s
         outages = faults.select_lasting_outages(first_time_s - offset_s, last_time_s + offset_s)
-        return bool(outages) and faults.is_cut_off(self.channel, self.edge, outages)
+        return bool(outages) and not faults.select_connected_origins(self.channel, self.edge, outages)
+
+    def is_site_cut_off(self, outages: tuple[Outage, ...]) -> bool:
+        faults, site = self.observations.faults, self.observations.topology.nodes[self.edge].site
+        return all(faults.is_cut_off(self.channel, edge, outages) for edge in faults.site_edges[site])
 
     def describe_last_fault(self, time_s: float) -> str:
         outages = [outage for outage in self.upstream_outages if outage.start_time_s <= time_s]
@@ -94,7 +98,9 @@ class Pair:
 class Stream:
     """One request and its frames. The arrays have one element for each frame, in the order of arrival."""
 
-    def __init__(self, pair: Pair, request: ViewerRequest, frames: NDArray[Any]) -> None:
+    def __init__(
+        self, pair: Pair, request: ViewerRequest, frames: NDArray[Any], previous_stream: "Stream | None"
+    ) -> None:
         self.pair, self.request = pair, _end_at_death_of_edge(pair, request, frames)
         self.sequences: NDArray[np.uint64] = frames["sequence"].copy()
         self.frame_numbers: NDArray[np.int64] = frames["frame_number"].astype(np.int64)
@@ -112,7 +118,8 @@ class Stream:
         self.is_live: NDArray[np.bool_] = self.delays_s <= pair.delay_bound_s + pair.observations.clock_offset_s
         self.first_frame_time_s = float(self.receive_times_s[0]) if len(frames) else math.inf
         self.first_record_time_s = min([self.first_frame_time_s, *(gap.time_s for gap in request.gaps[:1])])
-        self.previous_stream = pair.streams[-1] if request.is_retry and pair.streams else None
+        self.previous_stream = previous_stream  # The same viewer's, at any edge.
+        self.is_continued = False  # It is the `previous_stream` of another.
         # The last frame that the same viewer received on an earlier request.
         self.resumed_frame: FrameIdentity | None = (
             self.previous_stream.get_frame_before(len(self.previous_stream.sequences)) if self.previous_stream else None
@@ -127,6 +134,29 @@ class Stream:
     def was_admitted(self) -> bool:
         """The viewer has received a frame, on this request or on one that it retries."""
         return self.get_frame_before(len(self.sequences)) is not None
+
+    @property
+    def redirect(self) -> "Stream | None":
+        """The stream whose answer sent the viewer to this edge."""
+        previous_stream = self.previous_stream
+        return previous_stream if previous_stream and previous_stream.request.outcome == "redirected" else None
+
+    @property
+    def arrival_time_s(self) -> float:
+        """When the viewer asked, before any redirect. The time at a paused or slow edge does not count."""
+        if (redirect := self.redirect) is None or any(
+            each.overlaps(redirect.request.start_time_s, redirect.request.end_time_s)
+            for each in (*redirect.pair.pauses, *redirect.pair.own_slowdowns)
+        ):
+            return self.request.start_time_s
+        return redirect.arrival_time_s
+
+    def list_viewer_streams(self) -> "list[Stream]":
+        """Return the viewer's streams up to this one."""
+        streams = [self]
+        while (previous_stream := streams[-1].previous_stream) is not None:
+            streams.append(previous_stream)
+        return streams[::-1]
 
     def get_frame_before(self, index: int) -> FrameIdentity | None:
         if index:
@@ -147,9 +177,8 @@ class Stream:
         sequence_count = gap.last_sequence - gap.first_sequence + 1
         previous_frame = self.get_frame_before(gap.frame_count)
         if previous_frame is not None and gap.frame_count < len(self.frame_numbers):
-            return max(
-                0, min(sequence_count, int(self.frame_numbers[gap.frame_count]) - previous_frame.frame_number - 1)
-            )
+            frame_numbers = previous_frame.frame_number, int(self.frame_numbers[gap.frame_count])
+            return min(sequence_count, self.pair.publication.count_frames_between(*frame_numbers))
         return sequence_count if sequence_count <= len(self.pair.publication.send_times_s) else 0
 
     def create_violation(self, kind: Kind, time_s: float, message: str) -> Violation:
@@ -175,16 +204,23 @@ def read_pairs(observations: Observations) -> Iterator[Pair]:
         path = RECEIVED_FRAMES.get_path(observations.history.directory, name)
         rows = RECEIVED_FRAMES.read_rows(path) if path.exists() else _NO_FRAMES
         frames_by_request = dict(group_rows(rows, rows["request"]))
-        requests_by_pair: dict[tuple[int, int], list[ViewerRequest]] = defaultdict(list)
+        requests_by_channel: dict[int, list[ViewerRequest]] = defaultdict(list)
         for request in worker.requests:
-            requests_by_pair[request.channel, request.edge].append(request)
-        for (channel, edge), requests in requests_by_pair.items():
-            pair = Pair(observations, name, channel, edge)
+            requests_by_channel[request.channel].append(request)
+        for channel, requests in requests_by_channel.items():
+            pairs = {edge: Pair(observations, name, channel, edge) for edge in {request.edge for request in requests}}
+            last_streams: dict[tuple[int, int], Stream] = {}  # By the viewer's pair in demand.csv.
             for request in requests:
                 frames = frames_by_request.pop(request.number, _NO_FRAMES)
                 if request.gaps and request.gaps[-1].frame_count > len(frames):
                     raise InputError(f"{path} is missing or truncated: it lacks frames of request {request.number}")
-                pair.streams.append(Stream(pair, request, frames))
-            yield pair
-            # Breaks the reference cycle, so that the arrays are freed now and not by the garbage collector.
-            pair.streams.clear()
+                previous_stream = last_streams.get(request.get_demand_pair()) if request.is_retry else None
+                if previous_stream is not None:
+                    previous_stream.is_continued = True
+                pair = pairs[request.edge]
+                pair.streams.append(Stream(pair, request, frames, previous_stream))
+                last_streams[request.get_demand_pair()] = pair.streams[-1]
+            for pair in pairs.values():
+                yield pair
+                # Breaks the reference cycle, so that the arrays are freed without the garbage collector.
+                pair.streams.clear()

@@ -16,6 +16,7 @@ class Kind(StrEnum):
     INTERRUPTION = "interruption"
     WRONG_ANSWER = "wrong_answer"
     SLOW_HEAL = "slow_heal"
+    VIEWER_FAILOVER = "viewer_failover"
     # Promise 2
     DELAY = "delay"
     KEYFRAME_DELAY = "keyframe_delay"

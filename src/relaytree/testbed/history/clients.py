@@ -6,7 +6,8 @@ from typing import Literal
 import msgspec
 
 # closed: by the viewer. refused: an HTTP error. ended: an `end` record. lost: the connection failed or was cut short.
-RequestOutcome = Literal["closed", "refused", "ended", "lost"]
+# redirected: the same viewer's next request goes to the edge that the answer named.
+RequestOutcome = Literal["closed", "refused", "ended", "lost", "redirected"]
 
 
 class GapRecord(msgspec.Struct, frozen=True, gc=False):
@@ -25,7 +26,7 @@ class ViewerRequest(msgspec.Struct, omit_defaults=True, gc=False):
     edge: int
     start_time_s: float
     after_sequence: int | None = None
-    is_retry: bool = False  # The same viewer's previous request was refused, ended or lost.
+    is_retry: bool = False  # The same viewer's previous request was refused, ended, lost or redirected.
     status: int | None = None
     end_time_s: float = 0.0
     outcome: RequestOutcome = "closed"
@@ -34,16 +35,21 @@ class ViewerRequest(msgspec.Struct, omit_defaults=True, gc=False):
     gaps: list[GapRecord] = []
     keepalive_times_s: list[float] = []
     failed_patch_times_s: list[float] = []
+    demand_edge: int | None = None  # The edge of the viewer's rows in demand.csv, if it differs from `edge`.
+
+    def get_demand_pair(self) -> tuple[int, int]:
+        return self.channel, self.edge if self.demand_edge is None else self.demand_edge
 
 
 class PublisherConnection(msgspec.Struct, gc=False):
-    """One PUT of a channel's frames, which carried the frame numbers from `first_frame_number` to the next PUT's."""
+    """One PUT of a channel's frames, which carried its origin's frames from `first_frame_number` to the next PUT."""
 
     channel: int
     first_frame_number: int
     start_time_s: float
     end_time_s: float = 0.0
     error: str = ""  # Empty if the publisher closed it at the end of the run.
+    is_backup: bool = False  # It went to the channel's backup origin.
 
 
 class WorkerHistory(msgspec.Struct):

@@ -29,6 +29,7 @@ class LoadSettings(VideoSettings, frozen=True, kw_only=True):
     frame_rate_scale: float = 1.0
     frame_size_scale: float = 1.0
     channel_share: float = 1.0  # The other channels have no publisher and no viewer.
+    is_steered: bool = False  # Viewers ask at /v1/watch, and retry at the next edge of their site.
     warm_up_s: float = DEFAULT_WARM_UP_S  # The demand of time 0 is requested during this period before time 0.
 
     def __post_init__(self) -> None:

@@ -38,6 +38,8 @@ class TableFormat:
 LINK_BYTES = TableFormat("links/{}.bin", source="H", target="H", byte_count="I", earliest_time_s="d", read_time_s="d")
 
 # `frame_number` counts a channel's frames from 0, and `checksum` is the CRC-32 of the payload.
+# `flags` has the record's keyframe flag, and BACKUP_FLAG if the frame went to the backup origin.
+BACKUP_FLAG = 0x80
 PUBLISHED_FRAMES = TableFormat(
     "load/{}.published", channel="H", frame_number="I", checksum="I", flags="B", send_time_s="d"
 )

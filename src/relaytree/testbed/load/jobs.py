@@ -1,5 +1,6 @@
 """The division of a scenario's load among worker processes."""
 
+import itertools
 import math
 import os
 import random
@@ -10,8 +11,9 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.errors import InputError
 from relaytree.model.scenario import Scenario
-from relaytree.model.topology import Channel
+from relaytree.model.topology import Channel, Topology
 from relaytree.testbed.history.manifest import DEFAULT_WARM_UP_S, LoadSettings
 
 # Each keeps a worker near a third of one core, so that its own queueing adds little to the measured delay.
@@ -28,6 +30,7 @@ _INITIAL_JOINS_PER_S = 500
 class PublisherJob(msgspec.Struct, frozen=True):
     channel_index: int
     origin_url: str
+    is_backup: bool
 
 
 class DemandChange(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -48,6 +51,7 @@ class WorkerJob(msgspec.Struct, frozen=True):
     demand: list[DemandChange] = []  # Sorted by time_s.
     channels: tuple[Channel, ...] = ()
     edge_urls: dict[int, str] = {}
+    edge_sites: dict[int, int] = {}
 
 
 def create_jobs(
@@ -56,14 +60,19 @@ def create_jobs(
     """Return the jobs that publish to the origins and watch at the edges that `node_urls` names."""
     topology, settings = scenario.topology, base_job.settings
     urls = {index: node_urls[node.name] for index, node in enumerate(topology.nodes) if node.name in node_urls}
+    if settings.is_steered:
+        _check_whole_sites(topology, urls)
     frame_rates = np.array([1 / settings.get_frame_period_s(channel) for channel in topology.channels])
 
     base_job = msgspec.structs.replace(base_job, channels=topology.channels)
     publishers = [
-        PublisherJob(index, urls[channel.origin])
+        publisher
         for index, channel in enumerate(topology.channels)
         if settings.is_channel_played(index) and channel.origin in urls
+        for publisher in _create_publisher_jobs(topology, index, urls)
     ]
+    # One worker numbers the frames for both origins of a channel.
+    channel_ranks = np.unique([publisher.channel_index for publisher in publishers], return_inverse=True)[1]
     published_rate = sum(frame_rates[publisher.channel_index] for publisher in publishers)
     publisher_worker_count = _compute_worker_count(published_rate / _PUBLISHED_FRAMES_PER_WORKER_S)
 
@@ -81,14 +90,19 @@ def create_jobs(
     )
     viewer_worker_count = _compute_worker_count(required_count) or min(1, len(rows))
     # One worker has all of an edge's viewers, so that it reads all that the edge wrote in a tick on one wake-up.
-    edge_ranks = np.unique(rows["edge"], return_inverse=True)[1]
+    # A steered viewer can reach every edge of its site.
+    node_sites = np.array([node.site for node in topology.nodes])
+    groups, edge_ranks = np.unique(
+        node_sites[rows["edge"]] if settings.is_steered else rows["edge"], return_inverse=True
+    )
+    viewer_worker_count = min(viewer_worker_count, len(groups))
 
     publisher_jobs = [
         msgspec.structs.replace(
             base_job,
             name=f"{base_job.name}-publishers-{index}",
             token=publish_token,
-            publishers=publishers[index::publisher_worker_count],
+            publishers=list(itertools.compress(publishers, channel_ranks % publisher_worker_count == index)),
         )
         for index in range(publisher_worker_count)
     ]
@@ -99,6 +113,7 @@ def create_jobs(
             token=view_token,
             demand=_spread_initial_demand(rows[edge_ranks % viewer_worker_count == index], settings),
             edge_urls=urls,
+            edge_sites={edge: topology.nodes[edge].site for edge in urls if topology.nodes[edge].role == "edge"},
         )
         for index in range(viewer_worker_count)
     ]
@@ -108,6 +123,25 @@ def compute_warm_up_s(scenario: Scenario, settings: LoadSettings) -> float:
     """Return a warm-up whose first half is long enough for the joins of time 0."""
     pair_count = len(Scenario(scenario.topology, settings.select_played_demand(scenario)).get_demand_at(0))
     return max(DEFAULT_WARM_UP_S, math.ceil(2 * pair_count / _INITIAL_JOINS_PER_S))
+
+
+def _create_publisher_jobs(topology: Topology, channel_index: int, urls: Mapping[int, str]) -> list[PublisherJob]:
+    channel = topology.channels[channel_index]
+    jobs = [PublisherJob(channel_index, urls[channel.origin], is_backup=False)]
+    if channel.backup_origin is not None:
+        backup = topology.nodes[channel.backup_origin]
+        if (url := urls.get(channel.backup_origin, backup.http_url)) is None:
+            raise InputError(f"{channel.name} has backup_origin {backup.name}; expected its --node or its http_url")
+        jobs.append(PublisherJob(channel_index, url, is_backup=True))
+    return jobs
+
+
+def _check_whole_sites(topology: Topology, urls: Mapping[int, str]) -> None:
+    edges = {index: node for index, node in enumerate(topology.nodes) if node.role == "edge"}
+    sites = {node.site for index, node in edges.items() if index in urls}
+    for index, node in edges.items():
+        if node.site in sites and index not in urls:
+            raise InputError(f"--steering requires a --node for every edge of a loaded site; {node.name} has none")
 
 
 def _compute_worker_count(required_count: float) -> int:

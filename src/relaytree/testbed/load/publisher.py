@@ -3,6 +3,7 @@
 import asyncio
 import time
 import zlib
+from collections import Counter
 from collections.abc import AsyncIterator
 from typing import BinaryIO
 
@@ -10,7 +11,7 @@ import aiohttp
 
 from relaytree.client import Client, Frame, RequestError
 from relaytree.testbed.history.clients import PublisherConnection, WorkerHistory
-from relaytree.testbed.history.tables import PUBLISHED_FRAMES
+from relaytree.testbed.history.tables import BACKUP_FLAG, PUBLISHED_FRAMES
 from relaytree.testbed.load.jobs import PublisherJob, WorkerJob
 from relaytree.testbed.load.payloads import create_payload
 from relaytree.testbed.load.timing import RETRY_INTERVAL_S, sleep_until
@@ -22,19 +23,28 @@ _MAX_BACKLOG_S = 0.5
 
 class Publisher:
     def __init__(
-        self, job: PublisherJob, channel_name: str, stream: Stream, file: BinaryIO, history: WorkerHistory
+        self,
+        job: PublisherJob,
+        channel_name: str,
+        stream: Stream,
+        frame_counts: Counter[int],
+        file: BinaryIO,
+        history: WorkerHistory,
     ) -> None:
         self._job, self._channel_name, self._stream = job, channel_name, stream
         self._file, self._history = file, history
-        self._frame_number = 0
+        self._frame_counts = frame_counts  # By channel. The publishers at both origins of a channel share its count.
 
     async def publish_frames(self, client: Client, start_time_s: float) -> None:
         """Publish until cancelled, and reconnect after each failure."""
+        job = self._job
         while True:
-            connection = PublisherConnection(self._job.channel_index, self._frame_number, time.time())
+            connection = PublisherConnection(
+                job.channel_index, self._frame_counts[job.channel_index], time.time(), is_backup=job.is_backup
+            )
             self._history.publisher_connections.append(connection)
             try:
-                await client.publish(self._job.origin_url, self._channel_name, self._generate_frames(start_time_s))
+                await client.publish(job.origin_url, self._channel_name, self._generate_frames(start_time_s))
                 connection.error = "the origin completed the request before the end of its body"
             except (RequestError, aiohttp.ClientError, OSError) as error:
                 connection.error = f"{type(error).__name__}: {error}"
@@ -52,10 +62,11 @@ class Publisher:
                 continue
             await sleep_until(due_time_s)
             size_bytes, is_keyframe = stream.get_frame(frame_index)
-            payload = create_payload(channel_index, self._frame_number, size_bytes)
-            row = (channel_index, self._frame_number, zlib.crc32(payload), is_keyframe, time.time())
+            frame_number, flags = self._frame_counts[channel_index], is_keyframe | BACKUP_FLAG * self._job.is_backup
+            payload = create_payload(channel_index, frame_number, size_bytes)
+            row = (channel_index, frame_number, zlib.crc32(payload), flags, time.time())
             self._file.write(PUBLISHED_FRAMES.pack_row(*row))
-            self._frame_number += 1
+            self._frame_counts[channel_index] += 1
             frame_index += 1
             yield Frame(payload, is_keyframe)
 

@@ -1,6 +1,7 @@
 """The viewers of one (channel, edge) pair, as a single subscription."""
 
 import asyncio
+import itertools
 import time
 import zlib
 from typing import BinaryIO
@@ -24,8 +25,8 @@ class Viewer:
 
     def __init__(self, job: WorkerJob, demand: DemandChange, file: BinaryIO, history: WorkerHistory) -> None:
         self._channel, self._edge, self._viewer_count = demand.channel, demand.edge, demand.viewer_count
-        self._channel_name, self._edge_url = job.channels[demand.channel].name, job.edge_urls[demand.edge]
-        self._file, self._history = file, history
+        self._job, self._file, self._history = job, file, history
+        self._request: ViewerRequest
         self._last_sequence: int | None = None
         self._count_changed = asyncio.Event()
 
@@ -35,34 +36,54 @@ class Viewer:
 
     async def watch_channel(self, client: Client) -> None:
         """Watch until cancelled; after an `end` record, a refusal or a lost connection, resume with `after`."""
-        is_retry = False
-        while True:
-            requests = self._history.requests
-            request = ViewerRequest(
-                len(requests), self._channel, self._edge, time.time(), self._last_sequence, is_retry
-            )
-            requests.append(request)
+        for attempt, edge in enumerate(itertools.cycle(self._list_entry_edges())):
+            self._start_request(edge, is_retry=attempt > 0)
             try:
-                await self._send_request(client, request)
+                await self._send_request(client)
             except RequestError as error:
-                request.outcome, request.status = "refused", error.status
-                request.reason, request.message = error.refusal.reason, error.refusal.message
+                self._request.outcome, self._request.status = "refused", error.status
+                self._request.reason, self._request.message = error.refusal.reason, error.refusal.message
             except (aiohttp.ClientError, OSError, RecordSizeError, msgspec.DecodeError) as error:
-                request.outcome, request.reason, request.message = "lost", type(error).__name__, str(error)
+                self._request.outcome = "lost"
+                self._request.reason, self._request.message = type(error).__name__, str(error)
             finally:
-                request.end_time_s = time.time()
-            is_retry = True
+                self._request.end_time_s = time.time()
             await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _send_request(self, client: Client, request: ViewerRequest) -> None:
+    def _list_entry_edges(self) -> list[int]:
+        """A steered viewer tries the edges of its site in turn, as it would the addresses of a DNS name."""
+        if not self._job.settings.is_steered:
+            return [self._edge]
+        sites = self._job.edge_sites
+        return sorted((edge for edge in sites if sites[edge] == sites[self._edge]), key=lambda edge: edge < self._edge)
+
+    def _start_request(self, edge: int, is_retry: bool) -> None:
+        requests = self._history.requests
+        self._request = ViewerRequest(len(requests), self._channel, edge, time.time(), self._last_sequence, is_retry)
+        self._request.demand_edge = None if edge == self._edge else self._edge
+        requests.append(self._request)
+
+    def _record_redirect(self, edge_url: str) -> None:
+        edge = next((edge for edge, url in self._job.edge_urls.items() if url == edge_url), None)
+        if edge is None:
+            raise aiohttp.InvalidURL(edge_url, "the redirect names no node of this load")
+        self._request.outcome, self._request.status, self._request.end_time_s = "redirected", 307, time.time()
+        self._start_request(edge, is_retry=True)
+
+    async def _send_request(self, client: Client) -> None:
         self._count_changed.clear()
         async with client.subscribe(
-            self._edge_url, self._channel_name, viewer_count=self._viewer_count, after=self._last_sequence
+            self._job.edge_urls[self._request.edge],
+            self._job.channels[self._channel].name,
+            viewer_count=self._viewer_count,
+            after=self._last_sequence,
+            is_steered=self._job.settings.is_steered,
+            on_redirect=self._record_redirect,
         ) as subscription:
-            request.status = 200
-            patch_task = asyncio.create_task(self._send_viewer_counts(subscription, request))
+            self._request.status = 200
+            patch_task = asyncio.create_task(self._send_viewer_counts(subscription, self._request))
             try:
-                await self._record_stream(subscription, request)
+                await self._record_stream(subscription, self._request)
             finally:
                 patch_task.cancel()
 

@@ -7,6 +7,7 @@ It stops early when stdin closes, so it never outlives its launcher.
 import asyncio
 import gc
 import sys
+from collections import Counter
 from pathlib import Path
 
 import msgspec
@@ -32,13 +33,14 @@ _GC_THRESHOLDS = (20_000, 20, 1_000)
 async def run_job(job: WorkerJob, streams: list[Stream], start_time_s: float, stop_event: asyncio.Event) -> None:
     """Play `job` until its end or until `stop_event` is set, and write its history."""
     directory, history = Path(job.directory), WorkerHistory()
+    frame_counts: Counter[int] = Counter()
     ssl_context = create_http_client_context(Path(job.config_directory)) if job.config_directory else None
     with (PUBLISHED_FRAMES if job.publishers else RECEIVED_FRAMES).open_file(directory, job.name) as file:
         async with Client(job.token, ssl_context, silence_timeout_s=None) as client, asyncio.TaskGroup() as task_group:
 
             async def publish_frames(publisher_job: PublisherJob, stream: Stream) -> None:
                 channel_name = job.channels[publisher_job.channel_index].name
-                publisher = Publisher(publisher_job, channel_name, stream, file, history)
+                publisher = Publisher(publisher_job, channel_name, stream, frame_counts, file, history)
                 await sleep_until(start_time_s - job.settings.warm_up_s - PUBLISHER_LEAD_S)
                 await publisher.publish_frames(client, start_time_s)
 

@@ -14,7 +14,7 @@ RESOURCE_REASONS = ("capacity", "delay")
 def check_answer_time(stream: Stream) -> Iterator[Violation]:
     """Cached frames are no answer, unless a fault interrupts them; the deadline of a stall applies then."""
     pair, request = stream.pair, stream.request
-    deadline_s = request.start_time_s + RECOVERY_LIMIT_S
+    deadline_s = stream.arrival_time_s + RECOVERY_LIMIT_S
     answer_time_s = min([request.end_time_s, *stream.receive_times_s[stream.is_live][:1]])
     if any(request.start_time_s < outage.start_time_s < deadline_s for outage in pair.upstream_outages):
         answer_time_s = min(answer_time_s, stream.first_frame_time_s)
@@ -26,7 +26,7 @@ def check_answer_time(stream: Stream) -> Iterator[Violation]:
     deadline_s = pair.extend_deadline_s(request.start_time_s, deadline_s)
     if min([answer_time_s, *stream.get_idle_keepalive_times_s()]) > deadline_s:
         message = (
-            f"no live frame or refusal for {answer_time_s - request.start_time_s:.3f} s after the request "
+            f"no live frame or refusal for {answer_time_s - stream.arrival_time_s:.3f} s after the request "
             f"({stream.receive_times_s.searchsorted(answer_time_s)} older frames; outcome {request.outcome!r} "
             f"{request.reason}); {pair.describe_last_fault(deadline_s)}"
         )
@@ -44,7 +44,7 @@ def check_answer_content(stream: Stream) -> Iterator[Violation]:
 
 def _find_wrong_answer(stream: Stream) -> str | None:
     pair, request, faults = stream.pair, stream.request, stream.pair.observations.faults
-    if request.status is None:
+    if request.status is None or request.outcome == "redirected":
         return None
     answer = f"HTTP {request.status} {request.reason}".strip()
     if request.status not in (200, 503):

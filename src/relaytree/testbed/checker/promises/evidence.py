@@ -81,7 +81,7 @@ def check_demand(observations: Observations) -> Iterator[Violation]:
     intervals_s = defaultdict(list)
     for worker in observations.history.workers.values():
         for request in worker.requests:
-            intervals_s[request.channel, request.edge].append((request.start_time_s, request.end_time_s))
+            intervals_s[request.get_demand_pair()].append((request.start_time_s, request.end_time_s))
     if not intervals_s:
         yield _create_violation(observations, "no viewer request was recorded", "load/")
     for (channel, edge), period_s in _find_demand_periods_s(observations):
@@ -120,7 +120,7 @@ class DeliveryCheck:
         self._recorded_links: set[LinkKey] = set()
 
     def check_pair(self, pair: Pair) -> Iterator[Violation]:
-        origin, offset_s = self._observations.topology.channels[pair.channel].origin, self._observations.clock_offset_s
+        origins, offset_s = self._observations.faults.list_origins(pair.channel), self._observations.clock_offset_s
         for stream in pair.streams:
             if len(stream.sequences):
                 first_time_s, last_time_s = stream.send_times_s[-1] - offset_s, stream.receive_times_s[-1] + offset_s
@@ -128,7 +128,7 @@ class DeliveryCheck:
                 upstream = self._observations.subscriptions.select_upstream(
                     pair.channel, pair.edge, first_time_s, last_time_s
                 )
-                if stream.is_intact[-1] and not any(each.parent == origin for each in upstream):
+                if stream.is_intact[-1] and not any(each.parent in origins for each in upstream):
                     message = "a frame arrived, but the event logs have no chain of subscriptions from the origin"
                     yield stream.create_violation(Kind.MISSING_EVIDENCE, last_time_s, message)
 

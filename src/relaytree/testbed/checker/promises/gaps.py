@@ -7,14 +7,14 @@ from relaytree.testbed.checker.violations import Kind, Violation
 from relaytree.testbed.history.clients import GapRecord
 
 REPLAY_BUFFER_S = 3.0
-_INCARNATION_SHIFT = 32  # Each start of an origin continues at a new multiple of 2 ** 32.
+INCARNATION_SHIFT = 32  # Each start of an origin continues at a new multiple of 2 ** 32.
 
 
 def check_gaps(stream: Stream) -> Iterator[Violation]:
     pair = stream.pair
     for gap in stream.request.gaps:
         description = f"gap {gap.first_sequence} to {gap.last_sequence} ({gap.reason})"
-        if _spans_origin_restart(stream, gap):
+        if _spans_origin_change(stream, gap):
             continue
         if gap.last_sequence - gap.first_sequence >= len(pair.publication.send_times_s):
             message = f"{description} covers more than was published, and is not the one marker of an origin restart"
@@ -25,29 +25,30 @@ def check_gaps(stream: Stream) -> Iterator[Violation]:
             )
 
 
-def _spans_origin_restart(stream: Stream, gap: GapRecord) -> bool:
-    observations = stream.pair.observations
-    kills = observations.faults.select_kills(observations.topology.channels[stream.pair.channel].origin)
-    has_restarted = any(kill.start_time_s < gap.time_s for kill in kills)
-    return (
-        has_restarted and (gap.first_sequence - 1) >> _INCARNATION_SHIFT < (gap.last_sequence + 1) >> _INCARNATION_SHIFT
+def _spans_origin_change(stream: Stream, gap: GapRecord) -> bool:
+    """Return whether the gap covers the numbers that a restarted origin, or the successor of a failed one, skipped."""
+    faults = stream.pair.observations.faults
+    origins = faults.list_origins(stream.pair.channel)
+    has_changed = any(
+        each.start_time_s < gap.time_s and each.nodes.intersection(origins) and (each.is_kill or len(origins) > 1)
+        for each in faults.outages
     )
+    return has_changed and (gap.first_sequence - 1) >> INCARNATION_SHIFT < (gap.last_sequence + 1) >> INCARNATION_SHIFT
 
 
 def _is_older_than_replay_buffer(stream: Stream, gap: GapRecord) -> bool:
     """Return whether the gap begins with a frame that `after` asked for and that no buffer holds any more."""
-    previous_frame, send_times_s = stream.get_frame_before(gap.frame_count), stream.pair.publication.send_times_s
+    previous_frame, publication = stream.get_frame_before(gap.frame_count), stream.pair.publication
     if stream.request.after_sequence is None or previous_frame is None:
         return False
-    frame_number = previous_frame.frame_number + gap.first_sequence - previous_frame.sequence
-    if not 0 <= frame_number < len(send_times_s):
-        return False
+    offset = gap.first_sequence - previous_frame.sequence
+    send_time_s = publication.find_later_send_time_s(previous_frame.frame_number, offset)
     # An `after` that was still buffered at the request must be replayed completely.
     after_frame = stream.get_frame_before(0) or previous_frame
-    oldest_time_s = send_times_s[min(frame_number, after_frame.frame_number + 1)]
-    offset_s = stream.pair.observations.clock_offset_s
-    return bool(
-        send_times_s[frame_number] < stream.request.start_time_s
-        and send_times_s[frame_number] + REPLAY_BUFFER_S - offset_s <= gap.time_s
-        and oldest_time_s + REPLAY_BUFFER_S - offset_s <= stream.request.start_time_s
+    oldest_time_s = min(send_time_s, publication.find_later_send_time_s(after_frame.frame_number, 1))
+    buffer_s = REPLAY_BUFFER_S - stream.pair.observations.clock_offset_s
+    return (
+        send_time_s < stream.request.start_time_s
+        and send_time_s + buffer_s <= gap.time_s
+        and oldest_time_s + buffer_s <= stream.request.start_time_s
     )

@@ -7,6 +7,7 @@ from itertools import pairwise
 import numpy as np
 
 from relaytree.testbed.checker.observations import Observations
+from relaytree.testbed.checker.promises.gaps import INCARNATION_SHIFT
 from relaytree.testbed.checker.streams import Stream
 from relaytree.testbed.checker.violations import Kind, Violation
 
@@ -62,18 +63,20 @@ class NumberingCheck:
 
     def __init__(self, observations: Observations) -> None:
         self._observations = observations
-        self._numberings: dict[tuple[int, int], _Numbering] = {}  # By (channel, index of the connection).
+        self._numberings: dict[tuple[int, int, int], _Numbering] = {}  # By (channel, connection, activation).
 
     def check_stream(self, stream: Stream) -> Iterator[Violation]:
         sequences, frame_numbers = stream.sequences[stream.is_intact], stream.frame_numbers[stream.is_intact]
         if not len(sequences):
             return
-        connections = stream.pair.publication.first_frame_numbers.searchsorted(frame_numbers, "right") - 1
+        connections = stream.pair.publication.connection_indexes[frame_numbers]
+        # With a backup, an origin numbers one connection anew each time that it becomes the active one.
+        has_backup = len(self._observations.faults.list_origins(stream.pair.channel)) > 1
         offsets = sequences.view(np.int64) - frame_numbers
         boundaries = np.flatnonzero(np.diff(connections) | np.diff(offsets)) + 1
         for start, end in pairwise([0, *boundaries, len(sequences)]):
             offset, first, last = int(offsets[start]), int(sequences[start]), int(sequences[end - 1])
-            key = stream.pair.channel, int(connections[start])
+            key = stream.pair.channel, int(connections[start]), first >> INCARNATION_SHIFT if has_backup else 0
             numbering = self._numberings.setdefault(key, _Numbering(offset, first, last))
             if numbering.offset != offset:
                 message = (
@@ -87,7 +90,8 @@ class NumberingCheck:
 
     def check_connections(self) -> Iterator[Violation]:
         """Call after `check_stream` has seen every stream."""
-        for ((channel, _), earlier), ((next_channel, index), later) in pairwise(sorted(self._numberings.items())):
+        items = sorted(self._numberings.items(), key=lambda item: (item[0][0], item[1].last_sequence - item[1].offset))
+        for ((channel, *_), earlier), ((next_channel, index, _), later) in pairwise(items):
             if channel == next_channel and later.first_sequence <= earlier.last_sequence:
                 yield Violation(
                     Kind.NUMBERING,

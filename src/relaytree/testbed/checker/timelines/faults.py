@@ -121,13 +121,35 @@ class FaultTimeline:
                 return True
         return False
 
+    def list_origins(self, channel: int) -> list[int]:
+        specification = self._topology.channels[channel]
+        return [origin for origin in (specification.origin, specification.backup_origin) if origin is not None]
+
+    def select_connected_origins(self, channel: int, edge: int, outages: tuple[Outage, ...]) -> list[int]:
+        """Return the channel's origins from which a path leads to `edge` while all of `outages` are in effect."""
+        nodes = self._topology.nodes
+        return [
+            origin
+            for origin in self.list_origins(channel)
+            if not any(origin in outage.unavailable_nodes or edge in outage.unavailable_nodes for outage in outages)
+            and nodes[edge].site in self._find_reachable_sites(nodes[origin].site, outages)
+        ]
+
     def is_cut_off(self, channel: int, edge: int, outages: tuple[Outage, ...]) -> bool:
-        """Return whether no path leads from the channel's origin to `edge` while all of `outages` are in effect."""
-        origin = self._topology.channels[channel].origin
-        if any(origin in outage.unavailable_nodes or edge in outage.unavailable_nodes for outage in outages):
+        """Return whether `outages` may leave `edge` without a path from the channel's active origin.
+
+        A planner must replace an origin that has failed, and may keep one that is only slow or behind cut trunks.
+        """
+        connected_origins = self.select_connected_origins(channel, edge, outages)
+        if not connected_origins:
             return True
-        origin_site, edge_site = self._topology.nodes[origin].site, self._topology.nodes[edge].site
-        return edge_site not in self._find_reachable_sites(origin_site, outages)
+        for origin in set(self.list_origins(channel)).difference(connected_origins):
+            times_s = [each.start_time_s for each in outages if origin in each.nodes and not each.is_slowdown]
+            if not times_s or self.find_planner_absence_time_s(
+                min(times_s) - RECOVERY_LIMIT_S, min(times_s) + RECOVERY_LIMIT_S
+            ):
+                return True
+        return False
 
     def _are_replicas_connected(self, first: str, second: str, outages: tuple[Outage, ...]) -> bool:
         """Across a cut trunk, replicas that have not restarted reach each other through a third site's frontend."""

@@ -1,14 +1,16 @@
 """What the publishers sent."""
 
+import math
 from collections import defaultdict
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.testbed.history.clients import PublisherConnection
 from relaytree.testbed.history.run import RunHistory
-from relaytree.testbed.history.tables import PUBLISHED_FRAMES, group_rows
+from relaytree.testbed.history.tables import BACKUP_FLAG, PUBLISHED_FRAMES, group_rows
 
 
 class Publication:
@@ -16,9 +18,24 @@ class Publication:
 
     def __init__(self, frames: NDArray[Any], connections: list[PublisherConnection]) -> None:
         self.send_times_s: NDArray[np.float64] = frames["send_time_s"].copy()
-        self.checksums, self.flags = frames["checksum"].copy(), frames["flags"].copy()
+        self.checksums, self.flags = frames["checksum"].copy(), frames["flags"] & KEYFRAME_FLAG
+        self.is_backup: NDArray[np.bool_] = (frames["flags"] & BACKUP_FLAG) != 0
         self.connections = connections
-        self.first_frame_numbers = np.array([connection.first_frame_number for connection in connections], np.int64)
+        self.connection_indexes = np.zeros(len(frames), np.int64)
+        for index, connection in enumerate(connections):
+            rows = slice(connection.first_frame_number, None)
+            self.connection_indexes[rows][self.is_backup[rows] == connection.is_backup] = index
+
+    def count_frames_between(self, first_number: int, last_number: int) -> int:
+        """Return how many frames went to the origin of frame `last_number`, after frame `first_number`."""
+        is_backup = self.is_backup[first_number + 1 : last_number + 1]
+        return int(np.count_nonzero(is_backup[:-1] == is_backup[-1:]))
+
+    def find_later_send_time_s(self, frame_number: int, offset: int) -> float:
+        """Return when the frame `offset` frames after `frame_number` went to the same origin, or infinity."""
+        is_backup = self.is_backup[frame_number:]
+        times_s = self.send_times_s[frame_number:][is_backup == is_backup[:1]]
+        return float(times_s[offset]) if 0 <= offset < len(times_s) else math.inf
 
     def count_frames(self, first_times_s: Any, last_times_s: Any) -> Any:
         """Return the number of frames that were sent in an interval, or in each of an array of intervals."""

@@ -1,0 +1,51 @@
+"""A channel with a backup origin outlasts the loss of its active one."""
+
+import pytest
+from msgspec.structs import replace
+
+from relaytree.model.topology import Node
+from tests.support.history import TOPOLOGY
+
+
+@pytest.fixture
+def history(history):
+    """The origin is isolated at 5 s. Later frames go to the backup, to which both sites then subscribe."""
+    nodes, channel = (*TOPOLOGY.nodes, Node("backup", 0, "origin", 100)), TOPOLOGY.channels[0]
+    history.topology = replace(TOPOLOGY, nodes=nodes, channels=(replace(channel, backup_origin=len(nodes) - 1),))
+    history.log("process_started", -6, "backup")
+    history.adopt_epoch(1, -4, "backup")
+    history.connections.append(replace(history.connections[0], is_backup=True))
+    history.backup_frame_numbers = range(160, len(history.send_times_s))
+    history.manifest = replace(history.manifest, has_link_records=False)
+    history.add_fault("isolate", "node:origin", 5, 100)
+    for edge in ("east-1", "west-1"):
+        history.subscribe("backup", edge, 5.5)
+    return history
+
+
+def switch_to_backup(viewing, first_sequence=2 << 32):
+    viewing.lose_frames(5, 6)
+    gap = viewing.request.gaps[0] = replace(viewing.request.gaps[0], last_sequence=first_sequence - 1)
+    for index, frame in enumerate(viewing.frames[gap.frame_count :]):
+        frame.sequence = first_sequence + index
+
+
+def test_failover_is_one_gap_marker(history):
+    switch_to_backup(history.east)
+    switch_to_backup(history.west)
+    assert history.check() == set()
+
+
+def test_edges_that_number_the_backups_frames_differently_are_rejected(history):
+    switch_to_backup(history.east)
+    switch_to_backup(history.west, (2 << 32) + 1)
+    assert history.check() == {"numbering"}
+
+
+@pytest.mark.parametrize(("has_planners", "expected"), [(True, {"interruption"}), (False, set())])
+def test_end_instead_of_failover_is_rejected_while_planners_run(history, has_planners, expected):
+    if not has_planners:
+        history.add_fault("pause", "planner:all", 4, 100)
+    for viewing in (history.east, history.west):
+        viewing.end(5, 6.8)
+    assert history.check() - {"missing_evidence"} == expected
