@@ -21,6 +21,11 @@ def parse_options() -> argparse.Namespace:
     run.add_argument("--fault-interval", type=float, default=5, help="mean seconds between faults; 0 for no faults")
     run.add_argument("--load-share", type=float, default=1, help="share of the initial frames per second to play")
     run.add_argument("--aligned-keyframes", action="store_true")
+    run.add_argument("--video", choices=("periodic", "vbr"), default="vbr")
+    run.add_argument("--frame-traces", type=Path, help="a directory of CSV files with size_bytes and keyframe")
+    run.add_argument("--steered-share", type=float, default=0.5, help="share of the viewers that ask at /v1/watch")
+    run.add_argument("--backup-share", type=float, default=0.5, help="share of the channels that get a backup origin")
+    run.add_argument("--no-slowdowns", action="store_true", help="play no slow or throttle fault")
     verify = commands.add_parser("verify", help="check a recorded run again")
     mutate = commands.add_parser("mutate", help="insert each kind of violation into a record and expect its detection")
     for command in (run, verify, mutate):

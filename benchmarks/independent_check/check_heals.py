@@ -25,7 +25,7 @@ def compute_heal_deadline(channel: str, edge: str, heal_s: float, fault: Fault, 
     """Restart the DEADLINE_S only for a cause that begins before they expire and that affects this pair."""
     periods_s = [(other.start_time_s, other.start_time_s) for other in timeline.get_upstream_faults(channel, edge)]
     # The publisher's own absences count. A connection that the origin rejects is no absence.
-    connections = timeline.publications[channel].connections
+    connections = [each for each in timeline.publications[channel].connections if not each.is_backup]
     close_times_s = [-INFINITY, *(connection.close_time_s for connection in connections)]
     start_times_s = [*(connection.start_time_s for connection in connections), INFINITY]
     absences_s = zip(close_times_s, start_times_s, strict=True)
@@ -36,7 +36,7 @@ def compute_heal_deadline(channel: str, edge: str, heal_s: float, fault: Fault, 
         for name, time_s in timeline.heal_times_s[fault].items()
         if fault.action == "kill" and time_s == heal_s
     ]
-    for name in (edge, timeline.network.channels[channel].origin):
+    for name in (edge, *timeline.network.channels[channel].origins):
         kills += [(name, kill) for kill in timeline.list_faults(name, "kill")]
     periods_s += [(timeline.heal_times_s[kill][name], timeline.find_majority_time(name, kill)) for name, kill in kills]
     deadline_s = heal_s + DEADLINE_S

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from .record import END, FRAME, GAP, KEEPALIVE, Fault, Record, Request, Violation
+from .record import END, FRAME, GAP, KEEPALIVE, SLOWDOWN_ACTIONS, Fault, Record, Request, Violation
 from .timeline import DEADLINE_S, SIGNAL_LAG_S, Timeline
 from .workload import SLOW_READER_PAUSE_S
 
@@ -41,18 +41,19 @@ def check_order(request: Request, timeline: Timeline) -> Iterator[Violation]:
 
 def check_gaps(request: Request, timeline: Timeline) -> Iterator[Violation]:
     channel, rows = request.channel, request.rows[request.rows["kind"] <= GAP]
-    origin_kills = timeline.list_faults(timeline.network.channels[channel].origin, "kill")
+    changes_s = timeline.list_origin_changes(channel)
     windows_s = timeline.list_recovery_windows(channel, request.edge)
+    windows_s += [(f.start_time_s, f.end_time_s + DEADLINE_S) for f in timeline.list_faults(request.edge, "slow")]
     resume_times_s = [pause.end_time_s for pause in timeline.list_faults(request.edge, "pause")]
     for index in np.flatnonzero(rows["kind"] == GAP):
         time_s, first, last = rows[index][["time_s", "sequence", "number"]].item()
         previous_time_s = timeline.get_send_time_s(channel, first, "before")
         next_time_s = timeline.get_send_time_s(channel, last + 1, "after")
-        # Only the marker for the skipped numbers is exempt, and each restart has one.
+        # Only the marker for the skipped numbers is exempt, and each restart or failover has one.
         is_skip = last - first >= len(timeline.publications[channel].rows)
-        kills = [kill for kill in origin_kills if previous_time_s < kill.end_time_s and kill.start_time_s < next_time_s]
-        if is_skip and kills:
-            origin_kills.remove(kills[0])
+        causes_s = [each for each in changes_s if previous_time_s < each[1] and each[0] < max(next_time_s, time_s)]
+        if is_skip and causes_s:
+            changes_s.remove(causes_s[0])
             continue
         # A slow reader's receive time is only an upper bound of the time at which the edge wrote the marker.
         earliest_time_s = previous_time_s if request.behavior == "slow" else time_s
@@ -62,7 +63,7 @@ def check_gaps(request: Request, timeline: Timeline) -> Iterator[Violation]:
                 earliest_time_s - DEADLINE_S <= end_s <= time_s + SIGNAL_LAG_S and previous_time_s < end_s
                 for end_s in resume_times_s
             )
-            or (index == 0 and request.after is not None and time_s - previous_time_s > REPLAY_BUFFER_S)
+            or (index == 0 and request.after is not None and request.start_time_s - previous_time_s > REPLAY_BUFFER_S)
         )
         if not is_exempt:
             message = f"gap of {last - first + 1} frames, the first sent {time_s - previous_time_s:.2f} s ago"
@@ -83,7 +84,7 @@ def select_idle_times(request: Request, timeline: Timeline) -> list[float]:
         time_s
         for time_s in request.rows["time_s"][request.rows["kind"] == KEEPALIVE]
         if timeline.get_longest_silence_s(request.channel, time_s - 0.6, time_s) > PUBLISHER_SILENCE_S
-        and not all(timeline.sample_cut_off(request.channel, request.edge, time_s - 0.4, time_s))
+        and not timeline.is_cut_off_throughout(request.channel, request.edge, time_s - 0.4, time_s)
     ]
 
 
@@ -99,7 +100,7 @@ def compute_stall_deadline(request: Request, timeline: Timeline, send_time_s: fl
     for pause in timeline.list_faults(request.edge, "pause"):
         if pause.start_time_s <= deadline_s and time_s <= pause.end_time_s:
             deadline_s = max(deadline_s, pause.end_time_s + RESUME_DEADLINE_S)
-    return deadline_s
+    return timeline.extend_deadline(request.edge, deadline_s)
 
 
 def check_stalls(request: Request, timeline: Timeline) -> Iterator[Violation]:
@@ -158,7 +159,7 @@ def check_outcome(request: Request, timeline: Timeline) -> Iterator[Violation]:
     for pause in timeline.list_faults(request.edge, "pause"):
         if pause.start_time_s <= start_time_s + DEADLINE_S:
             start_time_s = max(start_time_s, pause.end_time_s)
-    if answer_time_s > start_time_s + DEADLINE_S:
+    if answer_time_s > timeline.extend_deadline(request.edge, start_time_s + DEADLINE_S):
         yield create_violation("slow_answer", answer_time_s, request, f"status {request.status}, {request.error}")
     if request.outcome == "broken":
         # A restarted edge may refuse connections until it listens, but must not break one that it has answered.
@@ -169,14 +170,14 @@ def check_outcome(request: Request, timeline: Timeline) -> Iterator[Violation]:
         ):
             yield create_violation("interruption", time_s, request, f"broken connection: {request.error}")
     if request.outcome == "ended" and not (
-        timeline.is_recovering(channel, request.edge, time_s)
+        (timeline.is_recovering(channel, request.edge, time_s) and needs_absent_planner(request, timeline))
         or any(timeline.sample_cut_off(channel, request.edge, max(request.start_time_s, time_s - DEADLINE_S), time_s))
     ):
-        yield create_violation("interruption", time_s, request, f"end without an upstream fault: {request.error}")
+        yield create_violation("interruption", time_s, request, f"end although a path remained: {request.error}")
     if request.outcome == "ended" and not request.error.get("reason"):
         yield create_violation("wrong_answer", time_s, request, f"end without a reason: {request.error}")
     if len(request.rows):
-        if all(timeline.sample_cut_off(channel, request.edge, request.start_time_s - DEADLINE_S, answer_time_s)):
+        if timeline.is_cut_off_throughout(channel, request.edge, request.start_time_s - DEADLINE_S, answer_time_s):
             yield create_violation("wrong_answer", answer_time_s, request, "status 200 from an edge that is cut off")
         if timeline.get_longest_silence_s(channel, request.start_time_s - 0.5, answer_time_s) > 0.5 and not any(
             connection.start_time_s <= answer_time_s and request.start_time_s - 0.5 <= connection.close_time_s
@@ -231,20 +232,35 @@ def classify_refusal(request: Request, timeline: Timeline) -> str | None:
         ]
         if not ((time_s - REPLAY_BUFFER_S < rows["time_s"]) & (rows["time_s"] < time_s - 0.4)).any():
             return "no_keyframe"
-    if select_changed_faults(timeline, time_s - DEADLINE_S, time_s):
-        return "within_2_s_of_fault_or_heal"
+    sites = timeline.network.node_sites
+    site_edges = [edge for edge in timeline.network.edges if sites[edge] == sites[request.edge]]
+    for fault in select_changed_faults(timeline, time_s - DEADLINE_S, time_s):
+        # A join follows the channel's path into the site. If there is none yet, any fault may be on it.
+        if any(fault in timeline.get_upstream_faults(channel, edge) for edge in site_edges) or not any(
+            grant_time_s < fault.start_time_s <= close_time_s
+            for edge in site_edges
+            for _, grant_time_s, close_time_s in timeline.subscriptions.get((channel, edge), [])
+        ):
+            return "within_2_s_of_fault_or_heal"
+    if reason == "capacity" and timeline.has_planner_absence(time_s - DEADLINE_S, time_s):
+        return "no_planner_majority"
+    return "no_planner_majority" if needs_absent_planner(request, timeline) else None
+
+
+def needs_absent_planner(request: Request, timeline: Timeline) -> bool:
+    time_s = request.close_time_s
     for begin_s, end_s in timeline.list_planner_absences():
-        if begin_s <= time_s <= end_s + DEADLINE_S:
+        if begin_s <= time_s <= end_s + DEADLINE_S * (1 + (request.outcome == "ended")):
             # Running nodes keep joining within their headroom, also around one failed edge.
             # A healed fault excuses nothing, but a restarted node still waits for the majority.
             faults = select_changed_faults(timeline, begin_s - DEADLINE_S, time_s)
             faults = [fault for fault in faults if fault.action == "kill" or time_s <= fault.end_time_s]
-            endpoints = {request.edge, timeline.network.channels[channel].origin}
+            endpoints = {request.edge, *timeline.network.channels[request.channel].origins}
             is_restarted = any(fault.action == "kill" and endpoints.intersection(fault.processes) for fault in faults)
             needs_plan = len(faults) > 1 or any(len(fault.processes) != 1 for fault in faults)
-            if reason == "capacity" or (reason == "delay" and faults) or is_restarted or needs_plan:
-                return "no_planner_majority"
-    return None
+            if (request.error.get("reason") == "delay" and faults) or is_restarted or needs_plan:
+                return True
+    return False
 
 
 def check_refusal(request: Request, timeline: Timeline) -> Iterator[Violation]:
@@ -274,7 +290,12 @@ def compute_pair_delays(record: Record, timeline: Timeline) -> Iterator[tuple[st
     for (channel, edge), pair_parts in parts.items():
         requests, *columns = zip(*pair_parts, strict=True)
         frames, delays_s, is_exempt = map(np.concatenate, columns)
-        for start_s, end_s in timeline.list_recovery_windows(channel, edge):
+        slow_windows_s = [
+            (fault.start_time_s, fault.end_time_s + DEADLINE_S)
+            for fault in timeline.data_faults
+            if fault.action in SLOWDOWN_ACTIONS and edge in fault.processes
+        ]
+        for start_s, end_s in timeline.list_recovery_windows(channel, edge) + slow_windows_s:
             is_exempt |= (frames["time_s"] >= start_s) & (frames["time_s"] <= end_s)
         for kind, is_counted in (("delay", ~is_exempt), ("keyframe_delay", ~is_exempt & (frames["flags"] == 1))):
             if count := int(is_counted.sum()):
@@ -286,20 +307,23 @@ def compute_pair_delays(record: Record, timeline: Timeline) -> Iterator[tuple[st
 
 def check_publishers(timeline: Timeline) -> Iterator[Violation]:
     for channel, publication in timeline.publications.items():
-        origin = timeline.network.channels[channel].origin
-        windows_s = [
-            (kill.start_time_s, timeline.find_majority_time(origin, kill) + DEADLINE_S)
-            for kill in timeline.list_faults(origin, "kill")
-        ]
         for connection in publication.connections:
+            origin = timeline.network.channels[channel].origins[connection.is_backup]
+            windows_s = [
+                (kill.start_time_s, timeline.find_majority_time(origin, kill) + DEADLINE_S)
+                for kill in timeline.list_faults(origin, "kill")
+            ]
             time_s = connection.close_time_s
             if connection.error and not any(start_s <= time_s <= end_s for start_s, end_s in windows_s):
                 yield Violation("publisher", time_s, f"{channel}: {connection.error}")
     for channel, numbering in timeline.numberings.items():
         sent = timeline.publications[channel].rows[numbering["number"]]
-        sequence_steps, number_steps = np.diff(numbering["sequence"]), np.diff(numbering["number"])
-        is_wrong = (sequence_steps <= 0) | (number_steps <= 0)
-        is_wrong |= (np.diff(sent["connection"]) == 0) & (sequence_steps != number_steps)
+        publication, sequence_steps = timeline.publications[channel], np.diff(numbering["sequence"])
+        # The frames for a channel's two origins are interleaved, and a backup may begin with an earlier keyframe.
+        ranks = np.argsort(np.argsort(publication.rows["connection"], kind="stable"))[numbering["number"]]
+        is_backup = np.array([connection.is_backup for connection in publication.connections])[sent["connection"]]
+        is_wrong = (sequence_steps <= 0) | ((np.diff(numbering["number"]) <= 0) & ~np.diff(is_backup))
+        is_wrong |= (np.diff(sent["connection"]) == 0) & (sequence_steps != np.diff(ranks))
         for index in np.flatnonzero(is_wrong)[:1]:
             message = f"{channel}: (sequence, frame number) {numbering[index]} precedes {numbering[index + 1]}"
             yield Violation("numbering", sent["time_s"][index], message)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import itertools
 import os
 import time
 import zlib
@@ -45,24 +46,32 @@ class Worker:
     async def run_publisher(self, plan: PublisherPlan) -> None:
         rows: list[tuple] = []
         connections: list[PublisherConnection] = []
-        for start_time_s, end_time_s, is_half_open in plan.periods:
+        await asyncio.gather(*(self.publish_frames(plan, each, rows, connections) for each in plan.channel.origins))
+        self.observations.publications.append(Publication(plan.channel.name, connections, np.array(rows, SENT_ROW)))
+
+    async def publish_frames(
+        self, plan: PublisherPlan, origin: str, rows: list[tuple], connections: list[PublisherConnection]
+    ) -> None:
+        """The publisher at a backup origin starts with the main one, and never leaves."""
+        is_backup = origin != plan.channel.origin
+        periods = [(plan.periods[0][0], plan.periods[-1][1], False)] if is_backup else plan.periods
+        for start_time_s, end_time_s, is_half_open in periods:
             await self.sleep_until(start_time_s)
             while self.get_time_s() < end_time_s - 0.1:
-                connection = PublisherConnection(time.time())
+                connection = PublisherConnection(time.time(), is_backup=is_backup)
                 connections.append(connection)
                 body = self.generate_frames(plan, rows, len(connections) - 1, end_time_s, is_half_open)
-                task = asyncio.create_task(self.send_body(plan, body))
+                url = f"{self.urls[origin]}/v1/channels/{plan.channel.name}/frames"
+                task = asyncio.create_task(self.send_body(url, body))
                 self.background_tasks.append(task)
                 await asyncio.wait([task], timeout=end_time_s - self.get_time_s())
                 connection.close_time_s = time.time()
                 if task.done() and task.result() is not None:
                     connection.error = task.result()
                     await asyncio.sleep(0.1)
-        self.observations.publications.append(Publication(plan.channel.name, connections, np.array(rows, SENT_ROW)))
 
-    async def send_body(self, plan: PublisherPlan, body: AsyncIterator[bytes]) -> str | None:
+    async def send_body(self, url: str, body: AsyncIterator[bytes]) -> str | None:
         """Return the error that ended the connection, if any."""
-        url = f"{self.urls[plan.channel.origin]}/v1/channels/{plan.channel.name}/frames"
         try:
             async with self.session.put(url, data=body, headers=self.create_headers("publish")) as response:
                 return None if response.status == 200 else f"{response.status} {await response.text()}"
@@ -73,14 +82,12 @@ class Worker:
         self, plan: PublisherPlan, rows: list[tuple], connection_index: int, end_time_s: float, is_half_open: bool
     ) -> AsyncIterator[bytes]:
         channel = plan.channel
-        group_size = round(channel.fps * channel.keyframe_interval_s)
-        frame_size = channel.bitrate_kbps * 125 / channel.fps * group_size / (group_size - 1 + channel.keyframe_ratio)
-        content = os.urandom(int(frame_size * channel.keyframe_ratio))
+        content = os.urandom(plan.clip["size_bytes"].max())
         tick = int(np.ceil(self.get_time_s() * channel.fps))
         while tick / channel.fps < end_time_s - 0.01:
             await self.sleep_until(tick / channel.fps)
-            flags = int(tick % group_size == int(plan.keyframe_phase * group_size))
-            payload = FRAME_NUMBER.pack(len(rows)) + content[4 : len(content) if flags else int(frame_size)]
+            size_bytes, flags = plan.clip[tick % len(plan.clip)].item()
+            payload = FRAME_NUMBER.pack(len(rows)) + content[4:size_bytes]
             rows.append((time.time(), flags, zlib.crc32(payload), connection_index))
             yield HEADER.pack(FRAME, flags, len(payload), 0, 0) + payload
             # A live source drops the frames that were due while its socket was blocked.
@@ -90,19 +97,19 @@ class Worker:
 
     async def run_viewer(self, plan: ViewerPlan) -> None:
         await self.sleep_until(plan.start_time_s)
-        after = None
-        for edge, end_time_s in zip(
+        after, retry_edges = None, itertools.cycle(plan.site_edges)
+        for first_edge, end_time_s in zip(
             plan.edges, np.linspace(plan.start_time_s, plan.end_time_s, len(plan.edges) + 1)[1:], strict=True
         ):
-            close_time_s = None
+            edge, close_time_s, location = first_edge, None, None
             while self.get_time_s() < end_time_s - 0.01:
                 is_keyframe_start = plan.behavior == "keyframe" and after is None
                 request = Request(plan.channel, edge, plan.behavior, after, is_keyframe_start, time.time())
-                request.previous_close_time_s = close_time_s
+                request.previous_close_time_s, request.steered_viewer = close_time_s, plan.steered_viewer
                 response = Response(request)
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(end_time_s - self.get_time_s()):
-                        await self.read_response(plan, response)
+                        await self.read_response(plan, response, location)
                 self.poller.close_response(response)
                 request.rows = np.frombuffer(response.packed_rows, RECEIVED_ROW)
                 close_time_s = None if request.outcome == "left" else request.close_time_s
@@ -112,10 +119,14 @@ class Worker:
                     after = int(covering_rows[-1]["number" if covering_rows[-1]["kind"] == GAP else "sequence"])
                 if plan.behavior == "slow" and request.status == 200:
                     return
-                if request.outcome != "left":
+                location = response.headers["location"] if request.outcome == "redirected" else None
+                if location:
+                    (edge,) = (name for name, url in self.urls.items() if location.startswith(f"{url}/"))
+                elif request.outcome != "left":
+                    edge = next(retry_edges, edge)
                     await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def read_response(self, plan: ViewerPlan, response: Response) -> None:
+    async def read_response(self, plan: ViewerPlan, response: Response, location: str | None) -> None:
         request = response.request
         counts = [count for time_s, count in plan.viewer_counts if time_s <= self.get_time_s()]
         parameters = {"viewers": str(counts[-1] if counts else plan.viewer_counts[0][1])}
@@ -123,7 +134,8 @@ class Worker:
             parameters["after"] = str(request.after)
         if request.is_keyframe_start:
             parameters["start"] = "keyframe"
-        url = f"{self.urls[request.edge]}/v1/channels/{request.channel}/frames?{urlencode(parameters)}"
+        collection = "channels" if plan.steered_viewer is None else "watch"
+        url = location or f"{self.urls[request.edge]}/v1/{collection}/{request.channel}/frames?{urlencode(parameters)}"
         self.poller.poll_if_due()
         await response.send_request(url, self.tokens["view"])
         self.poller.add_response(response)

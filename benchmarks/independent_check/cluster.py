@@ -15,7 +15,7 @@ from pathlib import Path
 import aiohttp
 
 from .network import Network
-from .record import Fault, Observations
+from .record import SLOWDOWN_ACTIONS, Fault, Observations
 from .workload import FaultPlan
 
 CLUSTER_COMMAND = [sys.executable, "-m", "relaytree", "cluster"]
@@ -33,6 +33,7 @@ class Cluster:
         self.planners = self.list_names("planner")
         self.statuses: dict[str, dict] = {}
         self.active_faults: list[Fault] = []
+        self.rate_limits: dict[Fault, list[dict]] = {}
         self.partition_lock = asyncio.Lock()
         self.session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0),
@@ -147,7 +148,8 @@ class Cluster:
                     groups += [fault.processes] if is_site else [[name] for name in fault.processes]
             body = {
                 "isolated_groups": groups,
-                "cut_trunks": [fault.trunk for fault in self.active_faults if fault.trunk],
+                "cut_trunks": [fault.trunk for fault in self.active_faults if fault.action == "cut"],
+                "rate_limits": [limit for fault in self.active_faults for limit in self.rate_limits.get(fault, [])],
             }
             urls = [self.processes[name]["http_url"] + "/v1/partitions" for name in self.list_names("emulator")]
             for response in await asyncio.gather(*(self.session.put(url, json=body) for url in urls)):
@@ -168,24 +170,53 @@ class Cluster:
             raise RuntimeError(f"`cluster start {name}` exited with status {process.returncode}")
         self.processes = self.read_processes()
 
+    async def create_rate_limits(self, fault: Fault) -> list[dict]:
+        """Limit both directions of the fault's node or trunk to its level times the busier one's rate."""
+        bodies = [await self.fetch_body(name, "/v1/link-rates") for name in self.list_names("emulator")]
+        rates, sites = [row for body in bodies for row in json.loads(body)], list(self.network.node_sites.values())
+        if fault.trunk:
+            ends = [[index for index, site in enumerate(sites) if site == end] for end in fault.trunk]
+        else:
+            ends = [[list(self.network.node_sites).index(fault.processes[0])], list(range(len(sites)))]
+        directions = ends, ends[::-1]
+        rate = max(sum(row[2] for row in rates if row[0] in first and row[1] in second) for first, second in directions)
+        return [
+            {"bucket_index": index, "sources": first, "targets": second, "bytes_per_s": max(8000, fault.level * rate)}
+            for index, (first, second) in enumerate(directions, 2 * len(self.rate_limits))
+        ]
+
+    async def play_duty_cycle(self, fault: Fault, duration_s: float) -> None:
+        period_s = self.generator.uniform(0.05, 0.7)
+        for _ in range(int(duration_s / period_s)):
+            for signal_number, share in ((signal.SIGSTOP, 1 - fault.level), (signal.SIGCONT, fault.level)):
+                self.send_signal(fault.processes, signal_number)
+                await asyncio.sleep(share * period_s)
+
     async def play_fault(self, plan: FaultPlan) -> None:
         await asyncio.sleep(self.observations.start_time_s + plan.time_s - time.time())
-        if plan.action == "cut":
+        if plan.target == "trunk":
             names, trunk = [], self.generator.choice(self.count_subtrees()[1].most_common(4))[0]
         else:
             names, trunk = self.select_processes(plan), None
             if not names:
                 return
         fault = Fault(plan.action, plan.target, names, trunk, time.time())
+        if plan.action in SLOWDOWN_ACTIONS:
+            fault.level = self.generator.uniform(0.1, 0.9)
+        if plan.action == "throttle":
+            self.rate_limits[fault] = await self.create_rate_limits(fault)
+            fault.start_time_s = time.time()
         self.observations.faults.append(fault)
         self.active_faults.append(fault)
-        is_partition = plan.action in ("cut", "isolate")
+        is_partition = plan.action in ("cut", "isolate", "throttle")
         if is_partition:
             await self.send_partitions()
         else:
-            self.send_signal(names, signal.SIGSTOP if plan.action == "pause" else signal.SIGKILL)
-        await asyncio.sleep(plan.duration_s)
-        if plan.action == "pause":
+            self.send_signal(names, signal.SIGKILL if plan.action.startswith("kill") else signal.SIGSTOP)
+        await (
+            self.play_duty_cycle(fault, plan.duration_s) if plan.action == "slow" else asyncio.sleep(plan.duration_s)
+        )
+        if plan.action in ("pause", "slow"):
             self.send_signal(names, signal.SIGCONT)
         elif not is_partition:
             await asyncio.gather(*(self.restart_process(name, plan.action) for name in names))

@@ -13,6 +13,7 @@ from .timeline import DEADLINE_S, Timeline
 from .workload import FIRST_FAULT_TIME_S
 
 MUTATIONS = [
+    *("redirect", "viewer_failover", "interruption:other_path", "gap:slow_parent"),
     *("order:duplicate", "order:omission", "order:resume", "payload", "numbering", "keyframe_start", "gap", "stall"),
     *("stale_backlog", "delay", "keyframe_delay", "slow_answer", "interruption", "feasible_refusal", "wrong_answer"),
     *("slow_reader", "publisher", "epoch_conflict", "epoch_order", "unsaved_epoch", "lost_epoch", "failover"),
@@ -212,6 +213,24 @@ def mutate_stream(name: str, record: Record, request: Request) -> None:
                 rows["kind"][10], rows["number"][10] = GAP, rows["sequence"][10]
             else:
                 rows["time_s"][10:] = np.maximum(rows["time_s"][10:], rows["time_s"][9] + 0.31)
+        case "interruption:other_path":
+            time_s = request.close_time_s
+            insert_fault(record, "pause", find_parent(record, request, time_s), time_s - 1, time_s)
+            request.outcome = "ended"
+        case "gap:slow_parent":
+            insert_fault(record, "slow", find_parent(record, request, rows["time_s"][5]), *rows["time_s"][[5, 200]])
+            rows["kind"][150], rows["number"][150] = GAP, rows["sequence"][150]
+        case "redirect" | "viewer_failover":
+            sites, time_s, request.steered_viewer = record.network.node_sites, request.start_time_s - 2.1, -1
+            is_same_site, outcome = (False, "redirected") if name == "redirect" else (True, "broken")
+            edges = [edge for edge in record.network.edges if (sites[edge] == sites[request.edge]) == is_same_site]
+            edge = next(edge for edge in edges if edge != request.edge)
+            insert_fault(record, "kill", edge, time_s, time_s + 0.1)
+            record.observations.requests.append(
+                dataclasses.replace(
+                    request, edge=edge, start_time_s=0, close_time_s=time_s, outcome=outcome, rows=rows[:1]
+                )
+            )
         case "interruption" | "wrong_answer:end":
             request.outcome, request.error = "ended", {}
         case "feasible_refusal" | "wrong_answer":

@@ -2,6 +2,7 @@
 
 import csv
 import gzip
+import random
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -15,6 +16,11 @@ class Channel:
     keyframe_interval_s: float
     keyframe_ratio: float
     delay_bound_s: float
+    backup_origin: str | None
+
+    @property
+    def origins(self) -> list[str]:
+        return [self.origin, self.backup_origin] if self.backup_origin else [self.origin]
 
 
 @dataclass(frozen=True)
@@ -42,6 +48,7 @@ def read_network(directory: Path) -> Network:
             row["origin"],
             *(float(row[column]) for column in ("bitrate_kbps", "fps", "keyframe_interval_s", "keyframe_ratio")),
             float(row.get("delay_bound_ms") or 400) / 1000,
+            row.get("backup_origin") or None,
         )
         for row in read_rows(directory, "channels")
     ]
@@ -54,3 +61,14 @@ def read_network(directory: Path) -> Network:
         {(row["source_site"], row["target_site"]): float(row["price_per_mbps"]) for row in trunks}
         | {(row["site"], row["site"]): float(row["local_price_per_mbps"]) for row in read_rows(directory, "sites")},
     )
+
+
+def add_backup_origins(directory: Path, share: float, generator: random.Random) -> None:
+    """Give `share` of the channels a random other origin as their backup, in channels.csv."""
+    origins = {row["node"] for row in read_rows(directory, "nodes") if row["role"] == "origin"}
+    rows = [{"backup_origin": ""} | row for row in read_rows(directory, "channels")]
+    for row in generator.sample(rows, round(share * len(rows)) if len(origins) > 1 else 0):
+        row["backup_origin"] = generator.choice(sorted(origins - {row["origin"]}))
+    (directory / "channels.csv.gz").unlink(missing_ok=True)
+    with (directory / "channels.csv").open("w", newline="") as file:
+        csv.writer(file).writerows([rows[0].keys(), *(row.values() for row in rows)])

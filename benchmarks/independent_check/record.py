@@ -10,6 +10,7 @@ import numpy as np
 from .network import Network, read_network
 
 FRAME, GAP, END, KEEPALIVE = range(4)
+SLOWDOWN_ACTIONS = ("slow", "throttle")
 # `number` is the publisher's frame number for a frame, and the last missing sequence number for a gap.
 RECEIVED_ROW = np.dtype(
     [("time_s", "<f8"), ("kind", "u1"), ("flags", "u1"), ("sequence", "<i8"), ("number", "<i8"), ("checksum", "<u4")]
@@ -30,9 +31,10 @@ class Request:
     close_time_s: float = 0.0
     previous_close_time_s: float | None = None  # Of the refusal, end or broken connection that this request retries.
     status: int | None = None
-    outcome: str = "left"  # left (the client closed), refused, ended or broken
+    outcome: str = "left"  # left (the client closed), refused, redirected, ended or broken
     error: dict = field(default_factory=dict)  # The body of the refusal or of the end record.
     rows: np.ndarray = field(default_factory=lambda: np.empty(0, RECEIVED_ROW))
+    steered_viewer: int | None = None  # Equal for all requests of one viewer that asks at /v1/watch.
 
 
 @dataclass
@@ -40,6 +42,7 @@ class PublisherConnection:
     start_time_s: float
     close_time_s: float = 0.0
     error: str | None = None  # None if the client ended the connection.
+    is_backup: bool = False
 
 
 @dataclass
@@ -57,6 +60,7 @@ class Fault:
     trunk: tuple[str, str] | None
     start_time_s: float
     end_time_s: float = float("inf")
+    level: float = 1.0  # Of SLOWDOWN_ACTIONS.
 
 
 @dataclass

@@ -8,6 +8,7 @@ import numpy as np
 from .check_cluster import check_cluster
 from .check_heals import check_heals
 from .check_machine import check_machine, get_max_lag_s, summarize_machine
+from .check_steering import check_steering
 from .check_streams import check_streams, classify_refusal, compute_pair_delays
 from .record import FRAME, GAP, Fault, Record, Violation
 from .timeline import DEADLINE_S, Timeline
@@ -16,7 +17,7 @@ PRINTED_VIOLATIONS_PER_KIND = 6
 
 
 def find_violations(record: Record, timeline: Timeline) -> list[Violation]:
-    violations = [*check_streams(record, timeline), *check_heals(record, timeline)]
+    violations = [*check_streams(record, timeline), *check_heals(record, timeline), *check_steering(record, timeline)]
     violations += [*check_cluster(record, timeline), *check_machine(record)]
     return sorted(violations, key=lambda violation: violation.time_s)
 
@@ -36,10 +37,11 @@ def describe_fault(fault: Fault, record: Record, timeline: Timeline) -> str:
             gap_count += int((rows["kind"] == GAP).any())
             end_count += request.outcome == "ended" and request.close_time_s < end_s
     target = fault.trunk or fault.processes[0] + (f" +{len(fault.processes) - 1}" if fault.processes[1:] else "")
+    level = f" to {fault.level:.0%}" if fault.level < 1 else ""
     return (
         f"t={start_s - record.observations.start_time_s:.2f} for {fault.end_time_s - start_s:.2f} s: {fault.action} "
-        f"{fault.target} {target}; {len(stalls_s)} streams, longest stall {max(stalls_s, default=0):.2f} s, "
-        f"{gap_count} with a gap, {end_count} ended"
+        f"{fault.target} {target}{level}; {len(stalls_s)} streams, "
+        f"longest stall {max(stalls_s, default=0):.2f} s, {gap_count} with a gap, {end_count} ended"
     )
 
 

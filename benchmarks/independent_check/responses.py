@@ -97,6 +97,9 @@ class Response:
                 break
             body += unparsed[line_size + 2 : end]
             del unparsed[: end + 2]
+        if self.request.status == 307:
+            self.set_outcome("redirected", {}, time_s)
+            return
         if self.request.status != 200:
             if len(body) >= int(self.headers["content-length"]):
                 self.set_outcome("refused", json.loads(body), time_s)

@@ -14,9 +14,10 @@ from pathlib import Path
 from .clients import run_worker
 from .cluster import CLUSTER_COMMAND, Cluster
 from .machine import raise_priority, sample_cpu
-from .network import read_network, read_rows
-from .record import Observations, write_observations
-from .workload import plan_faults, plan_publishers, plan_viewers, select_channels
+from .network import add_backup_origins, read_network, read_rows
+from .record import SLOWDOWN_ACTIONS, Observations, write_observations
+from .video import create_clip, read_traces
+from .workload import plan_faults, plan_publishers, plan_viewers, select_channels, steer_viewers
 
 VIEWER_PLANS_PER_WORKER = 500
 PUBLISHER_WORKER_COUNT = 2
@@ -26,9 +27,10 @@ def record_run(options: Namespace) -> None:
     directory: Path = options.directory
     directory.mkdir(parents=True)
     shutil.copytree(options.scenario, directory / "scenario")
+    add_backup_origins(directory / "scenario", options.backup_share, random.Random(options.seed))
     state_option = ["--state-directory", directory / "cluster"]
     history_option = ["--history-directory", directory / "history"]
-    subprocess.run([*CLUSTER_COMMAND, "up", options.scenario, *state_option, *history_option], check=True)
+    subprocess.run([*CLUSTER_COMMAND, "up", directory / "scenario", *state_option, *history_option], check=True)
     try:
         observations = asyncio.run(play_workload(options))
     finally:
@@ -39,11 +41,15 @@ def record_run(options: Namespace) -> None:
 
 async def play_workload(options: Namespace) -> Observations:
     generator, duration_s = random.Random(options.seed), options.duration
-    network, demand = read_network(options.scenario), read_rows(options.scenario, "demand")
+    network, demand = read_network(options.directory / "scenario"), read_rows(options.scenario, "demand")
     channels = select_channels(network, demand, options.load_share, generator)
-    publishers = plan_publishers(channels, duration_s, options.aligned_keyframes, generator)
+    traces = read_traces(options.frame_traces) if options.frame_traces else []
+    clips = [create_clip(each, options.video, traces, options.aligned_keyframes, generator) for each in channels]
+    publishers = plan_publishers(channels, clips, duration_s, generator)
     viewers = plan_viewers(network, channels, demand, duration_s, generator)
+    steer_viewers(network, viewers, options.steered_share, generator)
     faults = plan_faults(duration_s, options.fault_interval, generator) if options.fault_interval else []
+    faults = [plan for plan in faults if not (options.no_slowdowns and plan.action in SLOWDOWN_ACTIONS)]
     viewer_worker_count = 1 + len(viewers) // VIEWER_PLANS_PER_WORKER
     jobs = {f"viewers-{index}": viewers[index::viewer_worker_count] for index in range(viewer_worker_count)}
     jobs |= {

@@ -6,10 +6,10 @@ from collections import Counter, defaultdict
 
 import numpy as np
 
-from .record import FRAME, Fault, Record
+from .record import FRAME, SLOWDOWN_ACTIONS, Fault, Record
 
 DEADLINE_S = 2.0
-MAX_RECOVERY_S = 10.0
+MAX_RECOVERY_S = DEADLINE_S
 PLANNER_COUNT = 3
 SIGNAL_LAG_S = 0.1  # A fault takes effect after its recorded start, and is undone before its recorded end.
 EPSILON_S = 1e-5
@@ -66,7 +66,13 @@ class Timeline:
         sites = {f"planner-{index + 1}": site for index, (site, _) in enumerate(site_counts)}
         periods = []  # (start, end, what is unavailable)
         for fault in self.faults:
-            periods.append((fault.start_time_s, fault.end_time_s, frozenset(fault.trunk or ())))
+            # Replicas that have not restarted reach each other around a cut trunk.
+            if fault.action == "cut" and any(
+                kill.action.startswith("kill") and kill.start_time_s < fault.end_time_s and sites[name] in fault.trunk
+                for kill in self.faults
+                for name in self.planners.intersection(kill.processes)
+            ):
+                periods.append((fault.start_time_s, fault.end_time_s, frozenset(fault.trunk)))
             for name in self.planners.intersection(fault.processes):
                 periods.append((fault.start_time_s, fault.end_time_s, name))
                 if fault.action.startswith("kill"):
@@ -145,19 +151,55 @@ class Timeline:
                     sites.append(target)
         return set().union(*(site_edges[site] for site in sites))
 
-    def is_cut_off(self, channel: str, edge: str, time_s: float) -> bool:
+    def is_cut_off(self, channel: str, edge: str, time_s: float, is_certain: bool = False) -> bool:
+        """Return whether the pair may, or if `is_certain` must, be without a path from its active origin.
+
+        A slowdown may or may not carry a stream. A backup must replace a failed origin only if a planner can act.
+        """
         faults = [fault for fault in self.data_faults if fault.start_time_s <= time_s <= fault.end_time_s]
+        faults = [fault for fault in faults if not (is_certain and fault.action in SLOWDOWN_ACTIONS)]
         nodes = frozenset(
             name for fault in faults for name, end_s in self.heal_times_s[fault].items() if time_s <= end_s
         )
-        trunks = tuple(fault.trunk for fault in faults if fault.trunk)
-        return edge not in self.get_reachable_edges(self.network.channels[channel].origin, nodes, trunks)
+        trunks, origins = tuple(fault.trunk for fault in faults if fault.trunk), self.network.channels[channel].origins
+        lost_origins = {origin for origin in origins if edge not in self.get_reachable_edges(origin, nodes, trunks)}
+        if is_certain or len(lost_origins) in (0, len(origins)):
+            return len(lost_origins) == len(origins)
+        times_s = [fault.start_time_s for fault in faults if lost_origins.intersection(fault.processes)]
+        return not times_s or self.has_planner_absence(times_s[0] - DEADLINE_S, times_s[0] + DEADLINE_S)
 
-    def sample_cut_off(self, channel: str, edge: str, start_time_s: float, end_time_s: float) -> list[bool]:
+    def sample_cut_off(
+        self, channel: str, edge: str, start_time_s: float, end_time_s: float, is_certain: bool = False
+    ) -> list[bool]:
         """Return `is_cut_off` for each state of the cluster within the interval."""
         changes_s = [fault.start_time_s for fault in self.data_faults] + [time_s for time_s, _ in self.list_heals()]
         times_s = [start_time_s, *(time_s + EPSILON_S for time_s in changes_s if start_time_s < time_s < end_time_s)]
-        return [self.is_cut_off(channel, edge, time_s) for time_s in times_s]
+        return [self.is_cut_off(channel, edge, time_s, is_certain) for time_s in times_s]
+
+    def is_cut_off_throughout(self, channel: str, edge: str, start_time_s: float, end_time_s: float) -> bool:
+        return all(self.sample_cut_off(channel, edge, start_time_s, end_time_s, is_certain=True))
+
+    def has_planner_absence(self, start_time_s: float, end_time_s: float) -> bool:
+        return any(first_s <= end_time_s and start_time_s <= last_s for first_s, last_s in self.list_planner_absences())
+
+    def extend_deadline(self, edge: str, deadline_s: float) -> float:
+        """A slow edge has DEADLINE_S of its own running time."""
+        for fault in self.list_faults(edge, "slow"):
+            if fault.start_time_s <= deadline_s <= fault.end_time_s + DEADLINE_S:
+                deadline_s = min(deadline_s + DEADLINE_S * (1 / fault.level - 1), fault.end_time_s + DEADLINE_S)
+        return deadline_s
+
+    def list_origin_changes(self, channel: str) -> list[tuple[float, float]]:
+        """Return the periods that each explain one skip of the sequence numbers: a restart or a failover."""
+        origins, connections = self.network.channels[channel].origins, self.publications[channel].connections
+        faults = [fault for fault in self.data_faults if set(origins).intersection(fault.processes)]
+        if len(origins) == 1:
+            return [(fault.start_time_s, fault.end_time_s) for fault in faults if fault.action == "kill"]
+        periods_s = [(fault.start_time_s, fault.end_time_s + DEADLINE_S) for fault in faults]
+        for first, second in itertools.pairwise(each for each in connections if not each.is_backup):
+            if second.start_time_s - first.close_time_s > 1:
+                periods_s.append((first.close_time_s, second.start_time_s))
+        return sorted(periods_s)
 
     def list_heals(self) -> list[tuple[float, Fault]]:
         return [

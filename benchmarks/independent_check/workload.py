@@ -5,6 +5,8 @@ import random
 from collections import Counter
 from dataclasses import dataclass, field
 
+import numpy as np
+
 from .network import Channel, Network
 
 SLOW_READER_PAUSE_S = 25.0
@@ -15,7 +17,7 @@ QUIET_END_S = 8.0
 @dataclass
 class PublisherPlan:
     channel: Channel
-    keyframe_phase: float
+    clip: np.ndarray
     # (start, end, is_half_open). A half-open connection stays open after its last frame.
     periods: list[tuple[float, float, bool]]
 
@@ -28,6 +30,8 @@ class ViewerPlan:
     start_time_s: float
     end_time_s: float
     viewer_counts: list[tuple[float, int]] = field(default_factory=lambda: [(0.0, 1)])
+    steered_viewer: int | None = None
+    site_edges: list[str] = field(default_factory=list)  # A steered viewer retries at these in turn.
 
 
 @dataclass
@@ -61,7 +65,7 @@ def select_channels(
 
 
 def plan_publishers(
-    channels: list[Channel], duration_s: float, is_aligned: bool, generator: random.Random
+    channels: list[Channel], clips: list[np.ndarray], duration_s: float, generator: random.Random
 ) -> list[PublisherPlan]:
     """Of every six publishers, one starts late, one leaves for 3 s and one replaces its half-open connection."""
     plans = []
@@ -72,7 +76,7 @@ def plan_publishers(
             3: [(-1, time_s, False), (time_s + 3, end_time_s, False)],
             5: [(-1, time_s, True), (time_s, end_time_s, False)],
         }.get(index % 6, [(-1, end_time_s, False)])
-        plans.append(PublisherPlan(channel, 0.0 if is_aligned else generator.random(), periods))
+        plans.append(PublisherPlan(channel, clips[index], periods))
     return plans
 
 
@@ -109,10 +113,22 @@ def plan_viewers(
     for _ in range(6):
         edges = generator.choices(network.edges, k=int(duration_s / 5))
         plans.append(ViewerPlan(generator.choice(names), "roaming", edges, generator.uniform(3, 8), duration_s))
+    for edge in generator.choices(network.edges, k=3):
+        time_s = 3.0  # A zapping viewer leaves some channels before their first frame.
+        while (end_time_s := time_s + generator.uniform(0.1, 2.5)) < duration_s:
+            plans.append(ViewerPlan(generator.choice(names), "keyframe", [edge], time_s, end_time_s))
+            time_s = end_time_s
     fastest_channel = max(channels[1:], key=lambda channel: channel.bitrate_kbps).name
     for other in [plan for plan in demand_plans if plan.channel == fastest_channel][:4]:
         plans.append(ViewerPlan(fastest_channel, "slow", other.edges, 9, min(duration_s, 14 + SLOW_READER_PAUSE_S)))
     return plans
+
+
+def steer_viewers(network: Network, plans: list[ViewerPlan], share: float, generator: random.Random) -> None:
+    for index, plan in enumerate(plans):
+        if plan.behavior in ("steady", "keyframe") and generator.random() < share:
+            edges = [edge for edge in network.edges if network.node_sites[edge] == network.node_sites[plan.edges[0]]]
+            plan.steered_viewer, plan.site_edges = index, generator.sample(edges, len(edges))
 
 
 def plan_faults(duration_s: float, mean_interval_s: float, generator: random.Random) -> list[FaultPlan]:
@@ -128,7 +144,8 @@ def plan_faults(duration_s: float, mean_interval_s: float, generator: random.Ran
     ]
     node_actions = ["kill", "pause", "isolate"]
     data_faults = [*itertools.product(node_actions, ["relay:busiest", "edge", "origin", "site"]), ("cut", "trunk")]
-    data_faults += [("cut", "trunk"), ("kill", "relay:two")]
+    data_faults += [("cut", "trunk"), ("kill", "relay:two"), ("throttle", "trunk")]
+    data_faults += itertools.product(["slow", "throttle"], ["relay:busiest", "edge"])
     planner_faults = list(itertools.product([*node_actions, "kill_wipe", "kill_rollback"], ["planner:leader"]))
     planner_faults += [("kill_wipe", "planner:follower"), ("pause", "site:leader"), ("isolate", "site:leader")]
     for combinations in (data_faults, planner_faults):
