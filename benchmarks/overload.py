@@ -213,7 +213,7 @@ def run_case(case: Case, directory: Path, arguments: argparse.Namespace) -> bool
     for figure, is_figure_met in zip(figures, is_met, strict=True):
         limits = {"at least": figure.minimum, "at most": figure.maximum}
         target = "".join(f"{name} {limit:.3g}" for name, limit in limits.items() if math.isfinite(limit))
-        print(f"  {figure.label:50}{figure.value:8.3g}  {target:15}{'' if is_figure_met else 'MISSED'}", flush=True)
+        print(f"  {figure.label:50}{figure.value:8.3g}  {target:17}{'' if is_figure_met else 'MISSED'}", flush=True)
     return all(is_met) and report.verdict == "passed"
 
 

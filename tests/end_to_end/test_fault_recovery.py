@@ -8,7 +8,6 @@ import msgspec
 import numpy as np
 import pytest
 
-from relaytree.client import Client
 from relaytree.model.scenario import DEMAND_DTYPE, SLOWDOWN_ACTIONS, Fault, Scenario
 from relaytree.testbed.cluster.provisioning import ClusterSettings
 from relaytree.testbed.faults.random_schedule import generate_faults
@@ -148,17 +147,13 @@ async def test_steered_viewers_of_a_killed_edge_continue_at_another_one(tmp_path
     scenario = Scenario(scenario.topology, scenario.get_demand_at(0), planner_faults)
 
     async def kill_serving_edge(run: ActiveRun) -> None:
-        _, channel, edge, _ = scenario.demand[0]
-        url, channel_name = (
-            run.cluster.urls[scenario.topology.nodes[edge].name],
-            scenario.topology.channels[channel].name,
-        )
-        async with (
-            Client(run.cluster.tokens["view"]) as client,
-            client.subscribe(url, channel_name, is_steered=True) as subscription,
-        ):
-            name = next(name for name, url in run.cluster.urls.items() if url == subscription.edge_url)
         await sleep_until(run.start_time_s + 4)
+        statuses = await run.cluster.fetch_statuses(each.name for each in run.cluster.file.select_processes("edge"))
+        name = next(
+            name
+            for name, status in statuses.items()
+            if any(channel["parents"] and not channel["children"] for channel in status["channels"].values())
+        )
         await run.injector.apply_fault("kill", f"node:{name}")
 
     report = await run_scenario(scenario, tmp_path, 8, kill_serving_edge, LoadSettings(is_steered=True, warm_up_s=1))

@@ -9,6 +9,7 @@ from relaytree.pages.rendering import render_report
 from relaytree.planning.bill import Bill
 from relaytree.planning.result import RESERVATION_COMPONENTS
 from relaytree.testbed.report import Report
+from relaytree.testbed.report_summary import explain_gaps
 from relaytree.testbed.simulation.billing import PEAK_WINDOW_S, TRUNK_STEP_MBPS
 from relaytree.testbed.simulation.comparison import Comparison
 from relaytree.testbed.simulation.report import SimulationReport
@@ -24,6 +25,7 @@ def write_run_report(report: Report, directory: Path) -> None:
     figures = [
         Figure("Verdict", report.verdict, report.verdict != "passed"),
         *_create_bill_figures(report.bill, report.lower_bound),
+        Figure("Pair-seconds without live video", f"{report.unserved_share:.2%}"),
         Figure("Frames", f"{report.frame_count:,}"),
         Figure("Frames in gaps", f"{report.gap_frame_count:,}"),
         Figure("Refused / requests", f"{report.refusal_count:,} / {report.request_count:,}"),
@@ -32,7 +34,7 @@ def write_run_report(report: Report, directory: Path) -> None:
     ]
     faults = [
         (
-            *(fault.time_s, fault.action, fault.target, fault.cut_off_pair_count, fault.downstream_pair_count),
+            *(fault.time_s, fault.action, fault.format_target(), fault.cut_off_pair_count, fault.downstream_pair_count),
             *(fault.max_stall_ms, fault.lost_frame_count, fault.next_epoch_ms),
         )
         for fault in report.faults
@@ -59,6 +61,7 @@ def write_run_report(report: Report, directory: Path) -> None:
             markers,
         ),
         Table("Faults (dashed lines above)", [*fault_headers, "next epoch, ms"], faults, is_wide=True),
+        Table("Gaps", ["cause"], [(line,) for line in explain_gaps(report)], is_wide=True),
         Table("Violations", ["time, s", "kind", "message", "evidence"], violations, is_wide=True),
     ]
     page = render_report(f"relaytree run: {report.duration_s:g} s", panels)

@@ -21,6 +21,7 @@ from relaytree.testbed.checker.runner import check_run
 from relaytree.testbed.checker.violations import Kind, Violation
 from relaytree.testbed.history.manifest import LoadSettings
 from relaytree.testbed.history.run import read_run_history
+from relaytree.testbed.simulation.metro_bound import compute_metro_lower_bound
 from relaytree.testbed.viewer_statistics import FaultEffect, ViewerStatistics
 
 REPORT_FILE_NAME = "report.json"
@@ -47,6 +48,7 @@ class Report(msgspec.Struct):
     duration_s: float
     bill: Bill
     lower_bound: float
+    metro_lower_bound: float | None
     request_count: int
     retry_count: int
     redirected_request_count: int
@@ -101,6 +103,7 @@ def create_report(directory: Path) -> Report:
         duration_s=round(duration_s, 3),
         bill=create_bill(costs_by_second.sum(axis=0) / duration_s),
         lower_bound=compute_average_lower_bound(played_scenario, duration_s),
+        metro_lower_bound=compute_metro_lower_bound(played_scenario, duration_s) if manifest.load.is_steered else None,
         request_count=int(viewers.requests_by_second.sum()),
         retry_count=viewers.retry_count,
         redirected_request_count=viewers.redirected_request_count,

@@ -63,7 +63,9 @@ def _create_totals_table(report: Report) -> Table:
     table.add_row("Video", "frame traces" if report.load.trace_directory else report.load.kind)
     ratio = f" = {bill.total / report.lower_bound:.3f}" if report.lower_bound else ""
     table.add_row("Bill / lower bound", f"{bill.total:,.2f} / {report.lower_bound:,.2f}{ratio}")
-    table.add_row("Bill by link", f"origin {bill.origin:,.2f}, trunk {bill.trunk:,.2f}, local {bill.local:,.2f}")
+    if metro_bound := report.metro_lower_bound:
+        table.add_row("Bill / metro bound", f"{bill.total:,.2f} / {metro_bound:,.2f} = {bill.total / metro_bound:.3f}")
+    table.add_row("Origin, trunk, local", f"{bill.origin:,.2f} + {bill.trunk:,.2f} + {bill.local:,.2f}")
     table.add_row(
         "Requests",
         f"{report.request_count:,} ({report.retry_count:,} retries), {report.refusal_count:,} refused",

@@ -84,8 +84,9 @@ def check_heal(stream: Stream) -> Iterator[Violation]:
     outages = faults.select_outages(request.start_time_s - RECOVERY_LIMIT_S, stream.first_frame_time_s)
     if not outages or not faults.is_cut_off(pair.channel, pair.edge, outages):
         return
-    # A heal is recorded when the last emulator confirms it, so a frame can precede that time.
-    if pair.is_cut_off_throughout(stream.first_frame_time_s, stream.first_frame_time_s):
+    # A heal is recorded when the last emulator confirms it, so a frame can precede it. A slowdown passes frames too.
+    current_outages = faults.select_outages(stream.first_frame_time_s, stream.first_frame_time_s)
+    if faults.is_cut_off(pair.channel, pair.edge, current_outages):
         return
     times_s = [connection.start_time_s for connection in pair.publication.connections]
     # Running nodes join without planners, but a restarted node waits for a majority.
