@@ -80,11 +80,15 @@ def prepare_cluster(
         ),
     )
     write_scenario(dataclasses.replace(scenario, topology=topology), directory / "scenario")
+    initialize_cluster(directory, machines)
+    for first, second in itertools.combinations(range(PARAMETERS.metro_count), 2):
+        print(f"{sites[first].name} {sites[second].name} {2 * delays_ms[first, second]:.1f} ms")
+
+
+def initialize_cluster(directory: Path, machines: list[dict[str, str]]) -> None:
     planners = [f"--planner={row['site']}={row['host']}:{PLANNER_PORT}" for row in machines if row["role"] == "planner"]
     arguments = ["init", directory / "scenario", "--config-directory", directory / "config", *planners]
     subprocess.run([*RELAYTREE, *arguments], check=True)
-    for first, second in itertools.combinations(range(PARAMETERS.metro_count), 2):
-        print(f"{sites[first].name} {sites[second].name} {2 * delays_ms[first, second]:.1f} ms")
 
 
 def find_http_addresses(directory: Path, host: str) -> dict[str, str]:
