@@ -122,7 +122,7 @@ def test_unfinished_tls_handshakes_count_toward_the_connection_limit(tmp_path: P
 
     async def open_silent_connections() -> None:
         server = HttpServer(Authorizer(TOKEN_ROLES), lambda: None, HttpLimits(max_connection_count=1))
-        port = await server.start("127.0.0.1:0", ServerCertificate(tmp_path / "processes" / "planner-1").get_context)
+        port = await server.start("127.0.0.1:0", ServerCertificate(tmp_path / "processes" / "planner-1"))
         connections = [await asyncio.open_connection("127.0.0.1", port) for _ in range(100)]
         await wait_until(lambda: sum(not reader.at_eof() for reader, _ in connections) == 1 + 64, timeout_s=5)
         for _, writer in connections:
@@ -155,7 +155,7 @@ def test_rejected_https_publisher_is_logged_and_disconnected(tmp_path: Path) -> 
     async def reject_publisher() -> None:
         server = HttpServer(Authorizer(TOKEN_ROLES), lambda: None)
         server.add_route("PUT", "/{channel}", "publish", echo_numbers)
-        port = await server.start("127.0.0.1:0", ServerCertificate(tmp_path / "processes" / "planner-1").get_context)
+        port = await server.start("127.0.0.1:0", ServerCertificate(tmp_path / "processes" / "planner-1"))
         with pytest.raises(OSError):
             await asyncio.to_thread(send_without_reading, port)
         await server.close()

@@ -12,9 +12,11 @@ from relaytree.model.topology import Channel, Node
 from relaytree.node.interface import RECORD_OFFSET, ChannelListener, NodeCounters, NodeStatus
 from relaytree.node.requests import get_unready_reason
 from relaytree.node.server import NodeApi
+from relaytree.node.workers.pool import WorkerPool
 from relaytree.runtime.authorization import Authorizer
 from relaytree.runtime.config import hash_token
 from relaytree.runtime.http import HttpServer
+from relaytree.runtime.https_certificate import ServerCertificate
 
 CHANNEL = Channel("channel-1", origin=0, bitrate_kbps=4000, fps=30, keyframe_interval_s=2, keyframe_ratio=8)
 FIRST_SEQUENCE = 5 << 32
@@ -134,15 +136,19 @@ class FakeDataPlane:
 class ServedNode:
     data_plane: FakeDataPlane
     api: NodeApi
+    pool: WorkerPool
     port: int
+    scheme: str
 
     @property
     def url(self) -> str:
-        return f"http://127.0.0.1:{self.port}"
+        return f"{self.scheme}://127.0.0.1:{self.port}"
 
 
 @asynccontextmanager
-async def serve_fake_node(data_plane: FakeDataPlane) -> AsyncIterator[ServedNode]:
+async def serve_fake_node(
+    data_plane: FakeDataPlane, max_worker_count: int = 0, certificate: ServerCertificate | None = None
+) -> AsyncIterator[ServedNode]:
     async def send_keepalives() -> None:
         while True:
             last_sequence = data_plane.last_sequence
@@ -151,12 +157,15 @@ async def serve_fake_node(data_plane: FakeDataPlane) -> AsyncIterator[ServedNode
                 data_plane.send_keepalive()
 
     server = HttpServer(Authorizer(TOKEN_ROLES), lambda: get_unready_reason(data_plane))
-    api = NodeApi(data_plane, server)
-    port = await server.start("127.0.0.1:0")
+    pool = WorkerPool(max_worker_count)
+    api = NodeApi(data_plane, server, pool)
+    is_edge = data_plane.plan.directory.nodes[data_plane.plan.index].role == "edge"
+    port = await server.start("127.0.0.1:0", certificate, pool.start_listening if is_edge else None)
     task = asyncio.create_task(send_keepalives())
     try:
-        yield ServedNode(data_plane, api, port)
+        yield ServedNode(data_plane, api, pool, port, "https" if certificate else "http")
     finally:
         task.cancel()
         api.close_streams()
         await server.close()
+        await pool.close()

@@ -15,18 +15,20 @@ from relaytree.node.ingest.publishing import PublishingService
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import get_drain_reason, get_unready_reason
 from relaytree.node.viewers.subscriptions import SubscriptionService
+from relaytree.node.workers.pool import WorkerPool
 from relaytree.runtime.authorization import Authorizer
-from relaytree.runtime.config import ClusterConfig, ProcessOptions
+from relaytree.runtime.config import ClusterConfig, ProcessOptions, load_process_config
 from relaytree.runtime.http import HttpServer, create_json_response
+from relaytree.runtime.limits import count_available_cpus
 from relaytree.runtime.metrics import METRIC_PREFIX
 
 
 class NodeApi:
     """Adds a node's routes and metrics to `server`."""
 
-    def __init__(self, data_plane: DataPlane, server: HttpServer) -> None:
-        self._data_plane = data_plane
-        self._subscriptions = subscriptions = SubscriptionService(data_plane)
+    def __init__(self, data_plane: DataPlane, server: HttpServer, pool: WorkerPool) -> None:
+        self._data_plane, self._pool = data_plane, pool
+        self._subscriptions = subscriptions = SubscriptionService(data_plane, pool)
         self._publishing = publishing = PublishingService(data_plane)
         self._reported_delay_counts = [0] * DELAY_BUCKET_COUNT
         frames_path, stream_path = "/v1/channels/{channel:[^/]+}/frames", "/v1/channels/{channel:[^/]+}/stream.ts"
@@ -39,17 +41,18 @@ class NodeApi:
             server.add_route("GET", "/v1/watch/{channel:[^/]+}/" + name, "view", partial(handler, is_steered=True))
         server.add_route("PATCH", "/v1/subscriptions/{id}", "view", subscriptions.patch_subscription)
         server.add_route("GET", "/v1/status", "admin", self._get_status)
+        server.add_readiness_check(self._find_full_reason)
         server.metrics.add_source(self._collect_metrics)
         server.metrics.add_counter(
             "viewer_redirects", "Steered redirects.", lambda: subscriptions.router.redirect_count
         )
-        end_counts = subscriptions.scheduler.end_counts
+        end_counts = subscriptions.counters.end_counts
         server.metrics.add_labeled_counter("viewer_ends", "Streams that the edge ended.", "reason", lambda: end_counts)
 
     def take_delay_histogram(self) -> list[int]:
         """Return the frame counts per bucket of `model.delay_histogram` since the previous call."""
         previous_counts = self._reported_delay_counts
-        self._reported_delay_counts = counts = self._subscriptions.delay_frame_counts.copy()
+        self._reported_delay_counts = counts = self._pool.delay_frame_counts.copy()
         return [count - previous_count for count, previous_count in zip(counts, previous_counts, strict=True)]
 
     def close_streams(self) -> None:
@@ -57,12 +60,21 @@ class NodeApi:
         self._subscriptions.close_all(refusal)
         self._publishing.close_all(refusal)
 
+    def _find_full_reason(self) -> Refusal | None:
+        plan = self._data_plane.plan
+        is_edge = plan.directory.nodes[plan.index].role == "edge"
+        return self._subscriptions.capacity.find_full_reason() if is_edge else None
+
     async def _get_status(self, request: web.Request) -> web.Response:
         publishers = {
             "publishers": self._publishing.describe_publishers("main"),
             "backup_publishers": self._publishing.describe_publishers("backup"),
         }
         status = msgspec.structs.asdict(self._data_plane.get_status())
+        status["viewer_workers"] = [
+            {"pid": each.process.pid, "connection_count": len(each.transports), "busy_share": each.load.busy_share}
+            for each in self._pool.processes
+        ]
         return create_json_response(
             status | {"subscription_count": len(self._subscriptions.subscriptions), **publishers}
         )
@@ -70,7 +82,8 @@ class NodeApi:
     def _collect_metrics(self) -> Iterator[Metric]:
         """Yield node totals only: a label per channel or per link would give a series per (channel, edge) pair."""
         status, subscriptions = self._data_plane.get_status(), self._subscriptions
-        channels, links, scheduler = status.channels.values(), status.links, subscriptions.scheduler
+        channels, links, pool = status.channels.values(), status.links, self._pool
+        batching_s = max(worker.load.batching_s for worker in pool.list_workers())
         gauges = [
             ("ready", "1 if the node can serve requests.", self._data_plane.is_ready()),
             ("epoch", "The adopted epoch, or 0.", status.epoch or 0),
@@ -79,6 +92,9 @@ class NodeApi:
             ("child_subscriptions", "Subscriptions of overlay children.", sum(len(c.children) for c in channels)),
             ("viewers", "Viewers that open subscriptions stand for.", sum(c.viewer_count for c in channels)),
             ("subscriptions", "Open viewer requests.", len(subscriptions.subscriptions)),
+            ("viewer_workers", "Worker processes.", len(pool.processes)),
+            ("viewer_free_ratio", "The share of the viewer capacity that is free.", subscriptions.get_free_share()),
+            ("viewer_batching_seconds", "How long the busiest worker may hold a frame.", batching_s),
             ("publishers", "Connected publishers.", len(self._publishing.publications)),
             ("links", "Connected outgoing links.", sum(link.is_connected for link in links)),
             ("reserved_mbps", "Reservations of outgoing links.", sum(link.reserved_mbps for link in links)),
@@ -89,14 +105,19 @@ class NodeApi:
         for name, value in msgspec.structs.asdict(status.counters).items():
             metric_name = name.replace("_count", "s")
             yield CounterMetricFamily(METRIC_PREFIX + metric_name, f"Overlay {metric_name.replace('_', ' ')}.", value)
-        yield CounterMetricFamily(METRIC_PREFIX + "viewer_bytes", "Bytes written to viewers.", scheduler.sent_bytes)
-        yield CounterMetricFamily(METRIC_PREFIX + "viewer_gaps", "Gaps in viewers' streams.", scheduler.gap_count)
+        yield CounterMetricFamily(METRIC_PREFIX + "viewer_bytes", "Bytes written to viewers.", pool.sent_bytes)
+        yield CounterMetricFamily(
+            METRIC_PREFIX + "viewer_gaps", "Gaps in viewers' streams.", subscriptions.counters.gap_count
+        )
+        yield CounterMetricFamily(
+            METRIC_PREFIX + "viewer_worker_failures", "Workers that died or hung.", pool.failure_count
+        )
         bounds = [*(str(bound_ms / 1000) for bound_ms in DELAY_BUCKET_BOUNDS_MS), "+Inf"]
         yield HistogramMetricFamily(
             METRIC_PREFIX + "frame_delay_seconds",
-            "Origin-to-edge delay of the live frames of watched channels, by the two wall clocks.",
-            buckets=list(zip(bounds, itertools.accumulate(subscriptions.delay_frame_counts), strict=True)),
-            sum_value=subscriptions.delay_sum_s,
+            "Delay of live frames from the origin to each viewer's socket, by the two wall clocks.",
+            buckets=list(zip(bounds, itertools.accumulate(pool.delay_frame_counts), strict=True)),
+            sum_value=pool.delay_sum_s,
         )
 
 
@@ -105,10 +126,14 @@ async def serve_api(data_plane: DataPlane, config: ClusterConfig, options: Proce
     """Serve the node's HTTP API. On exit, viewers get an end record and publishers an error."""
     authorizer = Authorizer(config.token_roles, lambda: data_plane.plan.credentials)
     server = HttpServer(authorizer, lambda: get_unready_reason(data_plane) or get_drain_reason(data_plane))
-    api = NodeApi(data_plane, server)
+    is_edge = load_process_config(options.config_directory, options.name).role == "edge"
+    worker_count = options.max_viewer_worker_count
+    pool = WorkerPool(count_available_cpus() - 1 if worker_count is None else worker_count)
+    api = NodeApi(data_plane, server, pool)
     try:
-        await server.start_for_process(config, options)
+        await server.start_for_process(config, options, pool.start_listening if is_edge else None)
         yield api
     finally:
         api.close_streams()
         await server.close()
+        await pool.close()

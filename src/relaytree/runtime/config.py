@@ -80,6 +80,7 @@ class ProcessOptions:
     http_address: str
     source_host: str | None = None
     event_log_path: Path | None = None
+    max_viewer_worker_count: int | None = None  # Edges only. None: one for each CPU but the first.
 
 
 def hash_token(token: str) -> str:

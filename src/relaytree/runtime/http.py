@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import socket
-import ssl
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
@@ -62,6 +61,17 @@ class HttpLimits:
     idle_timeout_s: float = 120
 
 
+@dataclass(frozen=True)
+class ListenerSettings:
+    create_protocol: Callable[[], asyncio.Protocol]
+    certificate: ServerCertificate | None
+    max_socket_count: int  # Further connections are closed without an answer.
+
+
+# Takes over a listening socket: it accepts the connections, and terminates their TLS.
+StartListening = Callable[[socket.socket, ListenerSettings], None]
+
+
 class HttpError(Exception):
     """Raised by a handler to answer with `status` and the body `{"reason": ..., "message": ...}`."""
 
@@ -103,7 +113,7 @@ class HttpServer:
     ) -> None:
         self.metrics = Metrics()
         self._authorizer = authorizer
-        self._get_unready_reason = get_unready_reason
+        self._readiness_checks = [get_unready_reason]
         self._limits = limits
         self._request_buckets = {
             name: _create_request_bucket(limits) for name in (*get_args(TokenRole), "unauthenticated", "public")
@@ -156,7 +166,12 @@ class HttpServer:
                 routes.append(router.add_route(hdrs.METH_OPTIONS, path, _answer_preflight))
             self._cors_resources.update(route.resource for route in routes)
 
-    async def start(self, address: str, get_ssl_context: Callable[[], ssl.SSLContext] | None = None) -> int:
+    def add_readiness_check(self, get_unready_reason: Callable[[], Refusal | None]) -> None:
+        self._readiness_checks.append(get_unready_reason)
+
+    async def start(
+        self, address: str, certificate: ServerCertificate | None = None, start_listening: StartListening | None = None
+    ) -> int:
         """Listen on `address` (host:port) and return the port."""
         descriptor_limit = raise_descriptor_limit()
         max_connection_count = min(self._limits.max_connection_count, descriptor_limit - _RESERVED_DESCRIPTOR_COUNT)
@@ -164,7 +179,7 @@ class HttpServer:
         create_handler = self._runner.server
         assert create_handler is not None
 
-        def create_protocol() -> asyncio.BaseProtocol:
+        def create_protocol() -> asyncio.Protocol:
             if self._count_connections() < max_connection_count:
                 return create_handler()
             self._error_counts["connection_limit"] += 1
@@ -174,19 +189,24 @@ class HttpServer:
             return max_connection_count + _REJECTED_HANDSHAKE_COUNT - self._count_connections()
 
         host, port = split_address(address)
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
         try:
-            if get_ssl_context is None:
-                loop = asyncio.get_running_loop()
-                self._listener = await loop.create_server(create_protocol, host, port, backlog=_LISTEN_BACKLOG)
-            else:
-                family = socket.AF_INET6 if ":" in host else socket.AF_INET
-                listener = socket.create_server((host, port), family=family, backlog=_LISTEN_BACKLOG)
-                self._listener = TlsListener(listener, get_ssl_context, create_protocol, get_handshake_limit)
+            listener = socket.create_server((host, port), family=family, backlog=_LISTEN_BACKLOG)
         except OSError as error:
             raise OperationError(f"cannot listen for HTTP on {address}: {error.strerror}") from error
-        return int(self._listener.sockets[0].getsockname()[1])
+        port = int(listener.getsockname()[1])
+        if start_listening is not None:
+            start_listening(listener, ListenerSettings(create_protocol, certificate, get_handshake_limit()))
+        elif certificate is not None:
+            self._listener = TlsListener(listener, certificate.get_context, create_protocol, get_handshake_limit)
+        else:
+            loop = asyncio.get_running_loop()
+            self._listener = await loop.create_server(create_protocol, sock=listener, backlog=_LISTEN_BACKLOG)
+        return port
 
-    async def start_for_process(self, config: ClusterConfig, options: ProcessOptions) -> int:
+    async def start_for_process(
+        self, config: ClusterConfig, options: ProcessOptions, start_listening: StartListening | None = None
+    ) -> int:
         """Listen on `options.http_address`, with TLS if `config.http_tls` is set, and return the port."""
         certificate = ServerCertificate(get_process_directory(options.config_directory, options.name))
         self.metrics.add_labeled_gauge(
@@ -195,7 +215,7 @@ class HttpServer:
             "use",
             certificate.get_expiry_times_s,
         )
-        return await self.start(options.http_address, certificate.get_context if config.http_tls else None)
+        return await self.start(options.http_address, certificate if config.http_tls else None, start_listening)
 
     async def close(self) -> None:
         if self._listener is not None:
@@ -267,8 +287,12 @@ class HttpServer:
         return create_json_response({"status": "alive"})
 
     async def _get_readiness(self, request: web.Request) -> web.Response:
-        refusal = self._get_unready_reason()
-        return create_json_response({"status": "ready"}) if refusal is None else create_json_response(refusal, 503)
+        refusal = next(filter(None, (get_reason() for get_reason in self._readiness_checks)), None)
+        if refusal is None:
+            return create_json_response({"status": "ready"})
+        response = create_json_response(refusal, 503)
+        response.headers[hdrs.RETRY_AFTER] = "1"
+        return response
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
         headers = {hdrs.CONTENT_TYPE: "text/plain; version=0.0.4; charset=utf-8"}

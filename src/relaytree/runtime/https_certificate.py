@@ -30,6 +30,10 @@ class ServerCertificate:
             _logger.warning("certificate_not_reloaded", error=str(error))
         return self._context
 
+    def get_loaded_pem(self) -> bytes:
+        """Return the key and chain of the latest `get_context`, as the same object until they change."""
+        return self._contents["https"]
+
     def get_expiry_times_s(self) -> dict[str, float]:
         self.get_context()
         return {use: _parse_expiry_time_s(content) for use, content in self._contents.items()}

@@ -14,17 +14,18 @@ import pytest
 from relaytree.client import Client, Frame, RequestError, decode_end
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES, RECORD_HEADER, RecordKind, RecordParser, encode_record
 from relaytree.node.ingest import channel_input
-from relaytree.node.viewers import output
 from relaytree.node.viewers.feed import STALL_TIMEOUT_S
+from relaytree.node.workers import pool
 from tests.support.fake_data_plane import FIRST_SEQUENCE, FakeDataPlane, ServedNode, serve_fake_node
 from tests.support.waiting import wait_until
 
 FRAMES_PATH = "/v1/channels/channel-1/frames"
 
 
-@pytest.fixture
-async def edge() -> AsyncIterator[ServedNode]:
-    async with serve_fake_node(FakeDataPlane("edge-1")) as node:
+@pytest.fixture(params=[0, 1], ids=["one_process", "worker_process"])
+async def edge(request, monkeypatch) -> AsyncIterator[ServedNode]:
+    monkeypatch.setattr(pool, "MAX_LOCAL_LOAD", 0)
+    async with serve_fake_node(FakeDataPlane("edge-1"), max_worker_count=request.param) as node:
         yield node
 
 
@@ -74,6 +75,7 @@ async def test_frames_arrive_unchanged_with_sequence_numbers(origin, edge, viewe
             received += [record for record in await subscription.read_records() if record.kind == RecordKind.FRAME]
     assert [Frame(record.payload, record.is_keyframe) for record in received] == frames
     assert [record.sequence - FIRST_SEQUENCE for record in received] == [0, 1, 2, 3]
+    await wait_until(lambda: sum(edge.pool.delay_frame_counts) >= 4)  # Workers report periodically.
     assert sum(edge.api.take_delay_histogram()) == 4
     assert sum(edge.api.take_delay_histogram()) == 0
 
@@ -252,16 +254,20 @@ async def test_stalled_viewer_gets_end_and_delays_nobody(origin, edge, viewer) -
     assert (end.kind, decode_end(end).reason) == (RecordKind.END, "slow_viewer")
 
 
-async def test_connection_of_a_viewer_that_never_reads_is_closed(origin, edge, monkeypatch) -> None:
-    monkeypatch.setattr(output, "STALLED_CONNECTION_TIMEOUT_S", 0.3)
-    origin.data_plane.has_publisher = True
-    with socket.create_connection(("127.0.0.1", edge.port)) as stalled_socket:
-        descriptor_count = len(os.listdir("/proc/self/fd"))
-        stalled_socket.sendall(f"GET {FRAMES_PATH}?token=view-token HTTP/1.0\r\n\r\n".encode())
-        await wait_until(lambda: edge.data_plane.viewer_count)
-        origin.data_plane.publish_frame(0, bytes(MAX_FRAME_SIZE_BYTES), 0, time.time_ns() // 1000)
-        await wait_until(lambda: len(os.listdir("/proc/self/fd")) == descriptor_count)
-    await wait_until(lambda: edge.data_plane.listener is None)
+async def test_connection_of_a_viewer_that_never_reads_is_closed(monkeypatch) -> None:
+    monkeypatch.setattr(pool, "STALLED_CONNECTION_TIMEOUT_S", 0.3)
+    async with (
+        serve_fake_node(FakeDataPlane("edge-1")) as edge,
+        serve_fake_node(FakeDataPlane("origin-1", child=edge.data_plane)) as origin,
+    ):
+        origin.data_plane.has_publisher = True
+        with socket.create_connection(("127.0.0.1", edge.port)) as stalled_socket:
+            descriptor_count = len(os.listdir("/proc/self/fd"))
+            stalled_socket.sendall(f"GET {FRAMES_PATH}?token=view-token HTTP/1.0\r\n\r\n".encode())
+            await wait_until(lambda: edge.data_plane.viewer_count)
+            origin.data_plane.publish_frame(0, bytes(MAX_FRAME_SIZE_BYTES), 0, time.time_ns() // 1000)
+            await wait_until(lambda: len(os.listdir("/proc/self/fd")) == descriptor_count)
+        await wait_until(lambda: edge.data_plane.listener is None)
 
 
 async def test_shutdown_ends_streams(origin, edge, viewer) -> None:

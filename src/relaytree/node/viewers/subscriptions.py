@@ -1,7 +1,6 @@
 """Viewers' requests: GET frames, GET stream.ts and PATCH subscriptions."""
 
 import asyncio
-import bisect
 import contextlib
 import secrets
 import time
@@ -11,21 +10,27 @@ from typing import Annotated
 import msgspec
 from aiohttp import HttpVersion11, hdrs, web
 
-from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
 from relaytree.model.errors import InputError
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import get_drain_reason, resolve_channel
+from relaytree.node.timing import RESPONSE_MARGIN_S
 from relaytree.node.viewers.admission import ADMISSION_TIMEOUT_S
+from relaytree.node.viewers.capacity import ViewerCapacity
 from relaytree.node.viewers.feed import ChannelFeed
-from relaytree.node.viewers.output import OutputScheduler, RecordResponse, TransportStreamResponse
+from relaytree.node.viewers.responses import RecordResponse, StreamCounters, TransportStreamResponse
 from relaytree.node.viewers.steering import BLOCKED_TIMEOUT_S, Router, SteeredRequest
 from relaytree.node.viewers.viewer import Viewer
+from relaytree.node.workers.handle import WorkerTransport
+from relaytree.node.workers.messages import StreamFormat
+from relaytree.node.workers.pool import WorkerPool
 from relaytree.runtime.http import PERMISSION_KEY, HttpError, create_json_response, parse_integer, read_json_body
 
 MAX_VIEWER_COUNT = 100_000_000
 # A player cannot retry as a program does, so stream.ts waits out a keyframe interval above the replay duration.
 PLAYER_KEYFRAME_TIMEOUT_S = 15.0
+# A request waits this long for viewer capacity, which also bounds the rate at which refused clients retry.
+CAPACITY_TIMEOUT_S = 0.4
 _STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}  # The second disables buffering in nginx.
 
 
@@ -48,11 +53,10 @@ def _check_viewer_count(request: web.Request, viewer_count: int) -> None:
 
 
 class SubscriptionService:
-    def __init__(self, data_plane: DataPlane) -> None:
-        self.scheduler = OutputScheduler()
+    def __init__(self, data_plane: DataPlane, pool: WorkerPool) -> None:
+        self.counters = StreamCounters()
+        self.capacity = ViewerCapacity(data_plane.plan, pool)
         self.subscriptions: dict[str, tuple[ChannelFeed, Viewer]] = {}
-        self.delay_frame_counts = [0] * DELAY_BUCKET_COUNT
-        self.delay_sum_s = 0.0
         self._data_plane = data_plane
         self._feeds: dict[int, ChannelFeed] = {}
         self.router = Router(data_plane.plan, data_plane.probe_free_share, self.get_free_share)
@@ -84,7 +88,8 @@ class SubscriptionService:
 
     def get_free_share(self) -> float:
         """Return the share of this edge's viewer capacity that is open to steered viewers."""
-        return float(self._data_plane.is_ready() and not self._data_plane.is_draining())
+        is_open = self._data_plane.is_ready() and not self._data_plane.is_draining()
+        return self.capacity.get_free_share() if is_open else 0.0
 
     def get_steered_share(self) -> float:
         return sum(viewer.is_steered for _, viewer in self.subscriptions.values()) / max(len(self.subscriptions), 1)
@@ -120,16 +125,23 @@ class SubscriptionService:
         content_type = sink_type.content_type
         if request.method == hdrs.METH_HEAD:  # Any live record decides the status, so it causes no replay.
             sink_type, after_sequence, keyframe_timeout_s = RecordResponse, None, None
-        feed = self._get_feed(resolve_channel(self._data_plane, request))
-        transport = request.transport
+        channel = resolve_channel(self._data_plane, request)
+        feed, transport = self._get_feed(channel), request.transport
         if transport is None:
             raise ConnectionResetError("the viewer disconnected before its request was handled")
-        sink = sink_type(self.scheduler, request.version >= HttpVersion11, feed.check_stall)
+        assert isinstance(transport, WorkerTransport)
+        # The time in the edge's own queues counts toward the answer, but a connection may also have been idle.
+        request_time_s = max(transport.request_time_s, time.monotonic() - RESPONSE_MARGIN_S)
+        if steering is not None:
+            request_time_s = min(request_time_s, steering.start_time_s)
+        await self._wait_for_capacity(request, transport, channel, request_time_s + CAPACITY_TIMEOUT_S)
+        sink = sink_type(transport, self.counters)
         viewer = Viewer(sink, viewer_count, after_sequence, keyframe_timeout_s, is_steered=steering is not None)
         subscription_id = secrets.token_hex(12)
         self.subscriptions[subscription_id] = feed, viewer
+        allocation = self.capacity.allocate(viewer, channel, transport.worker.load)
         try:
-            feed.add_viewer(viewer, None if steering is None else steering.start_time_s)
+            feed.add_viewer(viewer, request_time_s)
             if steering is not None:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(BLOCKED_TIMEOUT_S):
@@ -147,25 +159,43 @@ class SubscriptionService:
             await response.prepare(request)
             if request.method == hdrs.METH_HEAD:
                 return response
-            sink.attach_transport(transport)
+            sink.start_body(self._create_stream_format(request, channel, sink.record_offset))
+            self.capacity.record_start(allocation)
             await sink.closed.wait()
         finally:
             feed.remove_viewer(viewer)
+            self.capacity.release(allocation)
             del self.subscriptions[subscription_id]
-        sink.flush()
         if sink_type is TransportStreamResponse:  # After a final chunk, ffmpeg would exit instead of reconnecting.
             transport.close()
         return response
+
+    async def _wait_for_capacity(
+        self, request: web.Request, transport: WorkerTransport, channel: int, deadline_s: float
+    ) -> None:
+        if self.capacity.find_refusal(channel, transport.worker.load) is None:
+            return
+        await asyncio.sleep(deadline_s - time.monotonic())
+        if (refusal := self.capacity.find_refusal(channel, transport.worker.load)) is not None:
+            if self.capacity.find_full_reason() is None:
+                request.protocol.close()  # After the response. A new connection gets a worker that has capacity.
+            raise HttpError(503, refusal.reason, refusal.message)
+
+    def _create_stream_format(self, request: web.Request, channel: int, record_offset: int) -> StreamFormat:
+        plan = self._data_plane.plan
+        definition = plan.directory.channels[channel]
+        return StreamFormat(
+            is_chunked=request.version >= HttpVersion11,
+            record_offset=record_offset,
+            delay_bound_s=definition.delay_bound_ms / 1000,
+            frame_interval_s=1 / definition.fps,
+            rate_kbps=plan.get_descriptor(channel).mean_kbps,
+        )
 
     def _get_feed(self, channel: int) -> ChannelFeed:
         plan = self._data_plane.plan
         if plan.directory.nodes[plan.index].role != "edge":
             raise HttpError(409, "wrong_node", f"{plan.name} is an origin; expected a request to an edge")
         if channel not in self._feeds:
-            self._feeds[channel] = ChannelFeed(channel, self._data_plane, _LoopClock(), self._record_delay)
+            self._feeds[channel] = ChannelFeed(channel, self._data_plane, _LoopClock(), lambda _delay_s: None)
         return self._feeds[channel]
-
-    def _record_delay(self, delay_s: float) -> None:
-        self.delay_frame_counts[bisect.bisect_left(DELAY_BUCKET_BOUNDS_MS, delay_s * 1000)] += 1
-        if delay_s > 0:
-            self.delay_sum_s += delay_s

@@ -1,0 +1,176 @@
+"""Whether an edge can serve one more viewer: its declared egress, its workers' CPUs, its network and its memory.
+
+Growing demand is only refused. Streams are ended when output is late nevertheless: first the newest, whose admission
+was a wrong estimate, and then those of the least watched channels. See journal/viewer-capacity.md.
+"""
+
+import math
+import time
+from collections import Counter
+from dataclasses import dataclass
+
+from relaytree.model.node_plan import NodePlan
+from relaytree.model.refusal import Refusal
+from relaytree.node.timing import RECOVERY_BOUND_S
+from relaytree.node.viewers.viewer import Viewer
+from relaytree.node.workers.load import WorkerLoad, compute_load
+from relaytree.node.workers.pool import WorkerPool
+from relaytree.runtime.limits import read_available_memory_bytes
+
+MIN_AVAILABLE_MEMORY_BYTES = 64 << 20
+_MEMORY_CHECK_INTERVAL_S = 0.25
+# A viewer's own network congests only its socket. Above these shares of the streams, the cause is the edge's network.
+_FULL_CONGESTED_SHARE = 0.3
+_OVERLOADED_CONGESTED_SHARE = 0.5
+_NEW_STREAM_AGE_S = 2 * RECOVERY_BOUND_S
+_SHED_SHARE = 0.1  # Of the streams, per step.
+_NETWORK_SHED_INTERVAL_S = 0.15
+# After the network was overloaded, the rate at that time is a limit, which grows by this share per second.
+_NETWORK_PROBE_RATE = 0.005
+_NETWORK_LIMIT_DURATION_S = 60.0
+
+
+@dataclass(eq=False, slots=True)
+class Allocation:
+    """The capacity that one request holds."""
+
+    viewer: Viewer
+    channel: int
+    worker_load: WorkerLoad
+    load: float
+    rate_mbps: float
+    time_s: float
+    is_streaming: bool = False
+
+
+class ViewerCapacity:
+    def __init__(self, plan: NodePlan, pool: WorkerPool) -> None:
+        self._plan, self._pool = plan, pool
+        self.admitted_mbps = 0.0
+        self._allocations: dict[Allocation, None] = {}  # Oldest first.
+        self._available_memory_bytes: int | None = None
+        self._memory_time_s = -math.inf
+        self._network_limit_mbps, self._network_overload_time_s = math.inf, -math.inf
+        pool.handle_reports = self._shed_overload
+
+    def find_refusal(self, channel: int, worker_load: WorkerLoad) -> Refusal | None:
+        """Return why the worker cannot serve one more connection of `channel`."""
+        load, rate_mbps = self._compute_demand(channel)
+        capacity = worker_load.estimate_capacity()
+        if worker_load.admitted_load + load > capacity and worker_load.admitted_count:
+            return self._describe_full_cpu(worker_load.admitted_load + load, capacity)
+        return self._find_shared_refusal(rate_mbps)
+
+    def find_full_reason(self) -> Refusal | None:
+        """Return why the edge cannot serve one more viewer like its present ones."""
+        load, capacity = self._sum_loads()
+        count = max(len(self._allocations), 1)
+        if load + load / count > capacity:
+            return self._describe_full_cpu(load + load / count, capacity)
+        return self._find_shared_refusal(self.admitted_mbps / count)
+
+    def get_free_share(self) -> float:
+        if self.find_full_reason() is not None:
+            return 0.0
+        load, capacity = self._sum_loads()
+        limit_mbps = min(self._get_declared_limit_mbps(), self._compute_network_limit_mbps())
+        return min(max(1 - max(load / capacity, self.admitted_mbps / limit_mbps), 0.0), 1.0)
+
+    def allocate(self, viewer: Viewer, channel: int, worker_load: WorkerLoad) -> Allocation:
+        allocation = Allocation(viewer, channel, worker_load, *self._compute_demand(channel), time.monotonic())
+        self._allocations[allocation] = None
+        self.admitted_mbps += allocation.rate_mbps
+        worker_load.admitted_load += allocation.load
+        worker_load.admitted_count += 1
+        return allocation
+
+    def record_start(self, allocation: Allocation) -> None:
+        if allocation in self._allocations:
+            allocation.is_streaming = True
+            allocation.worker_load.streaming_load += allocation.load
+
+    def release(self, allocation: Allocation) -> None:
+        """Free `allocation`, unless it is free already."""
+        if allocation in self._allocations:
+            del self._allocations[allocation]
+            self.admitted_mbps -= allocation.rate_mbps
+            allocation.worker_load.admitted_load -= allocation.load
+            allocation.worker_load.admitted_count -= 1
+            allocation.worker_load.streaming_load -= allocation.load * allocation.is_streaming
+
+    def _compute_demand(self, channel: int) -> tuple[float, float]:
+        rate_kbps = self._plan.get_descriptor(channel).mean_kbps
+        return compute_load(rate_kbps, self._plan.directory.channels[channel].fps), rate_kbps / 1000
+
+    def _sum_loads(self) -> tuple[float, float]:
+        """Return the load and the capacity of the workers that take new connections, started or not."""
+        pool = self._pool
+        loads = [each.load for each in pool.processes] if pool.max_process_count else [pool.local_worker.load]
+        capacity = (pool.max_process_count - len(pool.processes)) * WorkerLoad().estimate_capacity()
+        for each in loads:
+            worker_capacity, viewer_load = each.estimate_capacity(), each.admitted_load / max(each.admitted_count, 1)
+            capacity += worker_capacity if each.admitted_load + viewer_load <= worker_capacity else each.admitted_load
+        return sum(each.admitted_load for each in loads), capacity
+
+    def _get_declared_limit_mbps(self) -> float:
+        limit_mbps = self._plan.directory.nodes[self._plan.index].viewer_egress_mbps
+        return math.inf if limit_mbps is None else limit_mbps
+
+    def _compute_network_limit_mbps(self) -> float:
+        if self._pool.congested_share > _FULL_CONGESTED_SHARE and self._allocations:
+            return self.admitted_mbps
+        age_s = time.monotonic() - self._network_overload_time_s
+        is_expired = age_s > _NETWORK_LIMIT_DURATION_S
+        return math.inf if is_expired else self._network_limit_mbps * (1 + _NETWORK_PROBE_RATE * age_s)
+
+    def _find_shared_refusal(self, rate_mbps: float) -> Refusal | None:
+        required_mbps = self.admitted_mbps + rate_mbps
+        for resource, limit_mbps in (
+            ("viewer_egress_mbps", self._get_declared_limit_mbps()),
+            ("congested viewer network", self._compute_network_limit_mbps()),
+        ):
+            if required_mbps > limit_mbps or limit_mbps <= 0:
+                return self._describe_full_rate(resource, required_mbps, limit_mbps)
+        if (now_s := time.monotonic()) > self._memory_time_s + _MEMORY_CHECK_INTERVAL_S:
+            self._available_memory_bytes, self._memory_time_s = read_available_memory_bytes(), now_s
+        if self._available_memory_bytes is not None and self._available_memory_bytes < MIN_AVAILABLE_MEMORY_BYTES:
+            values = f"{MIN_AVAILABLE_MEMORY_BYTES >> 20} MiB required, {self._available_memory_bytes >> 20} MiB"
+            return Refusal("capacity", f"memory of {self._plan.name}: {values} available")
+        return None
+
+    def _describe_full_rate(self, resource: str, required_mbps: float, limit_mbps: float) -> Refusal:
+        values = f"{required_mbps:.1f} Mbit/s required, {limit_mbps:.1f} Mbit/s available"
+        return Refusal("capacity", f"{resource} of {self._plan.name}: {values}")
+
+    def _describe_full_cpu(self, load: float, capacity: float) -> Refusal:
+        values = f"{math.ceil(load)} viewers of 4 Mbit/s required, {int(capacity)} available"
+        return Refusal("capacity", f"CPU of the viewer workers of {self._plan.name}: time for {values}")
+
+    def _shed_overload(self) -> None:
+        now_s = time.monotonic()
+        for worker in self._pool.list_workers():
+            if worker.load.take_overload():
+                lag = f"output is {worker.load.lag_s * 1000:.0f} ms late with {worker.load.admitted_count} viewers"
+                refusal = Refusal("capacity", f"CPU of a viewer worker of {self._plan.name}: {lag}")
+                allocations = [each for each in self._allocations if each.worker_load is worker.load]
+                self._end_streams(allocations, len(allocations), refusal, now_s)
+        is_congested = self._pool.congested_share > _OVERLOADED_CONGESTED_SHARE
+        if is_congested and now_s > self._network_overload_time_s + _NETWORK_SHED_INTERVAL_S:
+            # Viewers can cause congestion, so it ends no older stream. One that falls behind ends as a slow viewer.
+            new_allocations = [each for each in self._allocations if each.time_s > now_s - _NEW_STREAM_AGE_S]
+            if new_allocations:
+                rate_mbps = self.admitted_mbps
+                refusal = self._describe_full_rate("congested viewer network", rate_mbps, rate_mbps * (1 - _SHED_SHARE))
+                self._end_streams(new_allocations, len(self._allocations), refusal, now_s)
+                self._network_limit_mbps, self._network_overload_time_s = self.admitted_mbps, now_s
+
+    def _end_streams(self, candidates: list[Allocation], stream_count: int, refusal: Refusal, now_s: float) -> None:
+        """End `_SHED_SHARE` of `stream_count` streams."""
+        viewer_counts: Counter[int] = Counter()
+        for allocation in self._allocations:
+            viewer_counts[allocation.channel] += allocation.viewer.viewer_count
+        candidates.reverse()
+        candidates.sort(key=lambda each: (min(now_s - each.time_s, _NEW_STREAM_AGE_S), viewer_counts[each.channel]))
+        for allocation in candidates[: math.ceil(_SHED_SHARE * stream_count)]:
+            allocation.viewer.sink.close(refusal)
+            self.release(allocation)

@@ -1,0 +1,62 @@
+"""How much load a worker can serve, from what its present load costs (sans-I/O).
+
+The unit of load is one viewer of 4 Mbit/s and 30 frames/s.
+"""
+
+import math
+
+from relaytree.node.timing import MAX_ADMISSION_LAG_S, MAX_LAG_S
+from relaytree.node.workers.messages import Report
+from relaytree.node.workers.output import LOAD_SMOOTHING_WEIGHT, MAX_BATCHING_S
+
+# A worker always accepts this much. Below it, lag has other causes than the viewers, and their cost is mostly noise.
+MIN_CAPACITY = 100.0
+MAX_BUSY_SHARE = 0.8  # The rest is for keyframes, handshakes and cached frames.
+_TARGET_BUSY_SHARE = 0.4  # Above it, another core is used if there is one, because batching would add delay.
+# The estimate of the cost starts at this share of a core per unit, which has the weight of this much measured load.
+_INITIAL_COST = 1 / 1500
+_INITIAL_COST_WEIGHT = 200.0
+_BATCHED_COST_RATIO = 0.65  # With `MAX_BATCHING_S`, to the cost without batching.
+_OVERLOAD_REPORT_COUNT = 3
+
+
+def compute_load(rate_kbps: float, fps: float) -> float:
+    return (rate_kbps / 4000 + fps / 30) / 2
+
+
+class WorkerLoad:
+    def __init__(self) -> None:
+        self.admitted_load = 0.0
+        self.admitted_count = 0
+        self.streaming_load = 0.0
+        self.max_busy_share = MAX_BUSY_SHARE
+        self.busy_share = self.batching_s = self.lag_s = 0.0
+        self._smoothed_load = 0.0
+        self._cost = _INITIAL_COST
+        self._late_report_count = 0
+
+    def record_report(self, report: Report) -> None:
+        self.busy_share, self.batching_s, self.lag_s = report.busy_share, report.batching_s, report.min_lag_s
+        self._smoothed_load += LOAD_SMOOTHING_WEIGHT * (self.streaming_load - self._smoothed_load)
+        weight = self._smoothed_load + _INITIAL_COST_WEIGHT
+        self._cost = (report.busy_share + _INITIAL_COST * _INITIAL_COST_WEIGHT) / weight
+        self._late_report_count = self._late_report_count + 1 if report.min_lag_s > MAX_LAG_S else 0
+
+    def estimate_capacity(self) -> float:
+        batching_gain = (1 - _BATCHED_COST_RATIO) * (1 - self.batching_s / MAX_BATCHING_S)
+        capacity = self.max_busy_share / (self._cost * (1 - batching_gain))
+        return max(min(capacity, self.admitted_load if self.lag_s > MAX_ADMISSION_LAG_S else math.inf), MIN_CAPACITY)
+
+    def project_load(self, connection_count: int) -> float:
+        """Return the load if each connection without a stream requested one."""
+        return self.admitted_load + connection_count - self.admitted_count
+
+    def is_below_target(self, connection_count: int) -> bool:
+        return self.project_load(connection_count) < min(_TARGET_BUSY_SHARE / self._cost, self.estimate_capacity())
+
+    def take_overload(self) -> bool:
+        """Return whether output has been late for so long, since the previous overload, that load must be removed."""
+        if self._late_report_count < _OVERLOAD_REPORT_COUNT or self.admitted_load <= MIN_CAPACITY:
+            return False
+        self._late_report_count = 0
+        return True

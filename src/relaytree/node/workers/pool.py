@@ -1,0 +1,286 @@
+"""An edge's HTTP listener. It assigns connections to workers, and starts and supervises worker processes."""
+
+import asyncio
+import itertools
+import socket
+import time
+from collections import defaultdict, deque
+from collections.abc import Callable
+
+import structlog
+
+from relaytree.model.delay_histogram import DELAY_BUCKET_COUNT, add_histograms
+from relaytree.node.io.connections import TCP_NOTSENT_LOWAT
+from relaytree.node.timing import HEARTBEAT_INTERVAL_S, REPAIR_DURATION_S
+from relaytree.node.workers import messages
+from relaytree.node.workers.frame_store import FrameStore
+from relaytree.node.workers.handle import LocalWorker, WorkerHandle, WorkerProcess, WorkerTransport
+from relaytree.node.workers.load import MAX_BUSY_SHARE, MIN_CAPACITY
+from relaytree.node.workers.output import LOAD_SMOOTHING_WEIGHT
+from relaytree.node.workers.worker import MAX_UNSENT_KERNEL_BYTES
+from relaytree.runtime.http import ListenerSettings
+
+REPORT_INTERVAL_S = HEARTBEAT_INTERVAL_S
+# The kernel closes a connection that accepts nothing for this long. Until then a stalled viewer can read `end`.
+STALLED_CONNECTION_TIMEOUT_S = 120.0
+FIRST_REQUEST_TIMEOUT_S = 30.0  # It includes the TLS handshake.
+# These three are counted in reports, so a pause of the whole node does not count.
+IDLE_PROCESS_TIMEOUT_S = 30.0
+_SILENT_PROCESS_TIMEOUT_S = REPAIR_DURATION_S
+_START_TIMEOUT_S = 10.0
+_STOP_TIMEOUT_S = 1.0
+_RESTART_DELAY_S = 1.0  # After a process that failed to start.
+# The relay process serves this much load itself before it starts a worker process; less if forwarding keeps it busy.
+MAX_LOCAL_LOAD = MIN_CAPACITY
+_BUSY_RELAY_SHARE = 0.3
+_BUSY_RELAY_LOCAL_LOAD = 32
+_MAX_LOCAL_BUSY_SHARE = 0.6
+# Per loop iteration, so that overlay links are served in between.
+_ACCEPT_BATCH_SIZE = 64
+_EVENT_BATCH_SIZE = 16
+
+_logger = structlog.get_logger()
+
+
+class WorkerPool:
+    """`handle_reports` is called after each round of reports, while the pool has connections."""
+
+    def __init__(self, max_process_count: int) -> None:
+        self.max_process_count = max_process_count
+        self.handle_reports: Callable[[], None] = lambda: None
+        self.local_worker = LocalWorker(self._handle_events)
+        self.processes: list[WorkerProcess] = []
+        self.failure_count = self.sent_bytes = 0
+        self.delay_frame_counts, self.delay_sum_s = [0] * DELAY_BUCKET_COUNT, 0.0
+        self.congested_share = 0.0  # Of the streams, smoothed.
+        self._sampled_count = self._congested_count = 0
+        self._loop = asyncio.get_running_loop()
+        self._store: FrameStore | None = None
+        self._connection_ids = itertools.count()
+        self._unused_transports: dict[WorkerTransport, None] = {}  # Without any data so far, oldest first.
+        self._unsent_sockets: defaultdict[WorkerHandle, dict[int, socket.socket]] = defaultdict(dict)
+        self._connection_events: deque[tuple[WorkerTransport, bytes | None, float]] = deque()  # None: closed.
+        self._stop_tasks: set[asyncio.Task[None]] = set()
+        self._report_timer: asyncio.TimerHandle | None = None
+        self._report_number = 0
+        self._restart_time_s = self._relay_share = 0.0
+        self._report_time_s, self._cpu_time_s = time.monotonic(), time.thread_time()
+        self._is_listening = self._is_accepting = False
+
+    def start_listening(self, listener: socket.socket, settings: ListenerSettings) -> None:
+        self._listener, self._settings, self._is_listening = listener, settings, True
+        listener.setblocking(False)
+        # Connections inherit these.
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        listener.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(STALLED_CONNECTION_TIMEOUT_S * 1000))
+        self._update_certificate(self.local_worker)  # Importing the TLS library later would stall forwarding.
+        self.local_worker.flush_commands()
+        self._set_accepting(True)
+
+    async def close(self) -> None:
+        self._set_accepting(False)
+        if self._is_listening:
+            self._listener.close()
+        if self._report_timer is not None:
+            self._report_timer.cancel()
+        self._drop_connections(self.local_worker)
+        self.local_worker.close()
+        for process in list(self.processes):
+            self._remove_process(process, None)
+        await asyncio.gather(*self._stop_tasks)
+
+    def list_workers(self) -> list[WorkerHandle]:
+        return [self.local_worker, *self.processes]
+
+    def _set_accepting(self, is_accepting: bool) -> None:
+        if is_accepting and not self._is_accepting:
+            self._loop.add_reader(self._listener.fileno(), self._accept_connections)
+        elif self._is_accepting and not is_accepting:
+            self._loop.remove_reader(self._listener.fileno())
+        self._is_accepting = is_accepting
+
+    def _accept_connections(self) -> None:
+        settings, connection_count = self._settings, sum(len(worker.transports) for worker in self.list_workers())
+        ssl_context = None if settings.certificate is None else settings.certificate.get_context()
+        for _ in range(_ACCEPT_BATCH_SIZE):
+            try:
+                client_socket, address = self._listener.accept()
+            except (BlockingIOError, ConnectionError):
+                break
+            except OSError:  # No descriptor is free. The next round of reports tries again.
+                self._set_accepting(False)
+                break
+            if (connection_count := connection_count + 1) > settings.max_socket_count:
+                client_socket.close()
+                continue
+            worker, connection_id = self._select_worker(), next(self._connection_ids)
+            transport = WorkerTransport(worker, connection_id, {"peername": address, "sslcontext": ssl_context})
+            worker.transports[connection_id], self._unused_transports[transport] = transport, None
+            self._unsent_sockets[worker][connection_id] = client_socket
+        self._send_sockets()
+        if self._report_timer is None:
+            self._report_timer = self._loop.call_later(REPORT_INTERVAL_S, self._request_reports)
+
+    def _select_worker(self) -> WorkerHandle:
+        """Fill the workers in order, so that the last ones become idle when the audience shrinks."""
+        local_worker = self.local_worker
+        max_local_load = MAX_LOCAL_LOAD
+        if self._relay_share > _BUSY_RELAY_SHARE or self.processes:
+            max_local_load = min(max_local_load, _BUSY_RELAY_LOCAL_LOAD)
+        if local_worker.load.project_load(len(local_worker.transports)) < max_local_load:
+            return local_worker
+        for process in self.processes:
+            if process.load.is_below_target(len(process.transports)):
+                return process
+        if len(self.processes) < self.max_process_count and time.monotonic() >= self._restart_time_s:
+            try:
+                return self._start_process()
+            except OSError as error:
+                _logger.error("viewer_worker_not_started", error=str(error))
+                self._restart_time_s = time.monotonic() + _RESTART_DELAY_S
+        workers: list[WorkerHandle] = [*self.processes] or [local_worker]
+        return min(
+            workers, key=lambda each: each.load.project_load(len(each.transports)) / each.load.estimate_capacity()
+        )
+
+    def _start_process(self) -> WorkerProcess:
+        self._store = self._store or FrameStore(self._report_number)
+        process = WorkerProcess(
+            self._report_number, self._store, self._handle_events, lambda each: self._remove_process(each, "exited")
+        )
+        self.processes.append(process)
+        _logger.info("viewer_worker_started", pid=process.process.pid, worker_count=len(self.processes))
+        return process
+
+    def _send_sockets(self) -> None:
+        for worker, sockets in list(self._unsent_sockets.items()):
+            self._update_certificate(worker)
+            while batch := dict(itertools.islice(sockets.items(), _ACCEPT_BATCH_SIZE)):
+                try:
+                    worker.send_sockets(batch)
+                except OSError:  # The process is starting or has exited. The next round of reports tries again.
+                    break
+                for connection_id in batch:
+                    sockets.pop(connection_id).close()
+            else:
+                del self._unsent_sockets[worker]
+
+    def _update_certificate(self, worker: WorkerHandle) -> None:
+        certificate = self._settings.certificate
+        if certificate is not None and (pem := certificate.get_loaded_pem()) is not worker.certificate_pem:
+            worker.certificate_pem = pem
+            worker.add_command(messages.SetCertificate(pem))
+
+    def _handle_events(self, worker: WorkerHandle, events: list[messages.Event]) -> None:
+        now_s, queue = time.monotonic(), self._connection_events
+        was_empty = not queue
+        for event in events:
+            if isinstance(event, messages.Report):
+                self._record_report(worker, event)
+            elif (transport := worker.transports.get(event.connection_id)) is None:
+                continue
+            elif isinstance(event, messages.StreamFailed):
+                if transport.handle_stream_failure is not None:
+                    transport.handle_stream_failure(event.refusal)
+            else:
+                self._unused_transports.pop(transport, None)
+                if isinstance(event, messages.Closed):
+                    del worker.transports[event.connection_id]
+                queue.append((transport, event.data if isinstance(event, messages.Received) else None, now_s))
+        if was_empty and queue:
+            self._loop.call_soon(self._dispatch_connection_events)
+
+    def _dispatch_connection_events(self) -> None:
+        queue = self._connection_events
+        for _ in range(min(len(queue), _EVENT_BATCH_SIZE)):
+            transport, data, time_s = queue.popleft()
+            if data is None:
+                transport.handle_closed()
+                continue
+            try:
+                transport.receive_data(data, time_s, self._settings.create_protocol)
+            except Exception as error:  # As with a transport of the event loop, only this connection fails.
+                _logger.warning("http_protocol_failed", error=type(error).__name__)  # Its text may quote a token.
+                transport.close()
+        if queue:
+            self._loop.call_soon(self._dispatch_connection_events)
+
+    def _record_report(self, worker: WorkerHandle, report: messages.Report) -> None:
+        worker.report_number, worker.has_reported = report.number, True
+        worker.load.record_report(report)
+        self.sent_bytes += report.sent_bytes
+        self.delay_frame_counts = add_histograms(self.delay_frame_counts, report.delay_frame_counts)
+        self.delay_sum_s += report.delay_sum_s
+        self._sampled_count += report.sampled_count
+        self._congested_count += report.congested_count
+
+    def _request_reports(self) -> None:
+        now_s = time.monotonic()
+        self._update_shares(now_s)
+        self._supervise_processes()
+        self._set_accepting(True)
+        self._send_sockets()
+        while (transport := next(iter(self._unused_transports), None)) is not None:
+            if now_s < transport.request_time_s + FIRST_REQUEST_TIMEOUT_S:
+                break
+            del self._unused_transports[transport]
+            transport.close()
+        self.handle_reports()
+        self._report_number += 1
+        if self._store is not None:
+            answered_number = min((each.report_number for each in self.processes), default=0)
+            self._store.record_reports(self._report_number, answered_number)
+        for worker in self.list_workers():
+            worker.add_command(messages.RequestReport(self._report_number))
+        is_idle = not self.processes and not self.local_worker.transports
+        self._report_timer = None if is_idle else self._loop.call_later(REPORT_INTERVAL_S, self._request_reports)
+
+    def _update_shares(self, now_s: float) -> None:
+        cpu_time_s, local_load = time.thread_time(), self.local_worker.load
+        relay_share = (cpu_time_s - self._cpu_time_s) / (now_s - self._report_time_s) - local_load.busy_share
+        self._relay_share += LOAD_SMOOTHING_WEIGHT * (relay_share - self._relay_share)
+        self._report_time_s, self._cpu_time_s = now_s, cpu_time_s
+        local_load.max_busy_share = min(_MAX_LOCAL_BUSY_SHARE, MAX_BUSY_SHARE - self._relay_share)
+        congested_share = self._congested_count / max(self._sampled_count, 1)
+        self.congested_share = (self.congested_share + congested_share) / 2
+        self._sampled_count = self._congested_count = 0
+
+    def _supervise_processes(self) -> None:
+        for process in list(self.processes):
+            process.idle_report_count = 0 if process.transports else process.idle_report_count + 1
+            timeout_s = _SILENT_PROCESS_TIMEOUT_S if process.has_reported else _START_TIMEOUT_S
+            if (self._report_number - process.report_number) * REPORT_INTERVAL_S > timeout_s:
+                process.process.kill()
+                self._remove_process(process, f"sent no report for {timeout_s:g} s")
+            elif process.idle_report_count * REPORT_INTERVAL_S > IDLE_PROCESS_TIMEOUT_S:
+                self._remove_process(process, None)
+
+    def _remove_process(self, process: WorkerProcess, failure: str | None) -> None:
+        if process not in self.processes:
+            return
+        self.processes.remove(process)
+        self._drop_connections(process)
+        if not process.has_reported:
+            self._restart_time_s = time.monotonic() + _RESTART_DELAY_S
+        task = asyncio.create_task(self._stop_process(process, failure))
+        self._stop_tasks.add(task)
+        task.add_done_callback(self._stop_tasks.remove)
+
+    async def _stop_process(self, process: WorkerProcess, failure: str | None) -> None:
+        exit_status = await process.stop(_STOP_TIMEOUT_S)
+        if failure is not None:
+            self.failure_count += 1
+            _logger.error("viewer_worker_failed", pid=process.process.pid, cause=failure, exit_status=exit_status)
+        if not self.processes and self._store is not None:
+            self._store.close()
+            self._store = None
+
+    def _drop_connections(self, worker: WorkerHandle) -> None:
+        for client_socket in self._unsent_sockets.pop(worker, {}).values():
+            client_socket.close()
+        while worker.transports:
+            _, transport = worker.transports.popitem()
+            self._unused_transports.pop(transport, None)
+            transport.handle_closed()

@@ -1,0 +1,176 @@
+"""A worker: it applies the relay process's commands to its connections."""
+
+import asyncio
+import mmap
+import random
+import socket
+import time
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+from relaytree.model.records import RECORD_HEADER
+from relaytree.model.refusal import Refusal
+from relaytree.node.timing import MAX_LAG_S
+from relaytree.node.workers import messages
+from relaytree.node.workers.connection import Chunk, Connection, split_segments
+from relaytree.node.workers.messages import Command, CommandBatch, Event, RecordReference
+from relaytree.node.workers.output import MAX_BACKLOG_AGE_S, OutputScheduler, encode_body
+
+if TYPE_CHECKING:
+    from relaytree.node.workers.tls import TlsServer
+
+# Keeps a stalled viewer's backlog in the process, where it is measured and shared, instead of in the kernel.
+MAX_UNSENT_KERNEL_BYTES = 128 << 10
+_SAMPLED_SOCKET_COUNT = 16  # Per report.
+MIN_SAMPLED_STREAM_COUNT = 32  # Fewer streams say little about the edge's own network.
+
+
+class Worker:
+    """`frame_memory` is that of the `FrameStore`; the worker inside the relay process has none."""
+
+    def __init__(
+        self,
+        descriptor_socket: socket.socket,
+        frame_memory: mmap.mmap | None,
+        send_events: Callable[[list[Event]], None],
+    ) -> None:
+        self._descriptor_socket, self._send_events = descriptor_socket, send_events
+        self._frame_memory = memoryview(b"" if frame_memory is None else frame_memory)
+        self._scheduler = OutputScheduler(self._read_connection, self._fail_stream)
+        self._connections: dict[int, Connection] = {}
+        self._streams: dict[int, Connection] = {}
+        self._events: list[Event] = []
+        self._tls_server: TlsServer | None = None
+        # The cached frames of recent starts, with their references, by the reference's identity and the format.
+        self._cached_chunks: dict[tuple[int, int, bool], tuple[Chunk, RecordReference]] = {}
+
+    def apply_commands(self, batch: CommandBatch) -> None:
+        start_time_s, other_duration_s = time.monotonic(), 0.0
+        get_stream, scheduler = self._streams.get, self._scheduler
+        for command in batch.commands:
+            if type(command) is messages.WriteFrame:
+                streams = list(filter(None, map(get_stream, command.connection_ids)))
+                if streams and (stream_format := streams[0].format) is not None:
+                    chunk = self._copy_record(command.record, stream_format.record_offset, batch.time_s)
+                    scheduler.add_chunk(streams, stream_format, chunk)
+            else:
+                other_duration_s -= time.monotonic()
+                self._apply_command(command, batch.time_s)
+                other_duration_s += time.monotonic()
+        scheduler.busy_duration_s += time.monotonic() - start_time_s - other_duration_s
+        scheduler.run_slice()
+
+    def close(self) -> None:
+        for connection in list(self._connections.values()):
+            connection.abort()
+        self._descriptor_socket.close()
+
+    def handle_readable(self, connection: Connection) -> None:
+        self._scheduler.add_readable(connection)
+
+    def handle_writable(self, connection: Connection) -> None:
+        self._scheduler.add_writable(connection)
+
+    def handle_closed(self, connection: Connection) -> None:
+        del self._connections[connection.id]
+        self._stop_stream(connection)
+        self._add_event(messages.Closed(connection.id))
+
+    def _apply_command(self, command: Command, time_s: float) -> None:
+        assert not isinstance(command, messages.WriteFrame)
+        if isinstance(command, messages.RequestReport):
+            self._send_report(command.number)
+        elif isinstance(command, messages.Adopt):
+            self._adopt_connections(command.connection_ids)
+        elif isinstance(command, messages.SetCertificate):
+            from relaytree.node.workers.tls import TlsServer
+
+            self._tls_server = TlsServer(command.pem)
+        elif (connection := self._connections.get(command.connection_id)) is None:
+            return
+        elif isinstance(command, messages.Write):
+            connection.send_segments(split_segments(command.data))
+        elif isinstance(command, messages.WriteToStream):
+            if connection.id in self._streams and connection.format is not None:
+                self._scheduler.add_chunk([connection], connection.format, Chunk(command.data, time_s))
+        elif isinstance(command, messages.StartStream):
+            self._start_stream(connection, command, time_s)
+        elif isinstance(command, messages.EndStream):
+            self._stop_stream(connection)
+            if command.data and connection.format is not None:
+                connection.send_segments(encode_body([command.data], connection.format.is_chunked))
+        elif isinstance(command, messages.Close):
+            connection.close()
+        else:
+            connection.resume_reading()
+
+    def _adopt_connections(self, connection_ids: list[int]) -> None:
+        descriptors = socket.recv_fds(self._descriptor_socket, 1, len(connection_ids))[1]
+        for connection_id, descriptor in zip(connection_ids, descriptors, strict=False):
+            session = None if self._tls_server is None else self._tls_server.create_session()
+            self._connections[connection_id] = Connection(connection_id, descriptor, session, self)
+        for connection_id in connection_ids[len(descriptors) :]:  # The process has no free descriptor.
+            self._add_event(messages.Closed(connection_id))
+
+    def _start_stream(self, stream: Connection, command: messages.StartStream, time_s: float) -> None:
+        record_offset = command.format.record_offset
+        for item in command.cached_output:
+            if isinstance(item, tuple):
+                stream.chunks.append(Chunk(item[0], time_s))
+                continue
+            key = item if isinstance(item, int) else id(item), record_offset, command.format.is_chunked
+            if (entry := self._cached_chunks.get(key)) is None:
+                entry = self._cached_chunks[key] = self._copy_record(item, record_offset, time_s), item
+                entry[0].origin_time_s = 0.0
+            stream.chunks.append(entry[0])
+        self._streams[stream.id], stream.format, stream.is_starting = stream, command.format, True
+        stream.start_sealing()
+        if not stream.is_blocked:
+            stream.is_blocked = True  # Live output skips the stream until its turn.
+            self._scheduler.add_writable(stream)
+
+    def _copy_record(self, reference: RecordReference, record_offset: int, time_s: float) -> Chunk:
+        memory, offset = (self._frame_memory, reference) if isinstance(reference, int) else (reference, 0)
+        _, _, size_bytes, _, origin_time_us = RECORD_HEADER.unpack_from(memory, offset)
+        data = memory[offset + record_offset : offset + RECORD_HEADER.size + size_bytes].tobytes()
+        return Chunk(data, time_s, origin_time_us / 1e6)
+
+    def _send_report(self, number: int) -> None:
+        streams, expiry_time_s = list(self._streams.values()), time.monotonic() - MAX_BACKLOG_AGE_S
+        samples = random.sample(streams, _SAMPLED_SOCKET_COUNT) if len(streams) >= MIN_SAMPLED_STREAM_COUNT else []
+        congested_count = sum(map(_is_congested, samples))
+        for stream in streams:
+            if stream.is_blocked and stream.chunks and stream.chunks[0].arrival_time_s < expiry_time_s:
+                backlog_bytes = sum(len(chunk.data) for chunk in stream.chunks)
+                message = f"the viewer is {backlog_bytes} bytes behind; the limit is {MAX_BACKLOG_AGE_S:g} s"
+                self._fail_stream(stream, Refusal("slow_viewer", message))
+        self._cached_chunks.clear()
+        self._add_event(self._scheduler.create_report(number, len(samples), congested_count))
+
+    def _read_connection(self, connection: Connection) -> None:
+        if data := connection.read_data():
+            self._add_event(messages.Received(connection.id, data))
+
+    def _fail_stream(self, stream: Connection, refusal: Refusal) -> None:
+        self._stop_stream(stream)
+        self._add_event(messages.StreamFailed(stream.id, refusal))
+
+    def _stop_stream(self, stream: Connection) -> None:
+        self._streams.pop(stream.id, None)
+        stream.chunks.clear()
+
+    def _add_event(self, event: Event) -> None:
+        if not self._events:
+            asyncio.get_running_loop().call_soon(self._flush_events)
+        self._events.append(event)
+
+    def _flush_events(self) -> None:
+        events, self._events = self._events, []
+        self._send_events(events)
+
+
+def _is_congested(stream: Connection) -> bool:
+    """Return whether `MAX_LAG_S` of live output waits for the network."""
+    if stream.format is None or stream.is_starting:
+        return False
+    return stream.count_congested_bytes() > min(stream.format.rate_kbps * 125 * MAX_LAG_S, MAX_UNSENT_KERNEL_BYTES / 2)

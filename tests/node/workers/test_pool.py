@@ -1,0 +1,73 @@
+import asyncio
+import mmap
+import os
+import signal
+
+import aiohttp
+import pytest
+
+from relaytree.node.interface import RECORD_OFFSET
+from relaytree.node.workers import pool
+from relaytree.node.workers.frame_store import BLOCK_SIZE_BYTES, FrameStore
+from relaytree.node.workers.load import WorkerLoad
+from tests.support.edges import read_frames, serve_live_edge
+from tests.support.fake_data_plane import create_frame
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def one_viewer_per_worker(monkeypatch) -> None:
+    monkeypatch.setattr(pool, "MAX_LOCAL_LOAD", 0.5)
+    monkeypatch.setattr(WorkerLoad, "is_below_target", lambda _load, connection_count: connection_count == 0)
+
+
+async def test_worker_process_starts_only_for_a_large_audience_and_stops_when_idle(monkeypatch) -> None:
+    monkeypatch.setattr(pool, "IDLE_PROCESS_TIMEOUT_S", 0.3)
+    async with serve_live_edge(max_worker_count=4) as edge:
+        await asyncio.gather(*(edge.subscribe() for _ in range(20)))
+        assert not edge.node.pool.processes
+        await asyncio.gather(*(edge.subscribe() for _ in range(100)))
+        (process,) = edge.node.pool.processes
+        await edge.client.close()
+        await wait_until(lambda: process.process.returncode is not None)
+        assert (process.process.returncode, edge.node.pool.processes, edge.node.pool.failure_count) == (0, [], 0)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+async def test_failed_worker_ends_only_its_viewers_and_is_replaced(one_viewer_per_worker, signal_number) -> None:
+    async with serve_live_edge(max_worker_count=2) as edge:
+        local, failed, other = [await edge.subscribe() for _ in range(3)]
+        after = (await read_frames(failed, 1))[-1].sequence
+        os.kill(edge.node.pool.processes[0].process.pid, signal_number)
+        with pytest.raises(aiohttp.ClientPayloadError):
+            async with asyncio.timeout(2):
+                async for record in failed:
+                    after = record.sequence
+        assert (await read_frames(await edge.subscribe(), 5))[0].sequence > after
+        await asyncio.gather(read_frames(local, 100), read_frames(other, 100))
+        assert (len(edge.node.pool.processes), edge.node.pool.failure_count) == (2, 1)
+
+
+async def test_pipelined_requests_and_a_large_body_pass_the_read_window() -> None:
+    async with serve_live_edge() as edge:
+        subscription = await edge.subscribe()
+        reader, writer = await asyncio.open_connection("127.0.0.1", edge.node.port)
+        writer.write(b"GET /healthz HTTP/1.1\r\nHost: edge\r\n\r\n" * 1000)
+        writer.write(f"PATCH /v1/subscriptions/{subscription.id}?token=view-token HTTP/1.0\r\n".encode())
+        writer.write(b"Content-Length: 900000\r\n\r\n" + b'{"viewers": 7}'.rjust(900_000))
+        assert (await asyncio.wait_for(reader.read(), 20)).count(b" 200 OK\r\n") == 1001
+        assert edge.node.data_plane.viewer_count == 7
+        writer.close()
+
+
+def test_store_overwrites_only_frames_that_every_worker_has_copied() -> None:
+    store, unread_frames, offsets = FrameStore(0), [], set()
+    memory = mmap.mmap(store.descriptor, 0, prot=mmap.PROT_READ)
+    for number in range(1, 41):
+        frame = create_frame(number, 0, bytes([number]) * (BLOCK_SIZE_BYTES // 3))
+        unread_frames = [*unread_frames[-5:], (store.store_frame(frame), frame[RECORD_OFFSET:])]
+        offsets.add(store.store_frame(frame))
+        assert all(memory[offset : offset + len(record)] == record for offset, record in unread_frames)
+        store.record_reports(number, max(number - 5, 0))
+    assert len(offsets) <= 8
+    store.close()

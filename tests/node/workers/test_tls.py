@@ -1,0 +1,100 @@
+"""Viewers' TLS against the standard library's client, which uses another build of OpenSSL."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+import ssl
+
+import pytest
+from OpenSSL import SSL
+
+from relaytree.node.workers import pool, tls
+from relaytree.runtime.config import HTTPS_IDENTITY_FILE, IDENTITY_FILE
+from relaytree.runtime.https_certificate import ServerCertificate
+from relaytree.runtime.tls import create_http_client_context, get_peer_identity
+from tests.support.edges import read_frames, serve_live_edge
+from tests.support.replicas import create_replica_config
+from tests.support.waiting import wait_until
+
+FRAME_SIZES_BYTES = (0, 100, 16_384 - 30, 16_384 - 29, 65_536, 700_000)
+
+
+@pytest.fixture
+def process_directory(tmp_path):
+    create_replica_config(tmp_path)
+    return tmp_path / "processes" / "planner-1"
+
+
+@pytest.mark.parametrize("worker_count", [0, 1])
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+async def test_live_and_cached_frames_arrive_unchanged(process_directory, tmp_path, monkeypatch, version, worker_count):
+    monkeypatch.setattr(pool, "MAX_LOCAL_LOAD", 0)
+    context = create_http_client_context(tmp_path)
+    context.maximum_version = version
+    async with serve_live_edge(worker_count, FRAME_SIZES_BYTES, ServerCertificate(process_directory), context) as edge:
+        first = await edge.subscribe()
+        after = (await read_frames(first, 20))[0].sequence
+        second = await edge.subscribe(after=after)
+        await second.set_viewer_count(5)
+        _, frames = await asyncio.gather(read_frames(first, 20), read_frames(second, 40))
+        assert frames[0].sequence == after + 1
+        assert len(edge.node.pool.processes) == worker_count
+
+
+async def test_worker_takes_a_new_certificate_and_keeps_its_streams(process_directory, tmp_path, monkeypatch):
+    monkeypatch.setattr(pool, "MAX_LOCAL_LOAD", 0)
+    context = create_http_client_context(tmp_path)
+    async with serve_live_edge(1, certificate=ServerCertificate(process_directory), client_context=context) as edge:
+        subscription = await edge.subscribe()
+        shutil.copy(process_directory.with_name("planner-2") / IDENTITY_FILE, process_directory / HTTPS_IDENTITY_FILE)
+        _, writer = await asyncio.open_connection("127.0.0.1", edge.node.port, ssl=context)
+        assert get_peer_identity(writer.get_extra_info("peercert")).name == "planner-2"
+        writer.close()
+        await read_frames(subscription, 20)
+
+
+@pytest.mark.parametrize("data", [b"", b"GET / HTTP/1.1\r\n\r\n", b"\x16\x03\x01\x02\x00\x01"])
+async def test_connection_without_a_handshake_is_closed(process_directory, monkeypatch, data):
+    monkeypatch.setattr(pool, "FIRST_REQUEST_TIMEOUT_S", 0.3)
+    async with serve_live_edge(certificate=ServerCertificate(process_directory)) as edge:
+        reader, writer = await asyncio.open_connection("127.0.0.1", edge.node.port)
+        writer.write(data)
+        await asyncio.wait_for(reader.read(), 5)
+        await wait_until(lambda: not edge.node.pool.local_worker.transports)
+        writer.close()
+
+
+@pytest.mark.parametrize(
+    "cipher_suite", ["TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256"]
+)
+def test_sealer_continues_the_session_through_key_updates(process_directory, monkeypatch, cipher_suite):
+    monkeypatch.setattr(tls, "MAX_RECORDS_PER_KEY", 5)
+    session = tls.TlsServer((process_directory / IDENTITY_FILE).read_bytes()).create_session()
+    context = SSL.Context(SSL.TLS_CLIENT_METHOD)  # The standard library cannot select a TLS 1.3 cipher suite.
+    context.set_tls13_ciphersuites(cipher_suite.encode())
+    client = SSL.Connection(context)
+    client.set_connect_state()
+
+    def decrypt_output(output: bytes) -> bytes:
+        plaintext = b""
+        with contextlib.suppress(SSL.WantReadError):
+            client.bio_write(output)
+            while True:
+                plaintext += client.recv(1 << 16)
+        return plaintext
+
+    with pytest.raises(SSL.WantReadError):
+        client.do_handshake()
+    for _ in range(2):
+        assert session.create_sealer() is None
+        decrypt_output(session.decrypt_data(client.bio_read(1 << 16))[1])
+    data = os.urandom(40_000)
+    assert decrypt_output(session.encrypt_data(data)) == data
+    sealer, records = session.create_sealer(), tls.RecordSealer.split_records(data)
+    assert session.create_sealer() is None
+    outputs = [sealer.seal_records(records) for _ in range(4)]
+    assert [len(buffers) // 2 for buffers in outputs] == [3, 4, 3, 4]  # A fourth record is a KeyUpdate.
+    assert [decrypt_output(b"".join(buffers)) for buffers in outputs] == [data] * 4
+    with pytest.raises(SSL.ZeroReturnError):
+        decrypt_output(b"".join(sealer.seal_close_notify()))
