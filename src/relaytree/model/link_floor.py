@@ -5,6 +5,7 @@ The functions use only scalar arithmetic, so nodes run them on lists and the sim
 See journal/link-floors.md.
 """
 
+import math
 from collections.abc import MutableSequence, Sequence
 
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, KBIT_PER_BYTE
@@ -16,6 +17,8 @@ WINDOW_S = BIN_COUNT * BIN_DURATION_S
 # A link is measured after a burst has used this share of its bucket and its queue, and while it has a floor.
 _TRIGGER_SHARE = 0.6
 _FLOOR_MARGIN = 1.1
+# The first peaks underestimate the later ones, so a new floor adds this share of its excess, fading over `_MAX_HOLD_S`.
+_INITIAL_EXCESS_MARGIN = 0.6
 # A floor outlasts the latest excess by twice the time for which excesses have recurred, within these limits. So one
 # stall of many publishers is billed for seconds, and a lasting correlation keeps the floor of its rare peaks.
 _MIN_HOLD_S = 5 * WINDOW_S
@@ -70,4 +73,8 @@ def update_floor_kbps(
         state[_PREVIOUS_PEAK_KBPS] *= share
         state[_MEAN_KBPS], share = mean_kbps, 1.0
     floor_kbps = share * max(state[_PEAK_KBPS], state[_PREVIOUS_PEAK_KBPS])
-    return floor_kbps if now_s < state[_EXPIRY_S] and floor_kbps > rule_kbps else 0.0
+    if now_s >= state[_EXPIRY_S] or floor_kbps <= rule_kbps:
+        return 0.0
+    # The margin falls in four steps, because each change of a floor is a report.
+    margin = _INITIAL_EXCESS_MARGIN * max(0.0, 1 - math.floor(4 * (now_s - state[_FIRST_EXCESS_S]) / _MAX_HOLD_S) / 4)
+    return floor_kbps + margin * (floor_kbps - rule_kbps)

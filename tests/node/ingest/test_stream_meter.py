@@ -63,10 +63,11 @@ def test_encoder_that_drops_pictures_keeps_the_declared_descriptor(pause_s: floa
 
 
 @pytest.mark.parametrize("start_s", [0, 0.5, 100])
-def test_one_outsized_frame_keeps_the_declared_descriptor(start_s: float) -> None:
+@pytest.mark.parametrize("size_bytes", [1_100_000, MAX_FRAME_SIZE_BYTES])
+def test_one_outsized_frame_keeps_the_declared_descriptor(start_s: float, size_bytes: int) -> None:
     stream = PeriodicStream()
     stream.publish_frames(start_s)
-    stream.publish_frames(1 / CHANNEL.fps, scale=MAX_FRAME_SIZE_BYTES / CHANNEL.keyframe_size_bytes)
+    stream.meter.record_frame(size_bytes, False, True, stream.now_s)
     stream.publish_frames(40)
     assert stream.descriptors == {DECLARED}
 

@@ -1,4 +1,4 @@
-"""Feeds a publisher's frames to `model.meter`, without the publisher's jitter and without outliers (sans-I/O)."""
+"""Feeds a publisher's frames to `model.meter`, without the publisher's jitter (sans-I/O)."""
 
 import math
 
@@ -10,12 +10,6 @@ _MAX_JITTER_S = 5.0
 _MAX_INITIAL_JITTER_S = 0.5
 # For this long after the first frame, or after a stall above `_MAX_JITTER_S`, any number of queued frames may come.
 _CATCH_UP_DURATION_S = 0.5
-# A picture is an outlier above both this multiple of the descriptor's burst, and this long at its mean rate.
-_OUTLIER_BURST_FACTOR = 1.5
-_OUTLIER_DURATION_S = 1.0
-# An outlier is measured, at the limit above, only if another preceded it within this time. Each link of the channel
-# would otherwise stay sized for one picture for minutes.
-_OUTLIER_INTERVAL_S = 12.0
 # A stream is *paced*, like a constant-rate multiplex, if this share of its bytes arrives after the first frame of a
 # picture. Each frame is forwarded when it arrives, so its pictures are no bursts.
 _MIN_PACED_SHARE = 1 / 3
@@ -35,7 +29,7 @@ class StreamMeter:
         self._lag_s = _MAX_INITIAL_JITTER_S
         self._arrival_time_s: float | None = None
         self._keyframe_age_s = math.inf  # In stream time.
-        self._catch_up_end_s = self._outlier_time_s = -math.inf
+        self._catch_up_end_s = -math.inf
         self._frames: list[tuple[float, float]] = []  # The size in kbit and the arrival time, for the current picture.
         self._is_keyframe = False
         self._paced_surplus_kbit = 0.0  # A moving sum, which is positive for a paced stream.
@@ -54,22 +48,13 @@ class StreamMeter:
         surplus_kbit = size_kbit * (1 - _MIN_PACED_SHARE) - first_kbit
         self._paced_surplus_kbit = self._paced_surplus_kbit * _PACED_SHARE_DECAY + surplus_kbit
         if self._paced_surplus_kbit <= 0:
-            self._record_picture(size_kbit, time_s)
+            self._record_picture(size_kbit, self._advance_stream_time(self._is_keyframe, time_s), self._is_keyframe)
             return
         for size_kbit, time_s in frames:  # The meter does not compare the sizes of keyframes.
-            if meter.record_frame(self._meter, size_kbit, self._advance_paced_time(size_kbit, time_s), True):
-                self.descriptor = meter.get_descriptor(self._meter)
+            self._record_picture(size_kbit, self._advance_paced_time(size_kbit, time_s), is_keyframe=True)
 
-    def _record_picture(self, size_kbit: float, now_s: float) -> None:
-        interval_s, descriptor = self._advance_stream_time(self._is_keyframe, now_s), self.descriptor
-        if size_kbit > descriptor.burst_kbit:
-            limit_kbit = max(_OUTLIER_BURST_FACTOR * descriptor.burst_kbit, _OUTLIER_DURATION_S * descriptor.mean_kbps)
-            if size_kbit > limit_kbit:
-                previous_time_s, self._outlier_time_s = self._outlier_time_s, now_s
-                is_isolated = now_s > previous_time_s + max(_OUTLIER_INTERVAL_S, 2 * self._keyframe_interval_s)
-                # As an empty keyframe, it advances the meter's time and does not make the stream variable.
-                size_kbit, self._is_keyframe = (0.0, True) if is_isolated else (limit_kbit, self._is_keyframe)
-        if meter.record_frame(self._meter, size_kbit, interval_s, self._is_keyframe):
+    def _record_picture(self, size_kbit: float, interval_s: float, is_keyframe: bool) -> None:
+        if meter.record_frame(self._meter, size_kbit, interval_s, is_keyframe):
             self.descriptor = meter.get_descriptor(self._meter)
 
     def _advance_paced_time(self, size_kbit: float, now_s: float) -> float:
