@@ -48,11 +48,14 @@ def test_repeated_outsized_frames_raise_the_burst() -> None:
 
 
 @pytest.mark.parametrize("kind", list(VideoKind))
-def test_envelope_follows_a_step_of_the_rate_within_three_seconds(kind: VideoKind) -> None:
+def test_envelope_follows_a_step_of_the_rate_within_two_seconds(kind: VideoKind) -> None:
     descriptors = measure_stream(kind, 400, lambda time_s, size_bytes: size_bytes * (4 if time_s >= 300 else 1))
-    for time_s in range(303, 400):
-        descriptor = descriptors[max(each_s for each_s in descriptors if each_s <= time_s)]
-        assert compute_envelope(descriptor).rate_kbps > 4 * CHANNEL.bitrate_kbps
+    stream, backlog_bytes = create_streams(VideoSettings(kind=kind), [CHANNEL])[0], 0.0
+    for index in range(302 * 25, 400 * 25):
+        descriptor = descriptors[max(time_s for time_s in descriptors if time_s <= index / CHANNEL.fps)]
+        envelope = compute_envelope(descriptor)
+        backlog_bytes = max(backlog_bytes - 125 * envelope.rate_kbps / CHANNEL.fps, 0) + 4 * stream.get_frame(index)[0]
+        assert backlog_bytes <= envelope.burst_bytes
     assert descriptor.mean_kbps == pytest.approx(4 * CHANNEL.bitrate_kbps, rel=0.2)
 
 
