@@ -72,7 +72,11 @@ class NodeApi:
         }
         status = msgspec.structs.asdict(self._data_plane.get_status())
         status["viewer_workers"] = [
-            {"pid": each.process.pid, "connection_count": len(each.transports), "busy_share": each.load.busy_share}
+            {
+                "pid": each.process.pid,
+                "subscription_count": each.load.admitted_count,
+                "busy_share": each.load.busy_share,
+            }
             for each in self._pool.processes
         ]
         return create_json_response(
