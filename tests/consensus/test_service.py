@@ -2,16 +2,18 @@ import asyncio
 import os
 import resource
 import shutil
+import time
 from collections.abc import AsyncIterator
 from pathlib import Path
 
 import pytest
 
+from relaytree.consensus.log import Log
 from relaytree.consensus.protocol import Message
 from relaytree.consensus.storage import DAMAGED_SUFFIX, DATABASE_FILE
 from relaytree.consensus.transport import PROTOCOL, Transport
 from relaytree.model.errors import InputError
-from tests.support.replicas import RecordingApplication, ReplicaGroup
+from tests.support.replicas import RecordingApplication, ReplicaGroup, flip_write_ahead_log_bit
 from tests.support.waiting import wait_until
 
 # Longer than an election takes, so a replica that has not acted by then is waiting.
@@ -55,6 +57,19 @@ async def test_new_leader_continues_from_the_saved_epoch(group: ReplicaGroup) ->
     assert (await group.save_payload(b"second")).epoch == 2
 
 
+async def test_new_leader_measures_the_age_of_the_last_epoch_with_its_own_clock(
+    group: ReplicaGroup, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    create_entry = Log.create_entry
+    monkeypatch.setattr(Log, "create_entry", lambda log, epoch, _, payload: create_entry(log, epoch, 1000.0, payload))
+    start_time_s = time.monotonic()
+    await group.save_payload(b"from a leader whose clock is wrong")
+    await group.wait_for_convergence(2)
+    await asyncio.sleep(0.2)
+    await group.stop_replicas(await group.wait_for_leader())
+    assert 0.2 < group.services[await group.wait_for_leader()].get_last_entry_age_s() < time.monotonic() - start_time_s
+
+
 async def test_leader_without_a_majority_saves_and_confirms_nothing(group: ReplicaGroup) -> None:
     leader, *followers = await get_leader_and_followers(group)
     service = group.services[leader]
@@ -86,20 +101,23 @@ async def test_restarted_replica_reports_no_older_epoch(group: ReplicaGroup, res
     assert group.services[0].get_status().saved_epoch == 20
 
 
-@pytest.mark.parametrize("disk", ["old", "empty", "damaged"])
+@pytest.mark.parametrize("disk", ["old", "empty", "damaged", "damaged WAL"])
 async def test_epoch_held_by_one_stopped_replica_is_not_lost(group: ReplicaGroup, disk: str) -> None:
     leader, restored, lagging = await get_leader_and_followers(group)
     directory, old_directory = group.get_data_directory(restored), group.directory / "old"
     shutil.copytree(directory, old_directory)
     await group.stop_replicas(lagging)
     entry = await group.save_payload(b"second")
+    if disk == "damaged WAL":  # A copy is what SIGKILL leaves; a regular stop removes the write-ahead log.
+        shutil.copytree(directory, old_directory, dirs_exist_ok=True)
+        flip_write_ahead_log_bit(old_directory, 0.7)
     await group.stop_replicas(leader, restored)
     if disk == "damaged":
         path = directory / DATABASE_FILE
         path.write_bytes(path.read_bytes().replace(b"second", b"secoNd"))
     else:
         shutil.rmtree(directory)
-    if disk == "old":
+    if disk in ("old", "damaged WAL"):
         old_directory.rename(directory)
 
     group.start_replicas(restored, lagging)
@@ -107,7 +125,7 @@ async def test_epoch_held_by_one_stopped_replica_is_not_lost(group: ReplicaGroup
     group.start_replicas(leader)
     await group.wait_for_convergence(2)
     assert {service.get_status().epoch_hash for service in group.services.values()} == {entry.epoch_hash}
-    assert (directory / (DATABASE_FILE + DAMAGED_SUFFIX)).exists() == (disk == "damaged")
+    assert (directory / (DATABASE_FILE + DAMAGED_SUFFIX)).exists() == disk.startswith("damaged")
 
 
 async def test_empty_replica_leads_two_that_cannot_reach_each_other(

@@ -16,6 +16,7 @@ from relaytree.consensus.protocol import Ballot, Write
 from relaytree.consensus.state import DurableState
 from relaytree.consensus.storage import DATABASE_FILE, DamagedStorageError, Storage, encode_with_checksum
 from relaytree.model.errors import InputError
+from tests.support.replicas import flip_write_ahead_log_bit
 
 CLUSTER_ID = "cluster"
 BALLOT = Ballot(1, 0, 7)
@@ -92,6 +93,21 @@ def test_damage_is_detected_or_changes_nothing(tmp_path: Path) -> None:
         except DamagedStorageError:
             detected_count += 1
     assert detected_count > 150
+
+
+@pytest.mark.parametrize("offset_fraction", [0, 0.01, 0.3, 0.9999])
+def test_flipped_bit_in_the_write_ahead_log_is_damage(tmp_path: Path, offset_fraction: float) -> None:
+    with closing(Storage(tmp_path / "running", CLUSTER_ID)) as storage:
+        state = storage.open()
+        for _ in range(20):
+            append_entry(state, b"payload")
+            sync_state(storage, state)
+        for name in ("intact", "damaged"):
+            shutil.copytree(tmp_path / "running", tmp_path / name)
+    assert describe_state(load_state(tmp_path / "intact")) == describe_state(state)
+    flip_write_ahead_log_bit(tmp_path / "damaged", offset_fraction)
+    with pytest.raises(DamagedStorageError):
+        load_state(tmp_path / "damaged")
 
 
 @pytest.mark.parametrize("kept_fraction", [0.01, 0.5, 0.9])

@@ -139,7 +139,7 @@ def test_drain_is_unsafe_until_the_receivers_have_confirmed_and_moved():
     assert describe_traffic(epoch=8) is None
 
 
-async def record_log(payloads: list[bytes], wall_times_s: list[float], monkeypatch: pytest.MonkeyPatch) -> Log:
+async def record_log(payloads: list[bytes], wall_times_s: list[float]) -> Log:
     """Return what a leader saves if it proposes an epoch every 10 s, and its wall clock shows `wall_times_s`."""
     log, billed_log = Log(create_initial_snapshot("cluster"), []), BilledLog(None)
 
@@ -147,29 +147,27 @@ async def record_log(payloads: list[bytes], wall_times_s: list[float], monkeypat
         log.entries.append(log.create_entry(epoch, wall_times_s[epoch - 1], payload))
         return log.last
 
-    billed_log._log = SimpleNamespace(propose=propose)
-    clock = SimpleNamespace(monotonic=lambda: 10.0 * len(log.entries))
-    monkeypatch.setattr("relaytree.controller.admin.billed_log.time", clock)
+    billed_log._log = SimpleNamespace(propose=propose, get_last_entry_age_s=lambda: 10.0 if log.entries else None)
     for epoch, payload in enumerate(payloads, start=1):
         await billed_log.propose(epoch, payload)
     return log
 
 
 @pytest.mark.parametrize("step_s", [-3600, 400 * 86_400])
-async def test_step_of_the_wall_clock_and_its_correction_change_no_duration(step_s, monkeypatch):
+async def test_step_of_the_wall_clock_and_its_correction_change_no_duration(step_s):
     start_s = NEW_YEAR_S + 86_400
     wall_times_s = [start_s + 10 * index + (step_s if index in (3, 4) else 0) for index in range(9)]
     payloads = [encode_delta(compute_snapshot(create_plan(epoch, {(0, 1): 1000}))) for epoch in range(1, 10)]
-    ledger, plan = replay_log(await record_log(payloads, wall_times_s, monkeypatch))
+    ledger, plan = replay_log(await record_log(payloads, wall_times_s))
     assert sum(month.duration_s for month in ledger.months.values()) == ledger.intervals["duration_s"].sum() == 80
     assert np.all(np.diff(ledger.intervals["start_s"]) > 0)
     report = create_bill_report(ledger, plan, BillQuery("interval"))
     assert (report.month, report.total) == ("2031-01", 4.0)
 
 
-async def test_plan_entry_of_another_version_is_bad_input(monkeypatch):
+async def test_plan_entry_of_another_version_is_bad_input():
     with pytest.raises(InputError, match="plan entry of version 99"):
-        replay_log(await record_log([bytes([99])], [NEW_YEAR_S], monkeypatch))
+        replay_log(await record_log([bytes([99])], [NEW_YEAR_S]))
 
 
 def test_dashboard_ignores_the_demand_of_a_later_topology():

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import signal
 from collections.abc import AsyncIterator
 
 import aiohttp
@@ -55,6 +56,12 @@ async def fetch_epoch_hashes(cluster: LocalCluster, planner: str, last_epoch: in
     return hashes
 
 
+def measure_longest_epoch_interval_s(run_directory) -> float:
+    observations = Observations(read_run_history(run_directory))
+    save_times_s = np.append(observations.epochs.save_times_s, observations.manifest.end_time_s)
+    return np.diff(save_times_s[save_times_s > observations.manifest.start_time_s]).max()
+
+
 async def test_leader_is_paused_isolated_and_killed_while_it_saves_epochs(tmp_path):
     async def save_epochs(run: ActiveRun) -> None:
         async with request_epochs(run.cluster):
@@ -66,13 +73,26 @@ async def test_leader_is_paused_isolated_and_killed_while_it_saves_epochs(tmp_pa
     assert_passed(report)
     assert (report.gap_frame_count, report.retry_count) == (0, 0)
     assert report.epoch_count > 50
-    observations = Observations(read_run_history(tmp_path))
-    save_times_s = np.append(observations.epochs.save_times_s, observations.manifest.end_time_s)
-    assert np.diff(save_times_s[save_times_s > observations.manifest.start_time_s]).max() < MAX_FAILOVER_S
+    assert measure_longest_epoch_interval_s(tmp_path) < MAX_FAILOVER_S
+
+
+async def test_two_replicas_keep_their_majority_through_a_frontend_while_their_trunk_is_cut(tmp_path):
+    async def inject_faults(run: ActiveRun) -> None:
+        async with request_epochs(run.cluster):
+            await run.injector.apply_fault("kill", "planner:follower", ["planner-3"])
+            await asyncio.sleep(2)
+            await run.injector.apply_fault("cut", "trunk:chicago/dallas")
+            await sleep_until(run.end_time_s)
+
+    report = await run_scenario(create_steady_scenario(), tmp_path, 9, inject_faults)
+    assert_passed(report)
+    assert report.retry_count == 0
+    assert measure_longest_epoch_interval_s(tmp_path) < MAX_FAILOVER_S
 
 
 async def test_wiped_replica_leads_while_a_cut_trunk_separates_the_other_two(tmp_path):
     async def inject_faults(run: ActiveRun) -> None:
+        run.cluster.signal_process("frontend-3", signal.SIGSTOP)  # It would connect the other two.
         wipe = await run.injector.apply_fault("kill_wipe", "planner:follower", ["planner-3"])
         await run.injector.apply_fault("cut", "trunk:chicago/dallas")
         statuses = await run.cluster.fetch_statuses(PLANNERS[:2])
@@ -85,6 +105,7 @@ async def test_wiped_replica_leads_while_a_cut_trunk_separates_the_other_two(tmp
 
         async with request_epochs(run.cluster):
             await wait_until(has_planned_epoch, 20)
+        run.cluster.signal_process("frontend-3", signal.SIGCONT)
 
     assert_passed(await run_scenario(create_steady_scenario(), tmp_path, 10, inject_faults))
 

@@ -8,6 +8,7 @@ import msgspec
 
 from relaytree.consensus.log import Entry
 from relaytree.consensus.service import ReplicaService
+from relaytree.consensus.storage import DATABASE_FILE
 from relaytree.model.topology import Node, Site, Topology
 from relaytree.runtime.config import Endpoint, ProcessOptions
 from relaytree.runtime.identity import create_cluster_directory
@@ -25,6 +26,13 @@ def create_replica_config(directory: Path, replica_count: int = 3) -> list[Endpo
     planners = [Endpoint(f"planner-{index}", "", address, address) for index, address in enumerate(addresses)]
     create_cluster_directory(directory, ONE_EDGE_TOPOLOGY, planners, [])
     return planners
+
+
+def flip_write_ahead_log_bit(data_directory: Path, offset_fraction: float) -> None:
+    path = data_directory / f"{DATABASE_FILE}-wal"
+    content = bytearray(path.read_bytes())
+    content[int(offset_fraction * len(content))] ^= 4
+    path.write_bytes(content)
 
 
 class RecordingApplication:

@@ -14,7 +14,7 @@ import structlog
 
 from relaytree.consensus.log import Entry, EpochRecord, Log, create_initial_snapshot
 from relaytree.consensus.protocol import EMPTY_BALLOT, Ballot, Message, Write
-from relaytree.consensus.replica import TICK_INTERVAL_S, Replica
+from relaytree.consensus.replica import QUORUM_TIMEOUT_S, TICK_INTERVAL_S, Replica
 from relaytree.consensus.state import DurableState
 from relaytree.consensus.storage import DamagedStorageError, Storage
 from relaytree.consensus.transport import PROTOCOL, Transport
@@ -82,7 +82,7 @@ class ReplicaService:
         self._storage = Storage(data_directory, config.cluster_id)
         self._storage_thread = ThreadPoolExecutor(1, "epoch-log-storage")
         self._transport = Transport(
-            options, config.planners, self._handle_message, self._handle_disconnection, self._handle_reconnection
+            options, config, self._handle_message, self._handle_disconnection, self._handle_reconnection
         )
         self._replica: Replica | None = None  # None while the disk is unusable.
         self._initial_log = Log(create_initial_snapshot(config.cluster_id), [])
@@ -92,6 +92,8 @@ class ReplicaService:
         self._next_read: asyncio.Task[int | None] | None = None
         self._is_compacting = False
         self._checked_epoch = 0  # The last epoch at which the need for a snapshot was checked.
+        self._last_hash = ""  # Of the log's end, which this process received at the monotonic `_last_entry_time_s`.
+        self._last_entry_time_s: float | None = None
         self._changed = asyncio.Event()
         self.handlers: dict[MessageProtocol[Any, Any], Handler] = {PROTOCOL: self._transport.handle_connection}
 
@@ -141,6 +143,15 @@ class ReplicaService:
     def get_leader_silence_s(self) -> float:
         """Return the time since the last message from another replica that led."""
         return math.inf if self._replica is None else time.monotonic() - self._replica.leader_contact_time_s
+
+    def get_last_entry_age_s(self) -> float | None:
+        """Return the monotonic time since the log's last entry arrived, or None if it was only read from the disk."""
+        return None if self._last_entry_time_s is None else time.monotonic() - self._last_entry_time_s
+
+    def list_unavailable_replicas(self) -> list[str]:
+        """Return the other replicas that are silent, and on the leader also those that are recovering."""
+        recovering_names = {peer.name for peer in self.get_status().replicas if peer.is_recovering}
+        return sorted(recovering_names.union(self._transport.list_silent_peers(QUORUM_TIMEOUT_S)))
 
     def get_status(self) -> ReplicaStatus:
         replica = self._replica
@@ -244,6 +255,11 @@ class ReplicaService:
         if self._recovered_epoch is None and not self._replica.is_recovering:
             self._recovered_epoch = self._replica.state.log.last.epoch
             self._event_log.record_event("replica_recovered")
+        last = self._replica.state.log.last
+        is_new = last.epoch_hash != self._last_hash and not (isinstance(last, Entry) and not last.payload)
+        # The last entry of a running leader is recent, whatever its wall clock shows.
+        if is_new or (self._last_entry_time_s is None and self._replica.leader_index not in (None, self._index)):
+            self._last_hash, self._last_entry_time_s = last.epoch_hash, time.monotonic()
         self._notify_change()
 
     # Disk.
@@ -254,7 +270,7 @@ class ReplicaService:
         while True:
             try:
                 state = await loop.run_in_executor(self._storage_thread, self._load_state)
-                generator = random.SystemRandom()
+                generator, self._last_hash = random.SystemRandom(), state.log.last.epoch_hash
                 self._replica = Replica(
                     self._index, len(self._names), state, self._is_first_start, generator, time.time, time.monotonic()
                 )

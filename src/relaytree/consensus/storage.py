@@ -3,11 +3,17 @@
 SQLite does not detect damaged page content, so everything is checked on load: the header and the snapshot by their
 checksums, and the entries by a hash chain whose end is in the header. A damaged file is never used in part, because a
 log that lost entries but kept its accepted ballot could win an election.
+
+SQLite takes a damaged frame of the write-ahead log for an interrupted write, and drops every later commit. A second
+file therefore counts the commits. It is written after each and never synced, so it may be behind but never ahead.
 """
 
+import contextlib
 import errno
 import hashlib
+import os
 import sqlite3
+import struct
 from collections.abc import Sequence
 from pathlib import Path
 from typing import TypeVar
@@ -22,9 +28,11 @@ from relaytree.model.format_versions import check_format_version
 from relaytree.runtime.private_files import create_private_directory, sync_directory
 
 DATABASE_FILE = "epoch-log.sqlite"
+COMMIT_COUNT_FILE = DATABASE_FILE + "-commits"
 DAMAGED_SUFFIX = ".damaged"
 FORMAT_VERSION = 1  # Of the file and of a backup, with the payloads in them.
 CHECKSUM_SIZE_BYTES = hashlib.sha256().digest_size
+COMMIT_COUNT_FORMAT = struct.Struct("<QQ")  # The count twice; the lower one is valid if the other is damaged.
 SCHEMA = """
 PRAGMA page_size = 16384;
 PRAGMA locking_mode = EXCLUSIVE;
@@ -58,6 +66,7 @@ class Header(msgspec.Struct, frozen=True):
     promised_ballot: Ballot
     accepted_ballot: Ballot
     last_hash: str
+    commit_count: int = 0
 
 
 class Storage:
@@ -67,6 +76,7 @@ class Storage:
         self._path = directory / DATABASE_FILE
         self._cluster_id = cluster_id
         self._connection: sqlite3.Connection | None = None
+        self._commit_count = 0
 
     def open(self) -> DurableState:
         """Lock the file, which is created if necessary, and return its content."""
@@ -90,7 +100,8 @@ class Storage:
         """Store `writes` in one transaction."""
         assert self._connection is not None, f"{self._path} is not open"
         last = writes[-1]
-        header = Header(FORMAT_VERSION, self._cluster_id, last.promised_ballot, last.accepted_ballot, last.last_hash)
+        ballots, commit_count = (last.promised_ballot, last.accepted_ballot), self._commit_count + 1
+        header = Header(FORMAT_VERSION, self._cluster_id, *ballots, last.last_hash, commit_count)
         try:
             with self._connection as connection:
                 for write in writes:
@@ -98,6 +109,9 @@ class Storage:
                 connection.execute("REPLACE INTO header VALUES (1, ?)", (encode_with_checksum(header),))
         except sqlite3.Error as error:
             raise OSError(errno.EIO, str(error), str(self._path)) from error
+        self._commit_count = commit_count
+        with open(os.open(self._path.with_name(COMMIT_COUNT_FILE), os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+            file.write(COMMIT_COUNT_FORMAT.pack(commit_count, commit_count))
 
     def close(self) -> None:
         if self._connection is not None:
@@ -109,6 +123,13 @@ class Storage:
         self.close()
         self._path.with_name(DATABASE_FILE + "-wal").unlink(missing_ok=True)
         self._path.replace(self._path.with_name(DATABASE_FILE + DAMAGED_SUFFIX))
+        self._path.with_name(COMMIT_COUNT_FILE).unlink(missing_ok=True)
+
+    def _check_commit_count(self) -> None:
+        with contextlib.suppress(FileNotFoundError, struct.error):
+            expected_count = min(COMMIT_COUNT_FORMAT.unpack(self._path.with_name(COMMIT_COUNT_FILE).read_bytes()))
+            if self._commit_count < expected_count:
+                raise DamagedStorageError(f"{self._path} has {self._commit_count} commits; expected {expected_count}")
 
     def _read_state(self, connection: sqlite3.Connection) -> DurableState:
         if (verdict := connection.execute("PRAGMA quick_check(1)").fetchone()[0]) != "ok":
@@ -116,6 +137,8 @@ class Storage:
         header_row = connection.execute("SELECT content FROM header").fetchone()
         # The other tables of another version may have any layout, which must not count as damage.
         header = header_row and decode_versioned_document(self._path, header_row[0], Header)
+        self._commit_count = header.commit_count if header else 0
+        self._check_commit_count()
         snapshot_row = connection.execute("SELECT content FROM snapshot").fetchone()
         rows = connection.execute("SELECT epoch, time_s, epoch_hash, payload FROM entries ORDER BY epoch").fetchall()
         log = Log(create_initial_snapshot(self._cluster_id), msgspec.convert(rows, list[Entry]))

@@ -2,29 +2,35 @@
 
 Each replica opens two one-way connections to each other: one for entries and snapshots, and one for everything else,
 so that a large transfer never delays a heartbeat. A message is dropped if its connection is down.
+
+It opens the same pair through frontends of third sites. The receiver sends only keepalives, and the sender uses the
+first route whose keepalives still arrive. So a cut trunk between two replicas does not separate them.
 """
 
 import asyncio
+import math
+import time
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 import msgspec
 import structlog
 
 from relaytree.consensus.protocol import Append, InstallSnapshot, LogCopy, Message
-from relaytree.runtime.config import Endpoint, ProcessOptions, load_planner_address
+from relaytree.consensus.tunnel import CONNECT_TIMEOUT_S, SILENCE_TIMEOUT_S, TUNNEL_PROTOCOL, select_tunnel_frontends
+from relaytree.runtime.config import ClusterConfig, Endpoint, ProcessOptions, load_planner_address
 from relaytree.runtime.messages import MessageConnection, MessageError, MessageProtocol, connect
 from relaytree.runtime.tls import Identity, load_credentials
 
 MAX_MESSAGE_BYTES = 1 << 30
 MAX_QUEUED_MESSAGE_COUNT = 64
-CONNECT_TIMEOUT_S = 2.0
-RECONNECT_DELAY_S = 0.1
-# After a long partition TCP's retransmission backoff would delay the heal, so a silent peer gets a new connection.
-SILENCE_TIMEOUT_S = 3
+RECONNECT_DELAY_S, TUNNEL_RECONNECT_DELAY_S = 0.1, 0.5
+KEEPALIVE_INTERVAL_S = 0.075
+# A route is avoided once another one's last keepalive is this much newer. That precedes the election timeout.
+MAX_ROUTE_LAG_S = 2 * KEEPALIVE_INTERVAL_S
 
 PROTOCOL: MessageProtocol[Message, None] = MessageProtocol(
-    "epoch-log/1",
+    "epoch-log/2",
     frozenset({"planner"}),
     msgspec.msgpack.Decoder(Message),
     msgspec.msgpack.Decoder(None),
@@ -38,7 +44,9 @@ _logger = structlog.get_logger()
 class _Sender:
     """One outgoing connection and its queue, which drops its oldest message when it is full."""
 
-    def __init__(self, max_message_count: int) -> None:
+    def __init__(self, max_message_count: int, frontend: Endpoint | None) -> None:
+        self.frontend = frontend  # None: the connection is direct.
+        self.keepalive_time_s = -math.inf
         self.messages: deque[Message] = deque(maxlen=max_message_count)
         self.has_messages = asyncio.Event()
         self.connection: MessageConnection[None] | None = None
@@ -54,27 +62,40 @@ class Transport:
     def __init__(
         self,
         options: ProcessOptions,
-        replicas: Sequence[Endpoint],
+        config: ClusterConfig,
         handle_message: Callable[[int, Message], None],
         handle_disconnection: Callable[[int], None],
         handle_reconnection: Callable[[int], None],
     ) -> None:
+        replicas = config.planners
         self._replicas, self._options = replicas, options
         self._credentials = load_credentials(options.config_directory, options.name)
         self._handle_message = handle_message
         self._handle_disconnection, self._handle_reconnection = handle_disconnection, handle_reconnection
         self._peers = {replica.name: peer for peer, replica in enumerate(replicas) if replica.name != options.name}
-        # By peer: the sender of small messages, then that of transfers, of which only the latest is of use.
-        self._senders = {peer: (_Sender(MAX_QUEUED_MESSAGE_COUNT), _Sender(1)) for peer in self._peers.values()}
+        own_endpoint = next(replica for replica in replicas if replica.name == options.name)
+        # By peer, then by route: the sender of small messages, then that of transfers, of which only the latest counts.
+        self._routes = {
+            peer: [
+                (_Sender(MAX_QUEUED_MESSAGE_COUNT, frontend), _Sender(1, frontend))
+                for frontend in (None, *select_tunnel_frontends(config, own_endpoint, replicas[peer]))
+            ]
+            for peer in self._peers.values()
+        }
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            for peer, senders in self._senders.items():
-                for sender in senders:
+            for peer, routes in self._routes.items():
+                for sender in (sender for route in routes for sender in route):
                     tasks.create_task(self._maintain_connection(peer, sender))
 
+    def list_silent_peers(self, timeout_s: float) -> list[str]:
+        """Return the replicas from which no open connection has had a keepalive within `timeout_s`."""
+        earliest_time_s = time.monotonic() - timeout_s
+        return [name for name, peer in self._peers.items() if self._get_keepalive_time_s(peer) < earliest_time_s]
+
     def send_message(self, peer: int, message: Message) -> None:
-        sender = self._senders[peer][_is_transfer(message)]
+        sender = self._select_route(peer)[_is_transfer(message)]
         if sender.connection is None:
             return
         sender.messages.append(message)
@@ -84,40 +105,72 @@ class Transport:
         if (peer := self._peers.get(connection.peer.name)) is None:
             raise MessageError(f"{connection.peer.name!r} is not one of the replicas {sorted(self._peers)}")
         connection.set_silence_timeout(SILENCE_TIMEOUT_S)
-        while True:
-            self._handle_message(peer, await connection.receive())
+        keepalive_task = asyncio.create_task(_send_keepalives(connection))
+        try:
+            while True:
+                self._handle_message(peer, await connection.receive())
+        finally:
+            keepalive_task.cancel()
+
+    def _get_keepalive_time_s(self, peer: int) -> float:
+        return max(sender.keepalive_time_s for sender, _ in self._routes[peer])
+
+    def _select_route(self, peer: int) -> tuple[_Sender, _Sender]:
+        earliest_time_s = self._get_keepalive_time_s(peer) - MAX_ROUTE_LAG_S
+        return next(route for route in self._routes[peer] if route[0].keepalive_time_s >= earliest_time_s)
 
     async def _maintain_connection(self, peer: int, sender: _Sender) -> None:
         replica = self._replicas[peer]
-        identity = Identity("planner", replica.name)
         while True:
-            address = load_planner_address(self._options.config_directory, replica)
             try:
-                connection = await connect(
-                    address, self._credentials, PROTOCOL, identity, self._options.source_host, CONNECT_TIMEOUT_S
-                )
+                async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                    connection = await self._open_connection(replica, sender.frontend)
             except OSError as error:
                 _logger.debug("replica_unreachable", replica=replica.name, error=str(error))
             else:
                 await self._use_connection(peer, sender, connection)
-            await asyncio.sleep(RECONNECT_DELAY_S)
+            await asyncio.sleep(RECONNECT_DELAY_S if sender.frontend is None else TUNNEL_RECONNECT_DELAY_S)
+
+    async def _open_connection(self, replica: Endpoint, frontend: Endpoint | None) -> MessageConnection[None]:
+        identity, source_host = Identity("planner", replica.name), self._options.source_host
+        if frontend is None:
+            address = load_planner_address(self._options.config_directory, replica)
+            return await connect(address, self._credentials, PROTOCOL, identity, source_host)
+        frontend_identity = Identity("frontend", frontend.name)
+        tunnel = await connect(frontend.address, self._credentials, TUNNEL_PROTOCOL, frontend_identity, source_host)
+        try:
+            tunnel.send(replica.name)
+            return await tunnel.open_nested_connection(self._credentials, PROTOCOL, identity)
+        except BaseException:
+            tunnel.close()
+            raise
 
     async def _use_connection(self, peer: int, sender: _Sender, connection: MessageConnection[None]) -> None:
         sender.connection = connection
         connection.set_silence_timeout(SILENCE_TIMEOUT_S)
-        self._handle_reconnection(peer)
+        if sender in self._select_route(peer):
+            self._handle_reconnection(peer)
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(sender.send_messages(connection))
-                await connection.receive()
-                raise MessageError("a replica answered on a one-way connection")
+                while True:
+                    await connection.receive()
+                    sender.keepalive_time_s = time.monotonic()
         except* OSError:
-            _logger.info("replica_disconnected", replica=self._replicas[peer].name)
-            self._handle_disconnection(peer)
+            if sender in self._select_route(peer):
+                _logger.info("replica_disconnected", replica=self._replicas[peer].name)
+                self._handle_disconnection(peer)
         finally:
-            sender.connection = None
+            sender.connection, sender.keepalive_time_s = None, -math.inf
             sender.messages.clear()
             connection.close()
+
+
+async def _send_keepalives(connection: MessageConnection[Message]) -> None:
+    while True:
+        if not connection.backlog_bytes:
+            connection.send(None)
+        await asyncio.sleep(KEEPALIVE_INTERVAL_S)
 
 
 def _is_transfer(message: Message) -> bool:

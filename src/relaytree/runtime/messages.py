@@ -112,6 +112,22 @@ class MessageConnection(Generic[Received]):
     async def drain(self) -> None:
         await self._writer.drain()
 
+    async def forward_bytes(self, address: str, source_host: str | None, timeout_s: float) -> None:
+        """Act as a TCP proxy between the peer and `address`, until either closes its connection."""
+        async with asyncio.timeout(timeout_s):
+            local_address = (source_host, 0) if source_host else None
+            reader, writer = await asyncio.open_connection(*split_address(address), local_addr=local_address)
+        await asyncio.gather(_copy_stream(reader, self._writer), _copy_stream(self._reader, writer))
+
+    async def open_nested_connection(
+        self, credentials: Credentials, protocol: MessageProtocol[Any, ServerMessage], expected_peer: Identity
+    ) -> "MessageConnection[ServerMessage]":
+        """Run a second TLS session through a peer that has called `forward_bytes`. It replaces this connection."""
+        await self._writer.start_tls(credentials.client_context)
+        if self._writer.transport is None or not self._writer.get_extra_info("peercert"):
+            raise ConnectionResetError("the connection was closed during the nested handshake")
+        return _start_protocol(self._reader, self._writer, protocol, expected_peer)
+
     def close(self) -> None:
         """Close at once and discard the backlog. A pending `receive` raises."""
         self._writer.transport.abort()
@@ -198,6 +214,25 @@ async def connect(
             ssl=credentials.client_context,
             local_addr=(source_host, 0) if source_host else None,
         )
+    return _start_protocol(reader, writer, protocol, expected_peer)
+
+
+async def _copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    try:
+        while (data := await reader.read(SLICE_SIZE_BYTES)) and not writer.is_closing():
+            writer.write(data)
+            await writer.drain()
+    finally:
+        writer.transport.abort()
+
+
+def _start_protocol(
+    reader: asyncio.StreamReader,
+    writer: asyncio.StreamWriter,
+    protocol: MessageProtocol[Any, ServerMessage],
+    expected_peer: Identity,
+) -> MessageConnection[ServerMessage]:
+    address = writer.get_extra_info("peername")
     connection = MessageConnection(
         reader, writer, protocol.server_decoder, protocol.max_server_message_bytes, protocol.max_client_message_bytes
     )

@@ -12,9 +12,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.consensus.log import Entry, Log
+from relaytree.consensus.service import ReplicaService
 from relaytree.controller.admin.ledger import Ledger
 from relaytree.controller.admin.live_demand import get_live_demand
-from relaytree.controller.planner.planning_loop import EpochLog
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.planner.report_table import DemandRows
 from relaytree.model.errors import InputError
@@ -39,7 +39,7 @@ Result = TypeVar("Result")
 class _Payload(msgspec.Struct, frozen=True, array_like=True):
     delta: bytes
     channel_shares: bytes | None  # float32 by channel; None: unchanged.
-    elapsed_s: float | None = None  # Monotonic time since the previous epoch, if one process proposed both.
+    elapsed_s: float | None = None  # Monotonic time since the previous epoch, unless the leader has restarted.
 
 
 class _SnapshotData(msgspec.Struct, frozen=True, array_like=True):
@@ -60,9 +60,8 @@ class BilledLog:
         self._ledger_thread = ThreadPoolExecutor(1, "ledger")
         self._charge: asyncio.Future[None] | None = None
         self._unsaved_shares: bytes | None = None
-        self._proposed_epoch, self._proposal_time_s = -1, 0.0  # Of this replica's last saved proposal.
 
-    async def run(self, log: EpochLog) -> None:
+    async def run(self, log: ReplicaService) -> None:
         self._log = log
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._replica.run(self))
@@ -70,12 +69,8 @@ class BilledLog:
 
     async def propose(self, epoch: int, payload: bytes) -> object | None:
         shares, self._unsaved_shares = self._unsaved_shares, None
-        now_s = time.monotonic()
-        elapsed_s = now_s - self._proposal_time_s if epoch == self._proposed_epoch + 1 else None
-        entry = await self._log.propose(epoch, msgspec.msgpack.encode(_Payload(payload, shares, elapsed_s)))
-        if entry is not None:
-            self._proposed_epoch, self._proposal_time_s = epoch, now_s
-        return entry
+        elapsed_s = self._log.get_last_entry_age_s()
+        return await self._log.propose(epoch, msgspec.msgpack.encode(_Payload(payload, shares, elapsed_s)))
 
     async def read_ledger(self, function: Callable[[Ledger, Plan], Result]) -> Result:
         """Call `function` in a thread, with a copy of the ledger and the plan of the same epoch."""

@@ -1,9 +1,12 @@
 """The frontend process: listeners, status and metrics around `Frontend`."""
 
 from contextlib import AsyncExitStack
+from functools import partial
+from typing import Any
 
 from aiohttp import web
 
+from relaytree.consensus.tunnel import TUNNEL_PROTOCOL, serve_tunnel
 from relaytree.controller.frontend.service import Frontend
 from relaytree.controller.lifecycle import run_until_terminated
 from relaytree.model.control_messages import PlannerMessage
@@ -63,7 +66,10 @@ async def serve_frontend(options: ProcessOptions) -> None:
     async with AsyncExitStack() as stack:
         stack.push_async_callback(http_server.close)
         await http_server.start_for_process(config, options)
-        handlers = {NODE_PROTOCOL: frontend.handle_node_connection}
+        handlers: dict[messages.MessageProtocol[Any, Any], messages.Handler] = {
+            NODE_PROTOCOL: frontend.handle_node_connection,
+            TUNNEL_PROTOCOL: partial(serve_tunnel, config, options),
+        }
         stack.callback((await messages.serve(options.listen_address, credentials, handlers)).close)
         await frontend.run()
 
