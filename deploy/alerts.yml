@@ -13,10 +13,22 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No planner leads. Running nodes keep serving, but a lost site or trunk is not repaired."}
       - alert: RelaytreeReplicaDown
-        expr: count(relaytree_planner_is_leader) < max_over_time(count(relaytree_planner_is_leader)[1d:5m])
+        expr: max(relaytree_planner_problems{kind="replica_down"}) > 0
         for: 2m
         labels: {severity: page}
         annotations: {summary: "A planner is down. Restart no other planner until it is back."}
+      - alert: RelaytreeNoPublisher
+        expr: max(relaytree_planner_problems{kind="no_publisher"} and on (instance) relaytree_planner_is_leader == 1) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} watched channels have no publisher; relaytree status names them."}
+      - alert: RelaytreeDegraded
+        expr: >-
+          max by (kind) (relaytree_planner_problems{kind=~"no_nodes|disconnected_nodes|overloaded_nodes|frontend_down|unreleased_capacity"}
+          and on (instance) relaytree_planner_is_leader == 1) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "The leader reports {{ $labels.kind }}; see relaytree status."}
       - alert: RelaytreeRefusedPairs
         expr: max(relaytree_planner_pairs{state="refused"}) > 0
         for: 30s

@@ -84,6 +84,20 @@ def test_epoch_that_spans_midnight_is_split_and_a_clock_step_back_charges_nothin
     assert [(report.duration_s, report.total) for report in reports] == [(10, 4.0), (30, 4.0)]
 
 
+def test_trunk_peak_is_the_largest_sum_of_one_epoch_and_survives_a_snapshot():
+    ledger = Ledger()
+    for time_s, rates_kbps in enumerate(
+        [{}, {(0, 1): 5000}, {(0, 1): 3000, (0, 2): 4000}, {(0, 2): 6000, (1, 3): 900}]
+    ):
+        ledger.charge_until(NEW_YEAR_S + time_s, plan := create_plan(1, rates_kbps))
+        ledger = Ledger.decode(ledger.encode())
+    rows = create_bill_report(ledger, plan, BillQuery("trunk")).rows
+    assert [(row["target_site"], row["reserved_mbps"], row["peak_mbps"]) for row in rows] == [
+        ("a/b", 6, 7),
+        ("far", 0.3, 0.9),
+    ]
+
+
 def test_ledger_size_is_bounded():
     ledger, plan = Ledger(), create_plan(1, {(0, 1): 1000})
     for day in range(0, 400, 10):
@@ -114,10 +128,6 @@ def test_merge_keeps_indexes_whatever_the_order_of_the_files():
     [
         ({"nodes": (*TOPOLOGY.nodes[:3], replace(TOPOLOGY.nodes[3], site=1))}, "cannot change"),
         ({"nodes": (*TOPOLOGY.nodes, Node("new", 1, "edge", 1, "host:1"))}, "both have address"),
-        (
-            {"nodes": (*TOPOLOGY.nodes, Node("new", 0, "origin", 1)), "channels": (Channel("news", 4, 1, 1, 1, 1),)},
-            "has origin 'origin'",
-        ),
     ],
 )
 def test_unsafe_change_is_refused(changes, message):

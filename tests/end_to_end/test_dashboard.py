@@ -55,9 +55,15 @@ async def test_dashboard_follows_viewers_and_faults(browser, cluster, scenario):
 
             browser.find_element(By.ID, "channel").send_keys("channel-00002\n")
             await wait_for_text("Tree of channel-00002 (0 viewers)")
+            await wait_for_text("State: healthy")
+            browser.find_element(By.ID, "edge").send_keys("houston-002\n")
+            await wait_for_text("Path of channel-00002 to houston-002")
+            browser.find_element(By.ID, "channel").send_keys("x\n")
+            await wait_for_text("channel 'channel-00002x' is not in the topology")
 
         cluster.signal_process("chicago-003", signal.SIGKILL)
-        await wait_for_text("lost: chicago-003")
+        await wait_for_text("nodes lost: chicago-003")
+        await wait_for_text("State: degraded")
         publishing.cancel()
     resource_urls = await evaluate("performance.getEntriesByType('resource').map(entry => entry.name)")
     assert resource_urls and all(each.startswith(url) for each in resource_urls)

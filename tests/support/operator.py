@@ -25,6 +25,20 @@ READINESS_TIMEOUT_S = 90
 FRAME_INTERVAL_S = 0.04
 
 
+@contextlib.asynccontextmanager
+async def publish_frames(client: Client, url: str, channel: str) -> AsyncIterator[None]:
+    async def generate_frames() -> AsyncIterator[Frame]:
+        while True:
+            yield Frame(bytes(200), is_keyframe=True)
+            await asyncio.sleep(FRAME_INTERVAL_S)
+
+    async with client, asyncio.TaskGroup() as tasks:
+        task = tasks.create_task(client.publish(url, channel, generate_frames()))
+        await asyncio.sleep(10 * FRAME_INTERVAL_S)
+        yield
+        task.cancel()
+
+
 class Operator:
     """Appends `options`, which locate the cluster, to each command."""
 
@@ -106,18 +120,8 @@ class Deployment:
         for name in names:
             await wait_until(lambda name=name: self.fetch_document(name, "/readyz"), READINESS_TIMEOUT_S)
 
-    @contextlib.asynccontextmanager
-    async def publish_frames(self, origin: str, channel: str) -> AsyncIterator[None]:
-        async def generate_frames() -> AsyncIterator[Frame]:
-            while True:
-                yield Frame(bytes(200), is_keyframe=True)
-                await asyncio.sleep(FRAME_INTERVAL_S)
-
-        async with Client(self.tokens.publish, self.ssl_context) as client, asyncio.TaskGroup() as tasks:
-            task = tasks.create_task(client.publish(self.get_url(origin), channel, generate_frames()))
-            await asyncio.sleep(10 * FRAME_INTERVAL_S)
-            yield
-            task.cancel()
+    def publish_frames(self, origin: str, channel: str) -> contextlib.AbstractAsyncContextManager[None]:
+        return publish_frames(Client(self.tokens.publish, self.ssl_context), self.get_url(origin), channel)
 
     @contextlib.asynccontextmanager
     async def watch_without_gaps(self, edge: str, channel: str) -> AsyncIterator[None]:

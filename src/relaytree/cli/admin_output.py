@@ -7,6 +7,8 @@ from rich.cells import cell_len
 
 from relaytree.model.json_files import format_json
 
+MAX_PRINTED_PAIR_COUNT = 30
+
 
 def print_json(document: object) -> None:
     print(format_json(document).decode(), end="")
@@ -34,6 +36,11 @@ def print_preview(preview: Mapping[str, Any]) -> None:
         for kind in ("refused", "unprotected")
     ]
     print_table(("", "before", "after", "change"), [(name, old, new, new - old) for name, old, new in rows])
+    if pairs := preview["ended_pairs"]:
+        print(f"\nThe change ends {preview['ended_viewer_count']} viewers of {preview['ended_pair_count']} pairs:")
+        print_records(pairs[:MAX_PRINTED_PAIR_COUNT])
+        if len(pairs) > MAX_PRINTED_PAIR_COUNT:
+            print(f"These are the most watched; --json lists {len(pairs)}.")
 
 
 def print_saved_epoch(epoch: int | None) -> None:

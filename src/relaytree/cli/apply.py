@@ -2,7 +2,7 @@
 
 import tempfile
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 import numpy as np
@@ -24,7 +24,7 @@ def command(
     state_directory: LocalStateDirectory = None,
     is_json: JsonFlag = False,
 ) -> None:
-    """Change sites, nodes, trunks, prices and channels in one epoch, and issue the new nodes' certificates."""
+    """Change sites, nodes, trunks, prices and channels, and issue the new nodes' certificates."""
     client = AdminClient(config_directory, state_directory)
     files = _encode_topology(read_topology(scenario_directory))
     result = client.fetch_json("PUT", "topology", query={"dry_run": str(is_dry_run)}, body=files)
@@ -39,7 +39,12 @@ def command(
         create_node_directories(client.config_directory, topology, new_directories)
     if is_json:
         print_json(result | {"issued_identities": new_directories})
-        return
+    else:
+        _print_result(result, new_directories)
+    raise typer.Exit(1 if result["unreleased_resources"] else 0)
+
+
+def _print_result(result: dict[str, Any], new_directories: dict[str, str]) -> None:
     if result["changes"]:
         print_records(result["changes"])
         print()
@@ -47,6 +52,10 @@ def command(
         print_saved_epoch(result["epoch"])
     else:
         print("The cluster already has this topology.")
+    for resource in result["unreleased_resources"]:
+        print(
+            f"The {resource} keeps its capacity, and is billed, until its senders release it; see `relaytree status`."
+        )
     for name, path in new_directories.items():
         print(f"Copy {path} to the machine of {name}, and start it.")
 

@@ -1,5 +1,7 @@
 """`relaytree status`."""
 
+from collections import Counter
+
 from relaytree.cli.admin_client import AdminClient, ConfigDirectory, JsonFlag, LocalStateDirectory
 from relaytree.cli.admin_output import print_json, print_records, print_table
 
@@ -7,13 +9,14 @@ from relaytree.cli.admin_output import print_json, print_records, print_table
 def command(
     config_directory: ConfigDirectory = None, state_directory: LocalStateDirectory = None, is_json: JsonFlag = False
 ) -> None:
-    """Show the leader, quorum, epoch lag, bill, refusals and unprotected pairs. Exits 1 without a leader."""
+    """Show the overall state with its problems, the quorum, the bill and refusals. Exits 1 without a leader."""
     status = AdminClient(config_directory, state_directory).fetch_json("GET", "cluster")
     if is_json:
         print_json(status)
         return
     replica_count, refusals = len(status["replicas"]), status["refused_pair_counts"]
     rows = {
+        "state": status["state"],
         "leader": status["leader"],
         "quorum": f"{status['healthy_replica_count']} of {replica_count} healthy, {status['quorum_count']} required",
         "epoch": f"{status['saved_epoch']} ({status['epoch_hash']})",
@@ -22,6 +25,7 @@ def command(
         "nodes": f"{status['connected_node_count']} of {status['node_count']} connected",
         "lost": ", ".join(status["lost_nodes"] + status["lost_trunks"]) or None,
         "drained": ", ".join(status["drained_nodes"] + status["drained_trunks"]) or None,
+        "channels failed over": _format_counts(Counter(status["backup_origin_channels"].values())) or None,
         "bill per month": "{total:,.2f} (origin {origin:,.2f}, trunk {trunk:,.2f}, local {local:,.2f})".format(
             **status["bill"]
         ),
@@ -31,6 +35,10 @@ def command(
     }
     print_table(("", ""), rows.items(), has_header=False)
     print()
+    if status["problems"]:
+        columns = ("state", "start_time", "viewer_count", "message")
+        print_table(columns, [[problem[column] for column in columns] for problem in status["problems"]])
+        print()
     print_records(status["replicas"])
 
 

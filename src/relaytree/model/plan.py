@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.directives import Directives
 from relaytree.model.node_plan import INGRESS, NO_NODE, ROUTE_FIELD_COUNT, Link, OriginStart
+from relaytree.model.origin_assignment import OriginAssignment
 from relaytree.model.sizing import Descriptor, compute_declared_descriptor
 from relaytree.model.topology import Topology
 
@@ -45,6 +46,11 @@ class Plan:
     directives: Directives = field(default_factory=Directives)
     # Opaque to all but the planning package: what a new leader requires to continue from this plan without churn.
     planner_state: bytes = b""
+    origin_assignments: dict[int, OriginAssignment] = field(default_factory=dict)  # By channel; never deleted.
+
+    def get_active_origin(self, channel: int) -> int:
+        assignment = self.origin_assignments.get(channel)
+        return self.topology.channels[channel].origin if assignment is None else assignment.node
 
     def get_descriptor(self, channel: int) -> Descriptor:
         return self.descriptors.get(channel) or compute_declared_descriptor(self.topology.channels[channel])

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.directives import Directives
 from relaytree.model.node_plan import ROUTE_FIELD_COUNT, OriginStart, SiteUpdate
+from relaytree.model.origin_assignment import OriginAssignment
 from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan, find_keys
 from relaytree.model.sizing import KBIT_PER_BYTE, Descriptor, Envelope
 from relaytree.model.topology import Topology
@@ -46,6 +47,7 @@ class PlanDelta(msgspec.Struct, frozen=True, omit_defaults=True):
     refusals: TableDelta = TableDelta()
     descriptors: dict[int, Descriptor] = {}
     origin_starts: dict[int, OriginStart] = {}
+    origin_assignments: dict[int, OriginAssignment] = {}
     lost_nodes: frozenset[int] | None = None
     lost_trunks: frozenset[tuple[int, int]] | None = None
     directives: Directives | None = None
@@ -97,6 +99,7 @@ def apply_delta(base: Plan | None, delta: PlanDelta, *, overwrite_routes: bool =
         refusals=refusals,
         descriptors=base.descriptors | delta.descriptors if delta.descriptors else base.descriptors,
         origin_starts=base.origin_starts | delta.origin_starts,
+        origin_assignments=base.origin_assignments | delta.origin_assignments,
         lost_nodes=base.lost_nodes if delta.lost_nodes is None else delta.lost_nodes,
         lost_trunks=base.lost_trunks if delta.lost_trunks is None else delta.lost_trunks,
         directives=base.directives if delta.directives is None else delta.directives,
@@ -176,6 +179,7 @@ def _compute_changes(base: Plan, plan: Plan) -> PlanDelta:
         refusals=_compute_table_delta(base.refusals, plan.refusals),
         descriptors=_select_changed_items(base.descriptors, plan.descriptors),
         origin_starts=_select_changed_items(base.origin_starts, plan.origin_starts),
+        origin_assignments=_select_changed_items(base.origin_assignments, plan.origin_assignments),
         lost_nodes=_select_changed_value(base.lost_nodes, plan.lost_nodes),
         lost_trunks=_select_changed_value(base.lost_trunks, plan.lost_trunks),
         directives=_select_changed_value(base.directives, plan.directives),

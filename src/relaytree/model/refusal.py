@@ -27,7 +27,8 @@ def describe_refusal(
     topology: Topology, edge: int, channel: int, resource: int, resource_index: int, required: float, available: float
 ) -> Refusal:
     """Return the refusal for one row of `Plan.refusals`."""
-    edge_name, origin_name = topology.nodes[edge].name, topology.nodes[topology.channels[channel].origin].name
+    edge_name, definition = topology.nodes[edge].name, topology.channels[channel]
+    origin_name = topology.nodes[definition.origin].name if definition.backup_origin is None else "the active origin"
     if resource == Resource.PATH:
         return Refusal("unreachable", f"no available path leads from {origin_name} to {edge_name}")
     if resource == Resource.DELAY:

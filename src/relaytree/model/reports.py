@@ -40,6 +40,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     published_channels: list[int] = []
     # Origins only: the last frame of each channel that the node hands over, once that frame has reached every edge.
     final_sequences: dict[int, int] = {}
+    # The node sheds streams or stalls, because it lacks bandwidth or CPU time.
+    is_overloaded: bool = False
     # The node received SIGTERM and asks to be relieved of its children.
     is_draining: bool = False
     child_subscription_count: int = 0

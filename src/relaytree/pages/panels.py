@@ -24,6 +24,15 @@ class Figures:
 
 
 @dataclass(frozen=True)
+class Banner:
+    """The overall state, which is also the panel's CSS class, above a table of its reasons."""
+
+    state: str
+    headers: Sequence[str]
+    rows: Sequence[Sequence[object]]
+
+
+@dataclass(frozen=True)
 class Table:
     title: str
     headers: Sequence[str]
@@ -102,7 +111,7 @@ class SiteMap:
         return 3 + 7 * math.sqrt(site.viewer_count / max(1, *(other.viewer_count for other in self.sites)))
 
 
-Panel = Figures | Table | BarChart | LineChart | SiteMap
+Panel = Banner | Figures | Table | BarChart | LineChart | SiteMap
 
 
 def project_coordinates(coordinates: Sequence[tuple[float | None, float | None]]) -> list[Point]:

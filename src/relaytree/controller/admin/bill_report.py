@@ -11,7 +11,8 @@ import numpy as np
 from relaytree.controller.admin.ledger import INTERVAL_S, Ledger, Month
 from relaytree.model.csv_table import escape_cell
 from relaytree.model.errors import InputError
-from relaytree.model.plan import Plan
+from relaytree.model.plan import Plan, compute_pair_keys
+from relaytree.model.plan_delta import select_rows
 from relaytree.model.topology import Topology
 from relaytree.planning.bill import LOCAL, ORIGIN, TRUNK, LinkPricing
 
@@ -57,7 +58,8 @@ def create_bill_report(ledger: Ledger, plan: Plan, query: BillQuery) -> BillRepo
     if query.by == "link":
         columns, rows = ("source", "target", "category", "reserved_mbps", "cost"), _list_links(plan.topology, month)
     elif query.by == "trunk":
-        columns, rows = ("source_site", "target_site", "reserved_mbps", "cost"), _list_trunks(plan.topology, month)
+        columns = ("source_site", "target_site", "reserved_mbps", "cost", "peak_mbps")
+        rows = _list_trunks(plan.topology, month)
     elif query.by == "channel":
         columns, rows = ("channel", "cost"), _list_channels(plan.topology, month)
     else:
@@ -98,9 +100,11 @@ def _list_trunks(topology: Topology, month: Month) -> Rows:
     pairs, rows = np.unique(node_sites[links["source"]] * site_count + node_sites[links["target"]], return_inverse=True)
     rates_mbps = np.bincount(rows, links["kbps_s"] / 1000 / month.duration_s).tolist()
     costs = np.bincount(rows, links["cost_s"] / month.duration_s).tolist()
+    peaks, _ = select_rows(month.trunk_peaks, compute_pair_keys(*np.divmod(pairs, site_count)))
+    # The first release recorded no peaks.
     return [
-        (topology.sites[pair // site_count].name, topology.sites[pair % site_count].name, rate_mbps, cost)
-        for pair, rate_mbps, cost in zip(pairs.tolist(), rates_mbps, costs, strict=True)
+        (topology.sites[source].name, topology.sites[target].name, rate_mbps, cost, peak_kbps / 1000 or None)
+        for (source, target, peak_kbps), rate_mbps, cost in zip(peaks.tolist(), rates_mbps, costs, strict=True)
     ]
 
 

@@ -7,6 +7,7 @@ import numpy as np
 
 from relaytree.consensus.replica import QUORUM_TIMEOUT_S
 from relaytree.consensus.service import PeerStatus, ReplicaStatus
+from relaytree.controller.admin.health import Health, Problem, State
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.model.plan import Plan
 from relaytree.model.refusal import describe_refusal
@@ -16,6 +17,8 @@ _MAX_LAGGING_NODE_COUNT = 10
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):
+    state: State
+    problems: list[Problem]
     leader: str | None
     saved_epoch: int
     epoch_hash: str
@@ -31,6 +34,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     lost_trunks: list[str]
     drained_nodes: list[str]
     drained_trunks: list[str]
+    backup_origin_channels: dict[str, str]  # The active origin of each channel that is not at its `origin`.
     bill: Bill
     pair_count: int  # With viewers, as of the latest reports; a join on standing headroom causes no epoch.
     refused_pair_counts: dict[str, int]  # By reason.
@@ -38,7 +42,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
 
 
 def create_cluster_status(
-    plan: Plan, replica: PlannerReplica, log_status: ReplicaStatus, pair_count: int
+    plan: Plan, replica: PlannerReplica, log_status: ReplicaStatus, pair_count: int, health: Health
 ) -> ClusterStatus:
     topology, statistics, reports = plan.topology, replica.saved.statistics, replica.get_reports()
     nodes = [index for index, node in enumerate(topology.nodes) if not node.is_removed]
@@ -51,6 +55,8 @@ def create_cluster_status(
     for row, count in zip(plan.refusals[first_rows].tolist(), counts.tolist(), strict=True):
         refused_pair_counts[describe_refusal(topology, *row).reason] += count
     return ClusterStatus(
+        state=health.state,
+        problems=health.problems,
         leader=log_status.leader_name,
         saved_epoch=plan.epoch,
         epoch_hash=replica.saved.epoch_hash,
@@ -68,6 +74,11 @@ def create_cluster_status(
         lost_trunks=sorted(topology.format_trunk(trunk) for trunk in plan.lost_trunks),
         drained_nodes=sorted(topology.nodes[node].name for node in plan.directives.drained_nodes),
         drained_trunks=sorted(topology.format_trunk(trunk) for trunk in plan.directives.drained_trunks),
+        backup_origin_channels={
+            channel.name: topology.nodes[assignment.node].name
+            for index, assignment in plan.origin_assignments.items()
+            if assignment.node != (channel := topology.channels[index]).origin and not channel.is_removed
+        },
         bill=compute_bill(topology, plan.links),
         pair_count=pair_count,
         refused_pair_counts=dict(refused_pair_counts),

@@ -42,12 +42,38 @@ class DrainStatus(msgspec.Struct, frozen=True):
 def parse_target(topology: Topology, text: str) -> DrainTarget:
     kind, _, name = text.partition(":")
     if kind == "node":
-        return DrainTarget(nodes=frozenset({names.find_edge(topology, name)}))
+        return DrainTarget(nodes=frozenset({names.find_node(topology, name)}))
     if kind == "site":
         return DrainTarget(frozenset(names.find_site_edges(topology, name)), site=names.find_site(topology, name))
     if kind == "trunk":
         return DrainTarget(trunks=frozenset(names.find_trunks(topology, name)))
     raise InputError(f"target {text!r} is invalid; expected node:NAME, site:NAME or trunk:SITE_A/SITE_B")
+
+
+def list_active_channels(plan: Plan, target: DrainTarget) -> list[int]:
+    """Return the channels whose active origin is the target."""
+    channels = enumerate(plan.topology.channels)
+    return [index for index, each in channels if not each.is_removed and plan.get_active_origin(index) in target.nodes]
+
+
+def check_backup_origins(plan: Plan, target: DrainTarget) -> None:
+    """Raise `InputError` if the target is the only origin of a channel."""
+    channels = [plan.topology.channels[index] for index in list_active_channels(plan, target)]
+    if missing := [each.name for each in channels if each.backup_origin is None and each.origin in target.nodes]:
+        raise InputError(f"the origin cannot be drained: no backup_origin is set for {names.format_name_list(missing)}")
+
+
+def describe_remaining_channels(plan: Plan, origin: int, reports: Mapping[int, NodeReport]) -> tuple[str | None, bool]:
+    """Return why the drained `origin` still sends frames, and whether that lasts until the operator acts."""
+    unavailable_nodes = plan.lost_nodes | plan.directives.drained_nodes
+    published_channels = reports[origin].published_channels if origin in reports.keys() - plan.lost_nodes else []
+    channels = [channel for channel in published_channels if plan.get_active_origin(channel) == origin]
+    ready_channels = {each for node in reports.keys() - unavailable_nodes for each in reports[node].published_channels}
+    unready_channels = [channel for channel in channels if channel not in ready_channels]
+    channel_names = names.format_name_list(plan.topology.channels[each].name for each in unready_channels or channels)
+    if unready_channels:
+        return f"no other available origin has a publisher of {channel_names}", True
+    return (f"it did not yet hand over {channel_names}" if channels else None), False
 
 
 def find_dependent_sites(plan: Plan, target: DrainTarget) -> list[int]:

@@ -1,31 +1,44 @@
 """What-if planning. It runs in processes of its own, so that it never delays a repair."""
 
 import asyncio
+import dataclasses
 import os
 import time
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
+from relaytree.controller.admin.topology_changes import merge_topology
 from relaytree.controller.planner.report_table import DemandRows
 from relaytree.controller.planner.worker import WorkerState
 from relaytree.controller.planner.worker_process import start_worker
-from relaytree.model.plan import Plan
+from relaytree.model.directives import Directives
+from relaytree.model.plan import Plan, Table, compute_pair_keys, compute_table_keys
+from relaytree.model.plan_delta import select_rows
+from relaytree.model.refusal import Refusal, describe_refusal
 from relaytree.model.topology import Topology
 from relaytree.planning.bill import Bill, compute_bill
 from relaytree.planning.result import PlanResult
 from relaytree.planning.settings import PlannerSettings
+from relaytree.planning.topology_transition import compute_target_topology
 
 # After the second full plan, the overlap of the change's moves has expired and the unused reservations are released.
 _FULL_PLAN_COUNT = 2
 # A join is served or refused within this time.
 _JOIN_DURATION_S = 2.0
+# The overlaps of a full plan's moves are released within this time.
+_RELEASE_DURATION_S = 5.0
 _NICENESS = 5
+_MAX_LISTED_PAIR_COUNT = 1000
 
 
 @dataclass(frozen=True)
 class Change:
     topology: Topology | None = None
+    directives: Directives | None = None
+    # These viewers arrive after the bill is measured. They only show which pairs the plan would refuse.
     added_demand: DemandRows | None = None
 
 
@@ -35,68 +48,151 @@ class Outcome(msgspec.Struct, frozen=True):
     unprotected_pair_count: int
 
 
+class EndedPair(msgspec.Struct, frozen=True):
+    channel: str
+    edge: str
+    viewer_count: int
+    reason: str
+    message: str
+
+
 class Preview(msgspec.Struct, frozen=True):
-    """Both outcomes start from the saved plan and the current demand, so they differ by the change alone."""
+    """`before` is the cheapest plan found without the change, so it has every saving that re-planning alone gives."""
 
     before: Outcome
     after: Outcome
+    ended_viewer_count: int  # Served now, and not after the change.
+    ended_pair_count: int
+    ended_pairs: list[EndedPair]  # The most watched of them.
+
+
+class _Estimate(NamedTuple):
+    outcome: Outcome
+    plan: Plan
+    unchanged_outcomes: list[Outcome]  # Of the same routes without the change.
+    enforced_refusals: Table  # Those that end admitted streams.
 
 
 async def estimate_change(
     plan: Plan, demand: DemandRows, change: Change, settings: PlannerSettings
 ) -> tuple[Preview, Plan]:
     """Return the preview, and the plan that would follow the change."""
-    arguments = plan, demand, settings, _FULL_PLAN_COUNT
     async with start_worker() as first_worker, start_worker() as second_worker:
-        (before, _), (after, changed_plan) = await asyncio.gather(
-            first_worker.call(_estimate_in_worker, Change(), *arguments),
-            second_worker.call(_estimate_in_worker, change, *arguments),
+        baseline, changed = await asyncio.gather(
+            first_worker.call(_estimate_in_worker, plan, demand, Change(), settings),
+            second_worker.call(_estimate_in_worker, plan, demand, change, settings),
         )
-    return Preview(before, after), changed_plan
+    return await asyncio.to_thread(_create_preview, plan, demand, baseline.outcome, changed), changed.plan
 
 
-async def estimate_plan(plan: Plan, demand: DemandRows, change: Change, settings: PlannerSettings) -> Plan:
-    """Return the plan that would answer the change at once, before any full plan."""
+async def estimate_plan(plan: Plan, demand: DemandRows, added_demand: DemandRows, settings: PlannerSettings) -> Plan:
+    """Return the plan that would answer `added_demand` at once, before any full plan."""
     async with start_worker() as worker:
-        _, changed_plan = await worker.call(_estimate_in_worker, change, plan, demand, settings, 0)
-    return changed_plan
+        return await worker.call(_add_demand_in_worker, plan, demand, added_demand, settings)
+
+
+class _VirtualCluster:
+    """An engine in virtual time, with nodes that acknowledge every epoch at once."""
+
+    def __init__(self, plan: Plan, demand: DemandRows, settings: PlannerSettings) -> None:
+        from relaytree.planning.engine import PlanningEngine  # It loads numba, which would delay a replica's start.
+
+        os.nice(max(0, _NICENESS - os.nice(0)))
+        self.engine, self._now_s = PlanningEngine(plan, settings), time.time()
+        self.enforced_refusals = plan.refusals[:0]
+        self.engine.update_demand(*demand)
+        self.run_until_settled(full_plan_count=0)
+
+    def apply_change(self, change: Change) -> None:
+        if change.topology is not None:
+            self.engine.set_topology(change.topology)
+        if change.directives is not None:
+            self.engine.set_directives(change.directives)
+
+    def run_until_settled(self, full_plan_count: int) -> Outcome:
+        engine, end_time_s, last_result = self.engine, self._now_s + _JOIN_DURATION_S, None
+        engine.acknowledge_epoch(engine.plan.epoch)
+        engine.request_epoch()
+        while last_result is None or full_plan_count > 0 or engine.get_deadline_s() <= end_time_s:
+            self._now_s = max(self._now_s, engine.get_deadline_s())
+            if (result := engine.compute_plan(self._now_s)) is None:
+                continue
+            engine.acknowledge_epoch(result.plan.epoch)
+            last_result = result
+            if result.statistics.is_full and full_plan_count > 0:
+                full_plan_count, end_time_s = full_plan_count - 1, self._now_s + _RELEASE_DURATION_S
+            if result.plan.directives.capacity_change is not None:
+                refusals = np.concatenate([self.enforced_refusals, result.plan.refusals])
+                self.enforced_refusals = refusals[np.unique(compute_table_keys(refusals), return_index=True)[1]]
+        return _describe_outcome(last_result)
+
+
+def _add_demand_in_worker(
+    _state: WorkerState, plan: Plan, demand: DemandRows, added_demand: DemandRows, settings: PlannerSettings
+) -> Plan:
+    cluster = _VirtualCluster(plan, demand, settings)
+    cluster.engine.update_demand(*added_demand)
+    cluster.run_until_settled(full_plan_count=0)
+    return cluster.engine.plan
 
 
 def _estimate_in_worker(
-    _state: WorkerState, change: Change, plan: Plan, demand: DemandRows, settings: PlannerSettings, full_plan_count: int
-) -> tuple[Outcome, Plan]:
-    os.nice(_NICENESS)
-    result = _plan_until_settled(plan, demand, change, settings, full_plan_count)
-    return _describe_outcome(result), result.plan
-
-
-def _plan_until_settled(
-    plan: Plan, demand: DemandRows, change: Change, settings: PlannerSettings, full_plan_count: int
-) -> PlanResult:
-    """Run the engine in virtual time, with nodes that acknowledge every epoch at once."""
-    from relaytree.planning.engine import PlanningEngine  # It loads numba, which would delay a replica's start.
-
-    engine, now_s = PlanningEngine(plan, settings), time.time()
-    engine.update_demand(*demand)
-    engine.acknowledge_epoch(plan.epoch)
-    engine.compute_plan(now_s)
-    if change.topology is not None:
-        engine.set_topology(change.topology)
+    _state: WorkerState, plan: Plan, demand: DemandRows, change: Change, settings: PlannerSettings
+) -> _Estimate:
+    cluster, old_topology = _VirtualCluster(plan, demand, settings), compute_target_topology(plan)
+    cluster.apply_change(change)
+    outcome = cluster.run_until_settled(_FULL_PLAN_COUNT)
+    settled_plan, unchanged_outcomes = cluster.engine.plan, []
     if change.added_demand is not None:
-        engine.update_demand(*change.added_demand)
-    end_time_s = now_s + _JOIN_DURATION_S
-    while full_plan_count > 0 or engine.get_deadline_s() <= end_time_s:
-        engine.acknowledge_epoch(engine.plan.epoch)
-        now_s = max(now_s, engine.get_deadline_s())
-        result = engine.compute_plan(now_s)
-        full_plan_count -= result is not None and result.statistics.is_full
-    engine.acknowledge_epoch(engine.plan.epoch)
-    engine.request_epoch()
-    result = engine.compute_plan(now_s)
-    assert result is not None, "a requested epoch is due at once"
-    return result
+        cluster.engine.update_demand(*change.added_demand)
+        cluster.run_until_settled(full_plan_count=0)
+    if _is_at_least_as_capable(old_topology, settled_plan.topology):
+        bill = compute_bill(old_topology, settled_plan.links)
+        unchanged_outcomes.append(msgspec.structs.replace(outcome, bill=bill))
+    if change != Change():
+        reverted = _VirtualCluster(settled_plan, demand, dataclasses.replace(settings, max_moved_fraction=0))
+        topology = change.topology and merge_topology(settled_plan.topology, old_topology)
+        reverted.apply_change(Change(topology, plan.directives))
+        unchanged_outcomes.append(reverted.run_until_settled(full_plan_count=1))
+    return _Estimate(outcome, cluster.engine.plan, unchanged_outcomes, cluster.enforced_refusals)
+
+
+def _is_at_least_as_capable(topology: Topology, other: Topology) -> bool:
+    """Return whether the reservations of any plan for `other` fit `topology`, and carry its channels."""
+    trunks = {trunk.sites: trunk for trunk in topology.trunks}
+    return (
+        topology.channels == other.channels[: len(topology.channels)]
+        and [site.local_delay_ms for site in topology.sites] == [site.local_delay_ms for site in other.sites]
+        and [node.is_removed for node in topology.nodes] == [node.is_removed for node in other.nodes]
+        and all(node.egress_mbps >= each.egress_mbps for node, each in zip(topology.nodes, other.nodes, strict=True))
+        and all(
+            (trunk := trunks.get(each.sites))
+            and trunk.capacity_mbps >= each.capacity_mbps
+            and trunk.delay_ms <= each.delay_ms
+            for each in other.trunks
+        )
+    )
 
 
 def _describe_outcome(result: PlanResult) -> Outcome:
     bill = compute_bill(result.plan.topology, result.plan.links)
     return Outcome(bill, len(result.plan.refusals), int(result.statistics.unprotected_pair_count))
+
+
+def _create_preview(plan: Plan, demand: DemandRows, baseline: Outcome, changed: _Estimate) -> Preview:
+    topology, keys = changed.plan.topology, compute_pair_keys(demand.edges, demand.channels)
+    outcomes = [each for each in changed.unchanged_outcomes if each.refused_pair_count <= baseline.refused_pair_count]
+    bill = min((each.bill for each in (baseline, *outcomes)), key=lambda bill: bill.total)
+    refusals, is_refused = select_rows(changed.enforced_refusals, keys)
+    is_removed = np.array([channel.is_removed for channel in topology.channels], np.bool_)[demand.channels]
+    is_removed |= np.array([node.is_removed for node in topology.nodes], np.bool_)[demand.edges]
+    rows = np.flatnonzero((is_refused | is_removed) & ~select_rows(plan.refusals, keys)[1])
+    pairs = []
+    for row in rows[np.argsort(-demand.viewer_counts[rows], kind="stable")[:_MAX_LISTED_PAIR_COUNT]]:
+        refusal = Refusal("unreachable", "the channel or the edge is removed")
+        if is_refused[row]:
+            refusal = describe_refusal(topology, *refusals[row].tolist())
+        names = topology.channels[demand.channels[row]].name, topology.nodes[demand.edges[row]].name
+        pairs.append(EndedPair(*names, int(demand.viewer_counts[row]), refusal.reason, refusal.message))
+    before = msgspec.structs.replace(baseline, bill=bill)
+    return Preview(before, changed.outcome, int(demand.viewer_counts[rows].sum()), len(rows), pairs)

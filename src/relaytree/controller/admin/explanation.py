@@ -37,9 +37,13 @@ class Explanation(msgspec.Struct, frozen=True):
     path: list[Hop]  # From the origin; empty if the pair is refused.
     backup_path: list[Hop]
     refusal: PairRefusal | None
+    origin: str  # The active one.
+    has_publisher: bool
 
 
-def explain_pair(plan: Plan, channel: int, edge: int, viewer_count: int, epoch: int) -> Explanation:
+def explain_pair(
+    plan: Plan, channel: int, edge: int, viewer_count: int, epoch: int, has_publisher: bool
+) -> Explanation:
     """`plan` is the saved `epoch`, or an estimate that started from it."""
     topology, refusal = plan.topology, None
     rows, is_refused = select_rows(plan.refusals, compute_pair_keys(np.array([edge]), np.array([channel])))
@@ -59,6 +63,8 @@ def explain_pair(plan: Plan, channel: int, edge: int, viewer_count: int, epoch: 
         path=path,
         backup_path=[] if refusal else _trace_path(plan, channel, edge, is_backup=True),
         refusal=refusal,
+        origin=topology.nodes[plan.get_active_origin(channel)].name,
+        has_publisher=has_publisher,
     )
 
 
@@ -70,7 +76,7 @@ def _trace_path(plan: Plan, channel: int, edge: int, is_backup: bool) -> list[Ho
     hops: list[Hop] = []
     queue_delays_ms = []
     node = edge
-    while node != topology.channels[channel].origin:
+    while node != plan.get_active_origin(channel):
         if parents[node] == NO_NODE or len(hops) > len(parents):
             return []
         rows, is_reserved = select_rows(plan.links, compute_pair_keys(np.array([parents[node]]), np.array([node])))

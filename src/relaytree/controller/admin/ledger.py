@@ -13,7 +13,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.plan import Plan, Table, compute_table_keys, find_keys
+from relaytree.model.plan import Plan, Table, compute_pair_keys, compute_table_keys, find_keys
+from relaytree.model.plan_delta import select_rows
 from relaytree.planning.bill import LOCAL, LinkPricing
 
 INTERVAL_S = 60
@@ -21,6 +22,7 @@ MAX_INTERVAL_COUNT = 35 * 24 * 60
 MAX_MONTH_COUNT = 3
 
 LINK_USAGE_DTYPE = np.dtype([("source", "<u2"), ("target", "<u2"), ("kbps_s", "<f8"), ("cost_s", "<f8")])
+TRUNK_PEAK_DTYPE = np.dtype([("source_site", "<u2"), ("target_site", "<u2"), ("peak_kbps", "<f8")])
 INTERVAL_DTYPE = np.dtype(
     [
         ("start_s", "<i8"),
@@ -37,6 +39,7 @@ class Month:
     duration_s: float = 0.0
     links: Table = field(default_factory=lambda: np.empty(0, LINK_USAGE_DTYPE))
     channel_costs_s: NDArray[np.float64] = field(default_factory=lambda: np.empty(0))
+    trunk_peaks: Table = field(default_factory=lambda: np.empty(0, TRUNK_PEAK_DTYPE))
 
 
 class _EncodedLedger(msgspec.Struct, frozen=True, array_like=True):
@@ -44,6 +47,7 @@ class _EncodedLedger(msgspec.Struct, frozen=True, array_like=True):
     channel_shares: bytes
     intervals: bytes
     months: dict[str, tuple[float, bytes, bytes]]
+    trunk_peaks: dict[str, bytes] = {}  # By month.
 
 
 class Ledger:
@@ -77,6 +81,7 @@ class Ledger:
             end_s = min(time_s, next_month.timestamp())
             month = self.months[f"{start:%Y-%m}"] = self.months.pop(f"{start:%Y-%m}", Month())
             self._charge_month(month, end_s - self.time_s, plan, costs)
+            _update_trunk_peaks(month, plan, pricing.node_sites)
             self.time_s = end_s
         self.months = dict(list(self.months.items())[-MAX_MONTH_COUNT:])
 
@@ -85,7 +90,8 @@ class Ledger:
             name: (month.duration_s, month.links.tobytes(), month.channel_costs_s.tobytes())
             for name, month in self.months.items()
         }
-        encoded = _EncodedLedger(self.time_s, self.channel_shares.tobytes(), self.intervals.tobytes(), months)
+        peaks = {name: month.trunk_peaks.tobytes() for name, month in self.months.items()}
+        encoded = _EncodedLedger(self.time_s, self.channel_shares.tobytes(), self.intervals.tobytes(), months, peaks)
         return msgspec.msgpack.encode(encoded)
 
     @classmethod
@@ -97,6 +103,8 @@ class Ledger:
             name: Month(duration_s, np.frombuffer(links, LINK_USAGE_DTYPE).copy(), np.frombuffer(costs_s).copy())
             for name, (duration_s, links, costs_s) in encoded.months.items()
         }
+        for name, peaks in encoded.trunk_peaks.items():
+            ledger.months[name].trunk_peaks = np.frombuffer(peaks, TRUNK_PEAK_DTYPE).copy()
         return ledger
 
     def _charge_intervals(self, start_s: float, end_s: float, epoch: int, category_costs: NDArray[Any]) -> None:
@@ -116,16 +124,28 @@ class Ledger:
             self.intervals = np.insert(self.intervals, positions[~is_known], rows[~is_known])[-MAX_INTERVAL_COUNT:]
 
     def _charge_month(self, month: Month, duration_s: float, plan: Plan, costs: NDArray[np.float64]) -> None:
-        positions, is_known = find_keys(compute_table_keys(month.links), compute_table_keys(plan.links))
-        is_new = ~is_known
-        if is_new.any():
-            new_rows = np.zeros(is_new.sum(), LINK_USAGE_DTYPE)
-            new_rows["source"], new_rows["target"] = plan.links["source"][is_new], plan.links["target"][is_new]
-            month.links = np.insert(month.links, positions[is_new], new_rows)
-            positions += np.cumsum(is_new) - is_new
+        month.links, positions = _insert_missing_rows(month.links, compute_table_keys(plan.links))
         month.duration_s += duration_s
         month.links["kbps_s"][positions] += plan.links["reserved_kbps"] * duration_s
         month.links["cost_s"][positions] += costs * duration_s
         added_channel_count = len(plan.topology.channels) - len(month.channel_costs_s)
         month.channel_costs_s = np.pad(month.channel_costs_s, (0, added_channel_count))
         month.channel_costs_s[: len(self.channel_shares)] += self.channel_shares * (costs.sum() * duration_s)
+
+
+def _update_trunk_peaks(month: Month, plan: Plan, node_sites: NDArray[np.intp]) -> None:
+    site_count, links = len(plan.topology.sites), plan.links
+    cells = node_sites[links["source"]] * site_count + node_sites[links["target"]]
+    rates_kbps = np.bincount(cells, links["reserved_kbps"])
+    cells = np.flatnonzero(rates_kbps)
+    month.trunk_peaks, rows = _insert_missing_rows(month.trunk_peaks, compute_pair_keys(*np.divmod(cells, site_count)))
+    month.trunk_peaks["peak_kbps"][rows] = np.maximum(month.trunk_peaks["peak_kbps"][rows], rates_kbps[cells])
+
+
+def _insert_missing_rows(table: Table, keys: NDArray[np.uint32]) -> tuple[Table, NDArray[np.intp]]:
+    """Return `table` with a row for each of the sorted `keys`, and the positions of those rows."""
+    positions, is_known = find_keys(compute_table_keys(table), keys)
+    if is_known.all():
+        return table, positions
+    new_rows, _ = select_rows(table[:0], keys[~is_known])
+    return np.insert(table, positions[~is_known], new_rows), positions + np.cumsum(~is_known) - ~is_known

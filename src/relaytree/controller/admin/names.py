@@ -19,8 +19,12 @@ def find_channel(topology: Topology, name: str) -> int:
     return _find_present("channel", topology.channels, name)
 
 
+def find_node(topology: Topology, name: str) -> int:
+    return _find_present("node", topology.nodes, name)
+
+
 def find_edge(topology: Topology, name: str) -> int:
-    index = _find_present("node", topology.nodes, name)
+    index = find_node(topology, name)
     if topology.nodes[index].role != "edge":
         raise InputError(f"node {name!r} has role {topology.nodes[index].role!r}; expected an edge")
     return index

@@ -1,8 +1,10 @@
 """The operator's HTTP calls. Only the leader answers them; docs/operations.md is the reference."""
 
 import asyncio
+import math
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -13,10 +15,12 @@ from relaytree.consensus.service import ReplicaService
 from relaytree.controller.admin import credentials, drains, events, names, topology_changes
 from relaytree.controller.admin.bill_report import create_bill_report, encode_bill_report, parse_bill_query
 from relaytree.controller.admin.billed_log import BilledLog
+from relaytree.controller.admin.change_log import log_change, log_failed_change
 from relaytree.controller.admin.cluster_status import create_cluster_status
 from relaytree.controller.admin.estimates import Change, Preview, estimate_change, estimate_plan
 from relaytree.controller.admin.explanation import explain_pair
 from relaytree.controller.admin.export import create_scenario_archive
+from relaytree.controller.admin.health import HealthMonitor, find_published_channels
 from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.planner.report_table import DemandRows
@@ -28,11 +32,14 @@ from relaytree.model.plan import Plan
 from relaytree.model.refusal import describe_refusal
 from relaytree.model.topology import Topology
 from relaytree.planning.settings import PlannerSettings
+from relaytree.planning.topology_transition import compute_target_topology, list_exceeded_resources
 from relaytree.runtime.authorization import list_initial_credentials
 from relaytree.runtime.config import ClusterConfig
 from relaytree.runtime.http import HttpError, HttpServer, create_json_response, read_json_body
 
 MAX_TOPOLOGY_BODY_BYTES = 64 << 20
+# `apply` waits this long for the nodes to release the capacity that it takes away.
+RELEASE_TIMEOUT_S, RELEASE_POLL_INTERVAL_S = 15.0, 0.05
 
 
 class AdminApi:
@@ -43,7 +50,9 @@ class AdminApi:
         replica: PlannerReplica,
         billed_log: BilledLog,
         service: ReplicaService,
+        health_monitor: HealthMonitor,
     ) -> None:
+        self._health_monitor = health_monitor
         self._config, self._settings = config, settings
         self._replica, self._billed_log, self._service = replica, billed_log, service
         self._change_lock, self._estimate_lock = asyncio.Lock(), asyncio.Lock()
@@ -66,7 +75,7 @@ class AdminApi:
             ("GET", "/v1/export", self._get_export),
             ("GET", "/v1/backup", self._get_backup),
         ):
-            server.add_route(method, path, "admin", handler)
+            server.add_route(method, path, "admin", handler if method == "GET" else partial(_handle_change, handler))
 
     async def _get_confirmed_plan(self) -> Plan:
         """Return the saved plan, once a majority has confirmed that this replica still leads."""
@@ -82,7 +91,9 @@ class AdminApi:
         plan = await self._get_confirmed_plan()
         return plan, await get_live_demand(self._replica, plan.topology)
 
-    async def _save_change(self, create_change: Callable[[Plan], tuple[Topology, Directives]]) -> int:
+    async def _save_change(
+        self, request: web.Request, create_change: Callable[[Plan], tuple[Topology, Directives]], **log_fields: object
+    ) -> int:
         """Save what `create_change` derives from the latest plan as one epoch, and return its number."""
 
         async def save_exclusively() -> int:
@@ -90,10 +101,21 @@ class AdminApi:
                 plan = await self._get_confirmed_plan()
                 topology, directives = create_change(plan)
                 new_topology = None if topology is plan.topology else topology
-                return await self._replica.planning.submit_change(_set_engine_inputs, new_topology, directives)
+                epoch = await self._replica.planning.submit_change(_set_engine_inputs, new_topology, directives)
+            log_change(request, "saved", epoch=epoch, **msgspec.to_builtins(log_fields))
+            return epoch
+
+        def log_failure(task: asyncio.Task[int]) -> None:
+            if not task.cancelled() and (error := task.exception()):
+                log_change(request, "unconfirmed", error=str(error))
 
         # If the client disconnects, the next change must still wait until this one is in the saved plan.
-        return await asyncio.shield(save_exclusively())
+        task = asyncio.create_task(save_exclusively())
+        try:
+            return await asyncio.shield(task)
+        except asyncio.CancelledError:
+            task.add_done_callback(log_failure)
+            raise
 
     async def _estimate_change(self, plan: Plan, demand: DemandRows, change: Change) -> tuple[Preview, Plan]:
         async with self._estimate_lock:
@@ -101,75 +123,100 @@ class AdminApi:
 
     async def _get_cluster_status(self, _request: web.Request) -> web.Response:
         plan, demand = await self._get_plan_and_demand()
-        pair_count = len(demand.channels)
-        return create_json_response(create_cluster_status(plan, self._replica, self._service.get_status(), pair_count))
+        log_status, health = self._service.get_status(), self._health_monitor.evaluate_health()
+        return create_json_response(
+            create_cluster_status(plan, self._replica, log_status, len(demand.channels), health)
+        )
 
     async def _get_explanation(self, request: web.Request) -> web.Response:
         plan, demand = await self._get_plan_and_demand()
         channel = names.find_channel(plan.topology, request.query.get("channel", ""))
         edge = names.find_edge(plan.topology, request.query.get("edge", ""))
         viewer_count = int(demand.viewer_counts[(demand.channels == channel) & (demand.edges == edge)].sum())
-        explanation = explain_pair(plan, channel, edge, viewer_count, plan.epoch)
+        has_publisher = channel in find_published_channels(plan, self._replica.get_reports())
+        explanation = explain_pair(plan, channel, edge, viewer_count, plan.epoch, has_publisher)
         # The route of a pair without viewers says nothing about the capacity that a viewer would find on it.
         if explanation.refusal is None and not (explanation.path and viewer_count):
-            change = Change(added_demand=_create_first_viewers(demand, channel, [edge]))
+            added_demand = _create_first_viewers(demand, channel, [edge])
             async with self._estimate_lock:
-                estimated_plan = await estimate_plan(plan, demand, change, self._settings)
-            explanation = explain_pair(estimated_plan, channel, edge, viewer_count, plan.epoch)
+                estimated_plan = await estimate_plan(plan, demand, added_demand, self._settings)
+            explanation = explain_pair(estimated_plan, channel, edge, viewer_count, plan.epoch, has_publisher)
         return create_json_response(explanation)
 
     async def _handle_drain(self, request: web.Request) -> web.Response:
         text = request.match_info["target"]
-        target = drains.parse_target((await self._get_confirmed_plan()).topology, text)
+        plan = await self._get_confirmed_plan()
+        target = drains.parse_target(plan.topology, text)
+        if request.method == "PUT":
+            drains.check_backup_origins(plan, target)
         if request.method != "GET":
             update_directives = target.add_to if request.method == "PUT" else target.remove_from
-            await self._save_change(lambda plan: (plan.topology, update_directives(plan.directives)))
+            await self._save_change(request, lambda plan: (plan.topology, update_directives(plan.directives)))
             self._rerouted_epochs.clear()
         plan, demand = await self._get_plan_and_demand()
         is_drained = target.add_to(plan.directives) == plan.directives
-        dependent_sites = await asyncio.to_thread(drains.find_dependent_sites, plan, target) if is_drained else []
-        if is_drained and not dependent_sites:
-            rerouted_epoch = self._rerouted_epochs.setdefault(target, plan.epoch)
-            reports = self._replica.get_reports()
-            obstacle = await asyncio.to_thread(drains.describe_remaining_traffic, plan, target, reports, rerouted_epoch)
-        else:
-            self._rerouted_epochs.pop(target, None)
-            site_names = ", ".join(plan.topology.sites[site].name for site in dependent_sites)
-            obstacle = f"routes into {site_names} have no alternative to it" if is_drained else "it is in service"
+        obstacle, has_no_alternative = (
+            await self._find_obstacle(plan, target) if is_drained else ("it is in service", False)
+        )
         status = drains.DrainStatus(
             target=text,
             epoch=plan.epoch,
             is_drained=is_drained,
             is_safe_to_stop=obstacle is None,
-            has_no_alternative=bool(dependent_sites),
+            has_no_alternative=has_no_alternative,
             message=f"{text} is safe to stop" if obstacle is None else f"{text} is not safe to stop: {obstacle}",
             viewer_count=int(demand.viewer_counts[np.isin(demand.edges, list(target.nodes))].sum()),
         )
         return create_json_response(status)
+
+    async def _find_obstacle(self, plan: Plan, target: drains.DrainTarget) -> tuple[str | None, bool]:
+        """Return why the drained `target` is not safe to stop, and whether nothing can replace it."""
+        reports = self._replica.get_reports()
+        if origins := [node for node in target.nodes if plan.topology.nodes[node].role == "origin"]:
+            return drains.describe_remaining_channels(plan, origins[0], reports)
+        if dependent_sites := await asyncio.to_thread(drains.find_dependent_sites, plan, target):
+            self._rerouted_epochs.pop(target, None)
+            site_names = ", ".join(plan.topology.sites[site].name for site in dependent_sites)
+            return f"routes into {site_names} have no alternative to it", True
+        epoch = self._rerouted_epochs.setdefault(target, plan.epoch)
+        return await asyncio.to_thread(drains.describe_remaining_traffic, plan, target, reports, epoch), False
 
     async def _put_topology(self, request: web.Request) -> web.Response:
         is_dry_run = _parse_dry_run(request)
         large_request = request.clone(client_max_size=MAX_TOPOLOGY_BODY_BYTES)
         files = await read_json_body(large_request, dict[topology_changes.FileName, str])
         base = await self._get_confirmed_plan()
+        current = compute_target_topology(base)
         requested = await asyncio.to_thread(topology_changes.parse_topology, files)
-        topology = await asyncio.to_thread(topology_changes.merge_topology, base.topology, requested)
+        topology = await asyncio.to_thread(topology_changes.merge_topology, current, requested)
         reserved_names = {endpoint.name for endpoint in (*self._config.planners, *self._config.frontends)}
         if conflicts := reserved_names & {node.name for node in topology.nodes}:
             raise InputError(f"node name {min(conflicts)!r} belongs to a planner or frontend")
-        differences = await asyncio.to_thread(topology_changes.list_differences, base.topology, topology)
+        differences = await asyncio.to_thread(topology_changes.list_differences, current, topology)
         preview = epoch = None
 
         def create_change(plan: Plan) -> tuple[Topology, Directives]:
-            if plan.topology != base.topology:
+            if compute_target_topology(plan) != current:
                 raise OperationError(f"another change of the topology was saved after epoch {base.epoch}; try again")
             return topology, topology_changes.prune_directives(plan.directives, topology)
 
         if differences:
             demand = await get_live_demand(self._replica, base.topology)
-            preview, _ = await self._estimate_change(base, demand, Change(topology))
-            epoch = None if is_dry_run else await self._save_change(create_change)
-        return create_json_response({"epoch": epoch, "changes": differences, "preview": preview, "topology": topology})
+            preview, _ = await self._estimate_change(base, demand, Change(*create_change(base)))
+            epoch = None if is_dry_run else await self._save_change(request, create_change, changes=differences)
+        result = {"epoch": epoch, "changes": differences, "preview": preview, "topology": topology}
+        return create_json_response(
+            result | {"unreleased_resources": [] if is_dry_run else await self._wait_for_release()}
+        )
+
+    async def _wait_for_release(self) -> list[str]:
+        """Wait until an epoch has the applied topology. After `RELEASE_TIMEOUT_S`, return what prevents that."""
+        deadline_s = time.monotonic() + RELEASE_TIMEOUT_S
+        while (plan := self._replica.saved.plan) is not None and plan.directives.capacity_change is not None:
+            if time.monotonic() > deadline_s:
+                return list_exceeded_resources(compute_target_topology(plan), plan.links)
+            await asyncio.sleep(RELEASE_POLL_INTERVAL_S)
+        return []
 
     async def _list_events(self, _request: web.Request) -> web.Response:
         plan = await self._get_confirmed_plan()
@@ -183,13 +230,17 @@ class AdminApi:
         base, demand = await self._get_plan_and_demand()
         topology, epoch = base.topology, None
         event = events.create_event(topology, request.match_info["name"], body, time.time())
-        change = Change(added_demand=_create_first_viewers(demand, event.channel, list(event.edges)))
+        running_event = msgspec.structs.replace(event, start_time_s=-math.inf, end_time_s=math.inf)
+        directives = events.add_event(base.directives, running_event, time.time())
+        change = Change(None, directives, _create_first_viewers(demand, event.channel, list(event.edges)))
         preview, estimated_plan = await self._estimate_change(base, demand, change)
         refusals = estimated_plan.refusals
         refusals = refusals[(refusals["channel"] == event.channel) & np.isin(refusals["edge"], event.edges)]
         if not is_dry_run:
             epoch = await self._save_change(
-                lambda plan: (plan.topology, events.add_event(plan.directives, event, time.time()))
+                request,
+                lambda plan: (plan.topology, events.add_event(plan.directives, event, time.time())),
+                audience=body,
             )
         result = {
             "epoch": epoch,
@@ -202,7 +253,9 @@ class AdminApi:
 
     async def _delete_event(self, request: web.Request) -> web.Response:
         name = request.match_info["name"]
-        epoch = await self._save_change(lambda plan: (plan.topology, events.remove_event(plan.directives, name)))
+        epoch = await self._save_change(
+            request, lambda plan: (plan.topology, events.remove_event(plan.directives, name))
+        )
         return create_json_response({"epoch": epoch})
 
     def _get_credentials(self, plan: Plan) -> tuple[Credential, ...]:
@@ -220,7 +273,7 @@ class AdminApi:
             rotated = credentials.rotate_credential(self._get_credentials(plan), kind, rotation, time.time())
             return plan.topology, msgspec.structs.replace(plan.directives, credentials=rotated)
 
-        return create_json_response({"epoch": await self._save_change(create_change)})
+        return create_json_response({"epoch": await self._save_change(request, create_change)})
 
     async def _get_bill(self, request: web.Request) -> web.Response:
         query = parse_bill_query(dict(request.query))
@@ -239,6 +292,13 @@ class AdminApi:
         await self._get_confirmed_plan()
         backup = await asyncio.to_thread(encode_backup, self._config.cluster_id, self._service.get_saved_log())
         return web.Response(body=backup, content_type="application/octet-stream")
+
+
+async def _handle_change(
+    handler: Callable[[web.Request], Awaitable[web.Response]], request: web.Request
+) -> web.Response:
+    with log_failed_change(request):
+        return await handler(request)
 
 
 def _set_engine_inputs(state: WorkerState, topology: Topology | None, directives: Directives) -> None:

@@ -53,7 +53,14 @@ def merge_topology(current: Topology, requested: Topology) -> Topology:
     removed_nodes = [replace(node, is_removed=True) for node in current.nodes]
     nodes = _merge_by_name(removed_nodes, requested_nodes, "nodes", MAX_NODE_COUNT)
     node_indexes = _map_indexes(requested.nodes, nodes)
-    requested_channels = [replace(channel, origin=node_indexes[channel.origin]) for channel in requested.channels]
+    requested_channels = [
+        replace(
+            channel,
+            origin=node_indexes[channel.origin],
+            backup_origin=None if channel.backup_origin is None else node_indexes[channel.backup_origin],
+        )
+        for channel in requested.channels
+    ]
     removed_channels = [replace(channel, is_removed=True) for channel in current.channels]
     channels = _merge_by_name(removed_channels, requested_channels, "channels", MAX_CHANNEL_COUNT)
     trunks = [
@@ -75,7 +82,10 @@ def list_differences(current: Topology, merged: Topology) -> list[Difference]:
         if old is None or new is None:
             differences.append(Difference("add" if old is None else "remove", *key))
         elif old != new:
-            fields = ((field, getattr(old, field), getattr(new, field)) for field in old.__struct_fields__)
+            fields = (
+                (field, _get_field_value(merged, old, field), _get_field_value(merged, new, field))
+                for field in old.__struct_fields__
+            )
             details = ", ".join(f"{field} {before} -> {after}" for field, before, after in fields if before != after)
             differences.append(Difference("change", *key, details))
     return differences
@@ -89,6 +99,11 @@ def prune_directives(directives: Directives, topology: Topology) -> Directives:
         drained_trunks=directives.drained_trunks & {trunk.sites for trunk in topology.trunks},
         events=tuple(event for event in directives.events if not topology.channels[event.channel].is_removed),
     )
+
+
+def _get_field_value(topology: Topology, item: msgspec.Struct, field: str) -> object:
+    value = getattr(item, field)
+    return topology.nodes[value].name if field in ("origin", "backup_origin") and value is not None else value
 
 
 def _merge_by_name(old_items: Sequence[Item], new_items: Sequence[Item], kind: str, limit: int) -> tuple[Item, ...]:
@@ -108,11 +123,6 @@ def _check_immutable_fields(current: Topology, merged: Topology) -> None:
         if (old_node.site, old_node.role) != (node.site, node.role):
             identity = f"role {old_node.role!r} in site {current.sites[old_node.site].name!r}"
             raise InputError(f"node {node.name!r} has {identity}, which cannot change; add it under a new name")
-    for old_channel, channel in zip(current.channels, merged.channels, strict=False):
-        # Another origin's sequence numbers could be lower than those that viewers have seen.
-        if old_channel.origin != channel.origin:
-            origin = current.nodes[old_channel.origin].name
-            raise InputError(f"channel {channel.name!r} has origin {origin!r}, which cannot change; use a new name")
     names_by_address: dict[str | None, str] = {}
     for node in merged.nodes:
         if not node.is_removed and (name := names_by_address.setdefault(node.address, node.name)) != node.name:

@@ -6,22 +6,26 @@ import math
 import os
 import secrets
 import time
+from collections.abc import Mapping
 
 import numpy as np
 from aiohttp import web
 
 from relaytree.consensus.service import ReplicaService
+from relaytree.controller.admin.explanation import explain_pair
+from relaytree.controller.admin.health import SAMPLE_INTERVAL_S, HealthMonitor, find_published_channels
 from relaytree.controller.admin.live_demand import get_live_demand
-from relaytree.controller.admin.names import find_channel
+from relaytree.controller.admin.names import find_channel, find_edge, list_edges
 from relaytree.controller.dashboard import view
-from relaytree.controller.dashboard.history import SAMPLE_INTERVAL_S, History
+from relaytree.controller.dashboard.history import History
 from relaytree.controller.planner.replica import RECOVERING_MESSAGE, PlannerReplica
 from relaytree.controller.planner.report_table import DemandRows
 from relaytree.controller.planner.worker import WorkerState
 from relaytree.controller.planner.worker_process import WorkerError, start_worker
+from relaytree.model.errors import InputError
 from relaytree.model.plan import Plan
 from relaytree.model.topology import Topology
-from relaytree.pages.panels import Panel
+from relaytree.pages.panels import Figure, Figures, Panel
 from relaytree.pages.rendering import render_template
 from relaytree.runtime.http import HttpError, HttpServer
 
@@ -34,8 +38,8 @@ _CONTENT_SECURITY_POLICY = "default-src 'none'; connect-src 'self'; img-src data
 
 
 class Dashboard:
-    def __init__(self, replica: PlannerReplica, service: ReplicaService) -> None:
-        self._replica, self._service = replica, service
+    def __init__(self, replica: PlannerReplica, service: ReplicaService, health_monitor: HealthMonitor) -> None:
+        self._replica, self._service, self._health_monitor = replica, service, health_monitor
         self._history = History()
         self._lower_bound: float | None = None
         self._request_time_s = -math.inf
@@ -58,8 +62,8 @@ class Dashboard:
     def _record_sample(self) -> None:
         saved = self._replica.saved
         if saved.plan is not None:
-            leader_name, counts = self._service.get_status().leader_name, self._replica.delay_frame_counts
-            self._history.record_sample(saved.plan, saved.statistics, leader_name, counts, self._lower_bound)
+            leader_name, delays = self._service.get_status().leader_name, self._health_monitor.delays
+            self._history.record_sample(saved.plan, saved.statistics, leader_name, delays, self._lower_bound)
 
     async def _update_lower_bound(self) -> None:
         while True:
@@ -96,14 +100,16 @@ class Dashboard:
             return self._traffic
 
     async def _get_page(self, request: web.Request) -> web.Response:
-        nonce = secrets.token_urlsafe()
+        nonce, topology = secrets.token_urlsafe(), self._get_plan().topology
         page = render_template(
             "dashboard.html",
             title="relaytree",
             panels=[],
             nonce=nonce,
             channel_name=request.query.get("channel", ""),
-            channel_names=[channel.name for channel in self._get_plan().topology.channels if not channel.is_removed],
+            channel_names=[channel.name for channel in topology.channels if not channel.is_removed],
+            edge_name=request.query.get("edge", ""),
+            edge_names=[topology.nodes[edge].name for edge in list_edges(topology)],
         )
         policy = f"{_CONTENT_SECURITY_POLICY}; script-src 'nonce-{nonce}'"
         # The page's URL contains the token.
@@ -115,16 +121,31 @@ class Dashboard:
         self._request_time_s = time.monotonic()
         if not self._history.samples:
             self._record_sample()
-        topology, leader_name = traffic.plan.topology, self._service.get_status().leader_name
+        health, leader_name = self._health_monitor.evaluate_health(), self._service.get_status().leader_name
         unprotected_pair_count = statistics.unprotected_pair_count if statistics else 0
-        panels: list[Panel] = [view.create_status_panel(traffic, self._history, leader_name, unprotected_pair_count)]
-        if channel_name := request.query.get("channel"):
-            panels.append(view.create_map(traffic, find_channel(topology, channel_name)))
-        elif topology.channels:
-            panels.append(view.create_map(traffic, int(np.argmax(traffic.viewer_counts.sum(axis=0)))))
+        status_panel = view.create_status_panel(traffic, self._history, leader_name, unprotected_pair_count, health)
+        panels = [view.create_state_panel(health), status_panel, *self._create_channel_panels(traffic, request.query)]
         panels += view.create_trend_panels(self._history)
         panels += [view.create_trunk_panel(traffic), *view.create_log_panels(traffic.plan, self._history)]
         return web.Response(text=render_template("panels.html", panels=panels), content_type="text/html")
+
+    def _create_channel_panels(self, traffic: view.SiteTraffic, query: Mapping[str, str]) -> list[Panel]:
+        """Return the map and the path of the selected channel. An unknown name replaces only these with a message."""
+        plan, demand = traffic.plan, traffic.demand
+        if not plan.topology.channels:
+            return []
+        try:
+            channel = int(np.argmax(traffic.viewer_counts.sum(axis=0)))
+            channel = find_channel(plan.topology, query["channel"]) if query.get("channel") else channel
+            edge = find_edge(plan.topology, query["edge"]) if query.get("edge") else None
+        except InputError as error:
+            return [Figures([Figure("Selection", str(error), is_alarming=True)])]
+        if edge is None:
+            return [view.create_map(traffic, channel)]
+        viewer_count = int(demand.viewer_counts[(demand.channels == channel) & (demand.edges == edge)].sum())
+        has_publisher = channel in find_published_channels(plan, self._replica.get_reports())
+        explanation = explain_pair(plan, channel, edge, viewer_count, plan.epoch, has_publisher)
+        return [view.create_path_panel(explanation), view.create_map(traffic, channel)]
 
 
 def _compute_lower_bound(_state: WorkerState, topology: Topology, demand: DemandRows) -> float:

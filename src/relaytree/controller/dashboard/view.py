@@ -6,12 +6,15 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.controller.admin.explanation import Explanation
+from relaytree.controller.admin.health import Health, ProblemKind
 from relaytree.controller.dashboard.history import History
 from relaytree.controller.planner.report_table import DemandRows
 from relaytree.model.node_plan import NO_NODE, PRIMARY_SOURCE
 from relaytree.model.plan import Plan
 from relaytree.model.refusal import describe_refusal
 from relaytree.pages.panels import (
+    Banner,
     BarChart,
     Figure,
     Figures,
@@ -32,7 +35,7 @@ class SiteTraffic:
 
     def __init__(self, plan: Plan, demand: DemandRows) -> None:
         topology, (site_count, channel_count) = plan.topology, plan.routes.shape[:2]
-        self.plan = plan
+        self.plan, self.demand = plan, demand
         self.node_sites = np.array([node.site for node in topology.nodes])
         pair_keys = self.node_sites[demand.edges] * channel_count + demand.channels
         viewer_counts = np.bincount(pair_keys, demand.viewer_counts, site_count * channel_count)
@@ -65,9 +68,34 @@ class SiteTraffic:
         return sums_kbps.reshape(site_count, site_count) / 1000
 
 
+def create_state_panel(health: Health) -> Banner:
+    rows = [(f"{each.start_time:%Y-%m-%d %H:%M:%S}", each.message, each.viewer_count) for each in health.problems]
+    return Banner(health.state, ["since, UTC", "problem", "viewers affected"], rows)
+
+
+def create_path_panel(explanation: Explanation) -> Table:
+    if explanation.refusal is not None:
+        summary = f"refused, {explanation.refusal.message}"
+    elif not explanation.path:
+        summary = "no path is reserved"
+    else:
+        summary = (
+            f"{explanation.viewer_count:,} viewers, {explanation.delay_ms:.0f} of {explanation.delay_bound_ms:g} ms"
+        )
+    summary += "" if explanation.has_publisher else f"; no publisher at {explanation.origin}"
+    rows = [
+        (plane, hop.source, hop.target, hop.delay_ms, hop.reserved_mbps)
+        for plane, path in (("primary", explanation.path), ("backup", explanation.backup_path))
+        for hop in path
+    ]
+    title = f"Path of {explanation.channel} to {explanation.edge}: {summary}"
+    return Table(title, ["path", "source", "target", "delay, ms", "link, Mbit/s"], rows, is_wide=True)
+
+
 def create_status_panel(
-    traffic: SiteTraffic, history: History, leader_name: str | None, unprotected_pair_count: int
+    traffic: SiteTraffic, history: History, leader_name: str | None, unprotected_pair_count: int, health: Health
 ) -> Figures:
+    is_late = any(problem.kind is ProblemKind.DELAY for problem in health.problems)
     plan, sample = traffic.plan, history.samples[-1]
     return Figures(
         [
@@ -76,7 +104,7 @@ def create_status_panel(
             Figure("Viewers", format_number(traffic.viewer_counts.sum())),
             Figure("Bill per month", format_number(sample.bill)),
             Figure("Bill / lower bound", f"{sample.bill / sample.lower_bound:.3f}" if sample.lower_bound else "-"),
-            Figure("p99 delay, ms", format_number(sample.p99_delay_ms)),
+            Figure("p99 delay, ms", format_number(sample.p99_delay_ms), is_late),
             Figure("Refused pairs", f"{len(plan.refusals):,}", len(plan.refusals) > 0),
             Figure("Unprotected pairs", f"{unprotected_pair_count:,}"),
             Figure("Lost nodes", f"{len(plan.lost_nodes):,}", bool(plan.lost_nodes)),
@@ -88,7 +116,7 @@ def create_status_panel(
 def create_map(traffic: SiteTraffic, channel: int) -> SiteMap:
     plan, topology = traffic.plan, traffic.plan.topology
     positions = project_coordinates([(site.latitude, site.longitude) for site in topology.sites])
-    origin_site = traffic.node_sites[topology.channels[channel].origin]
+    origin_site = traffic.node_sites[plan.get_active_origin(channel)]
     lost_counts = np.bincount(traffic.node_sites[list(plan.lost_nodes)], minlength=len(positions)).tolist()
     viewer_counts = traffic.viewer_counts[:, channel].astype(int).tolist()
     return SiteMap(

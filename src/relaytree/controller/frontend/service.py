@@ -158,6 +158,8 @@ class Frontend:
             self._schedule_flush()
         else:
             self.distributor.waiting_nodes.discard(node)
+        if session.connection.peer.role == "origin":  # A failover or a handover may wait for the report.
+            self._schedule_flush()
 
     async def _close_silent_sessions(self) -> None:
         while True:

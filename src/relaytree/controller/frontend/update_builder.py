@@ -27,6 +27,7 @@ class _ChangedKeys:
     link_keys: NDArray[np.uint32]
     refusal_keys: NDArray[np.uint32]
     descriptor_channels: tuple[int, ...]
+    reassigned_channels: tuple[int, ...]
 
 
 class UpdateBuilder:
@@ -54,8 +55,11 @@ class UpdateBuilder:
             link_keys=get_changed_keys(self.plan.links, delta.links),
             refusal_keys=get_changed_keys(self.plan.refusals, delta.refusals),
             descriptor_channels=tuple(delta.descriptors),
+            reassigned_channels=tuple(delta.origin_assignments),
         )
         self._history.append(keys)
+        if delta.origin_assignments:
+            return set(range(len(self.plan.topology.nodes)))
         link_ends = _sort_distinct(keys.link_keys.view(np.uint16))
         return set(link_ends.tolist()).union(*(self._site_nodes[site] for site in delta.sites))
 
@@ -80,6 +84,7 @@ class UpdateBuilder:
             compressed_site=compressed_site,
             links=changes.get_links(node),
             descriptors=changes.descriptors,
+            origin_assignments=changes.origin_assignments,
             refusals=changes.describe_refusals(node),
             credentials=plan.directives.credentials,
             origin_start=plan.origin_starts.get(node),
@@ -106,7 +111,7 @@ class _Changes:
         if history is None:
             links, self._refusals = plan.links, plan.refusals
             self._is_refused = np.ones(len(plan.refusals), np.bool_)
-            self.descriptors = plan.descriptors
+            self.descriptors, self.origin_assignments = plan.descriptors, plan.origin_assignments
         else:
             links, _ = _select_changed_rows(plan.links, [keys.link_keys for keys in history])
             self._refusals, self._is_refused = _select_changed_rows(
@@ -114,6 +119,9 @@ class _Changes:
             )
             self.descriptors = {
                 channel: plan.descriptors[channel] for keys in history for channel in keys.descriptor_channels
+            }
+            self.origin_assignments = {
+                channel: plan.origin_assignments[channel] for keys in history for channel in keys.reassigned_channels
             }
         node_bounds = np.arange(len(plan.topology.nodes) + 1)
         link_ends = np.concatenate([links["source"], links["target"]])

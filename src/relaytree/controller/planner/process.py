@@ -9,6 +9,7 @@ from aiohttp import web
 
 from relaytree.consensus.service import ReplicaService
 from relaytree.controller.admin.billed_log import BilledLog
+from relaytree.controller.admin.health import HealthMonitor, ProblemKind
 from relaytree.controller.admin.routes import AdminApi
 from relaytree.controller.dashboard.routes import Dashboard
 from relaytree.controller.lifecycle import run_until_terminated
@@ -55,10 +56,11 @@ async def serve_planner(
         )
         http_server = HttpServer(authorizer, lambda: _get_unready_reason(replica, service))
         _add_routes(http_server, replica, service)
-        AdminApi(config, settings, replica, billed_log, service).add_routes(http_server)
-        dashboard = Dashboard(replica, service)
+        health_monitor = HealthMonitor(options.name, config, replica, service)
+        AdminApi(config, settings, replica, billed_log, service, health_monitor).add_routes(http_server)
+        dashboard = Dashboard(replica, service, health_monitor)
         dashboard.add_routes(http_server)
-        _add_metrics(http_server.metrics, replica, service)
+        _add_metrics(http_server.metrics, replica, service, health_monitor)
         stack.push_async_callback(http_server.close)
         await http_server.start_for_process(config, options)
 
@@ -66,6 +68,7 @@ async def serve_planner(
         stack.callback((await messages.serve(options.listen_address, credentials, handlers)).close)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(service.run())
+            tasks.create_task(health_monitor.run())
             tasks.create_task(dashboard.run())
             tasks.create_task(billed_log.run(service))
 
@@ -110,12 +113,19 @@ def _add_routes(http_server: HttpServer, replica: PlannerReplica, service: Repli
     http_server.add_route("GET", "/v1/epochs/{number}", "admin", get_epoch)
 
 
-def _add_metrics(metrics: Metrics, replica: PlannerReplica, service: ReplicaService) -> None:
+def _add_metrics(
+    metrics: Metrics, replica: PlannerReplica, service: ReplicaService, health_monitor: HealthMonitor
+) -> None:
     saved, planning = replica.saved, replica.planning
 
     def count_lost(field_name: str) -> int:
         return len(getattr(saved.plan, field_name, ()))
 
+    def count_problems() -> dict[str, int]:
+        counts = {problem.kind: len(problem.names) for problem in health_monitor.evaluate_health().problems}
+        return {kind.value: counts.get(kind, 0) for kind in ProblemKind}
+
+    metrics.add_labeled_gauge("planner_problems", "Processes, trunks or channels affected.", "kind", count_problems)
     metrics.add_gauge("planner_is_leader", "1 on the leader.", lambda: service.is_leader)
     metrics.add_gauge("planner_saved_epoch", "The latest saved epoch.", lambda: saved.epoch)
     metrics.add_gauge("planner_frontends", "Connected frontends.", lambda: len(replica.frontends))

@@ -109,20 +109,22 @@ def find_report_error(report: SequencedReport, node: int, topology: Topology) ->
         *state.slow_sources_ms,
     ]
     integers = [state.child_subscription_count, *words[1::2], *state.excess_kbps.values(), *state.floor_kbps.values()]
+    channels += state.final_sequences
     nodes += state.replay_kbps
     integers += state.replay_kbps.values()
     for name, values, limit in (
         ("channel index", channels, len(topology.channels)),
         ("node index", nodes, len(topology.nodes)),
         ("count", integers, _MAX_INTEGER),
+        ("sequence number", list(state.final_sequences.values()), 1 << 63),
         ("saved epoch", [state.epoch], _MAX_EPOCH),
     ):
         if values and (min(values) < 0 or max(values) >= limit):
             return f"a {name} is outside the range from 0 to {limit - 1}"
     measurements = list(state.slow_sources_ms.values())
-    for channel, descriptor in descriptors.items():
-        if topology.channels[channel].origin != node:
-            return f"a descriptor is reported for channel {channel} of another origin"
+    if (descriptors or state.published_channels or state.final_sequences) and topology.nodes[node].role != "origin":
+        return "an edge reports a descriptor, a publisher or a final sequence number"
+    for descriptor in descriptors.values():
         measurements += descriptor.mean_kbps, descriptor.burst_kbit, descriptor.deviation_kbps
     if not all(0 <= value < _MAX_INTEGER for value in measurements):
         return f"a delay or a descriptor is not a number from 0 to {_MAX_INTEGER}"

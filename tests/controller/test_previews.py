@@ -1,0 +1,72 @@
+"""What `apply` and `event add` predict."""
+
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from relaytree.controller.admin import drains
+from relaytree.controller.admin.estimates import Change, Preview, estimate_change
+from relaytree.controller.planner.report_table import DemandRows
+from relaytree.model.directives import AudienceEvent, Directives
+from relaytree.planning.settings import PlannerSettings
+from relaytree.testbed.builtin_scenarios import load_scenario
+from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
+
+
+async def create_preview(driver: EngineDriver, change: Change) -> Preview:
+    """Channel i has i + 1 viewers at each of its edges."""
+    channels, edges = np.array(sorted(driver.pairs), np.int32).T
+    return (await estimate_change(driver.plan, DemandRows(channels, edges, channels + 1), change, PlannerSettings()))[0]
+
+
+@pytest.fixture(scope="module")
+def grown_driver() -> EngineDriver:
+    """Its trees grew pair by pair, so re-planning lowers its bill."""
+    scenario = load_scenario("curlew-24")
+    driver, pairs = EngineDriver(scenario.topology), scenario.get_demand_at(0)[["channel", "edge"]].tolist()
+    for offset in range(10):
+        driver.set_viewers(pairs[offset::10], 1, is_blocked=True)
+        driver.run_for(0.2)
+    return driver
+
+
+async def test_price_rise_shows_no_saving(grown_driver: EngineDriver) -> None:
+    topology = grown_driver.plan.topology
+    for index in (0, len(topology.trunks) // 2):
+        trunks = list(topology.trunks)
+        trunks[index] = replace(trunks[index], price_per_mbps=5 * trunks[index].price_per_mbps)
+        preview = await create_preview(grown_driver, Change(replace(topology, trunks=tuple(trunks))))
+        assert preview.after.bill.total >= preview.before.bill.total
+        assert preview.ended_pairs == []
+
+
+async def test_event_shows_a_cost(grown_driver: EngineDriver) -> None:
+    topology = grown_driver.plan.topology
+    edges = tuple(index for index, node in enumerate(topology.nodes) if node.role == "edge")
+    event = AudienceEvent("final", len(topology.channels) - 1, edges, 1000, -math.inf, math.inf)
+    preview = await create_preview(grown_driver, Change(directives=Directives(events=(event,))))
+    assert preview.after.bill.total > preview.before.bill.total
+
+
+async def test_lower_capacity_names_the_least_watched_pairs() -> None:
+    topology = create_topology([1], [create_trunk(0, 1)], map(create_channel, range(3)))
+    driver = EngineDriver(topology, [(channel, 1) for channel in range(3)])
+    driver.settle()
+    preview = await create_preview(driver, Change(replace(topology, trunks=(create_trunk(0, 1, capacity_mbps=1.9),))))
+    assert [(pair.channel, pair.edge, pair.reason) for pair in preview.ended_pairs] == [
+        ("channel-1", "node-1", "capacity"),
+        ("channel-0", "node-1", "capacity"),
+    ]
+    assert preview.ended_viewer_count == 3
+
+
+@pytest.mark.parametrize("edge", [1, 2, 3])
+def test_only_watching_edge_of_a_site_has_an_alternative(edge: int) -> None:
+    driver = EngineDriver(create_topology([3], [create_trunk(0, 1)]), [(0, edge)])
+    driver.settle()
+    target = drains.parse_target(driver.plan.topology, f"node:node-{edge}")
+    driver.engine.set_directives(target.add_to(driver.plan.directives))
+    assert driver.settle(0).served_pairs == {(0, edge)}
+    assert drains.find_dependent_sites(driver.plan, target) == []
