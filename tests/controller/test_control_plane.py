@@ -7,8 +7,8 @@ from contextlib import suppress
 import psutil
 import pytest
 
-from relaytree.controller.planner.step_pacer import EPOCH_BURST_COUNT, MIN_MEAN_EPOCH_INTERVAL_S
 from relaytree.model.node_plan import NO_NODE
+from relaytree.planning.schedule import PACINGS, Cause
 from tests.support.control_plane import START_TIMEOUT_S, ControlPlane, create_control_plane
 from tests.support.plans import create_topology
 from tests.support.waiting import wait_until
@@ -91,7 +91,8 @@ async def test_stream_of_blocked_joins_is_served_at_a_bounded_epoch_rate(control
         request_channel(control_plane, EDGE, channel)
         await asyncio.sleep(0.03)
     _, status = await control_plane.wait_for_leader(has_pair_count(channel_count))
-    max_epoch_count = EPOCH_BURST_COUNT + (time.monotonic() - start_time_s) / MIN_MEAN_EPOCH_INTERVAL_S + 1
+    pacing = PACINGS[Cause.BLOCKED]
+    max_epoch_count = pacing.burst_count + (time.monotonic() - start_time_s) / pacing.mean_interval_s + 1
     assert status["saved_epoch"] - first_epoch <= max_epoch_count
     await control_plane.wait_for_adoption(status["saved_epoch"])
     assert all(node.plan.get_parents(channel)[0] != NO_NODE for channel in range(channel_count))

@@ -78,7 +78,7 @@ def test_compaction_of_changes_keeps_the_end_of_a_demand():
         (create_report(suspected_sources=[8]), "node index"),
         (create_report(excess_kbps={2: -5}), "count"),
         (create_report(slow_sources_ms={2: math.nan}), "not a number"),
-        (create_report(descriptors={0: Descriptor(1, 1, 1)}), "another origin"),
+        (create_report(descriptors={0: Descriptor(1, 1, 1)}), "an edge reports a descriptor"),
     ],
 )
 def test_invalid_report_is_described(report, expected_error):

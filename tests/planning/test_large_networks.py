@@ -95,12 +95,12 @@ def test_large_surge_is_settled_in_several_epochs(monkeypatch: pytest.MonkeyPatc
     driver = EngineDriver(scenario.topology, pairs[::20])
     driver.settle(0)
     driver.set_viewers(pairs, 1)
-    assert sum("surge" in result.statistics.causes for result in driver.run_for(10)) > 2
+    assert sum(result.statistics.moved_branch_count > 0 for result in driver.run_for(10)) > 2
     assert driver.settle(0).served_pairs == driver.pairs
 
 
 def test_large_plan_sizes_its_headroom_in_an_epoch_of_its_own(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(engine, "_LARGE_BRANCH_COUNT", 0)
+    monkeypatch.setattr(engine, "_EPOCH_SIZING_BUDGET", 0)
     topology = create_topology([4], [create_trunk(0, 1)], map(create_channel, range(10)))
     driver = EngineDriver(topology, [(0, 1)])
     driver.settle(0)
@@ -123,7 +123,7 @@ def create_half_served_network() -> tuple[EngineDriver, list[tuple[int, int]]]:
 def test_blocked_joins_starve_neither_headroom_nor_full_plan(
     monkeypatch: pytest.MonkeyPatch, branches_per_step: int
 ) -> None:
-    monkeypatch.setattr(engine, "_LARGE_BRANCH_COUNT", 0)
+    monkeypatch.setattr(engine, "_EPOCH_SIZING_BUDGET", 0)
     monkeypatch.setattr(planner, "BRANCHES_PER_SIZING_STEP", branches_per_step)
     (driver, other_pairs), results = create_half_served_network(), []
     for step, pair in enumerate(other_pairs[-200:], 1):
@@ -138,7 +138,7 @@ def test_blocked_joins_starve_neither_headroom_nor_full_plan(
 
 
 def test_failure_spare_does_not_depend_on_step_count(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(engine, "_LARGE_BRANCH_COUNT", 0)
+    monkeypatch.setattr(engine, "_EPOCH_SIZING_BUDGET", 0)
     tables = set()
     for branches_per_step in (planner.BRANCHES_PER_SIZING_STEP, 1000):
         monkeypatch.setattr(planner, "BRANCHES_PER_SIZING_STEP", branches_per_step)
@@ -153,7 +153,7 @@ def test_failure_spare_does_not_depend_on_step_count(monkeypatch: pytest.MonkeyP
 def test_loss_between_sizing_steps_leaves_every_pair_protected(
     monkeypatch: pytest.MonkeyPatch, step_count: int
 ) -> None:
-    monkeypatch.setattr(engine, "_LARGE_BRANCH_COUNT", 0)
+    monkeypatch.setattr(engine, "_EPOCH_SIZING_BUDGET", 0)
     monkeypatch.setattr(planner, "BRANCHES_PER_SIZING_STEP", 1500)
     driver, other_pairs = create_half_served_network()
     driver.set_viewers(other_pairs, 1)

@@ -40,7 +40,7 @@ class PlanInspector:
     def get_path(self, channel: int, edge: int) -> list[int]:
         """Return the primary path from `edge` up to the channel's origin."""
         path = [edge]
-        while path[-1] != self.topology.channels[channel].origin:
+        while path[-1] != self.plan.get_active_origin(channel):
             parent = int(self.primary_parents[channel, path[-1]])
             assert parent != NO_NODE, f"channel {channel} has no route at node {path[-1]}; the path is {path}"
             assert parent not in path, f"channel {channel} has a loop through {[*path, parent]}"
@@ -117,7 +117,7 @@ class PlanInspector:
 
     def _get_repair_links(self, pair: Pair, failed_node: int, affected: set[Pair]) -> list[tuple[int, int]] | None:
         (channel, node), keys = pair, []
-        while node != self.topology.channels[channel].origin:
+        while node != self.plan.get_active_origin(channel):
             if (channel, node) in self.active_pairs and (channel, node) not in affected:
                 break
             key = (int(self.backup_parents[channel, node]), node)
@@ -129,7 +129,7 @@ class PlanInspector:
 
     def can_join(self, channel: int, node: int, depth: int = 0) -> bool:
         """Return whether standing headroom admits a cold join through the primary or the backup parent."""
-        if node == self.topology.channels[channel].origin or (channel, node) in self.active_pairs:
+        if node == self.plan.get_active_origin(channel) or (channel, node) in self.active_pairs:
             return True
         parents = dict.fromkeys([int(self.primary_parents[channel, node]), int(self.backup_parents[channel, node])])
         return depth < len(self.topology.nodes) and any(

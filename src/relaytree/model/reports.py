@@ -4,6 +4,7 @@ from typing import Annotated
 
 import msgspec
 
+from relaytree.model.rate_requests import RateRequest
 from relaytree.model.sizing import Descriptor
 
 
@@ -26,6 +27,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     excess_kbps: dict[int, int] = {}
     # By target: the limit that each outgoing link should have while it carries replays. Granted after all headroom.
     replay_kbps: dict[int, int] = {}
+    # By target: the limits that each outgoing link requires for a short time. They are granted within a budget.
+    rate_requests: dict[int, RateRequest] = {}
     # By target: the rate that the measured aggregate of a link's channels requires, where it exceeds the sizing rule.
     floor_kbps: dict[int, int] = {}
     # Sources of incoming links with reserved_kbps > limit_kbps to which the node has no connection.

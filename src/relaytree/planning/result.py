@@ -14,7 +14,7 @@ RESERVATION_COMPONENTS = ("traffic", "burst", "protection", "join", "overlap")
 
 class PlanStatistics(msgspec.Struct, frozen=True):
     is_full: bool  # A full plan, as opposed to an incremental one.
-    causes: tuple[str, ...]  # Why the epoch was planned, such as "interval", "blocked" or "release".
+    causes: tuple[str, ...]  # Why the epoch was planned: values of schedule.Cause.
     pair_count: int  # (channel, edge) pairs with viewers.
     refused_pair_count: int
     unprotected_pair_count: int  # Served pairs that the failure of one other edge can interrupt until a repair epoch.

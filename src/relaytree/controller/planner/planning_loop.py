@@ -10,7 +10,6 @@ import structlog
 
 from relaytree.controller.planner.report_table import ReportList, ReportTable
 from relaytree.controller.planner.saved_epochs import SavedEpochs
-from relaytree.controller.planner.step_pacer import StepPacer
 from relaytree.controller.planner.worker import PlanningInputs, WorkerState
 from relaytree.controller.planner.worker_process import WorkerError, WorkerProcess, start_worker
 from relaytree.model.control_messages import SequencedReport
@@ -54,7 +53,7 @@ class PlanningLoop:
         self._lost: Lost = (frozenset(), frozenset())
         self._origin_incarnations: dict[int, int] = {}
         self._epoch_requests: list[asyncio.Future[int | None]] = []
-        self._pacer = StepPacer()
+        self._is_verdict_likely = False
         self._has_input = asyncio.Event()
         self._is_direct_epoch_due = asyncio.Event()
         self._is_saving_direct_epoch = False
@@ -64,10 +63,6 @@ class PlanningLoop:
         """Take `report` unless it is a duplicate or outdated; return whether it was taken."""
         if not self.reports.is_next(report):
             return False
-        if blocked_channels := report.state.blocked_channels:
-            previous = self.reports.reports.get(report.state.node)
-            if previous is None or set(blocked_channels).difference(previous.state.blocked_channels):
-                self._pacer.has_new_blocked_join = True
         self.reports.add_report(report)
         if self._is_engine_running:
             self._new_reports.add_report(report)
@@ -80,9 +75,9 @@ class PlanningLoop:
             self._has_input.set()
 
     def set_verdict_likely(self, is_verdict_likely: bool) -> None:
-        if self._pacer.is_verdict_likely and not is_verdict_likely:
+        if self._is_verdict_likely and not is_verdict_likely:
             self._has_input.set()
-        self._pacer.is_verdict_likely = is_verdict_likely
+        self._is_verdict_likely = is_verdict_likely
 
     def set_leadership(self, is_leader: bool) -> None:
         self.is_leader = is_leader
@@ -204,12 +199,14 @@ class PlanningLoop:
             await worker.call(WorkerState.start_engine, ReportList(self.reports.reports.values()))
             sent_lost = None
             while leadership_count == self._leadership_count:
-                await self._delay_step()
-                self._pacer.start_step()
                 self._has_input.clear()
                 lost, sent_lost = None if self._lost == sent_lost else self._lost, self._lost
                 inputs = PlanningInputs(
-                    self._new_reports.take_reports(), lost, self._origin_incarnations, bool(self._epoch_requests)
+                    self._new_reports.take_reports(),
+                    lost,
+                    self._origin_incarnations,
+                    bool(self._epoch_requests),
+                    self._is_verdict_likely,
                 )
                 included_requests += self._epoch_requests
                 self._origin_incarnations, self._epoch_requests = {}, []
@@ -220,7 +217,6 @@ class PlanningLoop:
                     await self._wait_for_input(delay_s)
                 elif leadership_count == self._leadership_count and await log.propose(epoch + 1, entry) is not None:
                     epoch += 1
-                    self._pacer.record_epoch(time.monotonic())
                     _resolve_requests(included_requests, epoch)
                 elif leadership_count == self._leadership_count:
                     self._may_start_engine = False
@@ -229,18 +225,6 @@ class PlanningLoop:
             self._is_engine_running = False
             self._stopped_engine_count += 1
             _resolve_requests(included_requests, None)
-
-    async def _delay_step(self) -> None:
-        """Wait for the epoch rate and for a likely verdict, unless a loss awaits its repair."""
-        while not self._has_unrepaired_loss() and (delay_s := self._pacer.compute_delay_s(time.monotonic())):
-            self._has_input.clear()
-            with suppress(TimeoutError):
-                async with asyncio.timeout(delay_s):
-                    await self._has_input.wait()
-
-    def _has_unrepaired_loss(self) -> bool:
-        plan, (nodes, trunks) = self._saved.plan, self._lost
-        return plan is None or not (nodes <= plan.lost_nodes and trunks <= plan.lost_trunks)
 
     async def _wait_for_input(self, timeout_s: float) -> None:
         if timeout_s > 0:

@@ -110,6 +110,8 @@ def find_report_error(report: SequencedReport, node: int, topology: Topology) ->
     ]
     integers = [state.child_subscription_count, *words[1::2], *state.excess_kbps.values(), *state.floor_kbps.values()]
     channels += state.final_sequences
+    nodes += state.rate_requests
+    integers += [rate_kbps for request in state.rate_requests.values() for rate_kbps in request]
     nodes += state.replay_kbps
     integers += state.replay_kbps.values()
     for name, values, limit in (

@@ -41,6 +41,7 @@ class PlanningInputs:
     lost: tuple[frozenset[int], frozenset[tuple[int, int]]] | None = None
     origin_incarnations: dict[int, int] = field(default_factory=dict)
     is_epoch_required: bool = False
+    is_verdict_likely: bool = False
 
 
 class StepResult(NamedTuple):
@@ -94,6 +95,7 @@ class WorkerState:
             engine.register_origin(node, incarnation)
         if inputs.is_epoch_required:
             engine.request_epoch()
+        engine.set_verdict_likely(inputs.is_verdict_likely, time.monotonic())
         engine.set_unix_time_offset(time.time() - time.monotonic())
         result = engine.compute_plan(time.monotonic())
         if result is not None:

@@ -46,12 +46,13 @@ class _Retention(NamedTuple):
 
 
 class SlowLinks:
-    """Writes `extra_delay_ms` of the links and `delay_ms` of the trunks. Times start at the next `update_delays`."""
+    """Writes `extra_delay_ms` of the links and `delay_ms` of the trunks."""
 
     def __init__(self, network: Network, saved_rows: list[tuple[str, int, int, float]]) -> None:
         self._network = network
         self._trunk_delays_ms = network.trunks["delay_ms"].copy()
         self._reports: dict[int, dict[int, float]] = {}  # By target, then by source: the excess in ms.
+        # A node that reports its own overload is the source and the target of a key.
         self._first_times_s: dict[tuple[int, int], float] = {}
         trunks = {trunk.sites for trunk in network.topology.trunks}
         self._extra_delays_ms = {
@@ -62,43 +63,62 @@ class SlowLinks:
         self._written_delays_ms: dict[SlowResource, float] = {}
         self._retentions: dict[SlowResource, _Retention] = {}  # Also those that have expired recently.
         self.slowness = Slowness()
-        self.deadline_s = math.inf
+        self._new_keys: set[tuple[int, int]] = set()
+
+    @property
+    def has_new_reports(self) -> bool:
+        return bool(self._new_keys)
+
+    def start_timers(self, now_s: float) -> None:
+        """Start the confirmation time of each link that was first reported since the last call."""
+        self._first_times_s |= dict.fromkeys(self._new_keys, now_s)
+        self._new_keys.clear()
+
+    def get_deadline_s(self) -> float | None:
+        times_s = [time_s + CONFIRMATION_TIME_S for time_s in self._first_times_s.values()]
+        times_s += [self._retentions[resource].expiry_s for resource in self._written_delays_ms]
+        return min(times_s, default=None)
 
     def list_saved_rows(self) -> list[tuple[str, int, int, float]]:
         return [(*resource, delay_ms) for resource, delay_ms in self._extra_delays_ms.items()]
 
-    def record_report(self, target: int, delays_ms: dict[int, float]) -> bool:
-        """Record `NodeReport.slow_sources_ms`, and return whether it names a new slow link."""
+    def record_report(self, target: int, delays_ms: dict[int, float], is_overloaded: bool) -> None:
+        """Record `NodeReport.slow_sources_ms`. An overloaded node's measurements say nothing about its sources."""
         state, excesses_ms = self._network.state, {}
         for source, delay_ms in delays_ms.items():
             index = state.link_indexes[source, target] if 0 <= source < len(state.nodes) else NO_LINK
             excess_ms = delay_ms - self._network.compute_hop_delays_ms(state.links[index : index + 1])[0]
             if index != NO_LINK and MIN_EXCESS_MS < excess_ms < math.inf:
                 excesses_ms[source] = float(excess_ms)
+        if is_overloaded:
+            excesses_ms = {target: 0.0}
         old_excesses_ms = self._reports.pop(target, {})
         for source in old_excesses_ms.keys() - excesses_ms:
             self._first_times_s.pop((source, target), None)
+            self._new_keys.discard((source, target))
         if excesses_ms:
             self._reports[target] = excesses_ms
-        return bool(excesses_ms.keys() - old_excesses_ms)
+        self._new_keys.update((source, target) for source in excesses_ms.keys() - old_excesses_ms)
 
     def update_delays(self, now_s: float) -> NDArray[np.intp] | None:
         """Return the channels whose links became slower or faster, or None if no delay changed."""
-        keys = [(source, target) for target, excesses_ms in self._reports.items() for source in excesses_ms]
-        confirmed_keys = [
-            key for key in keys if self._first_times_s.setdefault(key, now_s) + CONFIRMATION_TIME_S <= now_s
-        ]
+        keys = list(self._first_times_s)
+        confirmed_keys = [key for key in keys if self._first_times_s[key] + CONFIRMATION_TIME_S <= now_s]
         excesses_ms = {(source, target): self._reports[target].pop(source) for source, target in confirmed_keys}
         for key in confirmed_keys:
             del self._first_times_s[key]
+        nodes = [source for source, target in confirmed_keys if source == target]
+        excesses_ms = {(source, target): value for (source, target), value in excesses_ms.items() if source != target}
+        overloaded_count = len(self.slowness.nodes.union(source for source, target in keys if source == target))
+        resources: dict[SlowResource, float] = {}
+        if overloaded_count <= max(_MAX_SLOW_FRACTION * len(self._network.state.nodes), 1):
+            resources |= {SlowResource(ResourceKind.NODE, node, node): 0.0 for node in nodes}
         if excesses_ms and not self._are_hosts_overloaded(len(keys)):
-            for resource, excess_ms in self._attribute_delays(excesses_ms).items():
-                self._extra_delays_ms[resource] = self._extra_delays_ms.get(resource, 0.0) + excess_ms
-                self._start_retention(resource, now_s)
+            resources |= self._attribute_delays(excesses_ms)
+        for resource, excess_ms in resources.items():
+            self._extra_delays_ms[resource] = self._extra_delays_ms.get(resource, 0.0) + excess_ms
+            self._start_retention(resource, now_s)
         self._expire_delays(now_s)
-        times_s = [time_s + CONFIRMATION_TIME_S for time_s in self._first_times_s.values()]
-        times_s += [self._retentions[resource].expiry_s for resource in self._extra_delays_ms]
-        self.deadline_s = min(times_s, default=math.inf)
         return None if self._extra_delays_ms == self._written_delays_ms else self._write_delays()
 
     def _are_hosts_overloaded(self, reported_count: int) -> bool:

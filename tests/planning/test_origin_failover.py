@@ -1,0 +1,83 @@
+"""The planner's half of an origin failover or handover."""
+
+import pytest
+from msgspec.structs import replace
+
+from relaytree.model.directives import Directives
+from relaytree.model.origin_assignment import OriginAssignment
+from relaytree.model.plan_delta import apply_delta, compute_snapshot, decode_delta, encode_delta
+from relaytree.model.reports import NodeReport
+from relaytree.model.topology import Node, Site
+from tests.support.planning import LARGE_MBPS, ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
+
+BACKUP, BACKUP_SITE = 7, 3
+PAIRS = [(channel, edge) for channel in range(2) for edge in range(1, BACKUP)]
+
+
+@pytest.fixture
+def driver() -> EngineDriver:
+    """Channel 0 has a backup origin in a site of its own, and channel 1 has none."""
+    trunks = [create_trunk(0, 1), create_trunk(1, 2), create_trunk(2, 1), create_trunk(BACKUP_SITE, 2)]
+    topology = create_topology([3, 3], trunks, [replace(create_channel(0), backup_origin=BACKUP), create_channel(1)])
+    nodes = (*topology.nodes, Node("backup", BACKUP_SITE, "origin", LARGE_MBPS))
+    driver = EngineDriver(replace(topology, sites=(*topology.sites, Site("backup", 0.5, 0.01)), nodes=nodes), PAIRS)
+    report_publishers(driver, ORIGIN, [0, 1])
+    report_publishers(driver, BACKUP, [0])
+    driver.settle()
+    return driver
+
+
+def report_publishers(driver: EngineDriver, origin: int, channels: list[int], **fields: object) -> None:
+    driver.engine.handle_report(NodeReport(origin, 1, driver.plan.epoch, published_channels=channels, **fields))
+
+
+def get_roots(driver: EngineDriver, channel: int) -> set[int]:
+    """Return where the channel's paths begin in the next epoch, which must serve all of its pairs."""
+    paths = driver.settle(0).paths
+    return {paths[pair][-1] for pair in PAIRS if pair[0] == channel}
+
+
+def test_idle_backup_has_no_reservation(driver: EngineDriver) -> None:
+    assert get_roots(driver, 0) == {ORIGIN}
+    assert BACKUP not in driver.plan.links["source"]
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_epoch_that_loses_an_origin_serves_its_channel_from_the_backup(driver: EngineDriver, has_new_leader) -> None:
+    if has_new_leader:
+        driver = EngineDriver(driver.plan, PAIRS)
+        report_publishers(driver, BACKUP, [0])
+    epoch = driver.plan.epoch + 1
+    driver.engine.set_lost(frozenset([ORIGIN]), frozenset())
+    assert get_roots(driver, 0) == {BACKUP}
+    assert (driver.plan.epoch, driver.plan.origin_assignments) == (epoch, {0: OriginAssignment(BACKUP, epoch)})
+    assert {channel for channel, _ in driver.get_refusal_reasons()} == {1}
+
+
+def test_new_leader_keeps_the_backup_after_the_silent_publisher_returns(driver: EngineDriver) -> None:
+    report_publishers(driver, ORIGIN, [1])
+    assert get_roots(driver, 0) == {BACKUP}
+    successor = EngineDriver(apply_delta(None, decode_delta(encode_delta(compute_snapshot(driver.plan)))), PAIRS)
+    report_publishers(successor, ORIGIN, [0, 1])
+    report_publishers(successor, BACKUP, [0])
+    successor.engine.request_epoch()
+    assert not successor.settle(35).find_unprotected_pairs()
+    assert get_roots(successor, 0) == {BACKUP}
+
+
+@pytest.mark.parametrize("channel", [0, 1], ids=["drain", "apply"])
+def test_planned_change_waits_for_the_last_sequence_number(driver: EngineDriver, channel: int) -> None:
+    topology = driver.plan.topology
+    if channel == 0:
+        driver.engine.set_directives(Directives(drained_nodes=frozenset([ORIGIN])))
+    else:
+        channels = topology.channels[0], replace(topology.channels[1], origin=BACKUP)
+        driver.engine.set_topology(replace(topology, channels=channels))
+        driver.settle()
+        assert driver.plan.origin_assignments == {1: OriginAssignment(ORIGIN)}
+        report_publishers(driver, BACKUP, [0, 1])
+    assert get_roots(driver, channel) == {ORIGIN}
+    assert driver.plan.origin_assignments[channel].handover_epoch == driver.plan.epoch
+    report_publishers(driver, ORIGIN, [0, 1], final_sequences={channel: 77})
+    assert get_roots(driver, channel) == {BACKUP}
+    assert driver.plan.origin_assignments[channel] == OriginAssignment(BACKUP, driver.plan.epoch, 77)

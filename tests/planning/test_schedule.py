@@ -1,0 +1,63 @@
+"""The pacing of epochs and background steps, on a virtual clock."""
+
+import numpy as np
+import pytest
+
+from relaytree.controller.failure_detection.detector import (
+    DATA_PROBE_ROUND_TRIP_COUNT,
+    DATA_PROBE_TIMEOUT_S,
+    LIKELY_VERDICT_DELAY_S,
+)
+from relaytree.planning.schedule import MAX_VERDICT_WAIT_S, MIN_VERDICT_WAIT_INTERVAL_S, PACINGS, Cause, Schedule
+
+
+def try_epoch(schedule: Schedule, now_s: float, *causes: Cause) -> set[Cause]:
+    for cause in causes:
+        schedule.add_cause(cause)
+    if served_causes := schedule.run_next_step([], now_s):
+        schedule.record_epoch()
+    return served_causes
+
+
+def test_requests_are_paced_after_a_burst_and_delay_no_repair():
+    schedule, (_, interval_s, burst_count) = Schedule(), PACINGS[Cause.REQUEST]
+    assert sum(bool(try_epoch(schedule, 10, Cause.REQUEST)) for _ in range(100)) == burst_count
+    assert 10 < schedule.get_deadline_s([]) <= 10 + interval_s
+    assert try_epoch(schedule, 10, Cause.AVAILABILITY) == {Cause.AVAILABILITY, Cause.REQUEST}
+
+
+@pytest.mark.parametrize("rate_request_probability", [0, 0.005, 0.015, 0.03, 1])
+def test_steady_demand_saves_at_most_two_epochs_a_second_and_delays_no_join(rate_request_probability):
+    schedule, rng, epoch_count = Schedule(), np.random.default_rng(1), 0
+    for now_s in np.arange(0, 300, 0.01):
+        causes = [Cause.RELEASE, Cause.DEMAND] + [Cause.RATE] * int(rng.random() < rate_request_probability)
+        epoch_count += bool(try_epoch(schedule, now_s, *causes))
+    assert 300 < epoch_count <= 2 * 300
+    assert try_epoch(schedule, 300 + PACINGS[Cause.BLOCKED].delay_s, Cause.BLOCKED)
+
+
+def test_steps_alternate_with_joins_and_yield_to_a_repair():
+    schedule = Schedule()
+    schedule.start_job(iter([None] * 2), Cause.INTERVAL)
+    causes = [Cause.BLOCKED, Cause.BLOCKED, Cause.AVAILABILITY, Cause.BLOCKED, Cause.BLOCKED, Cause.DEMAND]
+    assert [try_epoch(schedule, 0.2 * index, cause) for index, cause in enumerate(causes)] == [
+        *(set(), {Cause.BLOCKED}, {Cause.AVAILABILITY}, set(), {Cause.BLOCKED}, {Cause.INTERVAL, Cause.DEMAND})
+    ]
+
+
+def test_step_waits_for_a_verdict_across_a_long_trunk():
+    schedule = Schedule()
+    schedule.set_verdict_likely(True, LIKELY_VERDICT_DELAY_S)
+    # One more round trip carries the probe from the leader to the prober, and its result back.
+    investigation_duration_s = DATA_PROBE_TIMEOUT_S + (DATA_PROBE_ROUND_TRIP_COUNT + 1) * 0.06
+    assert not try_epoch(schedule, investigation_duration_s, Cause.BLOCKED)
+    schedule.set_verdict_likely(False, investigation_duration_s)
+    assert try_epoch(schedule, investigation_duration_s)
+
+
+def test_continuous_investigations_do_not_stop_planning():
+    schedule, results = Schedule(), []
+    for time_s in (0, MAX_VERDICT_WAIT_S, MIN_VERDICT_WAIT_INTERVAL_S - 0.1, MIN_VERDICT_WAIT_INTERVAL_S):
+        schedule.set_verdict_likely(True, time_s)
+        results.append(bool(try_epoch(schedule, time_s, Cause.BLOCKED)))
+    assert results == [False, True, True, False]
