@@ -18,10 +18,12 @@ import numpy as np
 from relaytree.testbed.builtin_scenarios import SCENARIO_PARAMETERS, generate_scenario
 from relaytree.testbed.cluster.resources import read_resource_samples
 from relaytree.testbed.faults.random_schedule import generate_faults
+from relaytree.testbed.history.manifest import LoadSettings
 from relaytree.testbed.progress import Progress
 from relaytree.testbed.report import create_report
 from relaytree.testbed.report_summary import print_summary
 from relaytree.testbed.run import RunSettings, record_run
+from relaytree.testbed.video.settings import VideoKind
 
 FAULT_INTERVAL_S = 8.0
 KEPT_SITES = ("houston", "atlanta")
@@ -66,9 +68,10 @@ def main() -> None:
     faults = generate_faults(scenario.topology, arguments.duration, arguments.seed, FAULT_INTERVAL_S)
     kept_names = tuple(f"{kind}:{site}" for kind in ("site", "node") for site in KEPT_SITES)
     faults = [each for each in faults if not (each.action.startswith("kill") and each.target.startswith(kept_names))]
+    settings = RunSettings(arguments.duration, LoadSettings(kind=VideoKind.VBR, seed=arguments.seed))
     with Progress() as progress:
         scenario = dataclasses.replace(scenario, faults=tuple(faults))
-        asyncio.run(record_run(scenario, arguments.output_directory, RunSettings(arguments.duration), progress))
+        asyncio.run(record_run(scenario, arguments.output_directory, settings, progress))
     report = create_report(arguments.output_directory)
     print_summary(report)
     is_growing = print_resource_use(arguments.output_directory)

@@ -72,8 +72,7 @@ Each now has a test. No limit was changed.
 - The event logs are the product's own statements. The checker verifies that they are complete and consistent with the
   frames and link records, but it cannot see an fsync.
 - A wrong refusal within the margins of the feasibility proof passes.
-- Viewers resume on the same edge and never read slowly. Resuming elsewhere rests on the check that all edges number
-  each frame alike.
+- Viewers never zap or read slowly; those of the independent check do.
 - Without emulators, as on several machines, the byte limit is not checked.
 
 ## The kill of a site is not one instant

@@ -19,21 +19,29 @@ from relaytree.testbed.video.settings import VideoKind
 from tests.support.cluster import assert_passed, create_scenario, run_command, run_scenario
 
 RELAY_ACTIONS = ("kill", "pause", "isolate")
+LOADS = {kind.value: LoadSettings(kind=kind, warm_up_s=1) for kind in (VideoKind.PERIODIC, VideoKind.VBR)}
 
 
-def test_demo_passes_with_its_faults(tmp_path):
-    result = run_command("demo", "--output-directory", tmp_path)
+# Steering leaves about 40 of the 99 pairs.
+@pytest.mark.parametrize(
+    ("options", "min_frame_count"),
+    [((), 40_000), (("--video", "periodic", "--no-steering"), 100_000)],
+    ids=["default", "direct"],
+)
+def test_demo_passes_with_its_faults(tmp_path, options, min_frame_count):
+    result = run_command("demo", *options, "--output-directory", tmp_path)
     assert result.returncode == 0, result.stdout + result.stderr
     report = json.loads((tmp_path / "report.json").read_text())
     assert report["violations"] == []
     assert [fault["action"] for fault in report["faults"]] == ["kill", "kill", "cut"]
-    assert report["frame_count"] > 100_000
+    assert report["frame_count"] > min_frame_count
     assert run_command("verify", tmp_path).returncode == 0
 
 
-async def test_relay_is_killed_paused_and_isolated(tmp_path):
+@pytest.mark.parametrize("video", LOADS)
+async def test_relay_is_killed_paused_and_isolated(tmp_path, video):
     faults = tuple(Fault(3 + 5 * index, action, "relay:busiest", 2.5) for index, action in enumerate(RELAY_ACTIONS))
-    report = await run_scenario(create_scenario(faults=faults), tmp_path, duration_s=18)
+    report = await run_scenario(create_scenario(faults=faults), tmp_path, duration_s=18, load=LOADS[video])
     assert_passed(report)
     assert [effect.downstream_pair_count > 0 for effect in report.faults] == [True] * 3
     assert [effect.ended_stream_count for effect in report.faults] == [0] * 3
@@ -41,7 +49,8 @@ async def test_relay_is_killed_paused_and_isolated(tmp_path):
 
 
 @pytest.mark.parametrize("action", RELAY_ACTIONS)
-async def test_relay_fails_and_viewers_join_while_every_planner_is_stopped(tmp_path, action):
+@pytest.mark.parametrize("video", LOADS)
+async def test_relay_fails_and_viewers_join_while_every_planner_is_stopped(tmp_path, action, video):
     """One more edge joins each channel after the planners have stopped, and then the busiest relay fails."""
     faults = (Fault(1.5, "pause", "planner:all", None), Fault(4, action, "relay:busiest", None))
     scenario = create_scenario(faults=faults)
@@ -56,7 +65,7 @@ async def test_relay_fails_and_viewers_join_while_every_planner_is_stopped(tmp_p
         joins += [(2.5, channel, edge, 1) for edge in edges[-1:]]
     assert len(joins) >= 2
     demand = np.concatenate([initial_rows, np.array(joins, DEMAND_DTYPE)])
-    report = await run_scenario(Scenario(scenario.topology, demand, faults), tmp_path, duration_s=7)
+    report = await run_scenario(Scenario(scenario.topology, demand, faults), tmp_path, duration_s=7, load=LOADS[video])
     assert_passed(report)
     assert report.time_series.request_count[2] == len(joins)
     assert report.time_series.refusal_count[:4] == [0] * 4
@@ -130,13 +139,17 @@ async def test_origin_and_edge_restart_and_their_viewers_resume(tmp_path):
     assert report.retry_count > 0
 
 
-@pytest.mark.parametrize("excluded_actions", [SLOWDOWN_ACTIONS, ()], ids=["without slowdowns", "with slowdowns"])
+@pytest.mark.parametrize(
+    ("video", "excluded_actions"),
+    [("periodic", SLOWDOWN_ACTIONS), ("vbr", ())],
+    ids=["without slowdowns", "with slowdowns"],
+)
 @pytest.mark.parametrize(("seed", "planner_count"), [(1, 3), (2, 5)])
-async def test_random_overlapping_faults(tmp_path, seed, planner_count, excluded_actions):
+async def test_random_overlapping_faults(tmp_path, seed, planner_count, video, excluded_actions):
     scenario = create_scenario(seed)
     faults = generate_faults(scenario.topology, 25, seed, mean_interval_s=2, excluded_actions=excluded_actions)
     scenario = dataclasses.replace(scenario, faults=faults)
-    report = await run_scenario(scenario, tmp_path, 25, cluster=ClusterSettings(planner_count))
+    report = await run_scenario(scenario, tmp_path, 25, load=LOADS[video], cluster=ClusterSettings(planner_count))
     assert_passed(report)
     assert len(report.faults) == len(faults) >= 5
 
@@ -174,7 +187,15 @@ async def test_viewers_keep_their_streams_when_a_backup_origin_takes_over(tmp_pa
     )
     faults = (Fault(2, action, f"node:{topology.nodes[channels[0].origin].name}", 3),)
     scenario = Scenario(msgspec.structs.replace(topology, channels=channels), scenario.get_demand_at(0), faults)
-    report = await run_scenario(scenario, tmp_path, 8, load=LoadSettings(kind=VideoKind.VBR, warm_up_s=1))
+    report = await run_scenario(scenario, tmp_path, 8, load=LOADS["vbr"])
     assert_passed(report)
     assert report.faults[0].downstream_pair_count > 0
     assert report.retry_count == 0
+
+
+@pytest.mark.parametrize("video", LOADS)
+async def test_relay_is_slow_and_then_throttled(tmp_path, video):
+    faults = (Fault(3, "slow", "relay:busiest", 5, 1 / 6, 0.6), Fault(11, "throttle", "relay:busiest", 5, 0.5))
+    report = await run_scenario(create_scenario(faults=faults), tmp_path, duration_s=19, load=LOADS[video])
+    assert_passed(report)
+    assert [effect.downstream_pair_count > 0 for effect in report.faults] == [True] * 2

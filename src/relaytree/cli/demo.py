@@ -8,6 +8,7 @@ import typer
 
 from relaytree.cli import run
 from relaytree.testbed.scenarios.parameters import SCENARIO_PARAMETERS
+from relaytree.testbed.video.settings import VideoKind
 
 SCENARIO_NAME = "curlew-24"
 
@@ -17,6 +18,8 @@ def command(
         Path | None,
         typer.Option(file_okay=False, help="Receives the report and the histories.", show_default="a temporary one"),
     ] = None,
+    video: Annotated[VideoKind, typer.Option(help="Frame sizes, as in `relaytree run`.")] = VideoKind.VBR,
+    steering: Annotated[bool, typer.Option(help="Viewers ask at /v1/watch, which may redirect them.")] = True,
 ) -> None:
     """Run a small cluster through a flash crowd, two crashes and a cut trunk, and check every promise."""
     parameters = SCENARIO_PARAMETERS[SCENARIO_NAME]
@@ -27,4 +30,9 @@ def command(
         f"{parameters.flash_peak_viewers} viewers. Then {len(parameters.faults)} faults follow.",
         flush=True,
     )
-    run.command(SCENARIO_NAME, output_directory or Path(tempfile.mkdtemp(prefix="relaytree-demo-")))
+    run.command(
+        SCENARIO_NAME,
+        output_directory or Path(tempfile.mkdtemp(prefix="relaytree-demo-")),
+        video=video,
+        steering=steering,
+    )

@@ -50,12 +50,14 @@ class ResourceMonitor:
 
     def _take_sample(self) -> ResourceSample:
         roles: defaultdict[str, RoleUsage] = defaultdict(RoleUsage)
+        children = defaultdict(list)
+        for each in psutil.process_iter(["ppid"]):
+            children[each.info["ppid"]].append(each)
         for record in self._cluster.file.processes:
             usage = roles[record.role]
             # A fault can remove a process or its files at any time.
             with contextlib.suppress(psutil.NoSuchProcess, psutil.AccessDenied, FileNotFoundError):
-                process = psutil.Process(record.pid)
-                for member in [process, *(process.children() if record.role == "planner" else [])]:
+                for member in [psutil.Process(record.pid), *children[record.pid]]:
                     self._add_process(member, record.role, usage)
                 usage.process_count += 1
                 if record.data_directory is not None:

@@ -1,0 +1,65 @@
+# Excuses that hid broken promises
+
+## Problem
+
+With the planners paused and a trunk cut, `run` printed "every promise was kept" beside 7,619 lost frames. The checker had
+one excuse for each kind of fault, and none asked whether the viewer could have been served.
+
+## One question for refusals and ends
+
+`checker/obligations.py` asks that question for both, by constructing a path. The situation selects only the capacity
+that the path may use.
+
+| situation | capacity | before |
+| --- | --- | --- |
+| planners run | what other viewers leave unused | any `end` within 2 s of a fault passed |
+| within 2 s of a fault elsewhere | what is not reserved, so a repair may fill a resource | every refusal in the cluster passed |
+| no planner; admitted viewer | the unused part of each reservation; after the failure of one edge, any unused capacity | any `end` and any `capacity` refusal passed |
+| no planner; new viewer | any unused capacity, while the joins since the last epoch are within those of the 20 s before it | any `capacity` refusal passed |
+
+The same kind of run (curlew-24, planners paused, an origin's trunk cut for 12 s) then failed with 43 `interruption` and 129
+`feasible_refusal` violations, and 22% of its pair-seconds had no live video. The backup tree used the cut trunk.
+
+Rejected:
+
+- **Judging a join by unused reservations.** Most of them are failure spare, which a new viewer must not take. The event
+  logs do not separate the two, and the planner's own split would confirm its own errors.
+- **Calling `model.sizing`.** A sizing error would then excuse the refusals that it causes. The checker has a cruder, larger rule.
+- **Sizing from the run's own frames.** A run of 45 s rarely has a channel's largest keyframes, so the proof would demand
+  reservations that are unsafe. This was reasoned, not measured.
+
+## Other readings
+
+| reading | before | now |
+| --- | --- | --- |
+| delay of a feasible path | 60 ms per hop | 15 ms per hop, and a quarter of the bound once, because fragments do not queue again |
+| age of `after` | at the answer | at the request |
+| a restarted replica is absent for at most | 10 s | 2 s |
+| a cut trunk between the last two replicas | no majority | no majority only if one has restarted |
+| a resume's first live frame | 2 s after its first cached frame | 2 s after the request |
+
+## Slowdowns
+
+`slow` stops the process group with signals. A CPU quota needs root, and `nice` has no effect on an idle machine. The default
+period is that of a quota, 100 ms. Random schedules draw it up to 700 ms, because a stop above the delay bound is another fault
+than a shortage of CPU.
+
+`throttle` limits what the emulator reads, so the sender sees TCP backpressure. The receive buffer is the bottleneck's queue.
+Reading 1 MB/s from a sender of 3 MB/s for 1.5 s, the reads that found the socket empty, of about 1,200:
+
+| `SO_RCVBUF`, KiB | 32 | 64 | 96 | 128 |
+| --- | ---: | ---: | ---: | ---: |
+| loopback's 64 KiB segments | 859 | 301 | 0 | 0 |
+| 8 KiB segments | 105 | 53 | 14 | 0 |
+
+So it is 128 KiB, which the kernel doubles. Both directions get the limit of the busier one, as a port has one speed. A share
+of each direction's own traffic would have starved the heartbeats of every edge without children. The links into one node
+pass several emulators, so the bucket is in a shared file.
+
+## Steering and backup origins
+
+Each hop of a redirect is a request of its own, at its own edge. All rules about pauses, kills and cut-offs then apply
+unchanged, and only the link to the viewer's previous request crosses edges.
+
+The publishers at a channel's two origins draw frame numbers from one counter. Identical frames at both would not show which
+origin was heard.
