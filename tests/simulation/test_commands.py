@@ -125,6 +125,15 @@ def test_infinite_duration_is_rejected(run_command):
         run_command("simulate", "curlew-24", "--duration", "inf")
 
 
+def test_steering_lowers_bill_and_adds_hashed_three_tier_baseline(run_command):
+    output = run_command("compare", "curlew-24", "--duration", 10, "--jobs", 2, "--steering", "--video", "vbr")
+    simulations = {policy["name"]: policy["simulation"] for policy in output["policies"]}
+    steered, direct = simulations["relaytree"], run_command("simulate", "curlew-24", "--duration", 10, "--video", "vbr")
+    assert steered["metro_lower_bound"] < steered["bill"]["total"] < direct["bill"]["total"]
+    assert steered["bill"]["total"] < simulations["three-tier-hashed"]["bill"]["total"]
+    assert direct["metro_lower_bound"] is None
+
+
 def test_baselines_serve_same_demand_at_their_cheapest_settings(run_command):
     output = run_command("compare", "curlew-24", "--duration", 10, "--jobs", 2)
     policies = {policy["name"]: policy for policy in output["policies"]}

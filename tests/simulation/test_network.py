@@ -161,9 +161,10 @@ def test_fragments_wait_only_once_on_path_of_equal_links():
 
 def test_late_frames_match_explicit_token_bucket():
     """40 s span several generations of blocks. Edge 1 relays channel 0 without watching it."""
-    rate_kbps, duration_s, video = TWO_CHANNELS_KBPS, 40, VideoSettings(kind=VideoKind.VBR)
-    network = Network(create_plan({1: (0, 0), 2: (1, 1)}, {(0, 1): rate_kbps, (1, 2): 100 * rate_kbps}))
+    rate_kbps, duration_s, video = 9000, 40, VideoSettings(kind=VideoKind.VBR)
+    network = Network(create_plan({1: (0, 0), 2: (1, 1)}, {(0, 1): 100 * rate_kbps, (1, 2): 100 * rate_kbps}))
     assert network.join_channels(np.array([0, 1]), np.array([2, 1])).all()
+    network.adopt_plan(create_plan({1: (0, 0), 2: (1, 1)}, {(0, 1): rate_kbps, (1, 2): 100 * rate_kbps}))
     frames = sorted(
         (stream.get_time_s(index), channel, stream.get_frame(index)[0])
         for channel, stream in enumerate(create_streams(video, TOPOLOGY.channels))

@@ -17,7 +17,7 @@ from relaytree.cli.scenario_options import (
     resolve_duration_s,
     write_output,
 )
-from relaytree.cli.testbed_options import Duration, ScenarioArgument, Seed
+from relaytree.cli.testbed_options import Duration, ScenarioArgument, Seed, Steering
 from relaytree.cli.video_options import (
     FrameTracesOption,
     VideoOption,
@@ -28,7 +28,7 @@ from relaytree.planning.settings import DEDICATED_HOST_HOP_MARGIN_MS, PlannerSet
 from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.html_reports import render_comparison_report
 from relaytree.testbed.progress import Progress
-from relaytree.testbed.simulation.baselines import POLICY_NAMES
+from relaytree.testbed.simulation.baselines import list_policy_names
 from relaytree.testbed.simulation.billing import PEAK_WINDOW_S, TRUNK_STEP_MBPS
 from relaytree.testbed.simulation.comparison import Comparison, compare_policies
 from relaytree.testbed.simulation.simulator import SimulationSettings
@@ -43,6 +43,7 @@ def command(
     duration: Duration = None,
     video: VideoOption = None,
     frame_traces: FrameTracesOption = None,
+    steering: Steering = False,
     stream_age: StreamAgeOption = DEFAULT_STREAM_AGE_S,
     hop_margin_ms: HopMarginOption = DEDICATED_HOST_HOP_MARGIN_MS,
     protection: ProtectionOption = Protection.EDGE,
@@ -51,22 +52,25 @@ def command(
     ] = None,
     seed: Seed = 1,
 ) -> None:
-    """Simulate the planner and five baselines under the same headroom rules, and print their bills."""
+    """Simulate the planner and the baselines under the same sizing and headroom rules, and print their bills."""
     video_settings = create_video_settings(video, frame_traces, seed)
     planner_settings = PlannerSettings(protection=protection, hop_margin_ms=hop_margin_ms)
     with Progress() as progress:
         progress.show_status("Loading the scenario")
         loaded_scenario = load_scenario(scenario, seed)
         duration_s = resolve_duration_s(loaded_scenario, duration)
-        settings = SimulationSettings(duration_s, delay_check_count=1, video=video_settings, stream_age_s=stream_age)
+        settings = SimulationSettings(
+            duration_s, delay_check_count=1, video=video_settings, stream_age_s=stream_age, is_steered=steering
+        )
         prepare_output(output)
         progress.show_status("Loading the planner; the first run compiles it")
+        policy_count = len(list_policy_names(steering))
         comparison = compare_policies(
             loaded_scenario,
             settings,
             planner_settings,
             jobs or len(os.sched_getaffinity(0)),
-            lambda count: progress.show_status(f"Simulating: {count} of {len(POLICY_NAMES)} policies done"),
+            lambda count: progress.show_status(f"Simulating: {count} of {policy_count} policies done"),
         )
     write_output(output, comparison, render_comparison_report(comparison))
     _print_tables(comparison)
@@ -98,9 +102,8 @@ def _print_tables(comparison: Comparison) -> None:
         splits.add_row(policy.name, *(format(cost, cost_format) for cost in costs))
         stepped_bill, change_rate = format(report.stepped_bill, cost_format), report.reservation_changes_per_minute
         orders.add_row(policy.name, f"{report.trunk_count:,}", stepped_bill, f"{change_rate:,.0f}")
+    bound = product.reference_bound
     console = Console(highlight=False, width=_TABLE_WIDTH)
-    console.print(
-        f"Monthly bills averaged over {product.duration_s:.0f} s; lower bound {product.lower_bound:{cost_format}}"
-    )
+    console.print(f"Monthly bills averaged over {product.duration_s:.0f} s; {product.bound_name} {bound:{cost_format}}")
     console.print(totals, splits, orders)
     console.print(f"The cheapest policy with the fewest refusals is {comparison.cheapest_policy}")

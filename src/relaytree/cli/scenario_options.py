@@ -61,7 +61,7 @@ def write_output(path: Path | None, result: msgspec.Struct, html_report: str | N
         print(f"The HTML report is {html_path}")
 
 
-def format_bill(bill: Bill, lower_bound: float) -> str:
+def format_bill(bill: Bill, lower_bound: float, bound_name: str = "lower bound") -> str:
     ratio = f", ratio {bill.total / lower_bound:.3f}" if lower_bound else ""
     parts = f"origin {bill.origin:,.2f}, trunk {bill.trunk:,.2f}, local {bill.local:,.2f}"
-    return f"bill {bill.total:,.2f} per month ({parts}); lower bound {lower_bound:,.2f}{ratio}"
+    return f"bill {bill.total:,.2f} per month ({parts}); {bound_name} {lower_bound:,.2f}{ratio}"

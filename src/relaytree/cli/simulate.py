@@ -1,6 +1,7 @@
 """`relaytree simulate`."""
 
 import math
+from functools import partial
 from typing import Annotated
 
 import typer
@@ -16,7 +17,7 @@ from relaytree.cli.scenario_options import (
     resolve_duration_s,
     write_output,
 )
-from relaytree.cli.testbed_options import AlignedKeyframes, Duration, ScenarioArgument, Seed
+from relaytree.cli.testbed_options import AlignedKeyframes, Duration, ScenarioArgument, Seed, Steering
 from relaytree.cli.video_options import (
     BitrateFactorOption,
     ChannelsPerFeedOption,
@@ -26,7 +27,6 @@ from relaytree.cli.video_options import (
     create_video_settings,
 )
 from relaytree.model.errors import OperationError
-from relaytree.model.plan import create_empty_plan
 from relaytree.planning.engine import PlanningEngine, compile_kernels
 from relaytree.planning.settings import DEDICATED_HOST_HOP_MARGIN_MS, PlannerSettings, Protection
 from relaytree.testbed.builtin_scenarios import load_scenario
@@ -34,7 +34,7 @@ from relaytree.testbed.html_reports import render_simulation_report
 from relaytree.testbed.progress import Progress
 from relaytree.testbed.simulation.billing import PEAK_WINDOW_S, TRUNK_STEP_MBPS
 from relaytree.testbed.simulation.report import SimulationReport
-from relaytree.testbed.simulation.simulator import SimulationSettings, Simulator
+from relaytree.testbed.simulation.simulator import SimulationSettings, simulate_scenario
 from relaytree.testbed.video.settings import DEFAULT_STREAM_AGE_S
 
 _PRINTED_WAIT_COUNT = 3
@@ -46,6 +46,7 @@ def command(
     duration: Duration = None,
     video: VideoOption = None,
     frame_traces: FrameTracesOption = None,
+    steering: Steering = False,
     stream_age: StreamAgeOption = DEFAULT_STREAM_AGE_S,
     hop_margin_ms: HopMarginOption = DEDICATED_HOST_HOP_MARGIN_MS,
     protection: ProtectionOption = Protection.EDGE,
@@ -73,13 +74,22 @@ def command(
         prepare_output(output)
         outage_start_s = math.inf if outage_start is None else outage_start
         settings = SimulationSettings(
-            duration_s, outage_start_s, outage_duration, delay_checks, video_settings, stream_age, node_delay_ms / 1000
+            duration_s,
+            outage_start_s,
+            outage_duration,
+            delay_checks,
+            video_settings,
+            stream_age,
+            node_delay_ms / 1000,
+            steering,
         )
         progress.show_status("Planning the first epoch; the first run also compiles the planner")
         compile_kernels()
-        engine = PlanningEngine(create_empty_plan(loaded_scenario.topology), planner_settings)
-        report = Simulator(loaded_scenario, engine, settings).run_scenario(
-            lambda time_s: progress.show_status(f"Simulating: {time_s:.0f} of {duration_s:.0f} s")
+        report = simulate_scenario(
+            loaded_scenario,
+            settings,
+            partial(PlanningEngine, settings=planner_settings),
+            lambda time_s: progress.show_status(f"Simulating: {time_s:.0f} of {duration_s:.0f} s"),
         )
     write_output(output, report, render_simulation_report(report))
     _print_summary(report)
@@ -93,7 +103,7 @@ def command(
 
 
 def _print_summary(report: SimulationReport) -> None:
-    print(format_bill(report.bill, report.lower_bound))
+    print(format_bill(report.bill, report.reference_bound, report.bound_name))
     print(", ".join(f"{name} {cost:,.2f}" for name, cost in report.bill_components.items()))
     print(f"with each link at its {PEAK_WINDOW_S:.0f} s maximum: {report.peak_bill:,.2f}")
     print(f"with {report.trunk_count:,} trunks in steps of {TRUNK_STEP_MBPS:,} Mbit/s: {report.stepped_bill:,.2f}")
@@ -108,8 +118,18 @@ def _print_summary(report: SimulationReport) -> None:
     print(f"up to {report.max_unprotected_pair_count:,} pairs without failure protection")
     if report.outage is not None:
         print(f"planner outage: {report.outage.served_join_count:,} of {report.outage.join_count:,} joins served")
+        print(f"up to {report.max_waiting_viewer_count:,} viewers were without their channel")
+    if (steering := report.steering) is not None:
+        print(
+            f"{steering.arrival_count:,} viewers arrived; {steering.repeated_redirect_count:,} were redirected more "
+            f"than once, and {steering.refused_viewer_count:,} found no edge with viewer capacity"
+        )
     if report.delay_checks:
         print(f"worst frame delay {report.worst_delay_ms:.0f} ms; {report.late_pair_count:,} pairs late at p99")
+        print(
+            f"nodes raised {report.floor_raise_count:,} link floors and {report.rate_request_count:,} rate requests; "
+            f"{report.policed_frame_count:,} frames exceeded their channel's envelope"
+        )
     if report.last_late_frame_s is not None:
         print(f"{report.late_frame_pair_count:,} pairs had a late frame, the last at {report.last_late_frame_s:g} s")
         for wait in report.longest_waits[:_PRINTED_WAIT_COUNT]:

@@ -88,6 +88,7 @@ class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     is_drained: bool = False  # By the operator.
     is_topology_changing: bool = False  # Refusals also end the streams that were admitted earlier.
     credentials: tuple[Credential, ...] = ()
+    viewer_edges: bytes | None = None  # The whole table of `Plan.viewer_edges` for the site; omitted if unchanged.
 
 
 def decompress_update(update: NodeUpdate) -> NodeUpdate:
@@ -118,6 +119,7 @@ class NodePlan:
         self.credentials: tuple[Credential, ...] = ()
         self.site_edges: list[int] = []
         self._site_nodes: list[int] = []
+        self._viewer_edges: dict[int, list[int]] = {}
         self._routes, self._local_trees = array("H"), array("H")
         self._site_position = 0
 
@@ -129,6 +131,10 @@ class NodePlan:
             self.outgoing_links, self.incoming_links, self.refusals, self._descriptors = {}, {}, {}, {}
         if update.site is not None:
             self._apply_site_update(update.site)
+        if update.viewer_edges is not None or update.base_epoch is None:
+            self._viewer_edges = {}
+            for channel, edge in struct.iter_unpack("<HH", update.viewer_edges or b""):
+                self._viewer_edges.setdefault(channel, []).append(edge)
         for link in map(Link._make, LINK_FORMAT.iter_unpack(update.links)):
             is_outgoing = link.source == self.index
             links, peer = (self.outgoing_links, link.target) if is_outgoing else (self.incoming_links, link.source)
@@ -183,6 +189,8 @@ class NodePlan:
 
     def list_viewer_edges(self, channel: int) -> list[int]:
         """Return the edges of this site at which the plan expects the steered viewers of `channel`."""
+        if channel in self._viewer_edges:
+            return self._viewer_edges[channel]
         standbys = self.list_ingress_nodes(channel, BACKUP_TREE)
         edges = [node for node in self.list_ingress_nodes(channel, PRIMARY_TREE) if node in self.site_edges]
         return [edge for edge in edges if edge not in standbys] or edges

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.directives import Directives
-from relaytree.model.node_plan import INGRESS, NO_NODE, ROUTE_FIELD_COUNT, Link, OriginStart
+from relaytree.model.node_plan import BACKUP_TREE, INGRESS, NO_NODE, PRIMARY_TREE, ROUTE_FIELD_COUNT, Link, OriginStart
 from relaytree.model.origin_assignment import OriginAssignment
 from relaytree.model.sizing import Descriptor, compute_declared_descriptor
 from relaytree.model.topology import Topology
@@ -26,6 +26,7 @@ REFUSAL_DTYPE = np.dtype(
         ("available", "<f4"),
     ]
 )
+VIEWER_EDGE_DTYPE = np.dtype([("channel", "<u2"), ("edge", "<u2")])
 _CHANNELS_PER_BATCH = 1000
 
 
@@ -51,6 +52,9 @@ class Plan:
     def get_active_origin(self, channel: int) -> int:
         assignment = self.origin_assignments.get(channel)
         return self.topology.channels[channel].origin if assignment is None else assignment.node
+
+    # By site, never deleted: a table of the edges for the steered viewers of each channel that outgrows its home edge.
+    viewer_edges: dict[int, bytes] = field(default_factory=dict)
 
     def get_descriptor(self, channel: int) -> Descriptor:
         return self.descriptors.get(channel) or compute_declared_descriptor(self.topology.channels[channel])
@@ -104,6 +108,18 @@ def write_parents(plan: Plan, channels: NDArray[Any], parents: NDArray[np.uint16
             entries[trees == NO_NODE] = NO_NODE
             # A slice is ten times faster than a list of columns.
             parents[:, slice(nodes[0], nodes[-1] + 1) if nodes[-1] - nodes[0] < len(nodes) else nodes] = entries
+
+
+def compute_home_edges(plan: Plan, site: int) -> NDArray[np.uint16]:
+    """Return the home edges (row 0) and standbys of `site` by channel; see `NodePlan.list_viewer_edges`."""
+    nodes = [(index, node.role == "edge") for index, node in enumerate(plan.topology.nodes) if node.site == site]
+    edges = np.array([*(index if is_edge else NO_NODE for index, is_edge in nodes), NO_NODE], np.uint16)
+    # The last row stands for no tree, and the last column for no edge.
+    is_ingress = np.pad(plan.local_trees[site] == INGRESS, (0, 1)) & (edges != NO_NODE)
+    first_edges, second_edges = np.sort(np.where(is_ingress, edges, NO_NODE))[:, [0, min(len(nodes), 1)]].T
+    primary_trees, backup_trees = plan.routes[site][:, [PRIMARY_TREE, BACKUP_TREE]].clip(max=len(is_ingress) - 1).T
+    homes, others, standbys = first_edges[primary_trees], second_edges[primary_trees], first_edges[backup_trees]
+    return np.stack([np.where((homes == standbys) & (others != NO_NODE), others, homes), standbys])
 
 
 def find_refused_pairs(plan: Plan, channels: NDArray[Any], edges: NDArray[Any]) -> NDArray[np.bool_]:

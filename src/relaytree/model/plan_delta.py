@@ -52,6 +52,7 @@ class PlanDelta(msgspec.Struct, frozen=True, omit_defaults=True):
     lost_trunks: frozenset[tuple[int, int]] | None = None
     directives: Directives | None = None
     planner_state: bytes | None = None
+    viewer_edges: dict[int, bytes] = {}
     # Descriptions of the epoch that are no part of the plan.
     time_s: float = 0.0  # Unix time at which the epoch was planned.
     statistics: dict[str, Any] = {}  # The fields of planning.result.PlanStatistics.
@@ -104,6 +105,7 @@ def apply_delta(base: Plan | None, delta: PlanDelta, *, overwrite_routes: bool =
         lost_trunks=base.lost_trunks if delta.lost_trunks is None else delta.lost_trunks,
         directives=base.directives if delta.directives is None else delta.directives,
         planner_state=base.planner_state if delta.planner_state is None else delta.planner_state,
+        viewer_edges=base.viewer_edges | delta.viewer_edges if delta.viewer_edges else base.viewer_edges,
     )
 
 
@@ -184,6 +186,7 @@ def _compute_changes(base: Plan, plan: Plan) -> PlanDelta:
         lost_trunks=_select_changed_value(base.lost_trunks, plan.lost_trunks),
         directives=_select_changed_value(base.directives, plan.directives),
         planner_state=_select_changed_value(base.planner_state, plan.planner_state),
+        viewer_edges=_select_changed_items(base.viewer_edges, plan.viewer_edges),
     )
 
 

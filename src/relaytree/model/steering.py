@@ -7,6 +7,12 @@ from collections.abc import Iterable, Sequence
 SMALL_CHANNEL_SHARE = 0.1
 
 _HASH_MASK = (1 << 32) - 1
+_PROBE_RESOLUTION = 1 / 255  # An edge rounds its free share up to a multiple of this.
+
+
+def compute_viewer_share(bitrate_kbps: float, capacity_kbps: float) -> float:
+    """Return the probed share from which an edge surely has capacity for one viewer. It is scalar, for numba."""
+    return min(bitrate_kbps / max(capacity_kbps, 1.0) + _PROBE_RESOLUTION, 1.0)
 
 
 def compute_rendezvous_rank(channel: int, edge: int) -> int:

@@ -100,6 +100,7 @@ class PlanningEngine:
         if viewer_counts:
             channels, counts = np.array(list(viewer_counts.items())).T
             self.update_demand(channels, np.full(len(channels), node), counts)
+        self.set_steered_percent(node, report.steered_percent)
         if report.blocked_channels:
             self.report_blocked(np.array(report.blocked_channels), np.full(len(report.blocked_channels), node))
         self._unadmitted_pairs.record_report(node, report.blocked_channels, report.detoured_channels)
@@ -129,6 +130,10 @@ class PlanningEngine:
         demand.set_viewer_counts(channels, edges, viewer_counts)
         if demand.changed_pair_count > old_count:
             self._schedule.add_cause(Cause.DEMAND)
+
+    def set_steered_percent(self, edge: int, percent: int) -> None:
+        """Replace `NodeReport.steered_percent` of the node `edge`."""
+        self._planner.demand.viewer_edges.set_steered_share(edge, percent / 100)
 
     def report_blocked(self, channels: NDArray[Any], edges: NDArray[Any]) -> None:
         """Record pairs with viewers that no parent admitted; the array form of `NodeReport.blocked_channels`."""
@@ -197,7 +202,10 @@ class PlanningEngine:
         viewer_counts = self._planner.network.state.viewer_counts
         channels, edges = np.nonzero(viewer_counts)
         self._failover.keep_active_origins(self._planner.network.topology, topology)
+        steered_shares = self._planner.demand.viewer_edges.steered_shares
         self._planner = self._create_planner(topology)
+        for edge, share in enumerate(steered_shares.tolist()):
+            self._planner.demand.viewer_edges.set_steered_share(edge, share)
         self._planner.demand.set_viewer_counts(channels, edges, viewer_counts[channels, edges])
         self._invalidate_availability()
         self._schedule.cancel_job()
@@ -261,6 +269,7 @@ class PlanningEngine:
     def _create_planner(self, topology: Topology) -> Planner:
         planner = Planner(topology, self.plan, self._settings, self._strategy)
         set_active_origins(planner.network, self._failover.assignments)
+        planner.demand.viewer_edges.restore_tables(self.plan)
         return planner
 
     def _invalidate_availability(self) -> None:
@@ -274,6 +283,7 @@ class PlanningEngine:
         yield self._refill_s, self._get_release_cause()
         yield self._event_s, Cause.DEMAND
         yield self._surge_s, Cause.DEMAND
+        yield planner.demand.viewer_edges.get_deadline_s(), Cause.DEMAND
         yield planner.lost_origins.get_deadline_s(), Cause.RELEASE
         yield self._relief.get_deadline_s(), Cause.BLOCKED
         yield self._unadmitted_pairs.get_deadline_s(), Cause.BLOCKED
@@ -356,6 +366,8 @@ class PlanningEngine:
             has_origin = ~np.isin(rows[:, 0], planner.lost_origins.find_retained_channels())
             planner.editor.widen_blocked_paths(rows[has_origin], is_largest_added)
         self._new_blocked_pairs = []
+        if planner.demand.viewer_edges.update_tables(self.plan, planner.demand.site_viewers, now_s):
+            planner.update_heal_headroom()
 
     def _update_availability(self, now_s: float) -> None:
         planner, directives, is_stale = self._planner, self._directives, self._is_availability_stale
@@ -470,6 +482,7 @@ class PlanningEngine:
             msgspec.structs.replace(self._directives, capacity_change=capacity_change),
             planner.encode_state(),
             self._failover.assignments,
+            planner.demand.viewer_edges.tables,
         )
         if not is_full and Cause.REQUEST not in causes and _is_same_content(plan, old_plan):
             return None
@@ -503,6 +516,7 @@ def _is_same_content(plan: Plan, other: Plan) -> bool:
     return (
         plan.topology is other.topology
         and all(getattr(plan, name) == getattr(other, name) for name in values)
+        and plan.viewer_edges is other.viewer_edges
         and plan.links.tobytes() == other.links.tobytes()
         and plan.refusals.tobytes() == other.refusals.tobytes()
         and np.array_equal(plan.routes, other.routes)

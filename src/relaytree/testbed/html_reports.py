@@ -76,7 +76,7 @@ def render_simulation_report(report: SimulationReport) -> str:
         return LineChart(title, times_s, dict(series))
 
     figures = [
-        *_create_bill_figures(report.bill, report.lower_bound),
+        *_create_bill_figures(report.bill, report.reference_bound, report.bound_name),
         Figure(_PEAK_BILL_LABEL, format_number(report.peak_bill)),
         Figure(_STEPPED_BILL_LABEL, format_number(report.stepped_bill)),
         Figure("Reservation changes per minute", f"{report.reservation_changes_per_minute:,.0f}"),
@@ -120,7 +120,9 @@ def render_comparison_report(comparison: Comparison) -> str:
     figures = [
         Figure("Cheapest policy with the fewest refusals", comparison.cheapest_policy),
         Figure(f"Bill of {comparison.cheapest_policy} per month", format_number(cheapest_bill)),
-        Figure("Bill of relaytree / lower bound", f"{product.bill_ratio:.3f}" if product.lower_bound else "-"),
+        Figure(
+            f"Bill of relaytree / {product.bound_name}", f"{product.bill_ratio:.3f}" if product.lower_bound else "-"
+        ),
     ]
     panels: list[Panel] = [
         Figures(figures),
@@ -130,10 +132,10 @@ def render_comparison_report(comparison: Comparison) -> str:
     return render_report(f"relaytree compare: {product.duration_s:g} s", panels)
 
 
-def _create_bill_figures(bill: Bill, lower_bound: float) -> list[Figure]:
+def _create_bill_figures(bill: Bill, lower_bound: float, bound_name: str = "lower bound") -> list[Figure]:
     return [
         Figure("Bill per month", format_number(bill.total)),
-        Figure("Bill / lower bound", f"{bill.total / lower_bound:.3f}" if lower_bound else "-"),
+        Figure(f"Bill / {bound_name}", f"{bill.total / lower_bound:.3f}" if lower_bound else "-"),
     ]
 
 

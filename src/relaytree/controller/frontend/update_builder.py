@@ -27,6 +27,7 @@ class _ChangedKeys:
     link_keys: NDArray[np.uint32]
     refusal_keys: NDArray[np.uint32]
     descriptor_channels: tuple[int, ...]
+    viewer_edge_sites: tuple[int, ...]
     reassigned_channels: tuple[int, ...]
 
 
@@ -55,13 +56,14 @@ class UpdateBuilder:
             link_keys=get_changed_keys(self.plan.links, delta.links),
             refusal_keys=get_changed_keys(self.plan.refusals, delta.refusals),
             descriptor_channels=tuple(delta.descriptors),
+            viewer_edge_sites=tuple(delta.viewer_edges),
             reassigned_channels=tuple(delta.origin_assignments),
         )
         self._history.append(keys)
         if delta.origin_assignments:
             return set(range(len(self.plan.topology.nodes)))
         link_ends = _sort_distinct(keys.link_keys.view(np.uint16))
-        return set(link_ends.tolist()).union(*(self._site_nodes[site] for site in delta.sites))
+        return set(link_ends.tolist()).union(*(self._site_nodes[site] for site in {*delta.sites, *delta.viewer_edges}))
 
     def create_update(self, node: int, base_epoch: int | None, may_compress: bool = False) -> NodeUpdate:
         """Return an update for a node that holds `base_epoch`. It is also valid for any later epoch of the node."""
@@ -84,6 +86,7 @@ class UpdateBuilder:
             compressed_site=compressed_site,
             links=changes.get_links(node),
             descriptors=changes.descriptors,
+            viewer_edges=changes.viewer_edges.get(site),
             origin_assignments=changes.origin_assignments,
             refusals=changes.describe_refusals(node),
             credentials=plan.directives.credentials,
@@ -123,6 +126,8 @@ class _Changes:
             self.origin_assignments = {
                 channel: plan.origin_assignments[channel] for keys in history for channel in keys.reassigned_channels
             }
+        sites = plan.viewer_edges if history is None else [site for keys in history for site in keys.viewer_edge_sites]
+        self.viewer_edges = {site: plan.viewer_edges[site] for site in sites}
         node_bounds = np.arange(len(plan.topology.nodes) + 1)
         link_ends = np.concatenate([links["source"], links["target"]])
         self._links, self._link_order = links, np.argsort(link_ends, kind="stable")

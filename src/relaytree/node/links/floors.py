@@ -18,10 +18,10 @@ from relaytree.node.links.shaper import Shaper
 from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_HEADER
 
 # From a burst on a link until its last frames have reached this node.
-_MEASUREMENT_DELAY_S = 0.5
+MEASUREMENT_DELAY_S = 0.5
 # Reading one channel's buffer takes about 0.1 ms. These limit the duration of a check, and the share of the CPU.
 _CHANNELS_PER_CHECK = 48
-_MIN_INTERVAL_PER_CHANNEL_S = 0.005
+MIN_INTERVAL_PER_CHANNEL_S = 0.005
 # A channel whose newest frame is older than that of another by this much has an origin with a different clock.
 _MAX_CLOCK_OFFSET_US = 500_000
 _BIN_DURATION_US = round(BIN_DURATION_S * 1e6)
@@ -40,7 +40,7 @@ class FloorMonitor:
 
     def check_links(self, now_s: float) -> None:
         """A burst on one link has all links measured, because the others may carry the same channels."""
-        due_time_s = max(now_s + _MEASUREMENT_DELAY_S, self._min_measurement_time_s)
+        due_time_s = max(now_s + MEASUREMENT_DELAY_S, self._min_measurement_time_s)
         if due_time_s < self._measurement_time_s and any(map(_has_burst, self._node.active_outgoing_links)):
             self._measurement_time_s = due_time_s
         if self._measurement is None and now_s >= self._measurement_time_s:
@@ -56,7 +56,7 @@ class FloorMonitor:
             for channel in node.channels.values()
             if channel.downstreams and (frame := channel.buffer.get(channel.buffer.last_sequence)) is not None
         }
-        self._min_measurement_time_s = now_s + len(newest_times_us) * _MIN_INTERVAL_PER_CHANNEL_S
+        self._min_measurement_time_s = now_s + len(newest_times_us) * MIN_INTERVAL_PER_CHANNEL_S
         end_time_us, bins = max(newest_times_us.values(), default=0), {}
         for channel, time_us in newest_times_us.items():
             is_synchronized = time_us > end_time_us - _MAX_CLOCK_OFFSET_US
@@ -76,7 +76,7 @@ class FloorMonitor:
             node.report_callback()
         self._floors_kbps = floors_kbps
         if floors_kbps:
-            self._measurement_time_s = min(self._measurement_time_s, now_s + WINDOW_S - _MEASUREMENT_DELAY_S)
+            self._measurement_time_s = min(self._measurement_time_s, now_s + WINDOW_S - MEASUREMENT_DELAY_S)
 
 
 def _has_burst(link: OutgoingLink) -> bool:

@@ -13,7 +13,7 @@ from aiohttp import hdrs, web
 
 from relaytree.model.errors import InputError
 from relaytree.model.node_plan import BACKUP_TREE, NO_NODE, NodePlan
-from relaytree.model.steering import SMALL_CHANNEL_SHARE, order_overflow_edges
+from relaytree.model.steering import SMALL_CHANNEL_SHARE, compute_viewer_share, order_overflow_edges
 from relaytree.runtime.http import parse_integer
 
 MAX_REDIRECT_COUNT = 3  # ffmpeg follows 8, and VLC 5.
@@ -45,16 +45,20 @@ class Router:
 
         edges = filter_edges(random.sample(planned_edges, len(planned_edges)))
         shares: dict[int, float | None] = {}
-        if (edge := await self._find_free_edge(edges, SMALL_CHANNEL_SHARE, shares, deadline_s)) is not None:
+        if (edge := await self._find_free_edge(channel, edges, SMALL_CHANNEL_SHARE, shares, deadline_s)) is not None:
+            return edge
+        standbys, has_failed_edge = plan.list_ingress_nodes(channel, BACKUP_TREE), None in shares.values()
+        # The viewers of a failed edge would otherwise take the capacity that the others keep for small channels.
+        edges = filter_edges([edge for edge in standbys if has_failed_edge and edge in plan.site_edges])
+        if (edge := await self._find_free_edge(channel, edges, SMALL_CHANNEL_SHARE, shares, deadline_s)) is not None:
             return edge
         if any(shares.values()):
             return max(shares, key=lambda edge: shares[edge] or 0)
-        standbys, has_failed_edge = plan.list_ingress_nodes(channel, BACKUP_TREE), None in shares.values()
         edges = filter_edges(order_overflow_edges(channel, plan.site_edges, planned_edges, standbys, has_failed_edge))
-        return await self._find_free_edge(edges, 0, shares, deadline_s)
+        return await self._find_free_edge(channel, edges, 0, shares, deadline_s)
 
     async def _find_free_edge(
-        self, edges: list[int], min_share: float, shares: dict[int, float | None], deadline_s: float
+        self, channel: int, edges: list[int], min_share: float, shares: dict[int, float | None], deadline_s: float
     ) -> int | None:
         """Return the first of `edges` with over `min_share` free, and record the answers in `shares`."""
         probes = [self._start_probe(edge) for edge in edges[:_PROBE_BATCH_SIZE]]
@@ -64,6 +68,9 @@ class Router:
                     break
                 probes += map(self._start_probe, edges[index : index + _PROBE_BATCH_SIZE])
             share = shares[edge] = await asyncio.shield(probes[index])
+            if share and (limit_mbps := self.plan.directory.nodes[edge].viewer_egress_mbps) is not None:
+                bitrate_kbps = self.plan.directory.channels[channel].bitrate_kbps
+                share = shares[edge] = share * (share >= compute_viewer_share(bitrate_kbps, 1000 * limit_mbps))
             if share is not None and share > min_share:
                 return edge
         return None

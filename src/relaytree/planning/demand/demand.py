@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.directives import AudienceEvent
 from relaytree.planning.demand.forecast import Forecast
+from relaytree.planning.demand.viewer_edges import ViewerEdges
 from relaytree.planning.jit.prefetch import prefetch
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import ADMITTED, EXPECTED, TOGGLED, WATCHED, Indexes, entry_kernel
@@ -62,6 +63,7 @@ class Demand:
         self._node_sites = network.state.nodes["site"].copy()
         channel_count, site_count = network.state.backup_sources.shape
         self._forecast = Forecast(self._node_sites, channel_count)
+        self.viewer_edges = ViewerEdges(network)
         self._active_events: tuple[AudienceEvent, ...] = ()
         self.site_viewers = np.zeros((channel_count, site_count), np.int32)
         self.is_changed = np.zeros(channel_count, np.bool_)  # The channel's whole tree must be admitted again.
@@ -136,7 +138,11 @@ class Demand:
         nodes = self._network.state.nodes
         rates = self._forecast.compute_arrival_rates(self.site_viewers, now_s)
         horizon_s = min(horizon_s, max(_MAX_TURNOVER * self._forecast.session_duration_s, _MIN_HORIZON_S))
-        arrivals = np.multiply(rates, np.float32(horizon_s), out=rates)
+        # A steered viewer goes to an edge that has its channel, or to one that `viewer_edges` has reserved.
+        pair_counts, sum_by_site = self._forecast.edge_pair_counts, self._network.sum_by_site
+        steered_shares = sum_by_site(self.viewer_edges.steered_shares * pair_counts) / sum_by_site(pair_counts).clip(1)
+        horizons_s = (horizon_s * (1 - steered_shares)).astype(np.float32)
+        arrivals: NDArray[np.float32] = np.multiply(rates, horizons_s, out=rates)
         start_rates = self._forecast.compute_start_rates(self.site_viewers)
         arrivals += np.multiply(start_rates, np.float32(min(horizon_s, _START_HORIZON_S)), out=start_rates)
         self.last_viewer_times_s[self.site_viewers.any(axis=0)] = now_s

@@ -23,7 +23,7 @@ class Forecast:
 
     def __init__(self, node_sites: NDArray[Any], channel_count: int) -> None:
         self._node_sites = np.asarray(node_sites, np.intp)
-        self._edge_pair_counts = np.zeros(len(node_sites))
+        self.edge_pair_counts = np.zeros(len(node_sites))
         # By channel: the audience at `_time_s`, and the departures since then.
         self._time_s = 0.0
         self._audiences, self._departure_counts = np.zeros(channel_count), np.zeros(channel_count)
@@ -40,11 +40,11 @@ class Forecast:
     ) -> None:
         """Record that the viewer counts of these (channel, edge) pairs changed."""
         np.add.at(self._departure_counts, channels, np.maximum(old_counts.astype(np.float64) - new_counts, 0))
-        np.add.at(self._edge_pair_counts, edges, (new_counts > 0).astype(np.float64) - (old_counts > 0))
+        np.add.at(self.edge_pair_counts, edges, (new_counts > 0).astype(np.float64) - (old_counts > 0))
 
     def get_edge_shares(self, is_edge: NDArray[np.bool_]) -> NDArray[np.float64]:
         """Return each node's share of its site's arrivals, by its number of channels, which no surge can dominate."""
-        weights = (self._edge_pair_counts + 1) * is_edge
+        weights = (self.edge_pair_counts + 1) * is_edge
         shares: NDArray[np.float64] = weights / np.bincount(self._node_sites, weights)[self._node_sites].clip(1)
         return shares
 
@@ -62,7 +62,7 @@ class Forecast:
 
         In equilibrium a channel gains sites as fast as it loses those with one viewer. Large sites get most of them.
         """
-        site_sizes = np.bincount(self._node_sites, self._edge_pair_counts, site_viewers.shape[1]).astype(np.float32)
+        site_sizes = np.bincount(self._node_sites, self.edge_pair_counts, site_viewers.shape[1]).astype(np.float32)
         rates: NDArray[np.float32] = (site_viewers == 0) * site_sizes
         rates *= (np.count_nonzero(site_viewers == 1, axis=1) / rates.sum(axis=1).clip(1)).astype(np.float32)[:, None]
         rates.clip(max=1, out=rates)

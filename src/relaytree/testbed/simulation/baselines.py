@@ -5,7 +5,7 @@ template is late or a trunk is full, the planner's repair replaces that part, so
 """
 
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import Any
 
@@ -208,6 +208,15 @@ def _create_hashed_relay_variants(network: _SiteNetwork) -> Iterator[Variant]:
         yield Variant(f"{count} relays per site", Strategy(is_relay_hashed=True), {"max_relays_per_site": count})
 
 
+def _create_hashed_three_tier_variants(network: _SiteNetwork) -> Iterator[Variant]:
+    """A hash of the channel selects its edge in the hub and in the viewer's site, as in Apache Traffic Control."""
+    for variant in _create_three_tier_variants(network):
+        for hashed in _create_hashed_relay_variants(network):
+            strategy = replace(variant.strategy, is_relay_hashed=True)
+            yield Variant(f"{variant.description}, {hashed.description}", strategy, hashed.settings)
+
+
+_STEERED_POLICY_NAME = "three-tier-hashed"
 _VARIANT_FACTORIES = {
     "relaytree": _create_relaytree_variants,
     "origin-direct": _create_origin_direct_variants,
@@ -215,8 +224,13 @@ _VARIANT_FACTORIES = {
     "greedy-join": _create_greedy_join_variants,
     "static-tree": _create_static_tree_variants,
     "hashed-relays": _create_hashed_relay_variants,
+    _STEERED_POLICY_NAME: _create_hashed_three_tier_variants,
 }
-POLICY_NAMES = tuple(_VARIANT_FACTORIES)
+
+
+def list_policy_names(is_steered: bool) -> list[str]:
+    """The first is the product."""
+    return [name for name in _VARIANT_FACTORIES if is_steered or name != _STEERED_POLICY_NAME]
 
 
 def create_variants(scenario: Scenario, policy_name: str) -> list[Variant]:

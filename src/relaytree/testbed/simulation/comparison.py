@@ -4,19 +4,21 @@ import dataclasses
 import multiprocessing
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, as_completed
+from functools import partial
 
 import msgspec
 
-from relaytree.model.plan import create_empty_plan
+from relaytree.model.plan import Plan, create_empty_plan
 from relaytree.model.scenario import Scenario
 from relaytree.planning.bill import compute_bill
 from relaytree.planning.engine import PlanningEngine, compile_kernels
 from relaytree.planning.settings import PlannerSettings
-from relaytree.testbed.simulation.baselines import POLICY_NAMES, Variant, create_variants
+from relaytree.testbed.simulation.baselines import Variant, create_variants, list_policy_names
 from relaytree.testbed.simulation.origins import Origins
 from relaytree.testbed.simulation.report import SimulationReport
-from relaytree.testbed.simulation.simulator import SimulationSettings, Simulator
+from relaytree.testbed.simulation.simulator import SimulationSettings, compute_steered_plan, simulate_scenario
 from relaytree.testbed.simulation.snapshot import compute_first_plan
+from relaytree.testbed.simulation.steering import add_viewer_capacities
 
 
 class Trial(msgspec.Struct):
@@ -36,7 +38,7 @@ class PolicyResult(msgspec.Struct):
 
 
 class Comparison(msgspec.Struct):
-    policies: list[PolicyResult]  # In the order of POLICY_NAMES, which begins with the product.
+    policies: list[PolicyResult]  # In the order of `list_policy_names`.
     cheapest_policy: str  # Among those with the fewest refusals, because a refusal lowers the bill.
 
 
@@ -50,10 +52,10 @@ def compare_policies(
     """Call `report_progress` with the number of finished policies."""
     compile_kernels()  # Once, into the cache from which the workers load.
     report_progress(0)
-    with ProcessPoolExecutor(min(process_count, len(POLICY_NAMES)), multiprocessing.get_context("spawn")) as executor:
-        futures = [
-            executor.submit(evaluate_policy, scenario, name, settings, planner_settings) for name in POLICY_NAMES
-        ]
+    names = list_policy_names(settings.is_steered)
+    scenario = add_viewer_capacities(scenario) if settings.is_steered else scenario
+    with ProcessPoolExecutor(min(process_count, len(names)), multiprocessing.get_context("spawn")) as executor:
+        futures = [executor.submit(evaluate_policy, scenario, name, settings, planner_settings) for name in names]
         for finished_count, _ in enumerate(as_completed(futures), 1):
             report_progress(finished_count)
     policies = [future.result() for future in futures]
@@ -66,17 +68,21 @@ def evaluate_policy(
 ) -> PolicyResult:
     """Simulate the variant whose first plan refuses the fewest pairs, and among those has the lowest bill."""
 
-    def create_engine(variant: Variant) -> PlanningEngine:
+    def create_engine(variant: Variant, plan: Plan) -> PlanningEngine:
         variant_settings = dataclasses.replace(planner_settings, **variant.settings)
-        return PlanningEngine(create_empty_plan(scenario.topology), variant_settings, variant.strategy)
+        return PlanningEngine(plan, variant_settings, variant.strategy)
 
     variants, demand, trials = create_variants(scenario, name), scenario.get_demand_at(0.0), []
     descriptors = Origins(scenario.topology.channels, settings.video, settings.stream_age_s).pop_descriptors()
     for variant in variants:
-        result = compute_first_plan(create_engine(variant), demand, descriptors)
+        if settings.is_steered:
+            result = compute_steered_plan(scenario, partial(create_engine, variant), descriptors)
+        else:
+            engine = create_engine(variant, create_empty_plan(scenario.topology))
+            result = compute_first_plan(engine, demand, descriptors)
         bill, counts = compute_bill(scenario.topology, result.plan.links), result.statistics
         trials.append(Trial(variant.description, counts.refused_pair_count, counts.unprotected_pair_count, bill.total))
     _, best = min(zip(trials, variants, strict=True), key=lambda pair: (pair[0].refused_pair_count, pair[0].bill))
     return PolicyResult(
-        name, best.description, trials, Simulator(scenario, create_engine(best), settings).run_scenario()
+        name, best.description, trials, simulate_scenario(scenario, settings, partial(create_engine, best))
     )

@@ -4,9 +4,9 @@ A link is a FIFO queue behind a token bucket, so a fragment's departure is known
 at a relay is an event; arrivals at leaves are evaluated in place. Events are ordered by slots of SLOT_S.
 
 A channel's subscriptions are encoded as one *block* of `Playback.blocks` for each sender, beginning with the origin's:
-the channel, the numbers of children that relay and of leaves, (queue, offset of its block modulo 2^32, is watched)
-for each of the former, and the queue of each leaf. Blocks are never modified, so a frame follows the tree of the time
-of its publication.
+sender << 16 | channel, the numbers of children that relay and of leaves, (queue, offset of its block modulo 2^32, is
+watched) for each of the former, and the queue of each leaf. Blocks are never modified, so a frame follows the tree of
+the time of its publication.
 """
 
 import math
@@ -30,15 +30,15 @@ WORDS_PER_BRANCH = 6  # At most.
 FRAGMENT, FRAME_END, KEYFRAME_END = range(3)
 _FRAGMENT_KBIT = 32768 * KBIT_PER_BYTE
 _FRAGMENT_HEADER_KBIT = FRAME_OVERHEAD_BYTES * KBIT_PER_BYTE
-_HEADER_SIZE = _RELAY_SIZE = 3
+HEADER_SIZE = RELAY_SIZE = 3
 _PREFETCH_DISTANCE = 8
 
 EVENT_DTYPE = np.dtype([("age_s", "f4"), ("size_kbit", "f4"), ("block", "u4"), ("kind", "u4")], align=True)
 # Times count from the start of the current step. The bucket is full again at `full_time_s`, and takes `burst_s` to
-# fill. `peak_deficit_s` and `sent_kbit` are of the current step.
+# fill. `peak_deficit_s` is the longest time until it was full in the latest step.
 QUEUE_DTYPE = np.dtype(
-    [(name, "f4") for name in ("full_time_s", "s_per_kbit", "burst_s", "fixed_s", "peak_deficit_s", "sent_kbit")]
-    + [("source", "u4"), ("target", "u4")],
+    [(name, "f4") for name in ("full_time_s", "s_per_kbit", "burst_s", "fixed_s", "peak_deficit_s")]
+    + [("source", "u2"), ("target", "u2")],
     align=True,
 )
 STATE_DTYPE = np.dtype(
@@ -53,7 +53,7 @@ class Playback(NamedTuple):
     next_chunks: NDArray[np.uint32]
     events: NDArray[Any]  # EVENT_DTYPE, CHUNK_SIZE for each chunk.
     blocks: NDArray[np.uint32]
-    roots: NDArray[np.int64]  # By channel: the block of its origin.
+    tree_ranges: NDArray[np.int64]  # By channel: the start and the end of its current blocks.
     queues: NDArray[Any]  # QUEUE_DTYPE
     bounds_s: NDArray[np.float32]  # By channel.
     late_counts: NDArray[np.uint32]  # By [channel, edge, kind - FRAME_END].
@@ -81,21 +81,22 @@ def encode_trees(
             child_counts[subscriptions[node].parent] += 1
         for node in children:
             relay_counts[subscriptions[node].parent] += child_counts[node] > 0
-        playback.roots[channel] = end
+        playback.tree_ranges[channel, 0] = end
         for node in members[:member_count]:
             if child_counts[node] or node == origin:
-                node_blocks[node], blocks[end], blocks[end + 1], blocks[end + 2] = end, channel, 0, 0
-                end += _HEADER_SIZE + child_counts[node] + (_RELAY_SIZE - 1) * relay_counts[node]
+                node_blocks[node], blocks[end], blocks[end + 1], blocks[end + 2] = end, node << 16 | channel, 0, 0
+                end += HEADER_SIZE + child_counts[node] + (RELAY_SIZE - 1) * relay_counts[node]
+        playback.tree_ranges[channel, 1] = end
         for node in children:
             parent = subscriptions[node].parent
             block, queue = node_blocks[parent], queue_indexes[parent, node]
             if child_counts[node]:
-                index = block + _HEADER_SIZE + _RELAY_SIZE * blocks[block + 1]
+                index = block + HEADER_SIZE + RELAY_SIZE * blocks[block + 1]
                 blocks[index], blocks[index + 1] = queue, node_blocks[node] - block
                 blocks[index + 2] = subscriptions[node].user_count > child_counts[node]
                 blocks[block + 1] += 1
             else:
-                blocks[block + _HEADER_SIZE + _RELAY_SIZE * relay_counts[parent] + blocks[block + 2]] = queue
+                blocks[block + HEADER_SIZE + RELAY_SIZE * relay_counts[parent] + blocks[block + 2]] = queue
                 blocks[block + 2] += 1
         for node in members[:member_count]:
             child_counts[node] = relay_counts[node] = 0
@@ -106,7 +107,7 @@ def delete_blocks(playback: Playback, start: int, end: int) -> None:
     """Keep only the blocks from `start` to `end`, which move to index 0."""
     playback.blocks[: end - start] = playback.blocks[start:end]
     playback.events["block"] -= np.uint32(start)
-    playback.roots[:] -= start
+    playback.tree_ranges[:] -= start
 
 
 def count_fragments(frames: NDArray[Any]) -> int:
@@ -136,7 +137,7 @@ def push_frames(playback: Playback, frames: NDArray[Any], initial_age_s: float) 
     for index in range(len(frames)):
         frame = frames[index]
         slot, size_kbit = max(math.floor(frame.time_s / SLOT_S), playback.state[0].slot), frame.size_kbit
-        block = playback.roots[frame.channel]
+        block = playback.tree_ranges[frame.channel, 0]
         while size_kbit > _FRAGMENT_KBIT:
             _push_event(playback, slot, initial_age_s, _FRAGMENT_KBIT + _FRAGMENT_HEADER_KBIT, block, FRAGMENT)
             size_kbit -= _FRAGMENT_KBIT
@@ -148,12 +149,11 @@ def _enqueue_fragment(queue: Any, time_s: Any, size_kbit: Any) -> Any:
     """Return the time until the link's target has the fragment."""
     deficit_s = max(queue.full_time_s - time_s, np.float32(0)) + size_kbit * queue.s_per_kbit
     queue.full_time_s, queue.peak_deficit_s = time_s + deficit_s, max(queue.peak_deficit_s, deficit_s)
-    queue.sent_kbit += size_kbit
     return max(deficit_s - queue.burst_s, np.float32(0)) + queue.fixed_s
 
 
 @njit(cache=True, inline="always")
-def _record_delivery(playback: Playback, channel: int, edge: int, kind: int, age_s: Any, bound_s: Any) -> None:
+def _record_delivery(playback: Playback, channel: Any, edge: int, kind: int, age_s: Any, bound_s: Any) -> None:
     if kind == KEYFRAME_END:
         playback.keyframe_histogram[np.uint32(min(age_s * np.float32(1000), np.float32(HISTOGRAM_BIN_COUNT - 1)))] += 1
     if age_s >= bound_s and kind != FRAGMENT:
@@ -181,7 +181,7 @@ def play_slots(playback: Playback, start_slot: int, end_slot: int, min_free_chun
             prefetch(blocks, events[np.uint32(min(event_index + _PREFETCH_DISTANCE, end - 1))].block)
             event = events[event_index]
             block, size_kbit, kind, old_age_s = event.block, event.size_kbit, event.kind, event.age_s
-            channel, index = blocks[block], np.uint32(block + _HEADER_SIZE)
+            channel, index = np.uint16(blocks[block]), np.uint32(block + HEADER_SIZE)
             bound_s = playback.bounds_s[channel]
             for _ in range(blocks[block + 1]):
                 queue = queues[blocks[index]]
@@ -192,7 +192,7 @@ def play_slots(playback: Playback, start_slot: int, end_slot: int, min_free_chun
                 worst_s = max(worst_s, age_s * np.float32(blocks[index + 2]))
                 if (kind == KEYFRAME_END or age_s >= bound_s) and blocks[index + 2]:
                     _record_delivery(playback, channel, queue.target, kind, age_s, bound_s)
-                index = np.uint32(index + _RELAY_SIZE)
+                index = np.uint32(index + RELAY_SIZE)
             for leaf_index in range(index, np.uint32(index + blocks[block + 2])):
                 queue = queues[blocks[leaf_index]]
                 age_s = old_age_s + _enqueue_fragment(queue, time_s, size_kbit)
@@ -225,4 +225,4 @@ def finish_step(
             wait.wait_s, wait.time_s, wait.rate_kbps = wait_s, end_time_s, 1 / queue.s_per_kbit
             wait.mean_kbps, wait.channel_count = loads[link].rate_kbps, loads[link].channel_count
     for queue in queues:
-        queue.full_time_s, queue.peak_deficit_s, queue.sent_kbit = max(queue.full_time_s - elapsed_s, 0.0), 0.0, 0.0
+        queue.full_time_s = max(queue.full_time_s - elapsed_s, 0.0)

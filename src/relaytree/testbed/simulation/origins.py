@@ -63,9 +63,9 @@ class Origins:
         frames, self._time_s = np.empty(int(max_count), FRAME_DTYPE), end_time_s
         return frames[: self._run_kernel(np.arange(len(self._meters)), frames)]
 
-    def pop_descriptors(self, is_due: NDArray[np.bool_] | bool = True) -> dict[int, Descriptor]:
-        """Return the descriptors that the channels of `is_due` have published since they were last returned."""
-        channels = np.flatnonzero(self._has_new_descriptor & is_due)
+    def pop_descriptors(self) -> dict[int, Descriptor]:
+        """Return the descriptors that the meters have published since the previous call."""
+        channels = np.flatnonzero(self._has_new_descriptor)
         self._has_new_descriptor[channels] = False
         return {channel: get_descriptor(self._meters[channel]) for channel in channels.tolist()}
 

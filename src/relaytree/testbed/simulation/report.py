@@ -59,6 +59,12 @@ class Outage(msgspec.Struct):
     served_join_count: int = 0  # Admitted at once, on standing headroom.
 
 
+class SteeringSummary(msgspec.Struct):
+    arrival_count: int  # After time 0.
+    repeated_redirect_count: int  # Arrivals that were sent to a full edge, which redirected them again.
+    refused_viewer_count: int  # They found no edge with viewer capacity.
+
+
 class PlanningTimes(msgspec.Struct):
     """Measured wall-clock times. They differ between runs, and the simulation does not depend on them."""
 
@@ -78,10 +84,13 @@ class SimulationReport(msgspec.Struct):
     trunk_count: int
     reservation_changes_per_minute: float
     lower_bound: float
+    metro_lower_bound: float | None
+    steering: SteeringSummary | None
     request_count: int
     refusal_count: int
     blocked_join_count: int
     max_join_wait_s: float
+    max_waiting_viewer_count: int
     epoch_count: int
     epoch_counts_by_cause: dict[str, int]
     moved_branch_count: int
@@ -90,6 +99,9 @@ class SimulationReport(msgspec.Struct):
     late_pair_count: int
     late_frame_pair_count: int
     last_late_frame_s: float | None
+    floor_raise_count: int
+    rate_request_count: int
+    policed_frame_count: int
     delay_checks: list[DelayCheck]
     longest_waits: list[LinkWait]
     full_plans: list[FullPlan]
@@ -99,7 +111,16 @@ class SimulationReport(msgspec.Struct):
 
     @property
     def bill_ratio(self) -> float:
-        return self.bill.total / self.lower_bound if self.lower_bound else float("nan")
+        return self.bill.total / self.reference_bound if self.reference_bound else float("nan")
+
+    @property
+    def reference_bound(self) -> float:
+        """Worse steering raises `lower_bound`, so a steered bill is compared with `metro_lower_bound`."""
+        return self.lower_bound if self.metro_lower_bound is None else self.metro_lower_bound
+
+    @property
+    def bound_name(self) -> str:
+        return "lower bound" if self.metro_lower_bound is None else "metro lower bound"
 
     @property
     def worst_delay_ms(self) -> float:

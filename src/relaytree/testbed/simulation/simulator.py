@@ -17,8 +17,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.control_messages import REPORT_INTERVAL_S
-from relaytree.model.plan import find_refused_pairs
+from relaytree.model.plan import Plan, compute_table_keys, create_empty_plan, find_refused_pairs
 from relaytree.model.scenario import Scenario
+from relaytree.model.sizing import Descriptor
 from relaytree.node.forwarding.upstream import RETURN_DELAY_S
 from relaytree.planning.demand.counts import count_by_site
 from relaytree.planning.engine import PlanningEngine
@@ -27,10 +28,20 @@ from relaytree.planning.result import PlanResult
 from relaytree.planning.steiner.lower_bound import LowerBound
 from relaytree.testbed.simulation.billing import BillMeter
 from relaytree.testbed.simulation.frames import FramePlayer
+from relaytree.testbed.simulation.link_monitors import LinkMonitors, RatesBySource
+from relaytree.testbed.simulation.metro_bound import compute_metro_lower_bound
 from relaytree.testbed.simulation.network import Indexes, Network
 from relaytree.testbed.simulation.origins import Origins
-from relaytree.testbed.simulation.report import DelayCheck, FullPlan, Outage, PlanningTimes, Sample, SimulationReport
+from relaytree.testbed.simulation.report import (
+    DelayCheck,
+    FullPlan,
+    Outage,
+    PlanningTimes,
+    Sample,
+    SimulationReport,
+)
 from relaytree.testbed.simulation.snapshot import compute_first_plan
+from relaytree.testbed.simulation.steering import Steering, add_viewer_capacities
 from relaytree.testbed.simulation.viewers import Viewers
 from relaytree.testbed.video.settings import DEFAULT_STREAM_AGE_S, VideoSettings
 
@@ -42,6 +53,8 @@ _REPORT_LATENCY_S = 0.05
 _SAVE_LATENCY_S = 0.02
 _DISTRIBUTION_LATENCY_S = 0.05
 _OVERLAP_DURATION_S = 0.2  # For which a moved branch keeps its old subscription.
+# A raised descriptor changes no traffic, so a link has this long to get the rate that it then requires.
+_DESCRIPTOR_GRACE_S = 2.0
 # Planning time is modelled, so that a run is reproducible: a fixed part, and a part per (channel, edge) pair.
 _BASE_PLANNING_TIME_S = 0.01
 _STEP_TIME_PER_PAIR_S = 0.06e-6
@@ -57,12 +70,47 @@ class SimulationSettings:
     video: VideoSettings = field(default_factory=VideoSettings)
     stream_age_s: float = DEFAULT_STREAM_AGE_S
     node_delay_s: float = 0.0  # Added to the planned scheduling delay at every node.
+    is_steered: bool = False  # Read by `simulate_scenario`.
+
+
+def simulate_scenario(
+    scenario: Scenario,
+    settings: SimulationSettings,
+    create_engine: Callable[[Plan], PlanningEngine] = PlanningEngine,
+    report_progress: Callable[[float], None] = lambda time_s: None,
+) -> SimulationReport:
+    """`create_engine` takes an empty plan. `report_progress` is called with the virtual time of each tick."""
+    home_plan = None
+    if settings.is_steered:
+        scenario = add_viewer_capacities(scenario)
+        descriptors = Origins(scenario.topology.channels, settings.video, settings.stream_age_s).pop_descriptors()
+        home_plan = compute_steered_plan(scenario, create_engine, descriptors).plan
+    engine = create_engine(create_empty_plan(scenario.topology))
+    return Simulator(scenario, engine, settings, home_plan).run_scenario(report_progress)
+
+
+def compute_steered_plan(
+    scenario: Scenario, create_engine: Callable[[Plan], PlanningEngine], descriptors: dict[int, Descriptor]
+) -> PlanResult:
+    """Return a first plan for viewers that are steered to the home edges of the unsteered first plan."""
+    empty_plan = create_empty_plan(scenario.topology)
+    result = compute_first_plan(create_engine(empty_plan), scenario.get_demand_at(0.0), descriptors)
+    demand = Steering(scenario, result.plan).place_initial_viewers()
+    return compute_first_plan(_declare_steering(create_engine(empty_plan)), demand, descriptors)
+
+
+def _declare_steering(engine: PlanningEngine) -> PlanningEngine:
+    for node in range(len(engine.plan.topology.nodes)):
+        engine.set_steered_percent(node, 100)
+    return engine
 
 
 class Simulator:
-    """One run. `engine` must be new."""
+    """One run. `engine` must be new. With a `home_plan`, viewers are steered, and were by that plan before time 0."""
 
-    def __init__(self, scenario: Scenario, engine: PlanningEngine, settings: SimulationSettings) -> None:
+    def __init__(
+        self, scenario: Scenario, engine: PlanningEngine, settings: SimulationSettings, home_plan: Plan | None = None
+    ) -> None:
         self._scenario, self._engine, self._settings = scenario, engine, settings
         self._now_s, self._start_wall_time_s = 0.0, time.perf_counter()
         self._scheduler = sched.scheduler(lambda: self._now_s, self._advance_time)
@@ -72,7 +120,9 @@ class Simulator:
         self._samples: list[Sample] = []
         self._delay_checks: list[DelayCheck] = []
         self._full_plans: list[FullPlan] = []
-        self._epoch_count = self._moved_branch_count = self._overloaded_link_count = 0
+        self._epoch_count = self._moved_branch_count = 0
+        self._overload_deadlines_s: dict[int, float] = {}
+        self._overloaded_keys: set[int] = set()
         self._cause_counts: Counter[str] = Counter()
         self._planning_times_s: dict[bool, list[float]] = {True: [], False: []}  # By PlanStatistics.is_full.
         self._is_planning = self._has_excess = False
@@ -80,7 +130,12 @@ class Simulator:
         self._deferred_inputs: list[tuple[Callable[..., None], tuple[Any, ...]]] = []
 
         self._origins = Origins(scenario.topology.channels, settings.video, settings.stream_age_s)
-        demand, start_time_s = scenario.get_demand_at(0.0), time.perf_counter()
+        self._steering = None if home_plan is None else Steering(scenario, home_plan)
+        if self._steering is None:
+            demand = scenario.get_demand_at(0.0)
+        else:
+            demand, engine = self._steering.place_initial_viewers(), _declare_steering(engine)
+        start_time_s = time.perf_counter()
         self._result = compute_first_plan(engine, demand, self._origins.pop_descriptors())
         self._first_planning_time_s = time.perf_counter() - start_time_s
         self._meter, self._network = BillMeter(self._result), Network(self._result.plan)
@@ -91,6 +146,9 @@ class Simulator:
         self._viewers.apply_demand(demand[is_refused], 0.0)
         self._viewers.retry_requests(0.0)
         self._frames = FramePlayer(self._network, settings.node_delay_s)
+        self._monitors = LinkMonitors(self._network, self._frames)
+        if self._steering is not None:
+            self._steering.adopt_plan(self._result.plan)
 
     def run_scenario(self, report_progress: Callable[[float], None] = lambda time_s: None) -> SimulationReport:
         """Play the demand, and call `report_progress` with the virtual time of each tick."""
@@ -123,7 +181,8 @@ class Simulator:
         viewers, row_count = self._viewers, self._count_rows_until(self._now_s)
         viewers.retry_requests(self._now_s)
         request_count, blocked_count = viewers.request_count, viewers.blocked_count
-        rows, self._played_row_count = self._scenario.demand[self._played_row_count : row_count], row_count
+        span, self._played_row_count = slice(self._played_row_count, row_count), row_count
+        rows = self._scenario.demand[span] if self._steering is None else self._steering.steer_rows(span, self._now_s)
         viewers.apply_demand(rows, self._now_s)
         if self._is_in_outage():
             join_count = viewers.request_count - request_count
@@ -133,7 +192,7 @@ class Simulator:
         self._send_demand_reports(tick)
         if tick == 0 or (self._has_excess and tick % _TICKS_PER_REPORT == 0):
             self._send_acknowledgements()
-        self._send_descriptors(tick)
+        self._send_descriptors()
         next_time_s = round((tick + 1) * _TICK_S, 6)
         self._play_frames(min(next_time_s, self._settings.duration_s))
         self._schedule_call(next_time_s - self._now_s, self._handle_tick, tick + 1, report_progress)
@@ -142,10 +201,12 @@ class Simulator:
         frames = self._origins.publish_frames(end_time_s)
         if self._settings.delay_check_count:
             self._frames.play_frames(frames, end_time_s)
+            if any(changes := self._monitors.check_links(frames, end_time_s)):
+                delay_s = end_time_s - self._now_s + _REPORT_LATENCY_S
+                self._schedule_call(delay_s, self._receive_input, self._apply_link_reports, *changes)
 
-    def _send_descriptors(self, tick: int) -> None:
-        is_due = self._network.overlay.channels["origin"] % _TICKS_PER_REPORT == tick % _TICKS_PER_REPORT
-        if descriptors := self._origins.pop_descriptors(is_due):
+    def _send_descriptors(self) -> None:
+        if descriptors := self._origins.pop_descriptors():
             self._schedule_call(_REPORT_LATENCY_S, self._receive_input, self._engine.set_descriptors, descriptors)
 
     def _send_demand_reports(self, tick: int) -> None:
@@ -164,10 +225,11 @@ class Simulator:
 
     def _adopt_epoch(self, result: PlanResult) -> None:
         network = self._network
+        has_new_descriptors = result.plan.descriptors != network.plan.descriptors
         network.adopt_plan(result.plan)
-        self._overloaded_link_count += int(
-            (network.compute_requirements_kbps() > result.plan.links["reserved_kbps"]).sum()
-        )
+        if self._steering is not None:
+            self._steering.adopt_plan(result.plan)
+        self._check_reservations(_DESCRIPTOR_GRACE_S * has_new_descriptors)
         self._move_branches()
         self._viewers.retry_requests(self._now_s)
         if self._settings.delay_check_count:
@@ -196,6 +258,12 @@ class Simulator:
         self._engine.update_demand(rows["channel"], rows["edge"], rows["viewers"])
         if len(blocked_channels):
             self._engine.report_blocked(blocked_channels, blocked_edges)
+
+    def _apply_link_reports(self, floors_kbps: RatesBySource, requests_kbps: RatesBySource) -> None:
+        for source, rates_kbps in floors_kbps.items():
+            self._engine.set_floors(source, rates_kbps)
+        for source, rates_kbps in requests_kbps.items():
+            self._engine.set_rate_requests(source, {target: (rate, rate, rate) for target, rate in rates_kbps.items()})
 
     def _receive_input(self, function: Callable[..., None], *arguments: Any) -> None:
         self._deferred_inputs.append((function, arguments))
@@ -236,6 +304,15 @@ class Simulator:
         self._finish_planning()
 
     # Measurements.
+
+    def _check_reservations(self, grace_s: float = 0.0) -> None:
+        """Count the links that require more than their reservation, those that newly do only after `grace_s`."""
+        links, old_deadlines_s = self._network.plan.links, self._overload_deadlines_s
+        keys = compute_table_keys(links[self._network.compute_requirements_kbps() > links["reserved_kbps"]]).tolist()
+        self._overload_deadlines_s = {key: old_deadlines_s.get(key, self._now_s + grace_s) for key in keys}
+        self._overloaded_keys.update(key for key in keys if self._overload_deadlines_s[key] <= self._now_s + 1e-9)
+        if keys and grace_s:
+            self._schedule_call(grace_s, self._check_reservations)
 
     def _count_epoch(self, result: PlanResult) -> None:
         counts = result.statistics
@@ -294,18 +371,24 @@ class Simulator:
             trunk_count=meter.compute_trunk_count(),
             reservation_changes_per_minute=meter.compute_changes_per_minute(),
             lower_bound=float(np.trapezoid(bounds)) / (len(bounds) - 1) if len(bounds) > 1 else bounds[0],
+            metro_lower_bound=None if self._steering is None else compute_metro_lower_bound(self._scenario, duration_s),
+            steering=None if self._steering is None else self._steering.summarize_arrivals(),
             request_count=viewers.request_count,
             refusal_count=viewers.refusal_count,
             blocked_join_count=viewers.blocked_count,
             max_join_wait_s=round(viewers.max_wait_s, 3),
+            max_waiting_viewer_count=viewers.max_waiting_viewer_count,
             epoch_count=self._epoch_count,
             epoch_counts_by_cause=dict(self._cause_counts),
             moved_branch_count=self._moved_branch_count,
-            overloaded_link_count=self._overloaded_link_count,
+            overloaded_link_count=len(self._overloaded_keys),
             outage=self._outage if self._outage.start_s < duration_s else None,
             late_pair_count=late_pair_count,
             late_frame_pair_count=late_frame_pair_count,
             last_late_frame_s=self._frames.last_late_frame_s,
+            floor_raise_count=self._monitors.floor_raise_count,
+            rate_request_count=self._monitors.rate_request_count,
+            policed_frame_count=self._monitors.policed_frame_count,
             delay_checks=self._delay_checks,
             longest_waits=self._frames.get_longest_waits(),
             full_plans=self._full_plans,

@@ -11,7 +11,7 @@ from relaytree.node.viewers.admission import ADMISSION_TIMEOUT_S
 from relaytree.testbed.simulation.network import Indexes, Network
 
 _IDLE, _WAITING, _SERVED = range(3)
-_REQUEST_DTYPE = np.dtype([("channel", "i8"), ("edge", "i8"), ("time_s", "f8"), ("is_refused", "?")])
+_REQUEST_DTYPE = np.dtype([("channel", "i8"), ("edge", "i8"), ("time_s", "f8"), ("viewers", "i8"), ("is_refused", "?")])
 
 
 class Viewers:
@@ -22,7 +22,7 @@ class Viewers:
         self._states = np.zeros((len(network.plan.topology.channels), len(network.plan.topology.nodes)), np.uint8)
         self._waiting = np.empty(0, _REQUEST_DTYPE)
         self._changes: list[tuple[float, int, NDArray[np.uint32]]] = []  # Time, 1 or -1 for an end, pair keys.
-        self.request_count = self.refusal_count = 0
+        self.request_count = self.refusal_count = self.max_waiting_viewer_count = 0
         self.blocked_count = 0  # Requests that the standing headroom did not admit.
         self.max_wait_s = 0.0  # Of the blocked requests that were admitted before a refusal.
 
@@ -51,13 +51,19 @@ class Viewers:
         self._changes.append((now_s, -1, compute_pair_keys(channels[is_leaving], edges[is_leaving])))
         self._states[channels[~has_viewers], edges[~has_viewers]] = _IDLE
         self._waiting = self._waiting[self._states[self.get_waiting_pairs()] == _WAITING]
+        if len(self._waiting):
+            keys = compute_pair_keys(*self.get_waiting_pairs())
+            positions, is_changed = find_keys(compute_pair_keys(channels, edges), keys)
+            self._waiting["viewers"][is_changed] = rows["viewers"][positions[is_changed]]
         is_new = (states == _IDLE) & has_viewers
         requests = np.zeros(is_new.sum(), _REQUEST_DTYPE)
         requests["channel"], requests["edge"], requests["time_s"] = channels[is_new], edges[is_new], now_s
+        requests["viewers"] = rows["viewers"][is_new]
         blocked_requests = requests[~self._send_requests(requests, now_s)]
         self._waiting = np.concatenate([self._waiting, blocked_requests])
         self.request_count += len(requests)
         self.blocked_count += len(blocked_requests)
+        self.max_waiting_viewer_count = max(self.max_waiting_viewer_count, int(self._waiting["viewers"].sum()))
 
     def retry_requests(self, now_s: float) -> None:
         if not len(self._waiting):
