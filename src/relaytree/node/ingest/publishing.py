@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable
 from typing import cast, get_args
 
 import msgspec
@@ -15,7 +15,7 @@ from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import compute_envelope
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.ingest.channel_input import ChannelInput, Publisher, Role
-from relaytree.node.ingest.mpegts import TransportStreamSegmenter
+from relaytree.node.ingest.mpegts import Segment, TransportStreamSegmenter
 from relaytree.node.ingest.stream_meter import StreamMeter
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import resolve_channel
@@ -48,20 +48,18 @@ class Publication(Publisher):
             self.error = error
             self.timeout.reschedule(0)
 
-    async def publish_frames(self, frames: Iterable[tuple[bytes, int, bool]], record_count: int) -> None:
-        """Take each frame's payload, flags, and whether it starts a picture. `record_count` has all kinds."""
-        now_s, time_us = time.monotonic(), time.time_ns() // 1000
-        self._record_bucket.consume_tokens(now_s, record_count)
+    def count_records(self, record_count: int) -> None:
+        self._record_bucket.consume_tokens(time.monotonic(), record_count)
         if self._record_bucket.tokens < 0:
             limit = f"{MAX_RECORDS_PER_S} frames per second after a burst of {MAX_RECORD_BURST_COUNT}"
             raise HttpError(503, "capacity", f"the stream exceeds {limit}")
-        for payload, flags, is_picture_start in frames:
-            if self.error is not None:
-                raise self.error
-            if refusal := self._input.receive_frame(self, payload, flags, is_picture_start, now_s, time_us):
-                raise HttpError(503, refusal.reason, refusal.message)
-            if record_count > _FRAME_BATCH_COUNT and not self.frame_count % _FRAME_BATCH_COUNT:
-                await asyncio.sleep(0)
+
+    def publish_frame(self, payload: bytes, flags: int, is_picture_start: bool = True) -> None:
+        if self.error is not None:
+            raise self.error
+        now_s, time_us = time.monotonic(), time.time_ns() // 1000
+        if refusal := self._input.receive_frame(self, payload, flags, is_picture_start, now_s, time_us):
+            raise HttpError(503, refusal.reason, refusal.message)
 
 
 class PublishingService:
@@ -162,31 +160,52 @@ def _parse_role(request: web.Request) -> Role:
 
 async def _read_records(body: StreamReader, publication: Publication) -> None:
     parser = RecordParser()
-    async for chunk in body.iter_any():
+    while chunk := await body.readany():
         try:
             records = parser.parse_chunk(chunk)
         except RecordSizeError as error:
             raise HttpError(413, "frame_too_large", str(error)) from error
-        frames = [(record.payload, record.flags, True) for record in records if record.kind == RecordKind.FRAME]
-        await publication.publish_frames(frames, len(records))
+        publication.count_records(len(records))
+        for number, record in enumerate(records, 1):
+            if record.kind == RecordKind.FRAME:
+                publication.publish_frame(record.payload, record.flags)
+            if not number % _FRAME_BATCH_COUNT:
+                await asyncio.sleep(0)
     if parser.has_partial_record:
         raise InputError(f"the body ends inside a record, after {publication.frame_count} complete frames")
 
 
 async def _read_transport_stream(body: StreamReader, publication: Publication) -> None:
-    assert KEYFRAME_FLAG == 1, "Segment.is_keyframe is passed as the flags"
-    segmenter = TransportStreamSegmenter()
-    deadline_s: float | None = None
-    while not body.at_eof():
+    segmenter, loop = TransportStreamSegmenter(), asyncio.get_running_loop()
+    timer: asyncio.TimerHandle | None = None
+
+    def publish_segment(segment: Segment) -> None:
+        publication.publish_frame(segment.payload, KEYFRAME_FLAG * segment.is_keyframe, segment.is_picture_start)
+
+    def close_segment() -> None:
+        nonlocal timer
+        timer = None
         try:
-            async with asyncio.timeout_at(deadline_s):
-                segments = segmenter.parse_chunk(await body.readany())
-        except TimeoutError:
-            segments = segmenter.close_segment()
-        await publication.publish_frames(segments, len(segments))
-        if not segmenter.has_open_segment:
-            deadline_s = None
-        elif segments or deadline_s is None:
-            deadline_s = asyncio.get_running_loop().time() + SEGMENT_TIMEOUT_S
-    segments = segmenter.close_stream()
-    await publication.publish_frames(segments, len(segments))
+            for segment in segmenter.close_segment():
+                publish_segment(segment)
+        except HttpError as error:
+            publication.abort(error)
+
+    try:
+        while chunk := await body.readany():
+            if segments := segmenter.parse_chunk(chunk):
+                publication.count_records(len(segments))
+                if timer is not None:
+                    timer.cancel()
+                    timer = None
+            for number, segment in enumerate(segments, 1):
+                publish_segment(segment)
+                if not number % _FRAME_BATCH_COUNT:
+                    await asyncio.sleep(0)
+            if timer is None and segmenter.has_open_segment:
+                timer = loop.call_later(SEGMENT_TIMEOUT_S, close_segment)
+    finally:
+        if timer is not None:
+            timer.cancel()
+    for segment in segmenter.close_stream():
+        publish_segment(segment)
