@@ -17,6 +17,7 @@ from relaytree.planning.failures.disconnected_pairs import DisconnectedPairs
 from relaytree.planning.failures.lost_origins import LostOrigins
 from relaytree.planning.failures.slow_links import SlowLinks
 from relaytree.planning.failures.standby import StandbyPlane
+from relaytree.planning.lanes.layout import LaneLayout
 from relaytree.planning.routing.congestion import CongestionResolver
 from relaytree.planning.routing.router import Router
 from relaytree.planning.routing.site_graph import SiteGraph
@@ -58,6 +59,8 @@ class Planner:
         self.disconnected_pairs = DisconnectedPairs(self.network, self.graph, self._saved_state.disconnected_channels)
         self.slow_links = SlowLinks(self.network, self._saved_state.slow_resources)
         self.standby_plane = StandbyPlane(self.network, self.graph, settings, self._saved_state)
+        self.lanes = LaneLayout(self.network, self.graph, self.editor, settings, strategy, self._saved_state.lanes)
+        self._lane_descriptors = self.descriptors.adopted  # Those that `update_lanes` has seen.
         self.unprotected_pair_count = 0
         self._is_sizing_outdated = False
         self._all_channels = np.arange(len(topology.channels), dtype=np.int32)
@@ -73,6 +76,7 @@ class Planner:
         state = self.standby_plane.create_saved_state()
         state.disconnected_channels = self.disconnected_pairs.channel_bitmaps
         state.retained_nodes, state.slow_resources = self.lost_origins.node_bitmaps, self.slow_links.list_saved_rows()
+        state.lanes = self.lanes.saved_lanes
         if state != self._saved_state:
             self._saved_state, self._encoded_state = state, encode_state(state)
         return self._encoded_state
@@ -131,11 +135,14 @@ class Planner:
         self.standby_plane.assign_roles(self._is_lost, self._is_drained)
         graph.update_arcs()
         is_plane_changed = self.standby_plane.update_trees(is_optimizing)
+        if is_plane_changed:  # The number of standbys depends on their trunks.
+            self.standby_plane.assign_roles(self._is_lost, self._is_drained)
         old_ranks, ranks, channels = old_nodes["rank"], network.state.nodes["rank"], network.state.channels
         self._invalidate_default_routes(old_nodes, old_sources)
         if self._saved_plan is not None:
             self._admit_saved_routes(self._saved_plan)
             self._saved_plan, is_plane_changed = None, False
+        self.lanes.replace_relays()
         demoted_nodes = np.flatnonzero((ranks > old_ranks) & (ranks >= STANDBY))
         closed_trunks = np.flatnonzero(self._rank_trunks() > old_trunk_ranks)
         damaged_channels = network.find_channels_on(demoted_nodes, closed_trunks)
@@ -146,7 +153,7 @@ class Planner:
         self.demand.is_changed[damaged_channels] = self.demand.has_toggled_pairs[damaged_channels] = False
         other_channels = np.setdiff1d(np.flatnonzero(~self.demand.is_changed), damaged_channels)
         self.serve_changed_demand()
-        if is_plane_changed:
+        if is_plane_changed or (ranks[demoted_nodes] == DRAINED).any():
             self.editor.complete_routes(other_channels)
 
     def _invalidate_default_routes(self, old_nodes: Records, old_standby_sources: NDArray[np.uint16]) -> None:
@@ -176,7 +183,17 @@ class Planner:
         returned_nodes = [node for node in saved_plan.lost_nodes if ranks[node] < UNUSABLE]
         self.demand.is_changed |= (state.flags[:, returned_nodes] & REQUESTED).any(axis=1)
 
+    def update_lanes(self, is_full_plan: bool = False) -> None:
+        """Lay out the lanes again if that is due. Channels that must move at once are treated as surging."""
+        has_new_descriptors = self.descriptors.adopted is not self._lane_descriptors
+        self._lane_descriptors = self.descriptors.adopted
+        if is_full_plan or self.lanes.is_update_due(self.demand.pair_count, has_new_descriptors):
+            self.router.is_surging |= self.lanes.update_layout(self.demand.pair_count, is_full_plan)
+            if self.standby_plane.set_expected_spare(self.lanes.spare_kbps):
+                self._update_roles(self._rank_trunks(), is_optimizing=False)
+
     def serve_changed_demand(self) -> None:
+        self.update_lanes()
         channels, is_incremental = self.demand.pop_changed_channels()
         self.router.serve_channels(channels, is_incremental=is_incremental)
 
@@ -197,6 +214,8 @@ class Planner:
         self.network.remove_unused_links()
         self._prepare_full_pass()
         self._update_roles(self._rank_trunks(), is_optimizing=True)
+        yield
+        self.update_lanes(is_full_plan=True)
         yield
         yield from self.router.optimize_trees(
             self._rng.permutation(self._all_channels), self._settings.max_moved_fraction

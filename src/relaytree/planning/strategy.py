@@ -12,4 +12,5 @@ class Strategy:
     """The algorithms that a baseline of `compare` replaces. Sizing, headroom and transitions stay the same."""
 
     solve_trees: Callable[..., tuple[Tree, Floats]] = steiner.solve_trees
-    is_relay_hashed: bool = False
+    is_relay_hashed: bool = False  # Such channels follow no lane.
+    has_lanes: bool = True  # Whether variable-bitrate channels follow lanes.

@@ -1,8 +1,9 @@
 """Each link's spare for the worst single edge failure.
 
 A failure is simulated with the nodes' own rule. Each edge below the failed relay asks its backup parent, and the
-request follows the backup plane to the first node with a healthy copy. Edges without viewers and the standby of the
-failed relay's site do so too, because they may have admitted joins that the plan does not know.
+request follows the backup plane to the first node with a healthy copy. The standby of the failed relay's site does so
+too, because it may have admitted joins that the plan does not know. A relay repairs only the channels that it has
+viewers for, because its children have backup parents of their own. Its spare also covers a few unreported ones.
 """
 
 import math
@@ -41,6 +42,8 @@ from relaytree.planning.tables.state import (
 
 # Spare rate for replay, as a share of the rate that a failure moves to the link.
 REPLAY_FRACTION = 0.15
+# Of the channels that an edge relays without viewers, its spare covers the rate of this many of the largest.
+_UNREPORTED_CHANNEL_COUNT = 2
 _MIN_PARALLEL_BRANCH_COUNT = 20_000
 _PREFETCH_DISTANCE, _SITES_PER_BLOCK = 4, 64
 
@@ -54,8 +57,10 @@ _BACKUP_NODE_DTYPE = create_dtype(
     site="u2",
     standby="u2",  # The site's main standby if it relays nothing, else NO_NODE.
     is_usable="?",
+    is_backup_parent="?",
 )
-_BACKUP_LINK_DTYPE = create_dtype(**dict.fromkeys(LOAD_FIELDS + FAILURE_FIELDS, "f4"), is_short="?")
+_UNWATCHED_FIELDS = (*(f"unwatched_{field}" for field in LOAD_FIELDS), *(f"max_{field}" for field in LOAD_FIELDS))
+_BACKUP_LINK_DTYPE = create_dtype(**dict.fromkeys(LOAD_FIELDS + FAILURE_FIELDS + _UNWATCHED_FIELDS, "f4"), is_short="?")
 
 
 def iterate_protection(
@@ -123,6 +128,8 @@ def _create_backup_nodes(state: State) -> Records:
     nodes["backup_index"][edges] = state.headrooms["backup_index"][
         state.link_indexes[nodes["local_backup"][edges], edges]
     ]
+    nodes["is_backup_parent"] = nodes["local_backup"] == INGRESS
+    nodes["is_backup_parent"][nodes["local_backup"][edges]] = True
     return nodes
 
 
@@ -170,6 +177,35 @@ def _prepare_trunk_links(state: State, sources: NDArray[np.uint16]) -> None:
     for site, standby in enumerate(state.main_standbys):
         if sources[site] != NO_NODE and standby != NO_NODE:
             state.headrooms[prepare_link(state, to_int(sources[site]), to_int(standby))].backup_index = 1
+
+
+@inline_kernel
+def _add_channel(link: Record, channel: Record, is_unwatched: bool) -> None:
+    if is_unwatched:
+        link.unwatched_rate_kbps += channel.rate_kbps
+        link.unwatched_burst_power += channel.burst_power
+        link.unwatched_variance += channel.variance
+        link.max_rate_kbps = max(link.max_rate_kbps, channel.rate_kbps)
+        link.max_burst_power = max(link.max_burst_power, channel.burst_power)
+        link.max_variance = max(link.max_variance, channel.variance)
+    else:
+        link.rate_kbps += channel.rate_kbps
+        link.burst_power += channel.burst_power
+        link.variance += channel.variance
+
+
+@inline_kernel
+def _finish_failure(link: Record) -> None:
+    """A requirement is monotone in each element of a load, so their maxima cover every failure."""
+    link.rate_kbps += min(link.unwatched_rate_kbps, _UNREPORTED_CHANNEL_COUNT * link.max_rate_kbps)
+    link.burst_power += min(link.unwatched_burst_power, _UNREPORTED_CHANNEL_COUNT * link.max_burst_power)
+    link.variance += min(link.unwatched_variance, _UNREPORTED_CHANNEL_COUNT * link.max_variance)
+    link.worst_rate_kbps = max(link.worst_rate_kbps, link.rate_kbps)
+    link.worst_burst_power = max(link.worst_burst_power, link.burst_power)
+    link.worst_variance = max(link.worst_variance, link.variance)
+    link.rate_kbps = link.burst_power = link.variance = 0.0
+    link.unwatched_rate_kbps = link.unwatched_burst_power = link.unwatched_variance = 0.0
+    link.max_rate_kbps = link.max_burst_power = link.max_variance = 0.0
 
 
 @entry_kernel
@@ -231,21 +267,16 @@ def _simulate_failures(
                     if index > first and branches[index].is_requested:
                         branches[index].is_unprotected = True
                     continue
+                is_unwatched = not (branches[index].is_requested or nodes[branches[index].node].is_backup_parent)
                 for step in range(depth):
                     nodes[path[step, 0]].visit_stamp, link = stamp + 1, links[path[step, 1]]
                     if path[step, 1] != NO_LINK:
                         touched_links[touched_count] = path[step, 1]
-                        touched_count += link.rate_kbps == 0
-                        link.rate_kbps += channel.rate_kbps
-                        link.burst_power += channel.burst_power
-                        link.variance += channel.variance
+                        touched_count += link.rate_kbps + link.unwatched_rate_kbps == 0
+                        _add_channel(link, channel, is_unwatched and step == 0 and index > first)
         # A requirement is monotone in each element of a load, so their maxima cover every failure.
         for position in range(touched_count):
-            link = links[touched_links[position]]
-            link.worst_rate_kbps = max(link.worst_rate_kbps, link.rate_kbps)
-            link.worst_burst_power = max(link.worst_burst_power, link.burst_power)
-            link.worst_variance = max(link.worst_variance, link.variance)
-            link.rate_kbps = link.burst_power = link.variance = 0.0
+            _finish_failure(links[touched_links[position]])
 
 
 @entry_kernel

@@ -13,7 +13,7 @@ from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.planning.failures.exposures import compute_exposures
 from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.settings import PlannerSettings, Protection
-from relaytree.planning.steiner.graph import NO_ARC
+from relaytree.planning.steiner.graph import NO_ARC, Floats
 from relaytree.planning.steiner.solver import solve_trees
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.saved_state import SavedState
@@ -31,6 +31,10 @@ _START_COUNT, _FIRST_START_COUNT = 8, 32
 _MAX_TREE_GROUP_COUNT = 8
 _MINIMUM_GAIN = 0.03
 _SHORT_TRUNK_COST_FACTOR = 4.0
+# The expected spare of lanes may fill this share of a standby's egress. It is replaced when it has changed this much.
+_MAX_UTILIZATION, _SPARE_TOLERANCE = 0.85, 0.1
+# The trunks that a main standby has no egress for cost this much more. Each round closes those of further sites.
+_CLOSED_COST_FACTOR, _MAX_CLOSING_ROUND_COUNT, _MAX_HUB_UTILIZATION = 8.0, 8, 0.95
 
 
 class StandbyPlane:
@@ -41,13 +45,19 @@ class StandbyPlane:
         self._trees = np.full((len(self._roots), site_count), NO_ARC, np.int32)
         self._standbys: list[list[int]] = [[] for _ in range(site_count)]
         self._has_new_backups = False
-        self._cost_factors = np.ones(len(network.trunks))
+        self._cost_factors, self._closing_factors = np.ones((2, len(network.trunks)))
+        self._is_site_closed = np.zeros(site_count, np.bool_)
         self._standbys[: len(saved_state.standbys)] = saved_state.standbys
         for tree, root in zip(self._trees, self._roots.tolist(), strict=True):
             for source_site, target_site in saved_state.trees.get(root, []):
                 hop = state.hop_indexes[source_site, target_site]
                 tree[target_site] = hop if hop < len(network.trunks) else NO_ARC
         self._min_standby_counts = [len(standbys) for standbys in self._standbys]
+        # By site: the expected spare of all links into its edges, and of one link that carries a whole lane.
+        self._expected_kbps = np.zeros((site_count, 2))
+        self._expected_kbps[: len(saved_state.expected_spare_kbps)] = np.reshape(
+            saved_state.expected_spare_kbps, (-1, 2)
+        )
 
     def create_saved_state(self) -> SavedState:
         trunks = np.column_stack([self._graph.sources, self._graph.targets])
@@ -55,14 +65,66 @@ class StandbyPlane:
             root: trunks[tree[tree != NO_ARC]].tolist()
             for root, tree in zip(self._roots.tolist(), self._trees, strict=True)
         }
-        return SavedState(standbys=list(self._standbys), trees=trees)
+        return SavedState(standbys=list(self._standbys), trees=trees, expected_spare_kbps=self._expected_kbps.tolist())
+
+    def set_expected_spare(self, spare_kbps: Floats) -> bool:
+        """Adopt the rows of `LaneLayout.spare_kbps` that changed notably, and return whether there was one."""
+        is_changed = (abs(spare_kbps - self._expected_kbps) > _SPARE_TOLERANCE * self._expected_kbps).any(axis=1)
+        self._expected_kbps[is_changed] = spare_kbps[is_changed].round()
+        self._closing_factors[np.take(is_changed, self._graph.sources)] = 1
+        return bool(is_changed.any())
+
+    def _size_groups(self, site: int, egress_kbps: float, trunk_kbps: float) -> tuple[int, float]:
+        """Return the standbys that the expected spare of `site` requires, and the main one's share of the edges."""
+        (local_kbps, lane_kbps), budget_kbps = self._expected_kbps[site].tolist(), _MAX_UTILIZATION * egress_kbps
+        if local_kbps + trunk_kbps <= budget_kbps or lane_kbps >= min(budget_kbps, local_kbps):
+            return 1, 1.0
+        # Each further standby takes a lane's rate from the main one.
+        count = math.ceil(
+            min((local_kbps + trunk_kbps - budget_kbps) / (budget_kbps - lane_kbps), local_kbps / budget_kbps)
+        )
+        main_kbps = max(budget_kbps - trunk_kbps - count * lane_kbps, 0)
+        return 1 + count, main_kbps / (main_kbps + count * budget_kbps)
+
+    def _estimate_trunk_spare(self) -> Floats:
+        """Return the expected spare by trunk: a lane's rate at either end, for the share of the trees that use it."""
+        lane_kbps, graph = self._expected_kbps[:, 1], self._graph
+        tree_counts = np.bincount(self._trees[self._trees != NO_ARC], minlength=len(graph.sources))
+        # An origin uses only some of the lanes, so a few origins can load a trunk more than their share.
+        shares = (tree_counts / max(len(self._trees), 1)) ** 0.75
+        has_children = np.bincount(graph.sources, tree_counts, len(lane_kbps)) > 0
+        return np.asarray(shares * np.where(has_children, lane_kbps.max(initial=0), lane_kbps)[graph.targets])
+
+    def _close_trunks(self) -> bool:
+        """Raise the costs of the trunks that exceed a main standby's egress, and return whether any changed."""
+        state, graph, spare_kbps = self._network.state, self._graph, self._estimate_trunk_spare()
+        budgets_kbps = _MAX_HUB_UTILIZATION * state.nodes["egress_kbps"].take(state.main_standbys, mode="clip")
+        (local_kbps, lane_kbps), can_divide = self._expected_kbps.T, self._count_max_standbys() > 1
+        feed_kbps = lane_kbps * np.ceil(local_kbps / budgets_kbps.clip(1))
+        budgets_kbps -= np.where(can_divide, np.minimum(feed_kbps, local_kbps), local_kbps)
+        is_full = np.bincount(graph.sources, spare_kbps, len(budgets_kbps)) > budgets_kbps.clip(0)
+        sites = np.flatnonzero(is_full & (state.main_standbys != NO_NODE) & ~self._is_site_closed)
+        for site in sites:
+            trunks = np.flatnonzero(graph.sources == site)
+            trunks = trunks[np.argsort(-spare_kbps[trunks], kind="stable")]
+            is_closed = (np.cumsum(spare_kbps[trunks]) > budgets_kbps[site]) | (spare_kbps[trunks] == 0)
+            self._closing_factors[trunks] = np.where(is_closed, _CLOSED_COST_FACTOR, 1)
+        self._is_site_closed[sites] = True
+        return len(sites) > 0
+
+    def _count_max_standbys(self) -> NDArray[Any]:
+        """Return the standbys that each site can have: a quarter of its edges, or all but one gateway per lane."""
+        edge_counts, lanes = np.diff(self._network.state.site_offsets), self._network.state.channels["lane"]
+        return np.asarray(np.maximum(edge_counts - 1 - lanes.max(initial=0), edge_counts // 4).clip(1))
 
     def find_default_routes(self, node: int, parent_sites: NDArray[Any]) -> NDArray[np.bool_]:
         """Return, by channel, whether the branch into `node` from `parent_sites` is that of the saved standby plane."""
         state = self._network.state
         site = state.nodes["site"][node]
         trunks = self._trees[self._root_indexes[state.channels["origin_slot"]], site]
-        is_standby = self._standbys[site][:1] in ([], [node])
+        # A gateway has such a route only if the main standby has it too.
+        standby = (self._standbys[site] or [node])[0]
+        is_standby = state.parents[:, standby] == state.parents[:, node]
         return np.asarray(is_standby & (np.append(self._graph.sources, NO_INDEX)[trunks] == parent_sites))
 
     def assign_roles(self, is_lost: NDArray[np.bool_], is_drained: NDArray[np.bool_]) -> None:
@@ -71,16 +133,18 @@ class StandbyPlane:
         ranks = np.where(is_lost, UNUSABLE, np.where(is_drained & state.nodes["is_edge"], DRAINED, PREFERRED_RELAY))
         egress_kbps, used_kbps = state.nodes["egress_kbps"].tolist(), state.nodes["used_kbps"].tolist()
         min_egress_kbps = state.channels["rate_kbps"].max(initial=0)
-        local_backups = np.full(len(ranks), NO_NODE)
+        local_backups, max_counts = np.full(len(ranks), NO_NODE), self._count_max_standbys().tolist()
+        trunk_kbps = np.bincount(self._graph.sources, self._estimate_trunk_spare(), len(self._standbys)).tolist()
         for site, edges in enumerate(np.split(state.site_edges, state.site_offsets[1:-1])):
             usable_edges = sorted(
                 edges[ranks[edges] < UNUSABLE].tolist(), key=lambda edge: (ranks[edge], -egress_kbps[edge])
             )
             relays = [edge for edge in usable_edges if ranks[edge] < DRAINED]
             capable_edges = [edge for edge in relays if egress_kbps[edge] >= min_egress_kbps]
-            count = min(
-                max(math.ceil(len(edges) / _MAX_GROUP_SIZE), self._min_standby_counts[site]), len(capable_edges) // 2
-            )
+            typical_kbps = min([egress_kbps[edge] for edge in self._standbys[site] or capable_edges[:2]], default=0)
+            required_count, main_share = self._size_groups(site, typical_kbps, trunk_kbps[site])
+            min_count = max(math.ceil(len(edges) / _MAX_GROUP_SIZE), min(required_count, max_counts[site]))
+            count = min(max(min_count, self._min_standby_counts[site]), len(capable_edges) // 2)
             standbys = [edge for edge in self._standbys[site] if edge in capable_edges][:count]
             candidates = [edge for edge in reversed(capable_edges[1:]) if edge not in standbys]
             candidates.sort(key=lambda edge: used_kbps[edge] - egress_kbps[edge])
@@ -97,10 +161,12 @@ class StandbyPlane:
             state.main_standbys[site] = standbys[0] if standbys else NO_NODE
             if standbys:
                 # After a shortage, the main standby's egress is left to its trunks and to the other standbys.
-                is_short = len(standbys) > max(math.ceil(len(edges) / _MAX_GROUP_SIZE), _MIN_GROUP_COUNT_WITHOUT_MAIN)
-                local_backups[edges] = np.resize(standbys[is_short:], len(edges))
+                is_short = len(standbys) > max(min_count, _MIN_GROUP_COUNT_WITHOUT_MAIN)
+                main_count = 0 if is_short else round(min(main_share, 1 / len(standbys)) * len(edges))
+                local_backups[edges] = np.resize(standbys[1:] or standbys, len(edges))
+                local_backups[edges[:main_count]] = standbys[0]
                 local_backups[standbys], local_backups[standbys[0]] = standbys[0], INGRESS
-        self._has_new_backups = not np.array_equal(local_backups, state.nodes["local_backup"])
+        self._has_new_backups |= not np.array_equal(local_backups, state.nodes["local_backup"])
         state.nodes["rank"], state.nodes["local_backup"] = ranks, local_backups
 
     def _select_lost_standbys(self, site: int, edges: NDArray[Any]) -> list[int]:
@@ -128,15 +194,29 @@ class StandbyPlane:
             start_count = _FIRST_START_COUNT
         # Trees that are solved in turn converge on the same trunks. A large network solves all at once, in parallel.
         group_count = min(len(self._roots), _MAX_TREE_GROUP_COUNT) if is_optimizing and graph.start_count else 1
-        for rows in np.array_split(np.arange(len(self._roots)), max(group_count, 1)) * (1 + is_optimizing):
+        groups = np.array_split(np.arange(len(self._roots)), max(group_count, 1))
+
+        def solve_group(rows: NDArray[np.intp], start_count: int) -> None:
             tree_counts, group_counts = (
                 np.bincount(trees[trees != NO_ARC], minlength=len(costs)) for trees in (self._trees, self._trees[rows])
             )
             factors = np.where(tree_counts > group_counts.clip(max=1), _SHARED_COST_FACTOR, 1)
             arguments = self._roots[rows], is_terminal[rows], bounds_ms[rows], self._trees[rows]
             self._trees[rows] = solve_trees(
-                graph.create_graph(costs * factors, margin_ms), *arguments, start_count, _MINIMUM_GAIN
+                graph.create_graph(costs * factors * self._closing_factors, margin_ms),
+                *arguments,
+                start_count,
+                _MINIMUM_GAIN,
             )[0]
+
+        for rows in groups * (1 + is_optimizing):
+            solve_group(rows, start_count)
+        self._is_site_closed[:] = False
+        for _ in range(_MAX_CLOSING_ROUND_COUNT):
+            if not self._close_trunks():
+                break
+            for rows in groups:
+                solve_group(rows, _START_COUNT if graph.start_count else 1)
         # A site that is lost or cut off keeps its last trunk. No reachable site is below it.
         self._trees = np.where((self._trees == NO_ARC) & has_standby, old_trees, self._trees)
         trees, origins = self._trees[self._root_indexes], self._network.origins[:, None]

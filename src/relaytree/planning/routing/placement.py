@@ -10,6 +10,7 @@ import numpy as np
 
 from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
+from relaytree.planning.routing.lane_trees import follow_lane, is_gateway
 from relaytree.planning.tables.links import (
     NORM_POWER,
     list_flagged_nodes,
@@ -136,7 +137,11 @@ def _select_relay(state: State, channel_index: int, site: int, sender: int, bran
     if is_usable and options.move_cost == math.inf:
         return to_int(old_relay)
     is_loaded = old_relay != NO_NODE and state.flags[channel_index, old_relay] & ACTIVE != 0
-    loaded_relay = old_relay if is_loaded else NO_NODE
+    loaded_relay, gateway = old_relay if is_loaded else NO_NODE, to_int(state.lane_gateways[channel.lane, site])
+    if channel.follows_lane and gateway != NO_NODE and not options.is_rebuilding:
+        has_egress = gateway == loaded_relay or nodes[gateway].egress_kbps - nodes[gateway].used_kbps >= branch_kbps
+        if has_egress and state.links[state.link_indexes[sender, gateway]].extra_delay_ms == 0:
+            return gateway
     for offset in range(state.site_offsets[site], state.site_offsets[site + 1]):
         edge = state.site_edges[offset]
         rank, is_requested = nodes[edge].rank, state.flags[channel_index, edge] & REQUESTED != 0
@@ -337,6 +342,26 @@ def _estimate_branch_kbps(state: State, channel: Record, options: Record) -> flo
     return to_float(channel.rate_kbps + options.burst_share * (single_kbps - channel.rate_kbps))
 
 
+@inline_kernel
+def _write_local_defaults(state: State, channel_index: int, site: int, relay: int) -> None:
+    """Route the other inactive edges of `site` to `relay`: along the lane if it is the gateway, or else directly."""
+    channel, parents, flags = state.channels[channel_index], state.parents[channel_index], state.flags[channel_index]
+    has_lane = is_gateway(state, channel, site, relay)
+    for edge in state.site_edges[state.site_offsets[site] : state.site_offsets[site + 1]]:
+        if not flags[edge] & ACTIVE and edge != relay:
+            parents[edge] = to_int(state.lane_parents[channel.lane, edge]) if has_lane else relay
+
+
+@inline_kernel
+def _is_off_lane(state: State, channel_index: int, site: int, gateway: int) -> bool:
+    """Return whether an active branch below `gateway` is not that of the channel's lane."""
+    lane_parents, is_off_lane = state.lane_parents[state.channels[channel_index].lane], False
+    for edge in state.site_edges[state.site_offsets[site] : state.site_offsets[site + 1]]:
+        is_active = state.flags[channel_index, edge] & ACTIVE != 0
+        is_off_lane |= is_active & (edge != gateway) & (state.parents[channel_index, edge] != lane_parents[edge])
+    return is_off_lane
+
+
 @kernel
 def propose_relays(state: State, channel_index: int, site_tree: Indexes, relays: Indexes, options: Record) -> bool:
     """Write the relay of each site of `site_tree`, and return whether an ingress would change. No load changes.
@@ -349,12 +374,16 @@ def propose_relays(state: State, channel_index: int, site_tree: Indexes, relays:
     for position in range(_index_sites(state, channel_index, site_tree)):
         site = to_int(sites[position].order)
         sender = to_int(relays[sites[site].parent] if position else channel.origin)
+        if position and is_gateway(state, channel, to_int(sites[site].parent), sender):
+            sender = to_int(state.lane_senders[channel.lane, site_tree[site]])
         relay = to_int(sites[site].relay)
         if relay == NO_NODE or not options.is_incremental:
             relay = _select_relay(state, channel_index, site, sender, branch_kbps, options)
         if options.is_incremental and relay != sites[site].relay:
             state.parents[channel_index, relay], state.route_states[channel_index, site] = sender, STALE
-            _build_star(state, channel_index, site, relay)
+            _write_local_defaults(state, channel_index, site, relay)
+        elif not (is_changed or options.is_incremental) and is_gateway(state, channel, site, relay):
+            is_changed = _is_off_lane(state, channel_index, site, relay)
         relays[site] = channel.origin if relay == NO_NODE else relay
         is_changed |= relay != sites[site].relay or (position > 0 and sender != sites[site].sender)
     return is_changed
@@ -383,6 +412,10 @@ def place_channel(state: State, channel_index: int, site_tree: Indexes, relays: 
         arrival_ms = sites[item.parent].arrival_ms + state.hops[site_tree[site]].delay_ms if position else 0.0
         item.arrival_ms = arrival_ms + nodes[relay].scheduling_ms
         is_late = item.arrival_ms + state.hops[state.hop_indexes[site, site]].delay_ms > channel.delay_bound_ms
+        if is_gateway(state, channel, site, relay) and not (is_late or options.is_rebuilding):
+            is_fixed = is_kept and options.move_cost == math.inf
+            if follow_lane(state, channel_index, site, site_tree, is_fixed):
+                continue
         _build_local_tree(state, channel_index, site, relay, math.inf if is_late else branch_kbps, is_kept)
 
 
@@ -407,7 +440,7 @@ def find_ingresses(state: State, channel_index: int) -> None:
 def write_default_routes(state: State, channel_index: int) -> None:
     """Route each inactive edge of a `STALE` site to its relay, or along the standby plane if it has none."""
     find_ingresses(state, channel_index)
-    channel, parents, flags = state.channels[channel_index], state.parents[channel_index], state.flags[channel_index]
+    channel, parents = state.channels[channel_index], state.parents[channel_index]
     for site in range(len(state.site_work)):
         if state.route_states[channel_index, site] != STALE:
             continue
@@ -416,10 +449,12 @@ def write_default_routes(state: State, channel_index: int) -> None:
         local_source = item.sender if item.sender == NO_NODE or state.nodes[item.relay].rank >= DRAINED else item.relay
         edges = state.site_edges[state.site_offsets[site] : state.site_offsets[site + 1]]
         if local_source != NO_NODE or source == NO_NODE:
-            for edge in edges:
-                parents[edge] = to_int(parents[edge]) if flags[edge] & ACTIVE else local_source
+            _write_local_defaults(state, channel_index, site, to_int(local_source))
         else:
             for edge in edges:
                 local_backup = state.nodes[edge].local_backup
                 parents[edge] = source if local_backup == INGRESS else local_backup
+            # This names the channel's home edge. If the link does not exist, the gateway joins through its backup.
+            if state.lane_gateways[channel.lane, site] != NO_NODE:
+                parents[state.lane_gateways[channel.lane, site]] = source
     channel.is_changed = True

@@ -247,9 +247,11 @@ def find_new_sites(state: State, positions: Positions, channels: Indexes, has_ne
         flags, parents = state.flags[channel_index], state.parents[channel_index]
         for node in state.flagged_nodes[: list_flagged_nodes(state, channel_index, TOGGLED)]:
             if flags[node] & REQUESTED and not flags[node] & ACTIVE:
-                parent = parents[node]
-                is_local = parent != NO_NODE and state.nodes[parent].site == state.nodes[node].site
-                has_new_site[position] |= not (is_local and flags[parent] & ACTIVE)
+                # A default route leads to the site's relay, if it has one, or else out of the site.
+                parent, site = to_int(parents[node]), state.nodes[node].site
+                while parent != NO_NODE and state.nodes[parent].site == site and not flags[parent] & ACTIVE:
+                    parent = to_int(parents[parent])
+                has_new_site[position] |= parent == NO_NODE or state.nodes[parent].site != site
 
 
 @entry_kernel

@@ -47,6 +47,7 @@ class SiteGraph:
         self.start_count = min(self.search_count // max(len(network.state.channels), 1), _MAX_START_COUNT)
         self.is_trunk_drained = np.zeros(len(self.sources), np.bool_)
         self.trunk_spare_kbps = np.zeros(len(self.sources))  # The failure spare, which trees should leave free.
+        self.trunk_factors = np.ones(len(self.sources))  # Of the prices: the burst headroom that lanes expect.
         # Added to the costs of resources for which refused channels compete.
         self.trunk_surcharges = np.zeros(len(self.sources))
         self.site_surcharges = np.zeros(len(network.topology.sites))
@@ -96,17 +97,22 @@ class SiteGraph:
         site_utilization = network.sum_by_site(nodes["used_kbps"] * is_sender) / egress_kbps.clip(1)
         site_utilization[egress_kbps == 0] = 1
         utilization = (trunks["used_kbps"] + self.trunk_spare_kbps + 1) / (trunks["capacity_kbps"] + 1)
-        congestion = (np.maximum(utilization, site_utilization[self.sources]) - _CONGESTION_THRESHOLD).clip(0)
+        costs = self.compute_costs(self.trunk_factors, np.maximum(utilization, site_utilization[self.sources]))
+        trunks["cost"] = np.where(self.is_avoided | ~np.isfinite(costs), trunks["price"], costs)
+        return costs
+
+    def compute_costs(self, trunk_factors: Floats, utilizations: Floats) -> Floats:
+        """Return the cost of each trunk to a primary tree, at these price factors and utilizations."""
+        congestion = (utilizations - _CONGESTION_THRESHOLD).clip(0)
         factors = 1 + (_FULL_COST_FACTOR - 1) * (congestion / (1 - _CONGESTION_THRESHOLD)) ** 2
         if self._is_protected:
             relay_counts = self.relay_counts[self.sources]
             factors += np.where(relay_counts > 0, _TRANSIT_WEIGHT / relay_counts.clip(1), 0)
         # An origin that cannot send two copies of every channel sends one.
-        is_scarce = np.zeros(len(egress_kbps), np.bool_)
-        is_scarce[self.roots[nodes["max_copy_count"][network.origins] < 2]] = True
+        is_scarce = np.zeros(len(self.site_surcharges), np.bool_)
+        is_scarce[self.roots[self._network.state.nodes["max_copy_count"][self._network.origins] < 2]] = True
         site_costs = self.site_surcharges + self.price_scale * (is_scarce & (self.relay_counts == 0))
-        costs: Floats = self.prices * factors + self.trunk_surcharges + site_costs[self.sources]
-        trunks["cost"] = np.where(self.is_avoided | ~np.isfinite(costs), trunks["price"], costs)
+        costs: Floats = self.prices * factors * trunk_factors + self.trunk_surcharges + site_costs[self.sources]
         return costs
 
     def compute_tree_bounds_ms(self, channels: Indexes, is_terminal: NDArray[np.bool_]) -> tuple[NDArray[Any], Floats]:

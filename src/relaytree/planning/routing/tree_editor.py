@@ -135,9 +135,12 @@ class TreeEditor:
         channels, is_placing = channels.astype(np.int32), np.full(len(channels), trees is not None)
         trees = np.empty((len(channels), 0), np.int32) if trees is None else np.ascontiguousarray(trees, np.int32)
         tables = channels, trees, np.full_like(trees, NO_NODE), is_placing
+        # The relays of a channel that follows its lane do not depend on the loads.
+        is_grouped = trees.size > 0 and not self._network.state.channels["follows_lane"][channels].all()
         group_size = len(self._network.state.channels) // _GROUP_COUNT
-        is_grouped = trees.size > 0 and min(group_size, len(channels)) >= _MIN_GROUP_SIZE
-        is_proposing = is_grouped or (trees.size > 0 and bool(options["is_incremental"][0]))
+        is_grouped &= min(group_size, len(channels)) >= _MIN_GROUP_SIZE
+        is_laned = self._network.state.channels["follows_lane"][channels].all() and not options["is_rebuilding"][0]
+        is_proposing = is_grouped or (trees.size > 0 and bool(options["is_incremental"][0] or is_laned))
         group_size = group_size if is_grouped else len(channels)
         for start in range(0, len(channels), group_size):
             group = tuple(table[start : start + group_size] for table in tables)

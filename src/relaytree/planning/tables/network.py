@@ -87,7 +87,9 @@ class Network:
         channels = np.zeros(channel_count, layout.CHANNEL_DTYPE)
         for field in ("origin", "delay_bound_ms"):
             channels[field] = [getattr(channel, field) for channel in topology.channels]
-        self.origins, channels["origin_slot"] = np.unique(channels["origin"], return_inverse=True)
+        self.origins = np.flatnonzero(~nodes["is_edge"]).astype(np.int32)
+        channels["origin_slot"] = np.searchsorted(self.origins, channels["origin"])
+        channels["lane"] = np.arange(channel_count) % layout.MAX_LANE_COUNT
         self.is_node_removed = np.array([node.is_removed for node in topology.nodes], np.bool_)
         self.is_channel_removed = np.array([channel.is_removed for channel in topology.channels], np.bool_)
         link_capacity = 1 + node_count * min(node_count, _INITIAL_LINKS_PER_NODE)
@@ -113,6 +115,9 @@ class Network:
             backup_sources=np.full((channel_count, site_count), NO_NODE, np.uint16),
             route_states=np.full((channel_count, site_count), layout.STALE, np.uint8),
             main_standbys=np.full(site_count, NO_NODE, np.int32),
+            lane_gateways=np.full((layout.MAX_LANE_COUNT, site_count), NO_NODE, np.uint16),
+            lane_parents=np.full((layout.MAX_LANE_COUNT, node_count), NO_NODE, np.uint16),
+            lane_senders=np.full((layout.MAX_LANE_COUNT, len(hops)), NO_NODE, np.uint16),
             exposure_rows=np.full((len(self.origins), site_count), NO_INDEX, np.int32),
             exposures_kbps=np.zeros((0, node_count), np.float32),
             exposure_norms=np.zeros(0),

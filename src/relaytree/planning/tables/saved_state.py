@@ -7,6 +7,17 @@ import msgspec
 _VERSION = 1
 
 
+class SavedLanes(msgspec.Struct, array_like=True):
+    lane_count: int
+    is_followed: bool
+    is_demand_assumed: bool
+    channel_lanes: bytes  # One byte for each channel.
+    parents: bytes  # `State.lane_parents`, in little-endian order.
+    senders: list[tuple[int, int, int]]  # (lane, sender, target site), where the sender is not the gateway.
+    trunk_factors: list[tuple[int, int, float]]  # (source site, target site, price factor)
+    unused_trunk_factor: float  # Of all other trunks.
+
+
 class SavedState(msgspec.Struct, array_like=True):
     """A field that is appended with a default needs no new version: older code ignores it."""
 
@@ -17,6 +28,10 @@ class SavedState(msgspec.Struct, array_like=True):
     retained_nodes: dict[int, bytes] = {}  # By channel of a lost origin: a bitmap of the nodes of its tree.
     # The arguments of each slow_links.SlowResource, and its extra delay in ms.
     slow_resources: list[tuple[str, int, int, float]] = []
+    lanes: SavedLanes | None = None
+    expected_spare_kbps: list[
+        list[float]
+    ] = []  # The rows of `LaneLayout.spare_kbps` for which the standbys were chosen.
 
 
 def encode_state(state: SavedState) -> bytes:

@@ -64,6 +64,7 @@ STALE, UNENCODED, ENCODED = range(3)
 LINK_COUNT, OVERLAP_COUNT, QUEUE_CHANGE_COUNT, STAMP = range(4)
 # One channel's change adds at most this many links, overlaps or queue changes for each node.
 ROWS_PER_NODE = 3
+MAX_LANE_COUNT = 32
 
 
 def create_dtype(**fields: str) -> np.dtype[Any]:
@@ -141,10 +142,12 @@ CHANNEL_DTYPE = create_dtype(
     delay_bound_ms="f8",
     origin="i4",
     origin_slot="i4",  # The origin's row in State.standby_sources.
+    lane="i4",
     branch_count="i4",
     trunk_branch_count="i4",
     served_count="i4",  # This and the next field are as of the channel's last admission.
     unserved_count="i4",
+    follows_lane="?",  # Otherwise each site's relay is chosen by marginal cost.
     is_live="?",  # An epoch has carried its branches, so moving one requires overlap.
     is_changed="?",  # Its routes may differ from the last epoch's.
 )
@@ -213,6 +216,9 @@ class State(NamedTuple):
     backup_sources: NDArray[np.uint16]  # [channel, site]: the same, with detours around standbys that relay.
     route_states: NDArray[np.uint8]  # [channel, site]
     main_standbys: Indexes  # [site]
+    lane_gateways: NDArray[np.uint16]  # [lane, site]; NO_NODE if no edge of the site may relay.
+    lane_parents: NDArray[np.uint16]  # [lane, node]: the parent in the lane's local tree, or INGRESS for the gateway.
+    lane_senders: NDArray[np.uint16]  # [lane, hop]: the member of that tree that sends along a trunk.
     # An exposure is the rate that the failure of one node would put on one trunk link of the standby plane.
     exposure_rows: Indexes  # [origin slot, site]: the row of the link that enters the site.
     exposures_kbps: Rates  # [row, edge offset]

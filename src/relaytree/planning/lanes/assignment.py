@@ -1,0 +1,71 @@
+"""Divides the channels among the lanes."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.planning.lanes.demand import LaneDemand
+from relaytree.planning.steiner.graph import Floats
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import Positions, Rates, Records, entry_kernel
+
+
+@entry_kernel
+def _deal_channels(
+    channels: Records,
+    order: Positions,
+    edge_shares: Rates,
+    site_weights: Floats,
+    is_allowed: NDArray[np.bool_],
+    origin_kbps: Floats,
+    site_kbps: Floats,
+    tolerance_kbps: float,
+) -> None:
+    """Give each channel the lane that its sites load least, among those in which its origin has nearly the least."""
+    for channel_index in order:
+        channel, shares = channels[channel_index], edge_shares[channel_index]
+        slot, min_kbps = channel.origin_slot, np.inf
+        for lane in range(len(site_kbps)):
+            min_kbps = min(min_kbps, origin_kbps[slot, lane] if is_allowed[slot, lane] else np.inf)
+        best_key = np.inf, np.inf
+        for lane in range(len(site_kbps)):
+            if is_allowed[slot, lane] and origin_kbps[slot, lane] <= min_kbps + tolerance_kbps:
+                cost = 0.0
+                for site in range(len(shares)):
+                    cost += site_weights[site] * shares[site] * site_kbps[lane, site]
+                if (cost, origin_kbps[slot, lane]) < best_key:
+                    channel.lane, best_key = lane, (cost, origin_kbps[slot, lane])
+        origin_kbps[slot, channel.lane] += channel.rate_kbps
+        for site in range(len(shares)):
+            site_kbps[channel.lane, site] += shares[site] * channel.rate_kbps
+
+
+def assign_lanes(network: Network, demand: LaneDemand, lane_count: int, origin_lane_counts: Positions) -> None:
+    """Write each channel's `lane`. The failure spare is for the largest lane, so all should be equal everywhere.
+
+    An origin gets consecutive lanes, which have different gateways even in a small site. The origins of one site
+    follow each other, so the trunks below that site carry all lanes.
+    """
+    state = network.state
+    slots = np.argsort(state.nodes["site"][network.origins], kind="stable")
+    first_lanes = np.empty_like(origin_lane_counts)
+    first_lanes[slots] = np.cumsum(origin_lane_counts[slots]) - origin_lane_counts[slots]
+    is_allowed = (np.arange(lane_count) - first_lanes[:, None]) % lane_count < origin_lane_counts[:, None]
+    site_sizes = np.diff(state.site_offsets).astype(np.float64)
+    order = np.lexsort((-demand.channel_kbps, -(demand.edge_shares @ site_sizes.astype(np.float32))))
+    sums = np.zeros(is_allowed.shape), np.zeros((lane_count, len(site_sizes)))
+    _deal_channels(
+        state.channels, order, demand.edge_shares, site_sizes, is_allowed, *sums, demand.channel_kbps.max(initial=0)
+    )
+
+
+def assign_added_channels(network: Network, first_channel: int, lane_count: int) -> None:
+    """Give each channel from `first_channel` on one of its origin's lanes, the least loaded first."""
+    channels = network.state.channels
+    for origin in np.unique(channels["origin"][first_channel:]):
+        members = np.flatnonzero(channels["origin"] == origin)
+        old_channels, new_channels = channels[members[members < first_channel]], members[members >= first_channel]
+        lane_kbps = np.bincount(old_channels["lane"], old_channels["rate_kbps"], lane_count)
+        lanes = np.argsort(lane_kbps, kind="stable")
+        if len(old_channels) >= len(new_channels):
+            lanes = lanes[lane_kbps[lanes] > 0]
+        channels["lane"][new_channels] = np.resize(lanes, len(new_channels))

@@ -1,0 +1,164 @@
+"""Estimates the bill of a layout from mean rates, by the sizing rule for channels of average variability."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.sizing import LOAD_FIELDS, Load, compute_required_kbps
+from relaytree.planning.lanes.demand import LaneDemand
+from relaytree.planning.lanes.relays import TARGET_UTILIZATION
+from relaytree.planning.steiner.graph import Floats
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import MAX_LANE_COUNT, RESERVE_RELAY
+
+# A typical link's queue delay, as a share of the delay bound.
+_QUEUE_BOUND_FRACTION = 0.3
+# Without lanes, a typical link between sites has this many channels.
+_UNLANED_CHANNEL_COUNT = 6
+_SAMPLED_CHANNEL_COUNTS = np.geomspace(1, 1e6, 81)
+# The spare is for the most loaded lane, which exceeds the mean by about this many Poisson deviations, and for replay.
+_IMBALANCE_DEVIATION_COUNT, _MIN_SPARE_FACTOR = 1.0, 1.15
+# The standby plane spans all sites, so a kbit/s into a site costs this much more on it than on the primary trees.
+_STANDBY_PRICE_FACTOR = 1.5
+# A further relay adds its egress less its own feed. The weight keeps lanes narrow enough to be sent to several sites.
+_FEED_WEIGHT = 3.0
+# Join headroom is about this share of the traffic, and this many channels.
+_JOIN_SHARE, _JOIN_CHANNEL_COUNT = 0.01, 6
+# An origin uses at least this multiple of its share of the lanes, so that the lanes can have equal loads.
+_MIN_ORIGIN_COVERAGE = 2.0
+
+
+class SiteTraffic(NamedTuple):
+    """The mean rates of all site trees."""
+
+    trunk_kbps: Floats
+    # [site, other site]: the share of the site's traffic that an edge of the other relays. The diagonal is 1.
+    transit_shares: Floats
+
+
+class LinkModel:
+    """The requirement of a link as a function of its mean rate."""
+
+    def __init__(self, network: Network, weights: NDArray[Any]) -> None:
+        """`weights` says how often each channel occurs on links. If all are 0, every channel counts once."""
+        channels, weights = network.state.channels, weights + 1e-9
+        load = np.array([channels[field] @ weights for field in LOAD_FIELDS]) / weights.sum().clip(1e-9)
+        queue_delay_ms = _QUEUE_BOUND_FRACTION * channels["delay_bound_ms"] @ weights / weights.sum().clip(1e-9)
+        self.channel_kbps = max(float(load[0]), 1.0)
+        self._mean_kbps = np.append(0, self.channel_kbps * _SAMPLED_CHANNEL_COUNTS)
+        loads: list[Load] = np.outer(_SAMPLED_CHANNEL_COUNTS, load).tolist()
+        self._required_kbps = np.array([0, *(compute_required_kbps(*row, queue_delay_ms) for row in loads)])
+
+    def size_links(self, mean_kbps: Any) -> Floats:
+        """Return the requirements. A mean below one channel's stands for the probability of one channel."""
+        return np.asarray(np.interp(mean_kbps, self._mean_kbps, self._required_kbps))
+
+    def size_spare(self, mean_kbps: Any, lane_counts: Any) -> Floats:
+        """Return the failure spare for traffic that `lane_counts` relays share."""
+        lane_kbps = mean_kbps / lane_counts
+        deviation_kbps = np.sqrt(self.channel_kbps * lane_kbps * np.maximum(1 - 1 / lane_counts, 0))
+        lane_kbps = np.minimum(lane_kbps + _IMBALANCE_DEVIATION_COUNT * deviation_kbps, mean_kbps)
+        return np.asarray(np.maximum(self.size_links(lane_kbps), _MIN_SPARE_FACTOR * lane_kbps))
+
+    def size_standby_links(self, lane_kbps: Floats) -> Floats:
+        """Return the headroom of standby links, for the largest of each column's mean rates and for joins."""
+        max_kbps = lane_kbps.max(axis=0)
+        join_kbps = (_JOIN_SHARE * lane_kbps.sum(axis=0)).clip(0, max_kbps) + _JOIN_CHANNEL_COUNT * self.channel_kbps
+        return np.asarray(
+            np.maximum(self.size_links(max_kbps + join_kbps), _MIN_SPARE_FACTOR * max_kbps) * (max_kbps > 0)
+        )
+
+    def compute_unlaned_overhead(self) -> float:
+        """Return the burst headroom of a typical link without lanes, as a share of its mean rate."""
+        mean_kbps = _UNLANED_CHANNEL_COUNT * self.channel_kbps
+        return float(self.size_links(mean_kbps)) / mean_kbps - 1
+
+
+class LaneCosts:
+    def __init__(self, network: Network, demand: LaneDemand, is_protected: bool) -> None:
+        state, trunks = network.state, network.trunks
+        self._network, self._is_protected = network, is_protected
+        self.model = LinkModel(network, demand.site_probabilities.sum(axis=1, dtype=np.float64))
+        self._relay_counts = network.sum_by_site(state.nodes["is_edge"] & (state.nodes["rank"] <= RESERVE_RELAY))
+        self._edge_kbps = demand.edge_kbps.sum(axis=0)
+        self._site_kbps = demand.channel_kbps.astype(np.float32) @ demand.site_probabilities
+        edge_egress_kbps = network.sum_by_site(state.nodes["egress_kbps"] * state.nodes["is_edge"])
+        self._egress_kbps = TARGET_UTILIZATION * edge_egress_kbps / np.diff(state.site_offsets).clip(1)
+        self.is_origin_trunk = np.diff(state.site_offsets)[trunks["source_site"]] == 0
+        sent_kbps = demand.channel_kbps * demand.site_probabilities.sum(axis=1).clip(max=1)
+        self._origin_kbps = np.bincount(state.channels["origin_slot"], sent_kbps, len(network.origins))
+
+    def count_origin_lanes(self, lane_count: int) -> NDArray[np.int64]:
+        """Return the cheapest number of lanes for each origin, whose channels alone fill its links."""
+        counts, rates_kbps = np.arange(1, lane_count + 1)[:, None], self._origin_kbps
+        costs = counts * self.model.size_links(rates_kbps / counts)
+        costs += self._is_protected * self.model.size_spare(rates_kbps, counts)
+        min_counts = np.ceil(_MIN_ORIGIN_COVERAGE * lane_count * rates_kbps / max(rates_kbps.sum(), 1) - 0.25)
+        return np.asarray(np.maximum(costs.argmin(axis=0) + 1, min_counts.clip(max=lane_count)), np.int64)
+
+    def count_trunk_links(self, lane_count: int) -> Floats:
+        """Return the number of links that share each trunk's traffic."""
+        network, trunks = self._network, self._network.trunks
+        source_counts, target_counts = (self._relay_counts[trunks[end]] for end in ("source_site", "target_site"))
+        origin_sites = network.state.nodes["site"][network.origins]
+        origin_counts = np.bincount(origin_sites, self.count_origin_lanes(lane_count), len(self._relay_counts))
+        counts = np.minimum(source_counts * target_counts, lane_count)
+        return np.asarray(np.where(self.is_origin_trunk, origin_counts[trunks["source_site"]], counts).clip(1))
+
+    def compute_trunk_cost(self, lane_count: int, trunk_kbps: Floats) -> float:
+        """Return the price of the primary links between sites."""
+        link_counts = self.count_trunk_links(lane_count)
+        return float(self._network.trunks["price"] @ (link_counts * self.model.size_links(trunk_kbps / link_counts)))
+
+    def compute_failure_shares(self, lane_count: int) -> Floats:
+        """Return the share of the lanes that each site loses with its busiest gateway."""
+        return np.asarray(np.ceil(lane_count / self._relay_counts.clip(1)) / lane_count)
+
+    def compute_cost(self, lane_count: int, traffic: SiteTraffic) -> float:
+        """Return the price of all links and their failure spare."""
+        network, model, trunks, sites = (
+            self._network,
+            self.model,
+            self._network.trunks,
+            self._network.state.nodes["site"],
+        )
+        gateway_counts = self._relay_counts.clip(1, lane_count)
+        trunk_kbps = traffic.trunk_kbps
+        divisors = 1 / (traffic.transit_shares * self.compute_failure_shares(lane_count)).max(axis=1)
+        local_prices = network.state.hops["price"][len(trunks) + sites]
+        cost = local_prices @ (gateway_counts[sites] * model.size_links(self._edge_kbps / gateway_counts[sites]))
+        cost += (
+            self._compute_feed_cost(model.size_links(self._edge_kbps / gateway_counts[sites]), gateway_counts)
+            @ gateway_counts
+        )
+        if self._is_protected:
+            spare_kbps = model.size_spare(self._edge_kbps, divisors[sites])
+            cost += local_prices @ spare_kbps + self._compute_feed_cost(spare_kbps, divisors).sum()
+            # The standby plane pools the spare of all trunks into a site.
+            trunk_costs, site_count = trunks["price"] * trunk_kbps, len(divisors)
+            site_kbps, site_costs = (
+                np.bincount(trunks["target_site"], values * ~self.is_origin_trunk, site_count)
+                for values in (trunk_kbps, trunk_costs)
+            )
+            cost += _STANDBY_PRICE_FACTOR * site_costs @ (model.size_spare(site_kbps, divisors) / site_kbps.clip(1))
+            origin_spare_kbps = model.size_spare(self._origin_kbps, self.count_origin_lanes(lane_count)).sum()
+            cost += trunk_costs @ self.is_origin_trunk * origin_spare_kbps / max(self._origin_kbps.sum(), 1)
+        return float(cost) + self.compute_trunk_cost(lane_count, trunk_kbps)
+
+    def _compute_feed_cost(self, link_kbps: Floats, lane_counts: Floats) -> Floats:
+        """Return, by site, the price of the further relays without which one edge cannot send on all these links."""
+        network, feed_kbps = self._network, self.model.size_links(self._site_kbps / lane_counts)
+        # On average a site also feeds one other site.
+        excess_kbps = (network.sum_by_site(link_kbps) + feed_kbps - self._egress_kbps).clip(0)
+        relay_counts = excess_kbps / np.maximum(
+            self._egress_kbps - _FEED_WEIGHT * feed_kbps, self._egress_kbps / 20 + 1
+        )
+        return np.asarray(
+            network.state.hops["price"][len(network.trunks) : -1] * feed_kbps * relay_counts * (self._relay_counts > 0)
+        )
+
+    def select_lane_count(self, traffic: SiteTraffic, max_count: int) -> int:
+        """Return the cheapest number of lanes. No site could use more than it has relays."""
+        max_count = max(min(max_count, MAX_LANE_COUNT, int(self._relay_counts.max(initial=0))), 1)
+        return min(range(1, max_count + 1), key=lambda count: self.compute_cost(count, traffic))

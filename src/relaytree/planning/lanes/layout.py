@@ -1,0 +1,183 @@
+"""Decides when the lanes are laid out again, and which channels must then move at once."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.node_plan import INGRESS, NO_NODE
+from relaytree.planning.lanes.assignment import assign_added_channels, assign_lanes
+from relaytree.planning.lanes.costs import LaneCosts, LinkModel, SiteTraffic
+from relaytree.planning.lanes.demand import LaneDemand, sum_lane_demand
+from relaytree.planning.lanes.relays import LaneRates, LaneRelays
+from relaytree.planning.lanes.trunks import Backbone, BackboneSearch
+from relaytree.planning.routing.site_graph import SiteGraph
+from relaytree.planning.routing.tree_editor import TreeEditor
+from relaytree.planning.settings import PlannerSettings, Protection
+from relaytree.planning.strategy import Strategy
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.saved_state import SavedLanes
+from relaytree.planning.tables.state import MAX_LANE_COUNT, STALE
+
+# Channels start to follow their lanes above the first burst overhead of a typical link without lanes, and stop below
+# the second. Then a relay that watches its channel saves more than a wide link does.
+_START_OVERHEAD, _STOP_OVERHEAD = 0.2, 0.1
+# Between full plans, the layout is examined when the number of pairs or that overhead has grown by the first factor,
+# and the backbone when one has grown by the second.
+_GROWTH_FACTOR, _SEARCH_GROWTH_FACTOR = 1.15, 2.0
+# The estimated savings, as shares of the bill, that justify other trunks, and another number of lanes.
+_MIN_TRUNK_GAIN, _MIN_REARRANGEMENT_GAIN = 0.01, 0.03
+
+
+class LaneLayout:
+    """Writes the lane tables of the `State`, and the `trunk_factors` of the `SiteGraph`."""
+
+    def __init__(
+        self,
+        network: Network,
+        graph: SiteGraph,
+        editor: TreeEditor,
+        settings: PlannerSettings,
+        strategy: Strategy,
+        saved_lanes: SavedLanes | None,
+    ) -> None:
+        self._network, self._graph, self._editor, self._settings = network, graph, editor, settings
+        self._is_enabled = strategy.has_lanes and not strategy.is_relay_hashed
+        self._backbone = self._create_plain_backbone(0)
+        self._is_followed = self._is_demand_assumed = False
+        self._pair_count = self._full_plan_pair_count = 0
+        self._overhead, self._searched_scales = 0.0, np.full(2, np.inf)
+        self.saved_lanes = saved_lanes
+        # By site: the expected headroom of all standby links into its edges, and of one that carries a whole lane.
+        self.spare_kbps = np.zeros((len(network.topology.sites), 2))
+        if saved_lanes is not None:
+            self._restore_lanes(saved_lanes)
+
+    def is_update_due(self, pair_count: int, has_new_descriptors: bool) -> bool:
+        """Return whether the demand or its variability has grown so much that `update_layout` should not wait."""
+        if self._backbone.lane_count == 0 or (self._is_followed and pair_count > _GROWTH_FACTOR * self._pair_count):
+            return True
+        return has_new_descriptors and self._compute_overhead() > max(_GROWTH_FACTOR * self._overhead, _STOP_OVERHEAD)
+
+    def update_layout(self, pair_count: int, is_full_plan: bool) -> NDArray[np.bool_]:
+        """Adapt the layout to the demand, and return the channels that should move without waiting for a full plan."""
+        network, is_first = self._network, self._backbone.lane_count == 0
+        if is_first:
+            self._is_demand_assumed = pair_count == 0
+        if is_full_plan:
+            self._is_demand_assumed &= not 0 < pair_count <= _GROWTH_FACTOR * self._full_plan_pair_count
+            self._full_plan_pair_count = pair_count
+        self._pair_count, self._overhead = pair_count, self._compute_overhead()
+        demand = sum_lane_demand(network, self._is_demand_assumed)
+        costs = LaneCosts(network, demand, self._settings.protection != Protection.NONE)
+        threshold = _STOP_OVERHEAD if self._is_followed else _START_OVERHEAD
+        is_followed = self._is_enabled and costs.model.compute_unlaned_overhead() > threshold
+        is_rearranged, self._is_followed = is_first or is_followed != self._is_followed, is_followed
+        old_lane_count = self._backbone.lane_count
+        if is_followed:
+            # A search delays the epoch, so between full plans it waits for a change that can justify moving all.
+            scales = np.array([demand.edge_kbps.sum(), self._overhead])
+            if is_rearranged or is_full_plan or (scales > _SEARCH_GROWTH_FACTOR * self._searched_scales).any():
+                is_rearranged |= self._update_backbone(demand, costs, is_rearranged)
+                self._searched_scales = scales
+        else:
+            lane_count = old_lane_count or max(min(self._settings.max_relays_per_site, MAX_LANE_COUNT), 1)
+            self._backbone = self._create_plain_backbone(lane_count)
+        self._graph.trunk_factors, lane_count = self._backbone.trunk_factors, self._backbone.lane_count
+        state = network.state
+        state.channels["follows_lane"] = is_followed
+        if lane_count != old_lane_count:
+            assign_lanes(network, demand, lane_count, costs.count_origin_lanes(lane_count))
+            state.lane_gateways[:] = state.lane_parents[:] = state.lane_senders[:] = NO_NODE
+            demand = sum_lane_demand(network, self._is_demand_assumed)
+        if is_rearranged:
+            demand.trunk_kbps[:] = 0  # Those branches are about to move.
+        is_urgent = self._update_relays(demand, costs.model, is_full_plan) | is_rearranged
+        return np.asarray(is_urgent & (state.channels["branch_count"] > 0))
+
+    def replace_relays(self) -> None:
+        """Replace the gateways and relays that are lost, drained or standbys."""
+        if self._backbone.lane_count:
+            demand = sum_lane_demand(self._network, self._is_demand_assumed)
+            costs = LaneCosts(self._network, demand, self._settings.protection != Protection.NONE)
+            self._update_relays(demand, costs.model, is_optimizing=False)
+
+    def _create_plain_backbone(self, lane_count: int) -> Backbone:
+        trunk_count, site_count = len(self._network.trunks), len(self._network.topology.sites)
+        return Backbone(
+            lane_count, np.ones(trunk_count), SiteTraffic(np.zeros(trunk_count), np.eye(site_count)), np.inf
+        )
+
+    def _compute_overhead(self) -> float:
+        return LinkModel(self._network, ~self._network.is_channel_removed).compute_unlaned_overhead()
+
+    def _update_backbone(self, demand: LaneDemand, costs: LaneCosts, is_new: bool) -> bool:
+        """Adopt a cheaper backbone, and return whether its gain justifies moving every channel at once."""
+        search = BackboneSearch(self._network, self._graph, self._editor, demand, costs)
+        candidate = search.find_backbone(self._settings.max_relays_per_site)
+        current = self._backbone if is_new else search.evaluate_backbone(self._backbone)
+        if is_new or candidate.cost < (1 - _MIN_REARRANGEMENT_GAIN) * current.cost:
+            self._backbone = candidate
+            return True
+        is_cheaper = costs.compute_cost(current.lane_count, candidate.traffic) < (1 - _MIN_TRUNK_GAIN) * current.cost
+        self._backbone = candidate._replace(lane_count=current.lane_count) if is_cheaper else current
+        return False
+
+    def _update_relays(self, demand: LaneDemand, model: LinkModel, is_optimizing: bool) -> NDArray[np.bool_]:
+        """Return the channels with an overloaded relay."""
+        state, lane_count = self._network.state, self._backbone.lane_count
+        lanes = state.channels["lane"]
+        weights_kbps = ((lanes == np.arange(lane_count)[:, None]) * demand.channel_kbps).astype(np.float32)
+        trunk_kbps = np.maximum(demand.trunk_kbps[:lane_count], self._backbone.traffic.trunk_kbps / lane_count)
+        mean_kbps = demand.edge_kbps[:lane_count], weights_kbps @ demand.site_probabilities, trunk_kbps
+        rates = LaneRates._make(model.size_links(values * self._is_followed) for values in mean_kbps)
+        edge_kbps, site_kbps = (model.size_standby_links(values * self._is_followed) for values in mean_kbps[:2])
+        self.spare_kbps = np.column_stack([self._network.sum_by_site(edge_kbps), site_kbps])
+        is_changed, is_urgent = LaneRelays(self._network, rates).update_relays(is_optimizing)
+        if is_changed.any():
+            state.route_states[is_changed[lanes]] = STALE
+            self._editor.complete_routes(np.flatnonzero(is_changed[lanes].any(axis=1)))
+        self.saved_lanes = self._create_saved_lanes()
+        return np.asarray((is_urgent[lanes] & (demand.edge_shares > 0)).any(axis=1))
+
+    def _create_saved_lanes(self) -> SavedLanes:
+        state, trunks, backbone = self._network.state, self._network.trunks, self._backbone
+        senders = state.lane_senders[: backbone.lane_count, : len(trunks)]
+        is_delegated = senders != state.lane_gateways[: backbone.lane_count, trunks["source_site"]]
+        lanes, columns = np.nonzero(is_delegated)
+        max_factor = float(backbone.trunk_factors.max(initial=1))
+        rows = np.flatnonzero(backbone.trunk_factors < max_factor)
+        ends = trunks["source_site"][rows].tolist(), trunks["target_site"][rows].tolist()
+        return SavedLanes(
+            lane_count=backbone.lane_count,
+            is_followed=self._is_followed,
+            is_demand_assumed=self._is_demand_assumed,
+            channel_lanes=state.channels["lane"].astype("u1").tobytes(),
+            parents=state.lane_parents[: backbone.lane_count].astype("<u2").tobytes(),
+            senders=list(
+                zip(
+                    lanes.tolist(), senders[is_delegated].tolist(), trunks["target_site"][columns].tolist(), strict=True
+                )
+            ),
+            trunk_factors=list(zip(*ends, backbone.trunk_factors[rows].tolist(), strict=True)),
+            unused_trunk_factor=max_factor,
+        )
+
+    def _restore_lanes(self, saved: SavedLanes) -> None:
+        """The topology may have more nodes and channels than when `saved` was created, and other trunks."""
+        state, trunks, lane_count = self._network.state, self._network.trunks, saved.lane_count
+        self._is_followed, self._is_demand_assumed = saved.is_followed, saved.is_demand_assumed
+        sites, saved_channel_count = state.nodes["site"], len(saved.channel_lanes)
+        state.channels["follows_lane"] = saved.is_followed
+        state.channels["lane"][:saved_channel_count] = np.frombuffer(saved.channel_lanes, "u1")
+        assign_added_channels(self._network, saved_channel_count, lane_count)
+        parents = np.frombuffer(saved.parents, "<u2").reshape(lane_count, -1)
+        state.lane_parents[:lane_count, : parents.shape[1]] = parents
+        lanes, gateways = np.nonzero(parents == INGRESS)
+        state.lane_gateways[lanes, sites[gateways]] = gateways
+        state.lane_senders[:, : len(trunks)] = state.lane_gateways[:, trunks["source_site"]]
+        for lane, sender, target_site in saved.senders:
+            state.lane_senders[lane, state.hop_indexes[sites[sender], target_site]] = sender
+        factors = np.full(len(state.hops), saved.unused_trunk_factor)
+        for source_site, target_site, factor in saved.trunk_factors:
+            factors[state.hop_indexes[source_site, target_site]] = factor
+        self._graph.trunk_factors = factors[: len(trunks)]
+        self._backbone = self._backbone._replace(lane_count=lane_count, trunk_factors=self._graph.trunk_factors)

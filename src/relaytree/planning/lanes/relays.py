@@ -1,0 +1,168 @@
+"""Chooses each lane's gateway in each site, and further relays where the gateway's egress is too small."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.node_plan import INGRESS, NO_NODE
+from relaytree.planning.steiner.graph import Floats
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import RESERVE_RELAY, STANDBY
+
+# A local tree is built for the first utilization of its relays' egress, and again when one exceeds the second. It loses
+# a relay when the others would stay below the third. The rest of an egress is for joins, moves and replay.
+TARGET_UTILIZATION, _MAX_UTILIZATION, _MERGE_UTILIZATION = 0.8, 0.92, 0.65
+# A node relays a lane only if it can send this multiple of what it receives, or if no node of its site can.
+_MIN_FAN_OUT = 2.0
+
+
+class LaneRates(NamedTuple):
+    """The expected requirements of each lane's links."""
+
+    edge_kbps: Floats  # [lane, node]: of the link into an edge that does not relay the lane.
+    relay_kbps: Floats  # [lane, site]: of the link into one that does.
+    trunk_kbps: Floats  # [lane, trunk]
+
+
+class LaneRelays:
+    """One update of `lane_gateways`, `lane_parents` and `lane_senders`. It keeps every local tree that still fits."""
+
+    def __init__(self, network: Network, rates: LaneRates) -> None:
+        state, lane_count = network.state, len(rates.edge_kbps)
+        self._rates, self._nodes, self._sites = rates, state.nodes, state.nodes["site"].copy()
+        self._gateways, self._parents = state.lane_gateways[:lane_count], state.lane_parents[:lane_count]
+        self._senders = state.lane_senders[:lane_count, : len(network.trunks)]
+        self._egress_kbps = state.nodes["egress_kbps"].copy()
+        self._can_relay = state.nodes["is_edge"] & (state.nodes["rank"] <= RESERVE_RELAY)
+        self._site_edges = np.split(state.site_edges, state.site_offsets[1:-1])
+        trunks = np.argsort(network.trunks["source_site"], kind="stable")
+        offsets = np.searchsorted(network.trunks["source_site"][trunks], np.arange(1, len(self._site_edges)))
+        self._site_trunks = np.split(trunks, offsets)
+        self._is_relay, self._loads_kbps = np.zeros(self._parents.shape, np.bool_), np.zeros(self._parents.shape)
+        for lane in range(lane_count):
+            self._sum_loads(lane)
+
+    def update_relays(self, is_optimizing: bool) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+        """Return whether each [lane, site] has a new local tree, and whether it has one because of an overload.
+
+        With `is_optimizing`, gateways are also spread evenly again, and relays that are not required are removed.
+        """
+        old_parents, is_changed = self._parents.copy(), np.zeros(self._gateways.shape, np.bool_)
+        is_full = self._loads_kbps.sum(axis=0) > _MAX_UTILIZATION * self._egress_kbps
+        is_overloaded = self._sum_by_site(self._is_relay & is_full) > 0
+        is_broken = (self._is_relay & ~self._can_relay) | ((self._parents == NO_NODE) & self._nodes["is_edge"])
+        is_due = is_overloaded | (self._sum_by_site(is_broken) > 0)
+        if is_optimizing:
+            is_due |= self._find_mergeable_trees() | self._release_crowded_gateways()
+        for site in np.flatnonzero(is_due.any(axis=0)).tolist():
+            edges, trunks, lanes = self._site_edges[site], self._site_trunks[site], np.flatnonzero(is_due[:, site])
+            old_senders = self._senders[:, trunks]
+            for lane in lanes.tolist():
+                self._select_gateway(lane, site)
+            for lane in lanes.tolist():
+                self._build_tree(lane, site)
+            is_changed[:, site] = (self._parents[:, edges] != old_parents[:, edges]).any(axis=1)
+            is_changed[:, site] |= (self._senders[:, trunks] != old_senders).any(axis=1)
+        return is_changed, is_changed & is_overloaded
+
+    def _sum_loads(self, lane: int) -> None:
+        parents, senders, node_count = self._parents[lane], self._senders[lane], len(self._sites)
+        self._is_relay[lane, parents[parents < INGRESS]] = self._is_relay[lane, senders[senders < INGRESS]] = True
+        self._is_relay[lane, parents == INGRESS] = True
+        rates = self._rates
+        node_kbps = np.where(self._is_relay[lane], rates.relay_kbps[lane, self._sites], rates.edge_kbps[lane])
+        for sources, rates_kbps in ((parents, node_kbps), (senders, rates.trunk_kbps[lane])):
+            self._loads_kbps[lane] += np.bincount(sources.clip(max=node_count), rates_kbps, node_count + 1)[:-1]
+
+    def _sum_by_site(self, values: NDArray[Any]) -> Floats:
+        return np.array([np.bincount(self._sites, row, len(self._site_edges)) for row in values], np.float64)
+
+    def _find_mergeable_trees(self) -> NDArray[np.bool_]:
+        counts, egress_kbps = self._sum_by_site(self._is_relay), self._sum_by_site(self._is_relay * self._egress_kbps)
+        loads_kbps = self._sum_by_site(self._is_relay * self._loads_kbps.sum(axis=0)) - self._rates.relay_kbps
+        return np.asarray((counts > 1) & (loads_kbps * counts <= _MERGE_UTILIZATION * egress_kbps * (counts - 1)))
+
+    def _release_crowded_gateways(self) -> NDArray[np.bool_]:
+        """Remove the gateway of each lane that an edge with two lanes less could take, and return those lanes."""
+        is_released = np.zeros(self._gateways.shape, np.bool_)
+        lane_counts = self._is_relay.sum(axis=0)
+        for site in np.unique(self._sites[(self._parents == INGRESS).sum(axis=0) > 1]).tolist():
+            for lane in reversed(range(len(self._gateways))):
+                gateway = self._gateways[lane, site]
+                if (
+                    gateway == NO_NODE
+                    or lane_counts[gateway] < 2
+                    or not len(edges := self._list_candidates(lane, site))
+                ):
+                    continue
+                if lane_counts[edges].min() + 2 <= lane_counts[gateway]:
+                    lane_counts[edges[lane_counts[edges].argmin()]] += 1
+                    lane_counts[gateway] -= 1
+                    is_released[lane, site], self._gateways[lane, site] = True, NO_NODE
+                    self._is_relay[lane, gateway], self._loads_kbps[lane, gateway] = False, 0
+        return is_released
+
+    def _list_candidates(self, lane: int, site: int) -> NDArray[np.int32]:
+        edges = self._site_edges[site]
+        edges = edges[self._can_relay[edges]]
+        min_kbps = _MIN_FAN_OUT * self._rates.relay_kbps[lane, site] / TARGET_UTILIZATION
+        egress_kbps = self._egress_kbps[edges]
+        return np.asarray(edges[egress_kbps >= min(max(min_kbps, 1), egress_kbps.max(initial=0))])
+
+    def _select_gateway(self, lane: int, site: int) -> None:
+        """Replace a gateway that is missing or unavailable by the edge that relays the fewest lanes."""
+        gateway = self._gateways[lane, site]
+        if gateway != NO_NODE and self._can_relay[gateway]:
+            return
+        edges, self._gateways[lane, site] = self._list_candidates(lane, site), NO_NODE
+        if len(edges):
+            gateway = edges[np.lexsort((-self._egress_kbps[edges], self._is_relay[:, edges].sum(axis=0)))[0]]
+            self._gateways[lane, site], self._is_relay[lane, gateway] = gateway, True
+
+    def _build_tree(self, lane: int, site: int) -> None:
+        """Divide the lane's outgoing links in `site` among the fewest relays, which form a breadth-first tree."""
+        rates, edges, trunks = self._rates, self._site_edges[site], self._site_trunks[site]
+        gateway = self._gateways[lane, site]
+        self._loads_kbps[lane, edges] = 0
+        if gateway == NO_NODE:
+            self._parents[lane, edges] = self._senders[lane, trunks] = NO_NODE
+            return
+        relays, budgets_kbps = self._select_relays(lane, site)
+        self._is_relay[lane, edges] = False
+        self._is_relay[lane, relays] = True
+        # Joins reach a standby from its primary parent, which must have every channel that the site has.
+        is_standby = self._nodes["rank"][edges] == STANDBY
+        first_nodes = np.append(edges[is_standby], relays[1:])
+        last_nodes = edges[~is_standby & ~self._is_relay[lane, edges]]
+        first_kbps = np.where(self._is_relay[lane, first_nodes], rates.relay_kbps[lane, site], 0)
+        first_kbps = np.maximum(first_kbps, rates.edge_kbps[lane, first_nodes])
+        link_kbps = np.concatenate([first_kbps, rates.trunk_kbps[lane, trunks], rates.edge_kbps[lane, last_nodes]])
+        limits_kbps = np.cumsum(budgets_kbps) * max(link_kbps.sum() / budgets_kbps.sum(), 1)
+        positions = np.searchsorted(limits_kbps, np.cumsum(link_kbps) - link_kbps / 2).clip(max=len(relays) - 1)
+        max_positions = np.append(np.zeros(is_standby.sum(), np.intp), np.arange(len(relays) - 1))
+        positions[: len(first_nodes)] = np.minimum(positions[: len(first_nodes)], max_positions)
+        sources = relays[positions]
+        self._parents[lane, first_nodes], self._senders[lane, trunks], self._parents[lane, last_nodes] = np.split(
+            sources, [len(first_nodes), len(first_nodes) + len(trunks)]
+        )
+        self._parents[lane, gateway] = INGRESS
+        self._loads_kbps[lane, relays] = np.bincount(positions, link_kbps, len(relays))
+
+    def _select_relays(self, lane: int, site: int) -> tuple[NDArray[Any], Floats]:
+        """Return the gateway and the further relays, and the rate that each can send."""
+        rates, gateway, feed_kbps = self._rates, self._gateways[lane, site], self._rates.relay_kbps[lane, site]
+        required_kbps = rates.edge_kbps[lane, self._site_edges[site]].sum() - rates.edge_kbps[lane, gateway]
+        required_kbps += rates.trunk_kbps[lane, self._site_trunks[site]].sum()
+        gateway_kbps = TARGET_UTILIZATION * self._egress_kbps[gateway] - self._loads_kbps[:, gateway].sum()
+        if required_kbps <= gateway_kbps:
+            return np.array([gateway]), np.ones(1)
+        edges = self._list_candidates(lane, site)
+        budgets_kbps = TARGET_UTILIZATION * self._egress_kbps[edges] - self._loads_kbps[:, edges].sum(axis=0)
+        gains_kbps = budgets_kbps - feed_kbps + rates.edge_kbps[lane, edges]
+        # A relay of two lanes would double the failure spare of the edges that it feeds with both.
+        is_old = self._is_relay[lane, edges]
+        order = np.lexsort((-gains_kbps, ~is_old, self._is_relay[:, edges].sum(axis=0) - is_old))
+        order = order[(gains_kbps[order] > 0) & (budgets_kbps[order] > 0) & (edges[order] != gateway)]
+        order = order[: np.searchsorted(np.cumsum(gains_kbps[order]), required_kbps - gateway_kbps) + 1]
+        return np.append(gateway, edges[order]), np.append(max(gateway_kbps, 1), budgets_kbps[order])

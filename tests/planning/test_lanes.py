@@ -1,0 +1,157 @@
+"""Variable-bitrate channels share few, wide links, whichever way their demand and their descriptors arrive."""
+
+import dataclasses
+import functools
+
+import numpy as np
+import pytest
+
+from relaytree.model.node_plan import NO_NODE
+from relaytree.model.plan import Plan, compute_parents, create_empty_plan
+from relaytree.model.sizing import Descriptor, compute_declared_descriptor
+from relaytree.model.topology import Topology
+from relaytree.planning.bill import compute_bill
+from relaytree.planning.engine import PlanningEngine
+from relaytree.planning.strategy import Strategy
+from relaytree.testbed.builtin_scenarios import ScenarioParameters, generate_scenario
+from tests.support.plan_validation import Pair, PlanInspector
+from tests.support.planning import EngineDriver
+
+PARAMETERS = ScenarioParameters(
+    metro_count=6,
+    edge_count=72,
+    origin_site_count=2,
+    channel_count=240,
+    viewer_count=12_000,
+    duration_s=1,
+    flash_initial_viewers=4,
+    flash_peak_viewers=8,
+    flash_edge_count=8,
+)
+
+
+@functools.cache
+def create_workload(edge_egress_mbps: int = 10_000) -> tuple[Topology, list[Pair]]:
+    scenario = generate_scenario(dataclasses.replace(PARAMETERS, edge_egress_mbps=edge_egress_mbps), 3)
+    return scenario.topology, scenario.get_demand_at(0)[["channel", "edge"]].tolist()
+
+
+def create_descriptors(topology: Topology, variation: float = 0.25) -> dict[int, Descriptor]:
+    rates_kbps = [compute_declared_descriptor(channel).mean_kbps for channel in topology.channels]
+    return {index: Descriptor(rate, 3 * variation * rate, variation * rate) for index, rate in enumerate(rates_kbps)}
+
+
+def create_video_plan(topology: Topology, variation: float = 0.25) -> Plan:
+    return dataclasses.replace(create_empty_plan(topology), descriptors=create_descriptors(topology, variation))
+
+
+def get_bill(plan: Plan) -> float:
+    return compute_bill(plan.topology, plan.links).total
+
+
+@functools.cache
+def compute_snapshot_bill(edge_egress_mbps: int = 10_000) -> float:
+    topology, pairs = create_workload(edge_egress_mbps)
+    return get_bill(EngineDriver(create_video_plan(topology), pairs).settle(0).plan)
+
+
+def count_max_parents(inspector: PlanInspector) -> int:
+    """Return the largest number of nodes of its own site from which one edge receives channels."""
+    nodes = inspector.topology.nodes
+    targets = [target for source, target in inspector.link_channels if nodes[source].site == nodes[target].site]
+    return int(np.bincount(targets).max())
+
+
+def assert_served_and_protected(inspector: PlanInspector) -> None:
+    assert not inspector.refused_pairs
+    assert not inspector.find_unprotected_pairs()
+
+
+def test_lanes_cost_less_than_relays_chosen_by_marginal_cost() -> None:
+    topology, pairs = create_workload()
+    assert_served_and_protected(EngineDriver(create_video_plan(topology), pairs).settle(0))
+    engine = PlanningEngine(create_video_plan(topology), strategy=Strategy(has_lanes=False))
+    engine.update_demand(*np.array(pairs).T, np.ones(len(pairs)))
+    assert compute_snapshot_bill() < 0.92 * get_bill(engine.compute_plan(0.0).plan)
+
+
+def test_burstier_channels_get_fewer_lanes() -> None:
+    topology, pairs = create_workload()
+    plans = [create_video_plan(topology, 0.5), create_video_plan(topology, 0.12), create_empty_plan(topology)]
+    counts = [count_max_parents(EngineDriver(plan, pairs).settle(0)) for plan in plans]
+    assert counts[0] < counts[1] < counts[2]
+
+
+def test_gateway_with_too_little_egress_feeds_further_relays() -> None:
+    topology, pairs = create_workload(edge_egress_mbps=1200)
+    inspector = EngineDriver(create_video_plan(topology), pairs).settle(0)
+    assert_served_and_protected(inspector)
+    sites = [node.site for node in topology.nodes]
+    assert any(len(path) > 2 and sites[path[0]] == sites[path[2]] for path in inspector.paths.values())
+    assert get_bill(inspector.plan) < 1.1 * compute_snapshot_bill()
+
+
+@pytest.mark.parametrize(("edge_egress_mbps", "max_ratio"), [(1200, 1.1), (10_000, 1.05)])
+def test_demand_that_arrives_gradually_costs_about_as_much_as_a_snapshot(
+    edge_egress_mbps: int, max_ratio: float
+) -> None:
+    topology, pairs = create_workload(edge_egress_mbps)
+    driver = EngineDriver(topology)
+    driver.run_for(1)
+    driver.engine.set_descriptors(create_descriptors(topology))
+    for rows in np.array_split(np.random.default_rng(1).permutation(pairs), 20):
+        driver.set_viewers(map(tuple, rows.tolist()), 1, is_blocked=True)
+        driver.run_for(1)
+    assert_served_and_protected(driver.settle(75))
+    assert not any(len(result.plan.refusals) for result in driver.results)
+    assert get_bill(driver.plan) < max_ratio * compute_snapshot_bill(edge_egress_mbps)
+
+
+def test_served_channels_move_to_lanes_when_they_are_measured_as_variable() -> None:
+    topology, pairs = create_workload()
+    driver = EngineDriver(topology, pairs)
+    driver.run_for(1)
+    driver.engine.set_descriptors(create_descriptors(topology))
+    assert_served_and_protected(driver.settle(35))
+    assert not any(len(result.plan.refusals) for result in driver.results)
+    assert get_bill(driver.plan) < 1.05 * compute_snapshot_bill()
+
+
+def test_new_leader_keeps_the_lanes() -> None:
+    topology, pairs = create_workload(edge_egress_mbps=1200)
+    old_inspector = EngineDriver(create_video_plan(topology), pairs).settle(0)
+    driver = EngineDriver(old_inspector.plan, pairs)
+    driver.engine.acknowledge_epoch(old_inspector.plan.epoch)
+    assert driver.settle(5).paths == old_inspector.paths
+    assert_served_and_protected(driver.settle(60))
+    assert sum(result.statistics.moved_branch_count for result in driver.results) <= 0.02 * len(pairs)
+
+
+def test_lost_gateway_is_replaced_by_one_edge() -> None:
+    topology, pairs = create_workload()
+    driver = EngineDriver(create_video_plan(topology), pairs)
+    old_inspector = driver.settle(1)
+    sources = [source for source, _ in old_inspector.link_channels if topology.nodes[source].role == "edge"]
+    driver.engine.set_lost(frozenset([int(np.bincount(sources).argmax())]), frozenset())
+    inspector = driver.settle(5)
+    assert_served_and_protected(inspector)
+    assert len(inspector.link_channels) <= len(old_inspector.link_channels)
+
+
+@pytest.mark.parametrize("is_variable", [True, False])
+def test_route_of_an_unwatched_channel_names_its_home_edge(is_variable: bool) -> None:
+    topology, _ = create_workload()
+    driver = EngineDriver(create_video_plan(topology) if is_variable else topology)
+    plan, channels = driver.settle(1).plan, np.arange(len(topology.channels))
+    sites = np.array([node.site for node in topology.nodes])
+    edges = np.flatnonzero(sites == 0)
+    is_ingress, is_standby = (
+        (parents != NO_NODE) & (sites.take(parents, mode="clip") != 0)
+        for parents in (compute_parents(plan, channels, is_backup)[:, edges] for is_backup in (False, True))
+    )
+    assert ((is_ingress & ~is_standby).sum(axis=1) == 1).all()
+    homes = edges[(is_ingress & ~is_standby).argmax(axis=1)]
+    assert len(set(homes)) > 1
+    if is_variable:
+        driver.set_viewers(enumerate(homes[:20].tolist()), 1)
+        assert all(sites[path[1]] != 0 for path in driver.settle().paths.values())
