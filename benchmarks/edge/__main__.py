@@ -1,0 +1,157 @@
+"""One edge with --data-tls --http-tls, and viewers of 4 Mbit/s: python -m benchmarks.edge COMMAND
+
+The measured server gets the first CPUs of the affinity mask, and all other processes get the rest.
+"""
+
+import asyncio
+import os
+import statistics
+import subprocess
+import time
+from collections import defaultdict
+from typing import Annotated
+
+import psutil
+import typer
+import uvloop
+
+from benchmarks.edge.harness import draw_channels, format_usage, measure_cpu, open_harness
+from benchmarks.edge.servers import Nats, Nginx
+from relaytree.runtime.limits import raise_descriptor_limit
+
+CPUS = sorted(os.sched_getaffinity(0))
+PEER_TYPES = {"nats": Nats, "nginx": Nginx}
+ARRIVALS_PER_S = 150  # While one core also serves the earlier viewers.
+
+application = typer.Typer(help=__doc__, add_completion=False, pretty_exceptions_enable=False)
+
+
+@application.command("per-core")
+def compare_servers(
+    cases: Annotated[list[str], typer.Argument(help="SERVER:VIEWERS, with the server worker, node, nats or nginx.")],
+    channels: int = 60,
+    repeats: int = 3,
+    duration: float = 6,
+) -> None:
+    """Viewers on one core, alternately. `worker` has the relay process on another core; `node` is a single process.
+
+    The peers require the Debian packages nats-server, nginx, libnginx-mod-rtmp and libnginx-mod-stream.
+    """
+    results = defaultdict(list)
+    for case in repeats * cases:
+        server, viewer_count = case.split(":")
+        results[case].append(uvloop.run(_measure_one_core(server, int(viewer_count), channels, duration)))
+    for case, rows in results.items():
+        cells = (
+            f"{statistics.median(each):.0f} ({min(each):.0f} to {max(each):.0f})" for each in zip(*rows, strict=True)
+        )
+        print("{}: at full rate {}, per core of CPU time {}, p99 delay {} ms".format(case, *cells))
+
+
+async def _measure_one_core(name: str, viewer_count: int, channel_count: int, duration_s: float) -> tuple[float, ...]:
+    async with open_harness(CPUS[1:]) as harness:
+        deployment, audience = harness.deployment, await harness.create_audience(2)
+        await harness.create_cluster(channel_count)
+        if name in PEER_TYPES:
+            server = PEER_TYPES[name]((deployment.host, 9500))
+            identity_path = deployment.config_directory / "processes/edge/identity.pem"
+            with harness.pin_to(CPUS[:1]):
+                process = psutil.Popen(
+                    server.write_configuration(deployment.directory, identity_path), stderr=subprocess.DEVNULL
+                )
+            harness.stack.callback(process.kill)
+            await harness.start_publisher(server, range(channel_count))
+        else:
+            process = await harness.start_cluster(CPUS[:1], f"--viewer-workers={['node', 'worker'].index(name)}")
+            server = harness.get_server("edge")
+            await harness.publish_to_origins()
+        await asyncio.sleep(2)
+        ramp_s = viewer_count / ARRIVALS_PER_S
+        requests = [server.create_request(channel) for channel in draw_channels(viewer_count, channel_count)]
+        start_time_s = time.monotonic() + ramp_s + 3
+        audience.start_viewers(requests, ramp_s, ramp_s + 3, duration_s + 1, should_retry=True)
+        relay_viewer_count = 0
+        if name == "worker":
+            while not process.children():
+                await asyncio.sleep(0.01)
+            process.cpu_affinity(CPUS[1:])
+        await asyncio.sleep(start_time_s - time.monotonic())
+        cores = await measure_cpu(process, duration_s)
+        usage = format_usage(process, cores)
+        if name == "worker":
+            status = await deployment.fetch_document("edge", "/v1/status")
+            relay_viewer_count = status["subscription_count"] - status["viewer_workers"][0]["subscription_count"]
+        await audience.collect_outcomes()
+        interval = start_time_s, start_time_s + duration_s
+        print(f"{name}: {audience.format_answers()}; {audience.format_delays(*interval)}; {usage}", flush=True)
+        served_count = max(audience.count_served() - relay_viewer_count, 0)
+        return served_count, served_count / cores[-1], audience.compute_delays_ms(*interval)[1]
+
+
+@application.command("full")
+def measure_full_edge(
+    viewers: int = 2100,
+    channels: int = 400,
+    moved_viewers: Annotated[int, typer.Option(help="A dead neighbour's viewers, which then resume at once.")] = 2100,
+    children: int = 4,
+    child_channels: Annotated[int, typer.Option(help="The channels that the edge relays to each child.")] = 50,
+    cores: int = 8,
+    duration: float = 10,
+) -> None:
+    """An edge with viewers and relay duty, which then takes more viewers. Refused viewers retry every 0.2 s."""
+    uvloop.run(_measure_full_edge(viewers, channels, moved_viewers, children, child_channels, cores, duration))
+
+
+async def _measure_full_edge(
+    viewer_count: int,
+    channel_count: int,
+    moved_count: int,
+    child_count: int,
+    child_channel_count: int,
+    core_count: int,
+    duration_s: float,
+) -> None:
+    ramp_s, warm_up_s = 8, 14
+    async with open_harness(CPUS[core_count:]) as harness:
+        await harness.create_cluster(channel_count, child_count)
+        process = await harness.start_cluster(CPUS[:core_count])
+        await harness.publish_to_origins()
+        server, mover_count = harness.get_server("edge"), min(len(CPUS) - core_count, 8)
+        earlier, relayed, moved = [await harness.create_audience(count) for count in (2, 1, mover_count)]
+        requests = [server.create_request(channel) for channel in draw_channels(viewer_count, channel_count)]
+        child_requests = [
+            harness.get_server(child).create_request(channel)
+            for child in harness.children
+            for channel in range(child_channel_count)
+        ]
+        earlier.start_viewers(requests, ramp_s, warm_up_s, 2 * duration_s + 4, should_retry=True)
+        relayed.start_viewers(child_requests, ramp_s / 2, warm_up_s, 2 * duration_s + 4, should_retry=True)
+        await asyncio.sleep(warm_up_s)
+        phases = []
+
+        async def measure_phase(title: str, phase_duration_s: float) -> None:
+            start_time_s = time.monotonic()
+            usage = format_usage(process, await measure_cpu(process, phase_duration_s))
+            phases.append((f"{title}: {usage}", start_time_s, time.monotonic()))
+
+        await measure_phase("before", duration_s)
+        statuses = (await harness.deployment.fetch_document("edge", "/v1/status"))["channels"]
+        queries = {int(name[1:]): f"&after={status['last_sequence']}" for name, status in statuses.items()}
+        requests = [
+            server.create_request(each, queries.get(each, "")) for each in draw_channels(moved_count, channel_count, 2)
+        ]
+        await asyncio.sleep(0.3)  # The viewers notice the failure.
+        moved.start_viewers(requests, 0, 3, duration_s + 0.5, should_retry=True)
+        await measure_phase("first 2 s", 2)
+        await measure_phase("after", duration_s)
+        audiences = {"earlier viewers": earlier, "children's viewers": relayed, "moved viewers": moved}
+        for name, audience in audiences.items():
+            await audience.collect_outcomes()
+            print(f"{name}: {audience.format_answers()}")
+        for title, *interval in phases:
+            print(title, *(f"  {name}: {each.format_delays(*interval)}" for name, each in audiences.items()), sep="\n")
+
+
+if __name__ == "__main__":
+    raise_descriptor_limit()
+    application()
