@@ -15,7 +15,6 @@ from relaytree.node.io.transport import NetworkNode
 from relaytree.node.server import serve_api
 from relaytree.runtime.config import ProcessOptions, load_config, load_process_config
 from relaytree.runtime.logs import EventLog, configure_logging
-from relaytree.runtime.tls import load_credentials
 
 # Net allocations between collections. Frames are tracked objects that expire in batches; below the size of a batch,
 # the collector would traverse the whole replay buffer every few seconds and find nothing.
@@ -36,7 +35,11 @@ def run_node(options: ProcessOptions) -> None:
 async def _serve_until_signal(options: ProcessOptions, event_log: EventLog) -> None:
     config = load_config(options.config_directory)
     process_config = load_process_config(options.config_directory, options.name)
-    credentials = load_credentials(options.config_directory, options.name) if config.data_tls else None
+    credentials = None
+    if config.data_tls:
+        from relaytree.node.tls.link import LinkCredentials
+
+        credentials = LinkCredentials(options.config_directory, options.name)
     loop, signal_received = asyncio.get_running_loop(), asyncio.Event()
     loop.set_exception_handler(_handle_loop_exception)
     for signal_number in (signal.SIGTERM, signal.SIGINT):

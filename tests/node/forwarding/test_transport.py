@@ -19,9 +19,9 @@ from relaytree.node.io import transport
 from relaytree.node.links import handshake
 from relaytree.node.links.parser import MessageParser
 from relaytree.node.links.wire import FRAME_HEADER, FRAME_HEADER_SIZE, MessageKind
+from relaytree.node.tls.link import LinkCredentials
 from relaytree.runtime.config import Endpoint
 from relaytree.runtime.identity import create_cluster_directory
-from relaytree.runtime.tls import load_credentials
 from tests.support.addresses import allocate_addresses
 from tests.support.forwarding.schedules import draw_tree
 from tests.support.forwarding.sockets import LINK_SECRET, RecordingListener, apply_plan, create_node
@@ -42,7 +42,7 @@ def credentials(tmp_path):
     nodes = tuple(Node(f"node-{index}", 0, "edge" if index else "origin", 1e6) for index in range(3))
     endpoints = [Endpoint(f"process-{index}", "site", f"127.0.0.1:{index + 1}", "127.0.0.1:9") for index in range(4)]
     create_cluster_directory(tmp_path, Topology((Site("site", 1, 1),), nodes, (), ()), endpoints[:3], endpoints[3:])
-    return [load_credentials(tmp_path, node.name) for node in nodes]
+    return [LinkCredentials(tmp_path, node.name) for node in nodes]
 
 
 @contextlib.asynccontextmanager

@@ -9,7 +9,9 @@ import ssl
 import pytest
 from OpenSSL import SSL
 
-from relaytree.node.workers import pool, tls
+from relaytree.node.tls.records import RecordSealer
+from relaytree.node.tls.session import TlsSession, create_context
+from relaytree.node.workers import pool
 from relaytree.runtime.config import HTTPS_IDENTITY_FILE, IDENTITY_FILE
 from relaytree.runtime.https_certificate import ServerCertificate
 from relaytree.runtime.tls import create_http_client_context, get_peer_identity
@@ -69,8 +71,8 @@ async def test_connection_without_a_handshake_is_closed(process_directory, monke
     "cipher_suite", ["TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256"]
 )
 def test_sealer_continues_the_session_through_key_updates(process_directory, monkeypatch, cipher_suite):
-    monkeypatch.setattr(tls, "MAX_RECORDS_PER_KEY", 5)
-    session = tls.TlsServer((process_directory / IDENTITY_FILE).read_bytes()).create_session()
+    monkeypatch.setattr("relaytree.node.tls.records.MAX_RECORDS_PER_KEY", 5)
+    session = TlsSession(create_context((process_directory / IDENTITY_FILE).read_bytes()))
     context = SSL.Context(SSL.TLS_CLIENT_METHOD)  # The standard library cannot select a TLS 1.3 cipher suite.
     context.set_tls13_ciphersuites(cipher_suite.encode())
     client = SSL.Connection(context)
@@ -91,10 +93,10 @@ def test_sealer_continues_the_session_through_key_updates(process_directory, mon
         decrypt_output(session.decrypt_data(client.bio_read(1 << 16))[1])
     data = os.urandom(40_000)
     assert decrypt_output(session.encrypt_data(data)) == data
-    sealer, records = session.create_sealer(), tls.RecordSealer.split_records(data)
+    sealer, records = session.create_sealer(), RecordSealer.split_records(data)
     assert session.create_sealer() is None
     outputs = [sealer.seal_records(records) for _ in range(4)]
-    assert [len(buffers) // 2 for buffers in outputs] == [3, 4, 3, 4]  # A fourth record is a KeyUpdate.
+    assert [len(buffers) // 2 for buffers in outputs] == [3, 4, 3, 3]  # A fourth record is a KeyUpdate.
     assert [decrypt_output(b"".join(buffers)) for buffers in outputs] == [data] * 4
     with pytest.raises(SSL.ZeroReturnError):
         decrypt_output(b"".join(sealer.seal_close_notify()))

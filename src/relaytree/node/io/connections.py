@@ -8,15 +8,12 @@ import contextlib
 import os
 import select
 import socket
-import ssl
 import struct
-from collections.abc import Awaitable, Callable, Sequence
-from typing import cast
+from collections.abc import Callable, Sequence
 
 from relaytree.node.interface import Buffer
 from relaytree.node.io.receive_arena import StreamProgress
 from relaytree.node.io.splicer import MIN_SPLICE_SIZE, Splicer
-from relaytree.runtime.messages import TLS_RECORD_SIZE_BYTES
 
 READ_EVENTS = select.EPOLLIN | select.EPOLLRDHUP
 TCP_KEEPALIVE_IDLE_S = 60
@@ -27,8 +24,6 @@ TCP_RTO_MIN_US = 45  # Since Linux 6.15. It also bounds the socket's own delayed
 MIN_RETRANSMISSION_TIMEOUT_US = 20_000
 MAX_UNPACED_ROUND_TRIP_US = 200
 _TCP_INFO_ROUND_TRIP = struct.Struct("=148xI")  # tcpi_min_rtt
-TLS_HEADER_SIZE = 5
-TLS_RECORD_OVERHEAD = 22
 
 
 def get_congestion_control(tcp_socket: socket.socket) -> bytes:
@@ -139,68 +134,3 @@ class PlainConnection:
         if not data:
             raise ConnectionResetError("the peer closed the connection during the handshake")
         return data
-
-
-class TlsConnection(PlainConnection):
-    """Encrypts in memory, so that the size of each write is known before it is made."""
-
-    FULL_READ_DIVISOR = 4  # A full read yields under half of the buffer.
-
-    def __init__(self, tcp_socket: socket.socket, context: ssl.SSLContext, is_server: bool) -> None:
-        super().__init__(tcp_socket)
-        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self.tls = context.wrap_bio(self._incoming, self._outgoing, server_side=is_server)
-        self._unsent = memoryview(b"")
-
-    async def run_tls_handshake(self, write: Callable[[bytes], Awaitable[None]]) -> None:
-        """Complete the TLS handshake. It reads record by record, so that later data stays in the socket."""
-        while True:
-            try:
-                self.tls.do_handshake()
-            except ssl.SSLWantReadError:
-                await write(self._outgoing.read())
-                header = await self.read_exactly(TLS_HEADER_SIZE)
-                self._incoming.write(header + await self.read_exactly(int.from_bytes(header[-2:])))
-            else:
-                await write(self._outgoing.read())
-                return
-
-    def get_reader(self) -> Callable[[memoryview], int]:
-        return self._receive_into
-
-    def _receive_into(self, buffer: memoryview) -> int:
-        # Half of the buffer leaves room for a record that earlier reads began, so no plaintext stays behind.
-        size = self.socket.recv_into(buffer, len(buffer) // 2)
-        if not size:
-            return 0
-        self._incoming.write(buffer[:size])
-        size = 0
-        try:
-            while record_size := cast(int, self.tls.read(TLS_RECORD_SIZE_BYTES, cast(bytearray, buffer[size:]))):
-                size += record_size
-        except ssl.SSLWantReadError:
-            if not size:
-                raise BlockingIOError from None
-        return size
-
-    def send_buffers(self, buffers: Sequence[Buffer]) -> int:
-        if self._unsent:
-            return 0
-        data = b"".join(buffers)
-        try:
-            self.tls.write(data)
-        except ssl.SSLError:
-            return 0
-        self._unsent = memoryview(self._outgoing.read())
-        self._unsent = self._unsent[super().send_buffers([self._unsent]) :]
-        if self._unsent and self.epoll is not None:
-            self.epoll.modify(self.socket, READ_EVENTS | select.EPOLLOUT)
-        return len(data)
-
-    def handle_writable(self) -> None:
-        self._unsent = self._unsent[super().send_buffers([self._unsent]) :]
-        if not self._unsent and self.epoll is not None:
-            self.epoll.modify(self.socket, READ_EVENTS)
-
-    def compute_wire_size(self, size: int) -> int:
-        return size + (size + TLS_RECORD_SIZE_BYTES - 1) // TLS_RECORD_SIZE_BYTES * TLS_RECORD_OVERHEAD

@@ -8,7 +8,7 @@ import random
 import socket
 import time
 from collections.abc import AsyncIterator, Coroutine
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import structlog
 
@@ -17,14 +17,17 @@ from relaytree.model.errors import OperationError
 from relaytree.model.reports import NodeReport
 from relaytree.node.forwarding.core import ForwardingCore
 from relaytree.node.interface import ViewerLoad
-from relaytree.node.io.connections import PlainConnection, TlsConnection, avoid_pacing, restore_pacing
+from relaytree.node.io.connections import PlainConnection, avoid_pacing, restore_pacing
 from relaytree.node.io.poller import Poller
 from relaytree.node.links import handshake
 from relaytree.node.links.handshake import Handshake, Hello
 from relaytree.node.links.wire import LinkProtocolError
 from relaytree.runtime.config import ProcessOptions
 from relaytree.runtime.logs import EventLog
-from relaytree.runtime.tls import Credentials, get_peer_identity
+from relaytree.runtime.tls import Identity
+
+if TYPE_CHECKING:
+    from relaytree.node.tls.link import LinkCredentials
 
 CONNECT_TIMEOUT_S = 1.0  # In addition to the predicted round trips.
 ACCEPT_TIMEOUT_S = 5.0
@@ -39,7 +42,7 @@ class NetworkNode(ForwardingCore):
     """Implements `interface.DataPlane`, and the core's `Environment`. With `credentials`, links use mutual TLS."""
 
     def __init__(
-        self, options: ProcessOptions, link_secret: bytes, credentials: Credentials | None, event_log: EventLog
+        self, options: ProcessOptions, link_secret: bytes, credentials: "LinkCredentials | None", event_log: EventLog
     ) -> None:
         super().__init__(options.name, time.monotonic, self, random.Random())
         self._options, self._link_secret, self._credentials = options, link_secret, credentials
@@ -144,9 +147,8 @@ class NetworkNode(ForwardingCore):
             exchange.verify_proof(await connection.read_exactly(handshake.CHALLENGE_SIZE))
             await connection.write_all(exchange.create_confirmation())
             if self._credentials is not None:
-                connection = TlsConnection(connection.socket, self._credentials.client_context, is_server=False)
-                await connection.run_tls_handshake(connection.write_all)
-                self._verify_identity(connection, source)
+                connection = self._credentials.wrap_socket(connection.socket, is_server=False)
+                self._verify_identity(await connection.run_tls_handshake(connection.write_all), source)
             stack.pop_all()
         return connection
 
@@ -195,9 +197,8 @@ class NetworkNode(ForwardingCore):
         await write_within_reservation(exchange.create_challenge())
         exchange.verify_proof(await connection.read_exactly(handshake.PROOF_SIZE))
         if self._credentials is not None:
-            connection = TlsConnection(connection.socket, self._credentials.server_context, is_server=True)
-            await connection.run_tls_handshake(write_within_reservation)
-            self._verify_identity(connection, hello.target)
+            connection = self._credentials.wrap_socket(connection.socket, is_server=True)
+            self._verify_identity(await connection.run_tls_handshake(write_within_reservation), hello.target)
         if self._congestion_control is not None:
             restore_pacing(connection.socket, self._congestion_control)
         link = self.links.outgoing.attach_target(hello.target, hello.epoch, connection)
@@ -206,8 +207,8 @@ class NetworkNode(ForwardingCore):
             self.schedule_processing()
         return link is not None
 
-    def _verify_identity(self, connection: TlsConnection, node: int) -> None:
-        name, expected_name = get_peer_identity(connection.tls.getpeercert() or {}).name, self.state.get_node_name(node)
+    def _verify_identity(self, identity: Identity, node: int) -> None:
+        name, expected_name = identity.name, self.state.get_node_name(node)
         if name != expected_name:
             raise LinkProtocolError(f"the peer's certificate names {name!r}; expected {expected_name!r}")
 

@@ -12,7 +12,8 @@ import msgspec
 from relaytree.node.workers.messages import READ_WINDOW_BYTES, StreamFormat
 
 if TYPE_CHECKING:
-    from relaytree.node.workers.tls import PlainRecord, RecordSealer, TlsSession
+    from relaytree.node.tls.records import PlainRecord, RecordSealer
+    from relaytree.node.tls.session import TlsSession
 
 # The most that is encrypted at once, which bounds the output that a blocked connection does not share with others.
 MAX_SEGMENT_BYTES = 192 << 10

@@ -33,7 +33,7 @@ _RESTART_DELAY_S = 1.0  # After a process that failed to start.
 # The relay process serves this much load itself before it starts a worker process; less if forwarding keeps it busy.
 MAX_LOCAL_LOAD = MIN_CAPACITY
 _BUSY_RELAY_SHARE = 0.3
-_BUSY_RELAY_LOCAL_LOAD = 32
+_BUSY_RELAY_LOCAL_LOAD = 16
 _MAX_LOCAL_BUSY_SHARE = 0.6
 # Per loop iteration, so that overlay links are served in between.
 _ACCEPT_BATCH_SIZE = 64

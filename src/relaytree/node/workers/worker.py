@@ -1,6 +1,7 @@
 """A worker: it applies the relay process's commands to its connections."""
 
 import asyncio
+import functools
 import mmap
 import random
 import socket
@@ -17,7 +18,7 @@ from relaytree.node.workers.messages import Command, CommandBatch, Event, Record
 from relaytree.node.workers.output import MAX_BACKLOG_AGE_S, OutputScheduler, encode_body
 
 if TYPE_CHECKING:
-    from relaytree.node.workers.tls import TlsServer
+    from relaytree.node.tls.session import TlsSession
 
 # Keeps a stalled viewer's backlog in the process, where it is measured and shared, instead of in the kernel.
 MAX_UNSENT_KERNEL_BYTES = 128 << 10
@@ -40,7 +41,7 @@ class Worker:
         self._connections: dict[int, Connection] = {}
         self._streams: dict[int, Connection] = {}
         self._events: list[Event] = []
-        self._tls_server: TlsServer | None = None
+        self._create_session: Callable[[], TlsSession | None] = lambda: None
         # The cached frames of recent starts, with their references, by the reference's identity and the format.
         self._cached_chunks: dict[tuple[int, int, bool], tuple[Chunk, RecordReference]] = {}
 
@@ -83,9 +84,9 @@ class Worker:
         elif isinstance(command, messages.Adopt):
             self._adopt_connections(command.connection_ids)
         elif isinstance(command, messages.SetCertificate):
-            from relaytree.node.workers.tls import TlsServer
+            from relaytree.node.tls import session
 
-            self._tls_server = TlsServer(command.pem)
+            self._create_session = functools.partial(session.TlsSession, session.create_context(command.pem))
         elif (connection := self._connections.get(command.connection_id)) is None:
             return
         elif isinstance(command, messages.Write):
@@ -107,8 +108,7 @@ class Worker:
     def _adopt_connections(self, connection_ids: list[int]) -> None:
         descriptors = socket.recv_fds(self._descriptor_socket, 1, len(connection_ids))[1]
         for connection_id, descriptor in zip(connection_ids, descriptors, strict=False):
-            session = None if self._tls_server is None else self._tls_server.create_session()
-            self._connections[connection_id] = Connection(connection_id, descriptor, session, self)
+            self._connections[connection_id] = Connection(connection_id, descriptor, self._create_session(), self)
         for connection_id in connection_ids[len(descriptors) :]:  # The process has no free descriptor.
             self._add_event(messages.Closed(connection_id))
 

@@ -1,0 +1,126 @@
+"""The record protection of an established TLS 1.3 session (RFC 8446, section 5; sans-I/O)."""
+
+import struct
+from collections.abc import Sequence
+
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.ciphers.aead import AESGCM, ChaCha20Poly1305
+from cryptography.hazmat.primitives.kdf.hkdf import HKDFExpand
+
+# In order of preference.
+CIPHER_SUITES: dict[str, tuple[type[AESGCM] | type[ChaCha20Poly1305], int, hashes.HashAlgorithm]] = {
+    "TLS_AES_128_GCM_SHA256": (AESGCM, 16, hashes.SHA256()),
+    "TLS_AES_256_GCM_SHA384": (AESGCM, 32, hashes.SHA384()),
+    "TLS_CHACHA20_POLY1305_SHA256": (ChaCha20Poly1305, 32, hashes.SHA256()),
+}
+MAX_RECORDS_PER_KEY = 1 << 23  # Section 5.5 allows 2^24.5 with AES-GCM.
+HEADER = struct.Struct("!3sH")
+MAX_PLAINTEXT_BYTES = 1 << 14
+_TAG_SIZE_BYTES = 16
+RECORD_OVERHEAD_BYTES = HEADER.size + 1 + _TAG_SIZE_BYTES
+_MAX_CIPHERTEXT_BYTES = MAX_PLAINTEXT_BYTES + 1 + _TAG_SIZE_BYTES
+_NONCE_SIZE_BYTES = 12
+_HEADER_PREFIX = b"\x17\x03\x03"
+# An inner plaintext ends with its content type.
+_ALERT, _HANDSHAKE, _APPLICATION_DATA = 21, 22, 23
+_APPLICATION_DATA_SUFFIX = bytes([_APPLICATION_DATA])
+_KEY_UPDATE = bytes([24, 0, 0, 1, 0, _HANDSHAKE])  # With update_not_requested.
+_CLOSE_NOTIFY = bytes([1, 0, _ALERT])
+_NEW_SESSION_TICKET = 4
+
+PlainRecord = tuple[bytes, bytes]  # The header and the inner plaintext.
+
+
+class _TrafficKey:
+    """One direction of a session, whose next record has the number `sequence`."""
+
+    __slots__ = ("_cipher", "_cipher_suite", "_initialization_vector", "_secret", "_sequence")
+
+    def __init__(self, cipher_suite: str, secret: bytes, sequence: int) -> None:
+        self._cipher_suite, self._secret, self._sequence = CIPHER_SUITES[cipher_suite], secret, sequence
+        self._derive_key()
+
+    def _update_key(self) -> None:
+        """Section 7.2."""
+        self._secret, self._sequence = self._expand_secret(b"traffic upd", len(self._secret)), 0
+        self._derive_key()
+
+    def _derive_key(self) -> None:
+        """Section 7.3."""
+        cipher_type, key_size_bytes, _ = self._cipher_suite
+        self._cipher = cipher_type(self._expand_secret(b"key", key_size_bytes))
+        self._initialization_vector = int.from_bytes(self._expand_secret(b"iv", _NONCE_SIZE_BYTES))
+
+    def _expand_secret(self, label: bytes, size_bytes: int) -> bytes:
+        """HKDF-Expand-Label of section 7.1, with an empty context."""
+        label = b"tls13 " + label
+        info = struct.pack("!HB", size_bytes, len(label)) + label + b"\0"
+        return HKDFExpand(self._cipher_suite[2], size_bytes, info).derive(self._secret)
+
+
+class RecordSealer(_TrafficKey):
+    __slots__ = ()
+
+    @staticmethod
+    def split_records(data: bytes) -> list[PlainRecord]:
+        """The result is the same for every session."""
+        view = memoryview(data)
+        return [
+            _create_record(b"".join((view[offset : offset + MAX_PLAINTEXT_BYTES], _APPLICATION_DATA_SUFFIX)))
+            for offset in range(0, len(data), MAX_PLAINTEXT_BYTES)
+        ]
+
+    def seal_records(self, records: Sequence[PlainRecord]) -> list[bytes]:
+        """Return buffers, all of which must be sent."""
+        cipher, vector, sequence = self._cipher, self._initialization_vector, self._sequence
+        if is_key_exhausted := sequence >= MAX_RECORDS_PER_KEY:
+            records = [*records, _create_record(_KEY_UPDATE)]
+        self._sequence += len(records)
+        buffers: list[bytes] = []
+        for header, plaintext in records:
+            buffers += header, cipher.encrypt((vector ^ sequence).to_bytes(_NONCE_SIZE_BYTES), plaintext, header)
+            sequence += 1
+        if is_key_exhausted:
+            self._update_key()
+        return buffers
+
+    def seal_close_notify(self) -> list[bytes]:
+        return self.seal_records([_create_record(_CLOSE_NOTIFY)])
+
+
+class RecordOpener(_TrafficKey):
+    """Reads the records of another node, which neither pads them nor requests a key update."""
+
+    __slots__ = ()
+
+    def open_records(self, data: memoryview, output: memoryview) -> tuple[int, int]:
+        """Decrypt the complete records of `data` into `output`, which is as large. Return the two sizes.
+
+        Raise `ConnectionError` at an alert or an invalid record. `output` is then not authentic.
+        """
+        offset = output_size = 0
+        while (start := offset + HEADER.size) <= len(data):
+            size = HEADER.unpack_from(data, offset)[1]
+            if not _TAG_SIZE_BYTES < size <= _MAX_CIPHERTEXT_BYTES:
+                raise ConnectionResetError(f"a TLS record has {size} bytes; expected at most {_MAX_CIPHERTEXT_BYTES}")
+            if start + size > len(data):
+                break
+            nonce = (self._initialization_vector ^ self._sequence).to_bytes(_NONCE_SIZE_BYTES)
+            plaintext = output[output_size : output_size + size - _TAG_SIZE_BYTES]
+            try:
+                self._cipher.decrypt_into(nonce, data[start : start + size], data[offset:start], plaintext)
+            except InvalidTag:
+                raise ConnectionResetError(f"TLS record {self._sequence} is not authentic") from None
+            offset, self._sequence = start + size, self._sequence + 1
+            if plaintext[-1] == _APPLICATION_DATA:
+                output_size += len(plaintext) - 1
+            elif plaintext == _KEY_UPDATE:
+                self._update_key()
+            elif (plaintext[0], plaintext[-1]) != (_NEW_SESSION_TICKET, _HANDSHAKE):
+                raise ConnectionResetError(f"a TLS record has the content type {plaintext[-1]}")
+        return offset, output_size
+
+
+def _create_record(plaintext: bytes) -> PlainRecord:
+    return HEADER.pack(_HEADER_PREFIX, len(plaintext) + _TAG_SIZE_BYTES), plaintext

@@ -1,0 +1,80 @@
+"""A TLS link against the standard library, which uses another build of OpenSSL."""
+
+import asyncio
+import contextlib
+import os
+import socket
+
+import pytest
+
+from relaytree.node.tls import records
+from relaytree.node.tls.link import LinkCredentials
+from relaytree.runtime.tls import load_credentials
+from tests.support.replicas import create_replica_config
+
+
+@contextlib.contextmanager
+def connect_sockets():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname(), 10) as peer,
+        listener.accept()[0] as own,
+    ):
+        yield own, peer
+
+
+@pytest.mark.parametrize("is_server", [True, False])
+async def test_data_returns_unchanged_through_key_updates(tmp_path, monkeypatch, is_server) -> None:
+    monkeypatch.setattr(records, "MAX_RECORDS_PER_KEY", 3)
+    create_replica_config(tmp_path)
+    server_context, client_context = load_credentials(tmp_path, "planner-2")
+    server_context.num_tickets = 2
+
+    def echo_data(peer_socket: socket.socket) -> None:
+        with (client_context if is_server else server_context).wrap_socket(peer_socket, not is_server) as peer:
+            while data := peer.recv(1 << 16):
+                peer.sendall(data)
+
+    with connect_sockets() as (own_socket, peer_socket):
+        echo_task = asyncio.create_task(asyncio.to_thread(echo_data, peer_socket))
+        connection = LinkCredentials(tmp_path, "planner-1").wrap_socket(own_socket, is_server)
+        assert await connection.run_tls_handshake(connection.write_all) == ("planner", "planner-2")
+        buffer = memoryview(bytearray(64 << 10))
+        for size in (1, 16_384, 16_385, 9_000_000, 5):
+            data, received = os.urandom(size), bytearray()
+            assert connection.send_buffers([data[:1], data[1:]]) == size
+            while len(received) < size:
+                connection.handle_writable()
+                with contextlib.suppress(BlockingIOError):
+                    received += buffer[: connection.get_reader()(buffer)]
+            assert received == data
+    await echo_task
+
+
+@pytest.mark.parametrize("is_server", [True, False])
+async def test_certificate_of_another_authority_is_rejected(tmp_path, is_server) -> None:
+    for name in ("own", "other"):
+        create_replica_config(tmp_path / name)
+    context = load_credentials(tmp_path / "other", "planner-2")[is_server]
+    context.load_verify_locations(tmp_path / "own" / "ca.pem")
+    with connect_sockets() as (own_socket, peer_socket):
+        peer_task = asyncio.create_task(asyncio.to_thread(context.wrap_socket, peer_socket, not is_server))
+        connection = LinkCredentials(tmp_path / "own", "planner-1").wrap_socket(own_socket, is_server)
+        with pytest.raises(ConnectionError, match="certificate verify failed"):
+            await connection.run_tls_handshake(connection.write_all)
+    await asyncio.gather(peer_task, return_exceptions=True)
+
+
+def test_changed_repeated_and_omitted_records_are_rejected() -> None:
+    key = "TLS_AES_128_GCM_SHA256", os.urandom(32), 0
+    sealer = records.RecordSealer(*key)
+    first, second = (b"".join(sealer.seal_records(sealer.split_records(data))) for data in (b"first", bytes(1000)))
+
+    def open_records(data: bytes) -> tuple[int, int]:
+        return records.RecordOpener(*key).open_records(memoryview(data), memoryview(bytearray(len(data))))
+
+    assert open_records(first + second[:-1]) == (len(first), 5)
+    changed = [first[:index] + bytes([first[index] ^ 1]) + first[index + 1 :] + second for index in range(len(first))]
+    for data in (*changed, first + first, second):
+        with pytest.raises(ConnectionError):
+            open_records(data)
