@@ -101,6 +101,7 @@ async def test_renewed_certificates_last_longer_and_work_with_the_old_ones(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     old_directory, new_directory, name = tmp_path / "old", tmp_path / "new", "東" * 100
+    monkeypatch.setattr(identity, "AUTHORITY_LIFETIME", datetime.timedelta(days=1))
     monkeypatch.setattr(identity, "CERTIFICATE_LIFETIME", datetime.timedelta(days=1))
     topology = msgspec.structs.replace(ONE_EDGE_TOPOLOGY, nodes=(Node(name, 0, "edge", 1.0),))
     create_cluster_directory(old_directory, topology, [], [])
@@ -108,9 +109,9 @@ async def test_renewed_certificates_last_longer_and_work_with_the_old_ones(
     assert run_command("renew", "--config-directory", new_directory).returncode == 0
 
     identity_path = config.get_process_directory(new_directory, name) / config.IDENTITY_FILE
-    for path in (new_directory / config.CA_CERTIFICATE_FILE, identity_path):
+    for path, expected_days in ((new_directory / config.CA_CERTIFICATE_FILE, 3650), (identity_path, 823)):
         expiry_time = x509.load_pem_x509_certificate(path.read_bytes()).not_valid_after_utc
-        assert expiry_time > datetime.datetime.now(datetime.UTC) + datetime.timedelta(days=3000)
+        assert (expiry_time - datetime.datetime.now(datetime.UTC)).days == expected_days - 1
     assert config.load_process_config(old_directory, name) == config.load_process_config(new_directory, name)
     old_credentials, new_credentials = load_credentials(old_directory, name), load_credentials(new_directory, name)
     await complete_handshake(old_credentials, new_credentials)
