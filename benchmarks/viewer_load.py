@@ -6,7 +6,6 @@ import time
 from collections.abc import AsyncIterator, Iterable
 
 from relaytree.client import Client, Frame
-from relaytree.model.records import RecordKind
 from relaytree.model.topology import Channel
 from relaytree.testbed.cluster.handle import LocalCluster
 
@@ -34,27 +33,3 @@ async def publish_frames(
 
     async with Client(cluster.tokens["publish"]) as client:
         await client.publish(cluster.urls[cluster.topology.nodes[channel.origin].name], channel.name, pace_frames())
-
-
-class DelayProbe:
-    """A viewer that records the origin-to-viewer delay of each frame."""
-
-    def __init__(self) -> None:
-        self.delays_ms: list[float] = []
-        self.keyframe_delays_ms: list[float] = []
-        self.gap_count = 0
-
-    async def watch_channel(self, cluster: LocalCluster, edge: str, channel: Channel) -> None:
-        async with (
-            Client(cluster.tokens["view"]) as client,
-            client.subscribe(cluster.urls[edge], channel.name) as stream,
-        ):
-            async for record in stream:
-                if record.kind == RecordKind.FRAME:
-                    self.delays_ms.append(time.time() * 1000 - record.origin_time_us / 1000)
-                    if record.is_keyframe:
-                        self.keyframe_delays_ms.append(self.delays_ms[-1])
-                elif record.kind == RecordKind.GAP:
-                    self.gap_count += 1
-                elif record.kind == RecordKind.END:
-                    raise RuntimeError(f"{edge} ended {channel.name}: {record.payload.decode()}")

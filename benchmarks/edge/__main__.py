@@ -4,6 +4,7 @@ The measured server gets the first CPUs of the affinity mask, and all other proc
 """
 
 import asyncio
+import itertools
 import os
 import statistics
 import subprocess
@@ -93,8 +94,8 @@ def measure_full_edge(
     viewers: int = 2100,
     channels: int = 400,
     moved_viewers: Annotated[int, typer.Option(help="A dead neighbour's viewers, which then resume at once.")] = 2100,
-    children: int = 4,
-    child_channels: Annotated[int, typer.Option(help="The channels that the edge relays to each child.")] = 50,
+    children: int = 40,
+    child_channels: Annotated[int, typer.Option(help="The channels that the edge relays to each child.")] = 40,
     cores: int = 8,
     duration: float = 10,
 ) -> None:
@@ -113,16 +114,17 @@ async def _measure_full_edge(
 ) -> None:
     ramp_s, warm_up_s = 8, 14
     async with open_harness(CPUS[core_count:]) as harness:
-        await harness.create_cluster(channel_count, child_count)
+        # As on curlew's busiest edges, half as many channels are relayed as watched, and half of those have no viewer.
+        relayed_channels = range(channel_count * 3 // 4, channel_count * 5 // 4 if child_count else channel_count)
+        await harness.create_cluster(relayed_channels.stop, child_count)
         process = await harness.start_cluster(CPUS[:core_count])
         await harness.publish_to_origins()
         server, mover_count = harness.get_server("edge"), min(len(CPUS) - core_count, 8)
-        earlier, relayed, moved = [await harness.create_audience(count) for count in (2, 1, mover_count)]
+        earlier, relayed, moved = [await harness.create_audience(count) for count in (2, 2, mover_count)]
         requests = [server.create_request(channel) for channel in draw_channels(viewer_count, channel_count)]
+        child_servers, channel_cycle = map(harness.get_server, harness.children), itertools.cycle(relayed_channels)
         child_requests = [
-            harness.get_server(child).create_request(channel)
-            for child in harness.children
-            for channel in range(child_channel_count)
+            each.create_request(next(channel_cycle)) for each in child_servers for _ in range(child_channel_count)
         ]
         earlier.start_viewers(requests, ramp_s, warm_up_s, 2 * duration_s + 4, should_retry=True)
         relayed.start_viewers(child_requests, ramp_s / 2, warm_up_s, 2 * duration_s + 4, should_retry=True)

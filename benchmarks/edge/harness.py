@@ -154,7 +154,7 @@ class Audience:
     def format_answers(self) -> str:
         outcomes = self.outcomes
         statuses = dict(Counter(status for each in outcomes for status in each.statuses))
-        times_s = [time_s for each in outcomes for time_s in each.answer_times_s or [np.inf]]
+        times_s = [time_s for each in outcomes for time_s in each.answer_times_s or [np.inf]] or [np.nan]
         return (
             f"{self.count_served()} of {len(outcomes)} at full rate, {sum(each.has_ended for each in outcomes)} ended, "
             f"statuses {statuses}, answers p50 {np.median(times_s):.2f}, max {max(times_s):.2f} s"
