@@ -188,7 +188,7 @@ class NodeEnvironment:
         return connection
 
     async def _subscribe_child(self, connection: socket.socket, channels: range) -> Subscriber:
-        fields = {"hop_count": 0, "is_backup": False, "has_alternative": False, "watermark": 0}
+        fields = {"hop_count": 0, "is_backup": False, "has_alternative": False, "watermark": 0, "viewer_count": 1}
         requests = [wire.Subscribe(channel, channel, kind=wire.RequestKind.JOIN, **fields) for channel in channels]
         await write_all(connection, b"".join(map(wire.encode_message, requests)))
         self._start_task(_send_pings(connection, self._uses_tls))

@@ -164,12 +164,12 @@ def test_audience_event_is_reserved_before_it_starts_and_released_after_it_ends(
             assert len(validate_plan(driver.plan, event_pairs).served_pairs) == 3
 
 
-def test_replay_rate_is_reserved_with_a_margin_only_while_it_is_reported() -> None:
-    driver = EngineDriver(create_topology([1], [create_trunk(0, 1, capacity_mbps=30)]), [(0, 1)])
+def test_replay_rate_is_reserved_within_the_capacity_only_while_it_is_reported() -> None:
+    driver = EngineDriver(create_topology([1], [create_trunk(0, 1, capacity_mbps=6)]), [(0, 1)])
     driver.settle()
     steady_kbps = driver.plan.links["reserved_kbps"].tolist()
-    for replay_kbps, expected_kbps in (({1: 20_000}, [25_000]), ({1: 90_000}, [30_000]), ({}, steady_kbps)):
-        send_report(driver, ORIGIN, replay_kbps=replay_kbps)
+    for requests, expected_kbps in (({1: (5000, 0, 0)}, [5000]), ({1: (90_000, 0, 0)}, [6000]), ({}, steady_kbps)):
+        send_report(driver, ORIGIN, rate_requests=requests)
         driver.settle()
         assert driver.plan.links["reserved_kbps"].tolist() == pytest.approx(expected_kbps, abs=1)
 
@@ -179,7 +179,7 @@ def test_replay_on_a_full_trunk_takes_the_join_headroom_of_other_links_until_it_
     driver = EngineDriver(topology, [(0, 1), (0, 2)])
     inspector = driver.settle()
     relay = inspector.paths[0, 1][-2]
-    send_report(driver, ORIGIN, replay_kbps={relay: 10_000})
+    send_report(driver, ORIGIN, rate_requests={relay: (0, 10_000, 0)})
     replaying_inspector = driver.settle(0.1)
     assert replaying_inspector.links[ORIGIN, relay].limit_kbps > 1.5 * inspector.links[ORIGIN, relay].limit_kbps
     assert not replaying_inspector.find_unprotected_pairs()

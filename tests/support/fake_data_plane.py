@@ -6,7 +6,9 @@ from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
 from relaytree.model.node_plan import Directory, NodePlan, NodeUpdate, encode_directory
+from relaytree.model.rate_requests import Purpose
 from relaytree.model.records import KEYFRAME_FLAG, RecordKind, encode_record
+from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Channel, Node
 from relaytree.node.interface import RECORD_OFFSET, ChannelListener, NodeCounters, NodeStatus
@@ -47,6 +49,7 @@ class FakeDataPlane:
         self.announced_sequence = -1  # Known to the data plane from a parent, and not to the listener.
         self.keyframe_sequence: int | None = None
         self.replay_limit = 0
+        self.overload: Refusal | None = None
         self.replay_requests: list[int] = []
         self.descriptor: Descriptor | None = None
         self.has_publisher = self.is_flowing = False
@@ -114,9 +117,12 @@ class FakeDataPlane:
         assert self.listener is not None
         return self.replay_limit
 
-    def request_replay(self, channel: int, after_sequence: int) -> None:
+    def request_replay(self, channel: int, first_sequence: int, purpose: Purpose) -> None:
         assert self.listener is not None
-        self.replay_requests.append(after_sequence)
+        self.replay_requests.append(first_sequence - 1)
+
+    def get_overload(self, channel: int | None = None) -> Refusal | None:
+        return self.overload
 
     def set_publisher_state(self, channel: int, has_publisher: bool) -> None:
         self.has_publisher = has_publisher

@@ -178,6 +178,11 @@ class NodePlan:
     def get_descriptor(self, channel: int) -> Descriptor:
         return self._descriptors.get(channel) or compute_declared_descriptor(self.directory.channels[channel])
 
+    def get_sources(self, channel: int) -> tuple[int, int]:
+        """Return the nodes from which the site receives `channel` on the primary and on the backup plane."""
+        offset = channel * ROUTE_FIELD_COUNT
+        return self._routes[offset + PRIMARY_SOURCE], self._routes[offset + BACKUP_SOURCE]
+
     def get_envelope(self, channel: int) -> Envelope:
         return compute_envelope(self.get_descriptor(channel))
 

@@ -11,6 +11,7 @@ from typing import Protocol
 import msgspec
 
 from relaytree.model.node_plan import NodePlan, NodeUpdate
+from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Descriptor
@@ -21,10 +22,6 @@ Buffer = bytes | memoryview
 # so nothing may hold it much longer than the replay buffer does. From this offset it is a complete record of the frames
 # API, so `memoryview(frame)[RECORD_OFFSET:]` can be written to a viewer unchanged.
 RECORD_OFFSET = 11
-# An origin sends a keepalive on a channel that has had no frame for this long.
-KEEPALIVE_INTERVAL_S = 0.25
-# A running stream waits for a missing frame for this long after the origin sent the last data before it.
-GAP_TIMEOUT_S = 1.5
 
 ORIGIN_TIME = struct.Struct("!Q")
 ORIGIN_TIME_OFFSET = RECORD_OFFSET + 14
@@ -55,6 +52,9 @@ class ChannelListener(Protocol):
 
     def handle_refusal(self, refusal: Refusal) -> None:
         """No parent provides the channel. This is not final: the node retries until `unwatch_channel`."""
+
+    def handle_end(self, refusal: Refusal) -> None:
+        """An overload has removed the channel, so every stream ends now. `handle_grant` precedes any further frame."""
 
 
 class ViewerLoad(Protocol):
@@ -97,6 +97,7 @@ class NodeCounters(msgspec.Struct):
     switchover_count: int = 0
     suspicion_count: int = 0
     link_failure_count: int = 0
+    shed_channel_count: int = 0
 
 
 class NodeStatus(msgspec.Struct):
@@ -169,11 +170,14 @@ class DataPlane(Protocol):
     def get_replay_limit(self, channel: int) -> int:
         """Return the sequence number below which missing frames will not arrive, because they have expired."""
 
-    def request_replay(self, channel: int, after_sequence: int) -> None:
-        """Fetch the frames above `after_sequence` that precede the grant, at low priority and in ascending order.
+    def request_replay(self, channel: int, first_sequence: int, purpose: Purpose) -> None:
+        """Fetch the missing frames from `first_sequence` on, at low priority and in ascending order.
 
         Frames that a failure interrupts are fetched without this call.
         """
+
+    def get_overload(self, channel: int | None = None) -> Refusal | None:
+        """Return why no stream of the watched `channel` may start now. Without one: why the node is overloaded."""
 
     # Publishers. These methods require `is_ready` and a node with the role origin.
 

@@ -42,6 +42,7 @@ class NodeApi:
         server.add_route("PATCH", "/v1/subscriptions/{id}", "view", subscriptions.patch_subscription)
         server.add_route("GET", "/v1/status", "admin", self._get_status)
         server.add_readiness_check(self._find_full_reason)
+        server.add_readiness_check(data_plane.get_overload)
         server.metrics.add_source(self._collect_metrics)
         server.metrics.add_counter(
             "viewer_redirects", "Steered redirects.", lambda: subscriptions.router.redirect_count

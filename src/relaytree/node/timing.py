@@ -27,12 +27,17 @@ CHILD_TIMEOUT_S = PREPARE_TIMEOUT_S = 3 * PING_INTERVAL_S
 
 # A stream ends this long after the origin sent its last live data.
 STALL_TIMEOUT_S = RECOVERY_BOUND_S - RESPONSE_MARGIN_S
+# A request is refused this long after it arrived. A gap marker is due this long after the start of an outage.
+ADMISSION_TIMEOUT_S = OUTAGE_TIMEOUT_S = STALL_TIMEOUT_S - CHECK_INTERVAL_S
 # A stream waits for a missing frame for this long after the origin sent the last data before it.
 GAP_TIMEOUT_S = STALL_TIMEOUT_S - SUSPICION_TIMEOUT_S
 # The deadline of a request for those frames, from the detection of the loss.
 REPAIR_DURATION_S = GAP_TIMEOUT_S - SUSPICION_TIMEOUT_S
 # How long a node keeps a working parent after the grant of another, and waits before it returns to its primary parent.
 OVERLAP_DURATION_S = RECOVERY_BOUND_S / 4
+# A channel stays watched this long after a refusal or an end, so that a retry continues the join or the repair.
+RETRY_GRACE_S = RECOVERY_BOUND_S / 4
+CYCLE_PROBE_INTERVAL_S = 3 * CHECK_INTERVAL_S
 MIN_RETRY_DELAY_S = 2 * CHECK_INTERVAL_S
 MAX_RETRY_DELAY_S = RECOVERY_BOUND_S / 5
 
@@ -46,6 +51,8 @@ MAX_LAG_S = 0.06 * RECOVERY_BOUND_S
 TRIAL_DURATION_S = 0.3 * RECOVERY_BOUND_S
 # How long a node avoids a link that it has left, and admits on trial after it has shed load.
 AVOIDANCE_DURATION_S = 5 * RECOVERY_BOUND_S
+# For this long, a move back to such a link is on trial.
+SLOW_LINK_RETENTION_S = 30 * AVOIDANCE_DURATION_S
 
 # A stalled node suspects a parent before it closes the connection.
 assert SUSPICION_TIMEOUT_S + MAX_SUSPICION_EXTENSION_S < PARENT_TIMEOUT_S

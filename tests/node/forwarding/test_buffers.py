@@ -84,10 +84,9 @@ def test_blocks_are_large_only_while_the_input_rate_is_high():
 @given(st.lists(st.tuples(st.sampled_from(["add", "add", "note", "expire"]), st.integers(-4, 3))))
 def test_replay_buffer_behaves_like_a_dictionary(operations):
     buffer, expected_frames, checkpoints = ReplayBuffer(ChannelTable(), 0), {}, []
-    buffer.require_frames_after(0)
     last_sequence = expired_sequence = 0
     for operation, offset in operations:
-        sequence = last_sequence + offset
+        sequence, old_last_sequence = last_sequence + offset, last_sequence
         if operation == "add":
             is_new = sequence > expired_sequence and sequence not in expected_frames
             assert buffer.add_frame(sequence, create_frame(sequence), is_keyframe=False) == is_new
@@ -103,8 +102,8 @@ def test_replay_buffer_behaves_like_a_dictionary(operations):
             expected_frames = {key: frame for key, frame in expected_frames.items() if key > expired_sequence}
         assert all(buffer.get(key) == expected_frames.get(key) for key in range(last_sequence + 2))
         assert all((key in buffer) == (key in expected_frames) for key in range(last_sequence + 2))
-        missing_sequences = set(range(expired_sequence + 1, last_sequence + 2)) - expected_frames.keys()
-        assert buffer.get_contiguous_sequence() == min(missing_sequences) - 1
+        skipped_sequences = set(range(old_last_sequence + 1, last_sequence + 1)) - expected_frames.keys()
+        assert set().union(*buffer.take_new_holes()) == (skipped_sequences if old_last_sequence else set())
         for key in range(last_sequence + 2):
             assert buffer.find_contiguous_start(key) == max(set(range(key + 1)) - expected_frames.keys()) + 1
         if offset % 2:  # Iteration trims the positions, on which no other result may depend.

@@ -57,7 +57,7 @@ def test_frames_of_adjacent_reads_are_queued_as_one_buffer():
 def test_frames_are_forwarded_and_buffered_for_any_read_boundaries(generator):
     relay = SteadyRelay()
     frames = [relay.create_frames(channel, 2 * STAGE_SIZE + 5) for channel in range(2)]
-    heartbeat = encode_message(Heartbeat(False))
+    heartbeat = encode_message(Heartbeat(False, 0))
     streams = [b"".join(frame + heartbeat * (generator.random() < 0.2) for frame in each.values()) for each in frames]
     frame_size = len(next(iter(frames[0].values())))
     while any(streams):

@@ -55,7 +55,7 @@ def test_frames_that_waited_longer_than_the_replay_buffer_lasts_are_expired() ->
     assert REPLAY_DURATION_S <= len(buffered_sequences) / fps < REPLAY_DURATION_S + 0.2
 
 
-def test_link_that_was_granted_after_the_catch_up_notice_asks_for_rate() -> None:
+def test_link_that_was_granted_before_the_stale_frames_asks_for_rate() -> None:
     overlay = Overlay(2, [DEFAULT_CHANNEL], max_delay_s=0.01)
     overlay.set_plan([{1: (0, 0)}], compute_limit_kbps(DEFAULT_CHANNEL))
     overlay.network.run_for(3.0)
@@ -65,11 +65,11 @@ def test_link_that_was_granted_after_the_catch_up_notice_asks_for_rate() -> None
     core.publish_frame(0, b"", 0, 10_000_000)
     overlay.add_viewer(1, 0)
     overlay.network.run_for(0.1)
-    assert not core.create_report(is_snapshot=True).replay_kbps
+    assert not core.create_report(is_snapshot=True).rate_requests
     for _ in range(10):
         core.publish_frame(0, bytes(10_000), 0, 10_000_000)
     overlay.network.run_for(0.1)
-    assert list(core.create_report(is_snapshot=True).replay_kbps) == [1]
+    assert list(core.create_report(is_snapshot=True).rate_requests) == [1]
 
 
 def test_isolation_right_after_a_short_pause_does_not_postpone_the_end() -> None:

@@ -6,14 +6,14 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from relaytree.model.rate_requests import Purpose
 from relaytree.model.sizing import Descriptor, compute_channel_load
-from relaytree.node.forwarding.channel_table import ChannelTable
 from relaytree.node.io import tick
 from relaytree.node.links.fragments import FragmentAssembler
 from relaytree.node.links.parser import MessageParser
-from relaytree.node.links.shaper import BackgroundQueue, RepairQueue, Shaper
+from relaytree.node.links.shaper import MAX_REPAIR_BACKLOG_S, Shaper
 from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_ROUTING_HEADER, MessageKind, encode_frame
-from relaytree.node.recovery.replay_buffer import ReplayBuffer
+from relaytree.node.recovery.ranges import FrameRange
 from tests.support.forwarding.checks import ByteAuditor
 
 
@@ -62,6 +62,11 @@ def set_rate(shaper, connection, rate_kbps):
     shaper.set_rate(rate_kbps)
 
 
+def request_frame(shaper, frame, purpose, deadline_s=math.inf):
+    shaper.replay_queue.add_frame(frame, FrameRange(0, 1000, purpose, deadline_s), fps=10)
+    shaper.has_backlog = True
+
+
 STEPS = st.tuples(
     st.sampled_from(["live", "repair", "replay", "rate", "wait", "block", "deschedule"]), st.integers(0, 300_000)
 )
@@ -72,7 +77,7 @@ STEPS = st.tuples(
 def test_every_frame_arrives_within_the_byte_limit(steps, overhead_bytes):
     connection = AuditedConnection(overhead_bytes)
     shaper, live_frames, frames = create_shaper(connection, 4000), [], {}
-    queues = {"repair": BackgroundQueue(frames), "replay": BackgroundQueue(frames)}
+    purposes = {"repair": Purpose.LIVE, "replay": Purpose.RESUME}
     for sequence, (action, value) in enumerate(steps):
         frame = encode_frame(0, 0, 0, sequence, 0, bytes(value))
         connection.max_write_size = value if action == "block" else 1 << 30
@@ -80,9 +85,9 @@ def test_every_frame_arrives_within_the_byte_limit(steps, overhead_bytes):
         if action == "live":
             shaper.queue.append(frame)
             live_frames.append(frame)
-        elif action in queues:
+        elif action in purposes:
             frames[sequence] = frame
-            shaper.add_background_frame(queues[action], sequence, connection.now_s + 1 if action == "repair" else 0)
+            request_frame(shaper, frame, purposes[action], deadline_s=1e6)
         elif action == "rate":
             set_rate(shaper, connection, 2000 + value)
         elif action == "wait":
@@ -126,7 +131,7 @@ def test_frames_that_were_queued_as_one_buffer_are_demoted_one_by_one():
 def test_large_replayed_frame_does_not_delay_a_live_frame():
     connection = AuditedConnection()
     shaper, live_frame = create_shaper(connection, 4000), encode_frame(0, 0, 0, 2, 0, bytes(60_000))
-    shaper.add_background_frame(BackgroundQueue({1: encode_frame(0, 0, 0, 1, 0, bytes(4 << 20))}), 1, 0.0)
+    request_frame(shaper, encode_frame(0, 0, 0, 1, 0, bytes(4 << 20)), Purpose.RESUME)
     for _ in range(100):
         connection.now_s += shaper.flush(connection.now_s) + 0.001
     assert len(connection.data) > 0.9 * 500_000 * connection.now_s
@@ -135,12 +140,12 @@ def test_large_replayed_frame_does_not_delay_a_live_frame():
     assert connection.get_frames() == ([live_frame], [])
 
 
-@pytest.mark.parametrize("repair_duration_s", [0.0, 1.0])
-def test_replay_leaves_the_tokens_for_a_keyframe(repair_duration_s):
+@pytest.mark.parametrize("purpose", Purpose)
+def test_replay_leaves_the_tokens_for_a_keyframe(purpose):
     connection, keyframe = AuditedConnection(), encode_frame(0, 0, 1, 2, 0, bytes(30_000))
     shaper = create_shaper(connection, 1000)
-    shaper.set_load(compute_channel_load(Descriptor(1000, len(keyframe) / 125, 0)))
-    shaper.add_background_frame(BackgroundQueue({1: encode_frame(0, 0, 0, 1, 0, bytes(1 << 20))}), 1, repair_duration_s)
+    shaper.set_load(compute_channel_load(Descriptor(1000, len(keyframe) / 125, 0.0)))
+    request_frame(shaper, encode_frame(0, 1, 0, 1, 0, bytes(1 << 20)), purpose, deadline_s=1.0)
     shaper.flush(0.0)
     assert len(connection.data) > 25_000  # The rest of the bucket is not left unused.
     shaper.queue.append(keyframe)
@@ -163,15 +168,40 @@ def test_tick_grows_only_while_the_process_waits_for_a_cpu():
 
 
 @pytest.mark.parametrize(
-    ("last_sequence", "expected_sequences"), [(16, [1, 2, 3, 4, 5, 12]), (17, [4, 12, 1, 2, 3, 5])]
+    ("spare_kbps", "expected_backlog_s"), [(0, 0.0), (5000, 0.05 * 1.3), (50_000, MAX_REPAIR_BACKLOG_S)]
 )
-def test_overdue_frame_and_the_excess_frames_of_its_hole_are_sent_last(last_sequence, expected_sequences):
-    connection, buffer, excess_sequences = AuditedConnection(), ReplayBuffer(ChannelTable(), 0), (2, 3, 5, 12)
-    shaper, queue = create_shaper(connection, 4000), RepairQueue(buffer, BackgroundQueue(buffer))
-    for sequence in range(1, last_sequence + 1):
-        watermark = EXCESS_WATERMARK if sequence in excess_sequences else sequence
-        buffer.add_frame(sequence, encode_frame(0, watermark, 0, sequence, sequence * 100_000, b""), is_keyframe=False)
-    for sequence in (1, 2, 3, 4, 5, 12):
-        shaper.add_background_frame(queue, sequence, repair_deadline_s=1.0)
+def test_repair_borrows_what_the_spare_rate_repays(spare_kbps, expected_backlog_s):
+    shaper = create_shaper(AuditedConnection(), 100_000)
+    shaper.set_load((100_000 - spare_kbps, 0.0, 0.0))
+    request_frame(shaper, encode_frame(0, 1, 0, 1, 0, bytes(4 << 20)), Purpose.LIVE, deadline_s=1.0)
+    shaper.flush(0.0)
+    assert shaper.compute_token_wait_s(0.0) == pytest.approx(expected_backlog_s, abs=0.001)
+
+
+@pytest.mark.parametrize(
+    ("max_write_size", "size", "waits_for_socket"), [(1000, 80_000, True), (1 << 30, 200_000, False)]
+)
+def test_shaper_tells_a_wait_for_the_socket_from_one_for_tokens(max_write_size, size, waits_for_socket):
+    connection = AuditedConnection()
+    shaper, connection.max_write_size = create_shaper(connection, 4000), max_write_size
+    shaper.queue.append(encode_frame(0, 1, 0, 1, 0, bytes(size)))
+    shaper.flush(0.0)
+    assert shaper.is_socket_limited(0.0) == waits_for_socket == (shaper.compute_token_wait_s(0.0) == 0)
+
+
+def test_requested_frames_are_sent_by_purpose_and_deadline_and_never_after_it():
+    connection = AuditedConnection()
+    shaper, connection.now_s = create_shaper(connection, 4000), 1.0
+    requests = [
+        (Purpose.KEYFRAME, 1.5, 1),
+        (Purpose.RESUME, 2.5, 1),
+        (Purpose.LIVE, 1.5, EXCESS_WATERMARK),
+        (Purpose.RESUME, 2.0, 1),
+        (Purpose.LIVE, 2.0, 1),
+        (Purpose.LIVE, 0.5, 1),
+    ]
+    for sequence, (purpose, deadline_s, watermark) in enumerate(requests):
+        request_frame(shaper, encode_frame(0, watermark, 0, sequence, 0, b""), purpose, deadline_s)
     shaper.flush(connection.now_s)
+    expected_sequences = [4, 2, 3, 1, 0]
     assert [FRAME_ROUTING_HEADER.unpack_from(frame)[-1] for frame in connection.get_frames()[1]] == expected_sequences

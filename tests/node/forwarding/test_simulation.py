@@ -10,7 +10,7 @@ from relaytree.node.links import incoming as incoming_links
 from relaytree.node.links import shaper
 from relaytree.node.links.outgoing import OutgoingLinkManager
 from relaytree.node.links.wire import LinkProtocolError
-from relaytree.node.recovery.replay_buffer import ReplayBuffer
+from relaytree.node.recovery import missing_frames, replays
 from tests.support.forwarding.checks import ViolationError
 from tests.support.forwarding.outages import run_outages
 from tests.support.forwarding.schedules import run_schedule, run_tight_moves
@@ -73,16 +73,15 @@ def forward_watermark_while_frozen(monkeypatch):
 
 
 def remove_replay(monkeypatch):
-    monkeypatch.setattr(frames, "start_replay", lambda *_: None)
+    monkeypatch.setattr(replays, "serve_requests", lambda *_: None)
 
 
 def remove_backfill(monkeypatch):
-    monkeypatch.setattr(ReplayBuffer, "require_frames_after", require_only_first_floor)
+    def require_own_frames(channel, frame_range, now_s, original=missing_frames.require_frames):
+        if channel.buffer.last_sequence:
+            original(channel, frame_range, now_s)
 
-
-def require_only_first_floor(buffer, sequence, original=ReplayBuffer.require_frames_after):
-    if buffer.get_contiguous_sequence() is None and buffer.last_sequence:
-        original(buffer, sequence)
+    monkeypatch.setattr(missing_frames, "require_frames", require_own_frames)
 
 
 def remove_shaping(monkeypatch):

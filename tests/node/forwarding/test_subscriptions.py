@@ -293,7 +293,7 @@ def test_repair_that_is_too_late_for_a_replay_is_live_with_one_gap():
     overlay.network.run_for(0.7)
     assert (len(sink.gaps), sink.refusal) == (1, None)
     assert sink.frame_time_s > overlay.network.now_s - 0.15
-    assert create_report(overlay, 2).replay_kbps == {}
+    assert create_report(overlay, 2).rate_requests == {}
     assert overlay.get_process(0).core.get_status().counters.replayed_frame_count == 0
 
 
@@ -315,17 +315,22 @@ def test_resume_asks_for_rate_on_every_hop():
     overlay.network.run_for(2.0)
     overlay.add_viewer(2, after_sequence=after_sequence)
     overlay.network.run_for(0.2)
-    assert [list(create_report(overlay, node).replay_kbps) for node in (0, 1)] == [[1], [2]]
+    assert [list(create_report(overlay, node).rate_requests) for node in (0, 1)] == [[1], [2]]
 
 
-def test_rate_for_a_replay_is_requested_when_the_limit_falls_before_its_end():
-    overlay = create_overlay({1: (0, 0)}, 10 * AMPLE_KBPS)
-    overlay.add_viewer(1, after_sequence=min(overlay.published[0]))
-    overlay.network.run_for(0.03)
-    assert create_report(overlay, 0).replay_kbps == {}
+def test_rate_is_requested_only_while_a_replay_exceeds_the_surplus_of_the_link():
+    overlay = create_overlay({1: (0, 0), 2: (1, 1)}, {(0, 1): ONE_CHANNEL_KBPS, (1, 2): AMPLE_KBPS})
+    overlay.network.run_for(1.0)
+    sink = overlay.add_viewer(2, after_sequence=min(overlay.published[0]))
+    overlay.network.run_for(0.15)
+    assert create_report(overlay, 1).rate_requests == {}
     overlay.set_plan(overlay.routes, ONE_CHANNEL_KBPS)
-    overlay.network.run_for(0.01)
-    assert list(create_report(overlay, 0).replay_kbps) == [1]
+    overlay.network.run_for(0.06)
+    assert list(create_report(overlay, 1).rate_requests) == [2]
+    overlay.set_plan(overlay.routes, overlay.add_requested_rates(dict.fromkeys(overlay.links, ONE_CHANNEL_KBPS)))
+    overlay.network.run_for(0.5)
+    assert_uninterrupted(overlay, [sink])
+    assert [create_report(overlay, node).rate_requests for node in (0, 1)] == [{}, {}]
 
 
 def test_viewer_replay_on_the_backup_link_is_not_moved_to_a_primary_link_without_spare():
@@ -349,7 +354,7 @@ def test_resume_that_has_expired_replays_nothing(has_origin_restarted):
     sink = overlay.add_viewer(2, after_sequence=after_sequence)
     overlay.network.run_for(0.3)
     assert (len(sink.gaps), sink.frame_count > 0) == (1, True)
-    assert [create_report(overlay, node).replay_kbps for node in (0, 1)] == [{}, {}]
+    assert [create_report(overlay, node).rate_requests for node in (0, 1)] == [{}, {}]
     assert overlay.get_process(0).core.get_status().counters.replayed_frame_count == 0
 
 
@@ -373,19 +378,14 @@ def test_burst_after_a_short_outage_does_not_delay_another_channel(fault):
     assert (len(interrupted_sink.gaps), interrupted_sink.refusal) == (1, None)
 
 
-def test_relay_passes_on_a_replay_limit_once_it_has_sent_the_frames_below_it():
+def test_resume_gets_frames_that_expire_while_they_wait_for_tokens():
     overlay = create_overlay({1: (0, 0), 2: (1, 1)}, ONE_CHANNEL_KBPS)
     overlay.network.run_for(3.0)
-    after_sequence = max(overlay.published[0]) - 25
-    overlay.add_viewer(2, after_sequence=after_sequence)
-    relay_bucket = overlay.get_process(1).core.state.outgoing_links[2].shaper.bucket
-    for _ in range(100):  # The relay has tokens for live frames only, while the origin's queued replay expires.
-        relay_bucket.tokens = min(relay_bucket.tokens, 35_000)
-        overlay.network.run_for(0.01)
+    sink = overlay.add_viewer(2, after_sequence=max(overlay.published[0]) - 28)
+    overlay.network.run_for(1.0)
     overlay.set_plan(overlay.routes, AMPLE_KBPS)
-    overlay.network.run_for(0.25)
-    limits = [overlay.get_process(node).core.get_replay_limit(0) for node in (1, 2)]
-    assert limits[0] == limits[1] > after_sequence + 2
+    overlay.network.run_for(0.5)
+    assert_uninterrupted(overlay, [sink])
 
 
 def test_short_stall_without_spare_or_planner_loses_no_frame():
@@ -409,29 +409,16 @@ def test_child_uses_the_short_tick_while_a_keyframe_waits_for_tokens_at_its_pare
     assert 2 <= sum(states) <= 20
 
 
-def test_child_is_told_when_its_queued_replay_expires():
-    overlay = create_overlay({1: (0, 0)}, ONE_CHANNEL_KBPS)
+@pytest.mark.parametrize("missed_frame_count", [15, 22, 28])
+@pytest.mark.parametrize("join_delay_s", [0.0, 0.7])
+def test_resume_of_buffered_frames_gets_a_refusal_and_no_gap_without_spare(missed_frame_count, join_delay_s):
+    overlay = create_overlay({1: (0, 0), 2: (1, 1)}, 100)
     overlay.network.run_for(3.0)
-    after_sequence = max(overlay.published[0]) - 28
-    overlay.add_viewer(1, after_sequence=after_sequence)
-    overlay.network.run_for(1.2)
-    assert overlay.get_process(1).core.state.channels[0].buffer.replay_limit > after_sequence + 1
-
-
-def test_child_is_told_when_the_only_frame_of_its_replay_expires_partly_sent():
-    channel = msgspec.structs.replace(DEFAULT_CHANNEL, keyframe_interval_s=4, keyframe_ratio=5)
-    overlay = create_overlay({1: (0, 0)}, 10 * AMPLE_KBPS, [channel])
-    origin_core, edge_core = overlay.get_process(0).core, overlay.get_process(1).core
-    while (keyframe_sequence := origin_core.get_keyframe_sequence(0)) != max(overlay.published[0]) - 24:
-        overlay.network.run_for(0.01)
-    overlay.add_viewer(1, after_sequence=keyframe_sequence)
-    overlay.network.run_for(0.2)
-    overlay.set_plan(overlay.routes, compute_limit_kbps(channel))
-    overlay.network.run_for(0.05)
-    overlay.add_viewer(1, after_sequence=keyframe_sequence - 1)
-    overlay.network.run_for(1.0)
-    assert keyframe_sequence not in edge_core.get_buffered_frames(0)
-    assert edge_core.get_replay_limit(0) > keyframe_sequence
+    sink = overlay.add_viewer(2, after_sequence=max(overlay.published[0]) - missed_frame_count)
+    overlay.network.run_for(join_delay_s)
+    overlay.set_plan(overlay.routes, ONE_CHANNEL_KBPS)
+    overlay.network.run_for(2.0 - join_delay_s)
+    assert (sink.refusal.reason, sink.gaps, sink.frame_count) == ("capacity", [], 0)
 
 
 def test_false_suspicion_loses_no_frame_without_spare_for_replay():
@@ -459,15 +446,15 @@ def test_paused_node_does_not_suspect_its_parent(duration_s):
     assert create_report(overlay, 5).suspected_sources == []
 
 
-def test_false_suspicion_lengthens_the_timeout_for_a_while():
-    overlay = create_overlay({1: (0, 0), 2: (1, 1)}, channels=[VIDEO_CHANNEL])
-    add_viewers(overlay, [(2, 0)])
-    suspicion_counts = []
-    for interval_s in (1.0, 30.0, 1.0):
-        overlay.network.pause_process(1, 0.35)
-        overlay.network.run_for(interval_s)
-        suspicion_counts.append(overlay.get_process(2).core.get_status().counters.suspicion_count)
-    assert suspicion_counts == [1, 1, 2]
+def test_child_returns_to_a_suspected_parent_only_after_it_has_run_for_a_while():
+    overlay = create_overlay({1: (0, 0), 2: (1, 0)}, channels=[VIDEO_CHANNEL])
+    sinks, parents = add_viewers(overlay, [(2, 0)]), []
+    overlay.network.pause_process(1, 0.35)
+    for _ in range(2):
+        overlay.network.run_for(2.0)
+        parents += overlay.get_parents(2)
+    assert parents == [0, 1]
+    assert_uninterrupted(overlay, sinks)
 
 
 def test_burst_after_a_pause_of_the_origin_is_no_excess():
@@ -506,7 +493,8 @@ def test_frames_that_waited_for_a_paused_origin_are_not_sent_as_live():
     for _ in range(24):
         core.publish_frame(0, bytes(int(VIDEO_CHANNEL.frame_size_bytes)), 0, 10_000_000)
     assert len(core.state.outgoing_links[1].shaper.queue) <= 6
-    assert list(create_report(overlay, 0).replay_kbps) == [1]
+    overlay.network.run_for(0.08)
+    assert list(create_report(overlay, 0).rate_requests) == [1]
 
 
 def test_resumed_origin_sends_no_keepalive_before_it_has_read_its_publisher():
@@ -590,15 +578,11 @@ def test_viewer_is_live_again_after_a_stall_on_links_without_spare(has_planner):
     for _ in range(20):
         overlay.network.run_for(0.1)
         if has_planner:
-            reports = [create_report(overlay, node) for node in range(5) if node != 1 or overlay.network.now_s > 3.8]
-            requests = {
-                (report.node, report.node + 1): report.replay_kbps.get(report.node + 1, 0) for report in reports
-            }
-            overlay.set_plan(overlay.routes, {key: max(limit_kbps, requests.get(key, 0)) for key in overlay.links})
+            overlay.set_plan(overlay.routes, overlay.add_requested_rates(dict.fromkeys(overlay.links, limit_kbps)))
     for sink in sinks:
         sink.max_delay_s = 0.0
     overlay.network.run_for(3.0)
-    assert [bool(sink.gaps) for sink in sinks] == [not has_planner] * 4
+    assert any(sink.gaps for sink in sinks) != has_planner
     assert max(sink.max_delay_s for sink in sinks) < (0.2 if has_planner else 0.4)
 
 
@@ -748,7 +732,7 @@ def test_idle_channel_needs_no_heartbeats_and_frames_restore_fast_detection():
     overlay.network.run_for(3.0)
     sent_bytes = overlay.get_process(1).core.get_status().links[0].sent_bytes
     overlay.network.run_for(10.0)
-    keepalive_size, ping_answer_size = 40, 12
+    keepalive_size, ping_answer_size = 40 + 15, 19  # A timestamp shares the write of each keepalive.
     idle_bytes = overlay.get_process(1).core.get_status().links[0].sent_bytes - sent_bytes
     assert idle_bytes <= 40 * keepalive_size + 13 * ping_answer_size
     overlay.size_factors[0] = 1.0

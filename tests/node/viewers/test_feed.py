@@ -3,12 +3,10 @@
 import itertools
 from collections.abc import Callable, Iterable
 
-import msgspec
 import pytest
 from hypothesis import example, given
 from hypothesis import strategies as st
 
-from relaytree.model.node_plan import Directory
 from relaytree.model.records import RECORD_HEADER
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import RECORD_OFFSET
@@ -87,7 +85,7 @@ class Edge:
     def __init__(self, first_sequence: int = BASE, path_delay_s: float = 0.05) -> None:
         self.clock = VirtualClock()
         self.data_plane = FakeDataPlane("edge-1")
-        self.feed = ChannelFeed(0, self.data_plane, self.clock, lambda delay_s: None)
+        self.feed = ChannelFeed(0, self.data_plane, self.clock)
         self.next_sequence = first_sequence
         self.origin_offset_s = self.clock.wall_offset_s - path_delay_s
         self.origin_frames: dict[int, bytes] = {}
@@ -501,30 +499,6 @@ def test_keyframe_start_takes_a_newer_keyframe_when_the_replay_is_slow() -> None
     assert edge.create_frames(60)[10:] == sink.items
 
 
-@pytest.mark.parametrize("replayed_count", [0, 60])
-def test_incomplete_replay_older_than_the_buffer_is_one_gap_within_a_second(replayed_count: int) -> None:
-    edge = Edge()
-    cached = edge.create_frames(80, is_delivered=False)
-    sink, request_time_s = edge.add_viewer(after=cached[0] - 1), edge.clock.now_s
-    edge.grant()
-    edge.deliver_frames(cached[:replayed_count])
-    live = edge.create_frames(60)
-    assert sink.items == [Gap(cached[0], cached[-1]), *live]
-    assert sink.times_s[-len(live)] - request_time_s < 1
-
-
-def test_replay_of_a_stream_below_its_declared_frame_rate_expires_by_origin_time() -> None:
-    edge, cached = Edge(), []
-    for _ in range(22):
-        edge.clock.advance(0.12)
-        cached += edge.create_frames(1, is_delivered=False)
-    sink = edge.add_viewer(after=cached[0] - 1)
-    edge.grant()
-    edge.deliver_frames(cached[1:])
-    live = edge.create_frames(45)
-    assert sink.items == [Gap(cached[0], cached[0]), *cached[1:], *live]
-
-
 def test_stream_without_keyframes_is_refused() -> None:
     edge = Edge(first_sequence=BASE + 1)
     sink = edge.add_viewer(start_at_keyframe=True)
@@ -545,18 +519,16 @@ def test_resume_starts_only_when_no_live_frame_would_wait_for_the_replay() -> No
     assert sink.items == cached + live
 
 
-@pytest.mark.parametrize("is_limit_reported", [True, False])
-def test_resume_older_than_the_buffer_begins_with_one_gap(is_limit_reported: bool) -> None:
+def test_resume_older_than_the_buffer_begins_with_one_gap() -> None:
     edge = Edge()
     cached = edge.create_frames(200, is_delivered=False)[-10:]
     sink, request_time_s = edge.add_viewer(after=BASE + 3), edge.clock.now_s
     edge.grant()
-    if is_limit_reported:
-        edge.raise_replay_limit(cached[0])
+    edge.raise_replay_limit(cached[0])
     edge.deliver_frames(cached[:3])
     live = edge.create_frames(50)
     assert sink.items == [Gap(BASE + 4, cached[-1]), *live]
-    assert sink.times_s[0] - request_time_s < (0.1 if is_limit_reported else 1.8)
+    assert sink.times_s[0] - request_time_s < 0.1
 
 
 @pytest.mark.parametrize("replayed_count", [2, 5])
@@ -694,15 +666,17 @@ def test_refusal_names_the_cause_of_the_wait_until_data_is_due(grant_delay_s: fl
     assert sink.refusal.reason == expected_reason
 
 
-@pytest.mark.parametrize("declared_fps", [5, 25, 100])
-def test_resumption_expires_by_the_measured_frame_rate(declared_fps: int) -> None:
+@pytest.mark.parametrize(("expired_count", "was_buffered"), [(1, True), (20, True), (30, False)])
+def test_age_of_a_resume_counts_at_its_request(expired_count: int, was_buffered: bool) -> None:
     edge = Edge()
-    plan = edge.data_plane.plan
-    channel = msgspec.structs.replace(plan.directory.channels[0], fps=declared_fps)
-    plan.directory = Directory(plan.directory.nodes, (channel,))
-    missed = edge.create_frames(round(1.8 / FRAME_INTERVAL_S), is_delivered=False)
+    missed = edge.create_frames(60, is_delivered=False)
     sink, request_time_s = edge.add_viewer(after=BASE - 1), edge.clock.now_s
     edge.grant()
-    live = edge.create_frames(50)
+    live = edge.create_frames(25)
+    edge.raise_replay_limit(missed[expired_count])
+    live += edge.create_frames(1)
+    if was_buffered:
+        assert (sink.items, sink.refusal.reason) == ([], "capacity")
+        sink = edge.add_viewer(after=BASE - 1)
     assert sink.items == [Gap(missed[0], missed[-1]), *live]
-    assert 1.2 < sink.times_s[0] - request_time_s < 1.35
+    assert sink.times_s[0] - request_time_s < 1.1

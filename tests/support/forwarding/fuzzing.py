@@ -5,6 +5,7 @@ import sys
 
 import msgspec
 
+from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.node.links import wire
 from relaytree.node.links.wire import LinkProtocolError
@@ -30,9 +31,11 @@ def draw_message(generator: random.Random, is_from_parent: bool, identifier: int
     kind = generator.choice(list(wire.RequestKind))
     child_messages = [
         wire.Prepare(channel, draw_counter(), draw_counter(), draw_counter()),
-        wire.Subscribe(channel, draw_counter(), draw_counter(), kind, is_set, generator.random() < 0.5, 0),
-        wire.SetAlternative(channel, is_set),
-        wire.RequestReplay(channel, draw_counter(), 10_000),
+        wire.Subscribe(channel, draw_counter(), draw_counter(), kind, is_set, generator.random() < 0.5, 0, 1),
+        wire.UpdateDemand(channel, is_set, generator.choice((0, wire.MAX_VIEWER_COUNT))),
+        wire.RequestFrames(
+            channel, [wire.RequestedRange(draw_counter(), draw_counter(), each, 10_000) for each in Purpose]
+        ),
         wire.Unsubscribe(channel),
         wire.CycleProbe(channel, draw_counter(), draw_counter()),
         wire.Ping(draw_counter(), draw_counter()),
@@ -48,8 +51,7 @@ def draw_message(generator: random.Random, is_from_parent: bool, identifier: int
             channel, generator.choice(list(wire.PathState)), draw_counter(), draw_counter(), generator.choice((0, 1e9))
         ),
         wire.ReplayLimit(channel, draw_counter()),
-        wire.Heartbeat(is_set, draw_counter()),
-        wire.CatchUp(channel, generator.choice((0, 10_000))),
+        wire.Heartbeat(is_set, draw_counter(), generator.choice((0, 10_000)), is_set, is_set, draw_counter()),
     ]
     message = generator.choice(parent_messages if is_from_parent != (generator.random() < 0.02) else child_messages)
     return message if isinstance(message, bytes) else wire.encode_message(message)

@@ -238,7 +238,7 @@ class Process:
 
     def get_feed(self, channel: int) -> ChannelFeed:
         if channel not in self._feeds:
-            self._feeds[channel] = ChannelFeed(channel, self.core, self, lambda _delay_s: None)
+            self._feeds[channel] = ChannelFeed(channel, self.core, self)
         return self._feeds[channel]
 
     def get_time_s(self) -> float:

@@ -110,8 +110,8 @@ class OutageSchedule:
         self._limits_kbps = dict.fromkeys(itertools.permutations(range(self.node_count), 2), self._base_limit_kbps)
         for node in set(range(self.node_count)) - {fault.node for fault in faults}:
             if (core := self.overlay.get_process(node).core).is_ready() and self.grants_rate:
-                for target, rate_kbps in core.create_report(is_snapshot=True).replay_kbps.items():
-                    self._limits_kbps[node, target] = max(self._base_limit_kbps, rate_kbps)
+                for target, request in core.create_report(is_snapshot=True).rate_requests.items():
+                    self._limits_kbps[node, target] = max(self._base_limit_kbps, *request)
         if (self._parents, self._limits_kbps) != old_plan:
             self.overlay.set_plan([self._parents], self._limits_kbps)
 

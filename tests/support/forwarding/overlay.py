@@ -1,9 +1,12 @@
 """A simulated overlay with publishers, viewers and a minimal planner. Node 0 is the origin; each node is one site."""
 
+import math
 import random
 from array import array
 from collections.abc import Callable
 from functools import partial
+
+import msgspec
 
 from relaytree.model.admission import NO_LOAD, add_load, compute_link_requirement_kbps
 from relaytree.model.node_plan import (
@@ -17,7 +20,7 @@ from relaytree.model.node_plan import (
     SiteUpdate,
     encode_directory,
 )
-from relaytree.model.sizing import compute_channel_load, compute_declared_descriptor
+from relaytree.model.sizing import Descriptor, compute_channel_load, compute_declared_descriptor
 from relaytree.model.topology import Channel, Node
 from relaytree.node.viewers.viewer import Viewer
 from tests.support.forwarding.checks import RecordingSink, require
@@ -52,9 +55,16 @@ def create_update(
     return NodeUpdate(epoch, str(epoch), None, directory, site, rows, origin_start=start if node == 0 else None)
 
 
-def compute_limit_kbps(channel: Channel, channel_count: int = 1) -> int:
+def compute_descriptor(channel: Channel, size_deviation: float) -> Descriptor:
+    """Describe a stream whose frame sizes have the relative standard deviation `size_deviation`."""
+    mean_kbps, burst_kbit, _ = msgspec.structs.astuple(compute_declared_descriptor(channel))
+    deviation_kbps = mean_kbps * size_deviation / math.sqrt(channel.fps)
+    return Descriptor(mean_kbps, burst_kbit * (1 + 2 * size_deviation), deviation_kbps)
+
+
+def compute_limit_kbps(channel: Channel, channel_count: int = 1, size_deviation: float = 0.0) -> int:
     """Return the lowest limit that admits `channel_count` channels like `channel`."""
-    load = add_load(NO_LOAD, compute_channel_load(compute_declared_descriptor(channel)), channel_count)
+    load = add_load(NO_LOAD, compute_channel_load(compute_descriptor(channel, size_deviation)), channel_count)
     return compute_link_requirement_kbps(Link(0, 0, 0, 0, 0, QUEUE_DELAY_MS, QUEUE_DELAY_MS + HOP_DELAY_MS), load)
 
 
@@ -76,11 +86,18 @@ def get_route_links(routes: list[Parents]) -> list[LinkKey]:
 
 class Overlay:
     def __init__(
-        self, node_count: int, channels: list[Channel], seed: int = 0, max_delay_s: float = 0.015, first_epoch: int = 1
+        self,
+        node_count: int,
+        channels: list[Channel],
+        seed: int = 0,
+        max_delay_s: float = 0.015,
+        first_epoch: int = 1,
+        size_deviation: float = 0.0,
     ) -> None:
         self.generator = random.Random(seed)
         self.network = Network(node_count, self.generator, max_delay_s)
-        self.channels = channels
+        self.channels, self._size_deviation = channels, size_deviation
+        self._descriptors = {index: compute_descriptor(each, size_deviation) for index, each in enumerate(channels)}
         self.routes: list[Parents] = [{} for _ in channels]
         self.links: dict[LinkKey, Link] = {}
         self.epoch = first_epoch - 1
@@ -116,6 +133,15 @@ class Overlay:
             reserved_kbps = max(link.reserved_kbps, limit_kbps)
             self.links[key] = Link(*key, reserved_kbps, limit_kbps, limit_kbps, *link[-2:])
         self.save_epoch()
+
+    def add_requested_rates(self, limits_kbps: dict[LinkKey, int]) -> dict[LinkKey, int]:
+        """Return `limits_kbps`, raised to what the running nodes request."""
+        limits_kbps = dict(limits_kbps)
+        for process in self.network.processes:
+            if process is not None and process.resume_time_s <= self.network.now_s and process.core.is_ready():
+                for target, request in process.core.create_report(is_snapshot=True).rate_requests.items():
+                    limits_kbps[process.node, target] = max(limits_kbps[process.node, target], *request)
+        return limits_kbps
 
     def release_reservations(self) -> None:
         """The second phase: lower each reservation to what its source, or else its target, has acknowledged."""
@@ -160,9 +186,11 @@ class Overlay:
             frame_index = self.generator.randrange(definition.frames_per_keyframe)
             self.network.schedule(start_time_s, None, partial(self._publish_frame, channel, frame_index, None))
 
-    def add_viewer(self, node: int, channel: int = 0, after_sequence: int | None = None) -> RecordingSink:
+    def add_viewer(
+        self, node: int, channel: int = 0, after_sequence: int | None = None, viewer_count: int = 1
+    ) -> RecordingSink:
         process, sink = self.get_process(node), RecordingSink(self.network.get_time_s, self.published[channel])
-        viewer = Viewer(sink, after_sequence=after_sequence)
+        viewer = Viewer(sink, viewer_count, after_sequence)
         sink.next_sequence = None if after_sequence is None else after_sequence + 1
         self.viewers[sink] = process, channel, viewer
         process.get_feed(channel).add_viewer(viewer)
@@ -181,7 +209,8 @@ class Overlay:
 
     def _adopt_epoch(self, process: Process, epoch: int, create: Callable[[bytes | None], NodeUpdate]) -> None:
         if epoch > (process.core.plan.epoch or 0):
-            process.core.apply_update(create(None if process.core.plan.epoch else self._directory))
+            update = create(None if process.core.plan.epoch else self._directory)
+            process.core.apply_update(msgspec.structs.replace(update, descriptors=self._descriptors))
 
     def _publish_frame(self, channel: int, frame_index: int, connected_process: Process | None) -> None:
         network, definition, process = self.network, self.channels[channel], self.network.processes[0]
@@ -197,6 +226,8 @@ class Overlay:
     def send_frame(self, process: Process, channel: int, is_keyframe: bool, send_time_s: float | None = None) -> None:
         definition, published = self.channels[channel], self.published[channel]
         size = definition.keyframe_size_bytes if is_keyframe else definition.frame_size_bytes
+        if self._size_deviation:
+            size *= self.generator.lognormvariate(-(self._size_deviation**2) / 2, self._size_deviation)
         payload = self.generator.randbytes(8) * int(size * self.size_factors[channel] / 8)
         sequence = process.core.publish_frame(channel, payload, is_keyframe, int(process.get_wall_time_s() * 1e6))
         if isinstance(sequence, int):

@@ -22,6 +22,7 @@ from tests.support.forwarding.overlay import (
     draw_tree,
     get_route_links,
 )
+from tests.support.forwarding.overloads import run_slowdown
 
 CHANNEL_LIMIT_KBPS = 1700  # Twice the rate of one channel, so that replay is never the bottleneck.
 TIGHT_LIMITS_KBPS = (0, 300, *[compute_limit_kbps(DEFAULT_CHANNEL)] * 2, 1700, 1700, 5000)
@@ -283,10 +284,11 @@ def main() -> None:
     parser.add_argument("--count", type=int, default=10_000)
     parser.add_argument("--workers", type=int, default=None)
     parser.add_argument("--outages", dest="run_seed", action="store_const", const=run_outages, default=run_schedule)
+    parser.add_argument("--slowdowns", dest="run_seed", action="store_const", const=run_slowdown)
     arguments, start_time_s, failure_count = parser.parse_args(), time.monotonic(), 0
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     with multiprocessing.Pool(arguments.workers) as pool:
-        failures = pool.imap_unordered(partial(describe_failure, arguments.run_seed), seeds, chunksize=20)
+        failures = pool.imap_unordered(partial(describe_failure, arguments.run_seed), seeds, chunksize=5)
         for failure in filter(None, failures):
             failure_count += 1
             print(failure, flush=True)

@@ -36,6 +36,8 @@ class RecordingListener:
     def handle_refusal(self, refusal: Refusal) -> None:
         self.refusal = refusal
 
+    handle_end = handle_refusal
+
 
 def create_node(
     index: int, addresses: list[str], secret: bytes = LINK_SECRET, credentials: Credentials | None = None

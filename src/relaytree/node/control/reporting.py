@@ -1,11 +1,19 @@
 """The node's state as the planner and the status API see it."""
 
-from relaytree.model.admission import compute_link_requirement_kbps
+from relaytree.model.admission import compute_link_requirement_kbps, compute_typical_delay_ms
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.reports import NodeReport
-from relaytree.node.forwarding.state import Channel, NodeState, OutgoingLink, Phase
+from relaytree.node.forwarding.state import (
+    NO_RATE_REQUEST,
+    ROUND_TRIP_SAMPLE_COUNT,
+    Channel,
+    IncomingLink,
+    NodeState,
+    OutgoingLink,
+    Phase,
+)
 from relaytree.node.interface import ChannelStatus, LinkStatus, NodeStatus
-from relaytree.node.recovery.replay_demand import update_requested_rate_kbps
+from relaytree.node.timing import AVOIDANCE_DURATION_S, MAX_LAG_S
 
 
 def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
@@ -13,16 +21,19 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
     report = NodeReport(node.plan.index, node.incarnation, node.plan.epoch, is_snapshot, is_draining=node.is_draining)
     if is_snapshot:
         report.viewer_counts = {index: each.viewer_count for index, each in node.channels.items() if each.viewer_count}
-    report.slow_sources_ms = {link.source: delay_ms for link, delay_ms in node.slow_links.items() if link.upstreams}
-    for channel in node.off_primary_channels:
-        if channel.is_blocked and channel.watcher is not None:
-            report.blocked_channels.append(channel.index)
-        elif channel.is_detoured and channel.active is not None:
-            report.detoured_channels.append(channel.index)
     now_s = node.clock()
+    report.is_overloaded = node.overload.get_refusal(now_s) is not None or node.overload.is_slow(now_s)
+    # The planner answers these two lists with more rate, which cannot help against an overload.
+    for channel in node.off_primary_channels:
+        primary_link = node.incoming_links.get(channel.parents[0])
+        if channel.is_blocked and channel.watcher is not None:
+            if channel.overload is None:
+                report.blocked_channels.append(channel.index)
+        elif channel.is_detoured and channel.active and not (primary_link and primary_link.is_avoided(now_s)):
+            report.detoured_channels.append(channel.index)
     for target, outgoing_link in node.outgoing_links.items():
-        if rate_kbps := update_requested_rate_kbps(outgoing_link, now_s):
-            report.replay_kbps[target] = rate_kbps
+        if outgoing_link.rate_request != NO_RATE_REQUEST:
+            report.rate_requests[target] = outgoing_link.rate_request
         if outgoing_link.shaper.rate_kbps > outgoing_link.row.limit_kbps:
             report.excess_kbps[target] = outgoing_link.shaper.rate_kbps
     for source, link in node.incoming_links.items():
@@ -32,7 +43,20 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
             report.closed_sources.append(source)
         if link.is_required and not link.is_reachable:
             report.suspected_sources.append(source)
+        if (delay_ms := _measure_delay_ms(node, link, now_s)) > compute_typical_delay_ms(link.row):
+            report.slow_sources_ms[source] = delay_ms
     return report
+
+
+def _measure_delay_ms(node: NodeState, link: IncomingLink, now_s: float) -> float:
+    """Return 0 if the delay is unknown, or if the bottleneck may be this node, so that no other source would help."""
+    if node.overload.is_admitting_on_trial(now_s):
+        return 0.0
+    if link.is_avoided(now_s) and now_s < link.slow_time_s + AVOIDANCE_DURATION_S:
+        return link.row.hop_delay_ms + 1000 * MAX_LAG_S
+    if not link.upstreams or len(link.round_trips_ms) < ROUND_TRIP_SAMPLE_COUNT:
+        return 0.0
+    return min(link.round_trips_ms) - link.min_round_trip_ms / 2
 
 
 def create_status(node: NodeState, is_draining: bool) -> NodeStatus:

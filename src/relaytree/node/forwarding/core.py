@@ -2,10 +2,10 @@
 
 state       the data structures
 links       connections, heartbeats and failure detection
-upstream    subscriptions to parents; `parent_selection` has the order in which they are asked, and
-            `missing_frames` the requests for replays
+upstream    subscriptions to parents; `parent_selection` has the order in which they are asked
 downstream  subscriptions of children: admission and grants
 frames      the hot path
+recovery    missing frames, temporary rate and overload
 origin      sequence numbers, keepalives and policing
 
 A driver passes received bytes to `links`, and then calls `process_events`, which sends what they caused.
@@ -16,30 +16,36 @@ import random
 from array import array
 from collections import deque
 from collections.abc import Callable, Mapping
+from operator import attrgetter
 
-from relaytree.model.node_plan import NodePlan, NodeUpdate
+from relaytree.model.node_plan import NO_NODE, NodePlan, NodeUpdate
+from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Descriptor
 from relaytree.node.control import reporting
-from relaytree.node.forwarding import frames
 from relaytree.node.forwarding.downstream import DownstreamManager
 from relaytree.node.forwarding.origin import Origin
 from relaytree.node.forwarding.state import Channel, Environment, NodeState
 from relaytree.node.forwarding.upstream import UpstreamManager
 from relaytree.node.interface import Buffer, ChannelListener, NodeStatus
 from relaytree.node.links.floors import FloorMonitor
-from relaytree.node.links.incoming import CHECK_INTERVAL_S
 from relaytree.node.links.operations import LinkManager
 from relaytree.node.links.shaper import Clock
-from relaytree.node.links.wire import PathState
+from relaytree.node.links.wire import PathState, RequestKind
+from relaytree.node.recovery import missing_frames
+from relaytree.node.recovery.ranges import OPEN_END, FrameRange
+from relaytree.node.recovery.shedding import LoadShedder
+from relaytree.node.timing import ADMISSION_TIMEOUT_S, CHECK_INTERVAL_S, TRIAL_DURATION_S
 
 # Each check trims the replay buffers of a share of the channels, so that all are visited within this time.
 TRIM_INTERVAL_S = 2.0
 # A check runs up to this much early if the node is awake anyway, which saves a wake-up.
-CHECK_ADVANCE_S = 0.015
+CHECK_ADVANCE_S = 0.3 * CHECK_INTERVAL_S
 # A check that is later than this means that the process was not running.
-STALL_THRESHOLD_S = 0.03
+STALL_THRESHOLD_S = 0.6 * CHECK_INTERVAL_S
+
+_get_viewer_count = attrgetter("total_viewer_count")
 
 
 class ForwardingCore:
@@ -55,7 +61,8 @@ class ForwardingCore:
         self._check_time_s = math.inf
         self._running_time_s = math.inf  # The node has stalled if it finds the clock far past this time.
         self._trim_order: deque[Channel] = deque()
-        self._replaying_channels: dict[Channel, None] = {}  # Until their `viewer_replay_deadline_s`.
+        self._shedder = LoadShedder(node, self._upstreams)
+        self._stall_s = 0.0  # Since the previous call of `process_events`.
         self._changed_viewer_counts: dict[int, int] = {}
 
     # The driver's methods.
@@ -66,19 +73,23 @@ class ForwardingCore:
         if now_s > self._running_time_s + STALL_THRESHOLD_S:
             self.links.handle_own_stall(now_s - self._running_time_s)
             self._origin.handle_own_stall(now_s - self._running_time_s + CHECK_INTERVAL_S)
+            self._stall_s += now_s - self._running_time_s
+            self.state.overload.record_stall(now_s - self._running_time_s, now_s)
             self._running_time_s = now_s
         return now_s
 
     def process_events(self) -> float:
         """Act on everything since the last call, and write to the connections. Return the time of the next call."""
         node, now_s = self.state, self.observe_time()
+        node.overload.cpu_lag.record_lag(self._stall_s and self._stall_s + CHECK_INTERVAL_S, now_s)
+        self._stall_s = 0.0
         if now_s >= self._check_time_s - CHECK_ADVANCE_S:
             self._run_checks(now_s)
         if self.links.incoming.reconnect_times_s:
             self.links.incoming.reconnect_due_links(now_s)
         while node.changed_channels:
             channels, node.changed_channels = node.changed_channels, {}
-            for channel in channels:
+            for channel in sorted(channels, key=_get_viewer_count, reverse=True):  # The most watched ask first.
                 if node.channels.get(channel.index) is channel:
                     self._update_channel(channel, now_s)
         flush_delay_s = self.links.flush_links(node.clock())
@@ -137,6 +148,7 @@ class ForwardingCore:
         state = self.state.channels[channel]
         if viewer_count != state.viewer_count:
             state.viewer_count = self._changed_viewer_counts[channel] = viewer_count
+            self.state.note_viewer_count(state)
 
     def get_buffered_frames(self, channel: int) -> Mapping[int, Buffer]:
         return self.state.channels[channel].buffer
@@ -159,11 +171,21 @@ class ForwardingCore:
     def get_replay_limit(self, channel: int) -> int:
         return self.state.channels[channel].buffer.replay_limit
 
-    def request_replay(self, channel: int, after_sequence: int) -> None:
-        state = self.state.channels[channel]
-        after_sequence = min(max(after_sequence, 1), 2**63 - 1)
-        state.record_viewer_replay(after_sequence, self.state.clock())
+    def request_replay(self, channel: int, first_sequence: int, purpose: Purpose) -> None:
+        state, now_s = self.state.channels[channel], self.state.clock()
+        frame_range = FrameRange(first_sequence, OPEN_END, purpose, now_s + ADMISSION_TIMEOUT_S)
+        missing_frames.require_frames(state, frame_range, now_s)
         self._schedule_update(state)
+
+    def get_overload(self, channel: int | None = None) -> Refusal | None:
+        overload, now_s = self.state.overload, self.state.clock()
+        if channel is None:
+            return overload.get_refusal(now_s)
+        state = self.state.channels[channel]
+        if state.active is not None and state.active.kind is RequestKind.JOIN and now_s < state.active.trial_end_s:
+            message = f"the path to {self.plan.name} was overloaded, and is on trial for {TRIAL_DURATION_S:g} s"
+            return overload.get_refusal(now_s) or Refusal("capacity", message)
+        return state.overload
 
     def set_publisher_state(self, channel: int, has_publisher: bool) -> None:
         self.observe_time()
@@ -252,11 +274,7 @@ class ForwardingCore:
             if deadline_s <= now_s:
                 node.mark_changed(channel)
         node.channel_table.expire_frames(now_s)
-        for channel in list(self._replaying_channels):
-            if now_s < channel.viewer_replay_deadline_s:
-                frames.announce_expired_frames(node, channel)
-            else:
-                del self._replaying_channels[channel]
+        self._shedder.check_load(now_s)
         if not self._trim_order:
             self._trim_order.extend(node.channels.values())
         share = math.ceil(len(node.channels) * CHECK_INTERVAL_S / TRIM_INTERVAL_S) or len(self._trim_order)
@@ -266,17 +284,18 @@ class ForwardingCore:
     def _update_channel(self, channel: Channel, now_s: float) -> None:
         node = self.state
         channel.leave_hot_path()
-        if now_s < channel.viewer_replay_deadline_s:
-            self._replaying_channels[channel] = None
         node.channel_deadlines_s.pop(channel, None)
         node.off_primary_channels.pop(channel, None)
         if channel.is_origin:
+            channel.buffer.take_new_holes()
             self._downstreams.notify_children(channel, PathState.HEALTHY, is_forced=False)
         elif channel.watcher is None and not channel.downstreams:
             self._release_channel(channel)
             return
         else:
             path_state = self._upstreams.update_upstreams(channel, now_s)
+            if channel.is_shed and channel.active is None and channel.candidate is None:
+                self._end_receivers(channel)
             self._downstreams.notify_children(channel, path_state, is_forced=self._catch_up_watermark(channel))
             if (deadline_s := self._upstreams.get_deadline_s(channel, now_s)) < math.inf:
                 node.channel_deadlines_s[channel] = deadline_s
@@ -294,6 +313,18 @@ class ForwardingCore:
         if active is not None and active.is_healthy and is_settled and channel not in node.changed_channels:
             slot = channel.buffer.slot
             node.channel_table.set_steady_source(slot, active.link.source, channel.queues, channel.listener)
+
+    def _end_receivers(self, channel: Channel) -> None:
+        """No parent provides a channel that was shed. What requests it from now on is a join."""
+        listener, refusal = channel.listener, channel.overload
+        assert refusal is not None
+        self.state.overload.record_shedding(refusal, self.state.clock())
+        channel.listener = channel.loss_time_s = None
+        channel.is_shed, channel.last_parent, channel.missing_ranges = False, NO_NODE, []
+        for downstream in list(channel.downstreams.values()):
+            self._downstreams.refuse_downstream(downstream, refusal, is_overload=True)
+        if listener is not None:
+            listener.handle_end(refusal)
 
     def _release_channel(self, channel: Channel) -> None:
         for upstream in channel.get_upstreams():

@@ -6,14 +6,12 @@ from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Load, compute_channel_load
 from relaytree.node.forwarding import frames
 from relaytree.node.forwarding.origin import Origin
-from relaytree.node.forwarding.state import Channel, Downstream, NodeState, OutgoingLink, Phase, lower_sequence
+from relaytree.node.forwarding.state import Channel, Downstream, NodeState, OutgoingLink, Phase
 from relaytree.node.forwarding.upstream import MAX_HOP_COUNT, UpstreamManager
-from relaytree.node.links.shaper import BackgroundQueue, RepairQueue
 from relaytree.node.links.wire import (
     ChildMessage,
     CycleProbe,
     Grant,
-    Heartbeat,
     LinkProtocolError,
     PathNotice,
     PathState,
@@ -21,18 +19,18 @@ from relaytree.node.links.wire import (
     Prepare,
     Ready,
     Refuse,
+    RequestFrames,
     RequestKind,
-    RequestReplay,
-    SetAlternative,
     Subscribe,
+    UpdateDemand,
 )
-from relaytree.node.recovery.replay_demand import request_replay_rate
+from relaytree.node.recovery import missing_frames, replays
+from relaytree.node.recovery.ranges import decode_range
+from relaytree.node.timing import MAX_ADMISSION_LAG_S, PARENT_TIMEOUT_S, RECOVERY_BOUND_S
 
 # Smaller changes of the predicted delay are not passed on. A stale value that is too high could refuse a feasible join.
 DELAY_DECREASE_THRESHOLD_MS = 0.005
 DELAY_INCREASE_THRESHOLD_MS = 2.0
-# A repair uses the failure spare, not the join limit, until an epoch arrives this much later and has planned its load.
-REPAIR_PLANNING_DURATION_S = 2.0
 
 
 class DownstreamManager:
@@ -41,7 +39,7 @@ class DownstreamManager:
 
     def handle_message(self, link: OutgoingLink, message: ChildMessage) -> None:
         if isinstance(message, Ping):
-            self._node.send_to_child(link, Heartbeat(link.heartbeats.is_sparse, message.send_time_ms))
+            link.shaper.queue.insert(0, self._node.create_heartbeat(link, message.send_time_ms))
             return
         downstream = link.downstreams.get(message.channel)
         if isinstance(message, Prepare | Subscribe):
@@ -51,11 +49,14 @@ class DownstreamManager:
                 self._upstreams.handle_cycle_probe(downstream.channel, message)
         elif downstream is None:  # The message crossed a refusal, or it cancels a deferred request.
             link.deferred_prepares.pop(message.channel, None)
-        elif isinstance(message, SetAlternative):
-            downstream.has_alternative = message.has_alternative
-            self._node.mark_changed(downstream.channel)
-        elif isinstance(message, RequestReplay):
-            self._handle_replay_request(downstream, message)
+        elif isinstance(message, UpdateDemand):
+            _set_viewer_count(downstream, message.viewer_count)
+            self._node.note_viewer_count(downstream.channel)
+            if message.has_alternative != downstream.has_alternative:
+                downstream.has_alternative = message.has_alternative
+                self._node.mark_changed(downstream.channel)
+        elif isinstance(message, RequestFrames):
+            self._handle_frame_request(downstream, message)
         else:
             self.close_downstream(downstream)
 
@@ -81,24 +82,25 @@ class DownstreamManager:
     def close_downstream(self, downstream: Downstream) -> None:
         channel, link = downstream.channel, downstream.link
         del channel.downstreams[link.target], link.downstreams[channel.index]
+        _set_viewer_count(downstream, 0)
         if downstream.phase is Phase.GRANTED:
             self._record_event("subscription_closed", downstream)
             channel.queues = [queue for queue in channel.queues if queue is not link.shaper.queue]
-            link.shaper.remove_background_queue(downstream.background)
-            link.shaper.remove_background_queue(downstream.viewer_replay)
+            replays.cancel_requests(downstream)
         else:
             del channel.waiting_downstreams[link.target]
         link.load = admission.add_load(link.load, downstream.load, -1) if link.downstreams else admission.NO_LOAD
         self._update_rate(link)
         self._node.mark_changed(channel)
 
-    def refuse_downstream(self, downstream: Downstream, refusal: Refusal) -> None:
+    def refuse_downstream(self, downstream: Downstream, refusal: Refusal, is_overload: bool = False) -> None:
         self.close_downstream(downstream)
-        self._send_refusal(downstream.link, downstream.channel.index, downstream.subscription_id, refusal)
+        self._send_refusal(downstream.link, downstream.channel.index, downstream.subscription_id, refusal, is_overload)
 
     def notify_children(self, channel: Channel, state: PathState, is_forced: bool) -> None:
         """Send a notice to each granted child whose path state or predicted delay has changed."""
-        is_forced |= state is not channel.path_state
+        is_forced |= state is not channel.path_state or channel.is_notice_due
+        channel.is_notice_due = False
         if not is_forced and channel.delay_ms == channel.notified_delay_ms:
             return
         channel.path_state, channel.notified_delay_ms = state, channel.delay_ms
@@ -114,7 +116,8 @@ class DownstreamManager:
         for downstream in list(channel.waiting_downstreams.values()):
             if not channel.is_healthy:
                 if channel.candidate is None and not self._is_ancestor_repairing(downstream):
-                    self.refuse_downstream(downstream, channel.refusal or self._describe_loss())
+                    refusal = channel.overload or channel.refusal or self._describe_loss()
+                    self.refuse_downstream(downstream, refusal, is_overload=channel.overload is not None)
             elif downstream.phase is Phase.PREPARING:
                 self._answer_prepare(downstream)
             elif downstream.phase is Phase.PENDING:
@@ -151,7 +154,12 @@ class DownstreamManager:
         if refusal is not None:
             self._send_refusal(link, request.channel, request.subscription_id, refusal)
             return None
+        if (refusal := self._check_overload(link, kind)) is not None:
+            self._send_refusal(link, request.channel, request.subscription_id, refusal, is_overload=True)
+            return None
         load = compute_channel_load(node.plan.get_descriptor(request.channel))
+        if isinstance(request, Subscribe) and kind is RequestKind.REPAIR:
+            self._displace_repairs(link, load, request.viewer_count)
         total_load = admission.add_load(link.load, load)
         if (refusal := self._check_capacity(link, total_load, kind)) is not None:
             self._send_refusal(link, request.channel, request.subscription_id, refusal)
@@ -159,11 +167,7 @@ class DownstreamManager:
         channel = node.get_or_create_channel(request.channel)
         if channel.is_origin:
             self._origin.start_channel(channel)
-        viewer_replay = BackgroundQueue(channel.buffer)
-        queues = RepairQueue(channel.buffer, viewer_replay), viewer_replay
-        downstream = Downstream(
-            channel, link, request.subscription_id, kind, Phase.PREPARING, request.hop_count, load, *queues
-        )
+        downstream = Downstream(channel, link, request.subscription_id, kind, Phase.PREPARING, request.hop_count, load)
         if kind is RequestKind.REPAIR:
             downstream.repair_time_s = node.clock()
         link.load, link.downstreams[channel.index] = total_load, downstream
@@ -171,6 +175,36 @@ class DownstreamManager:
         channel.downstreams[link.target] = channel.waiting_downstreams[link.target] = downstream
         node.mark_changed(channel)
         return downstream
+
+    def _check_overload(self, link: OutgoingLink, kind: RequestKind) -> Refusal | None:
+        node, shaper, now_s = self._node, link.shaper, self._node.clock()
+        if shaper.is_socket_limited(now_s) and shaper.rate_kbps:
+            wait_s = shaper.backlog_bytes / shaper.bucket.rate - shaper.compute_token_wait_s(now_s)
+            if wait_s > MAX_ADMISSION_LAG_S and kind is not RequestKind.REPAIR:
+                values = f"{1000 * wait_s:.0f} ms queued, {1000 * MAX_ADMISSION_LAG_S:.0f} ms allowed"
+                return Refusal("capacity", f"link {node.plan.name}/{node.get_node_name(link.target)}: {values}")
+        # A request for a channel that the node receives needs no inbound bandwidth.
+        if kind is RequestKind.MOVE or (kind is RequestKind.JOIN and node.overload.is_cpu_limited(now_s)):
+            return node.overload.get_refusal(now_s)
+        return None
+
+    def _displace_repairs(self, link: OutgoingLink, load: Load, viewer_count: int) -> None:
+        """If a failure needs more than the link's spare, make room by ending its less watched repairs."""
+        total_load, start_time_s = admission.add_load(link.load, load), self._node.clock() - PARENT_TIMEOUT_S
+        if (refusal := self._check_capacity(link, total_load, RequestKind.REPAIR)) is None:
+            return
+        repairs = [
+            each
+            for each in link.downstreams.values()
+            if each.repair_time_s > start_time_s and each.viewer_count < viewer_count
+        ]
+        repairs.sort(key=lambda each: each.viewer_count)
+        for count, downstream in enumerate(repairs, 1):
+            total_load = admission.add_load(total_load, downstream.load, -1)
+            if admission.can_admit_load(link.row, total_load):
+                for each in repairs[:count]:
+                    self.refuse_downstream(each, refusal)
+                return
 
     def _check_capacity(self, link: OutgoingLink, total_load: Load, kind: RequestKind) -> Refusal | None:
         node, row, rate_kbps = self._node, link.row, total_load[0]
@@ -180,7 +214,8 @@ class DownstreamManager:
         elif kind is RequestKind.REPAIR or admission.is_within_join_limit(row, rate_kbps):
             return None
         else:
-            planned_time_s = node.epoch_time_s - REPAIR_PLANNING_DURATION_S
+            # A repair uses the failure spare, not the join limit, until a later epoch has planned its load.
+            planned_time_s = node.epoch_time_s - RECOVERY_BOUND_S
             repairs = (each for each in link.downstreams.values() if each.repair_time_s > planned_time_s)
             required_kbps, available_kbps = rate_kbps - sum(each.load[0] for each in repairs), row.join_limit_kbps
             if admission.is_within_join_limit(row, required_kbps):
@@ -240,27 +275,22 @@ class DownstreamManager:
         channel.queues.append(link.shaper.queue)
         state, buffer = frames.create_keepalive(channel), channel.buffer
         fields = downstream.subscription_id, state, buffer.keyframe_sequence, buffer.replay_limit, delay_ms
-        node.send_to_child(link, Grant(channel.index, *fields))
+        is_on_trial = channel.active is not None and node.clock() < channel.active.trial_end_s
+        node.send_to_child(link, Grant(channel.index, *fields, is_on_trial))
         downstream.grant_sequence = state.last_sequence
-        downstream.after_sequence = lower_sequence(downstream.after_sequence, state.last_sequence)
-        downstream.repair_sequence = lower_sequence(downstream.repair_sequence, state.last_sequence)
-        frames.start_replay(node, downstream, downstream.after_sequence, state.last_sequence)
+        if downstream.requested_ranges:
+            replays.serve_requests(node, downstream)
 
-    def _handle_replay_request(self, downstream: Downstream, request: RequestReplay) -> None:
-        """A request may repeat an earlier one, because this node may have given up those frames since."""
-        channel, sent_sequence, now_s = downstream.channel, downstream.after_sequence, self._node.clock()
-        if request.repair_duration_ms:
-            channel.repair_deadline_s = max(channel.repair_deadline_s, now_s + request.repair_duration_ms / 1000)
-            channel.buffer.require_frames_after(request.after_sequence)
-            downstream.replace_requests(request.after_sequence)
-        else:
-            channel.record_viewer_replay(request.after_sequence, now_s)
-            downstream.after_sequence = lower_sequence(downstream.after_sequence, request.after_sequence)
-        if downstream.phase is Phase.GRANTED and sent_sequence is not None:
-            frames.start_replay(self._node, downstream, request.after_sequence, sent_sequence)
-            if request.after_sequence >= sent_sequence:
-                request_replay_rate(self._node, downstream, channel.buffer.last_sequence - request.after_sequence)
-        self._node.mark_changed(channel)
+    def _handle_frame_request(self, downstream: Downstream, request: RequestFrames) -> None:
+        channel, now_s = downstream.channel, self._node.clock()
+        downstream.requested_ranges = [decode_range(each, now_s) for each in request.ranges]
+        if not channel.is_origin:
+            for each in request.ranges:
+                missing_frames.require_frames(channel, decode_range(each, now_s), now_s)
+        if downstream.phase is Phase.GRANTED:
+            replays.serve_requests(self._node, downstream)
+        if channel.missing_ranges:
+            self._node.mark_changed(channel)
 
     def _update_rate(self, link: OutgoingLink) -> None:
         """Above the limit the rate only falls, because the planner may release the reservation down to a report."""
@@ -275,10 +305,17 @@ class DownstreamManager:
     def _describe_loss(self) -> Refusal:
         return Refusal("unreachable", f"{self._node.plan.name} has lost its parent for the channel")
 
-    def _send_refusal(self, link: OutgoingLink, channel: int, subscription_id: int, refusal: Refusal) -> None:
+    def _send_refusal(
+        self, link: OutgoingLink, channel: int, subscription_id: int, refusal: Refusal, is_overload: bool = False
+    ) -> None:
         self._node.counters.refused_subscription_count += 1
-        self._node.send_to_child(link, Refuse(channel, subscription_id, refusal))
+        self._node.send_to_child(link, Refuse(channel, subscription_id, refusal, is_overload))
 
     def _record_event(self, event: str, downstream: Downstream) -> None:
         parent, child = self._node.plan.index, downstream.link.target
         self._node.record_subscription_event(event, downstream.channel.index, parent, child, downstream.subscription_id)
+
+
+def _set_viewer_count(downstream: Downstream, viewer_count: int) -> None:
+    downstream.channel.child_viewer_count += viewer_count - downstream.viewer_count
+    downstream.viewer_count = viewer_count

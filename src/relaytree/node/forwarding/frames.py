@@ -1,4 +1,4 @@
-"""Forwarding of frames, keepalives and replay limits from parents to children and viewers."""
+"""Forwarding of frames and keepalives from parents to children and viewers."""
 
 from collections.abc import Iterable
 
@@ -6,7 +6,7 @@ import msgspec
 
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.node.forwarding.channel_table import NO_RECEIVERS, STAGE_SIZE, ChannelTable, Receivers
-from relaytree.node.forwarding.state import Channel, Downstream, IncomingLink, NodeState, Upstream
+from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Upstream
 from relaytree.node.interface import Buffer
 from relaytree.node.links.fragments import PartialFrame
 from relaytree.node.links.wire import (
@@ -15,14 +15,11 @@ from relaytree.node.links.wire import (
     FRAME_ROUTING_HEADER,
     Keepalive,
     MessageKind,
-    ReplayLimit,
     encode_fragment,
     replace_watermark,
 )
-from relaytree.node.recovery.replay_demand import create_notice, handle_catch_up, request_replay_rate
-from relaytree.node.recovery.stale_frames import measure_lateness_s
-
-MAX_REORDERED_AGE_S = 0.5
+from relaytree.node.recovery import replays
+from relaytree.node.recovery.stale_frames import check_frame_staleness
 
 Read = tuple[IncomingLink, Buffer, int, int]  # The link received the buffer's bytes from an offset to an end.
 
@@ -115,10 +112,11 @@ def receive_live_frame(node: NodeState, upstream: Upstream, frame: Buffer, parti
     channel = upstream.channel
     _, _, watermark, flags, _, sequence = _unpack_header(frame)
     receive_watermark(upstream, watermark)
-    if channel.stale_times_us and (lateness_s := measure_lateness_s(node, channel, frame)):
+    upstream.last_sequence = sequence
+    if channel.stale_times_us and check_frame_staleness(node, channel, frame):
         frame = replace_watermark(frame, channel.index, EXCESS_WATERMARK)
         if _store_frame(node, channel, sequence, frame, flags):
-            forward_stale_frame(node, channel, sequence, frame, lateness_s)
+            withhold_frame(node, channel, sequence, frame)
         return
     if watermark > channel.watermark:
         frame = replace_watermark(frame, channel.index, channel.watermark)
@@ -128,20 +126,13 @@ def receive_live_frame(node: NodeState, upstream: Upstream, frame: Buffer, parti
 
 def receive_background_frame(node: NodeState, channel: Channel, frame: Buffer) -> None:
     """Take a low-priority frame. Its watermark is not the sender's, and does not raise this node's."""
-    _, _, watermark, flags, _, sequence = _unpack_header(frame)
-    if not _store_frame(node, channel, sequence, frame, flags):
-        return
-    # A recent frame that a move reordered is within the reservation. At low priority it could starve on a full link.
-    age_s = (channel.buffer.last_sequence - sequence) / node.plan.directory.channels[channel.index].fps
-    is_from_outage = channel.loss_time_s is not None or sequence <= channel.outage_sequence
-    live_frame = None
-    if watermark > EXCESS_WATERMARK and age_s <= MAX_REORDERED_AGE_S and not is_from_outage and channel.queues:
-        live_frame = replace_watermark(frame, channel.index, min(watermark, channel.watermark))
-    forward_background_frame(channel, sequence, frame, live_frame)
+    _, _, _, flags, _, sequence = _unpack_header(frame)
+    if _store_frame(node, channel, sequence, frame, flags):
+        withhold_frame(node, channel, sequence, frame)
 
 
 def _store_frame(node: NodeState, channel: Channel, sequence: int, frame: Buffer, flags: int) -> bool:
-    if not channel.is_steady:
+    if not channel.is_steady or sequence != channel.buffer.last_sequence + 1:
         node.mark_changed(channel)
     is_new = channel.buffer.add_frame(sequence, frame, bool(flags & KEYFRAME_FLAG))
     node.counters.duplicate_frame_count += not is_new
@@ -161,21 +152,15 @@ def forward_live_frame(channel: Channel, sequence: int, frame: Buffer, partial: 
         channel.listener.handle_frame(sequence, frame)
 
 
-def forward_background_frame(channel: Channel, sequence: int, frame: Buffer, live_frame: bytes | None = None) -> None:
-    """Forward `frame` at low priority, or `live_frame` to the children that were granted before it."""
+def withhold_frame(node: NodeState, channel: Channel, sequence: int, frame: Buffer) -> None:
+    """Give a buffered frame that must not travel live to the viewers, and to the children that request it."""
     for downstream in channel.get_granted_downstreams():
-        if live_frame is not None and sequence > downstream.grant_sequence:
-            downstream.link.shaper.queue.append(live_frame)
-        elif sequence > (downstream.after_sequence or 0):
-            downstream.queue_background_frame(sequence)
+        replays.withhold_frame(node, downstream, sequence, frame)
+    if sequence == channel.buffer.last_sequence:
+        channel.is_notice_due = True
+        node.mark_changed(channel)
     if channel.listener is not None:
         channel.listener.handle_frame(sequence, frame)
-
-
-def forward_stale_frame(node: NodeState, channel: Channel, sequence: int, frame: Buffer, lateness_s: float) -> None:
-    """Forward a frame of a burst that ends with frames that are `lateness_s` newer."""
-    handle_catch_up(node, channel, create_notice(channel.index, lateness_s))
-    forward_background_frame(channel, sequence, frame)
 
 
 def create_keepalive(channel: Channel) -> Keepalive:
@@ -207,47 +192,3 @@ def forward_keepalive(node: NodeState, channel: Channel, keepalive: Keepalive) -
     node.send_to_children(channel, keepalive)
     if channel.listener is not None:
         channel.listener.handle_keepalive(keepalive.last_sequence, keepalive.has_publisher)
-
-
-def start_replay(node: NodeState, downstream: Downstream, after_sequence: int, last_sequence: int) -> None:
-    """Queue the buffered frames above `after_sequence` through `last_sequence` for a granted child."""
-    buffer = downstream.channel.buffer
-    request_replay_rate(node, downstream, last_sequence - max(after_sequence, buffer.replay_limit - 1))
-    for sequence in buffer:
-        if after_sequence < sequence <= last_sequence:
-            downstream.queue_background_frame(sequence)
-            node.counters.replayed_frame_count += 1
-    _send_replay_limit(node, downstream)
-
-
-def forward_replay_limit(node: NodeState, channel: Channel) -> None:
-    """Tell those who may wait for frames below the buffer's `replay_limit` that they will not arrive."""
-    for downstream in channel.get_granted_downstreams():
-        _send_replay_limit(node, downstream)
-    if channel.listener is not None:
-        channel.listener.handle_replay_limit()
-
-
-def announce_expired_frames(node: NodeState, channel: Channel) -> None:
-    """Tell each child whose queued replay has lost its first frames that they will not arrive."""
-    for downstream in channel.get_granted_downstreams():
-        sequences = _get_first_queued_sequences(downstream)
-        if downstream.is_limit_withheld or (sequences and min(sequences) <= channel.buffer.expired_sequence):
-            _send_replay_limit(node, downstream)
-
-
-def _get_first_queued_sequences(downstream: Downstream) -> list[int]:
-    shaper = downstream.link.shaper
-    return shaper.get_first_sequences(downstream.background) + shaper.get_first_sequences(downstream.viewer_replay)
-
-
-def _send_replay_limit(node: NodeState, downstream: Downstream) -> None:
-    downstream.background.drop_expired_sequences()
-    downstream.viewer_replay.drop_expired_sequences()
-    # The message overtakes the frames that wait at low priority, so it must not exclude them.
-    buffer = downstream.channel.buffer
-    sequences = [sequence for sequence in _get_first_queued_sequences(downstream) if sequence > buffer.expired_sequence]
-    first_sequence = min([buffer.replay_limit, *sequences])
-    downstream.is_limit_withheld = first_sequence < buffer.replay_limit
-    if (downstream.after_sequence or 0) + 1 < first_sequence:
-        node.send_to_child(downstream.link, ReplayLimit(downstream.channel.index, first_sequence))

@@ -12,10 +12,10 @@ from relaytree.model.sizing import RATE_MARGIN, REPLAY_DURATION_S, Descriptor, c
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.forwarding import frames
 from relaytree.node.forwarding.state import Channel, NodeState
-from relaytree.node.interface import KEEPALIVE_INTERVAL_S
 from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, encode_frame
-from relaytree.node.recovery import replay_demand
+from relaytree.node.recovery import replays
 from relaytree.node.recovery.stale_frames import MAX_LIVE_LATENESS_S, MIN_SILENCE_S
+from relaytree.node.timing import KEEPALIVE_INTERVAL_S
 
 # The usual variation of a publisher's delay, and the largest after which its frames still conform to the envelope.
 PUBLISHER_JITTER_S = 0.1
@@ -50,8 +50,6 @@ class _Stream:
     frame_interval_s: float = 0.0  # A moving average.
     backdating_end_s: float = 0.0
     stale_end_s: float = 0.0  # Equals `backdating_end_s` after a long stall, until the first frame that is not stale.
-    excess_bytes: int = 0  # In the interval that ends at `excess_end_s`.
-    excess_end_s: float = 0.0
     assignment_epoch: int | None = None  # Of the latest assignment to this node, for which the counters are set.
     handover_end_s: float = math.inf  # When the last frame before a handover has reached every edge.
     has_unannounced_limit: bool = False  # The children do not know yet that the latest frames have expired.
@@ -180,7 +178,7 @@ class Origin:
             return sequence
         if stream.has_unannounced_limit:
             stream.has_unannounced_limit = False
-            frames.forward_replay_limit(self._node, channel)
+            replays.forward_replay_limit(self._node, channel)
         origin_time_us = max(0, origin_time_us - int(wait_s * 1e6))
         is_stale = wait_s > MAX_LIVE_LATENESS_S and now_s < stream.stale_end_s
         if not is_stale:  # Streams may start on this frame, so no later frame may be stale.
@@ -195,14 +193,13 @@ class Origin:
             frames.forward_live_frame(channel, sequence, frame)
         elif is_stale:
             stream.credit_bytes = max(0.0, stream.credit_bytes - size)
-            frames.forward_stale_frame(self._node, channel, sequence, frame, wait_s)
+            frames.withhold_frame(self._node, channel, sequence, frame)
         else:
             self._node.counters.excess_frame_count += 1
             # The excess ends only when a keyframe would conform. Otherwise the next keyframes would be demoted too.
             burst_bytes = self._node.plan.get_envelope(index).burst_bytes
             stream.required_tokens = min(burst_bytes, stream.committed_bucket.rate * MAX_RECOVERY_S)
-            self._announce_excess(stream, size, now_s)
-            frames.forward_background_frame(channel, sequence, frame)
+            frames.withhold_frame(self._node, channel, sequence, frame)
         return sequence
 
     def send_due_keepalives(self, now_s: float) -> None:
@@ -221,16 +218,6 @@ class Origin:
             channel.keepalive_watermark = channel.watermark
             stream.keepalive_time_s = now_s + KEEPALIVE_INTERVAL_S
             frames.forward_keepalive(self._node, channel, frames.create_keepalive(channel))
-
-    def _announce_excess(self, stream: _Stream, size: int, now_s: float) -> None:
-        """Make every link of the tree ask for rate, because a link without spare would never send an excess frame."""
-        if now_s >= stream.excess_end_s:
-            stream.excess_bytes, stream.excess_end_s = 0, now_s + replay_demand.REQUEST_INTERVAL_S
-        stream.excess_bytes += size
-        # The burst before the excess has emptied the buckets of the links, and they must refill first.
-        size_bytes = 2 * stream.excess_bytes + stream.committed_bucket.capacity
-        notice = replay_demand.create_notice(stream.channel.index, size_bytes / stream.committed_bucket.rate)
-        replay_demand.handle_catch_up(self._node, stream.channel, notice)
 
     def _advance_watermark(self, channel: Channel) -> bool:
         """Return whether the watermark, which bounds the sequence numbers, stays below those of a later process.

@@ -3,8 +3,10 @@
 from typing import NamedTuple
 
 from relaytree.model.node_plan import NO_NODE
+from relaytree.model.refusal import Refusal
 from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Phase
 from relaytree.node.links.wire import RequestKind
+from relaytree.node.timing import MAX_ADMISSION_LAG_S
 
 
 class Demand(NamedTuple):
@@ -27,14 +29,23 @@ def compute_demand(channel: Channel) -> Demand:
         or RequestKind.REPAIR in kinds
     )
     is_first_hop = has_receiver or channel.watcher is not None
-    hop_count = 0 if is_first_hop else 1 + min(downstream.hop_count for downstream in waiting)
-    return Demand(RequestKind.REPAIR if has_receiver else max(kinds), hop_count, requires_backup)
+    hop_count = 0 if is_first_hop else 1 + min((downstream.hop_count for downstream in waiting), default=0)
+    return Demand(
+        RequestKind.REPAIR if has_receiver else max(kinds, default=RequestKind.MOVE), hop_count, requires_backup
+    )
+
+
+def is_new_load(channel: Channel) -> bool:
+    """Return False if a request for `channel` only replaces a path that a failure has interrupted."""
+    return channel.loss_time_s is None or channel.overload is not None
 
 
 def get_usable_link(node: NodeState, channel: Channel, parent: int) -> IncomingLink | None:
     """Return the link from `parent` if a new request for `channel` may use it."""
     link = node.incoming_links.get(parent)
     if link is None or not link.row.limit_kbps or parent in channel.tried_parents or channel.index in link.upstreams:
+        return None
+    if link.lag.is_lagging(node.clock()) and is_new_load(channel):
         return None
     if not link.is_reachable:
         if not link.is_required:
@@ -54,10 +65,31 @@ def select_parent(node: NodeState, channel: Channel, demand: Demand) -> Incoming
         parents = [backup, primary]
     else:
         parents = [primary, backup]
+    if demand.requires_backup and demand.kind is RequestKind.REPAIR:
+        parents += _find_fallback_parents(node, channel)
+    avoided_link, now_s = None, node.clock()
     for parent in parents:
         if not _depends_on_node(channel, parent) and (link := get_usable_link(node, channel, parent)) is not None:
-            return link
+            if not link.is_avoided(now_s):
+                return link
+            avoided_link = avoided_link or link
+    return avoided_link if demand.requires_backup else None
+
+
+def describe_lagging_parent(node: NodeState, channel: Channel, now_s: float) -> Refusal | None:
+    for parent in channel.parents:
+        if (link := node.incoming_links.get(parent)) is not None and link.lag.is_lagging(now_s):
+            values = f"{1000 * link.lag.get_lag_s(now_s):.0f} ms queued, {1000 * MAX_ADMISSION_LAG_S:.0f} ms allowed"
+            return Refusal("capacity", f"link {node.get_node_name(parent)}/{node.plan.name}: {values}")
     return None
+
+
+def has_unimpaired_alternative(node: NodeState, channel: Channel, parent: int, now_s: float) -> bool:
+    """Return whether the node, or else each of its children, can ask another parent over a link that is not slow."""
+    if not compute_demand(channel).requires_backup:
+        return True
+    links = (get_usable_link(node, channel, other) for other in channel.parents if other != parent)
+    return any(link is not None and not (link.is_avoided(now_s) or link.lag.is_lagging(now_s)) for link in links)
 
 
 def is_replacing_failed_relay(node: NodeState, channel: Channel, parent: int) -> bool:
@@ -84,6 +116,24 @@ def has_alternative(node: NodeState, channel: Channel, parent: int, demand: Dema
         for other in (primary, backup)
         if other != parent
     )
+
+
+def _find_fallback_parents(node: NodeState, channel: Channel) -> list[int]:
+    """Return the sources of the other links with failure spare, which stand in for a standby that has failed."""
+    plan, links = node.plan, node.incoming_links
+    if all(links[parent].is_reachable for parent in channel.parents if parent in links):
+        return []
+    nodes, origin = plan.directory.nodes, plan.directory.channels[channel.index].origin
+    sites = [nodes[each].site for each in (plan.index, *reversed(plan.get_sources(channel.index))) if each != NO_NODE]
+    sources = [
+        source
+        for source, link in links.items()
+        if link.row.join_limit_kbps < link.row.limit_kbps
+        and source not in channel.parents
+        and nodes[source].site in sites
+        and (nodes[source].role == "edge" or source == origin)
+    ]
+    return sorted(sources, key=lambda source: sites.index(nodes[source].site))
 
 
 def _has_failed_primary_path(channel: Channel) -> bool:

@@ -2,6 +2,7 @@
 
 import math
 import random
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import Enum, auto
@@ -9,22 +10,39 @@ from typing import Protocol
 
 from relaytree.model.admission import NO_LOAD, compute_typical_delay_ms
 from relaytree.model.node_plan import NO_NODE, Link, NodePlan
+from relaytree.model.rate_requests import BACKLOG_STATE_SIZE, RateRequest
 from relaytree.model.refusal import Refusal
-from relaytree.model.sizing import REPLAY_DURATION_S, Load
+from relaytree.model.sizing import Load
 from relaytree.node.forwarding.channel_table import ChannelTable
 from relaytree.node.interface import Buffer, ChannelListener, NodeCounters
 from relaytree.node.links.fragments import FragmentAssembler
 from relaytree.node.links.heartbeats import HeartbeatTimer
+from relaytree.node.links.lag import LagMonitor, TransitBaseline
 from relaytree.node.links.parser import MessageParser
-from relaytree.node.links.shaper import BackgroundQueue, Clock, Connection, Shaper
-from relaytree.node.links.wire import ChildMessage, ParentMessage, PathState, Prepare, RequestKind, encode_message
+from relaytree.node.links.shaper import Clock, Connection, Shaper
+from relaytree.node.links.wire import (
+    MAX_VIEWER_COUNT,
+    ChildMessage,
+    Heartbeat,
+    ParentMessage,
+    PathState,
+    Prepare,
+    RequestKind,
+    encode_message,
+)
+from relaytree.node.recovery.overload import OverloadState
+from relaytree.node.recovery.ranges import FrameRange
 from relaytree.node.recovery.replay_buffer import ReplayBuffer
+from relaytree.node.recovery.replay_queue import QueuedFrame
+from relaytree.node.timing import CHILD_TIMEOUT_S, HEARTBEAT_INTERVAL_S
 
-MIN_REPLAY_REPEAT_INTERVAL_S = 0.3
+NO_RATE_REQUEST: RateRequest = (0, 0, 0)
+ROUND_TRIP_SAMPLE_COUNT = 3
 
 
-def lower_sequence(current_sequence: int | None, sequence: int) -> int:
-    return sequence if current_sequence is None else min(current_sequence, sequence)
+def has_count_changed(old_count: int, new_count: int) -> bool:
+    """Return whether two viewer counts differ by over a quarter. They only rank channels, so less does not matter."""
+    return 4 * abs(new_count - old_count) > old_count
 
 
 class Environment(Protocol):
@@ -62,7 +80,14 @@ class IncomingLink:
     receive_time_s: float = 0.0  # Silence counts from here.
     ping_time_s: float = 0.0
     min_round_trip_ms: float = math.inf
-    delay_samples_ms: list[float] = field(default_factory=list)
+    round_trips_ms: deque[float] = field(default_factory=lambda: deque(maxlen=ROUND_TRIP_SAMPLE_COUNT))
+    heartbeat_time_s: float = math.inf  # Of the latest one since the link was last idle or silent.
+    baseline: TransitBaseline = field(default_factory=TransitBaseline)
+    lag: LagMonitor = field(default_factory=LagMonitor)
+    is_source_slow: bool = False
+    source_lag_time_s: float = -math.inf  # Of the latest heartbeat with `has_inbound_lag`.
+    avoidance_end_s: float = -math.inf  # Until this time, the link is the last resort of a request.
+    slow_time_s: float = -math.inf  # When the node last avoided it for its lag or for its source's stalls.
     upstreams: dict[int, "Upstream"] = field(default_factory=dict)  # By channel.
     received_size: int = 0  # Bytes since the handshake.
     outbox: bytearray = field(default_factory=bytearray)
@@ -78,11 +103,15 @@ class IncomingLink:
         """The time from a request to the first byte of its answer; a handshake adds two round trips."""
         return compute_typical_delay_ms(self.row) / 1000 * (6 if self.connection is None else 2)
 
+    def is_avoided(self, now_s: float) -> bool:
+        return now_s < self.avoidance_end_s
+
     def reset_connection(self) -> None:
         self.connection, self.is_silent, self.min_round_trip_ms = None, False, math.inf
         self.is_probed, self.received_size = False, 0
-        self.outbox, self.delay_samples_ms = bytearray(), []
-        self.parser = MessageParser()
+        self.outbox, self.parser, self.baseline = bytearray(), MessageParser(), TransitBaseline()
+        self.heartbeat_time_s, self.is_source_slow = math.inf, False
+        self.round_trips_ms.clear()
 
 
 @dataclass(slots=True, eq=False)
@@ -98,17 +127,20 @@ class OutgoingLink:
     has_been_connected: bool = False
     # The planner may have lowered the reservation on the target's word, while the bucket filled at the old rate.
     is_balance_uncertain: bool = False
-    full_bucket_time_s: float = -math.inf
-    short_backlog_time_s: float = 0.0
-    demoted_bytes: int = 0  # Of backlogs since the bucket was last nearly full.
-    drain_request_time_s: float = 0.0  # The earliest time of the next request for rate to drain a backlog.
-    replay_demands: list[tuple[float, float]] = field(default_factory=list)  # End time and rate in kbit/s.
-    is_rate_requested: bool = False  # Reports ask for the rate of `replay_demands`.
+    heartbeat_time_s: float = 0.0  # The first write after this time includes a heartbeat.
+    replaying_downstreams: dict["Downstream", None] = field(default_factory=dict)
+    backlog_state: list[float] = field(default_factory=lambda: [0.0] * BACKLOG_STATE_SIZE)
+    late_check_count: int = 0  # Consecutive checks with a backlog above the planned queue delay.
+    rate_request: RateRequest = NO_RATE_REQUEST
     parser: MessageParser = field(default_factory=MessageParser)
 
     def reset_connection(self) -> None:
         self.shaper.set_connection(None)
         self.deferred_prepares, self.parser = {}, MessageParser()
+        self.withdraw_rate_request()
+
+    def withdraw_rate_request(self) -> None:
+        self.backlog_state, self.rate_request = [0.0] * BACKLOG_STATE_SIZE, NO_RATE_REQUEST
 
 
 @dataclass(slots=True, eq=False)
@@ -123,25 +155,29 @@ class Upstream:
     deadline_s: float  # For the answer to a request; for the end of the overlap once it is the previous upstream.
     probe_time_s: float = math.inf  # Of the next `CycleProbe`, while the request is pending.
     has_alternative: bool = True  # As last told to the parent.
-    after_sequence: int | None = None  # The parent sends every frame above this one.
-    repair_sequence: int | None = None  # It sends the frames above this one before any replay for viewers.
+    viewer_count: int = 0  # As last told to the parent.
+    requested_ranges: list[FrameRange] = field(default_factory=list)  # As last told to the parent.
+    grant_time_s: float = math.inf
     grant_sequence: int = 0  # The parent sends the frames above this one as live frames.
     overlap_sequence: int = 0  # The first frame that the previous parent had not sent at the grant.
-    requires_replay: bool = True  # False while the previous parent is expected to send the frames before the grant.
+    trial_end_s: float = -math.inf  # Until this time no stream may depend on it, because its path may be overloaded.
+    is_leaving: bool = False  # It counts as failed while the node asks its other parent, but still delivers frames.
+    last_sequence: int = 0  # Not updated by the hot path.
     watermark: int = 0  # Not updated by the hot path, which raises the channel's watermark directly.
     delay_ms: float = 0.0
     notified_state: PathState = PathState.HEALTHY
 
     @property
     def path_state(self) -> PathState:
-        return PathState.FAILED if self.link.is_silent else self.notified_state
+        return PathState.FAILED if self.link.is_silent or self.is_leaving else self.notified_state
 
     @property
     def is_healthy(self) -> bool:
         return self.path_state is PathState.HEALTHY
 
-    def has_requested_frames_after(self, sequence: int) -> bool:
-        return self.after_sequence is not None and self.after_sequence <= sequence
+    @property
+    def is_repair(self) -> bool:
+        return self.kind is RequestKind.REPAIR
 
 
 @dataclass(slots=True, eq=False)
@@ -155,35 +191,18 @@ class Downstream:
     phase: Phase
     hop_count: int
     load: Load
-    background: BackgroundQueue  # The frames above `repair_sequence`, until they are overdue.
-    viewer_replay: BackgroundQueue  # The older frames, which never have repair priority.
+    viewer_count: int = 0  # At the child and below it.
     has_alternative: bool = True
     is_backup: bool = False
     grant_sequence: int = 0  # The child expects the frames above this one as live frames.
     watermark: int = 0
-    after_sequence: int | None = None
-    repair_sequence: int | None = None
     notified_delay_ms: float = 0.0
-    is_limit_withheld: bool = False  # The last `ReplayLimit` was lowered to a frame that was still queued.
     repair_time_s: float = -math.inf  # When it was admitted, if it is a repair.
-
-    def replace_requests(self, repair_sequence: int) -> None:
-        """Give the queued frames above `repair_sequence` repair priority, and drop the others."""
-        self.after_sequence = self.repair_sequence = repair_sequence
-        for queue in (self.background, self.viewer_replay):
-            sequences = {*queue.sequences, *self.link.shaper.get_first_sequences(queue)}
-            required_sequences = [sequence for sequence in sequences if sequence > repair_sequence]
-            if queue is self.viewer_replay or len(required_sequences) < len(sequences):
-                self.link.shaper.remove_background_queue(queue)
-                queue.sequences = []
-                for sequence in required_sequences:
-                    self.queue_background_frame(sequence)
-
-    def queue_background_frame(self, sequence: int) -> None:
-        if sequence > (self.repair_sequence or 0):
-            self.link.shaper.add_background_frame(self.background, sequence, self.channel.repair_deadline_s)
-        else:
-            self.link.shaper.add_background_frame(self.viewer_replay, sequence, 0.0)
+    requested_ranges: list[FrameRange] = field(default_factory=list)
+    withheld_sequences: set[int] = field(default_factory=set)  # Frames after the grant that were not sent live.
+    # Of the requested frames, by sequence number: those that are queued or sent, and those that the node lacks too.
+    queued_frames: dict[int, QueuedFrame] = field(default_factory=dict)
+    awaited_frames: dict[int, FrameRange] = field(default_factory=dict)
 
 
 @dataclass(slots=True, eq=False)
@@ -198,6 +217,7 @@ class Channel:
     listener: ChannelListener | None = None  # `watcher`, from its first `handle_grant` on.
     watcher: ChannelListener | None = None
     viewer_count: int = 0
+    child_viewer_count: int = 0  # The sum over `downstreams`.
     has_publisher: bool = False
     ended_sequence: int = 0
     keepalive_watermark: int = 0  # The origin's watermark in the latest keepalive.
@@ -211,23 +231,20 @@ class Channel:
     path_state: PathState = PathState.HEALTHY  # As last told to the children.
     notified_delay_ms: float | None = 0.0
     loss_time_s: float | None = None  # Set while a channel that the node received has no healthy upstream.
-    repair_deadline_s: float = 0.0  # Until this time, its low-priority frames count as a repair.
-    viewer_replay_deadline_s: float = 0.0  # Until this time, a viewer here or below waits for older frames.
-    # Those viewers wait for the frames above this one. `buffer` awaits only the frames that running streams lack.
-    viewer_replay_sequence: int = 0
-    is_replay_repeat_due: bool = False
-    outage_sequence: int = 0  # The last frame of the latest outage.
+    missing_ranges: list[FrameRange] = field(default_factory=list)  # What viewers here or below wait for.
+    is_notice_due: bool = False  # The children do not know of the newest frame, because it was not sent live.
     stale_times_us: range = range(0)  # The origin times of the frames that count as stale until `stale_end_s`.
     stale_end_s: float = 0.0
-    catch_up_time_s: float = 0.0  # Until this time, only a much longer `CatchUp` is passed on.
-    catch_up_duration_ms: int = 0
     request_kind: RequestKind = RequestKind.MOVE  # That of the requests which filled `tried_parents`.
     tried_parents: set[int] = field(default_factory=set)
     retry_time_s: float = 0.0
     retry_count: int = 0
     move_parent: int = NO_NODE  # The parent and the time of the latest attempt to move.
     move_time_s: float = 0.0
-    move_end_s: float = 0.0  # Until this time, missing frames may be those of the latest move.
+    leave_time_s: float = -math.inf  # When it last began to leave a slow parent.
+    overload: Refusal | None = None  # An overload, here or upstream, has ended or refused it since it was last healthy.
+    is_shed: bool = False  # An overload has ended it, so its viewers and children do not wait for a repair by an epoch.
+    is_held: bool = False  # The node's own overload keeps it from asking any parent.
     refusal: Refusal | None = None  # Why the last request failed.
     is_blocked: bool = False  # Every parent was tried since the channel was last healthy.
     is_detoured: bool = False
@@ -257,28 +274,15 @@ class Channel:
         return self.active is None or self.previous is not None or has_request
 
     @property
+    def total_viewer_count(self) -> int:
+        return min(self.viewer_count + self.child_viewer_count, MAX_VIEWER_COUNT)
+
+    @property
     def delay_ms(self) -> float:
         return 0.0 if self.active is None else self.active.delay_ms
 
     def leave_hot_path(self) -> None:
         self.buffer.table.steady_sources[self.buffer.slot] = NO_NODE
-
-    def record_viewer_replay(self, after_sequence: int, now_s: float) -> None:
-        """Require the frames above `after_sequence`, even those that an ancestor gave up after an outage."""
-        if now_s >= self.viewer_replay_deadline_s or after_sequence < self.viewer_replay_sequence:
-            self.viewer_replay_sequence = after_sequence
-        if now_s + REPLAY_DURATION_S >= self.viewer_replay_deadline_s + MIN_REPLAY_REPEAT_INTERVAL_S:
-            self.viewer_replay_deadline_s, self.is_replay_repeat_due = now_s + REPLAY_DURATION_S, True
-
-    def advance_viewer_replay(self, now_s: float) -> int | None:
-        """Return the sequence number before the first frame that a viewer's replay lacks, or None if none is recent."""
-        if now_s >= self.viewer_replay_deadline_s:
-            return None
-        sequence = max(self.viewer_replay_sequence, self.buffer.replay_limit - 1)
-        while sequence + 1 in self.buffer:
-            sequence += 1
-        self.viewer_replay_sequence = sequence
-        return sequence
 
     def get_upstreams(self) -> list[Upstream]:
         return [upstream for upstream in (self.active, self.previous, self.candidate) if upstream is not None]
@@ -295,6 +299,7 @@ class NodeState:
         self.epoch_time_s = -math.inf  # When the latest epoch was adopted.
         self.counters = NodeCounters()
         self.is_draining = False
+        self.overload = OverloadState(name)
         self.report_callback: Callable[[], None] = lambda: None
         self.channels: dict[int, Channel] = {}
         self.channel_table = ChannelTable()
@@ -305,7 +310,6 @@ class NodeState:
         self.channel_deadlines_s: dict[Channel, float] = {}
         self.pending_outboxes: dict[IncomingLink, None] = {}
         self.off_primary_channels: dict[Channel, None] = {}  # Not healthy, or not on the primary parent.
-        self.slow_links: dict[IncomingLink, float] = {}  # The measured delay in ms, where it exceeds the plan's.
         self.active_outgoing_links: dict[OutgoingLink, None] = {}  # Those with subscriptions or queued messages.
 
     def get_node_name(self, node: int) -> str:
@@ -324,6 +328,29 @@ class NodeState:
         """Have the next `process_events` bring the channel's subscriptions in line with its state."""
         self.changed_channels[channel] = None
         channel.leave_hot_path()
+
+    def note_viewer_count(self, channel: Channel) -> None:
+        """Have the parent told of the channel's `total_viewer_count` if that has changed enough."""
+        if any(has_count_changed(each.viewer_count, channel.total_viewer_count) for each in channel.get_upstreams()):
+            self.mark_changed(channel)
+
+    def avoid_link(self, link: IncomingLink, duration_s: float, is_slow: bool = True) -> None:
+        """The duration varies, so that the children of one relay do not return together."""
+        now_s = self.clock()
+        if is_slow:
+            link.slow_time_s = now_s
+            self.report_callback()
+        if link.avoidance_end_s < now_s + duration_s:
+            link.avoidance_end_s = now_s + duration_s * self.generator.uniform(1.0, 1.5)
+
+    def create_heartbeat(self, link: OutgoingLink, ping_time_ms: int | None = None) -> bytes:
+        now_s = self.clock()
+        link.heartbeat_time_s = now_s + HEARTBEAT_INTERVAL_S - now_s % HEARTBEAT_INTERVAL_S
+        wait_ms = int(1000 * min(link.shaper.compute_token_wait_s(now_s), CHILD_TIMEOUT_S))
+        # Every path to a channel starts at its origin, so leaving a slow origin gains nothing.
+        is_slow = self.overload.is_slow(now_s) and self.plan.directory.nodes[self.plan.index].role == "edge"
+        fields = link.heartbeats.is_sparse, int(1000 * now_s), wait_ms, is_slow, self.overload.inbound_lag_s > 0
+        return encode_message(Heartbeat(*fields, ping_time_ms))
 
     def send_to_parent(self, link: IncomingLink, message: ChildMessage) -> None:
         link.outbox += encode_message(message)

@@ -7,17 +7,21 @@ which failures, epochs and answers arrive does not matter.
 import math
 
 from relaytree.model.node_plan import NO_NODE
+from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
+from relaytree.node import timing
 from relaytree.node.forwarding import frames
 from relaytree.node.forwarding.parent_selection import (
     Demand,
     compute_demand,
+    describe_lagging_parent,
     get_usable_link,
     has_alternative,
+    is_new_load,
     is_replacing_failed_relay,
     select_parent,
 )
-from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Phase, Upstream, lower_sequence
+from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Phase, Upstream, has_count_changed
 from relaytree.node.links.wire import (
     CycleProbe,
     Grant,
@@ -31,28 +35,17 @@ from relaytree.node.links.wire import (
     Refuse,
     ReplayLimit,
     RequestKind,
-    SetAlternative,
     Subscribe,
     Unsubscribe,
+    UpdateDemand,
 )
-from relaytree.node.recovery import missing_frames
+from relaytree.node.recovery import missing_frames, replays
+from relaytree.node.recovery.ranges import OPEN_END, FrameRange
 
-SUBSCRIBE_TIMEOUT_S = 1.0
-PREPARE_TIMEOUT_S = 3.0
-CYCLE_PROBE_INTERVAL_S = 0.15
 # Ends a request or a probe that circulates among nodes whose epochs disagree.
 MAX_HOP_COUNT = 64
-# How long a node keeps its previous parent. A working path is not later than the delay bound; a suspected one may be.
-MOVE_OVERLAP_TIMEOUT_S = 0.5
-REPAIR_OVERLAP_TIMEOUT_S = 1.5
-# A repair that is still pending this long after the loss yields to a new primary parent, whose path is shorter.
-BACKUP_REPAIR_TIMEOUT_S = 0.4
-MIN_RETRY_DELAY_S = 0.1
-MAX_BLOCKED_RETRY_DELAY_S = 0.4
-MAX_MOVE_RETRY_DELAY_S = 10.0
-MIN_MOVE_INTERVAL_S = 0.2
-# From a grant by another parent to the first attempt to return to the primary one.
-RETURN_DELAY_S = 0.5
+# Channels return to a link that was slow in steps of this share of its load, or one by one.
+RETURN_STEP_SHARE = 0.2
 
 ChannelMessage = Ready | Keepalive | Grant | Refuse | PathNotice | ReplayLimit
 
@@ -79,12 +72,13 @@ class UpstreamManager:
         elif isinstance(message, PathNotice):
             upstream.notified_state, upstream.delay_ms = message.state, message.delay_ms
             upstream.watermark = max(upstream.watermark, message.watermark)
+            channel.is_notice_due |= message.last_sequence > channel.buffer.last_sequence
             channel.buffer.note_sequence(message.last_sequence)
             channel.buffer.note_keyframe(message.keyframe_sequence)
             self._node.mark_changed(channel)
         elif upstream is channel.active:
             channel.buffer.abandon_frames_before(message.first_sequence)
-            frames.forward_replay_limit(self._node, channel)
+            replays.forward_replay_limit(self._node, channel)
             self._node.mark_changed(channel)
 
     def handle_cycle_probe(self, channel: Channel, probe: CycleProbe) -> None:
@@ -125,10 +119,17 @@ class UpstreamManager:
         self.close_upstream(upstream, is_known_to_parent)
         self._node.mark_changed(channel)
 
+    def shed_channel(self, channel: Channel, refusal: Refusal) -> None:
+        for upstream in reversed(channel.get_upstreams()):
+            self.close_upstream(upstream)
+        channel.overload, channel.is_shed = refusal, True
+        self._node.mark_changed(channel)
+
     def set_parents(self, channel: Channel, parents: tuple[int, int]) -> None:
         """Adopt the route of an epoch."""
         candidate, loss_time_s = channel.candidate, channel.loss_time_s
-        is_overdue = loss_time_s is not None and self._node.clock() >= loss_time_s + BACKUP_REPAIR_TIMEOUT_S
+        # A repair that is still pending yields to a new primary parent, whose path is shorter.
+        is_overdue = loss_time_s is not None and self._node.clock() >= loss_time_s + timing.MAX_RETRY_DELAY_S
         if is_overdue and candidate is not None and parents[0] not in (channel.parents[0], candidate.link.source):
             self.close_upstream(candidate)
         channel.parents = parents
@@ -139,21 +140,20 @@ class UpstreamManager:
         channel.tried_parents.clear()
         channel.retry_time_s, channel.retry_count = 0.0, 0
         if channel.is_healthy and channel.move_parent == channel.parents[0]:  # Epochs may be a few ms apart.
-            channel.retry_time_s = channel.move_time_s + MIN_MOVE_INTERVAL_S
+            channel.retry_time_s = channel.move_time_s + 2 * timing.MIN_RETRY_DELAY_S
         self._node.mark_changed(channel)
 
     def update_upstreams(self, channel: Channel, now_s: float) -> PathState:
         """Open and close subscriptions for a channel that has viewers or children; return the state of its path."""
+        missing_frames.update_ranges(channel, now_s)
         self._close_obsolete_upstreams(channel, now_s)
         if channel.is_healthy:
             self._record_recovery(channel)
-            missing_frames.skip_overdue_holes(self._node, channel)
             self._advance_move(channel, now_s)
-            self._update_alternatives(channel, compute_demand(channel))
+            self._update_demand(channel, compute_demand(channel))
             state = PathState.HEALTHY
         else:
             state = self._advance_acquisition(channel, now_s)
-        missing_frames.abandon_expired_repair(channel, now_s)
         missing_frames.request_frames(self._node, channel, now_s)
         return state
 
@@ -163,14 +163,17 @@ class UpstreamManager:
         ]
         if channel.candidate is not None and not channel.is_healthy:
             deadlines_s.append(channel.candidate.probe_time_s)
-        if now_s < channel.repair_deadline_s and not channel.buffer.is_complete_through(channel.buffer.last_sequence):
-            deadlines_s.append(now_s + missing_frames.HOLE_CHECK_INTERVAL_S)
+        if channel.missing_ranges:
+            deadlines_s.append(now_s + timing.CHECK_INTERVAL_S)
         if channel.retry_time_s > now_s:
             deadlines_s.append(channel.retry_time_s)
         return min(deadlines_s, default=math.inf)
 
     def _handle_answer(self, upstream: Upstream, answer: Ready | Grant | Refuse) -> None:
         if isinstance(answer, Refuse):
+            if answer.is_overload:
+                upstream.channel.overload = answer.refusal
+                upstream.channel.is_shed |= upstream.phase is Phase.GRANTED
             self.fail_upstream(upstream, answer.refusal, is_known_to_parent=True)
         elif upstream.phase is not (Phase.PREPARING if isinstance(answer, Ready) else Phase.PENDING):
             raise LinkProtocolError(f"{type(answer).__name__} for channel {answer.channel} in {upstream.phase}")
@@ -182,31 +185,27 @@ class UpstreamManager:
     def _handle_grant(self, upstream: Upstream, grant: Grant) -> None:
         node, channel, now_s = self._node, upstream.channel, self._node.clock()
         live_sequence = upstream.grant_sequence = grant.state.last_sequence
-        upstream.phase, upstream.delay_ms = Phase.GRANTED, grant.delay_ms
-        upstream.after_sequence = lower_sequence(upstream.after_sequence, live_sequence)
-        upstream.repair_sequence = lower_sequence(upstream.repair_sequence, live_sequence)
+        upstream.phase, upstream.delay_ms, upstream.grant_time_s = Phase.GRANTED, grant.delay_ms, now_s
+        upstream.last_sequence = live_sequence
+        if grant.is_on_trial or self._requires_trial(upstream.link, upstream.kind, now_s):
+            upstream.trial_end_s = now_s + timing.TRIAL_DURATION_S
         channel.active, channel.previous, channel.candidate = upstream, channel.active, None
-        if channel.previous is not None:
-            is_move = upstream.kind is RequestKind.MOVE
-            channel.previous.deadline_s = now_s + (MOVE_OVERLAP_TIMEOUT_S if is_move else REPAIR_OVERLAP_TIMEOUT_S)
-            if is_move and now_s >= channel.repair_deadline_s:
-                missing_frames.skip_old_holes(node, channel)
-            received_sequence = max(channel.buffer, default=channel.previous.grant_sequence)
-            upstream.overlap_sequence = received_sequence + 1
-            is_complete = channel.buffer.is_complete_through(received_sequence)
-            channel.move_end_s = now_s + 2 * MOVE_OVERLAP_TIMEOUT_S
-            upstream.requires_replay = not (is_move and is_complete)
+        if (previous := channel.previous) is not None:
+            overlap_s = timing.GAP_TIMEOUT_S if upstream.is_repair else timing.OVERLAP_DURATION_S
+            previous.deadline_s = max(now_s + overlap_s, upstream.trial_end_s)
+            upstream.overlap_sequence = max(channel.buffer, default=previous.grant_sequence) + 1
         if channel.previous is not None and channel.previous.is_healthy:
             frames.receive_keepalive(node, upstream, grant.state)  # It may have overtaken its copy on the old path.
         else:
             frames.receive_channel_state(upstream, grant.state)
         channel.buffer.note_keyframe(grant.keyframe_sequence)
-        if not channel.buffer.is_complete_through(grant.replay_limit - 1):
+        if channel.listener is None and not channel.queues:  # No stream lacks the frames before the grant.
+            channel.buffer.take_new_holes()
+        if previous is None or not previous.is_healthy:
             channel.buffer.abandon_frames_before(grant.replay_limit)
-            frames.forward_replay_limit(node, channel)
-        channel.buffer.require_frames_after(live_sequence)
+            replays.forward_replay_limit(node, channel)
         channel.tried_parents.clear()
-        channel.retry_time_s, channel.retry_count = now_s + RETURN_DELAY_S, 0
+        channel.retry_time_s, channel.retry_count = now_s + timing.OVERLAP_DURATION_S, 0
         if upstream.link.source == channel.parents[0]:
             channel.retry_time_s = 0.0
         node.counters.repair_count += upstream.kind is RequestKind.REPAIR
@@ -214,6 +213,17 @@ class UpstreamManager:
         if channel.watcher is not None and (channel.listener is None or channel.loss_time_s is not None):
             channel.listener = channel.watcher
             channel.listener.handle_grant(live_sequence)
+
+    def _requires_trial(self, link: IncomingLink, kind: RequestKind, now_s: float) -> bool:
+        if kind is RequestKind.MOVE:  # An idle link does not show whether it is still slow.
+            return now_s < link.slow_time_s + timing.SLOW_LINK_RETENTION_S
+        is_nearly_full = now_s < link.lag.lag_time_s + timing.RECOVERY_BOUND_S
+        return kind is RequestKind.JOIN and (is_nearly_full or self._node.overload.is_admitting_on_trial(now_s))
+
+    def _has_failed_trial(self, active: Upstream, previous: Upstream, now_s: float) -> bool:
+        fps = self._node.plan.directory.channels[active.channel.index].fps
+        is_behind = previous.last_sequence - active.last_sequence > 1 + fps * timing.MAX_LAG_S
+        return is_behind or active.link.lag.is_lagging(now_s)
 
     def _close_obsolete_upstreams(self, channel: Channel, now_s: float) -> None:
         active, previous, candidate = channel.active, channel.previous, channel.candidate
@@ -227,8 +237,12 @@ class UpstreamManager:
             return
         if previous.is_healthy and not active.is_healthy:
             self.close_upstream(active)
+        elif previous.is_healthy and now_s < active.trial_end_s:
+            if self._has_failed_trial(active, previous, now_s):
+                self._node.avoid_link(active.link, timing.AVOIDANCE_DURATION_S)
+                self.close_upstream(active)
         elif (
-            channel.buffer.is_complete_through(active.grant_sequence)
+            not missing_frames.is_frame_missing(channel, active.grant_sequence)
             or (previous.is_healthy and channel.buffer.has_frames(active.overlap_sequence, active.grant_sequence))
             or now_s >= previous.deadline_s
             or not active.is_healthy
@@ -244,12 +258,11 @@ class UpstreamManager:
 
     def _record_recovery(self, channel: Channel) -> None:
         assert channel.active is not None
-        if channel.loss_time_s is not None:
-            channel.outage_sequence = channel.buffer.last_sequence
-            channel.buffer.require_frames_after(channel.buffer.last_sequence)
+        if channel.loss_time_s is not None and channel.candidate is not None:
+            channel.candidate.probe_time_s = self._node.clock() + timing.CYCLE_PROBE_INTERVAL_S
         channel.last_parent = channel.active.link.source
-        channel.loss_time_s = channel.refusal = channel.notified_refusal = None
-        channel.is_blocked = False
+        channel.loss_time_s = channel.refusal = channel.notified_refusal = channel.overload = None
+        channel.is_blocked = channel.is_shed = channel.is_held = False
 
     def _advance_move(self, channel: Channel, now_s: float) -> None:
         node, candidate = self._node, channel.candidate
@@ -265,12 +278,13 @@ class UpstreamManager:
             self.close_upstream(candidate)
         if channel.tried_parents:
             channel.tried_parents.clear()
-            self._schedule_retry(channel, now_s, MAX_MOVE_RETRY_DELAY_S)
+            self._schedule_retry(channel, now_s, timing.AVOIDANCE_DURATION_S)
         if channel.active.link.source == primary or channel.previous is not None or now_s < channel.retry_time_s:
             return
-        if channel.active.link.source == channel.parents[1] and self._is_awaiting_replay(channel.active, now_s):
-            channel.retry_time_s = now_s + MIN_RETRY_DELAY_S  # The backup link has the rate for the replay.
-        elif (link := get_usable_link(node, channel, primary)) is not None:
+        link = get_usable_link(node, channel, primary)
+        if (delay_s := self._compute_move_delay_s(channel.active, now_s)) > 0:
+            channel.retry_time_s = now_s + delay_s
+        elif link is not None:
             channel.move_parent, channel.move_time_s = primary, now_s
             self._open_upstream(channel, link, Demand(RequestKind.MOVE, 0, False), now_s)
 
@@ -284,22 +298,30 @@ class UpstreamManager:
             candidate.kind is RequestKind.REPAIR
             and candidate.link.source == channel.parents[1]
             and (not channel.downstreams or now_s < candidate.probe_time_s)
-            and now_s < channel.repair_deadline_s
-            and not channel.buffer.is_complete_through(channel.outage_sequence)
+            and missing_frames.is_frame_missing(channel, OPEN_END)
         )
 
-    def _is_awaiting_replay(self, upstream: Upstream, now_s: float) -> bool:
-        channel, sequence = upstream.channel, upstream.channel.advance_viewer_replay(now_s)
-        if sequence is not None and sequence < upstream.grant_sequence:
-            return True
-        return now_s < channel.repair_deadline_s and not channel.buffer.is_complete_through(upstream.grant_sequence)
+    def _compute_move_delay_s(self, active: Upstream, now_s: float) -> float:
+        """Return how long the channel waits before it moves to its primary parent, which doubles its load at first."""
+        channel, link = active.channel, self._node.incoming_links.get(active.channel.parents[0])
+        if link is None:
+            return 0.0
+        if link.is_avoided(now_s) and not active.link.is_avoided(now_s):
+            return min(link.avoidance_end_s - now_s, timing.RECOVERY_BOUND_S)
+        is_lagging = link.lag.is_lagging(now_s) or self._node.overload.get_refusal(now_s) is not None
+        if is_lagging or (self._requires_trial(link, RequestKind.MOVE, now_s) and _is_return_step_full(link, now_s)):
+            return timing.TRIAL_DURATION_S / 2
+        is_replaying = missing_frames.is_frame_missing(channel, active.grant_sequence, Purpose.KEYFRAME)
+        # The backup link has the rate for the replay.
+        return timing.MIN_RETRY_DELAY_S if is_replaying and active.link.source == channel.parents[1] else 0.0
 
     def _advance_acquisition(self, channel: Channel, now_s: float) -> PathState:
         node, active = self._node, channel.active
         demand = compute_demand(channel)
         if channel.loss_time_s is None and channel.last_parent != NO_NODE:
-            channel.loss_time_s, channel.repair_deadline_s = now_s, now_s + missing_frames.REPAIR_DURATION_S
-            missing_frames.skip_old_holes(node, channel)
+            channel.loss_time_s, deadline_s = now_s, now_s + timing.REPAIR_DURATION_S
+            lost_range = FrameRange(channel.buffer.last_sequence + 1, OPEN_END, Purpose.LIVE, deadline_s)
+            missing_frames.require_frames(channel, lost_range, now_s)
             self.allow_retry(channel)
             if not demand.requires_backup:
                 self._probe_link(node.incoming_links.get(channel.parents[1]), now_s)
@@ -313,7 +335,7 @@ class UpstreamManager:
         elif candidate is not None and candidate.phase is Phase.READY:
             self._send_subscribe(candidate, demand.hop_count, now_s)
         elif candidate is not None and now_s >= candidate.probe_time_s:
-            candidate.probe_time_s = now_s + CYCLE_PROBE_INTERVAL_S
+            candidate.probe_time_s = now_s + timing.CYCLE_PROBE_INTERVAL_S
             if channel.downstreams:
                 node.send_to_parent(candidate.link, CycleProbe(channel.index, node.plan.index, 0))
         is_repaired_above = (
@@ -323,17 +345,34 @@ class UpstreamManager:
             and demand.requires_backup
         )
         if channel.candidate is None and not is_repaired_above:
-            link = select_parent(node, channel, demand)
-            if link is not None:
-                if demand.kind is RequestKind.JOIN and is_replacing_failed_relay(node, channel, link.source):
-                    demand = demand._replace(kind=RequestKind.REPAIR)
-                self._open_upstream(channel, link, demand, now_s)
-        self._update_alternatives(channel, demand)
+            self._request_channel(channel, demand, now_s)
+        self._update_demand(channel, demand)
         if channel.candidate is not None or is_repaired_above:
+            return PathState.LOST
+        if active is not None and active.is_leaving:
+            # Without a request of its own, the node waits for its children to leave or to depend on it.
+            active.is_leaving = not demand.requires_backup
+            if not active.is_leaving:
+                node.mark_changed(channel)
             return PathState.LOST
         self._block_channel(channel, now_s)
         is_failed = demand.requires_backup and (active is None or active.path_state is PathState.FAILED)
         return PathState.FAILED if is_failed else PathState.LOST
+
+    def _request_channel(self, channel: Channel, demand: Demand, now_s: float) -> None:
+        node, overload = self._node, None
+        link = select_parent(node, channel, demand)
+        if link is None and not channel.tried_parents and is_new_load(channel):
+            overload = describe_lagging_parent(node, channel, now_s)
+        elif link is not None and is_new_load(channel):
+            if demand.kind is RequestKind.REPAIR:  # Running streams cannot wait for a trial.
+                overload = node.overload.get_refusal(now_s)
+            overload = overload or node.overload.admit_channel(node.plan.get_descriptor(channel.index).mean_kbps, now_s)
+        channel.overload, channel.is_held = channel.overload or overload, overload is not None
+        if link is not None and overload is None:
+            if demand.kind is RequestKind.JOIN and is_replacing_failed_relay(node, channel, link.source):
+                demand = demand._replace(kind=RequestKind.REPAIR)
+            self._open_upstream(channel, link, demand, now_s)
 
     def _probe_link(self, link: IncomingLink | None, now_s: float) -> None:
         """Test the backup link while the children try theirs, so that silent backups are found at the same time."""
@@ -353,8 +392,8 @@ class UpstreamManager:
     def _block_channel(self, channel: Channel, now_s: float) -> None:
         node = self._node
         if channel.retry_time_s <= now_s:
-            self._schedule_retry(channel, now_s, MAX_BLOCKED_RETRY_DELAY_S)
-        if not channel.is_blocked and channel.watcher is not None:
+            self._schedule_retry(channel, now_s, timing.MAX_RETRY_DELAY_S)
+        if not channel.is_blocked and channel.watcher is not None and channel.overload is None:
             node.report_callback()
         channel.is_blocked = True
         if channel.refusal is None:
@@ -362,7 +401,7 @@ class UpstreamManager:
             channel.refusal = Refusal("unreachable", message)
 
     def _schedule_retry(self, channel: Channel, now_s: float, max_delay_s: float) -> None:
-        delay_s = min(max_delay_s, MIN_RETRY_DELAY_S * 2 ** min(channel.retry_count, 16))
+        delay_s = min(max_delay_s, timing.MIN_RETRY_DELAY_S * 2 ** min(channel.retry_count, 16))
         channel.retry_time_s = now_s + delay_s * self._node.generator.uniform(0.75, 1.25)
         channel.retry_count += 1
 
@@ -371,8 +410,9 @@ class UpstreamManager:
         # An idle link carries no heartbeats, so its silence counts from the expected answer.
         if not link.upstreams and not link.is_probed:
             link.receive_time_s, link.extra_silence_s = now_s + link.answer_delay_s, 0.0
+            link.heartbeat_time_s = math.inf
         self._subscription_id += 1
-        deadline_s = now_s + PREPARE_TIMEOUT_S
+        deadline_s = now_s + timing.PREPARE_TIMEOUT_S
         upstream = Upstream(channel, link, self._subscription_id, demand.kind, Phase.PREPARING, deadline_s)
         channel.candidate = link.upstreams[channel.index] = upstream
         if demand.kind is RequestKind.MOVE:
@@ -384,15 +424,24 @@ class UpstreamManager:
 
     def _send_subscribe(self, upstream: Upstream, hop_count: int, now_s: float) -> None:
         channel = upstream.channel
-        upstream.phase, upstream.deadline_s = Phase.PENDING, now_s + SUBSCRIBE_TIMEOUT_S
-        upstream.probe_time_s = now_s + CYCLE_PROBE_INTERVAL_S
+        upstream.phase, upstream.deadline_s = Phase.PENDING, now_s + timing.PARENT_TIMEOUT_S
+        upstream.probe_time_s = now_s + timing.CYCLE_PROBE_INTERVAL_S
         is_backup = upstream.link.source == channel.parents[1]
         fields = upstream.subscription_id, hop_count, upstream.kind, is_backup, upstream.has_alternative
-        self._node.send_to_parent(upstream.link, Subscribe(channel.index, *fields, channel.watermark))
+        upstream.viewer_count = channel.total_viewer_count
+        subscribe = Subscribe(channel.index, *fields, channel.watermark, upstream.viewer_count)
+        self._node.send_to_parent(upstream.link, subscribe)
 
-    def _update_alternatives(self, channel: Channel, demand: Demand) -> None:
+    def _update_demand(self, channel: Channel, demand: Demand) -> None:
+        count = channel.total_viewer_count
         for upstream in channel.get_upstreams():
             is_available = has_alternative(self._node, channel, upstream.link.source, demand)
-            if is_available != upstream.has_alternative and upstream.phase in (Phase.PENDING, Phase.GRANTED):
-                upstream.has_alternative = is_available
-                self._node.send_to_parent(upstream.link, SetAlternative(channel.index, is_available))
+            has_changed = is_available != upstream.has_alternative or has_count_changed(upstream.viewer_count, count)
+            if has_changed and upstream.phase in (Phase.PENDING, Phase.GRANTED):
+                upstream.has_alternative, upstream.viewer_count = is_available, count
+                self._node.send_to_parent(upstream.link, UpdateDemand(channel.index, is_available, count))
+
+
+def _is_return_step_full(link: IncomingLink, now_s: float) -> bool:
+    trial_count = sum(each.phase is not Phase.GRANTED or now_s < each.trial_end_s for each in link.upstreams.values())
+    return trial_count > RETURN_STEP_SHARE * len(link.upstreams)

@@ -23,8 +23,8 @@ from relaytree.node.io.connections import READ_EVENTS, PlainConnection
 from relaytree.node.io.receive_arena import ReceiveArena
 from relaytree.node.io.splicer import Splicer
 from relaytree.node.io.tick import MIN_TICK_S, TickController, read_scheduler_times_ns
-from relaytree.node.links.incoming import SUSPICION_TIMEOUT_S
 from relaytree.node.links.wire import LinkProtocolError
+from relaytree.node.timing import SUSPICION_TIMEOUT_S
 
 # This many polls may follow each other without a tick between them.
 POLL_BURST_COUNT = 4
@@ -100,6 +100,7 @@ class Poller:
         now_s = self._core.observe_time()
         if now_s >= self._ticks.adjustment_time_s:
             self._ticks.adjust_tick(now_s, *read_scheduler_times_ns())
+            self._core.state.overload.record_cpu_time(time.thread_time(), now_s)
             self._arena.release_idle_blocks(now_s)
         has_events = self._handle_events(now_s)
         if time.monotonic() > now_s + SUSPICION_TIMEOUT_S:  # The process was paused, and children may have left.

@@ -1,17 +1,14 @@
 """When an outgoing link with subscriptions sends a heartbeat. See journal/silent-failures.md.
 
-Frames count as heartbeats, so a link with video sends none. A *sparse* link has only a few frames or keepalives per
-second. Its target is told to tolerate the pauses between them, so it sends none either.
+Frames count as heartbeats, so a link with video makes no write for one. A *sparse* link has only a few frames or
+keepalives per second. Its target is told to tolerate the pauses between them, so it sends none either.
 """
 
-from relaytree.node.interface import KEEPALIVE_INTERVAL_S
+from relaytree.node.timing import CHECK_INTERVAL_S, HEARTBEAT_INTERVAL_S, KEEPALIVE_INTERVAL_S, PING_INTERVAL_S
 
-SPARSE_EXTRA_SILENCE_S = KEEPALIVE_INTERVAL_S
-# From the check that first sees a write. The write itself may be one check interval older.
-HEARTBEAT_DELAY_S = 0.03
-HEARTBEAT_INTERVAL_S = 0.08
-WINDOW_DURATION_S = 1.0
-# Thresholds of the number of checks in a window that see a write.
+# Checks run a little early, so a heartbeat is due before the interval has fully passed.
+_DUE_SHARE = 0.8
+# Thresholds of the number of checks in `PING_INTERVAL_S` that see a write.
 MAX_SPARSE_WRITE_COUNT = 7
 MIN_DENSE_WRITE_COUNT = 10
 
@@ -35,14 +32,14 @@ class HeartbeatTimer:
         if now_s >= self._window_end_s:
             max_count = MIN_DENSE_WRITE_COUNT - 1 if was_sparse else MAX_SPARSE_WRITE_COUNT
             self.is_sparse = self._write_count <= max_count
-            self._window_end_s, self._write_count = now_s + WINDOW_DURATION_S, 0
-        extra_silence_s = SPARSE_EXTRA_SILENCE_S if self.is_sparse else 0.0
-        if sent_bytes > self._sent_bytes:
-            self._sent_bytes, self._due_time_s = sent_bytes, now_s + HEARTBEAT_DELAY_S + extra_silence_s
+            self._window_end_s, self._write_count = now_s + PING_INTERVAL_S, 0
+        due_time_s = now_s + _DUE_SHARE * HEARTBEAT_INTERVAL_S + (KEEPALIVE_INTERVAL_S if self.is_sparse else 0.0)
+        if sent_bytes > self._sent_bytes:  # The write may be one check interval old.
+            self._sent_bytes, self._due_time_s = sent_bytes, due_time_s - CHECK_INTERVAL_S
             self._write_count += 1
         if now_s < self._due_time_s and self.is_sparse == was_sparse:
             return False
-        self._due_time_s = now_s + HEARTBEAT_INTERVAL_S + extra_silence_s
+        self._due_time_s = due_time_s
         return True
 
     def ignore_bytes(self, size: int) -> None:

@@ -1,18 +1,15 @@
 """The links from parents: following the plan, connecting, receiving, pings and failure detection."""
 
-import statistics
+import math
 from collections.abc import Sequence
 
-from relaytree.model.admission import compute_typical_delay_ms
 from relaytree.model.refusal import Refusal
 from relaytree.node.forwarding import frames
 from relaytree.node.forwarding.state import IncomingLink, NodeState, Phase
 from relaytree.node.forwarding.upstream import UpstreamManager
-from relaytree.node.links.heartbeats import SPARSE_EXTRA_SILENCE_S
 from relaytree.node.links.shaper import TOKEN_WAIT_DURATION_S, Connection
 from relaytree.node.links.wire import (
     FRAME_ROUTING_HEADER,
-    CatchUp,
     Heartbeat,
     LinkProtocolError,
     MessageKind,
@@ -20,22 +17,19 @@ from relaytree.node.links.wire import (
     decode_parent_message,
     is_end_of_frame,
 )
-from relaytree.node.recovery import replay_demand, stale_frames
+from relaytree.node.recovery import stale_frames
+from relaytree.node.timing import (
+    AVOIDANCE_DURATION_S,
+    CHECK_INTERVAL_S,
+    KEEPALIVE_INTERVAL_S,
+    MAX_RETRY_DELAY_S,
+    MAX_SUSPICION_EXTENSION_S,
+    PARENT_TIMEOUT_S,
+    PING_INTERVAL_S,
+    RECOVERY_BOUND_S,
+    SUSPICION_TIMEOUT_S,
+)
 
-CHECK_INTERVAL_S = 0.05
-# The silence after which a node suspects a parent and starts repairs. See journal/silent-failures.md.
-SUSPICION_TIMEOUT_S = 0.2
-# The timeout grows by the longest recent stall of the node itself, or of a parent that it suspected falsely. Such
-# stalls mean an overloaded machine, to which repairs would only add load.
-MAX_SUSPICION_EXTENSION_S = 0.5
-STALL_HALF_LIFE_S = 5.0
-# The silence after which a connection is closed. A longer backlog could not reach viewers in time, and would only
-# delay the live frames behind it.
-PARENT_TIMEOUT_S = 1.0
-PING_INTERVAL_S = 1.0
-DELAY_SAMPLE_COUNT = 5
-MIN_RECONNECT_DELAY_S = 0.05
-MAX_RECONNECT_DELAY_S = 0.4
 MAX_OUTBOX_BYTES = 4 << 20
 
 
@@ -45,6 +39,7 @@ class IncomingLinkManager:
         self.reconnect_times_s: dict[IncomingLink, float] = {}
         self.token_wait_end_s = 0.0  # Until this time, a frame probably waits for tokens at a parent.
         self.partial_links: set[IncomingLink] = set()  # Their last read ended inside a message, such as a keyframe.
+        # The longest recent stall of the node. It means an overloaded machine, to which repairs would only add load.
         self._stall_s = 0.0
 
     def attach_source(self, source: int, epoch: int, connection: Connection | None) -> IncomingLink | None:
@@ -70,7 +65,7 @@ class IncomingLinkManager:
             link.is_required = True
             node.report_callback()
         self._disconnect_source(link)
-        delay_s = min(MAX_RECONNECT_DELAY_S, MIN_RECONNECT_DELAY_S * 2 ** min(link.failure_count, 8))
+        delay_s = min(MAX_RETRY_DELAY_S, CHECK_INTERVAL_S * 2 ** min(link.failure_count, 8))
         link.failure_count += 1
         self.reconnect_times_s[link] = node.clock() + delay_s * node.generator.uniform(0.75, 1.25)
 
@@ -98,11 +93,11 @@ class IncomingLinkManager:
             raise LinkProtocolError("; ".join(errors))
 
     def _end_silence(self, link: IncomingLink, silence_s: float) -> None:
+        link.heartbeat_time_s = math.inf
         if silence_s > stale_frames.MIN_SILENCE_S + link.extra_silence_s:
             stale_frames.expect_stale_frames(self._node, link, silence_s)
         if link.is_silent:
-            if silence_s < SUSPICION_TIMEOUT_S + MAX_SUSPICION_EXTENSION_S:
-                self._stall_s = max(self._stall_s, min(silence_s, MAX_SUSPICION_EXTENSION_S))
+            self._node.avoid_link(link, RECOVERY_BOUND_S, is_slow=False)  # A slow source stops again by then.
             link.is_silent = False
             self._handle_reachable_source(link)
 
@@ -129,16 +124,10 @@ class IncomingLinkManager:
     def _handle_parent_message(self, link: IncomingLink, data: bytes, now_s: float) -> None:
         if data[0] == MessageKind.CONTROL:
             message = decode_parent_message(data)
-            if isinstance(message, CatchUp):
-                if message.channel in link.upstreams:
-                    replay_demand.handle_catch_up(self._node, link.upstreams[message.channel].channel, message)
-            elif not isinstance(message, Heartbeat):
-                self._upstreams.handle_message(link, message)
+            if isinstance(message, Heartbeat):
+                self._handle_heartbeat(link, message, now_s)
             else:
-                link.is_probed = False
-                link.extra_silence_s = SPARSE_EXTRA_SILENCE_S if message.is_sparse else 0.0
-                if message.ping_time_ms is not None:
-                    self._record_round_trip(link, now_s * 1000 - message.ping_time_ms)
+                self._upstreams.handle_message(link, message)
             return
         upstream = link.upstreams.get(FRAME_ROUTING_HEADER.unpack_from(data)[1])
         if upstream is None or upstream.phase is not Phase.GRANTED:
@@ -150,16 +139,20 @@ class IncomingLinkManager:
             self.token_wait_end_s = now_s + TOKEN_WAIT_DURATION_S
         frames.receive_fragment(self._node, upstream, data)
 
-    def _record_round_trip(self, link: IncomingLink, round_trip_ms: float) -> None:
-        """The answer to a ping waits in the queue of live frames; the lowest round trip is that of an empty queue."""
-        link.min_round_trip_ms = min(link.min_round_trip_ms, round_trip_ms)
-        link.delay_samples_ms.append(round_trip_ms - link.min_round_trip_ms / 2)
-        del link.delay_samples_ms[:-DELAY_SAMPLE_COUNT]
-        delay_ms = statistics.median(link.delay_samples_ms)
-        if len(link.delay_samples_ms) == DELAY_SAMPLE_COUNT and delay_ms > compute_typical_delay_ms(link.row):
-            self._node.slow_links[link] = delay_ms
-        else:
-            self._node.slow_links.pop(link, None)
+    def _handle_heartbeat(self, link: IncomingLink, heartbeat: Heartbeat, now_s: float) -> None:
+        node = self._node
+        link.is_probed, link.heartbeat_time_s, link.is_source_slow = False, now_s, heartbeat.is_slow
+        link.extra_silence_s = KEEPALIVE_INTERVAL_S if heartbeat.is_sparse else 0.0
+        if now_s > node.overload.stall_end_s:  # Otherwise it has waited for this process, and not for the link.
+            excess_s = link.baseline.measure_excess_s(now_s - heartbeat.send_time_ms / 1000, now_s)
+            link.lag.record_lag(excess_s - heartbeat.token_wait_ms / 1000, now_s)
+        if heartbeat.has_inbound_lag:
+            link.source_lag_time_s = now_s
+        if heartbeat.is_slow and not node.overload.is_impaired(now_s):
+            node.avoid_link(link, RECOVERY_BOUND_S)
+        if heartbeat.ping_time_ms is not None:
+            link.round_trips_ms.append(now_s * 1000 - heartbeat.ping_time_ms - heartbeat.token_wait_ms)
+            link.min_round_trip_ms = min(link.min_round_trip_ms, now_s * 1000 - heartbeat.ping_time_ms)
 
     def update_links(self) -> None:
         node = self._node
@@ -220,7 +213,6 @@ class IncomingLinkManager:
             link.connection.close()
         link.reset_connection()
         node.pending_outboxes.pop(link, None)
-        node.slow_links.pop(link, None)
         self.partial_links.discard(link)
 
     def flush_outboxes(self) -> bool:
@@ -246,6 +238,7 @@ class IncomingLinkManager:
             if stale_frames.MIN_SILENCE_S < stall_s <= PARENT_TIMEOUT_S:
                 stale_frames.expect_stale_frames(node, link, now_s - link.receive_time_s)
             link.receive_time_s = max(link.receive_time_s, min(now_s, link.receive_time_s + stall_s))
+            link.heartbeat_time_s += stall_s
             if stall_s > PARENT_TIMEOUT_S and link.upstreams:  # What waits in the socket is stale.
                 for upstream in link.upstreams.values():
                     upstream.channel.loss_time_s = now_s - stall_s
@@ -255,13 +248,14 @@ class IncomingLinkManager:
     def check_links(self, now_s: float) -> bool:
         """Send pings and detect silence. Return whether any link requires another check."""
         node = self._node
-        self._stall_s *= 0.5 ** (CHECK_INTERVAL_S / STALL_HALF_LIFE_S)
+        self._stall_s *= 0.25 ** (CHECK_INTERVAL_S / AVOIDANCE_DURATION_S)
         suspicion_time_s = now_s - SUSPICION_TIMEOUT_S - self._stall_s
         is_check_required = False
         for link in node.incoming_links.values():
-            if link.upstreams or link.is_silent or link.is_probed:
+            expects_data = bool(link.upstreams) or link.is_silent or link.is_probed
+            if expects_data or link.is_avoided(now_s):  # The answer to a ping tells whether the source is still slow.
                 is_check_required = True
-                is_silent = link.receive_time_s + link.extra_silence_s < suspicion_time_s
+                is_silent = expects_data and link.receive_time_s + link.extra_silence_s < suspicion_time_s
                 if is_silent or link.ping_time_s <= now_s:
                     self._check_link(link, now_s, is_silent)
         return is_check_required
@@ -278,7 +272,7 @@ class IncomingLinkManager:
         if link.connection is None:
             return
         silence_s = now_s - link.receive_time_s - link.extra_silence_s
-        if silence_s > PARENT_TIMEOUT_S or len(link.outbox) > MAX_OUTBOX_BYTES:
+        if (is_silent and silence_s > PARENT_TIMEOUT_S) or len(link.outbox) > MAX_OUTBOX_BYTES:
             self.close_link(link)
         elif link.ping_time_s <= now_s:
             link.ping_time_s = now_s + PING_INTERVAL_S * node.generator.uniform(0.8, 1.0)

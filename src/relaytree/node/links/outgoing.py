@@ -8,17 +8,13 @@ from relaytree.node.interface import Buffer
 from relaytree.node.links.shaper import TOKEN_WAIT_DURATION_S, Connection, Shaper
 from relaytree.node.links.wire import (
     MAX_FRAME_MESSAGE_SIZE,
-    Heartbeat,
     LinkProtocolError,
     MessageKind,
     Ping,
     decode_child_message,
 )
-from relaytree.node.recovery import backlog
-
-CHILD_TIMEOUT_S = 3.0  # The silence after which a connection is closed.
-# A child whose backlog takes longer than this to send is disconnected.
-MAX_BACKLOG_DURATION_S = 3.0
+from relaytree.node.recovery import rate_requests
+from relaytree.node.timing import CHILD_TIMEOUT_S
 
 
 class OutgoingLinkManager:
@@ -66,7 +62,6 @@ class OutgoingLinkManager:
         link.shaper.set_connection(connection)
         if link.is_balance_uncertain:
             link.shaper.bucket.tokens = min(0.0, link.shaper.bucket.refill_tokens(self._node.clock()))
-            link.full_bucket_time_s = -math.inf
         link.has_been_connected, link.is_balance_uncertain = True, False
         link.receive_time_s = self._node.clock()
         return link
@@ -82,9 +77,7 @@ class OutgoingLinkManager:
     def receive_from_target(self, link: OutgoingLink, data: Buffer, offset: int, end: int, now_s: float) -> None:
         """Handle the bytes `data[offset:end]`, which must never change. Raises `LinkProtocolError`."""
         link.receive_time_s = now_s
-        if link not in self._node.active_outgoing_links:
-            self._node.active_outgoing_links[link] = None
-            backlog.check_backlog(self._node, link, now_s)
+        self._node.active_outgoing_links[link] = None
         while offset < end:
             if not link.parser.missing_size and data[offset] != MessageKind.CONTROL:
                 raise LinkProtocolError(f"a child sent a message of kind {data[offset]}; expected a control message")
@@ -120,6 +113,8 @@ class OutgoingLinkManager:
         for link in self._node.active_outgoing_links:
             shaper = link.shaper
             if shaper.queue or shaper.has_backlog:
+                if link.heartbeat_time_s <= now_s and shaper.queue:  # The child measures its lag by them.
+                    shaper.queue.insert(0, self._node.create_heartbeat(link))
                 link_delay_s = shaper.flush(now_s)
                 if shaper.backlog_bytes:
                     self.token_wait_end_s = now_s + TOKEN_WAIT_DURATION_S
@@ -143,13 +138,14 @@ class OutgoingLinkManager:
         is_drained = not (shaper.queue or shaper.backlog_bytes)
         if is_drained and not link.downstreams and not link.deferred_prepares:
             del self._node.active_outgoing_links[link]
+            link.withdraw_rate_request()
         elif link.receive_time_s < now_s - CHILD_TIMEOUT_S or (
-            shaper.backlog_bytes > shaper.bucket.rate * MAX_BACKLOG_DURATION_S + MAX_FRAME_MESSAGE_SIZE
+            shaper.backlog_bytes > shaper.bucket.rate * CHILD_TIMEOUT_S + MAX_FRAME_MESSAGE_SIZE
         ):
             self._node.counters.link_failure_count += 1
             self.close_link(link)
         else:
-            backlog.check_backlog(self._node, link, now_s)
+            rate_requests.check_backlog(self._node, link, now_s)
             if link.heartbeats.is_heartbeat_due(now_s, shaper.sent_bytes) and shaper.connection is not None:
-                self._node.send_to_child(link, Heartbeat(link.heartbeats.is_sparse))
+                shaper.queue.append(self._node.create_heartbeat(link))
                 link.heartbeats.ignore_bytes(shaper.connection.compute_wire_size(len(shaper.queue[-1])))

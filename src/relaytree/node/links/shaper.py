@@ -1,17 +1,16 @@
 """The send queues of one link, and the token bucket that keeps it within its reservation.
 
-Live frames and control messages share one FIFO queue. Replayed and excess frames are sent only while that queue is
-empty, as fragments that fit the available tokens, so they never occupy the link when a live frame arrives. A large live
-frame that must wait for tokens is split too, so that the receiver can forward its first bytes meanwhile.
+Live frames and control messages share one FIFO queue. Requested frames follow as fragments that fit the spare tokens,
+so they do not occupy the link when a live frame arrives. A large live frame that must wait for tokens is split too, so
+that the receiver can forward its first bytes meanwhile.
 """
 
-import heapq
 import math
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Sequence
 from typing import Protocol
 
-from relaytree.model.records import KEYFRAME_FLAG
+from relaytree.model.rate_requests import Purpose
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, Load, compute_burst_kbit
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.interface import Buffer
@@ -24,7 +23,8 @@ from relaytree.node.links.wire import (
     is_end_of_frame,
     split_frames,
 )
-from relaytree.node.recovery.replay_buffer import ReplayBuffer
+from relaytree.node.recovery.replay_queue import QueuedFrame, ReplayQueue
+from relaytree.node.timing import RESPONSE_MARGIN_S, SUSPICION_TIMEOUT_S
 
 Clock = Callable[[], float]
 
@@ -37,13 +37,12 @@ BURST_MARGIN_BYTES = 512
 # The kernel holds about this much unsent data, which leaves as one burst when the path or the receiver resumes.
 UNSENT_DURATION_S = 0.01
 MIN_UNSENT_BYTES = 16384
-# Low-priority frames leave the tokens for one keyframe of each channel and for jitter, but may take this top part.
+# Low-priority frames leave the tokens for the channels' bursts and for jitter, but may take this top part.
 SPARE_DURATION_S = 0.015
 SPARE_BYTES = 8192
 JITTER_DURATION_S = 0.1
-# A repair leaves only the typical keyframe backlog, less what the spare rate refills until this long after its
-# deadline. Taking more would make keyframes late long after the failure.
-REFILL_DURATION_S = 0.3
+# The longest backlog that a repair may put in front of live frames.
+MAX_REPAIR_BACKLOG_S = 0.3 * RESPONSE_MARGIN_S
 MIN_FRAGMENT_BYTES = 1024
 # A live fragment has the larger of these sizes. A receiver polls once per tick, so shorter ones would save no delay.
 LIVE_FRAGMENT_DURATION_S = 0.005
@@ -65,44 +64,6 @@ class Connection(Protocol):
         """Record that the peer's process has read the first `size` bytes that `send_buffers` accepted."""
 
     def close(self) -> None: ...
-
-
-class BackgroundQueue:
-    """The low-priority frames of one subscription. It holds sequence numbers, so expired frames use no memory."""
-
-    __slots__ = ("frames", "repair_deadline_s", "sequences")
-
-    def __init__(self, frames: Mapping[int, Buffer]) -> None:
-        self.frames = frames
-        self.sequences: list[int] = []  # A heap.
-        self.repair_deadline_s = 0.0  # Until this time the frames have repair priority.
-
-    def drop_expired_sequences(self) -> None:
-        while self.sequences and self.sequences[0] not in self.frames:
-            heapq.heappop(self.sequences)
-
-
-class RepairQueue(BackgroundQueue):
-    """The frames that running streams lack. Overdue frames move to `viewer_replay`, so that they precede no others."""
-
-    __slots__ = ("viewer_replay",)
-    frames: ReplayBuffer
-
-    def __init__(self, frames: ReplayBuffer, viewer_replay: BackgroundQueue) -> None:
-        super().__init__(frames)
-        self.viewer_replay = viewer_replay
-
-    def pop_overdue_sequences(self) -> list[int]:
-        """If the first frame is overdue, remove it and the demoted frames of the same hole, which one gap covers."""
-        first_sequence = self.sequences[0]
-        if not self.frames.is_frame_overdue(first_sequence):
-            return []
-        sequences, overdue_sequences, sequence = set(self.sequences), [first_sequence], first_sequence
-        while (sequence := sequence + 1) in sequences:
-            if self.frames.is_frame_demoted(sequence) or self.frames.is_frame_overdue(sequence):
-                overdue_sequences.append(sequence)
-        self.sequences = sorted(sequences.difference(overdue_sequences))
-        return overdue_sequences
 
 
 def _get_frame_key(message: Buffer) -> tuple[int, int] | None:
@@ -128,21 +89,19 @@ class Shaper:
         self.backlog_bytes = 0
         self._backlog: deque[Buffer] = deque()
         self._is_inside_message = False  # The first item of the backlog is the rest of a partly sent message.
-        # Ordered sets, each served round-robin.
-        self._repair_queues: dict[BackgroundQueue, None] = {}
-        self._spare_queues: dict[BackgroundQueue, None] = {}
-        self._fragmented_queue: BackgroundQueue | None = None  # Its frame `_fragmented_sequence` is partly sent.
-        self._fragmented_sequence = self._fragment_offset = 0
+        self.replay_queue = ReplayQueue()  # Whoever adds a frame sets `has_backlog`.
+        self.repair_end_s = -math.inf  # Until this time, the backlog may include what a repair has borrowed.
+        self._short_write_time_s = -math.inf  # When the connection last accepted less than it was given.
+        # While the socket is the limit: the balance if it had accepted the whole backlog.
+        self._unblocked_bucket = TokenBucket(clock())
         self._unsent_limit = MIN_UNSENT_BYTES
         self._live_rate, self._live_burst_bytes, self._typical_burst_bytes = 0.0, math.inf, math.inf
-        # A keyframe that a failure missed may use the tokens that are left for it, until the end of its repair.
-        self._missed_keyframe_bytes, self._missed_keyframe_end_s = 0, 0.0
 
     def set_load(self, load: Load) -> None:
         """Set the summed load of the live channels, for which low-priority frames leave tokens."""
         self._live_rate = load[0] * 125
         self._typical_burst_bytes = compute_burst_kbit(load) * 125
-        self._live_burst_bytes = 2 * self._typical_burst_bytes + self._live_rate * JITTER_DURATION_S
+        self._live_burst_bytes = self._typical_burst_bytes + self._live_rate * JITTER_DURATION_S
 
     def set_rate(self, rate_kbps: int) -> None:
         if rate_kbps == self.rate_kbps:
@@ -150,6 +109,7 @@ class Shaper:
         self.rate_kbps, rate = rate_kbps, rate_kbps * 125.0
         capacity = rate * BURST_DURATION_S + BURST_SIZE_BYTES - BURST_MARGIN_BYTES
         self.bucket.set_rate(self._clock(), rate, capacity)
+        self._unblocked_bucket.set_rate(self._clock(), rate, capacity)
         # An interval across a change may use the largest burst size, so capacity that is new to the link starts full.
         self.bucket.tokens += max(0.0, capacity - self._max_capacity)
         self._max_capacity = max(capacity, self._max_capacity)
@@ -160,9 +120,9 @@ class Shaper:
     def set_connection(self, connection: Connection | None) -> None:
         """Replace the connection and drop every queued message. The bucket keeps its balance."""
         self.connection = connection
-        for collection in (self.queue, self._backlog, self._repair_queues, self._spare_queues):
-            collection.clear()
-        self.has_backlog, self.backlog_bytes, self._fragmented_queue = False, 0, None
+        self.queue.clear()
+        self._backlog.clear()
+        self.has_backlog, self.backlog_bytes, self.replay_queue = False, 0, ReplayQueue()
         self._is_inside_message = False
         if connection is not None:
             connection.set_unsent_limit(self._unsent_limit)
@@ -172,60 +132,36 @@ class Shaper:
         self.bucket.consume_tokens(self._clock(), size)
         self.sent_bytes += size
 
-    def add_background_frame(self, queue: BackgroundQueue, sequence: int, repair_deadline_s: float) -> None:
-        queue.drop_expired_sequences()
-        heapq.heappush(queue.sequences, sequence)
-        queue.repair_deadline_s = repair_deadline_s
-        if repair_deadline_s > (now_s := self._clock()):
-            if now_s >= self._missed_keyframe_end_s:
-                self._missed_keyframe_bytes = 0
-            frame = queue.frames.get(sequence)
-            if frame is not None and FRAME_ROUTING_HEADER.unpack_from(frame)[3] & KEYFRAME_FLAG:
-                self._missed_keyframe_bytes += len(frame)
-                self._missed_keyframe_end_s = repair_deadline_s
-            self._spare_queues.pop(queue, None)
-            self._repair_queues[queue] = None
-        elif queue not in self._repair_queues:
-            self._spare_queues[queue] = None
-        self.has_backlog = True
+    def is_socket_limited(self, now_s: float) -> bool:
+        """Return whether the backlog waits for the socket, which means for the network or the receiver."""
+        return self.backlog_bytes > 0 and now_s < self._short_write_time_s + SUSPICION_TIMEOUT_S
 
-    def remove_background_queue(self, queue: BackgroundQueue) -> None:
-        self._repair_queues.pop(queue, None)
-        self._spare_queues.pop(queue, None)
-        if queue is self._fragmented_queue:
-            self._fragmented_queue = None
+    def compute_deficit_bytes(self, now_s: float) -> float:
+        """Return the backlog plus the tokens that the bucket lacks, without the part that the socket has caused."""
+        if self.is_socket_limited(now_s):
+            return self.bucket.capacity - self._unblocked_bucket.refill_tokens(now_s)
+        return self.bucket.capacity - self.bucket.refill_tokens(now_s) + self.backlog_bytes
 
-    def count_background_bytes(self) -> int:
-        queues = (*self._repair_queues, *self._spare_queues)
-        return sum(len(queue.frames.get(sequence, b"")) for queue in queues for sequence in queue.sequences)
+    def compute_token_wait_s(self, now_s: float) -> float:
+        if not (self.backlog_bytes and self.rate_kbps):
+            return 0.0
+        return max(0.0, self.compute_deficit_bytes(now_s) - self.bucket.capacity) / self.bucket.rate
 
-    def get_first_sequences(self, queue: BackgroundQueue) -> list[int]:
-        """Return the lowest queued sequence number of `queue`, and that of its partly sent frame, if they exist."""
-        return queue.sequences[:1] + ([self._fragmented_sequence] if queue is self._fragmented_queue else [])
-
-    def is_bucket_nearly_full(self, now_s: float) -> bool:
-        return self.bucket.refill_tokens(now_s) >= self._compute_spare_reserve_bytes() - SPARE_BYTES
-
-    def send_first(self, message: bytes) -> None:
-        """Queue a control message behind only the first message of the backlog, which may be partly sent."""
-        if self._backlog:
-            self._backlog.insert(1, message)
-            self.backlog_bytes += len(message)
-        else:
-            self.queue.insert(0, message)
-
-    def remove_backlog_frames(self) -> list[Buffer]:
-        """Remove the live frames of the backlog, except for its first message. Return the last message of each."""
+    def remove_backlog_frames(self, retained_channels: Container[int] = ()) -> list[Buffer]:
+        """Remove the frames of the backlog, except for its first message. Return the last message of each."""
         if not self._backlog:
             return []
         first_message, *messages = self._backlog
-        frames = [message for message in messages if message[0] in _LIVE_KINDS and is_end_of_frame(message)]
-        keys = set(map(_get_frame_key, frames))
-        self._backlog = deque(
-            [first_message, *(message for message in messages if _get_frame_key(message) not in keys)]
-        )
+        keys = list(map(_get_frame_key, messages))
+        frames = {
+            key: message
+            for key, message in zip(keys, messages, strict=True)
+            if key is not None and key[0] not in retained_channels and is_end_of_frame(message)
+        }
+        self._backlog = deque([first_message])
+        self._backlog += (message for key, message in zip(keys, messages, strict=True) if key not in frames)
         self.backlog_bytes = sum(map(len, self._backlog))
-        return frames
+        return list(frames.values())
 
     def flush(self, now_s: float) -> float:
         """Send what the bucket allows. Return the delay until the next flush, which is infinite if nothing is left."""
@@ -246,21 +182,20 @@ class Shaper:
         self._move_queue_to_backlog(size)
         tokens = self.bucket.refill_tokens(now_s)
         budget = 2 * int(tokens) - connection.compute_wire_size(int(tokens)) if tokens > 0 else 0
-        for overdue_queue in [queue for queue in self._repair_queues if queue.repair_deadline_s <= now_s]:
-            del self._repair_queues[overdue_queue]
-            self._spare_queues[overdue_queue] = None
-        self._add_fragments(budget)
+        if not self.is_socket_limited(now_s):
+            self._add_fragments(budget, now_s)
         while self._backlog and budget > 0:
             buffers, size = self._select_buffers(budget)
             if not self._finish_write(connection, connection.send_buffers(buffers), size):
                 return 0.0
             budget -= connection.compute_wire_size(size)
-        return self._compute_flush_delay_s()
+        return self._compute_flush_delay_s(now_s)
 
     def _move_queue_to_backlog(self, size: int) -> None:
         for buffer in self.queue:
             self._backlog.extend(split_frames(buffer))
         self.backlog_bytes += size
+        self._unblocked_bucket.consume_tokens(self._clock(), size)
         self.queue.clear()
         self.has_backlog = True
 
@@ -296,6 +231,7 @@ class Shaper:
 
     def _finish_write(self, connection: Connection, sent_size: int, size: int) -> bool:
         """Remove `sent_size` bytes from the backlog, and return whether the connection accepted all `size` bytes."""
+        was_limited = self.is_socket_limited(self._clock())
         if sent_size:
             self.charge_bytes(connection.compute_wire_size(sent_size))
         self.backlog_bytes -= sent_size
@@ -305,67 +241,52 @@ class Shaper:
             self._is_inside_message = False
         if remaining_size:
             backlog[0], self._is_inside_message = memoryview(backlog[0])[remaining_size:], True
-        if sent_size < size:
+        if not backlog:
+            self._short_write_time_s = -math.inf
+        elif sent_size < size:
+            self._short_write_time_s = now_s = self._clock()
+            if not was_limited:
+                self._unblocked_bucket.refill_tokens(now_s)
+                self._unblocked_bucket.tokens = self.bucket.tokens - self.backlog_bytes
             # The kernel may exceed its unsent limit by one segment of up to BURST_SIZE_BYTES.
             ceiling = self.bucket.capacity - self._unsent_limit - BURST_SIZE_BYTES
             self.bucket.tokens = min(self.bucket.tokens, max(ceiling, MIN_FRAGMENT_BYTES))
         return sent_size == size
 
-    def _compute_spare_reserve_bytes(self) -> float:
-        return min(self._live_burst_bytes, self.bucket.capacity - self.bucket.rate * SPARE_DURATION_S - SPARE_BYTES)
+    def _compute_reserve_bytes(self, entry: QueuedFrame, now_s: float) -> float:
+        """Return the balance that `entry` leaves in the bucket. Below 0, it delays the next live frames.
 
-    def _compute_reserve_bytes(self) -> float:
-        """Return the balance that the next low-priority frame leaves in the bucket."""
-        reserve_bytes = self._compute_spare_reserve_bytes()
-        if not self._repair_queues:
+        Viewers need frames in order, so live frames are of no use to a stream that lacks earlier ones. A repair
+        therefore borrows what the link's spare rate repays within the recovery bound.
+        """
+        rate = self.bucket.rate
+        reserve_bytes = min(self._live_burst_bytes, self.bucket.capacity - rate * SPARE_DURATION_S - SPARE_BYTES)
+        if entry.priority is not Purpose.LIVE:
             return reserve_bytes
-        refill_s = next(iter(self._repair_queues)).repair_deadline_s + REFILL_DURATION_S - self._clock()
-        refill_bytes = max(0.0, self.bucket.rate - self._live_rate) * refill_s
-        return max(0.0, min(reserve_bytes, self._typical_burst_bytes) - refill_bytes - self._missed_keyframe_bytes)
+        keyframe_bytes = min(reserve_bytes, self._typical_burst_bytes) - self.replay_queue.missed_keyframe_bytes
+        repaid_bytes = max(0.0, rate - self._live_rate) * (entry.deadline_s + RESPONSE_MARGIN_S - now_s)
+        return max(max(keyframe_bytes, 0.0) - repaid_bytes, -rate * MAX_REPAIR_BACKLOG_S)
 
-    def _add_fragments(self, budget: int) -> None:
-        """Append low-priority frames to the backlog, as far as `budget` covers the whole backlog."""
-        while queues := self._repair_queues or self._spare_queues:
-            reserve = int(self._compute_reserve_bytes())
-            room = budget - reserve - self.backlog_bytes - FRAGMENT_HEADER_SIZE
+    def _add_fragments(self, budget: int, now_s: float) -> None:
+        """Append requested frames to the backlog, as far as `budget` exceeds the backlog and their reserve."""
+        while (entry := self.replay_queue.get_next_frame(now_s)) is not None and entry.frame is not None:
+            room = budget - int(self._compute_reserve_bytes(entry, now_s)) - self.backlog_bytes - FRAGMENT_HEADER_SIZE
             if room < MIN_FRAGMENT_BYTES:
                 return
-            queue = self._fragmented_queue
-            if queue is None or queue not in queues or self._fragmented_sequence not in queue.frames:
-                if queue is not None:  # A repair preempts it; it starts again later.
-                    heapq.heappush(queue.sequences, self._fragmented_sequence)
-                    self._fragmented_queue = None
-                queue = next(iter(queues))
-                queue.drop_expired_sequences()
-                if not queue.sequences:
-                    del queues[queue]
-                    continue
-                if isinstance(queue, RepairQueue) and (overdue_sequences := queue.pop_overdue_sequences()):
-                    for sequence in overdue_sequences:
-                        self.add_background_frame(queue.viewer_replay, sequence, 0.0)
-                    continue
-                self._fragmented_queue, self._fragment_offset = queue, 0
-                self._fragmented_sequence = heapq.heappop(queue.sequences)
-            if self._add_fragment(queue, room):
-                self._fragmented_queue = None
-                del queues[queue]
-                if queue.sequences:
-                    queues[queue] = None
+            fragment = encode_fragment(MessageKind.FRAGMENT, entry.frame, entry.sent_size, room)
+            entry.sent_size += len(fragment) - FRAGMENT_HEADER_SIZE
+            self._backlog.append(fragment)
+            self.backlog_bytes += len(fragment)
+            if self.backlog_bytes > budget:
+                self.repair_end_s = entry.deadline_s + RESPONSE_MARGIN_S
+            if is_end_of_frame(fragment):
+                entry.frame, entry.is_sent = None, True
 
-    def _add_fragment(self, queue: BackgroundQueue, room: int) -> bool:
-        """Append the next part of the fragmented frame, and return whether it is the last."""
-        frame = queue.frames[self._fragmented_sequence]
-        fragment = encode_fragment(MessageKind.FRAGMENT, frame, self._fragment_offset, room)
-        self._fragment_offset += len(fragment) - FRAGMENT_HEADER_SIZE
-        self._backlog.append(fragment)
-        self.backlog_bytes += len(fragment)
-        return is_end_of_frame(fragment)
-
-    def _compute_flush_delay_s(self) -> float:
+    def _compute_flush_delay_s(self, now_s: float) -> float:
         if self._backlog:
             return min(self.bucket.compute_wait_s(len(self._backlog[0])), MAX_TOKEN_WAIT_S)
-        if self._repair_queues or self._spare_queues:
-            reserve = self._compute_reserve_bytes()
-            return min(self.bucket.compute_wait_s(reserve + SPARE_BYTES), MAX_TOKEN_WAIT_S)
+        if (entry := self.replay_queue.get_next_frame(now_s)) is not None:
+            reserve_bytes = self._compute_reserve_bytes(entry, now_s)
+            return min(self.bucket.compute_wait_s(reserve_bytes + SPARE_BYTES), MAX_TOKEN_WAIT_S)
         self.has_backlog = False
         return math.inf

@@ -12,6 +12,7 @@ from typing import Annotated, TypeAlias
 
 import msgspec
 
+from relaytree.model.rate_requests import Purpose
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES, RecordKind
 from relaytree.model.refusal import Refusal
 
@@ -26,6 +27,8 @@ MESSAGE_HEADER = struct.Struct("!BI")
 FRAGMENT_RANGE = struct.Struct("!II")  # offset, size
 FRAGMENT_HEADER_SIZE = FRAME_HEADER_SIZE + FRAGMENT_RANGE.size
 MAX_CONTROL_SIZE_BYTES = 4096
+MAX_RANGE_COUNT = 128
+MAX_VIEWER_COUNT = 2**32 - 1
 
 EXCESS_WATERMARK = 0  # Marks a frame that is stale or exceeds its channel's envelope. It is never forwarded as live.
 
@@ -34,6 +37,7 @@ _FRAME_PREFIX = struct.Struct("!BHQ")
 ChannelIndex = Annotated[int, msgspec.Meta(ge=0, le=0xFFFF)]
 Counter = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 ShortDuration = Annotated[int, msgspec.Meta(ge=0, le=10_000)]
+ViewerCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_VIEWER_COUNT)]
 Delay = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 
 
@@ -83,19 +87,27 @@ class Subscribe(Message, tag=1):
     is_backup: bool  # The parent is the child's backup parent.
     has_alternative: bool
     watermark: Counter
+    viewer_count: ViewerCount  # At the child and below it.
 
 
-class SetAlternative(Message, tag=2):
+class UpdateDemand(Message, tag=2):
     channel: ChannelIndex
     has_alternative: bool
+    viewer_count: ViewerCount
 
 
-class RequestReplay(Message, tag=3):
-    """A request with a `repair_duration_ms` also cancels the queued frames through `after_sequence`."""
+class RequestedRange(Message):
+    first_sequence: Counter
+    last_sequence: Counter
+    purpose: Purpose
+    timeout_ms: ShortDuration
+
+
+class RequestFrames(Message, tag=3):
+    """Replaces the subscription's previous request. The parent leaves out the frames that it has already sent."""
 
     channel: ChannelIndex
-    after_sequence: Counter
-    repair_duration_ms: ShortDuration  # How long the frames have repair priority.
+    ranges: Annotated[list[RequestedRange], msgspec.Meta(max_length=MAX_RANGE_COUNT)]
 
 
 class Unsubscribe(Message, tag=4):
@@ -128,12 +140,14 @@ class Grant(Message, tag=8):
     keyframe_sequence: Counter | None
     replay_limit: Counter  # As in `ReplayLimit`, so that the child asks for no replay that has expired.
     delay_ms: Delay  # Predicted, from the origin to the child.
+    is_on_trial: bool = False  # The parent's own subscription is.
 
 
 class Refuse(Message, tag=9):
     channel: ChannelIndex
     subscription_id: Counter
     refusal: Refusal
+    is_overload: bool = False  # A node or a link cannot carry its reservation, so a larger one would not help.
 
 
 class PathNotice(Message, tag=10):
@@ -152,14 +166,11 @@ class ReplayLimit(Message, tag=11):
 
 class Heartbeat(Message, tag=12):
     is_sparse: bool  # Until the next heartbeat, the link may be silent for as long as an idle channel is.
+    send_time_ms: Counter  # On the sender's monotonic clock, when it was queued behind the live frames.
+    token_wait_ms: ShortDuration = 0  # The part of its delay that the link's reservation causes.
+    is_slow: bool = False  # The sender itself receives or forwards frames late.
+    has_inbound_lag: bool = False  # A link from which the sender relays a channel lags.
     ping_time_ms: Counter | None = None  # Set in the answer to a `Ping`.
-
-
-class CatchUp(Message, tag=13):
-    """An ancestor has a backlog of `duration_ms`, which it will send faster than real time. Overtakes queued frames."""
-
-    channel: ChannelIndex
-    duration_ms: ShortDuration
 
 
 class CycleProbe(Message, tag=14):
@@ -170,8 +181,8 @@ class CycleProbe(Message, tag=14):
     hop_count: Counter
 
 
-ChildMessage: TypeAlias = Prepare | Subscribe | SetAlternative | RequestReplay | Unsubscribe | Ping | CycleProbe
-ParentMessage: TypeAlias = Ready | Keepalive | Grant | Refuse | PathNotice | ReplayLimit | Heartbeat | CatchUp
+ChildMessage: TypeAlias = Prepare | Subscribe | UpdateDemand | RequestFrames | Unsubscribe | Ping | CycleProbe
+ParentMessage: TypeAlias = Ready | Keepalive | Grant | Refuse | PathNotice | ReplayLimit | Heartbeat
 
 _encoder = msgspec.msgpack.Encoder()
 _child_decoder: msgspec.msgpack.Decoder[ChildMessage] = msgspec.msgpack.Decoder(ChildMessage)

@@ -1,86 +1,88 @@
-"""Which missing frames a node asks its parent for, and when it gives them up.
+"""The child's side of recovery: which ranges of frames a node lacks, and its request for them to its parent.
 
-A parent sends missing frames in ascending order, on a link with little spare. So a request that includes frames for
-which no stream waits delays those for which one does.
+Every frame that does not arrive live is a hole, whatever the cause: a failure, a move, policing or a dropped backlog.
+All descendants see the hole at the same time, so their requests, and those for rate, run in parallel.
 """
 
-import math
-
-from relaytree.node.forwarding.state import Channel, NodeState, Phase, Upstream, lower_sequence
-from relaytree.node.interface import GAP_TIMEOUT_S
-from relaytree.node.links.wire import RequestKind, RequestReplay
-
-# Viewers wait for missing frames for about this long after a loss is detected. Until then, replay has repair priority.
-REPAIR_DURATION_S = 1.3
-# With less of that time left, a replay would not finish, and would only take rate from those that can.
-MIN_REPLAY_DURATION_S = 0.55
-HOLE_CHECK_INTERVAL_S = 0.1
+from relaytree.model.rate_requests import Purpose
+from relaytree.node.forwarding.state import Channel, NodeState, Phase, Upstream
+from relaytree.node.links.wire import MAX_RANGE_COUNT, RequestFrames
+from relaytree.node.recovery.ranges import FrameRange, encode_range
+from relaytree.node.timing import MIN_RETRY_DELAY_S, OVERLAP_DURATION_S, REPAIR_DURATION_S
 
 
-def skip_old_holes(node: NodeState, channel: Channel) -> None:
-    """Give up the frames that precede a new loss or move by more than `REPAIR_DURATION_S`."""
-    frame_count = math.ceil(node.plan.directory.channels[channel.index].fps * REPAIR_DURATION_S)
-    channel.buffer.skip_frames_through(channel.buffer.last_sequence - frame_count)
-
-
-def skip_overdue_holes(node: NodeState, channel: Channel) -> None:
-    """Give up each hole that streams have covered with a gap, except for a recent part that a child has asked for."""
-    buffer = channel.buffer
-    min_sequence = buffer.last_sequence - math.ceil(node.plan.directory.channels[channel.index].fps * GAP_TIMEOUT_S)
-    while (sequence := buffer.get_contiguous_sequence()) is not None and sequence < min_sequence:
-        if sequence in buffer and not buffer.is_frame_overdue(sequence):  # The stream exceeds its declared frame rate.
+def add_range(channel: Channel, new_range: FrameRange) -> None:
+    """Require the frames of `new_range`, unless a range for the same purpose already does."""
+    for each in channel.missing_ranges:
+        # A viewer's range is dropped as a whole if its first frame has expired, so it covers no later start.
+        has_start = each.first_sequence == new_range.first_sequence or (
+            each.purpose is Purpose.LIVE and each.first_sequence < new_range.first_sequence
+        )
+        is_covered = has_start and each.purpose is new_range.purpose and each.last_sequence >= new_range.last_sequence
+        if is_covered and each.deadline_s + MIN_RETRY_DELAY_S >= new_range.deadline_s:
             return
-        end_sequence = min((each for each in buffer if each > sequence), default=buffer.last_sequence)
-        requested_sequences = (downstream.repair_sequence or 0 for downstream in channel.downstreams.values())
-        buffer.skip_frames_through(min([end_sequence, *(each for each in requested_sequences if each >= min_sequence)]))
-        for upstream in channel.get_upstreams():
-            upstream.repair_sequence = None
+    channel.missing_ranges.append(new_range)
+    if len(channel.missing_ranges) > MAX_RANGE_COUNT:
+        channel.missing_ranges.remove(max(channel.missing_ranges, key=lambda each: (each.purpose, -each.deadline_s)))
 
 
-def abandon_expired_repair(channel: Channel, now_s: float) -> None:
-    """Stop asking for the frames of an outage once no running stream can still use them."""
-    if channel.loss_time_s is not None:
-        has_request = channel.candidate is not None and channel.candidate.repair_sequence is not None
-        if now_s > channel.repair_deadline_s - MIN_REPLAY_DURATION_S and not has_request:
-            channel.buffer.forget_missing_frames()
-    elif channel.outage_sequence and now_s > channel.repair_deadline_s:
-        channel.buffer.skip_frames_through(channel.outage_sequence)
-        channel.outage_sequence = 0
+def require_frames(channel: Channel, frame_range: FrameRange, now_s: float) -> None:
+    """Require those frames of a child's or a viewer's `frame_range` that the node lacks."""
+    if _trim_range(channel, frame_range, now_s):
+        add_range(channel, frame_range)
+
+
+def update_ranges(channel: Channel, now_s: float) -> None:
+    """Add the new holes, and remove what has arrived, has expired or is no longer awaited."""
+    for hole in channel.buffer.take_new_holes():
+        if channel.loss_time_s is None:  # Otherwise the range that the loss has opened covers it.
+            add_range(channel, FrameRange(hole.start, hole.stop - 1, Purpose.LIVE, now_s + REPAIR_DURATION_S))
+    channel.missing_ranges = [each for each in channel.missing_ranges if _trim_range(channel, each, now_s)]
+
+
+def is_frame_missing(channel: Channel, last_sequence: int, purpose: Purpose = Purpose.LIVE) -> bool:
+    """Return whether `purpose`, or a more urgent one, waits for a frame up to `last_sequence`."""
+    return any(each.first_sequence <= last_sequence and each.purpose <= purpose for each in channel.missing_ranges)
 
 
 def request_frames(node: NodeState, channel: Channel, now_s: float) -> None:
-    """Ask for the frames that running streams lack, and separately for older ones, which must not delay those."""
+    """Send the channel's ranges to its parent if they have changed. The request replaces the previous one."""
     upstream = channel.active if channel.is_healthy else channel.candidate
     if upstream is None or upstream.phase in (Phase.PREPARING, Phase.READY):
         return
-    if not upstream.requires_replay and channel.previous is not None and channel.previous.is_healthy:
-        return
-    if (sequence := channel.buffer.get_contiguous_sequence()) is not None:
-        _update_repair_request(node, upstream, sequence, now_s)
-    if (sequence := channel.advance_viewer_replay(now_s)) is not None:
-        is_repeat = channel.is_replay_repeat_due and sequence < channel.buffer.last_sequence
-        channel.is_replay_repeat_due = False
-        if is_repeat or not upstream.has_requested_frames_after(sequence):
-            _send_request(node, upstream, sequence, 0)
+    ranges = [each for each in channel.missing_ranges if _is_request_useful(node, upstream, each, now_s)]
+    if ranges != upstream.requested_ranges:
+        upstream.requested_ranges = ranges
+        node.send_to_parent(upstream.link, RequestFrames(channel.index, [encode_range(each, now_s) for each in ranges]))
 
 
-def _update_repair_request(node: NodeState, upstream: Upstream, sequence: int, now_s: float) -> None:
-    channel = upstream.channel
-    if upstream.repair_sequence is None or sequence < upstream.repair_sequence:
-        if upstream.kind is RequestKind.MOVE and now_s < channel.move_end_s:
-            channel.repair_deadline_s = now_s + REPAIR_DURATION_S  # Without a fault, no gap is permitted.
-        duration_ms = max(0, int((channel.repair_deadline_s - now_s) * 1000))
-        if duration_ms or not upstream.has_requested_frames_after(sequence):
-            _send_request(node, upstream, sequence, duration_ms)
-    elif upstream.repair_sequence < upstream.grant_sequence <= sequence:
-        viewer_sequence = channel.advance_viewer_replay(now_s)
-        if viewer_sequence is None or viewer_sequence >= sequence:  # The parent has queued only unneeded frames.
-            _send_request(node, upstream, sequence, repair_duration_ms=1)
+def _trim_range(channel: Channel, frame_range: FrameRange, now_s: float) -> bool:
+    """Remove the buffered frames from both ends of `frame_range`, and return whether any frame is still required."""
+    buffer, first_sequence, last_sequence = channel.buffer, frame_range.first_sequence, frame_range.last_sequence
+    if channel.is_healthy:
+        last_sequence = min(last_sequence, buffer.last_sequence)
+    if frame_range.purpose is Purpose.LIVE:
+        first_sequence = max(first_sequence, buffer.replay_limit)
+    last_sequence = buffer.find_contiguous_start(last_sequence) - 1
+    while first_sequence <= last_sequence and first_sequence in buffer:
+        first_sequence += 1
+    frame_range.first_sequence, frame_range.last_sequence = first_sequence, last_sequence
+    if frame_range.purpose is Purpose.KEYFRAME and (buffer.keyframe_sequence or 0) > last_sequence:
+        return False
+    return buffer.replay_limit <= first_sequence <= last_sequence and now_s < frame_range.deadline_s
 
 
-def _send_request(node: NodeState, upstream: Upstream, after_sequence: int, repair_duration_ms: int) -> None:
-    if repair_duration_ms:
-        upstream.after_sequence = upstream.repair_sequence = after_sequence
-    else:
-        upstream.after_sequence = lower_sequence(upstream.after_sequence, after_sequence)
-    node.send_to_parent(upstream.link, RequestReplay(upstream.channel.index, after_sequence, repair_duration_ms))
+def _is_request_useful(node: NodeState, upstream: Upstream, frame_range: FrameRange, now_s: float) -> bool:
+    if now_s < upstream.trial_end_s:  # No stream depends on it yet.
+        return False
+    if frame_range.purpose is not Purpose.LIVE:  # Under overload, a viewer's replay would delay running streams.
+        if upstream.link.lag.is_overloaded(now_s) or node.overload.is_shedding(now_s):
+            return False
+        if frame_range in upstream.requested_ranges or not node.overload.is_admitting_on_trial(now_s):
+            return True
+        return upstream is upstream.channel.active and node.overload.admit_replay(now_s)
+    previous = upstream.channel.previous
+    if previous is not None and previous.is_healthy and frame_range.last_sequence <= upstream.grant_sequence:
+        return upstream.is_repair  # In a move, the previous parent sends these frames.
+    # A replay that starts too late to finish would only take rate from those that can.
+    return frame_range in upstream.requested_ranges or frame_range.deadline_s - now_s >= OVERLAP_DURATION_S

@@ -1,22 +1,22 @@
-"""The recent frames of one channel, and which of them are missing."""
+"""The recent frames of one channel."""
 
 from collections.abc import Iterator, Mapping
 from itertools import chain
 
 from relaytree.node.forwarding.channel_table import ChannelTable
-from relaytree.node.interface import GAP_TIMEOUT_S, Buffer, read_origin_time_us
+from relaytree.node.interface import Buffer
 from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_HEADER
 
 
 class ReplayBuffer(Mapping[int, Buffer]):
     """The frames by sequence number. The hot path appends to `table` directly, and `table` expires the frames."""
 
-    __slots__ = ("_channel", "_earlier_positions", "_floor", "_replay_limit", "slot", "table")
+    __slots__ = ("_channel", "_earlier_positions", "_new_holes", "_replay_limit", "slot", "table")
 
     def __init__(self, table: ChannelTable, channel: int) -> None:
         self.table, self.slot, self._channel = table, table.allocate_slot(channel), channel
         self._earlier_positions: dict[int, int] = {}  # By sequence number, of the frames that precede the tail.
-        self._floor: int | None = None  # Each frame above this one is buffered or awaited.
+        self._new_holes: list[range] = []
         self._replay_limit = 1
 
     @property
@@ -79,31 +79,18 @@ class ReplayBuffer(Mapping[int, Buffer]):
         """Record that the frames through `sequence` exist."""
         table, slot = self.table, self.slot
         if sequence > table.last_sequences[slot]:
+            if table.last_sequences[slot]:
+                self._new_holes.append(range(table.last_sequences[slot] + 1, sequence + 1))
             self._earlier_positions.update(zip(self._get_tail_sequences(), table.collect_tail(slot), strict=True))
             table.advance_sequence(slot, sequence, None)
 
     def note_keyframe(self, sequence: int | None) -> None:
         self.table.keyframe_sequences[self.slot] = max(self.keyframe_sequence or 0, sequence or 0)
 
-    def require_frames_after(self, sequence: int) -> None:
-        self._floor = sequence if self._floor is None else min(self._floor, sequence)
-
-    def skip_frames_through(self, sequence: int) -> None:
-        self._floor = max(self._floor or 0, sequence)
-
-    def forget_missing_frames(self) -> None:
-        """Await no frame until the next `require_frames_after`. Unlike `abandon_frames_before`, this is not final."""
-        self._floor = None
-
-    def get_contiguous_sequence(self) -> int | None:
-        """Return the sequence number before the first awaited frame, or None if no frame is required."""
-        if self._floor is None:
-            return None
-        sequence = max(self._floor, self.replay_limit - 1)
-        while sequence + 1 in self._earlier_positions:
-            sequence += 1
-        self._floor = self.last_sequence if sequence + 1 in self._get_tail_sequences() else sequence
-        return self._floor
+    def take_new_holes(self) -> list[range]:
+        """Return the sequence numbers that were skipped since the last call."""
+        holes, self._new_holes = self._new_holes, []
+        return holes
 
     def find_contiguous_start(self, last_sequence: int) -> int:
         """Return the lowest sequence number from which every frame through `last_sequence` is buffered."""
@@ -113,22 +100,12 @@ class ReplayBuffer(Mapping[int, Buffer]):
             sequence -= 1
         return min(max(sequence, self.expired_sequence + 1), last_sequence + 1)
 
-    def is_complete_through(self, sequence: int) -> bool:
-        return (self.get_contiguous_sequence() or 0) >= sequence
-
     def has_frames(self, first_sequence: int, last_sequence: int) -> bool:
         return all(sequence in self for sequence in range(max(first_sequence, self.replay_limit), last_sequence + 1))
 
     def is_frame_demoted(self, sequence: int) -> bool:
         frame = self.get(sequence)
         return frame is not None and FRAME_HEADER.unpack_from(frame)[2] == EXCESS_WATERMARK
-
-    def is_frame_overdue(self, sequence: int) -> bool:
-        """Return whether frame `sequence` is buffered, and so old that no running stream still waits for it."""
-        frame, newest_frame = self.get(sequence), self.get(self.last_sequence)
-        if frame is None or newest_frame is None:
-            return False
-        return read_origin_time_us(newest_frame) - read_origin_time_us(frame) > GAP_TIMEOUT_S * 1e6
 
     def abandon_frames_before(self, sequence: int) -> None:
         self._replay_limit = max(self._replay_limit, sequence)

@@ -8,28 +8,30 @@ excess frame either: the next frames may have low priority too, and would starve
 import math
 from collections.abc import Iterable
 
+from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
-from relaytree.model.sizing import REPLAY_DURATION_S
-from relaytree.node.interface import KEEPALIVE_INTERVAL_S, DataPlane, read_origin_time_us
+from relaytree.node.interface import DataPlane
+from relaytree.node.timing import (
+    ADMISSION_TIMEOUT_S,
+    CHECK_INTERVAL_S,
+    KEEPALIVE_INTERVAL_S,
+    MIN_RETRY_DELAY_S,
+    REPAIR_DURATION_S,
+)
 from relaytree.node.viewers.liveness import LivenessEstimator
 from relaytree.node.viewers.viewer import Viewer
 
-# These count from the request. The first leaves 0.35 s of the promised 2 s to a busy machine and to the connection.
-ADMISSION_TIMEOUT_S = 1.65
 # For a pair that the plan refuses. After the loss of an origin all its viewers retry at once, and reach the edge late.
-PLANNED_REFUSAL_TIMEOUT_S = 1.3
-NO_PUBLISHER_TIMEOUT_S = 0.5  # A publisher that connected just before the request is not yet known at the edge.
-EXPIRING_REPLAY_TIMEOUT_S = 0.8  # For frames older than `REPLAY_DURATION_S`, which a node may buffer a little longer.
-_TIMEOUTS_S = (NO_PUBLISHER_TIMEOUT_S, EXPIRING_REPLAY_TIMEOUT_S, PLANNED_REFUSAL_TIMEOUT_S, ADMISSION_TIMEOUT_S)
-_MIN_MEASURED_SPAN_S = 0.4  # Of the frames from which the frame interval is measured.
-_SPAN_TOLERANCE_S = 0.03  # The publisher's jitter must not make frames seem expired while they are buffered.
-_PLAYER_POLL_INTERVAL_S = 0.1  # For a viewer that waits for a keyframe beyond `ADMISSION_TIMEOUT_S`.
+PLANNED_REFUSAL_TIMEOUT_S = REPAIR_DURATION_S
+# A publisher that connected just before the request is not yet known at the edge.
+NO_PUBLISHER_TIMEOUT_S = 2 * KEEPALIVE_INTERVAL_S
+_TIMEOUTS_S = (NO_PUBLISHER_TIMEOUT_S, PLANNED_REFUSAL_TIMEOUT_S, ADMISSION_TIMEOUT_S)
 
 
 def compute_next_deadline_s(viewer: Viewer, now_s: float) -> float:
     """Return when the decision on `viewer` can next change without new data."""
     deadlines_s = (viewer.request_time_s + timeout_s for timeout_s in _TIMEOUTS_S)
-    return min((each for each in deadlines_s if each > now_s), default=now_s + _PLAYER_POLL_INTERVAL_S)
+    return min((each for each in deadlines_s if each > now_s), default=now_s + MIN_RETRY_DELAY_S)
 
 
 class Admission:
@@ -51,7 +53,8 @@ class Admission:
 
         A gap precedes the first frame if the two numbers differ. `live_sequence` is the next live frame, if known.
         """
-        if self.last_sequence < 0:  # The grant tells which frames have expired.
+        # The grant tells which frames have expired.
+        if self.last_sequence < 0 or self._data_plane.get_overload(self._channel) is not None:
             return []
         contiguous_sequence = self._data_plane.find_contiguous_start(self._channel, self.last_sequence)
         is_idle = live_sequence == self.last_sequence + 1
@@ -66,7 +69,8 @@ class Admission:
                     starts.append((viewer, sequence, first_frame))
             elif sequence != viewer.replay_sequence:
                 viewer.replay_sequence = sequence
-                self._data_plane.request_replay(self._channel, sequence - 1)
+                purpose = Purpose.KEYFRAME if viewer.after_sequence is None else Purpose.RESUME
+                self._data_plane.request_replay(self._channel, sequence, purpose)
         return starts
 
     def find_refusal(self, viewer: Viewer, now_s: float) -> Refusal | None:
@@ -75,9 +79,13 @@ class Admission:
         if self.has_publisher is False and self._liveness.is_fresh(now_s):
             is_due = now_s >= request_time_s + NO_PUBLISHER_TIMEOUT_S
             return Refusal("no_publisher", f"{self._definition.name} has no publisher") if is_due else None
+        if viewer.was_expired_at_request is False:
+            return self._describe_missing_start(viewer, round(now_s - request_time_s, 2))
         if now_s < request_time_s + ADMISSION_TIMEOUT_S:
             is_due = now_s >= request_time_s + PLANNED_REFUSAL_TIMEOUT_S and not self._liveness.is_fresh(now_s)
             return self._data_plane.plan.refusals.get(self._channel) if is_due else None
+        if (overload := self._data_plane.get_overload(self._channel)) is not None:
+            return overload
         timeout_s = viewer.keyframe_timeout_s if viewer.after_sequence is None else ADMISSION_TIMEOUT_S
         if timeout_s is None or not self._is_live(now_s):
             return self._describe_outage(ADMISSION_TIMEOUT_S, now_s)
@@ -131,30 +139,16 @@ class Admission:
         return keyframe if keyframe is not None and self.ended_sequence < keyframe <= self.last_sequence else None
 
     def _is_resumption_expired(self, viewer: Viewer, now_s: float) -> bool:
-        """Return whether the viewer's `after` is older than the replay buffers, which permits a leading gap."""
-        if viewer.after_sequence is None:
-            return False
-        frames, sequence = self._data_plane.get_buffered_frames(self._channel), viewer.after_sequence + 1
-        if (
-            now_s >= viewer.request_time_s + EXPIRING_REPLAY_TIMEOUT_S
-            and self._estimate_age_s(sequence) >= REPLAY_DURATION_S
-        ):
-            return True
-        replay_limit = self._data_plane.get_replay_limit(self._channel)
-        while sequence < replay_limit and sequence in frames:
-            sequence += 1
-        return sequence < replay_limit
-
-    def _estimate_age_s(self, sequence: int) -> float:
-        """Return how much older frame `sequence` is than the newest. A stream may not have its declared frame rate."""
-        frames = self._data_plane.get_buffered_frames(self._channel)
-        oldest_sequence = self._data_plane.find_contiguous_start(self._channel, self.last_sequence)
-        if sequence < oldest_sequence < self.last_sequence:
-            span_us = read_origin_time_us(frames[self.last_sequence]) - read_origin_time_us(frames[oldest_sequence])
-            if (span_s := span_us / 1e6) >= _MIN_MEASURED_SPAN_S:
-                interval_s = (span_s - _SPAN_TOLERANCE_S) / (self.last_sequence - oldest_sequence)
-                return span_s + interval_s * (oldest_sequence - sequence)
-        return (self.last_sequence - sequence) / self._definition.fps
+        """Return whether the viewer's `after` was older than the replay buffers at its request, which permits a gap."""
+        if viewer.after_sequence is not None and viewer.was_expired_at_request is None:
+            frames, sequence = self._data_plane.get_buffered_frames(self._channel), viewer.after_sequence + 1
+            replay_limit = self._data_plane.get_replay_limit(self._channel)
+            while sequence < replay_limit and sequence in frames:
+                sequence += 1
+            if sequence < replay_limit:
+                expiry_time_s = now_s - CHECK_INTERVAL_S - (replay_limit - sequence) / self._definition.fps
+                viewer.was_expired_at_request = expiry_time_s <= viewer.request_time_s
+        return bool(viewer.was_expired_at_request)
 
     def _describe_missing_start(self, viewer: Viewer, timeout_s: float) -> Refusal:
         name, sequence = self._definition.name, self._get_first_sequence(viewer, None)

@@ -9,38 +9,24 @@ from collections.abc import Callable, Iterable
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import (
-    GAP_TIMEOUT_S,
-    KEEPALIVE_INTERVAL_S,
     ORIGIN_TIME,
     ORIGIN_TIME_OFFSET,
     Buffer,
     DataPlane,
     read_origin_time_us,
 )
+from relaytree.node.timing import GAP_TIMEOUT_S, KEEPALIVE_INTERVAL_S, OUTAGE_TIMEOUT_S, RETRY_GRACE_S, STALL_TIMEOUT_S
 from relaytree.node.viewers.admission import Admission, compute_next_deadline_s
 from relaytree.node.viewers.liveness import MAX_PATH_DELAY_S, LivenessEstimator
 from relaytree.node.viewers.ordering import Gap, ReorderBuffer
 from relaytree.node.viewers.viewer import Clock, Viewer
 
-# Each timeout leaves at least 0.3 s of its promised 2 s to a busy machine and to the viewer's connection.
-# Like `GAP_TIMEOUT_S`, this one counts from the send time of the last live data, which precedes the fault.
-STALL_TIMEOUT_S = 1.7
-# From the start of an outage, also if some live frames arrived after it.
-OUTAGE_GAP_TIMEOUT_S = 1.65
-# The channel stays watched this long after a refusal or an end, so that a retry continues the join or the repair.
-RETRY_GRACE_S = 0.5
-
 
 class ChannelFeed:
-    """The `ChannelListener` of `channel`, which it watches while it has viewers or expects a retry.
+    """The `ChannelListener` of `channel`, which it watches while it has viewers or expects a retry."""
 
-    `record_delay` receives the wall-clock delay of each live frame, in seconds.
-    """
-
-    def __init__(
-        self, channel: int, data_plane: DataPlane, clock: Clock, record_delay: Callable[[float], None]
-    ) -> None:
-        self._channel, self._data_plane, self._clock, self._record_delay = channel, data_plane, clock, record_delay
+    def __init__(self, channel: int, data_plane: DataPlane, clock: Clock) -> None:
+        self._channel, self._data_plane, self._clock = channel, data_plane, clock
         self._waiting: dict[Viewer, None] = {}
         self._streaming: dict[Viewer, ReorderBuffer] = {}
         self._viewer_count = 0
@@ -83,11 +69,6 @@ class ChannelFeed:
             self._add_demand(viewer_count - viewer.viewer_count)
         viewer.viewer_count = viewer_count
 
-    def check_stall(self) -> None:
-        """End the streams if they are overdue. Call this before queued output is sent, in case the process paused."""
-        if self._clock.get_time_s() >= self._liveness.live_time_s + STALL_TIMEOUT_S:
-            self._end_stalled_viewers()
-
     def handle_grant(self, live_sequence: int) -> None:
         now_s = self._clock.get_time_s()
         # A grant is not progress: the parent may be cut off from the origin too.
@@ -109,7 +90,6 @@ class ChannelFeed:
         if is_newest:
             (origin_time_us,) = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)
             wall_delay_s = self._clock.get_wall_time_s() - origin_time_us / 1e6
-            self._record_delay(wall_delay_s)
             self._liveness.record_frame(origin_time_us, wall_delay_s, now_s)
             admission.last_sequence, admission.has_publisher = sequence, True
         for viewer, buffer in self._streaming.items():
@@ -148,13 +128,19 @@ class ChannelFeed:
     def handle_refusal(self, refusal: Refusal) -> None:
         self._admission.upstream_refusal, self._admission.grant_time_s = refusal, math.inf
 
+    def handle_end(self, refusal: Refusal) -> None:
+        self.handle_refusal(refusal)
+        for viewer in list(self._streaming):
+            self._close_viewer(viewer, refusal)
+
     def _handle_timer(self) -> None:
         self._timer_deadline_s, self._cancel_timer = math.inf, None
         now_s, liveness = self._clock.get_time_s(), self._liveness
         if now_s >= liveness.silence_deadline_s:
             liveness.record_fault(now_s)
         send_time_s = liveness.live_time_s
-        self.check_stall()
+        if now_s >= send_time_s + STALL_TIMEOUT_S:
+            self._end_stalled_viewers()
         if self._waiting:
             self._admit_viewers(self._waiting, now_s)
         for viewer in list(self._waiting):
@@ -205,6 +191,8 @@ class ChannelFeed:
                 viewer.sink.write_gap(gap, _get_gap_reason(gap, "not_buffered"))
             for sequence in range(first_frame, end_sequence):
                 viewer.sink.write_frame(frames[sequence])
+        if any(viewer.was_expired_at_request is False for viewer in self._waiting):
+            self._set_timer(now_s)
 
     def _write_output(self, viewer: Viewer, buffer: ReorderBuffer, now_s: float, live_send_time_s: float) -> None:
         """Write what is in order or overdue. Before this event, the channel was live until `live_send_time_s`."""
@@ -235,7 +223,7 @@ class ChannelFeed:
 
     def _compute_gap_deadline(self, live_send_time_s: float) -> float:
         outage_start_s = self._liveness.find_outage_start(live_send_time_s)
-        return min(live_send_time_s + GAP_TIMEOUT_S, outage_start_s + OUTAGE_GAP_TIMEOUT_S)
+        return min(live_send_time_s + GAP_TIMEOUT_S, outage_start_s + OUTAGE_TIMEOUT_S)
 
     def _end_stalled_viewers(self) -> bool:
         """End every stream, and return whether the channel is still watched."""

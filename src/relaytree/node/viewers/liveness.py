@@ -7,7 +7,13 @@ The estimate needs no synchronized clocks, and a step of either wall clock shift
 
 import math
 
-from relaytree.node.interface import KEEPALIVE_INTERVAL_S
+from relaytree.node.timing import (
+    KEEPALIVE_INTERVAL_S,
+    OUTAGE_TIMEOUT_S,
+    PARENT_TIMEOUT_S,
+    RECOVERY_BOUND_S,
+    REPAIR_DURATION_S,
+)
 
 MAX_PATH_DELAY_S = 0.4
 # The estimate may advance this much faster than the origin's clock, so that it recovers from drift and small steps.
@@ -17,18 +23,13 @@ _LATENESS_TOLERANCE_S = 0.2
 # After an outage and at the start of a subscription, frames are late until one is this far within the bound, or at
 # most this much later than the previous live frame.
 _RECOVERY_MARGIN_S = 0.08
-_MAX_RECOVERY_DURATION_S = 2.0  # Every stream has ended by then, and a wall clock may have stepped.
 # A backlog from before a subscription is read in much less than this time. If all of a subscription's frames seem late
 # for longer, the origin's clock has stepped back while the channel was not watched.
 _MAX_BACKLOG_DURATION_S = 0.5
-_STALE_AGE_S = 1.0
 # Data that arrives this much later than the next frame or keepalive was due marks an outage.
 _OUTAGE_SILENCE_S = 0.15
-# A repair can be interrupted again by the same fault, so losses this soon after an outage's start belong to it.
-_OUTAGE_DURATION_S = 1.2
 # A longer silence is certainly a fault and not jitter, and its backlog causes losses for longer.
 _LONG_SILENCE_S = 0.6
-_LONG_OUTAGE_DURATION_S = 1.65
 # The part of the bound that the connections of the publisher and the viewer take.
 _CONNECTION_DELAY_S = 0.02
 _MIN_CLOCK_STEP_S = 0.02
@@ -54,7 +55,7 @@ class _DelayBaseline:
         self._previous_delay_s = wall_delay_s
         if wall_delay_s > limit_s and wall_delay_s > self._baseline_s + _RECOVERY_MARGIN_S:
             return True
-        self._reset_time_s = now_s + _MAX_RECOVERY_DURATION_S
+        self._reset_time_s = now_s + RECOVERY_BOUND_S
         return False
 
 
@@ -108,7 +109,7 @@ class LivenessEstimator:
         self._arrival_time_s, self._resynchronization_time_s = math.inf, None
 
     def is_fresh(self, now_s: float) -> bool:
-        return now_s - self.live_time_s < _STALE_AGE_S
+        return now_s - self.live_time_s < PARENT_TIMEOUT_S
 
     def record_frame(self, origin_time_us: int, wall_delay_s: float, now_s: float) -> None:
         """Account for the newest frame, whose delay is `wall_delay_s` according to the two wall clocks."""
@@ -152,7 +153,7 @@ class LivenessEstimator:
     def record_fault(self, now_s: float) -> None:
         """Account for a silence or a repair: the frames over the bound, before and after it, are no progress."""
         self.live_time_s, self.silence_deadline_s = self.timely_time_s, math.inf
-        self._fault_end_s = now_s + _MAX_RECOVERY_DURATION_S
+        self._fault_end_s = now_s + RECOVERY_BOUND_S
 
     def record_keepalive(self, now_s: float) -> None:
         silence_s = now_s - self._arrival_time_s
@@ -187,11 +188,12 @@ class LivenessEstimator:
     def _record_outage(self, now_s: float) -> None:
         silence_s = now_s - self._arrival_time_s
         # Without a recent live frame, a clock offset is not distinguishable from lateness, as in a new subscription.
-        if silence_s > _MAX_RECOVERY_DURATION_S or self._resynchronization_time_s != math.inf:
+        if silence_s > RECOVERY_BOUND_S or self._resynchronization_time_s != math.inf:
             self._resynchronization_time_s = None
         elif self._origin_time_us is not None:  # Otherwise the channel was idle, and has no backlog.
-            self._recovery_end_s = self._fault_end_s = now_s + _MAX_RECOVERY_DURATION_S
+            self._recovery_end_s = self._fault_end_s = now_s + RECOVERY_BOUND_S
         if self.live_time_s >= self._outage_end_s:
             self._outage_start_s = self.live_time_s
-        duration_s = _LONG_OUTAGE_DURATION_S if silence_s > _LONG_SILENCE_S else _OUTAGE_DURATION_S
+        # A repair can be interrupted again by the same fault, so losses this soon after its start belong to the outage.
+        duration_s = OUTAGE_TIMEOUT_S if silence_s > _LONG_SILENCE_S else REPAIR_DURATION_S
         self._outage_end_s = max(self._outage_end_s, self._outage_start_s + duration_s)

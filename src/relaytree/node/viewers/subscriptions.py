@@ -14,8 +14,7 @@ from relaytree.model.errors import InputError
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import get_drain_reason, resolve_channel
-from relaytree.node.timing import RESPONSE_MARGIN_S
-from relaytree.node.viewers.admission import ADMISSION_TIMEOUT_S
+from relaytree.node.timing import ADMISSION_TIMEOUT_S, RESPONSE_MARGIN_S
 from relaytree.node.viewers.capacity import ViewerCapacity
 from relaytree.node.viewers.feed import ChannelFeed
 from relaytree.node.viewers.responses import RecordResponse, StreamCounters, TransportStreamResponse
@@ -197,5 +196,5 @@ class SubscriptionService:
         if plan.directory.nodes[plan.index].role != "edge":
             raise HttpError(409, "wrong_node", f"{plan.name} is an origin; expected a request to an edge")
         if channel not in self._feeds:
-            self._feeds[channel] = ChannelFeed(channel, self._data_plane, _LoopClock(), lambda _delay_s: None)
+            self._feeds[channel] = ChannelFeed(channel, self._data_plane, _LoopClock())
         return self._feeds[channel]

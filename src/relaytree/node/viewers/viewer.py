@@ -42,6 +42,8 @@ class Viewer:
     keyframe_timeout_s: float | None = None
     is_steered: bool = False
     request_time_s: float = field(default=0.0, init=False)
+    # Set once a frame above `after_sequence` has expired. If that was after the request, the viewer is refused.
+    was_expired_at_request: bool | None = field(default=None, init=False)
     replay_sequence: int | None = field(default=None, init=False)  # The first frame of its latest replay request.
     # Both are finite from the time at which the viewer is behind until it has live data in order again.
     gap_deadline_s: float = field(default=math.inf, init=False)

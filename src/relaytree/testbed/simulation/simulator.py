@@ -20,7 +20,7 @@ from relaytree.model.control_messages import REPORT_INTERVAL_S
 from relaytree.model.plan import Plan, compute_table_keys, create_empty_plan, find_refused_pairs
 from relaytree.model.scenario import Scenario
 from relaytree.model.sizing import Descriptor
-from relaytree.node.forwarding.upstream import RETURN_DELAY_S
+from relaytree.node.timing import OVERLAP_DURATION_S
 from relaytree.planning.demand.counts import count_by_site
 from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.planner import BRANCHES_PER_SIZING_STEP
@@ -154,7 +154,7 @@ class Simulator:
         """Play the demand, and call `report_progress` with the virtual time of each tick."""
         duration_s, scheduler = self._settings.duration_s, self._scheduler
         self._schedule_call(0.0, self._handle_tick, 0, report_progress)
-        self._schedule_call(RETURN_DELAY_S, self._return_to_primary_parents)
+        self._schedule_call(OVERLAP_DURATION_S, self._return_to_primary_parents)
         cell_count = max(len(self._scenario.topology.channels) * len(self._scenario.topology.sites), 1)
         interval_count = np.clip(_MAX_SAMPLED_CELL_COUNT // cell_count, *_SAMPLE_INTERVAL_COUNT_RANGE)
         for time_s in np.linspace(0, duration_s, min(interval_count, math.ceil(duration_s)) + 1).tolist():
@@ -247,7 +247,7 @@ class Simulator:
 
     def _return_to_primary_parents(self) -> None:
         self._move_branches()
-        self._schedule_call(RETURN_DELAY_S, self._return_to_primary_parents)
+        self._schedule_call(OVERLAP_DURATION_S, self._return_to_primary_parents)
 
     # The planner.
 

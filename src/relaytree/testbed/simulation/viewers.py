@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.plan import compute_pair_keys, find_keys, find_refused_pairs
 from relaytree.model.scenario import find_last_rows
-from relaytree.node.viewers.admission import ADMISSION_TIMEOUT_S
+from relaytree.node.timing import ADMISSION_TIMEOUT_S
 from relaytree.testbed.simulation.network import Indexes, Network
 
 _IDLE, _WAITING, _SERVED = range(3)

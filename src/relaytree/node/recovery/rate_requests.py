@@ -1,0 +1,79 @@
+"""What a sender does about frames that wait: it asks for rate if they wait for tokens, and drops a stale backlog.
+
+A link is reserved for little more than its mean rate, so the backlog that one stall leaves would otherwise delay every
+later frame for minutes. See journal/overload.md.
+"""
+
+import math
+
+from relaytree.model.rate_requests import TARGET_DURATIONS_S, Purpose, update_backlog_rate_kbps
+from relaytree.model.sizing import KBIT_PER_BYTE, compute_burst_kbit
+from relaytree.node.forwarding.state import NO_RATE_REQUEST, NodeState, OutgoingLink, Phase
+from relaytree.node.links.shaper import MAX_REPAIR_BACKLOG_S
+from relaytree.node.links.wire import FRAME_ROUTING_HEADER
+from relaytree.node.recovery import replays
+from relaytree.node.timing import CHECK_INTERVAL_S, PARENT_TIMEOUT_S, SUSPICION_TIMEOUT_S
+
+# A request exceeds the need by this factor, so that a need that grows slowly does not cause an epoch at each check.
+REQUEST_MARGIN = 1.25
+
+
+def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:
+    shaper = link.shaper
+    if not shaper.rate_kbps:
+        return
+    waits_for_tokens = not (shaper.is_socket_limited(now_s) or node.overload.is_cpu_limited(now_s))
+    deficit_kbit = shaper.compute_deficit_bytes(now_s) * KBIT_PER_BYTE if waits_for_tokens else 0.0
+    extra_kbps = update_backlog_rate_kbps(
+        link.backlog_state, CHECK_INTERVAL_S, deficit_kbit, shaper.rate_kbps, link.row.queue_delay_ms
+    )
+    if extra_kbps or link.replaying_downstreams or link.rate_request != NO_RATE_REQUEST:
+        rates_kbps = _compute_replay_rates_kbps(node, link, now_s)
+        rates_kbps[Purpose.LIVE] += extra_kbps
+        _update_request(node, link, rates_kbps, may_rise=waits_for_tokens)
+    if shaper.backlog_bytes or link.late_check_count:
+        _drop_stale_frames(node, link, waits_for_tokens)
+
+
+def _compute_replay_rates_kbps(node: NodeState, link: OutgoingLink, now_s: float) -> list[float]:
+    """Count the frames that are still on their way to this node too, so that one epoch raises the whole path."""
+    sizes_kbit = [size * KBIT_PER_BYTE for size in link.shaper.replay_queue.count_bytes(now_s)]
+    for downstream in link.replaying_downstreams:
+        frame_kbit = downstream.load[0] / node.plan.directory.channels[downstream.channel.index].fps
+        for frame_range in downstream.awaited_frames.values():
+            sizes_kbit[frame_range.purpose] += frame_kbit * (now_s < frame_range.deadline_s)
+    return [size_kbit / duration_s for size_kbit, duration_s in zip(sizes_kbit, TARGET_DURATIONS_S, strict=True)]
+
+
+def _update_request(node: NodeState, link: OutgoingLink, rates_kbps: list[float], may_rise: bool) -> None:
+    """A purpose's request starts when the link's own surplus is too small, and does not fall until nothing waits."""
+    limits_kbps, extra_kbps = list(link.rate_request), 0.0
+    for purpose, rate_kbps in enumerate(rates_kbps):
+        extra_kbps += rate_kbps
+        if not rate_kbps:
+            limits_kbps[purpose] = 0
+        elif may_rise and link.load[0] + extra_kbps > max(limits_kbps[purpose], link.row.limit_kbps):
+            limits_kbps[purpose] = math.ceil(link.load[0] + REQUEST_MARGIN * extra_kbps)
+    if (request := (limits_kbps[0], limits_kbps[1], limits_kbps[2])) != link.rate_request:
+        link.rate_request = request
+        node.report_callback()
+
+
+def _drop_stale_frames(node: NodeState, link: OutgoingLink, waits_for_tokens: bool) -> None:
+    """Frames that wait far longer than planned are late anyway. Without them, new frames are live."""
+    shaper = link.shaper
+    if not waits_for_tokens:
+        shaper.remove_backlog_frames(retained_channels=link.downstreams)  # The child has shed the others.
+    excess_s = shaper.backlog_bytes / shaper.bucket.rate - link.row.queue_delay_ms / 1000
+    if node.clock() < shaper.repair_end_s:
+        excess_s -= MAX_REPAIR_BACKLOG_S
+    # Behind an empty bucket a keyframe is a backlog too, but one that drains before the next keyframe.
+    stale_s = max(SUSPICION_TIMEOUT_S, REQUEST_MARGIN * compute_burst_kbit(link.load) / shaper.rate_kbps)
+    # The longer a backlog has stood, the less likely it is to drain by itself or by a grant.
+    link.late_check_count = link.late_check_count + 1 if excess_s > 0 else 0
+    if excess_s > 2 * stale_s * (1 - link.late_check_count * CHECK_INTERVAL_S / PARENT_TIMEOUT_S):
+        for message in shaper.remove_backlog_frames():
+            _, index, _, _, _, sequence = FRAME_ROUTING_HEADER.unpack_from(message)
+            downstream = link.downstreams.get(index)
+            if downstream is not None and downstream.phase is Phase.GRANTED:
+                replays.withhold_frame(node, downstream, sequence, None)

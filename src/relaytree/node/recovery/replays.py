@@ -1,0 +1,101 @@
+"""The parent's side of recovery: which of the frames that a child requests are queued, awaited or gone."""
+
+from relaytree.model.rate_requests import Purpose
+from relaytree.node.forwarding.state import Channel, Downstream, NodeState
+from relaytree.node.interface import Buffer
+from relaytree.node.links.wire import ReplayLimit
+from relaytree.node.recovery.ranges import FrameRange
+
+MAX_RANGE_LENGTH = 4096  # Exceeds the frames of a replay buffer, and bounds the work for one request.
+
+
+def serve_requests(node: NodeState, downstream: Downstream) -> None:
+    """Bring the link's queue in line with the `requested_ranges` of a granted child."""
+    buffer, entries = downstream.channel.buffer, downstream.queued_frames
+    requests = _select_frames(node, downstream)
+    for sequence, entry in list(entries.items()):
+        if sequence not in requests:
+            entry.frame = None
+            if sequence <= buffer.expired_sequence:
+                del entries[sequence]
+    downstream.withheld_sequences = {each for each in downstream.withheld_sequences if each > buffer.expired_sequence}
+    downstream.awaited_frames = {}
+    for sequence, frame_range in requests.items():
+        queued_frame = entries[sequence].frame if sequence in entries else None
+        if (frame := queued_frame or buffer.get(sequence)) is not None:
+            _queue_frame(node, downstream, sequence, frame, frame_range)
+        else:
+            downstream.awaited_frames[sequence] = frame_range
+    if requests:
+        downstream.link.replaying_downstreams[downstream] = None
+    else:
+        downstream.link.replaying_downstreams.pop(downstream, None)
+
+
+def cancel_requests(downstream: Downstream) -> None:
+    downstream.link.replaying_downstreams.pop(downstream, None)
+    for entry in downstream.queued_frames.values():
+        entry.frame = None
+
+
+def withhold_frame(node: NodeState, downstream: Downstream, sequence: int, frame: Buffer | None) -> None:
+    """Record that the child does not get frame `sequence` live. It is sent if the child requests it."""
+    downstream.withheld_sequences.add(sequence)
+    downstream.queued_frames.pop(sequence, None)
+    if frame is not None and (frame_range := downstream.awaited_frames.pop(sequence, None)) is not None:
+        _queue_frame(node, downstream, sequence, frame, frame_range)
+
+
+def forward_replay_limit(node: NodeState, channel: Channel) -> None:
+    """Tell those who wait for frames below the buffer's `replay_limit` that they will not arrive."""
+    for downstream in channel.get_granted_downstreams():
+        if downstream.awaited_frames:
+            serve_requests(node, downstream)
+    if channel.listener is not None:
+        channel.listener.handle_replay_limit()
+
+
+def _select_frames(node: NodeState, downstream: Downstream) -> dict[int, FrameRange]:
+    """Return the most urgent range of each requested frame that the child has not been sent, and that can exist."""
+    buffer, entries, limit = downstream.channel.buffer, downstream.queued_frames, downstream.channel.buffer.replay_limit
+    requests: dict[int, FrameRange] = {}
+    has_expired_range = False
+    for frame_range in sorted(downstream.requested_ranges, key=lambda each: (each.purpose, -each.deadline_s)):
+        first_sequence, last_sequence = frame_range.first_sequence, min(frame_range.last_sequence, buffer.last_sequence)
+        entry = entries.get(first_sequence)
+        if first_sequence < limit and (entry is None or not (entry.is_sent or entry.frame)):
+            first_sequence, has_expired_range = limit, True
+            if frame_range.purpose is not Purpose.LIVE:  # A viewer can use only a complete replay.
+                continue
+        for sequence in range(max(first_sequence, last_sequence - MAX_RANGE_LENGTH), last_sequence + 1):
+            if sequence not in requests and _is_frame_owed(downstream, sequence):
+                requests[sequence] = frame_range
+    if has_expired_range:
+        node.send_to_child(downstream.link, ReplayLimit(downstream.channel.index, limit))
+    return requests
+
+
+def _is_frame_owed(downstream: Downstream, sequence: int) -> bool:
+    if (entry := downstream.queued_frames.get(sequence)) is not None:
+        return not entry.is_sent
+    return (
+        sequence <= downstream.grant_sequence
+        or sequence in downstream.withheld_sequences
+        or sequence not in downstream.channel.buffer
+    )
+
+
+def _queue_frame(
+    node: NodeState, downstream: Downstream, sequence: int, frame: Buffer, frame_range: FrameRange
+) -> None:
+    shaper, entry, sent_size = downstream.link.shaper, downstream.queued_frames.get(sequence), 0
+    if entry is None or entry.frame is None:
+        node.counters.replayed_frame_count += 1
+    elif entry.purpose is frame_range.purpose:
+        entry.deadline_s = frame_range.deadline_s
+        return
+    else:
+        entry.frame, sent_size = None, entry.sent_size
+    fps = node.plan.directory.channels[downstream.channel.index].fps
+    downstream.queued_frames[sequence] = shaper.replay_queue.add_frame(frame, frame_range, fps, sent_size)
+    shaper.has_backlog = True

@@ -1,0 +1,204 @@
+"""Removes load from lagging links, and from a lagging process. See journal/overload.md.
+
+The receiver decides, because it alone sees every queue between the sender's token bucket and itself. It removes the
+newest channels first and then the least watched ones. A channel moves to its other parent if it has one that works;
+otherwise it is *shed*: its viewers get `end`, and its children ask their other parents.
+"""
+
+import math
+
+from relaytree.model.refusal import Refusal
+from relaytree.node.forwarding.parent_selection import has_unimpaired_alternative
+from relaytree.node.forwarding.state import IncomingLink, NodeState, Upstream
+from relaytree.node.forwarding.upstream import UpstreamManager
+from relaytree.node.links.wire import RequestKind
+from relaytree.node.timing import (
+    AVOIDANCE_DURATION_S,
+    MAX_ADMISSION_LAG_S,
+    MAX_RETRY_DELAY_S,
+    RECOVERY_BOUND_S,
+    TRIAL_DURATION_S,
+)
+
+# While a node admits on trial, its load grows by at most this share, or by one channel, at each check.
+TRIAL_GROWTH_SHARE = 0.1
+# A lag during a trial has too few samples for an estimate, so at least this share of the trial's load is removed.
+MIN_FAILED_TRIAL_SHARE = 0.5
+
+
+class LoadShedder:
+    def __init__(self, node: NodeState, upstreams: UpstreamManager) -> None:
+        self._node, self._upstreams = node, upstreams
+
+    def check_load(self, now_s: float) -> None:
+        node, lagging_links = self._node, []
+        node.overload.has_several_slow_paths = self._have_paths_lagged(now_s, includes_sources=True)
+        for link in node.incoming_links.values():
+            if not link.upstreams or link.is_silent:
+                continue
+            if link.receive_time_s > link.heartbeat_time_s + TRIAL_DURATION_S + link.extra_silence_s:
+                self._relieve_blocked_link(link, now_s)
+            elif link.is_source_slow and not node.overload.is_impaired(now_s):
+                self._leave_link(link, now_s)
+            if link.lag.get_lag_s(now_s) > MAX_ADMISSION_LAG_S:
+                lagging_links.append(link)
+        relayed_links = [link for link in lagging_links if link.lag.is_lagging(now_s) and _has_relayed_channel(link)]
+        node.overload.inbound_lag_s = max((link.lag.get_lag_s(now_s) for link in relayed_links), default=0.0)
+        if node.overload.cpu_lag.is_lag_growing(now_s):
+            self._relieve_process(now_s)
+        elif lagging_links:
+            self._relieve_links(lagging_links, now_s)
+        if node.overload.is_admitting_on_trial(now_s):
+            self._update_trials(now_s)
+
+    def _relieve_blocked_link(self, link: IncomingLink, now_s: float) -> None:
+        """Bytes arrive, but so slowly that no heartbeat does. That gives no estimate of the link's capacity."""
+        link.heartbeat_time_s = now_s
+        self._leave_link(link, now_s)
+        message = f"{self._describe_link(link)}: its queue is longer than {1000 * TRIAL_DURATION_S:.0f} ms"
+        for upstream in self._sort_upstreams([link], now_s):
+            if _is_new(upstream, now_s) and not upstream.is_leaving:
+                self._shed_channel(upstream, Refusal("capacity", message), now_s)
+
+    def _relieve_process(self, now_s: float) -> None:
+        overload = self._node.overload
+        upstreams = self._sort_upstreams(list(self._node.incoming_links.values()), now_s)
+        excess_kbps = overload.cpu_lag.compute_excess_share() * self._sum_rates_kbps(upstreams)
+        for upstream in self._select_excess(upstreams, excess_kbps, overload.cpu_lag.is_overloaded(now_s), now_s):
+            overload.cpu_lag.record_relief(now_s)
+            self._shed_channel(upstream, overload.describe_cpu_shortage(), now_s)
+
+    def _relieve_links(self, lagging_links: list[IncomingLink], now_s: float) -> None:
+        """Links that lag together probably share their bottleneck, so their channels are ranked together."""
+        links = [link for link in lagging_links if link.lag.is_lag_growing(now_s)]
+        is_overloaded = any(link.lag.is_overloaded(now_s) for link in links)
+        if not links:
+            return
+        upstreams, shares = (
+            self._sort_upstreams(links, now_s),
+            {link: link.lag.compute_excess_share() for link in links},
+        )
+        load_kbps = self._sum_rates_kbps(upstreams)
+        excess_kbps = sum(shares[each.link] * self._sum_rates_kbps([each]) for each in upstreams)
+        values = (
+            f"{load_kbps / 1000:.2f} Mbit/s required, {(load_kbps - excess_kbps) / 1000:.2f} Mbit/s delivered in time"
+        )
+        # The bottleneck may be the node's own interface, which a trial on any link loads.
+        other_links = [link for link in self._node.incoming_links.values() if link not in shares]
+        trials = [each for each in self._sort_upstreams(other_links, now_s) if _is_on_trial(each, now_s)]
+        selection = self._select_excess(trials + upstreams, excess_kbps, is_overloaded, now_s)
+        repeated_links = [link for link in links if link.is_avoided(now_s) and link.lag.is_overloaded(now_s)]
+        is_own_bottleneck = self._have_paths_lagged(now_s, includes_sources=False)
+        for upstream in selection:
+            if is_own_bottleneck or not self._leave_parent(upstream, now_s):
+                self._shed_channel(
+                    upstream, Refusal("capacity", f"{self._describe_link(upstream.link)}: {values}"), now_s
+                )
+        for link in () if is_own_bottleneck else repeated_links:
+            self._leave_link(link, now_s)
+        for link in lagging_links if selection else ():
+            link.lag.record_relief(now_s)
+
+    def _select_excess(
+        self, upstreams: list[Upstream], excess_kbps: float, is_overloaded: bool, now_s: float
+    ) -> list[Upstream]:
+        """Return the first `upstreams` that sum to `excess_kbps`. While any is on trial, only those are candidates."""
+        if trials := [upstream for upstream in upstreams if _is_on_trial(upstream, now_s)]:
+            min_share = 1.0 if is_overloaded else MIN_FAILED_TRIAL_SHARE
+            upstreams, excess_kbps = trials, max(excess_kbps, min_share * self._sum_rates_kbps(trials))
+        elif not is_overloaded:
+            return []
+        selection: list[Upstream] = []
+        for upstream in upstreams:
+            if not selection or excess_kbps > self._sum_rates_kbps([upstream]) / 2:
+                selection.append(upstream)
+                excess_kbps -= self._sum_rates_kbps([upstream])
+            else:
+                break
+        return selection
+
+    def _update_trials(self, now_s: float) -> None:
+        node = self._node
+        upstreams = [channel.active for channel in node.channels.values() if channel.active is not None]
+        if any(
+            link.lag.has_queue(now_s) for link in node.incoming_links.values() if link.upstreams
+        ) or node.overload.is_cpu_limited(now_s):
+            node.overload.trial_budget_kbps = 0.0
+            for upstream in upstreams:
+                if upstream.kind is RequestKind.JOIN and now_s < upstream.trial_end_s:
+                    upstream.trial_end_s = max(upstream.trial_end_s, now_s + TRIAL_DURATION_S / 2)
+            return
+        node.overload.trial_budget_kbps = TRIAL_GROWTH_SHARE * self._sum_rates_kbps(upstreams) + 1
+        for channel in node.off_primary_channels:
+            if channel.is_held:
+                self._upstreams.allow_retry(channel)
+
+    def _leave_link(self, link: IncomingLink, now_s: float) -> None:
+        for upstream in self._sort_upstreams([link], now_s):
+            self._leave_parent(upstream, now_s)
+
+    def _leave_parent(self, upstream: Upstream, now_s: float) -> bool:
+        """Start a repair, and keep `upstream` until it succeeds. Return False if that would only move the overload."""
+        node, channel = self._node, upstream.channel
+        has_just_moved = now_s < channel.leave_time_s + RECOVERY_BOUND_S or (
+            upstream.is_repair and _is_new(upstream, now_s)
+        )
+        if has_just_moved or node.overload.is_admitting_on_trial(now_s):
+            return False
+        if not has_unimpaired_alternative(node, channel, upstream.link.source, now_s):
+            return False
+        upstream.is_leaving, channel.leave_time_s = True, now_s
+        node.avoid_link(upstream.link, AVOIDANCE_DURATION_S)
+        node.mark_changed(channel)
+        return True
+
+    def _shed_channel(self, upstream: Upstream, refusal: Refusal, now_s: float) -> None:
+        self._node.overload.record_shedding(refusal, now_s)
+        self._node.counters.shed_channel_count += 1
+        self._upstreams.shed_channel(upstream.channel, refusal)
+
+    def _sort_upstreams(self, links: list[IncomingLink], now_s: float) -> list[Upstream]:
+        """Return the active upstreams on `links`, in the order in which they are removed."""
+        upstreams = [each for link in links for each in link.upstreams.values() if each is each.channel.active]
+        return sorted(
+            upstreams,
+            key=lambda each: (
+                -(each.grant_time_s // MAX_RETRY_DELAY_S) if _is_new(each, now_s) else math.inf,
+                each.channel.total_viewer_count,
+                -self._sum_rates_kbps([each]),
+            ),
+        )
+
+    def _sum_rates_kbps(self, upstreams: list[Upstream]) -> float:
+        return sum(self._node.plan.get_descriptor(each.channel.index).mean_kbps for each in upstreams)
+
+    def _have_paths_lagged(self, now_s: float, includes_sources: bool) -> bool:
+        """Return whether links that share neither a trunk nor a sender, or their sources, have recently lagged."""
+        nodes, start_s = self._node.plan.directory.nodes, now_s - RECOVERY_BOUND_S
+        sources = [
+            source
+            for source, link in self._node.incoming_links.items()
+            if link.lag.lag_time_s > start_s or (includes_sources and link.source_lag_time_s > start_s)
+        ]
+        if not sources:
+            return False
+        own_site = nodes[self._node.plan.index].site
+        return len({(nodes[each].site, each if nodes[each].site == own_site else None) for each in sources}) > 1
+
+    def _describe_link(self, link: IncomingLink) -> str:
+        return f"link {self._node.get_node_name(link.source)}/{self._node.plan.name}"
+
+
+def _has_relayed_channel(link: IncomingLink) -> bool:
+    return any(each is each.channel.active and each.channel.queues for each in link.upstreams.values())
+
+
+def _is_new(upstream: Upstream, now_s: float) -> bool:
+    """Return whether `upstream` has recently added load, which may be the cause of a lag."""
+    start_time_s = upstream.link.lag.start_time_s if upstream.link.lag.get_lag_s(now_s) else now_s
+    return upstream.kind is not RequestKind.MOVE and start_time_s < upstream.grant_time_s + RECOVERY_BOUND_S
+
+
+def _is_on_trial(upstream: Upstream, now_s: float) -> bool:
+    """A trial cannot detect a small excess, so a subscription that has just passed one is still the first to go."""
+    return upstream.kind is RequestKind.JOIN and now_s < upstream.trial_end_s + AVOIDANCE_DURATION_S

@@ -1,0 +1,47 @@
+"""Temporary rate stays within its budget, whatever the nodes request."""
+
+import pytest
+
+from relaytree.model.rate_requests import Purpose, RateRequest
+from relaytree.model.reports import NodeReport
+from relaytree.planning.bill import compute_bill
+from relaytree.planning.capacity.temporary_rates import MAX_TOTAL_SHARE
+from tests.support.planning import ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
+
+CHANNEL_COUNT = 30
+EXCESSIVE_KBPS = 1_000_000
+
+
+def create_driver() -> EngineDriver:
+    topology = create_topology([1], [create_trunk(0, 1)], map(create_channel, range(CHANNEL_COUNT)))
+    driver = EngineDriver(topology, [(channel, 1) for channel in range(CHANNEL_COUNT)])
+    driver.settle(35.0)
+    return driver
+
+
+def measure_bills(driver: EngineDriver, requests: list[RateRequest]) -> list[float]:
+    """Report each request for 0.5 s, and return the bill of every 0.1 s relative to the bill before."""
+    standing_bill, bills = compute_bill(driver.plan.topology, driver.plan.links).total, []
+    for request in requests:
+        driver.engine.handle_report(NodeReport(ORIGIN, 0, driver.plan.epoch, rate_requests={1: request}))
+        for _ in range(5):
+            driver.run_for(0.1)
+            bills.append(compute_bill(driver.plan.topology, driver.plan.links).total / standing_bill)
+    return bills
+
+
+def test_all_purposes_together_get_a_bounded_share_of_the_bill() -> None:
+    bills = measure_bills(create_driver(), [(EXCESSIVE_KBPS, 2 * EXCESSIVE_KBPS, 3 * EXCESSIVE_KBPS)] * 20)
+    assert max(bills) == pytest.approx(1 + MAX_TOTAL_SHARE, abs=0.01) == bills[-1]
+
+
+@pytest.mark.parametrize(("purpose", "duration_s"), [(Purpose.KEYFRAME, 30), (Purpose.RESUME, 300)])
+def test_viewers_get_at_most_five_percent_of_the_bill(purpose: Purpose, duration_s: int) -> None:
+    request = (0, EXCESSIVE_KBPS * (purpose is Purpose.RESUME), EXCESSIVE_KBPS * (purpose is Purpose.KEYFRAME))
+    bills = measure_bills(create_driver(), [request, (0, 0, 0)] * duration_s)
+    assert 1.03 < sum(bills) / len(bills) < 1.05
+
+
+def test_zapping_leaves_the_budget_for_the_resumes_after_a_heal() -> None:
+    requests = [(0, 0, EXCESSIVE_KBPS), (0, 0, 0)] * 20 + [(0, EXCESSIVE_KBPS, 0)]
+    assert measure_bills(create_driver(), requests)[-1] == pytest.approx(1 + MAX_TOTAL_SHARE, abs=0.01)
