@@ -53,7 +53,7 @@ CASES = {
     "correlated/feeds-of-4": Case(video={"channels_per_feed": 4, **ONSET}),
     "correlated/feeds-of-20": Case(video={"channels_per_feed": 20, **ONSET}),
     "correlated/aligned-keyframes": Case(video={"has_aligned_keyframes": True, **ONSET}),
-    "correlated/start-at-120%": Case(video={"bitrate_factor": 1.2}, settings={"stream_age_s": 0.0}),
+    "correlated/start-at-120%": Case(video={"bitrate_factor": 1.2}, settings={"stream_age_s": 1.0}),
     "steered/periodic": Case("periodic", settings={"is_steered": True}),
     "steered/vbr-traces": Case(settings={"is_steered": True}),
     "steered/outage-periodic": Case("periodic", settings={"is_steered": True, "outage_start_s": 180.0}),

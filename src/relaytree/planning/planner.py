@@ -13,7 +13,7 @@ from relaytree.planning.capacity.protection import iterate_protection
 from relaytree.planning.capacity.reservations import find_short_links, restore_reservations
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.demand.descriptors import ChannelDescriptors
-from relaytree.planning.failures.disconnected_pairs import DisconnectedPairs
+from relaytree.planning.failures.disconnected_pairs import DisconnectedPairs, HealDemand
 from relaytree.planning.failures.lost_origins import LostOrigins
 from relaytree.planning.failures.slow_links import SlowLinks
 from relaytree.planning.failures.standby import StandbyPlane
@@ -283,7 +283,10 @@ class Planner:
         self.update_heal_headroom()
 
     def update_heal_headroom(self) -> None:
-        size_heal_headroom(self.network, self.disconnected_pairs.update_pairs(self.editor.now_s))
+        """Size the headroom for the pairs that a heal would request, and for the listed edges of steered viewers."""
+        healed_pairs = self.disconnected_pairs.update_pairs(self.editor.now_s)
+        pairs = np.hstack([healed_pairs, self.demand.viewer_edges.list_reserved_pairs()])
+        size_heal_headroom(self.network, HealDemand(*pairs.take(np.argsort(pairs[0], kind="stable"), axis=1)))
 
     def _iterate_protection(
         self, branches: Records, is_short: NDArray[np.bool_] | None, step_count: int

@@ -233,6 +233,11 @@ def list_policy_names(is_steered: bool) -> list[str]:
     return [name for name in _VARIANT_FACTORIES if is_steered or name != _STEERED_POLICY_NAME]
 
 
-def create_variants(scenario: Scenario, policy_name: str) -> list[Variant]:
-    """Return the candidate settings of a policy for `scenario`."""
-    return list(_VARIANT_FACTORIES[policy_name](_SiteNetwork(scenario)))
+def create_variants(scenario: Scenario, policy_name: str, has_variable_streams: bool = False) -> list[Variant]:
+    """Return the candidate settings of a policy for `scenario`. A baseline gets lanes only if they help it."""
+    variants = list(_VARIANT_FACTORIES[policy_name](_SiteNetwork(scenario)))
+    return variants + [
+        Variant(f"{variant.description}, no lanes", replace(variant.strategy, has_lanes=False), variant.settings)
+        for variant in variants
+        if has_variable_streams and policy_name != "relaytree" and not variant.strategy.is_relay_hashed
+    ]

@@ -72,7 +72,8 @@ def evaluate_policy(
         variant_settings = dataclasses.replace(planner_settings, **variant.settings)
         return PlanningEngine(plan, variant_settings, variant.strategy)
 
-    variants, demand, trials = create_variants(scenario, name), scenario.get_demand_at(0.0), []
+    variants = create_variants(scenario, name, has_variable_streams=not settings.video.is_periodic)
+    demand, trials = scenario.get_demand_at(0.0), []
     descriptors = Origins(scenario.topology.channels, settings.video, settings.stream_age_s).pop_descriptors()
     for variant in variants:
         if settings.is_steered:

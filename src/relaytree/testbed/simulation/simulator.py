@@ -10,7 +10,7 @@ import statistics
 import time
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
@@ -85,7 +85,9 @@ def simulate_scenario(
         scenario = add_viewer_capacities(scenario)
         descriptors = Origins(scenario.topology.channels, settings.video, settings.stream_age_s).pop_descriptors()
         home_plan = compute_steered_plan(scenario, create_engine, descriptors).plan
-    engine = create_engine(create_empty_plan(scenario.topology))
+    # The saved state has the lanes, so the first plan keeps their gateways, which have the viewers.
+    planner_state = b"" if home_plan is None else home_plan.planner_state
+    engine = create_engine(replace(create_empty_plan(scenario.topology), planner_state=planner_state))
     return Simulator(scenario, engine, settings, home_plan).run_scenario(report_progress)
 
 
