@@ -63,7 +63,7 @@ async def _measure_one_core(name: str, viewer_count: int, channel_count: int, du
             harness.stack.callback(process.kill)
             await harness.start_publisher(server, range(channel_count))
         else:
-            process = await harness.start_cluster(CPUS[:1], f"--viewer-workers={['node', 'worker'].index(name)}")
+            process = await harness.start_cluster(CPUS[:1], *{"node": [], "worker": ["--viewer-workers=1"]}[name])
             server = harness.get_server("edge")
             await harness.publish_to_origins()
         await asyncio.sleep(2)

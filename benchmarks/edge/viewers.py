@@ -60,7 +60,7 @@ class _Viewers:
             asyncio.create_task(self._run_viewer(*row, each)) for row, each in zip(job.requests, outcomes, strict=True)
         ]
         while (now_s := time.monotonic()) < job.end_time_s:
-            for descriptor, _ in self._poller.poll(0, len(tasks)):
+            for descriptor, _ in self._poller.poll(0, len(tasks) + 1):
                 connection, outcome, closed = self._streams[descriptor]
                 size_bytes = 0
                 with contextlib.suppress(ConnectionError):

@@ -14,6 +14,7 @@ import pytest
 from relaytree.client import Client, Frame, RequestError, decode_end
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES, RECORD_HEADER, RecordKind, RecordParser, encode_record
 from relaytree.node.ingest import channel_input
+from relaytree.node.ingest.mpegts import NULL_PACKET
 from relaytree.node.viewers.feed import STALL_TIMEOUT_S
 from relaytree.node.workers import pool
 from tests.support.fake_data_plane import FIRST_SEQUENCE, FakeDataPlane, ServedNode, serve_fake_node
@@ -78,6 +79,31 @@ async def test_frames_arrive_unchanged_with_sequence_numbers(origin, edge, viewe
     await wait_until(lambda: sum(edge.pool.delay_frame_counts) >= 4)  # Workers report periodically.
     assert sum(edge.api.take_delay_histogram()) == 4
     assert sum(edge.api.take_delay_histogram()) == 0
+
+
+async def test_each_format_gets_its_own_encoding_of_frames_and_gaps(origin, edge, session) -> None:
+    def publish_frames(*frames: tuple[bytes, bool]) -> None:
+        for payload, is_keyframe in frames:
+            origin.data_plane.publish_frame(0, payload, is_keyframe, time.time_ns() // 1000)
+
+    origin.data_plane.has_publisher = True
+    publish_frames((b"K1", True))
+    async with aiohttp.ClientSession(version=aiohttp.HttpVersion10) as unchunked_session:
+        responses = [
+            await each.get(f"{edge.url}/v1/channels/channel-1/{resource}?token=view-token&start=keyframe")
+            for resource in ("frames", "stream.ts")
+            for each in (session, session, unchunked_session)
+        ]
+        publish_frames((b"a", False), (b"", False))
+        origin.data_plane.last_sequence += 1
+        edge.data_plane.replay_limit = origin.data_plane.last_sequence + 1
+        publish_frames((b"b", False), (b"K2", True), (b"c", False), (b"final", False))
+        bodies = [await response.content.readuntil(b"final") for response in responses]
+    for body in bodies[:3]:
+        records = [record for record in RecordParser().parse_chunk(body) if record.kind != RecordKind.KEEPALIVE]
+        payloads = [None if record.kind == RecordKind.GAP else record.payload for record in records]
+        assert payloads == [b"K1", b"a", b"", None, b"b", b"K2", b"c", b"final"]
+    assert {body.replace(NULL_PACKET, b"") for body in bodies[3:]} == {b"K1aK2cfinal"}
 
 
 async def test_frame_that_was_queued_before_a_pause_is_not_written(origin, edge, viewer) -> None:

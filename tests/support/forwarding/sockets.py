@@ -6,9 +6,9 @@ from relaytree.model.node_plan import Link, OriginStart
 from relaytree.model.refusal import Refusal
 from relaytree.model.topology import Channel
 from relaytree.node.io.transport import NetworkNode
+from relaytree.node.tls.link import LinkCredentials
 from relaytree.runtime.config import ProcessOptions
 from relaytree.runtime.logs import EventLog
-from relaytree.runtime.tls import Credentials
 from tests.support.forwarding.overlay import Parents, create_directory, create_update, get_route_links
 
 LINK_SECRET = b"a link secret for tests"
@@ -40,7 +40,7 @@ class RecordingListener:
 
 
 def create_node(
-    index: int, addresses: list[str], secret: bytes = LINK_SECRET, credentials: Credentials | None = None
+    index: int, addresses: list[str], secret: bytes = LINK_SECRET, credentials: LinkCredentials | None = None
 ) -> NetworkNode:
     options = ProcessOptions(Path(), f"node-{index}", addresses[index], "")
     return NetworkNode(options, secret, credentials, EventLog(None, options.name))

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from relaytree.model.node_plan import NodePlan
 from relaytree.model.refusal import Refusal
-from relaytree.node.timing import RECOVERY_BOUND_S
+from relaytree.node.timing import AVOIDANCE_DURATION_S
 from relaytree.node.viewers.viewer import Viewer
 from relaytree.node.workers.load import WorkerLoad, compute_load
 from relaytree.node.workers.pool import WorkerPool
@@ -22,7 +22,7 @@ _MEMORY_CHECK_INTERVAL_S = 0.25
 # A viewer's own network congests only its socket. Above these shares of the streams, the cause is the edge's network.
 _FULL_CONGESTED_SHARE = 0.3
 _OVERLOADED_CONGESTED_SHARE = 0.5
-_NEW_STREAM_AGE_S = 2 * RECOVERY_BOUND_S
+_NEW_STREAM_AGE_S = AVOIDANCE_DURATION_S
 _SHED_SHARE = 0.1  # Of the streams, per step.
 _NETWORK_SHED_INTERVAL_S = 0.15
 # After the network was overloaded, the rate at that time is a limit, which grows by this share per second.

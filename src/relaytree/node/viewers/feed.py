@@ -1,7 +1,7 @@
 """One channel's viewers at an edge: where each starts, and when it gets a gap, a keepalive, an end or a refusal.
 
 This module does no I/O: time comes from a `Clock`, and output goes to `Sink`s. A viewer is *waiting* until `admission`
-starts or refuses it, and then *streaming*. A streaming viewer is *behind* while it lacks a frame known to exist.
+starts or refuses it, and then *streaming*. Its cohort is *behind* while it lacks a frame known to exist.
 """
 
 import math
@@ -19,16 +19,19 @@ from relaytree.node.timing import GAP_TIMEOUT_S, KEEPALIVE_INTERVAL_S, OUTAGE_TI
 from relaytree.node.viewers.admission import Admission, compute_next_deadline_s
 from relaytree.node.viewers.liveness import MAX_PATH_DELAY_S, LivenessEstimator
 from relaytree.node.viewers.ordering import Gap, ReorderBuffer
-from relaytree.node.viewers.viewer import Clock, Viewer
+from relaytree.node.viewers.viewer import Clock, Cohort, SinkGroup, Viewer
 
 
 class ChannelFeed:
     """The `ChannelListener` of `channel`, which it watches while it has viewers or expects a retry."""
 
-    def __init__(self, channel: int, data_plane: DataPlane, clock: Clock) -> None:
-        self._channel, self._data_plane, self._clock = channel, data_plane, clock
+    def __init__(
+        self, channel: int, data_plane: DataPlane, clock: Clock, group_type: type[SinkGroup] = SinkGroup
+    ) -> None:
+        self._channel, self._data_plane, self._clock, self._group_type = channel, data_plane, clock, group_type
         self._waiting: dict[Viewer, None] = {}
-        self._streaming: dict[Viewer, ReorderBuffer] = {}
+        self._streaming: dict[Viewer, Cohort] = {}
+        self._cohorts: list[Cohort] = []  # One, unless viewers started while it was behind.
         self._viewer_count = 0
         self._is_watched = False
         self._grace_end_s = -math.inf
@@ -61,7 +64,10 @@ class ChannelFeed:
         """Forget `viewer`, if it is still present."""
         if viewer in self._waiting or viewer in self._streaming:
             self._waiting.pop(viewer, None)
-            self._streaming.pop(viewer, None)
+            if (cohort := self._streaming.pop(viewer, None)) is not None:
+                cohort.group.remove_sink(viewer.sink)
+                if not cohort.group.sinks:
+                    self._cohorts.remove(cohort)
             self._add_demand(-viewer.viewer_count)
 
     def set_viewer_count(self, viewer: Viewer, viewer_count: int) -> None:
@@ -92,13 +98,13 @@ class ChannelFeed:
             wall_delay_s = self._clock.get_wall_time_s() - origin_time_us / 1e6
             self._liveness.record_frame(origin_time_us, wall_delay_s, now_s)
             admission.last_sequence, admission.has_publisher = sequence, True
-        for viewer, buffer in self._streaming.items():
-            if is_newest and buffer.next_sequence == sequence and viewer.gap_deadline_s == math.inf:
-                buffer.next_sequence = sequence + 1
-                viewer.sink.write_frame(frame)
+        for cohort in self._cohorts:
+            if is_newest and cohort.buffer.next_sequence == sequence and cohort.gap_deadline_s == math.inf:
+                cohort.buffer.next_sequence = sequence + 1
+                cohort.group.write_frame(frame)
             else:
-                buffer.add_frame(sequence, frame)
-                self._write_output(viewer, buffer, now_s, previous_send_time_s)
+                cohort.buffer.add_frame(sequence, frame)
+                self._write_output(cohort, now_s, previous_send_time_s)
         if self._waiting:
             self._admit_viewers(self._waiting, now_s, live_sequence=sequence if is_newest else None)
 
@@ -117,10 +123,10 @@ class ChannelFeed:
             self._admit_viewers(self._waiting, now_s, live_sequence=last_sequence + 1)
             if not has_publisher:
                 self._set_timer(now_s)
-        for viewer, buffer in self._streaming.items():
-            self._write_output(viewer, buffer, now_s, previous_send_time_s)
-            if buffer.next_sequence > last_sequence:
-                viewer.sink.write_keepalive()
+        for cohort in self._cohorts:
+            self._write_output(cohort, now_s, previous_send_time_s)
+            if cohort.buffer.next_sequence > last_sequence:
+                cohort.group.write_keepalive()
 
     def handle_replay_limit(self) -> None:
         self._set_timer(self._clock.get_time_s())
@@ -146,11 +152,12 @@ class ChannelFeed:
         for viewer in list(self._waiting):
             if (refusal := self._admission.find_refusal(viewer, now_s)) is not None:
                 self._close_viewer(viewer, refusal)
-        for viewer, buffer in list(self._streaming.items()):
-            if now_s >= viewer.stall_deadline_s:  # A second fault has interrupted its recovery from the first.
-                self._close_viewer(viewer, self._admission.describe_stall(STALL_TIMEOUT_S, now_s))
-            elif buffer.next_sequence <= self._admission.last_sequence or viewer.gap_deadline_s < math.inf:
-                self._write_output(viewer, buffer, now_s, send_time_s)
+        for cohort in list(self._cohorts):
+            if now_s >= cohort.stall_deadline_s:  # A second fault has interrupted its recovery from the first.
+                for viewer in [viewer for viewer, each in self._streaming.items() if each is cohort]:
+                    self._close_viewer(viewer, self._admission.describe_stall(STALL_TIMEOUT_S, now_s))
+            elif cohort.buffer.next_sequence <= self._admission.last_sequence or cohort.gap_deadline_s < math.inf:
+                self._write_output(cohort, now_s, send_time_s)
         if self._waiting:
             self._set_timer(min(compute_next_deadline_s(viewer, now_s) for viewer in self._waiting))
         if self._streaming:
@@ -185,7 +192,8 @@ class ChannelFeed:
         frames, end_sequence = self._data_plane.get_buffered_frames(self._channel), self._admission.last_sequence + 1
         for viewer, first_sequence, first_frame in self._admission.select_starts(viewers, now_s, live_sequence):
             del self._waiting[viewer]
-            self._streaming[viewer] = ReorderBuffer(end_sequence)
+            self._streaming[viewer] = cohort = self._find_cohort(end_sequence)
+            cohort.group.add_sink(viewer.sink)
             if first_sequence < first_frame:
                 gap = Gap(first_sequence, first_frame - 1)
                 viewer.sink.write_gap(gap, _get_gap_reason(gap, "not_buffered"))
@@ -194,32 +202,40 @@ class ChannelFeed:
         if any(viewer.was_expired_at_request is False for viewer in self._waiting):
             self._set_timer(now_s)
 
-    def _write_output(self, viewer: Viewer, buffer: ReorderBuffer, now_s: float, live_send_time_s: float) -> None:
+    def _find_cohort(self, next_sequence: int) -> Cohort:
+        """Return a cohort that expects `next_sequence` and is not behind; create it if necessary."""
+        for cohort in self._cohorts:
+            if cohort.buffer.next_sequence == next_sequence and cohort.gap_deadline_s == math.inf:
+                return cohort
+        self._cohorts.append(Cohort(ReorderBuffer(next_sequence), self._group_type()))
+        return self._cohorts[-1]
+
+    def _write_output(self, cohort: Cohort, now_s: float, live_send_time_s: float) -> None:
         """Write what is in order or overdue. Before this event, the channel was live until `live_send_time_s`."""
-        if viewer.gap_deadline_s == math.inf:
-            viewer.gap_deadline_s = self._compute_gap_deadline(live_send_time_s)
-            viewer.stall_deadline_s = live_send_time_s + STALL_TIMEOUT_S
+        if cohort.gap_deadline_s == math.inf:
+            cohort.gap_deadline_s = self._compute_gap_deadline(live_send_time_s)
+            cohort.stall_deadline_s = live_send_time_s + STALL_TIMEOUT_S
         last_sequence = self._admission.last_sequence
-        is_overdue = now_s >= viewer.gap_deadline_s
+        is_overdue = now_s >= cohort.gap_deadline_s
         replay_limit = last_sequence + 1 if is_overdue else self._data_plane.get_replay_limit(self._channel)
         last_frame = None
-        for item in buffer.pop_output(last_sequence, replay_limit):
+        for item in cohort.buffer.pop_output(last_sequence, replay_limit):
             if isinstance(item, Gap):
-                viewer.sink.write_gap(item, _get_gap_reason(item, "upstream_failure"))
+                cohort.group.write_gap(item, _get_gap_reason(item, "upstream_failure"))
             else:
-                viewer.sink.write_frame(item)
+                cohort.group.write_frame(item)
                 last_frame = item
-        is_behind = buffer.next_sequence <= last_sequence
+        is_behind = cohort.buffer.next_sequence <= last_sequence
         if not is_behind and self._liveness.live_time_s > live_send_time_s:
-            viewer.gap_deadline_s = viewer.stall_deadline_s = math.inf
+            cohort.gap_deadline_s = cohort.stall_deadline_s = math.inf
             return
         if last_frame is not None:
-            # Frames that are reordered but on time keep the viewer live. A slow replay does not.
+            # Frames that are reordered but on time keep the cohort live. A slow replay does not.
             send_time_s = self._liveness.estimate_send_time(read_origin_time_us(last_frame))
             if now_s - send_time_s < MAX_PATH_DELAY_S:
-                viewer.gap_deadline_s = max(viewer.gap_deadline_s, self._compute_gap_deadline(send_time_s))
-                viewer.stall_deadline_s = max(viewer.stall_deadline_s, send_time_s + STALL_TIMEOUT_S)
-        self._set_timer(viewer.gap_deadline_s if is_behind else viewer.stall_deadline_s)
+                cohort.gap_deadline_s = max(cohort.gap_deadline_s, self._compute_gap_deadline(send_time_s))
+                cohort.stall_deadline_s = max(cohort.stall_deadline_s, send_time_s + STALL_TIMEOUT_S)
+        self._set_timer(cohort.gap_deadline_s if is_behind else cohort.stall_deadline_s)
 
     def _compute_gap_deadline(self, live_send_time_s: float) -> float:
         outage_start_s = self._liveness.find_outage_start(live_send_time_s)

@@ -11,11 +11,14 @@ from relaytree.model.refusal import Refusal
 from relaytree.node.ingest.mpegts import NULL_PACKET
 from relaytree.node.interface import RECORD_OFFSET, Buffer
 from relaytree.node.viewers.ordering import Gap
+from relaytree.node.viewers.viewer import Sink, SinkGroup
 from relaytree.node.workers import messages
-from relaytree.node.workers.handle import OpenWrite, WorkerTransport
+from relaytree.node.workers.handle import WorkerHandle, WorkerTransport
 
 _KEEPALIVE_RECORD = encode_record(RecordKind.KEEPALIVE)
-_NO_WRITE = OpenWrite()
+
+# The streams that one command can address: a worker, whether they are chunked, and their record offset.
+_Destination = tuple[WorkerHandle, bool, int]
 
 
 @dataclass
@@ -29,10 +32,11 @@ class RecordResponse:
 
     content_type = "application/octet-stream"
     record_offset = 0
+    requires_keyframe = False
 
     def __init__(self, transport: WorkerTransport, counters: StreamCounters) -> None:
-        self._open_write = _NO_WRITE  # Unless the body has started and is not closed.
-        self._connection_id, self._worker = transport.connection_id, transport.worker
+        self.destination: _Destination | None = None  # Set by `start_body`.
+        self.connection_id, self._worker = transport.connection_id, transport.worker
         self._transport, self._counters = transport, counters
         self.decided = asyncio.Event()  # Set by the first write, or by a refusal.
         self.closed = asyncio.Event()
@@ -42,19 +46,17 @@ class RecordResponse:
     def start_body(self, stream_format: messages.StreamFormat) -> None:
         """The response headers have been written, and `refusal` is None."""
         worker = self._worker
-        output = [item if isinstance(item, tuple) else worker.share_frame(item) for item in self._queued_output]
+        output = [item if isinstance(item, tuple) else worker.share_cached_frame(item) for item in self._queued_output]
         self._queued_output.clear()
-        worker.add_command(messages.StartStream(self._connection_id, stream_format, output))
-        self._open_write, self._transport.handle_stream_failure = worker.get_open_write(stream_format), self.close
+        worker.add_command(messages.StartStream(self.connection_id, stream_format, output))
+        self.destination = worker, stream_format.is_chunked, stream_format.record_offset
+        self._transport.handle_stream_failure = self.close
 
     def write_frame(self, frame: Buffer) -> None:
-        open_write = self._open_write
-        if frame is open_write.frame:
-            open_write.connection_ids.append(self._connection_id)
-        elif open_write is not _NO_WRITE:
-            self._worker.start_write(open_write, frame, self._connection_id)
-        else:
+        if self.destination is None:
             self._queue_output(frame)
+        else:
+            self._worker.add_command(messages.WriteFrame([self.connection_id], self._worker.share_frame(frame)))
 
     def write_gap(self, gap: Gap, reason: str) -> None:
         self._counters.gap_count += 1
@@ -67,23 +69,22 @@ class RecordResponse:
     def close(self, refusal: Refusal) -> None:
         if self.closed.is_set():
             return
-        if self._open_write is _NO_WRITE:
+        if self.destination is None:
             self.refusal = refusal
             self.decided.set()
         else:
             self._counters.end_counts[refusal.reason] += 1
-            self._worker.add_command(messages.EndStream(self._connection_id, self._encode_end(refusal)))
-        self._open_write = _NO_WRITE
+            self._worker.add_command(messages.EndStream(self.connection_id, self._encode_end(refusal)))
         self.closed.set()
 
     def _encode_end(self, refusal: Refusal) -> bytes:
         return encode_record(RecordKind.END, msgspec.json.encode(refusal))
 
     def _write_data(self, data: bytes) -> None:
-        if self._open_write is _NO_WRITE:
+        if self.destination is None:
             self._queue_output((data,))
         else:
-            self._worker.add_command(messages.WriteToStream(self._connection_id, data))
+            self._worker.add_command(messages.WriteToStream(self.connection_id, data))
 
     def _queue_output(self, item: Buffer | tuple[bytes]) -> None:
         if not self._queued_output:
@@ -96,18 +97,17 @@ class TransportStreamResponse(RecordResponse):
 
     content_type = "video/mp2t"
     record_offset = RECORD_HEADER.size
-    _requires_keyframe = False
 
     def write_frame(self, frame: Buffer) -> None:
-        if self._requires_keyframe and not frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG:
+        if self.requires_keyframe and not frame[RECORD_OFFSET + 1] & KEYFRAME_FLAG:
             return
-        self._requires_keyframe = False
-        if len(frame) > RECORD_OFFSET + RECORD_HEADER.size:  # An empty HTTP chunk would end the response.
-            RecordResponse.write_frame(self, frame)
+        self.requires_keyframe = False
+        if len(frame) > RECORD_OFFSET + RECORD_HEADER.size:
+            super().write_frame(frame)
 
     def write_gap(self, gap: Gap, reason: str) -> None:
         self._counters.gap_count += 1
-        self._requires_keyframe = True
+        self.requires_keyframe = True
 
     def write_keepalive(self) -> None:
         if self.decided.is_set():
@@ -116,3 +116,49 @@ class TransportStreamResponse(RecordResponse):
     def _encode_end(self, refusal: Refusal) -> bytes:
         """MPEG-TS has no end record; the response just ends."""
         return b""
+
+
+class ResponseGroup(SinkGroup):
+    """Writes a frame to all `RecordResponse`s of one worker and format with one command."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._connection_ids: dict[_Destination, list[int]] = {}  # Queued commands refer to the lists, so none changes.
+        self._separate_responses: dict[RecordResponse, None] = {}  # They are new, or wait for a keyframe.
+
+    def add_sink(self, sink: Sink) -> None:
+        assert isinstance(sink, RecordResponse)
+        self.sinks[sink] = self._separate_responses[sink] = None
+
+    def remove_sink(self, sink: Sink) -> None:
+        assert isinstance(sink, RecordResponse)
+        super().remove_sink(sink)
+        if sink in self._separate_responses:
+            del self._separate_responses[sink]
+            return
+        assert sink.destination is not None
+        connection_ids = self._connection_ids.pop(sink.destination).copy()
+        connection_ids.remove(sink.connection_id)
+        if connection_ids:
+            self._connection_ids[sink.destination] = connection_ids
+
+    def write_frame(self, frame: Buffer) -> None:
+        if self._separate_responses:
+            self._write_to_separate_responses(frame)
+        for (worker, _, _), connection_ids in self._connection_ids.items():
+            worker.add_command(messages.WriteFrame(connection_ids, worker.share_frame(frame)))
+
+    def write_gap(self, gap: Gap, reason: str) -> None:
+        super().write_gap(gap, reason)
+        self._connection_ids.clear()
+        for sink in self.sinks:
+            self.add_sink(sink)
+
+    def _write_to_separate_responses(self, frame: Buffer) -> None:
+        """Those that take every frame from now on join `_connection_ids` instead."""
+        for response in list(self._separate_responses):
+            if (destination := response.destination) is None or response.requires_keyframe:
+                response.write_frame(frame)
+            else:
+                del self._separate_responses[response]
+                self._connection_ids[destination] = [*self._connection_ids.get(destination, ()), response.connection_id]

@@ -17,7 +17,7 @@ from relaytree.node.requests import get_drain_reason, resolve_channel
 from relaytree.node.timing import ADMISSION_TIMEOUT_S, RESPONSE_MARGIN_S
 from relaytree.node.viewers.capacity import ViewerCapacity
 from relaytree.node.viewers.feed import ChannelFeed
-from relaytree.node.viewers.responses import RecordResponse, StreamCounters, TransportStreamResponse
+from relaytree.node.viewers.responses import RecordResponse, ResponseGroup, StreamCounters, TransportStreamResponse
 from relaytree.node.viewers.steering import BLOCKED_TIMEOUT_S, Router, SteeredRequest
 from relaytree.node.viewers.viewer import Viewer
 from relaytree.node.workers.handle import WorkerTransport
@@ -196,5 +196,5 @@ class SubscriptionService:
         if plan.directory.nodes[plan.index].role != "edge":
             raise HttpError(409, "wrong_node", f"{plan.name} is an origin; expected a request to an edge")
         if channel not in self._feeds:
-            self._feeds[channel] = ChannelFeed(channel, self._data_plane, _LoopClock())
+            self._feeds[channel] = ChannelFeed(channel, self._data_plane, _LoopClock(), ResponseGroup)
         return self._feeds[channel]

@@ -7,7 +7,7 @@ from typing import Protocol
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import Buffer
-from relaytree.node.viewers.ordering import Gap
+from relaytree.node.viewers.ordering import Gap, ReorderBuffer
 
 
 class Clock(Protocol):
@@ -33,6 +33,42 @@ class Sink(Protocol):
         """Refuse the request if nothing was written, and otherwise end the stream."""
 
 
+class SinkGroup:
+    """Sinks that receive the same output. A subclass may write to them at once."""
+
+    def __init__(self) -> None:
+        self.sinks: dict[Sink, None] = {}
+
+    def add_sink(self, sink: Sink) -> None:
+        self.sinks[sink] = None
+
+    def remove_sink(self, sink: Sink) -> None:
+        del self.sinks[sink]
+
+    def write_frame(self, frame: Buffer) -> None:
+        for sink in self.sinks:
+            sink.write_frame(frame)
+
+    def write_gap(self, gap: Gap, reason: str) -> None:
+        for sink in self.sinks:
+            sink.write_gap(gap, reason)
+
+    def write_keepalive(self) -> None:
+        for sink in self.sinks:
+            sink.write_keepalive()
+
+
+@dataclass(eq=False, slots=True)
+class Cohort:
+    """Streams at the same position. They share their ordering, so a frame's cost does not grow with their number."""
+
+    buffer: ReorderBuffer
+    group: SinkGroup
+    # Both are finite from the time at which the cohort is behind until it has live data in order again.
+    gap_deadline_s: float = math.inf
+    stall_deadline_s: float = math.inf
+
+
 @dataclass(eq=False, slots=True)
 class Viewer:
     sink: Sink
@@ -45,6 +81,3 @@ class Viewer:
     # Set once a frame above `after_sequence` has expired. If that was after the request, the viewer is refused.
     was_expired_at_request: bool | None = field(default=None, init=False)
     replay_sequence: int | None = field(default=None, init=False)  # The first frame of its latest replay request.
-    # Both are finite from the time at which the viewer is behind until it has live data in order again.
-    gap_deadline_s: float = field(default=math.inf, init=False)
-    stall_deadline_s: float = field(default=math.inf, init=False)

@@ -7,7 +7,7 @@ import mmap
 import os
 from collections import deque
 
-from relaytree.model.records import MAX_FRAME_SIZE_BYTES
+from relaytree.model.records import MAX_FRAME_SIZE_BYTES, RECORD_HEADER
 from relaytree.node.interface import RECORD_OFFSET, Buffer
 
 BLOCK_SIZE_BYTES = 2 * MAX_FRAME_SIZE_BYTES
@@ -15,6 +15,11 @@ BLOCK_SIZE_BYTES = 2 * MAX_FRAME_SIZE_BYTES
 # the relay process could copy this much.
 _STORE_SIZE_BYTES = 64 << 30
 _MAX_IDLE_REPORT_COUNT = 20  # The memory of a block that is not reused for this long is released.
+
+
+def identify_frame(frame: Buffer) -> bytes:
+    """Return the headers, which have the channel and the sequence number."""
+    return bytes(frame[: RECORD_OFFSET + RECORD_HEADER.size])
 
 
 class FrameStore:
@@ -27,25 +32,35 @@ class FrameStore:
         self._full_blocks: deque[tuple[int, int]] = deque()  # The report that frees each, and its offset.
         self._released_offsets: list[int] = []
         self._requested_number = self._answered_number = report_number
-        self._recent_frames: dict[int, tuple[int, Buffer]] = {}  # By identity, which the reference keeps unique.
+        # These are stored since the latest report request.
+        self._last_frame: Buffer | None = None
+        self._last_offset = 0
+        self._cached_frame_offsets: dict[bytes, int] = {}
 
     def store_frame(self, frame: Buffer) -> int:
         """Return the offset of the frame's record."""
-        if (entry := self._recent_frames.get(id(frame))) is not None:
-            return entry[0]
+        if frame is self._last_frame:
+            return self._last_offset
         size_bytes = len(frame) - RECORD_OFFSET
         if self._offset + size_bytes > self._block_end:
             self._start_block()
         offset = self._offset
         self._offset = end = offset + size_bytes
         self._memory[offset:end] = memoryview(frame)[RECORD_OFFSET:]
-        self._recent_frames[id(frame)] = offset, frame
+        self._last_frame, self._last_offset = frame, offset
+        return offset
+
+    def store_cached_frame(self, frame: Buffer) -> int:
+        """Like `store_frame`, for a frame that several starting streams may require."""
+        if (offset := self._cached_frame_offsets.get(key := identify_frame(frame))) is None:
+            offset = self._cached_frame_offsets[key] = self.store_frame(frame)
         return offset
 
     def record_reports(self, requested_number: int, answered_number: int) -> None:
         """Workers are being asked for report `requested_number`, and all have sent report `answered_number`."""
         self._requested_number, self._answered_number = requested_number, answered_number
-        self._recent_frames.clear()
+        self._last_frame = None
+        self._cached_frame_offsets.clear()
         if self._full_blocks and self._full_blocks[0][0] < answered_number - _MAX_IDLE_REPORT_COUNT:
             self._released_offsets.append(self._full_blocks.popleft()[1])
             self._memory.madvise(mmap.MADV_REMOVE, self._released_offsets[-1], BLOCK_SIZE_BYTES)

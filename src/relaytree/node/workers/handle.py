@@ -7,25 +7,16 @@ import sys
 import time
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import RECORD_OFFSET, Buffer
 from relaytree.node.workers import messages
-from relaytree.node.workers.frame_store import FrameStore
+from relaytree.node.workers.frame_store import FrameStore, identify_frame
 from relaytree.node.workers.load import WorkerLoad
-from relaytree.node.workers.messages import Command, CommandBatch, Event, MessagePipe, RecordReference, StreamFormat
+from relaytree.node.workers.messages import Command, CommandBatch, Event, MessagePipe, RecordReference
 from relaytree.node.workers.worker import Worker
 
 HandleEvents = Callable[["WorkerHandle", list[Event]], None]
-
-
-@dataclass(slots=True)
-class OpenWrite:
-    """The latest `WriteFrame` of one format, to which further streams may be added while it is not sent."""
-
-    frame: Buffer | None = None
-    connection_ids: list[int] = field(default_factory=list)
 
 
 class WorkerHandle(ABC):
@@ -40,13 +31,16 @@ class WorkerHandle(ABC):
         self.certificate_pem: bytes | None = None
         self._loop = asyncio.get_running_loop()
         self._batch: CommandBatch | None = None
-        self._open_writes: dict[tuple[bool, int], OpenWrite] = {}
         self._descriptor_socket, self._worker_descriptor_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
         self._descriptor_socket.setblocking(False)
 
     @abstractmethod
     def share_frame(self, frame: Buffer) -> RecordReference:
         """Return a reference for one command that is added in this loop iteration."""
+
+    @abstractmethod
+    def share_cached_frame(self, frame: Buffer) -> RecordReference:
+        """Like `share_frame`. Streams that start together get the same reference, so the worker makes one copy."""
 
     @abstractmethod
     def _send_batch(self, batch: CommandBatch) -> None: ...
@@ -57,29 +51,15 @@ class WorkerHandle(ABC):
         self.add_command(messages.Adopt(list(sockets)))
 
     def add_command(self, command: Command) -> None:
-        for open_write in self._open_writes.values():  # A stream's next frame must follow `command`.
-            open_write.frame = None
-        (self._batch or self._start_batch()).commands.append(command)
-
-    def get_open_write(self, stream_format: StreamFormat) -> OpenWrite:
-        return self._open_writes.setdefault((stream_format.is_chunked, stream_format.record_offset), OpenWrite())
-
-    def start_write(self, open_write: OpenWrite, frame: Buffer, connection_id: int) -> None:
-        open_write.frame, open_write.connection_ids = frame, [connection_id]
-        command = messages.WriteFrame(open_write.connection_ids, self.share_frame(frame))
-        (self._batch or self._start_batch()).commands.append(command)
+        if self._batch is None:
+            self._batch = CommandBatch(time.monotonic(), [])
+            self._loop.call_soon(self.flush_commands)
+        self._batch.commands.append(command)
 
     def flush_commands(self) -> None:
         batch, self._batch = self._batch, None
-        for open_write in self._open_writes.values():
-            open_write.frame = None
         if batch is not None:
             self._send_batch(batch)
-
-    def _start_batch(self) -> CommandBatch:
-        self._batch = CommandBatch(time.monotonic(), [])
-        self._loop.call_soon(self.flush_commands)
-        return self._batch
 
 
 class LocalWorker(WorkerHandle):
@@ -88,13 +68,16 @@ class LocalWorker(WorkerHandle):
     def __init__(self, handle_events: HandleEvents) -> None:
         super().__init__(0)
         self._worker = Worker(self._worker_descriptor_socket, None, lambda events: handle_events(self, events))
-        # The streams that start in one batch share a view, and therefore a copy, of each frame. By its identity.
-        self._records: dict[int, tuple[memoryview, Buffer]] = {}
+        self._records: dict[bytes, RecordReference] = {}  # The cached frames of the current batch.
 
     def share_frame(self, frame: Buffer) -> RecordReference:
-        if (entry := self._records.get(id(frame))) is None:
-            entry = self._records[id(frame)] = memoryview(frame)[RECORD_OFFSET:], frame
-        return entry[0]
+        return memoryview(frame)[RECORD_OFFSET:]
+
+    def share_cached_frame(self, frame: Buffer) -> RecordReference:
+        return self._records.setdefault(identify_frame(frame), self.share_frame(frame))
+
+    def has_due_output(self) -> bool:
+        return self._worker.has_due_output()
 
     def close(self) -> None:
         self.flush_commands()
@@ -130,6 +113,9 @@ class WorkerProcess(WorkerHandle):
 
     def share_frame(self, frame: Buffer) -> RecordReference:
         return self._store.store_frame(frame)
+
+    def share_cached_frame(self, frame: Buffer) -> RecordReference:
+        return self._store.store_cached_frame(frame)
 
     async def stop(self, timeout_s: float) -> int:
         """Let the process apply its commands for up to `timeout_s`, kill it, and return its exit status."""

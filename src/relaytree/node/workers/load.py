@@ -11,7 +11,7 @@ from relaytree.node.workers.output import LOAD_SMOOTHING_WEIGHT, MAX_BATCHING_S
 
 # A worker always accepts this much. Below it, lag has other causes than the viewers, and their cost is mostly noise.
 MIN_CAPACITY = 100.0
-MAX_BUSY_SHARE = 0.8  # The rest is for keyframes, handshakes and cached frames.
+MAX_BUSY_SHARE = 0.75  # The rest is for keyframes, handshakes and cached frames.
 _TARGET_BUSY_SHARE = 0.4  # Above it, another core is used if there is one, because batching would add delay.
 # The estimate of the cost starts at this share of a core per unit, which has the weight of this much measured load.
 _INITIAL_COST = 1 / 1500
@@ -34,10 +34,12 @@ class WorkerLoad:
         self._smoothed_load = 0.0
         self._cost = _INITIAL_COST
         self._late_report_count = 0
+        self._is_lagging = False
 
     def record_report(self, report: Report) -> None:
         self.busy_share, self.batching_s, self.lag_s = report.busy_share, report.batching_s, report.min_lag_s
-        self._smoothed_load += LOAD_SMOOTHING_WEIGHT * (self.streaming_load - self._smoothed_load)
+        self._smoothed_load += LOAD_SMOOTHING_WEIGHT * (report.live_share * self.streaming_load - self._smoothed_load)
+        self._is_lagging = report.min_lag_s > MAX_ADMISSION_LAG_S or report.start_lag_s > MAX_LAG_S
         weight = self._smoothed_load + _INITIAL_COST_WEIGHT
         self._cost = (report.busy_share + _INITIAL_COST * _INITIAL_COST_WEIGHT) / weight
         self._late_report_count = self._late_report_count + 1 if report.min_lag_s > MAX_LAG_S else 0
@@ -45,7 +47,7 @@ class WorkerLoad:
     def estimate_capacity(self) -> float:
         batching_gain = (1 - _BATCHED_COST_RATIO) * (1 - self.batching_s / MAX_BATCHING_S)
         capacity = self.max_busy_share / (self._cost * (1 - batching_gain))
-        return max(min(capacity, self.admitted_load if self.lag_s > MAX_ADMISSION_LAG_S else math.inf), MIN_CAPACITY)
+        return max(min(capacity, self.admitted_load if self._is_lagging else math.inf), MIN_CAPACITY)
 
     def project_load(self, connection_count: int) -> float:
         """Return the load if each connection without a stream requested one."""

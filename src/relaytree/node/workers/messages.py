@@ -110,6 +110,8 @@ class Report(_Message):
     busy_share: float  # Of the time, spent on live output. It includes waiting for a CPU, and is smoothed.
     batching_s: float
     min_lag_s: float  # The shortest time for which due output waited.
+    start_lag_s: float  # For how long the next stream's cached frames have waited for their turn.
+    live_share: float  # Of the streams: those that are neither starting nor blocked, and so cause `busy_share`.
     sampled_count: int  # Of streams' sockets.
     congested_count: int
     sent_bytes: int

@@ -44,7 +44,7 @@ class OutputScheduler:
         # Groups of streams, with the time at which their output is due.
         self._held_groups: deque[tuple[float, Iterator[Connection]]] = deque()
         self._due_groups: deque[tuple[float, Iterator[Connection]]] = deque()
-        self._starting_streams: deque[Connection] = deque()
+        self._starting_streams: deque[tuple[float, Connection]] = deque()  # With the time at which each was added.
         self._readable_connections: deque[Connection] = deque()
         self._timer: asyncio.Handle | None = None
         self._timer_time_s = math.inf
@@ -68,10 +68,13 @@ class OutputScheduler:
         else:
             self._due_groups.append((chunk.arrival_time_s, iter(streams)))
 
+    def has_due_output(self) -> bool:
+        return bool(self._due_groups)
+
     def add_writable(self, connection: Connection) -> None:
         """`connection` is blocked, and its socket may accept data."""
         if connection.is_starting:
-            self._starting_streams.append(connection)
+            self._starting_streams.append((time.monotonic(), connection))
         else:
             connection.resume_writing()
             self._due_groups.append((math.inf, iter((connection,))))
@@ -99,7 +102,7 @@ class OutputScheduler:
         elif held_groups:
             self._set_timer(held_groups[0][0])
 
-    def create_report(self, number: int, sampled_count: int, congested_count: int) -> Report:
+    def create_report(self, number: int, live_share: float, sampled_count: int, congested_count: int) -> Report:
         now_s = time.monotonic()
         busy_share = min(self.busy_duration_s / max(now_s - self._report_time_s, _SLICE_DURATION_S), 1)
         self._busy_share += LOAD_SMOOTHING_WEIGHT * (busy_share - self._busy_share)
@@ -110,6 +113,8 @@ class OutputScheduler:
             busy_share=self._busy_share,
             batching_s=self._batching_s,
             min_lag_s=0.0 if math.isinf(self._min_lag_s) else self._min_lag_s,
+            start_lag_s=now_s - self._starting_streams[0][0] if self._starting_streams else 0.0,
+            live_share=live_share,
             sampled_count=sampled_count,
             congested_count=congested_count,
             sent_bytes=self._sent_bytes,
@@ -126,7 +131,7 @@ class OutputScheduler:
             if readable_connections:
                 self._read_connection(readable_connections.popleft())
             if starting_streams:
-                stream = starting_streams.popleft()
+                _, stream = starting_streams.popleft()
                 stream.resume_writing()
                 self._write_chunks(stream)
                 stream.is_starting = stream.is_blocked

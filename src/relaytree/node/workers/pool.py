@@ -63,6 +63,7 @@ class WorkerPool:
         self._stop_tasks: set[asyncio.Task[None]] = set()
         self._report_timer: asyncio.TimerHandle | None = None
         self._report_number = 0
+        self._event_count = 0  # Of connections, since the previous round of reports.
         self._restart_time_s = self._relay_share = 0.0
         self._report_time_s, self._cpu_time_s = time.monotonic(), time.thread_time()
         self._is_listening = self._is_accepting = False
@@ -194,7 +195,8 @@ class WorkerPool:
 
     def _dispatch_connection_events(self) -> None:
         queue = self._connection_events
-        for _ in range(min(len(queue), _EVENT_BATCH_SIZE)):
+        for _ in range(min(len(queue), 2 if self.local_worker.has_due_output() else _EVENT_BATCH_SIZE)):
+            self._event_count += 1
             transport, data, time_s = queue.popleft()
             if data is None:
                 transport.handle_closed()
@@ -240,7 +242,9 @@ class WorkerPool:
     def _update_shares(self, now_s: float) -> None:
         cpu_time_s, local_load = time.thread_time(), self.local_worker.load
         relay_share = (cpu_time_s - self._cpu_time_s) / (now_s - self._report_time_s) - local_load.busy_share
-        self._relay_share += LOAD_SMOOTHING_WEIGHT * (relay_share - self._relay_share)
+        if self._event_count <= _EVENT_BATCH_SIZE:  # Otherwise the retries of refused clients would keep the edge full.
+            self._relay_share += LOAD_SMOOTHING_WEIGHT * (relay_share - self._relay_share)
+        self._event_count = 0
         self._report_time_s, self._cpu_time_s = now_s, cpu_time_s
         local_load.max_busy_share = min(_MAX_LOCAL_BUSY_SHARE, MAX_BUSY_SHARE - self._relay_share)
         congested_share = self._congested_count / max(self._sampled_count, 1)

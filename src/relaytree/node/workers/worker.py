@@ -53,13 +53,17 @@ class Worker:
                 streams = list(filter(None, map(get_stream, command.connection_ids)))
                 if streams and (stream_format := streams[0].format) is not None:
                     chunk = self._copy_record(command.record, stream_format.record_offset, batch.time_s)
-                    scheduler.add_chunk(streams, stream_format, chunk)
+                    if chunk.data:  # An empty HTTP chunk would end the response.
+                        scheduler.add_chunk(streams, stream_format, chunk)
             else:
                 other_duration_s -= time.monotonic()
                 self._apply_command(command, batch.time_s)
                 other_duration_s += time.monotonic()
         scheduler.busy_duration_s += time.monotonic() - start_time_s - other_duration_s
         scheduler.run_slice()
+
+    def has_due_output(self) -> bool:
+        return self._scheduler.has_due_output()
 
     def close(self) -> None:
         for connection in list(self._connections.values()):
@@ -139,13 +143,15 @@ class Worker:
         streams, expiry_time_s = list(self._streams.values()), time.monotonic() - MAX_BACKLOG_AGE_S
         samples = random.sample(streams, _SAMPLED_SOCKET_COUNT) if len(streams) >= MIN_SAMPLED_STREAM_COUNT else []
         congested_count = sum(map(_is_congested, samples))
-        for stream in streams:
-            if stream.is_blocked and stream.chunks and stream.chunks[0].arrival_time_s < expiry_time_s:
+        blocked_streams = [stream for stream in streams if stream.is_blocked]
+        live_share = 1 - len(blocked_streams) / max(len(streams), 1)
+        for stream in blocked_streams:
+            if stream.chunks and stream.chunks[0].arrival_time_s < expiry_time_s:
                 backlog_bytes = sum(len(chunk.data) for chunk in stream.chunks)
                 message = f"the viewer is {backlog_bytes} bytes behind; the limit is {MAX_BACKLOG_AGE_S:g} s"
                 self._fail_stream(stream, Refusal("slow_viewer", message))
         self._cached_chunks.clear()
-        self._add_event(self._scheduler.create_report(number, len(samples), congested_count))
+        self._add_event(self._scheduler.create_report(number, live_share, len(samples), congested_count))
 
     def _read_connection(self, connection: Connection) -> None:
         if data := connection.read_data():
