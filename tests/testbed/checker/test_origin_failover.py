@@ -49,3 +49,13 @@ def test_end_instead_of_failover_is_rejected_while_planners_run(history, has_pla
     for viewing in (history.east, history.west):
         viewing.end(5, 6.8)
     assert history.check() - {"missing_evidence"} == expected
+
+
+def test_frames_for_the_idle_origin_have_no_sequence(history):
+    history.backup_frame_numbers = [60, *history.backup_frame_numbers]
+    for viewing in (history.east, history.west):
+        viewing.frames = [frame for frame in viewing.frames if frame.frame_number != 60]
+        for frame in viewing.frames:
+            frame.sequence -= frame.frame_number > 60
+        switch_to_backup(viewing)
+    assert history.check() == set()

@@ -53,7 +53,8 @@ def check_payloads(stream: Stream) -> Iterator[Violation]:
 class _Numbering:
     """The sequence numbers that an origin gave to the frames of one publisher connection."""
 
-    offset: int  # sequence - frame_number
+    offset: int  # The sequence minus the feed index.
+    frame_number: int  # Of any of these frames.
     first_sequence: int
     last_sequence: int
 
@@ -72,12 +73,12 @@ class NumberingCheck:
         connections = stream.pair.publication.connection_indexes[frame_numbers]
         # With a backup, an origin numbers one connection anew each time that it becomes the active one.
         has_backup = len(self._observations.faults.list_origins(stream.pair.channel)) > 1
-        offsets = sequences.view(np.int64) - frame_numbers
+        offsets = sequences.view(np.int64) - stream.pair.publication.feed_indexes[frame_numbers]
         boundaries = np.flatnonzero(np.diff(connections) | np.diff(offsets)) + 1
         for start, end in pairwise([0, *boundaries, len(sequences)]):
             offset, first, last = int(offsets[start]), int(sequences[start]), int(sequences[end - 1])
             key = stream.pair.channel, int(connections[start]), first >> INCARNATION_SHIFT if has_backup else 0
-            numbering = self._numberings.setdefault(key, _Numbering(offset, first, last))
+            numbering = self._numberings.setdefault(key, _Numbering(offset, int(frame_numbers[start]), first, last))
             if numbering.offset != offset:
                 message = (
                     f"published frame {frame_numbers[start]} has sequence {first}; other frames of its connection "
@@ -90,7 +91,7 @@ class NumberingCheck:
 
     def check_connections(self) -> Iterator[Violation]:
         """Call after `check_stream` has seen every stream."""
-        items = sorted(self._numberings.items(), key=lambda item: (item[0][0], item[1].last_sequence - item[1].offset))
+        items = sorted(self._numberings.items(), key=lambda item: (item[0][0], item[1].frame_number))
         for ((channel, *_), earlier), ((next_channel, index, _), later) in pairwise(items):
             if channel == next_channel and later.first_sequence <= earlier.last_sequence:
                 yield Violation(

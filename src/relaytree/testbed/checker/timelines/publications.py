@@ -20,6 +20,8 @@ class Publication:
         self.send_times_s: NDArray[np.float64] = frames["send_time_s"].copy()
         self.checksums, self.flags = frames["checksum"].copy(), frames["flags"] & KEYFRAME_FLAG
         self.is_backup: NDArray[np.bool_] = (frames["flags"] & BACKUP_FLAG) != 0
+        # Counts the frames that went to the same origin.
+        self.feed_indexes = np.where(self.is_backup, self.is_backup.cumsum(), (~self.is_backup).cumsum())
         self.connections = connections
         self.connection_indexes = np.zeros(len(frames), np.int64)
         for index, connection in enumerate(connections):
