@@ -146,12 +146,14 @@ async def _measure_full_edge(
         moved.start_viewers(requests, 0, 3, duration_s + 0.5, should_retry=True)
         await measure_phase("first 2 s", 2)
         await measure_phase("after", duration_s)
-        audiences = {"earlier viewers": earlier, "children's viewers": relayed, "moved viewers": moved}
+        print(await harness.describe_errors("edge"))
+        audiences = {"earlier": earlier, "relayed": relayed, "moved": moved}
         for name, audience in audiences.items():
             await audience.collect_outcomes()
             print(f"{name}: {audience.format_answers()}")
         for title, *interval in phases:
-            print(title, *(f"  {name}: {each.format_delays(*interval)}" for name, each in audiences.items()), sep="\n")
+            delays = (f"{name} {each.compute_delays_ms(*interval)[1]:.0f}" for name, each in audiences.items())
+            print(f"{title}; p99 delay in ms: {', '.join(delays)}")
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import multiprocessing
 import os
+import re
 import socket
 import tempfile
 import time
@@ -12,6 +13,7 @@ from collections.abc import AsyncIterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import aiohttp
 import msgspec
 import numpy as np
 import psutil
@@ -86,6 +88,15 @@ class Harness:
         for origin, channels in self.origins.items():
             await self.start_publisher(self.get_server(origin, self.deployment.tokens.publish), channels)
 
+    async def describe_errors(self, node: str) -> str:
+        url, connector = (
+            f"{self.deployment.get_url(node)}/metrics",
+            aiohttp.TCPConnector(ssl=self.deployment.ssl_context),
+        )
+        async with aiohttp.ClientSession(connector=connector) as session, session.get(url) as response:
+            pattern = r"^relaytree_((?:viewer_ends|http_errors|shed_channels|link_failures)_total.*)"
+            return ", ".join(re.findall(pattern, await response.text(), re.MULTILINE))
+
     def get_server(self, node: str, token: str | None = None) -> Relaytree:
         deployment = self.deployment
         address = split_address(deployment.get_url(node).partition("//")[2])
@@ -157,7 +168,8 @@ class Audience:
         times_s = [time_s for each in outcomes for time_s in each.answer_times_s or [np.inf]] or [np.nan]
         return (
             f"{self.count_served()} of {len(outcomes)} at full rate, {sum(each.has_ended for each in outcomes)} ended, "
-            f"statuses {statuses}, answers p50 {np.median(times_s):.2f}, max {max(times_s):.2f} s"
+            f"statuses {statuses}, answers p50 {np.median(times_s):.2f}, max {max(times_s):.2f} s, "
+            f"{sum(each.statuses[:1] == [200] and each.answer_times_s[0] < 2 for each in outcomes)} started within 2 s"
         )
 
 

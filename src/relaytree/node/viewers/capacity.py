@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 from relaytree.model.node_plan import NodePlan
 from relaytree.model.refusal import Refusal
-from relaytree.node.timing import AVOIDANCE_DURATION_S
+from relaytree.node.timing import AVOIDANCE_DURATION_S, RECOVERY_BOUND_S
 from relaytree.node.viewers.viewer import Viewer
 from relaytree.node.workers.load import WorkerLoad, compute_load
 from relaytree.node.workers.pool import WorkerPool
@@ -25,9 +25,10 @@ _OVERLOADED_CONGESTED_SHARE = 0.5
 _NEW_STREAM_AGE_S = AVOIDANCE_DURATION_S
 _SHED_SHARE = 0.1  # Of the streams, per step.
 _NETWORK_SHED_INTERVAL_S = 0.15
-# After the network was overloaded, the rate at that time is a limit, which grows by this share per second.
-_NETWORK_PROBE_RATE = 0.005
-_NETWORK_LIMIT_DURATION_S = 60.0
+# After an overload of the network, the limit on the rate follows a cubic curve, like the window of TCP CUBIC. In the
+# first time it returns to just below the rate of the overload, and in the second it doubles.
+_NETWORK_RECOVERY_DURATION_S = 60.0
+_NETWORK_DOUBLING_DURATION_S = 120.0
 
 
 @dataclass(eq=False, slots=True)
@@ -50,7 +51,8 @@ class ViewerCapacity:
         self._allocations: dict[Allocation, None] = {}  # Oldest first.
         self._available_memory_bytes: int | None = None
         self._memory_time_s = -math.inf
-        self._network_limit_mbps, self._network_overload_time_s = math.inf, -math.inf
+        self._network_overload_time_s = -math.inf
+        self._overloaded_mbps = self._relieved_mbps = 0.0  # The admitted rate before and after that overload.
         pool.handle_reports = self._shed_overload
 
     def find_refusal(self, channel: int, worker_load: WorkerLoad) -> Refusal | None:
@@ -120,8 +122,12 @@ class ViewerCapacity:
         if self._pool.congested_share > _FULL_CONGESTED_SHARE and self._allocations:
             return self.admitted_mbps
         age_s = time.monotonic() - self._network_overload_time_s
-        is_expired = age_s > _NETWORK_LIMIT_DURATION_S
-        return math.inf if is_expired else self._network_limit_mbps * (1 + _NETWORK_PROBE_RATE * age_s)
+        if math.isinf(age_s):
+            return math.inf
+        plateau_mbps = max((1 - _SHED_SHARE) * self._overloaded_mbps, self._relieved_mbps)
+        if age_s < _NETWORK_RECOVERY_DURATION_S:
+            return plateau_mbps - (plateau_mbps - self._relieved_mbps) * (1 - age_s / _NETWORK_RECOVERY_DURATION_S) ** 3
+        return plateau_mbps * (1 + ((age_s - _NETWORK_RECOVERY_DURATION_S) / _NETWORK_DOUBLING_DURATION_S) ** 3)
 
     def _find_shared_refusal(self, rate_mbps: float) -> Refusal | None:
         required_mbps = self.admitted_mbps + rate_mbps
@@ -162,7 +168,9 @@ class ViewerCapacity:
                 rate_mbps = self.admitted_mbps
                 refusal = self._describe_full_rate("congested viewer network", rate_mbps, rate_mbps * (1 - _SHED_SHARE))
                 self._end_streams(new_allocations, len(self._allocations), refusal, now_s)
-                self._network_limit_mbps, self._network_overload_time_s = self.admitted_mbps, now_s
+                if now_s > self._network_overload_time_s + RECOVERY_BOUND_S:
+                    self._overloaded_mbps = rate_mbps
+                self._relieved_mbps, self._network_overload_time_s = self.admitted_mbps, now_s
 
     def _end_streams(self, candidates: list[Allocation], stream_count: int, refusal: Refusal, now_s: float) -> None:
         """End `_SHED_SHARE` of `stream_count` streams."""
