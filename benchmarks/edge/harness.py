@@ -27,7 +27,7 @@ from relaytree.model.topology import Node, Site, Topology, Trunk
 from tests.support.operator import Deployment
 from tests.support.waiting import wait_until
 
-CHANNELS_PER_ORIGIN = 100
+CHANNELS_PER_ORIGIN = 64
 PROBE_COUNT = 32
 _CONTEXT = multiprocessing.get_context("spawn")
 
