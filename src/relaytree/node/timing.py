@@ -49,6 +49,8 @@ MAX_ADMISSION_LAG_S = CHECK_INTERVAL_S
 MAX_LAG_S = 0.06 * RECOVERY_BOUND_S
 # After an overload, a new subscription must run for this long without lag before a stream depends on it.
 TRIAL_DURATION_S = 0.3 * RECOVERY_BOUND_S
+# A shed channel waits this long for another route. A later repair would not get the missing frames.
+REROUTING_TIMEOUT_S = REPAIR_DURATION_S - OVERLAP_DURATION_S
 # How long a node avoids a link that it has left, and admits on trial after it has shed load.
 AVOIDANCE_DURATION_S = 5 * RECOVERY_BOUND_S
 # For this long, a move back to such a link is on trial.

@@ -13,7 +13,7 @@ from relaytree.node.forwarding.state import (
     Phase,
 )
 from relaytree.node.interface import ChannelStatus, LinkStatus, NodeStatus
-from relaytree.node.timing import AVOIDANCE_DURATION_S, MAX_LAG_S
+from relaytree.node.timing import MAX_LAG_S
 
 
 def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
@@ -52,7 +52,7 @@ def _measure_delay_ms(node: NodeState, link: IncomingLink, now_s: float) -> floa
     """Return 0 if the delay is unknown, or if the bottleneck may be this node, so that no other source would help."""
     if node.overload.is_admitting_on_trial(now_s):
         return 0.0
-    if link.is_avoided(now_s) and now_s < link.slow_time_s + AVOIDANCE_DURATION_S:
+    if link.is_slow(now_s) or link.lag.is_lagging(now_s):
         return link.row.hop_delay_ms + 1000 * MAX_LAG_S
     if not link.upstreams or len(link.round_trips_ms) < ROUND_TRIP_SAMPLE_COUNT:
         return 0.0

@@ -36,7 +36,7 @@ from relaytree.node.links.wire import PathState, RequestKind
 from relaytree.node.recovery import missing_frames
 from relaytree.node.recovery.ranges import OPEN_END, FrameRange
 from relaytree.node.recovery.shedding import LoadShedder
-from relaytree.node.timing import ADMISSION_TIMEOUT_S, CHECK_INTERVAL_S, TRIAL_DURATION_S
+from relaytree.node.timing import ADMISSION_TIMEOUT_S, CHECK_INTERVAL_S, REROUTING_TIMEOUT_S, TRIAL_DURATION_S
 
 # Each check trims the replay buffers of a share of the channels, so that all are visited within this time.
 TRIM_INTERVAL_S = 2.0
@@ -294,7 +294,7 @@ class ForwardingCore:
             return
         else:
             path_state = self._upstreams.update_upstreams(channel, now_s)
-            if channel.is_shed and channel.active is None and channel.candidate is None:
+            if channel.is_shed and channel.active is None and self._is_end_due(channel, now_s):
                 self._end_receivers(channel)
             self._downstreams.notify_children(channel, path_state, is_forced=self._catch_up_watermark(channel))
             if (deadline_s := self._upstreams.get_deadline_s(channel, now_s)) < math.inf:
@@ -314,11 +314,16 @@ class ForwardingCore:
             slot = channel.buffer.slot
             node.channel_table.set_steady_source(slot, active.link.source, channel.queues, channel.listener)
 
+    def _is_end_due(self, channel: Channel, now_s: float) -> bool:
+        """An epoch may route a shed channel around a slow link, but not around this node."""
+        has_waited = now_s >= (channel.loss_time_s or 0.0) + REROUTING_TIMEOUT_S
+        return channel.candidate is None and (has_waited or self.state.overload.is_shedding(now_s))
+
     def _end_receivers(self, channel: Channel) -> None:
         """No parent provides a channel that was shed. What requests it from now on is a join."""
         listener, refusal = channel.listener, channel.overload
         assert refusal is not None
-        self.state.overload.record_shedding(refusal, self.state.clock())
+        self.state.overload.record_shedding(refusal, is_own_bottleneck=False, now_s=self.state.clock())
         channel.listener = channel.loss_time_s = None
         channel.is_shed, channel.last_parent, channel.missing_ranges = False, NO_NODE, []
         for downstream in list(channel.downstreams.values()):

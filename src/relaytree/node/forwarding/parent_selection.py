@@ -73,7 +73,7 @@ def select_parent(node: NodeState, channel: Channel, demand: Demand) -> Incoming
             if not link.is_avoided(now_s):
                 return link
             avoided_link = avoided_link or link
-    return avoided_link if demand.requires_backup else None
+    return avoided_link if demand.requires_backup and not channel.is_shed else None
 
 
 def describe_lagging_parent(node: NodeState, channel: Channel, now_s: float) -> Refusal | None:
@@ -121,7 +121,8 @@ def has_alternative(node: NodeState, channel: Channel, parent: int, demand: Dema
 def _find_fallback_parents(node: NodeState, channel: Channel) -> list[int]:
     """Return the sources of the other links with failure spare, which stand in for a standby that has failed."""
     plan, links = node.plan, node.incoming_links
-    if all(links[parent].is_reachable for parent in channel.parents if parent in links):
+    parents = [parent for parent in channel.parents if parent in links]
+    if all(links[parent].is_reachable and not _depends_on_node(channel, parent) for parent in parents):
         return []
     nodes, origin = plan.directory.nodes, plan.directory.channels[channel.index].origin
     sites = [nodes[each].site for each in (plan.index, *reversed(plan.get_sources(channel.index))) if each != NO_NODE]

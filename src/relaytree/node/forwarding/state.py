@@ -34,7 +34,7 @@ from relaytree.node.recovery.overload import OverloadState
 from relaytree.node.recovery.ranges import FrameRange
 from relaytree.node.recovery.replay_buffer import ReplayBuffer
 from relaytree.node.recovery.replay_queue import QueuedFrame
-from relaytree.node.timing import CHILD_TIMEOUT_S, HEARTBEAT_INTERVAL_S
+from relaytree.node.timing import AVOIDANCE_DURATION_S, CHILD_TIMEOUT_S, HEARTBEAT_INTERVAL_S
 
 NO_RATE_REQUEST: RateRequest = (0, 0, 0)
 ROUND_TRIP_SAMPLE_COUNT = 3
@@ -102,6 +102,9 @@ class IncomingLink:
     def answer_delay_s(self) -> float:
         """The time from a request to the first byte of its answer; a handshake adds two round trips."""
         return compute_typical_delay_ms(self.row) / 1000 * (6 if self.connection is None else 2)
+
+    def is_slow(self, now_s: float) -> bool:
+        return now_s < min(self.avoidance_end_s, self.slow_time_s + AVOIDANCE_DURATION_S)
 
     def is_avoided(self, now_s: float) -> bool:
         return now_s < self.avoidance_end_s
@@ -243,7 +246,7 @@ class Channel:
     move_time_s: float = 0.0
     leave_time_s: float = -math.inf  # When it last began to leave a slow parent.
     overload: Refusal | None = None  # An overload, here or upstream, has ended or refused it since it was last healthy.
-    is_shed: bool = False  # An overload has ended it, so its viewers and children do not wait for a repair by an epoch.
+    is_shed: bool = False  # An overload has removed its parent, and its viewers and children are not yet ended.
     is_held: bool = False  # The node's own overload keeps it from asking any parent.
     refusal: Refusal | None = None  # Why the last request failed.
     is_blocked: bool = False  # Every parent was tried since the channel was last healthy.
@@ -338,8 +341,10 @@ class NodeState:
         """The duration varies, so that the children of one relay do not return together."""
         now_s = self.clock()
         if is_slow:
+            if not link.is_slow(now_s):
+                self.environment.record_event("link_avoided", parent=self.get_node_name(link.source))
+                self.report_callback()
             link.slow_time_s = now_s
-            self.report_callback()
         if link.avoidance_end_s < now_s + duration_s:
             link.avoidance_end_s = now_s + duration_s * self.generator.uniform(1.0, 1.5)
 

@@ -163,7 +163,7 @@ class UpstreamManager:
         ]
         if channel.candidate is not None and not channel.is_healthy:
             deadlines_s.append(channel.candidate.probe_time_s)
-        if channel.missing_ranges:
+        if channel.missing_ranges or channel.is_shed:
             deadlines_s.append(now_s + timing.CHECK_INTERVAL_S)
         if channel.retry_time_s > now_s:
             deadlines_s.append(channel.retry_time_s)
@@ -217,7 +217,7 @@ class UpstreamManager:
     def _requires_trial(self, link: IncomingLink, kind: RequestKind, now_s: float) -> bool:
         if kind is RequestKind.MOVE:  # An idle link does not show whether it is still slow.
             return now_s < link.slow_time_s + timing.SLOW_LINK_RETENTION_S
-        is_nearly_full = now_s < link.lag.lag_time_s + timing.RECOVERY_BOUND_S
+        is_nearly_full = link.is_slow(now_s) or now_s < link.lag.lag_time_s + timing.RECOVERY_BOUND_S
         return kind is RequestKind.JOIN and (is_nearly_full or self._node.overload.is_admitting_on_trial(now_s))
 
     def _has_failed_trial(self, active: Upstream, previous: Upstream, now_s: float) -> bool:
@@ -367,7 +367,9 @@ class UpstreamManager:
         elif link is not None and is_new_load(channel):
             if demand.kind is RequestKind.REPAIR:  # Running streams cannot wait for a trial.
                 overload = node.overload.get_refusal(now_s)
-            overload = overload or node.overload.admit_channel(node.plan.get_descriptor(channel.index).mean_kbps, now_s)
+            is_trial = self._requires_trial(link, RequestKind.JOIN, now_s)
+            rate_kbps = node.plan.get_descriptor(channel.index).mean_kbps
+            overload = overload or node.overload.admit_channel(rate_kbps, is_trial, now_s)
         channel.overload, channel.is_held = channel.overload or overload, overload is not None
         if link is not None and overload is None:
             if demand.kind is RequestKind.JOIN and is_replacing_failed_relay(node, channel, link.source):

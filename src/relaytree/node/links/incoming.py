@@ -145,7 +145,10 @@ class IncomingLinkManager:
         link.extra_silence_s = KEEPALIVE_INTERVAL_S if heartbeat.is_sparse else 0.0
         if now_s > node.overload.stall_end_s:  # Otherwise it has waited for this process, and not for the link.
             excess_s = link.baseline.measure_excess_s(now_s - heartbeat.send_time_ms / 1000, now_s)
+            was_lagging = link.lag.is_lagging(now_s)
             link.lag.record_lag(excess_s - heartbeat.token_wait_ms / 1000, now_s)
+            if link.lag.is_lagging(now_s) != was_lagging:
+                node.report_callback()
         if heartbeat.has_inbound_lag:
             link.source_lag_time_s = now_s
         if heartbeat.is_slow and not node.overload.is_impaired(now_s):

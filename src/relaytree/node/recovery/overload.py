@@ -25,7 +25,7 @@ class OverloadState:
         self.inbound_lag_s = 0.0  # The highest of the links that deliver a channel for a child.
         self.has_several_slow_paths = False
         self._stalls: deque[tuple[float, float]] = deque(maxlen=4)  # The end and the duration.
-        self._busy_end_s = self._shed_time_s = self._cpu_sample_time_s = -math.inf
+        self._busy_end_s = self._shed_time_s = self._own_shed_time_s = self._cpu_sample_time_s = -math.inf
         self._cpu_time_s = 0.0
         self._shed_refusal = Refusal("capacity", "")
 
@@ -39,8 +39,14 @@ class OverloadState:
         self._cpu_time_s, self._cpu_sample_time_s = cpu_time_s, now_s
         self._busy_end_s = now_s + PARENT_TIMEOUT_S if utilization > MAX_CPU_UTILIZATION else -math.inf
 
-    def record_shedding(self, refusal: Refusal, now_s: float) -> None:
+    def record_shedding(self, refusal: Refusal, is_own_bottleneck: bool, now_s: float) -> None:
         self._shed_time_s, self._shed_refusal, self.trial_budget_kbps = now_s, refusal, 0.0
+        if is_own_bottleneck:
+            self._own_shed_time_s = now_s
+
+    def has_shed_recently(self, now_s: float) -> bool:
+        """Return whether an overload, here or upstream, has recently removed a channel."""
+        return now_s < self._shed_time_s + AVOIDANCE_DURATION_S
 
     def is_slow(self, now_s: float) -> bool:
         """Return whether the node forwards frames so late that its children should leave."""
@@ -61,10 +67,11 @@ class OverloadState:
         return now_s < self._busy_end_s or self.cpu_lag.is_lagging(now_s)
 
     def is_shedding(self, now_s: float) -> bool:
-        return now_s < self._shed_time_s + PARENT_TIMEOUT_S
+        """Return whether the node sheds load for its own interface or CPU."""
+        return now_s < self._own_shed_time_s + PARENT_TIMEOUT_S
 
     def is_admitting_on_trial(self, now_s: float) -> bool:
-        return now_s < self._shed_time_s + AVOIDANCE_DURATION_S
+        return now_s < self._own_shed_time_s + AVOIDANCE_DURATION_S
 
     def get_refusal(self, now_s: float) -> Refusal | None:
         """Return why the node is overloaded, or None."""
@@ -84,11 +91,11 @@ class OverloadState:
         self._replay_time_s = now_s
         return True
 
-    def admit_channel(self, rate_kbps: float, now_s: float) -> Refusal | None:
+    def admit_channel(self, rate_kbps: float, is_trial: bool, now_s: float) -> Refusal | None:
         """Return why the node may not start to receive another channel now, or count the channel and return None."""
         if self.is_cpu_limited(now_s):
             return self.describe_cpu_shortage()
-        if self.is_admitting_on_trial(now_s):
+        if is_trial and self.has_shed_recently(now_s):
             if self.trial_budget_kbps <= 0:
                 return self._shed_refusal
             self.trial_budget_kbps -= rate_kbps

@@ -64,6 +64,8 @@ def _drop_stale_frames(node: NodeState, link: OutgoingLink, waits_for_tokens: bo
     shaper = link.shaper
     if not waits_for_tokens:
         shaper.remove_backlog_frames(retained_channels=link.downstreams)  # The child has shed the others.
+        link.late_check_count = 0
+        return
     excess_s = shaper.backlog_bytes / shaper.bucket.rate - link.row.queue_delay_ms / 1000
     if node.clock() < shaper.repair_end_s:
         excess_s -= MAX_REPAIR_BACKLOG_S

@@ -2,7 +2,7 @@
 
 The receiver decides, because it alone sees every queue between the sender's token bucket and itself. It removes the
 newest channels first and then the least watched ones. A channel moves to its other parent if it has one that works;
-otherwise it is *shed*: its viewers get `end`, and its children ask their other parents.
+otherwise it is *shed*: its children ask their other parents, and its viewers get `end` unless an epoch reroutes it.
 """
 
 import math
@@ -48,7 +48,7 @@ class LoadShedder:
             self._relieve_process(now_s)
         elif lagging_links:
             self._relieve_links(lagging_links, now_s)
-        if node.overload.is_admitting_on_trial(now_s):
+        if node.overload.has_shed_recently(now_s):
             self._update_trials(now_s)
 
     def _relieve_blocked_link(self, link: IncomingLink, now_s: float) -> None:
@@ -58,7 +58,7 @@ class LoadShedder:
         message = f"{self._describe_link(link)}: its queue is longer than {1000 * TRIAL_DURATION_S:.0f} ms"
         for upstream in self._sort_upstreams([link], now_s):
             if _is_new(upstream, now_s) and not upstream.is_leaving:
-                self._shed_channel(upstream, Refusal("capacity", message), now_s)
+                self._shed_channel(upstream, Refusal("capacity", message), is_own_bottleneck=False)
 
     def _relieve_process(self, now_s: float) -> None:
         overload = self._node.overload
@@ -66,35 +66,30 @@ class LoadShedder:
         excess_kbps = overload.cpu_lag.compute_excess_share() * self._sum_rates_kbps(upstreams)
         for upstream in self._select_excess(upstreams, excess_kbps, overload.cpu_lag.is_overloaded(now_s), now_s):
             overload.cpu_lag.record_relief(now_s)
-            self._shed_channel(upstream, overload.describe_cpu_shortage(), now_s)
+            self._shed_channel(upstream, overload.describe_cpu_shortage(), is_own_bottleneck=True)
 
     def _relieve_links(self, lagging_links: list[IncomingLink], now_s: float) -> None:
         """Links that lag together probably share their bottleneck, so their channels are ranked together."""
         links = [link for link in lagging_links if link.lag.is_lag_growing(now_s)]
-        is_overloaded = any(link.lag.is_overloaded(now_s) for link in links)
         if not links:
             return
-        upstreams, shares = (
-            self._sort_upstreams(links, now_s),
-            {link: link.lag.compute_excess_share() for link in links},
-        )
+        upstreams = self._sort_upstreams(links, now_s)
+        shares = {link: link.lag.compute_excess_share() for link in links}
         load_kbps = self._sum_rates_kbps(upstreams)
         excess_kbps = sum(shares[each.link] * self._sum_rates_kbps([each]) for each in upstreams)
-        values = (
-            f"{load_kbps / 1000:.2f} Mbit/s required, {(load_kbps - excess_kbps) / 1000:.2f} Mbit/s delivered in time"
-        )
-        # The bottleneck may be the node's own interface, which a trial on any link loads.
-        other_links = [link for link in self._node.incoming_links.values() if link not in shares]
-        trials = [each for each in self._sort_upstreams(other_links, now_s) if _is_on_trial(each, now_s)]
-        selection = self._select_excess(trials + upstreams, excess_kbps, is_overloaded, now_s)
-        repeated_links = [link for link in links if link.is_avoided(now_s) and link.lag.is_overloaded(now_s)]
+        values = f"{load_kbps / 1000:.2f} Mbit/s required, {(load_kbps - excess_kbps) / 1000:.2f} Mbit/s available"
+        overloaded_links = [link for link in links if link.lag.is_overloaded(now_s)]
+        relieved_links = [link for link in overloaded_links if link.is_avoided(now_s)]
         is_own_bottleneck = self._have_paths_lagged(now_s, includes_sources=False)
+        if self._node.overload.is_admitting_on_trial(now_s):  # A trial on any link loads the node's own interface.
+            other_links = [link for link in self._node.incoming_links.values() if link not in shares]
+            upstreams += [each for each in self._sort_upstreams(other_links, now_s) if _is_on_trial(each, now_s)]
+        selection = self._select_excess(upstreams, excess_kbps, bool(overloaded_links), now_s)
         for upstream in selection:
             if is_own_bottleneck or not self._leave_parent(upstream, now_s):
-                self._shed_channel(
-                    upstream, Refusal("capacity", f"{self._describe_link(upstream.link)}: {values}"), now_s
-                )
-        for link in () if is_own_bottleneck else repeated_links:
+                refusal = Refusal("capacity", f"{self._describe_link(upstream.link)}: {values}")
+                self._shed_channel(upstream, refusal, is_own_bottleneck)
+        for link in () if is_own_bottleneck else relieved_links:
             self._leave_link(link, now_s)
         for link in lagging_links if selection else ():
             link.lag.record_relief(now_s)
@@ -152,9 +147,13 @@ class LoadShedder:
         node.mark_changed(channel)
         return True
 
-    def _shed_channel(self, upstream: Upstream, refusal: Refusal, now_s: float) -> None:
-        self._node.overload.record_shedding(refusal, now_s)
-        self._node.counters.shed_channel_count += 1
+    def _shed_channel(self, upstream: Upstream, refusal: Refusal, is_own_bottleneck: bool) -> None:
+        node, name = self._node, self._node.plan.directory.channels[upstream.channel.index].name
+        node.overload.record_shedding(refusal, is_own_bottleneck, node.clock())
+        if not is_own_bottleneck:
+            node.avoid_link(upstream.link, AVOIDANCE_DURATION_S)
+        node.counters.shed_channel_count += 1
+        node.environment.record_event("channel_shed", channel=name, message=refusal.message)
         self._upstreams.shed_channel(upstream.channel, refusal)
 
     def _sort_upstreams(self, links: list[IncomingLink], now_s: float) -> list[Upstream]:

@@ -106,6 +106,8 @@ class Admission:
 
     def describe_stall(self, timeout_s: float, now_s: float) -> Refusal:
         """Explain the end of a stream. A full backup link is only a consequence of the lost path."""
+        if (overload := self._data_plane.get_overload(self._channel)) is not None:
+            return overload
         refusal = self._describe_outage(timeout_s, now_s)
         if refusal is self.upstream_refusal and refusal.reason != "unreachable":
             return Refusal("unreachable", f"the path has failed, and its repair was refused: {refusal.message}")
