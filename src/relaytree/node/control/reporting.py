@@ -22,7 +22,7 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
     if is_snapshot:
         report.viewer_counts = {index: each.viewer_count for index, each in node.channels.items() if each.viewer_count}
     now_s = node.clock()
-    report.is_overloaded = node.overload.get_refusal(now_s) is not None or node.overload.is_slow(now_s)
+    report.is_overloaded = node.overload.get_refusal(now_s) is not None or node.overload.is_stalling(now_s)
     # The planner answers these two lists with more rate, which cannot help against an overload.
     for channel in node.off_primary_channels:
         primary_link = node.incoming_links.get(channel.parents[0])

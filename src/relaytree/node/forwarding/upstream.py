@@ -370,6 +370,8 @@ class UpstreamManager:
             is_trial = self._requires_trial(link, RequestKind.JOIN, now_s)
             rate_kbps = node.plan.get_descriptor(channel.index).mean_kbps
             overload = overload or node.overload.admit_channel(rate_kbps, is_trial, now_s)
+        if link is not None and not (channel.is_shed or channel.tried_parents):  # A new round of requests starts.
+            channel.refusal, channel.overload = channel.overload or channel.refusal, None
         channel.overload, channel.is_held = channel.overload or overload, overload is not None
         if link is not None and overload is None:
             if demand.kind is RequestKind.JOIN and is_replacing_failed_relay(node, channel, link.source):

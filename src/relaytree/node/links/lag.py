@@ -1,7 +1,6 @@
 """How far a link or a process is behind, and which share of its load it can sustain. See journal/overload.md."""
 
 import math
-import statistics
 from collections import deque
 from itertools import takewhile
 
@@ -79,13 +78,15 @@ class LagMonitor:
         return len(lags_s) == count and min(lags_s) > MAX_ADMISSION_LAG_S and lags_s[0] > lags_s[-1]
 
     def compute_excess_share(self) -> float:
-        """Return the share of the load that must go. A long queue must drain within `TRIAL_DURATION_S`."""
+        """Return the share of the load that must go.
+
+        The threshold is usually crossed in a burst, so the growth counts as that of at least half a keyframe interval.
+        A long queue shows a large shortage, and must drain quickly.
+        """
         samples = self._get_unrelieved_samples()
-        times_s, lags_s = zip(*samples, strict=True)
-        lag_s, growth_rate = lags_s[0], statistics.linear_regression(times_s, lags_s).slope if len(samples) > 1 else 0.0
-        throughput_share = min(max(1 - growth_rate, _DRAIN_SHARE), 1.0)
-        drain_share = _DRAIN_SHARE + max(0.0, lag_s / throughput_share - _MAX_RELIEVED_LAG_S) / TRIAL_DURATION_S
-        return 1 - throughput_share * max(0.0, 1 - drain_share)
+        (end_s, lag_s), (start_s, first_lag_s) = samples[0], samples[-1]
+        growth_rate = (lag_s - first_lag_s) / max(end_s - start_s, PING_INTERVAL_S)
+        return min(1.0, growth_rate + _DRAIN_SHARE + max(0.0, lag_s - 2 * MAX_LAG_S) / (2 * MAX_LAG_S))
 
     def record_relief(self, now_s: float) -> None:
         """Load was removed. Only what is sent after the sender has learned that tells whether it was enough."""

@@ -8,6 +8,7 @@ from relaytree.node.links.lag import LagMonitor
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
     MAX_LAG_S,
+    MAX_RETRY_DELAY_S,
     PARENT_TIMEOUT_S,
     RECOVERY_BOUND_S,
     SUSPICION_TIMEOUT_S,
@@ -44,19 +45,22 @@ class OverloadState:
         if is_own_bottleneck:
             self._own_shed_time_s = now_s
 
+    def renew_trial_budget(self, budget_kbps: float, now_s: float) -> None:
+        self.trial_budget_kbps = budget_kbps if now_s >= self._shed_time_s + MAX_RETRY_DELAY_S else 0.0
+
     def has_shed_recently(self, now_s: float) -> bool:
         """Return whether an overload, here or upstream, has recently removed a channel."""
         return now_s < self._shed_time_s + AVOIDANCE_DURATION_S
 
     def is_slow(self, now_s: float) -> bool:
         """Return whether the node forwards frames so late that its children should leave."""
-        return self.inbound_lag_s > 2 * MAX_LAG_S or self._is_stalling(now_s)
+        return self.inbound_lag_s > 2 * MAX_LAG_S or self.is_stalling(now_s)
 
     def is_impaired(self, now_s: float) -> bool:
         """Return whether the node has a shortage too. Then it is probably widespread, and moves would only add load."""
-        return self.has_several_slow_paths or self.is_admitting_on_trial(now_s) or self._is_stalling(now_s)
+        return self.has_several_slow_paths or self.is_admitting_on_trial(now_s) or self.is_stalling(now_s)
 
-    def _is_stalling(self, now_s: float) -> bool:
+    def is_stalling(self, now_s: float) -> bool:
         """Return whether the process keeps being stopped, for long enough to make its children's frames late."""
         if not self._stalls or self._stalls[-1][0] < now_s - RECOVERY_BOUND_S:
             return False

@@ -115,15 +115,14 @@ class LoadShedder:
     def _update_trials(self, now_s: float) -> None:
         node = self._node
         upstreams = [channel.active for channel in node.channels.values() if channel.active is not None]
-        if any(
-            link.lag.has_queue(now_s) for link in node.incoming_links.values() if link.upstreams
-        ) or node.overload.is_cpu_limited(now_s):
+        has_queue = any(link.lag.has_queue(now_s) for link in node.incoming_links.values() if link.upstreams)
+        if has_queue or node.overload.is_cpu_limited(now_s):
             node.overload.trial_budget_kbps = 0.0
             for upstream in upstreams:
                 if upstream.kind is RequestKind.JOIN and now_s < upstream.trial_end_s:
                     upstream.trial_end_s = max(upstream.trial_end_s, now_s + TRIAL_DURATION_S / 2)
             return
-        node.overload.trial_budget_kbps = TRIAL_GROWTH_SHARE * self._sum_rates_kbps(upstreams) + 1
+        node.overload.renew_trial_budget(TRIAL_GROWTH_SHARE * self._sum_rates_kbps(upstreams) + 1, now_s)
         for channel in node.off_primary_channels:
             if channel.is_held:
                 self._upstreams.allow_retry(channel)
