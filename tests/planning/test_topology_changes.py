@@ -98,6 +98,14 @@ def test_slow_trunk_stays_avoided_by_a_new_planner(driver: EngineDriver, restart
     assert get_parents(driver, 2) == {1}
 
 
+def test_report_of_an_avoided_link_adds_its_delay_once() -> None:
+    driver = EngineDriver(create_topology([1], [create_trunk(0, 1)]), [(0, 1)])
+    for _ in range(10):
+        link = driver.settle(1).links[ORIGIN, 1]
+        driver.engine.handle_report(NodeReport(1, 1, driver.plan.epoch, slow_sources_ms={0: link.hop_delay_ms + 120}))
+    assert driver.settle().served_pairs == {(0, 1)}
+
+
 def test_trunk_that_is_slow_again_is_avoided_twice_as_long(driver: EngineDriver) -> None:
     for retention_s in (MIN_RETENTION_S, 2 * MIN_RETENTION_S):
         report_slow_sources(driver, 2, 1)

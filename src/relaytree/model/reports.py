@@ -25,8 +25,6 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     # By target: the rate of each outgoing link whose admitted load requires more than its limit_kbps. The node
     # promises that, until a later epoch raises a limit, no link exceeds the larger of its limit and this value.
     excess_kbps: dict[int, int] = {}
-    # By target: the limit that each outgoing link should have while it carries replays. Granted after all headroom.
-    replay_kbps: dict[int, int] = {}
     # By target: the limits that each outgoing link requires for a short time. They are granted within a budget.
     rate_requests: dict[int, RateRequest] = {}
     # By target: the rate that the measured aggregate of a link's channels requires, where it exceeds the sizing rule.

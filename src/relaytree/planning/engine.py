@@ -42,10 +42,7 @@ _SIZING_BUDGET_PER_CHANGE, _SIZING_BUDGET_PER_S = 100, 1e6
 _SURGE_DELAY_S = 3.0
 # Then the limits are renewed too, if the number of pairs has grown by this share since they last were.
 _RENEWAL_GROWTH_FRACTION = 0.25
-_REPLAY_GRANT_FACTOR = 1.25
 _MAX_CLOCK_DRIFT_S = 0.5
-# While other channels move to free capacity, a new refusal is withheld for this long. Such moves have an interval.
-_RELIEF_DURATION_S, _RELIEF_INTERVAL_S = 1.2, 2.0
 
 
 class PlanningEngine:
@@ -72,7 +69,6 @@ class PlanningEngine:
         self._draining_nodes: set[int] = set()
         self._incarnations: dict[int, int] = {}
         self._floor_kbps: dict[int, dict[int, int]] = {}
-        self._replay_kbps: dict[int, dict[int, int]] = {}
         self._temporary_rates = TemporaryRates()
         self._unadmitted_pairs = UnadmittedPairs()
         self._new_blocked_pairs: list[tuple[int, int]] = []
@@ -108,7 +104,6 @@ class PlanningEngine:
         closed_sources = [source for source in report.closed_sources if 0 <= source < node_count]
         if self._acknowledgements.record_report(node, report.epoch, excess_kbps, closed_sources):
             self._note_acknowledgement()
-        self._update_replay_rates(node, {t: rate for t, rate in report.replay_kbps.items() if 0 <= t < node_count})
         self.set_rate_requests(
             node, {key: value for key, value in report.rate_requests.items() if 0 <= key < node_count}
         )
@@ -317,21 +312,6 @@ class PlanningEngine:
         yield
         self._has_new_headroom = True
 
-    def _update_replay_rates(self, node: int, rates_kbps: dict[int, int]) -> None:
-        old_rates_kbps = self._replay_kbps.pop(node, {})
-        # A grant exceeds the request, so that a backlog that grows slowly does not cause an epoch for each report.
-        rates_kbps = {
-            target: old_kbps
-            if rate <= (old_kbps := old_rates_kbps.get(target, 0))
-            else int(_REPLAY_GRANT_FACTOR * rate)
-            for target, rate in rates_kbps.items()
-        }
-        if rates_kbps:
-            self._replay_kbps[node] = rates_kbps
-        if rates_kbps != old_rates_kbps:
-            is_raised = any(rate_kbps > old_rates_kbps.get(target, 0) for target, rate_kbps in rates_kbps.items())
-            self._schedule.add_cause(Cause.RATE if is_raised else Cause.RELEASE)
-
     def _note_acknowledgement(self) -> None:
         if self._has_unreleased_links:
             self._schedule.add_cause(self._get_release_cause())
@@ -456,7 +436,7 @@ class PlanningEngine:
         self._refill_s = release_reservations(network, self._acknowledgements, editor.now_s, self._is_raise_waiting)
         # The demand of a node that has not reported is unknown, so no limit may fall.
         is_renewing &= not self._find_unreported_nodes().any()
-        temporary_kbps = self._replay_kbps | self._temporary_rates.grant_limits(network, editor.now_s)
+        temporary_kbps = self._temporary_rates.grant_limits(network, editor.now_s)
         links, components_kbps, self._is_raise_waiting = issue_reservations(
             network, epoch, is_renewing, temporary_kbps, self._floor_kbps
         )

@@ -100,20 +100,12 @@ def find_report_error(report: SequencedReport, node: int, topology: Topology) ->
     if counts and topology.nodes[node].role != "edge":
         return "an origin has viewer counts"
     words, descriptors = memoryview(counts).cast("I"), state.descriptors
-    channels = [*words[::2], *state.blocked_channels, *state.detoured_channels, *state.published_channels, *descriptors]
-    nodes = [
-        *state.excess_kbps,
-        *state.floor_kbps,
-        *state.closed_sources,
-        *state.suspected_sources,
-        *state.slow_sources_ms,
-    ]
+    channels = [*words[::2], *state.blocked_channels, *state.detoured_channels]
+    channels += *state.published_channels, *state.final_sequences, *descriptors
+    nodes = [*state.excess_kbps, *state.floor_kbps, *state.rate_requests]
+    nodes += *state.closed_sources, *state.suspected_sources, *state.slow_sources_ms
     integers = [state.child_subscription_count, *words[1::2], *state.excess_kbps.values(), *state.floor_kbps.values()]
-    channels += state.final_sequences
-    nodes += state.rate_requests
     integers += [rate_kbps for request in state.rate_requests.values() for rate_kbps in request]
-    nodes += state.replay_kbps
-    integers += state.replay_kbps.values()
     for name, values, limit in (
         ("channel index", channels, len(topology.channels)),
         ("node index", nodes, len(topology.nodes)),

@@ -20,6 +20,7 @@ class Event(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     links: tuple[tuple[str, str, int], ...] = ()
     is_snapshot: bool = False
     moved_branch_count: int = 0
+    causes: tuple[str, ...] = ()
     # subscription_granted and subscription_closed
     channel: str = ""
     parent: str = ""
