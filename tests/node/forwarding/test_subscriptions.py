@@ -582,7 +582,7 @@ def test_viewer_is_live_again_after_a_stall_on_links_without_spare(has_planner):
     for sink in sinks:
         sink.max_delay_s = 0.0
     overlay.network.run_for(3.0)
-    assert any(sink.gaps for sink in sinks) != has_planner
+    assert not any(sink.refusal or (has_planner and sink.gaps) for sink in sinks)
     assert max(sink.max_delay_s for sink in sinks) < (0.2 if has_planner else 0.4)
 
 

@@ -22,6 +22,7 @@ from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
     CHECK_INTERVAL_S,
     KEEPALIVE_INTERVAL_S,
+    MAX_LAG_S,
     MAX_RETRY_DELAY_S,
     MAX_SUSPICION_EXTENSION_S,
     PARENT_TIMEOUT_S,
@@ -98,6 +99,7 @@ class IncomingLinkManager:
             stale_frames.expect_stale_frames(self._node, link, silence_s)
         if link.is_silent:
             self._node.avoid_link(link, RECOVERY_BOUND_S, is_slow=False)  # A slow source stops again by then.
+            link.lag.record_interruption(self._node.clock())
             link.is_silent = False
             self._handle_reachable_source(link)
 
@@ -242,6 +244,8 @@ class IncomingLinkManager:
                 stale_frames.expect_stale_frames(node, link, now_s - link.receive_time_s)
             link.receive_time_s = max(link.receive_time_s, min(now_s, link.receive_time_s + stall_s))
             link.heartbeat_time_s += stall_s
+            if stall_s > MAX_LAG_S:
+                link.lag.record_interruption(now_s)
             if stall_s > PARENT_TIMEOUT_S and link.upstreams:  # What waits in the socket is stale.
                 for upstream in link.upstreams.values():
                     upstream.channel.loss_time_s = now_s - stall_s

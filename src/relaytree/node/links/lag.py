@@ -9,6 +9,7 @@ from relaytree.node.timing import (
     MAX_ADMISSION_LAG_S,
     MAX_LAG_S,
     PING_INTERVAL_S,
+    SUSPICION_TIMEOUT_S,
     TRIAL_DURATION_S,
 )
 
@@ -24,17 +25,17 @@ _MAX_RELIEVED_LAG_S = 1.5 * MAX_LAG_S
 
 
 class LagMonitor:
-    __slots__ = ("_relief_time_s", "_samples", "lag_time_s", "start_time_s")
+    __slots__ = ("_interruption_end_s", "_relief_time_s", "_samples", "lag_time_s", "start_time_s")
 
     def __init__(self) -> None:
         self._samples: deque[tuple[float, float]] = deque(maxlen=_SAMPLE_COUNT)  # Time and lag, the latest first.
-        self._relief_time_s = -math.inf
+        self._relief_time_s = self._interruption_end_s = -math.inf
         self.start_time_s = -math.inf  # Since then, the queue has not been empty.
         self.lag_time_s = -math.inf  # The latest time at which `is_lagging` held.
 
     def record_lag(self, lag_s: float, now_s: float) -> None:
         samples = self._samples
-        if lag_s <= MAX_ADMISSION_LAG_S / 2:
+        if lag_s <= MAX_ADMISSION_LAG_S / 2 or now_s - lag_s < self._interruption_end_s:
             samples.clear()
             return
         if samples and now_s - samples[0][0] < HEARTBEAT_INTERVAL_S / 4:  # Both ended the same stall.
@@ -46,12 +47,19 @@ class LagMonitor:
         if self.is_lagging(now_s):
             self.lag_time_s = now_s
 
+    def record_interruption(self, now_s: float) -> None:
+        """The link or its receiver was stopped. The backlog waits for tokens, which the sender notices only later."""
+        self._interruption_end_s = now_s + SUSPICION_TIMEOUT_S + HEARTBEAT_INTERVAL_S
+
     def has_queue(self, now_s: float) -> bool:
         return len(self._samples) > 1 and self.get_lag_s(now_s) > 0
 
     def get_lag_s(self, now_s: float) -> float:
-        samples = self._samples
-        return samples[0][1] if samples and now_s - samples[0][0] < TRIAL_DURATION_S else 0.0
+        """Return 0 if the latest sample is outdated. Behind a long queue, samples are far apart."""
+        if not self._samples:
+            return 0.0
+        time_s, lag_s = self._samples[0]
+        return lag_s if now_s - time_s < TRIAL_DURATION_S + min(lag_s, TRIAL_DURATION_S) else 0.0
 
     def is_lagging(self, now_s: float) -> bool:
         """Return whether the last two samples exceed `MAX_ADMISSION_LAG_S`."""

@@ -16,6 +16,7 @@ from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
     MAX_ADMISSION_LAG_S,
     MAX_RETRY_DELAY_S,
+    PARENT_TIMEOUT_S,
     RECOVERY_BOUND_S,
     TRIAL_DURATION_S,
 )
@@ -78,19 +79,16 @@ class LoadShedder:
         load_kbps = self._sum_rates_kbps(upstreams)
         excess_kbps = sum(shares[each.link] * self._sum_rates_kbps([each]) for each in upstreams)
         values = f"{load_kbps / 1000:.2f} Mbit/s required, {(load_kbps - excess_kbps) / 1000:.2f} Mbit/s available"
-        overloaded_links = [link for link in links if link.lag.is_overloaded(now_s)]
-        relieved_links = [link for link in overloaded_links if link.is_avoided(now_s)]
+        is_overloaded = any(link.lag.is_overloaded(now_s) for link in links)
         is_own_bottleneck = self._have_paths_lagged(now_s, includes_sources=False)
         if self._node.overload.is_admitting_on_trial(now_s):  # A trial on any link loads the node's own interface.
             other_links = [link for link in self._node.incoming_links.values() if link not in shares]
             upstreams += [each for each in self._sort_upstreams(other_links, now_s) if _is_on_trial(each, now_s)]
-        selection = self._select_excess(upstreams, excess_kbps, bool(overloaded_links), now_s)
+        selection = self._select_excess(upstreams, excess_kbps, is_overloaded, now_s)
         for upstream in selection:
             if is_own_bottleneck or not self._leave_parent(upstream, now_s):
                 refusal = Refusal("capacity", f"{self._describe_link(upstream.link)}: {values}")
                 self._shed_channel(upstream, refusal, is_own_bottleneck)
-        for link in () if is_own_bottleneck else relieved_links:
-            self._leave_link(link, now_s)
         for link in lagging_links if selection else ():
             link.lag.record_relief(now_s)
 
@@ -134,9 +132,8 @@ class LoadShedder:
     def _leave_parent(self, upstream: Upstream, now_s: float) -> bool:
         """Start a repair, and keep `upstream` until it succeeds. Return False if that would only move the overload."""
         node, channel = self._node, upstream.channel
-        has_just_moved = now_s < channel.leave_time_s + RECOVERY_BOUND_S or (
-            upstream.is_repair and _is_new(upstream, now_s)
-        )
+        is_failed_detour = upstream.is_repair and _is_new(upstream, now_s) and not upstream.link.is_source_slow
+        has_just_moved = is_failed_detour or now_s < channel.leave_time_s + PARENT_TIMEOUT_S
         if has_just_moved or node.overload.is_admitting_on_trial(now_s):
             return False
         if not has_unimpaired_alternative(node, channel, upstream.link.source, now_s):
@@ -176,7 +173,9 @@ class LoadShedder:
         sources = [
             source
             for source, link in self._node.incoming_links.items()
-            if link.lag.lag_time_s > start_s or (includes_sources and link.source_lag_time_s > start_s)
+            if link.lag.lag_time_s > start_s
+            or link.lag.get_lag_s(now_s) > MAX_ADMISSION_LAG_S
+            or (includes_sources and link.source_lag_time_s > start_s)
         ]
         if not sources:
             return False
