@@ -23,7 +23,9 @@ def test_aggregate_rate_is_the_maximum_over_all_intervals(sizes_kbit, queue_dela
 def test_floor_outlasts_a_recurring_excess_for_longer(excess_duration_s, expected_hold_s):
     state = [0.0] * FLOOR_STATE_SIZE
     floors_kbps = [
-        update_floor_kbps(state, 1000 + time_s, 20_000 if time_s <= excess_duration_s else 9000, RULE_KBPS, MEAN_KBPS)
+        update_floor_kbps(
+            state, 1000 + time_s, 20_000 if time_s <= excess_duration_s else RULE_KBPS, RULE_KBPS, MEAN_KBPS
+        )
         for time_s in range(900)
     ]
     end_s = excess_duration_s + expected_hold_s

@@ -16,6 +16,8 @@ BIN_COUNT = 125
 WINDOW_S = BIN_COUNT * BIN_DURATION_S
 # A link is measured after a burst has used this share of its bucket and its queue, and while it has a floor.
 _TRIGGER_SHARE = 0.6
+# The rule is exact for a few periodic channels, so a smaller excess is the error of the bins.
+_RULE_TOLERANCE = 1.03
 _FLOOR_MARGIN = 1.1
 # The first peaks underestimate the later ones, so a new floor adds this share of its excess, fading over `_MAX_HOLD_S`.
 _INITIAL_EXCESS_MARGIN = 0.6
@@ -64,7 +66,7 @@ def update_floor_kbps(
         state[_PEAK_KBPS], state[_PERIOD_END_S] = 0.0, now_s + _MAX_HOLD_S
     # Channels that have left take their share of the floor with them.
     share = min(1.0, mean_kbps / max(state[_MEAN_KBPS], 1e-9))
-    if _FLOOR_MARGIN * aggregate_kbps > rule_kbps:
+    if aggregate_kbps > _RULE_TOLERANCE * rule_kbps:
         if now_s >= state[_HISTORY_END_S]:
             state[_FIRST_EXCESS_S], state[_PREVIOUS_PEAK_KBPS] = now_s, 0.0
         state[_HISTORY_END_S] = now_s + _MAX_HOLD_S
