@@ -2,7 +2,8 @@
 
 The link sockets are in their own epoll instance. While events are rare the event loop watches that instance, and each
 event is handled at once. When they average more than one per tick, a timer polls it instead, so that one system call
-per link moves many frames. The event loop is never blocked, so HTTP and control traffic do not wait for a tick.
+per link moves many frames. An edge never blocks the event loop, so its viewers do not wait for a tick. A busy origin
+sleeps through each tick, and then reads all of its publishers at once. See journal/ingest-cpu.md.
 """
 
 import asyncio
@@ -30,6 +31,8 @@ from relaytree.node.timing import SUSPICION_TIMEOUT_S
 POLL_BURST_COUNT = 4
 MAX_MEAN_READ_COUNT = 8  # Per connection and poll.
 TIMER_RESOLUTION_S = 0.001
+# An origin sleeps through a tick after one with this many published frames.
+MIN_BATCHED_FRAME_COUNT = 4
 
 _logger = structlog.get_logger()
 
@@ -58,7 +61,7 @@ class Poller:
         self._next_poll_time_s = 0.0  # The earliest that the rate limit allows.
         self._ticks = TickController()
         self._cpu_time_s = 0.0  # At the end of the previous poll.
-        self._is_poll_requested = False
+        self._request_count = 0  # Calls of `schedule_poll` since the previous poll.
         self._is_watching = False
         self._is_closed = False
         self._set_watching(True)
@@ -79,7 +82,7 @@ class Poller:
         connection.splicer = self._splicer
 
     def schedule_poll(self) -> None:
-        self._is_poll_requested = True
+        self._request_count += 1
         if self._timer_time_s > self._next_poll_time_s and not self._is_closed:
             self._set_timer(self._next_poll_time_s)
 
@@ -111,17 +114,33 @@ class Poller:
         tick_s = self._ticks.compute_tick_s(max(time.monotonic() - now_s, self._cpu_time_s - previous_cpu_time_s))
         if tick_s > MIN_TICK_S and (self._core.is_awaiting_answer() or self._core.is_awaiting_tokens()):
             tick_s = MIN_TICK_S
-        is_ticking = False
-        if has_events or self._is_poll_requested:
-            self._is_poll_requested = False
+        is_ticking, request_count, self._request_count = False, self._request_count, 0
+        if has_events or request_count:
             self._next_poll_time_s = max(self._next_poll_time_s, now_s - POLL_BURST_COUNT * tick_s) + tick_s
             is_ticking = self._next_poll_time_s > now_s or not self._is_watching
         self._set_watching(not is_ticking)
         if is_ticking:
             self._next_poll_time_s = now_s + tick_s
-            self._set_timer(self._next_poll_time_s)
+            if request_count >= MIN_BATCHED_FRAME_COUNT and self._is_origin():
+                self._sleep_until_next_poll()
+            else:
+                self._set_timer(self._next_poll_time_s)
         elif (deadline_s := max(deadline_s, now_s + tick_s)) != self._timer_time_s:
             self._set_timer(deadline_s)
+
+    def _is_origin(self) -> bool:
+        plan = self._core.plan
+        return plan.epoch is not None and plan.directory.nodes[plan.index].role == "origin"
+
+    def _sleep_until_next_poll(self) -> None:
+        """Frames that arrive meanwhile would wait for that poll anyway."""
+        self._set_timer(math.inf)
+        time.sleep(max(0.0, self._next_poll_time_s - time.monotonic()))
+        self._timer, self._timer_time_s = self._loop.call_soon(self._poll_after_tasks), self._next_poll_time_s
+
+    def _poll_after_tasks(self) -> None:
+        """The event loop has read the publishers' sockets, and has queued the tasks that publish their frames."""
+        self._timer = self._loop.call_soon(self._handle_timer)
 
     def _handle_events(self, now_s: float) -> bool:
         """Return whether any connection had an event."""
