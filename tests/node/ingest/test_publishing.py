@@ -130,6 +130,13 @@ def test_new_main_publisher_takes_over_from_the_backup_with_its_first_frame():
     assert simulated.send_frames(1, "main", "backup") == list_frames("main", 60, 90)
 
 
+def test_publisher_without_a_retained_keyframe_starts_at_its_next_one():
+    simulated = SimulatedInput("main", "backup")
+    simulated.send_frames(1, "main", "backup")
+    simulated.send_frames(1.5, "backup")
+    assert simulated.send_frames(2, "main") == list_frames("main", 120, 135)
+
+
 def test_pause_of_the_origin_causes_no_takeover():
     simulated = SimulatedInput("main", "backup")
     simulated.send_frames(1, "main", "backup")

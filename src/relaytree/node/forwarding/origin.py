@@ -265,4 +265,5 @@ class Origin:
         bucket.tokens += added_capacity
         declared_kbps = compute_declared_descriptor(plan.directory.channels[index]).mean_kbps
         max_kbps = max(plan.directory.nodes[plan.index].egress_mbps * 1000, PEAK_RATE_FACTOR * declared_kbps)
-        stream.peak_bucket.set_rate(now_s, min(rate * PEAK_RATE_FACTOR, max_kbps * 125), PEAK_BURST_BYTES)
+        burst_bytes = min(MAX_FRAME_MESSAGE_SIZE + max_kbps * 125 * REPLAY_DURATION_S, PEAK_BURST_BYTES)
+        stream.peak_bucket.set_rate(now_s, min(rate * PEAK_RATE_FACTOR, max_kbps * 125), burst_bytes)

@@ -34,6 +34,8 @@ class Publisher:
         self.last_sequence: int | None = None
         self.frame_time_s = now_s  # Of the latest frame, or of the request.
         self.flow_start_s = math.inf  # Of the first frame after its latest silence.
+        self.has_keyframes = False
+        self.has_stood_by = False  # Since its latest published frame.
         self.retained_frames: list[tuple[bytes, int]] = []  # Payload and flags.
         self._retention_end_s, self._retention_end_bytes = -math.inf, 0
 
@@ -75,17 +77,21 @@ class ChannelInput:
         publisher.frame_time_s = now_s
         publisher.frame_count += 1
         publisher.size_bytes += len(payload)
-        publisher.meter.record_frame(len(payload), flags & KEYFRAME_FLAG != 0, is_picture_start, now_s)
+        is_keyframe = flags & KEYFRAME_FLAG != 0
+        publisher.meter.record_frame(len(payload), is_keyframe, is_picture_start, now_s)
         is_published = self.is_published(publisher)
         if is_published and publisher.meter.descriptor is not self._descriptor:
             self._descriptor = publisher.meter.descriptor
             self.update_state(now_s)
         elif not self._is_flowing:
             self.update_state(now_s)
-        if publisher.retained_frames or not is_published:
+        publisher.has_keyframes |= is_keyframe
+        if not is_published or publisher.has_stood_by:
             publisher.retain_frame(payload, flags, now_s)
-        if not is_published:
-            return None
+            # Frames before the next keyframe would be decoded against the other publisher's pictures.
+            publisher.has_stood_by = not is_published or (publisher.has_keyframes and not publisher.retained_frames)
+            if publisher.has_stood_by:
+                return None
         for frame in publisher.retained_frames or [(payload, flags)]:
             result = self._data_plane.publish_frame(self._channel, *frame, time_us)
             if isinstance(result, Refusal):

@@ -6,6 +6,7 @@ Invariant: the frames and gaps that a `ReorderBuffer` has returned cover every s
 
 from typing import NamedTuple
 
+from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.node.interface import Buffer
 
 
@@ -41,7 +42,10 @@ class ReorderBuffer:
                 continue
             if self.next_sequence >= replay_limit:
                 break
-            resume_sequence = min(self.pending_frames, default=last_sequence + 1)
+            if self.next_sequence < (first_sequence := replay_limit >> EPOCH_SHIFT << EPOCH_SHIFT):
+                # A change of the origin is one gap, also if the former origin's last frames have holes.
+                self.pending_frames = {key: each for key, each in self.pending_frames.items() if key >= first_sequence}
+            resume_sequence = min(self.pending_frames, default=max(last_sequence + 1, first_sequence))
             if resume_sequence > replay_limit:
                 break
             output.append(Gap(self.next_sequence, resume_sequence - 1))
