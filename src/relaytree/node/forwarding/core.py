@@ -204,10 +204,16 @@ class ForwardingCore:
 
     def apply_update(self, update: NodeUpdate) -> None:
         node, plan = self.state, self.plan
+        assignments = {
+            index: plan.get_assignment(index) for index in update.origin_assignments if index in node.channels
+        }
         plan.apply_update(update)
         node.epoch_time_s = node.clock()
         node.environment.record_event("epoch_adopted", epoch=update.epoch, epoch_hash=update.epoch_hash)
         have_envelopes_changed = bool(update.descriptors) or update.directory is not None or update.base_epoch is None
+        for index, assignment in assignments.items():
+            if plan.get_assignment(index).epoch > assignment.epoch:
+                self._change_origin(node.channels[index], former_origin=assignment.node)
         for channel in self._select_affected_channels(update):
             self._apply_route(channel)
         self.links.handle_epoch(bool(update.links), have_envelopes_changed)
@@ -258,6 +264,14 @@ class ForwardingCore:
         parents = self.plan.get_parents(channel.index)
         if parents != channel.parents or channel.is_detoured or not channel.is_healthy:
             self._upstreams.set_parents(channel, parents)
+
+    def _change_origin(self, channel: Channel, former_origin: int) -> None:
+        if not channel.is_origin:
+            self._upstreams.leave_former_origin(channel, former_origin)
+        elif self.plan.get_assignment(channel.index).node != self.plan.index:
+            refusal = Refusal("unreachable", f"{self.plan.name} is no longer the active origin")
+            for downstream in list(channel.downstreams.values()):
+                self._downstreams.refuse_downstream(downstream, refusal)
 
     def _may_be_origin(self) -> bool:
         """An idle origin runs checks too, because they detect a stall, during which a publisher may start."""

@@ -234,7 +234,7 @@ class DownstreamManager:
         if self._node.is_draining and kind is not RequestKind.REPAIR:
             return Refusal("unreachable", f"{plan.name} is draining")
         if plan.directory.nodes[plan.index].role == "origin":
-            if channels[request.channel].origin != plan.index:
+            if plan.get_assignment(request.channel).node != plan.index:
                 return Refusal("unreachable", f"{plan.name} is not the origin of {channels[request.channel].name}")
             if not self._origin.is_started():
                 return Refusal("unreachable", f"{plan.name} waits for the epoch that confirms its start")

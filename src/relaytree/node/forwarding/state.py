@@ -10,6 +10,7 @@ from typing import Protocol
 
 from relaytree.model.admission import NO_LOAD, compute_typical_delay_ms
 from relaytree.model.node_plan import NO_NODE, Link, NodePlan
+from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.rate_requests import BACKLOG_STATE_SIZE, RateRequest
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Load
@@ -321,9 +322,10 @@ class NodeState:
     def get_or_create_channel(self, index: int) -> Channel:
         channel = self.channels.get(index)
         if channel is None:
-            is_origin = self.plan.directory.channels[index].origin == self.plan.index
+            is_origin = self.plan.directory.nodes[self.plan.index].role == "origin"
             buffer = ReplayBuffer(self.channel_table, index)
             channel = self.channels[index] = Channel(index, is_origin, buffer, parents=self.plan.get_parents(index))
+            channel.watermark = self.plan.get_assignment(index).epoch << EPOCH_SHIFT  # No former origin exceeds it.
             self.mark_changed(channel)
         return channel
 

@@ -7,6 +7,7 @@ which failures, epochs and answers arrive does not matter.
 import math
 
 from relaytree.model.node_plan import NO_NODE
+from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.node import timing
@@ -134,6 +135,21 @@ class UpstreamManager:
             self.close_upstream(candidate)
         channel.parents = parents
         self.allow_retry(channel)
+
+    def leave_former_origin(self, channel: Channel, former_origin: int) -> None:
+        """Adopt a new active origin. Only a node that receives from it can exceed the new watermark, and so grant."""
+        assignment = self._node.plan.get_assignment(channel.index)
+        watermark = assignment.epoch << EPOCH_SHIFT
+        if channel.watermark > watermark:
+            return
+        for upstream in reversed(channel.get_upstreams()):
+            self.close_upstream(upstream)
+        channel.watermark, channel.loss_time_s = watermark, None
+        if not assignment.last_sequence:
+            channel.buffer.abandon_frames_before(watermark)
+        if channel.last_parent != NO_NODE:  # The primary parent has not failed, so the repair asks it first.
+            channel.last_parent = former_origin
+        self.set_parents(channel, self._node.plan.get_parents(channel.index))
 
     def allow_retry(self, channel: Channel) -> None:
         """Let the channel ask every parent again, because an epoch or a connection has changed what is possible."""

@@ -1,0 +1,76 @@
+"""Changes of the active origin on random trees, which the nodes adopt in any order. The network checks for loops."""
+
+import itertools
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from relaytree.model.node_plan import Directory, OriginStart, encode_directory
+from relaytree.model.origin_assignment import OriginAssignment
+from relaytree.model.topology import Node
+from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, draw_tree
+
+NODE_COUNT, LIMIT_KBPS = 8, 10_000
+ORIGINS, EDGES = (0, NODE_COUNT - 1), range(1, NODE_COUNT - 1)
+
+
+class TwoOriginOverlay(Overlay):
+    def __init__(self, seed: int) -> None:
+        super().__init__(NODE_COUNT, [DEFAULT_CHANNEL], seed, max_delay_s=0.008)
+        nodes = [Node(f"node-{node}", node, "edge" if node in EDGES else "origin", 1e6) for node in range(NODE_COUNT)]
+        self._directory = encode_directory(Directory(tuple(nodes), (DEFAULT_CHANNEL,)))
+        self.assignments: dict[int, OriginAssignment] = {}  # By epoch.
+        self.assign_origin(OriginAssignment(ORIGINS[0]))
+        for node, index in itertools.product(ORIGINS, range(1, 200)):
+            self.network.schedule(index / DEFAULT_CHANNEL.fps, self.get_process(node), partial(self._send_frame, node))
+
+    def assign_origin(self, assignment: OriginAssignment) -> None:
+        self.assignments[self.epoch + 1] = assignment
+        tree = {
+            node: (primary or assignment.node, backup or assignment.node)
+            for node, (primary, backup) in draw_tree(self.generator, NODE_COUNT - 1).items()
+        }
+        self.set_plan(self.routes if assignment.handover_epoch else [tree], LIMIT_KBPS)
+
+    def _adopt_epoch(self, process, epoch, create) -> None:
+        start, assignments = OriginStart(process.core.incarnation, 1), {0: self.assignments[epoch]}
+        super()._adopt_epoch(
+            process, epoch, lambda data: replace(create(data), origin_start=start, origin_assignments=assignments)
+        )
+
+    def _send_frame(self, node: int) -> None:
+        process, payload = self.get_process(node), self.generator.randbytes(1000)
+        if process.core.plan.can_publish(0):
+            if not process.core.state.get_or_create_channel(0).has_publisher:
+                process.core.set_publisher_state(0, True)
+            sequence = process.core.publish_frame(0, payload, 0, int(process.get_wall_time_s() * 1e6))
+            assert sequence not in self.published[0]
+            self.published[0][sequence] = self.network.now_s, payload
+
+
+@pytest.mark.parametrize("change", ["failover", "paused origin", "handover"])
+@pytest.mark.parametrize("first_seed", [0, 20])
+def test_viewers_follow_two_changes_of_the_origin(change, first_seed):
+    for seed in range(first_seed, first_seed + 20):
+        overlay = TwoOriginOverlay(seed)
+        network = overlay.network
+        network.run_for(0.5)
+        sinks = [overlay.add_viewer(edge) for edge in overlay.generator.sample(EDGES, 4)]
+        network.run_for(1.5)
+        overlay.draw_adoption_delay_s = lambda _node, overlay=overlay: overlay.generator.uniform(0, 0.15)
+        for former_origin, origin in (ORIGINS, ORIGINS[::-1]):
+            last_sequence = 0
+            if change == "paused origin":
+                network.pause_process(former_origin, 0.6 + overlay.generator.uniform(0, 0.3))
+                network.run_for(0.6)
+            elif change == "handover":
+                overlay.assign_origin(replace(overlay.assignments[overlay.epoch], handover_epoch=overlay.epoch + 1))
+                network.run_for(0.65)
+                last_sequence = overlay.get_process(former_origin).core.create_report(False).final_sequences[0]
+            overlay.assign_origin(OriginAssignment(origin, overlay.epoch + 1, last_sequence))
+            network.run_for(3.0)
+        expected_gap_count = 0 if change == "handover" else 2
+        for sink in sinks:
+            assert (sink.refusal, len(sink.gaps)) == (None, expected_gap_count), f"seed {seed}: {sink.gaps}"
+            assert sink.frame_time_s > network.now_s - 0.3 and sink.max_stall_s < 2, f"seed {seed}"
