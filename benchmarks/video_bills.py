@@ -61,7 +61,7 @@ CASES = {
     "steered/minutes-30-to-40": Case("periodic", "curlew-40min", 2, settings={"is_steered": True}, start_s=1800.0),
 }
 HEADERS = (
-    *("bill", "/ bound", "refused", "unprotected", "late pairs", "last late frame, s", "worst delay, ms"),
+    *("bill", "/ bound", "refused", "unprotected", "late pairs", "seconds with a late frame", "worst delay, ms"),
     *("waiting viewers", "epochs/s", "moved per full plan", "changes/min", "in 1 Gbit/s steps", "trunks"),
 )
 
@@ -80,8 +80,14 @@ def simulate_case(data_directory: Path, case: Case, duration_s: float | None) ->
             (Path(trace_directory) / path.name).symlink_to(path)
         content = {"kind": VideoKind(case.content)} if is_generated else {"trace_directory": trace_directory}
         video = VideoSettings(seed=case.seed, **content, **case.video)
-        settings = SimulationSettings(duration_s or scenario.duration_s, video=video, **case.settings)
+        duration_s = duration_s or scenario.duration_s
+        settings = SimulationSettings(duration_s, delay_check_count=round(duration_s), video=video, **case.settings)
         return simulate_scenario(scenario, settings)
+
+
+def format_late_seconds(report: SimulationReport) -> str:
+    seconds = [str(second) for second, check in enumerate(report.delay_checks) if check.late_frame_count]
+    return f"{len(seconds)}: {' '.join(seconds[:8])}" if seconds else "0"
 
 
 def format_row(name: str, report: SimulationReport) -> str:
@@ -89,7 +95,7 @@ def format_row(name: str, report: SimulationReport) -> str:
     bill = np.mean([each.bill for each in report.samples if each.time_s >= start_s]) if start_s else report.bill.total
     values = (
         *(f"{bill:,.0f}", f"{bill / report.reference_bound:.3f}", f"{report.refusal_count:,}"),
-        *(f"{report.max_unprotected_pair_count:,}", f"{report.late_pair_count:,}", report.last_late_frame_s or "-"),
+        *(f"{report.max_unprotected_pair_count:,}", f"{report.late_pair_count:,}", format_late_seconds(report)),
         *(f"{report.worst_delay_ms:.0f}", f"{report.max_waiting_viewer_count:,}"),
         f"{report.epoch_count / report.duration_s:.1f}",
         f"{max(plan.moved_fraction for plan in report.full_plans):.2%}",

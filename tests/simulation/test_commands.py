@@ -1,5 +1,6 @@
 """`plan`, `simulate` and `compare`, with the real planner."""
 
+import dataclasses
 import json
 
 import numpy as np
@@ -12,6 +13,7 @@ from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.model.scenario_files import write_scenario
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.planning.demand.counts import compute_activity_changes
+from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.steiner.lower_bound import compute_average_lower_bound
 from relaytree.testbed.builtin_scenarios import load_scenario
 
@@ -100,6 +102,46 @@ def test_plan_reserves_more_for_more_variable_video(run_command):
 def test_late_pairs_fail_simulation(run_command):
     with pytest.raises(OperationError, match=r"[1-9]\d* pairs had a p99 delay above"):
         run_command("simulate", "curlew-24", "--duration", 3, "--node-delay-ms", 150)
+
+
+def test_epoch_that_lowers_reservation_of_busy_link_fails_simulation(run_command, monkeypatch):
+    compute_plan = PlanningEngine.compute_plan
+
+    def compute_undersized_plan(engine, now_s):
+        result = compute_plan(engine, now_s)
+        if result is None or result.plan.epoch != 2:
+            return result
+        links = result.plan.links.copy()
+        links["reserved_kbps"] //= 2
+        return dataclasses.replace(result, plan=dataclasses.replace(result.plan, links=links))
+
+    monkeypatch.setattr(PlanningEngine, "compute_plan", compute_undersized_plan)
+    with pytest.raises(OperationError, match=r"^[1-9]\d* links required more"):
+        run_command("simulate", "curlew-24", "--duration", 15, "--delay-checks", 0)
+
+
+@pytest.mark.parametrize(
+    ("onset_s", "options"),
+    [
+        (20, ("--channels-per-feed", 10, "--correlation-start", 20)),
+        (20, ("--aligned-keyframes", "--correlation-start", 20)),
+        (0, ("--bitrate-factor", 1.2, "--stream-age", 0)),
+    ],
+)
+def test_frames_meet_bound_again_within_4_s_of_correlation(tmp_path, onset_s, options):
+    """80 channels share one trunk. A pair with a late keyframe is late in so short a run, so the command may fail."""
+    topology = Topology(
+        sites=(Site("a", 0.5, 0.01), Site("b", 0.5, 0.01)),
+        nodes=(Node("origin", 0, "origin", 10_000), Node("edge", 1, "edge", 10_000)),
+        trunks=(Trunk(0, 1, 40, 0.5, 10_000),),
+        channels=tuple(Channel(f"channel-{index}", 0, 4000, 25, 2, 8) for index in range(80)),
+    )
+    write_scenario(Scenario(topology, np.array([(0, index, 1, 1) for index in range(80)], DEMAND_DTYPE)), tmp_path)
+    arguments = "simulate", tmp_path, "--video", "vbr", "--duration", 60, "--delay-checks", 60, *options
+    CliRunner().invoke(create_application(("simulate",)), [*map(str, arguments), "--output", f"{tmp_path}/result.json"])
+    output = json.loads((tmp_path / "result.json").read_text())
+    assert output["floor_raise_count"] > 0
+    assert not any(check["late_frame_count"] for check in output["delay_checks"][onset_s + 4 :])
 
 
 def test_planner_does_not_see_future_demand(run_command, tmp_path):

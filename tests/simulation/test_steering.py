@@ -14,6 +14,7 @@ from relaytree.model.reports import NodeReport
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.node.viewers.steering import Router
+from relaytree.planning.demand.viewer_edges import ViewerEdges
 from relaytree.planning.engine import PlanningEngine
 from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.simulation.metro_bound import compute_metro_lower_bound
@@ -77,7 +78,10 @@ def test_nodes_learn_further_edges_of_growing_audience_and_their_removal():
     assert list_edges_after(100, range(13, 28)) == [home]
 
 
-def test_listed_edges_and_standby_admit_their_channels_without_epoch():
+@pytest.mark.parametrize("has_headroom", [True, False])
+def test_listed_edges_and_standby_admit_their_channels_without_epoch(has_headroom, monkeypatch):
+    if not has_headroom:
+        monkeypatch.setattr(ViewerEdges, "list_reserved_pairs", lambda _: np.empty((2, 0), np.int64))
     engine, counts = PlanningEngine(create_empty_plan(TOPOLOGY)), dict.fromkeys(range(CHANNEL_COUNT), 900)
     report_audience(engine, 1, counts, range(6))
     network, channels = Network(engine.plan), np.arange(CHANNEL_COUNT)
@@ -85,7 +89,7 @@ def test_listed_edges_and_standby_admit_their_channels_without_epoch():
     standby = int(compute_home_edges(engine.plan, 1)[1, 0])
     pairs = {(channel, edge) for channel in channels for edge in (1, standby, *node_plan.list_viewer_edges(channel))}
     assert len(pairs) > 2 * CHANNEL_COUNT
-    assert network.join_channels(*np.array(sorted(pairs)).T.copy()).all()
+    assert network.join_channels(*np.array(sorted(pairs)).T.copy()).all() == has_headroom
 
 
 def test_home_edges_are_those_of_nodes():

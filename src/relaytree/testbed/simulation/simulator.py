@@ -17,7 +17,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.control_messages import REPORT_INTERVAL_S
-from relaytree.model.plan import Plan, compute_table_keys, create_empty_plan, find_refused_pairs
+from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan, find_refused_pairs
+from relaytree.model.plan_delta import select_rows
 from relaytree.model.scenario import Scenario
 from relaytree.model.sizing import Descriptor
 from relaytree.node.timing import OVERLAP_DURATION_S
@@ -53,8 +54,8 @@ _REPORT_LATENCY_S = 0.05
 _SAVE_LATENCY_S = 0.02
 _DISTRIBUTION_LATENCY_S = 0.05
 _OVERLAP_DURATION_S = 0.2  # For which a moved branch keeps its old subscription.
-# A raised descriptor changes no traffic, so a link has this long to get the rate that it then requires.
-_DESCRIPTOR_GRACE_S = 2.0
+# A new descriptor or queue delay changes no traffic, so a link has this long to get the rate that it then requires.
+_RESIZING_TIMEOUT_S = 2.0
 # Planning time is modelled, so that a run is reproducible: a fixed part, and a part per (channel, edge) pair.
 _BASE_PLANNING_TIME_S = 0.01
 _STEP_TIME_PER_PAIR_S = 0.06e-6
@@ -226,12 +227,12 @@ class Simulator:
         self._schedule_call(_REPORT_LATENCY_S, self._receive_input, *arguments)
 
     def _adopt_epoch(self, result: PlanResult) -> None:
-        network = self._network
-        has_new_descriptors = result.plan.descriptors != network.plan.descriptors
+        network, required_links = self._network, self._network.plan.links.copy()
+        required_links["reserved_kbps"] = network.compute_requirements_kbps()
         network.adopt_plan(result.plan)
         if self._steering is not None:
             self._steering.adopt_plan(result.plan)
-        self._check_reservations(_DESCRIPTOR_GRACE_S * has_new_descriptors)
+        self._check_reservations(required_links)
         self._move_branches()
         self._viewers.retry_requests(self._now_s)
         if self._settings.delay_check_count:
@@ -307,14 +308,21 @@ class Simulator:
 
     # Measurements.
 
-    def _check_reservations(self, grace_s: float = 0.0) -> None:
-        """Count the links that require more than their reservation, those that newly do only after `grace_s`."""
-        links, old_deadlines_s = self._network.plan.links, self._overload_deadlines_s
-        keys = compute_table_keys(links[self._network.compute_requirements_kbps() > links["reserved_kbps"]]).tolist()
-        self._overload_deadlines_s = {key: old_deadlines_s.get(key, self._now_s + grace_s) for key in keys}
-        self._overloaded_keys.update(key for key in keys if self._overload_deadlines_s[key] <= self._now_s + 1e-9)
-        if keys and grace_s:
-            self._schedule_call(grace_s, self._check_reservations)
+    def _check_reservations(self, required_links: Table | None = None) -> None:
+        """Count the links that require more than their reservation.
+
+        One counts at once if an epoch has lowered it below that of `required_links`, its previous requirement.
+        """
+        links = self._network.plan.links
+        links = links[self._network.compute_requirements_kbps() > links["reserved_kbps"]]
+        keys, old_deadlines_s = compute_table_keys(links), self._overload_deadlines_s
+        deadline_s = self._now_s + _RESIZING_TIMEOUT_S - 1e-9
+        self._overload_deadlines_s = {key: old_deadlines_s.get(key, deadline_s) for key in keys.tolist()}
+        self._overloaded_keys.update(key for key, time_s in self._overload_deadlines_s.items() if time_s <= self._now_s)
+        if required_links is not None and len(keys):
+            is_lowered = links["reserved_kbps"] < select_rows(required_links, keys)[0]["reserved_kbps"]
+            self._overloaded_keys.update(keys[is_lowered].tolist() - old_deadlines_s.keys())
+            self._schedule_call(_RESIZING_TIMEOUT_S, self._check_reservations)
 
     def _count_epoch(self, result: PlanResult) -> None:
         counts = result.statistics
