@@ -3,13 +3,13 @@
 RUN_DIRECTORY is the output of `relaytree run SCENARIO --no-faults` at full load. Both play the same frames.
 """
 
+from functools import partial
 from pathlib import Path
 
 import msgspec
 import numpy as np
 import typer
 
-from relaytree.model.plan import create_empty_plan
 from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.settings import SHARED_HOST_HOP_MARGIN_MS, PlannerSettings
 from relaytree.testbed.checker.observations import Observations
@@ -17,18 +17,18 @@ from relaytree.testbed.checker.promises.delay import select_delay_samples
 from relaytree.testbed.checker.streams import read_pairs
 from relaytree.testbed.history.run import read_run_history
 from relaytree.testbed.report import REPORT_FILE_NAME, Report
-from relaytree.testbed.simulation.simulator import SimulationSettings, Simulator
+from relaytree.testbed.simulation.simulator import SimulationSettings, simulate_scenario
 
 
 def main(run_directory: Path) -> None:
     history = read_run_history(run_directory)
     live = msgspec.json.decode((run_directory / REPORT_FILE_NAME).read_bytes(), type=Report)
     planner_settings = PlannerSettings(hop_margin_ms=SHARED_HOST_HOP_MARGIN_MS)
-    engine = PlanningEngine(create_empty_plan(history.scenario.topology), planner_settings)
+    load = live.load
     settings = SimulationSettings(
-        live.duration_s, delay_check_count=1, video=live.load, stream_age_s=live.load.warm_up_s
+        live.duration_s, delay_check_count=1, video=load, is_steered=load.is_steered, warm_up_s=load.warm_up_s
     )
-    report = Simulator(history.scenario, engine, settings).run_scenario()
+    report = simulate_scenario(history.scenario, settings, partial(PlanningEngine, settings=planner_settings))
     error = report.bill.total / live.bill.total - 1
     print(f"live run: {live.verdict}; the test bed lagged by up to {live.max_scheduling_lag_ms:.0f} ms")
     print(f"bill: live {live.bill.total:.2f}, simulated {report.bill.total:.2f} ({error:+.1%})")

@@ -99,6 +99,15 @@ def test_plan_reserves_more_for_more_variable_video(run_command):
     assert output["bill"]["total"] == pytest.approx(bills[2])
 
 
+@pytest.mark.parametrize("options", [(), ("--steering",)])
+def test_warm_up_serves_initial_viewers_before_billing_starts(run_command, options):
+    output = run_command("simulate", "curlew-24", "--duration", 0, "--warm-up", 5, *options)
+    (sample,) = output["samples"]
+    assert sample["epoch_count"] > 2 and sample["served_pair_count"] == output["request_count"] > 0
+    assert output["bill"]["total"] == pytest.approx(sample["bill"])
+    assert 0 < output["delay_checks"][0]["worst_ms"] < 400
+
+
 def test_late_pairs_fail_simulation(run_command):
     with pytest.raises(OperationError, match=r"[1-9]\d* pairs had a p99 delay above"):
         run_command("simulate", "curlew-24", "--duration", 3, "--node-delay-ms", 150)

@@ -16,6 +16,7 @@ from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.node.viewers.steering import Router
 from relaytree.planning.demand.viewer_edges import ViewerEdges
 from relaytree.planning.engine import PlanningEngine
+from relaytree.planning.settings import PlannerSettings
 from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.simulation.metro_bound import compute_metro_lower_bound
 from relaytree.testbed.simulation.network import Network
@@ -82,8 +83,8 @@ def test_nodes_learn_further_edges_of_growing_audience_and_their_removal():
 def test_listed_edges_and_standby_admit_their_channels_without_epoch(has_headroom, monkeypatch):
     if not has_headroom:
         monkeypatch.setattr(ViewerEdges, "list_reserved_pairs", lambda _: np.empty((2, 0), np.int64))
-    engine, counts = PlanningEngine(create_empty_plan(TOPOLOGY)), dict.fromkeys(range(CHANNEL_COUNT), 900)
-    report_audience(engine, 1, counts, range(6))
+    engine = PlanningEngine(create_empty_plan(TOPOLOGY), PlannerSettings(max_relays_per_site=1))
+    report_audience(engine, 1, dict.fromkeys(range(CHANNEL_COUNT), 900), range(6))
     network, channels = Network(engine.plan), np.arange(CHANNEL_COUNT)
     node_plan = create_node_plan(UpdateBuilder(compute_snapshot(engine.plan), "hash"), 1)
     standby = int(compute_home_edges(engine.plan, 1)[1, 0])

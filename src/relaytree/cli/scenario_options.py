@@ -26,6 +26,10 @@ StreamAgeOption = Annotated[
     float,
     typer.Option(min=0, max=86_400, callback=_require_number, help="Seconds for which streams have run at time 0."),
 ]
+WarmUpOption = Annotated[
+    float,
+    typer.Option(min=0, max=86_400, callback=_require_number, help="Start without streams and viewers, as `run` does."),
+]
 HopMarginOption = Annotated[
     float, typer.Option(min=0, max=1000, callback=_require_number, help="The planner's option of this name.")
 ]

@@ -12,6 +12,7 @@ from relaytree.cli.scenario_options import (
     OutputOption,
     ProtectionOption,
     StreamAgeOption,
+    WarmUpOption,
     format_bill,
     prepare_output,
     resolve_duration_s,
@@ -48,6 +49,7 @@ def command(
     frame_traces: FrameTracesOption = None,
     steering: Steering = False,
     stream_age: StreamAgeOption = DEFAULT_STREAM_AGE_S,
+    warm_up: WarmUpOption = 0.0,
     hop_margin_ms: HopMarginOption = DEDICATED_HOST_HOP_MARGIN_MS,
     protection: ProtectionOption = Protection.EDGE,
     outage_start: Annotated[float | None, typer.Option(min=0, help="Stop the planner at this time.")] = None,
@@ -82,6 +84,7 @@ def command(
             stream_age,
             node_delay_ms / 1000,
             steering,
+            warm_up,
         )
         progress.show_status("Planning the first epoch; the first run also compiles the planner")
         compile_kernels()

@@ -19,7 +19,7 @@ _WAIT_DTYPE = np.dtype([(name, "f8") for name in ("wait_s", "time_s", "rate_kbps
 class FramePlayer:
     """`node_delay_s` is added to the planned scheduling delay at every node, origin and edge included."""
 
-    def __init__(self, network: Network, node_delay_s: float = 0.0) -> None:
+    def __init__(self, network: Network, node_delay_s: float = 0.0, start_time_s: float = 0.0) -> None:
         topology = network.plan.topology
         self._network, self._node_delay_s = network, node_delay_s
         self.playback = kernels.Playback(
@@ -39,7 +39,8 @@ class FramePlayer:
         self._queue_indexes = np.zeros((len(topology.nodes), len(topology.nodes)), np.uint32)
         self._longest_waits: NDArray[Any] = np.zeros(1, _WAIT_DTYPE)  # By queue.
         self._block_end = self._generation_start = self._late_frame_count = 0
-        self._time_s = self._generation_end_s = 0.0
+        self._time_s = self._generation_end_s = start_time_s
+        self.playback.state["slot"] = round(start_time_s / kernels.SLOT_S)
         self.last_late_frame_s: float | None = None
         self.update_links()
 

@@ -41,7 +41,7 @@ class _State(NamedTuple):
 
 
 class LinkMonitors:
-    def __init__(self, network: Network, player: FramePlayer) -> None:
+    def __init__(self, network: Network, player: FramePlayer, start_time_s: float) -> None:
         topology, self._network, self._player = network.plan.topology, network, player
         self._state = _State(
             bins_kbit=np.zeros((len(topology.channels), _RING_SIZE), np.float32),
@@ -53,7 +53,7 @@ class LinkMonitors:
         )
         self._policers = np.zeros(len(topology.channels), _POLICER_DTYPE)
         self._descriptors: dict[int, Descriptor] | None = None
-        self._time_s = 0.0
+        self._time_s = self._start_time_s = self._policers["full_time_s"] = start_time_s
         self.floor_raise_count = self.rate_request_count = self.policed_frame_count = 0
 
     def check_links(self, frames: NDArray[Any], now_s: float) -> tuple[RatesBySource, RatesBySource]:
@@ -66,9 +66,10 @@ class LinkMonitors:
         start_bin, end_bin = (round(time_s / BIN_DURATION_S) for time_s in (self._time_s, now_s))
         self._update_policers()
         self.policed_frame_count += _record_frames(state.bins_kbit, self._policers, frames, start_bin, end_bin)
-        arguments, elapsed_s = (state, overlay, playback, self._player.link_queues, now_s), now_s - self._time_s
-        self.rate_request_count += _check_backlogs(*arguments, elapsed_s)
-        if (state.nodes["measurement_s"] <= now_s).any():
+        uptime_s = now_s - self._start_time_s
+        arguments = state, overlay, playback, self._player.link_queues, uptime_s
+        self.rate_request_count += _check_backlogs(*arguments, now_s - self._time_s)
+        if (state.nodes["measurement_s"] <= uptime_s).any():
             window_kbit = state.bins_kbit.take(np.arange(end_bin - BIN_COUNT, end_bin), axis=1, mode="wrap")
             self.floor_raise_count += _measure_links(*arguments, window_kbit)
         self._time_s = now_s
@@ -115,7 +116,7 @@ def _record_frames(
             policed_count += 1
             continue
         policer.full_time_s = full_time_s
-        index = min(max(int(frame.time_s / BIN_DURATION_S), start_bin), end_bin - 1)
+        index = min(max(math.floor(frame.time_s / BIN_DURATION_S), start_bin), end_bin - 1)
         bins_kbit[frame.channel, index % _RING_SIZE] += frame.size_kbit
     return policed_count
 

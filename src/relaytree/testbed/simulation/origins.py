@@ -29,9 +29,11 @@ _MIN_CHANNELS_PER_THREAD = 200
 
 
 class Origins:
-    """Every stream began `stream_age_s` before time 0."""
+    """Every stream began `stream_age_s` before `start_time_s`."""
 
-    def __init__(self, channels: Sequence[Channel], video: VideoSettings, stream_age_s: float) -> None:
+    def __init__(
+        self, channels: Sequence[Channel], video: VideoSettings, stream_age_s: float, start_time_s: float = 0.0
+    ) -> None:
         streams = create_streams(video, channels)
         parts = [part for stream in streams for part in (stream, stream.successor or stream)]
         clips = list(dict.fromkeys(part.clip for part in parts))
@@ -50,15 +52,16 @@ class Origins:
         self._streams = np.array(records, _STREAM_DTYPE).reshape(-1, 2)
         rates = [(1 / stream.period_s, stream.clip.is_keyframe.mean() / stream.period_s) for stream in streams]
         self.frame_rates = np.array(rates).reshape(-1, 2)  # By channel: frames and keyframes per second.
-        self._next_indexes = np.array([stream.get_next_index(-stream_age_s) for stream in streams], np.int64)
+        first_time_s = start_time_s - stream_age_s
+        self._next_indexes = np.array([stream.get_next_index(first_time_s) for stream in streams], np.int64)
         self._meters = np.array([create_meter(channel) for channel in channels]).reshape(-1, METER_FIELD_COUNT)
         self._has_new_descriptor = np.zeros(len(channels), np.bool_)
-        self._time_s = 0.0
+        self._time_s = start_time_s
         no_frames = np.empty(0, FRAME_DTYPE)
         map_blocks(lambda block: self._run_kernel(block, no_frames), np.arange(len(channels)), _MIN_CHANNELS_PER_THREAD)
 
     def publish_frames(self, end_time_s: float) -> NDArray[Any]:
-        """Meter and return the frames since the previous call, or since time 0."""
+        """Meter and return the frames since the previous call, or since `start_time_s`."""
         max_count = ((end_time_s - self._time_s) / self._streams["period_s"][:, 0] + 2).sum()
         frames, self._time_s = np.empty(int(max_count), FRAME_DTYPE), end_time_s
         return frames[: self._run_kernel(np.arange(len(self._meters)), frames)]

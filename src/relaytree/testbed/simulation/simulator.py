@@ -27,6 +27,7 @@ from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.planner import BRANCHES_PER_SIZING_STEP
 from relaytree.planning.result import PlanResult
 from relaytree.planning.steiner.lower_bound import LowerBound
+from relaytree.testbed.load.timing import PUBLISHER_LEAD_S
 from relaytree.testbed.simulation.billing import BillMeter
 from relaytree.testbed.simulation.frames import FramePlayer
 from relaytree.testbed.simulation.link_monitors import LinkMonitors, RatesBySource
@@ -72,6 +73,12 @@ class SimulationSettings:
     stream_age_s: float = DEFAULT_STREAM_AGE_S
     node_delay_s: float = 0.0  # Added to the planned scheduling delay at every node.
     is_steered: bool = False  # Read by `simulate_scenario`.
+    # If positive, the cluster starts without streams and viewers, as in `relaytree run`. It replaces `stream_age_s`.
+    warm_up_s: float = 0.0
+
+    @property
+    def start_time_s(self) -> float:
+        return -round(self.warm_up_s + PUBLISHER_LEAD_S, 1) if self.warm_up_s else 0.0
 
 
 def simulate_scenario(
@@ -84,6 +91,8 @@ def simulate_scenario(
     home_plan = None
     if settings.is_steered:
         scenario = add_viewer_capacities(scenario)
+        home_plan = create_empty_plan(scenario.topology)
+    if settings.is_steered and not settings.warm_up_s:
         descriptors = Origins(scenario.topology.channels, settings.video, settings.stream_age_s).pop_descriptors()
         home_plan = compute_steered_plan(scenario, create_engine, descriptors).plan
     # The saved state has the lanes, so the first plan keeps their gateways, which have the viewers.
@@ -108,17 +117,26 @@ def _declare_steering(engine: PlanningEngine) -> PlanningEngine:
     return engine
 
 
+def _spread_initial_demand(scenario: Scenario, settings: SimulationSettings) -> Scenario:
+    """Move the rows of time 0 to random times in the first half of the warm-up."""
+    rows = scenario.get_demand_at(0.0)
+    rows = rows[np.random.default_rng(settings.video.seed).permutation(len(rows))]
+    rows["time_s"] = np.linspace(-settings.warm_up_s, -settings.warm_up_s / 2, len(rows))
+    return Scenario(scenario.topology, np.concatenate([rows, scenario.demand[scenario.demand["time_s"] > 0]]))
+
+
 class Simulator:
     """One run. `engine` must be new. With a `home_plan`, viewers are steered, and were by that plan before time 0."""
 
     def __init__(
         self, scenario: Scenario, engine: PlanningEngine, settings: SimulationSettings, home_plan: Plan | None = None
     ) -> None:
+        scenario = _spread_initial_demand(scenario, settings) if settings.warm_up_s else scenario
         self._scenario, self._engine, self._settings = scenario, engine, settings
-        self._now_s, self._start_wall_time_s = 0.0, time.perf_counter()
+        self._now_s, self._start_wall_time_s = settings.start_time_s, time.perf_counter()
         self._scheduler = sched.scheduler(lambda: self._now_s, self._advance_time)
         self._row_times_s = np.ascontiguousarray(scenario.demand["time_s"])
-        self._played_row_count, self._unreported_rows = self._count_rows_until(0.0), scenario.demand[:0]
+        self._played_row_count, self._unreported_rows = self._count_rows_until(self._now_s), scenario.demand[:0]
         self._lower_bound = LowerBound(scenario.topology)
         self._samples: list[Sample] = []
         self._delay_checks: list[DelayCheck] = []
@@ -132,12 +150,13 @@ class Simulator:
         self._outage = Outage(settings.outage_start_s, settings.outage_duration_s)
         self._deferred_inputs: list[tuple[Callable[..., None], tuple[Any, ...]]] = []
 
-        self._origins = Origins(scenario.topology.channels, settings.video, settings.stream_age_s)
+        stream_age_s = 0.0 if settings.warm_up_s else settings.stream_age_s
+        self._origins = Origins(scenario.topology.channels, settings.video, stream_age_s, self._now_s)
         self._steering = None if home_plan is None else Steering(scenario, home_plan)
         if self._steering is None:
-            demand = scenario.get_demand_at(0.0)
+            demand = scenario.get_demand_at(self._now_s)
         else:
-            demand, engine = self._steering.place_initial_viewers(), _declare_steering(engine)
+            demand, engine = self._steering.place_initial_viewers(self._now_s), _declare_steering(engine)
         start_time_s = time.perf_counter()
         self._result = compute_first_plan(engine, demand, self._origins.pop_descriptors())
         self._first_planning_time_s = time.perf_counter() - start_time_s
@@ -148,15 +167,17 @@ class Simulator:
         self._viewers.apply_demand(demand[~is_refused], 0.0)
         self._viewers.apply_demand(demand[is_refused], 0.0)
         self._viewers.retry_requests(0.0)
-        self._frames = FramePlayer(self._network, settings.node_delay_s)
-        self._monitors = LinkMonitors(self._network, self._frames)
+        self._frames = FramePlayer(self._network, settings.node_delay_s, self._now_s)
+        self._monitors = LinkMonitors(self._network, self._frames, self._now_s)
         if self._steering is not None:
             self._steering.adopt_plan(self._result.plan)
 
     def run_scenario(self, report_progress: Callable[[float], None] = lambda time_s: None) -> SimulationReport:
         """Play the demand, and call `report_progress` with the virtual time of each tick."""
         duration_s, scheduler = self._settings.duration_s, self._scheduler
-        self._schedule_call(0.0, self._handle_tick, 0, report_progress)
+        self._schedule_call(-self._now_s, self._start_billing)
+        self._schedule_call(0.0, self._handle_tick, round(self._now_s / _TICK_S), report_progress)
+        self._schedule_call(0.0, self._send_acknowledgements)
         self._schedule_call(OVERLAP_DURATION_S, self._return_to_primary_parents)
         cell_count = max(len(self._scenario.topology.channels) * len(self._scenario.topology.sites), 1)
         interval_count = np.clip(_MAX_SAMPLED_CELL_COUNT // cell_count, *_SAMPLE_INTERVAL_COUNT_RANGE)
@@ -193,7 +214,7 @@ class Simulator:
             self._outage.served_join_count += join_count - (viewers.blocked_count - blocked_count)
         self._unreported_rows = np.concatenate([self._unreported_rows, rows])
         self._send_demand_reports(tick)
-        if tick == 0 or (self._has_excess and tick % _TICKS_PER_REPORT == 0):
+        if self._has_excess and tick % _TICKS_PER_REPORT == 0:
             self._send_acknowledgements()
         self._send_descriptors()
         next_time_s = round((tick + 1) * _TICK_S, 6)
@@ -278,10 +299,11 @@ class Simulator:
         for function, arguments in self._deferred_inputs:
             function(*arguments)
         self._deferred_inputs.clear()
-        if self._now_s < self._engine.get_deadline_s():
+        uptime_s = self._now_s - self._settings.start_time_s
+        if uptime_s < self._engine.get_deadline_s():
             return
         start_time_s = time.perf_counter()
-        result = self._engine.compute_plan(self._now_s)
+        result = self._engine.compute_plan(uptime_s)
         is_full = result is not None and result.statistics.is_full
         self._planning_times_s[is_full].append(time.perf_counter() - start_time_s)
         is_sizing = is_full or (result is not None and "headroom" in result.statistics.causes)
@@ -299,7 +321,7 @@ class Simulator:
         self._run_planner()
 
     def _save_epoch(self, result: PlanResult) -> None:
-        self._meter.advance_time(self._now_s)
+        self._meter.advance_time(max(self._now_s, 0.0))
         self._meter.record_epoch(result)
         self._count_epoch(result)
         self._schedule_call(_DISTRIBUTION_LATENCY_S, self._adopt_epoch, result)
@@ -323,6 +345,9 @@ class Simulator:
             is_lowered = links["reserved_kbps"] < select_rows(required_links, keys)[0]["reserved_kbps"]
             self._overloaded_keys.update(keys[is_lowered].tolist() - old_deadlines_s.keys())
             self._schedule_call(_RESIZING_TIMEOUT_S, self._check_reservations)
+
+    def _start_billing(self) -> None:
+        self._meter = BillMeter(self._result)
 
     def _count_epoch(self, result: PlanResult) -> None:
         counts = result.statistics

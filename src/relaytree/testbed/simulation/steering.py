@@ -95,9 +95,9 @@ class Steering:
     def summarize_arrivals(self) -> SteeringSummary:
         return SteeringSummary(*self._state.counts[0].tolist())
 
-    def place_initial_viewers(self) -> NDArray[Any]:
-        """Return the demand at time 0 as it is in equilibrium, in which small audiences displace large ones."""
-        state, demand, tables = self._state, self._scenario.get_demand_at(0.0), {}
+    def place_initial_viewers(self, time_s: float = 0.0) -> NDArray[Any]:
+        """Return the demand at `time_s` as it is in equilibrium, in which small audiences displace large ones."""
+        state, demand, tables = self._state, self._scenario.get_demand_at(time_s), {}
         audiences = count_by_site(self._scenario.topology, demand["channel"], demand["edge"], demand["viewers"])
         audiences, no_viewers = audiences.astype(np.float64), np.zeros(state.viewer_counts.shape, np.uint16)
         for site, edges in enumerate(np.split(state.site_edges, state.site_offsets[1:-1])):
