@@ -1,10 +1,20 @@
 """The rate that a measured aggregate requires, and how long a link keeps it."""
 
+import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from relaytree.model.link_floor import BIN_DURATION_S, FLOOR_STATE_SIZE, compute_aggregate_kbps, update_floor_kbps
+from relaytree.model.link_floor import (
+    BIN_COUNT,
+    BIN_DURATION_S,
+    FLOOR_STATE_SIZE,
+    compute_aggregate_kbps,
+    compute_bin_variance,
+    estimate_aggregate_kbps,
+    update_floor_kbps,
+)
+from relaytree.model.sizing import Descriptor, compute_channel_load, compute_required_kbps
 
 RULE_KBPS, MEAN_KBPS = 12_000, 10_000
 
@@ -29,8 +39,7 @@ def test_floor_outlasts_a_recurring_excess_for_longer(excess_duration_s, expecte
         for time_s in range(900)
     ]
     end_s = excess_duration_s + expected_hold_s
-    assert floors_kbps[0] == 28_000 and floors_kbps == sorted(floors_kbps, reverse=True)
-    assert floors_kbps[end_s - 1] >= 22_000 and floors_kbps[end_s] == 0
+    assert floors_kbps == [22_000] * end_s + [0] * (900 - end_s)
 
 
 def test_floor_forgets_an_old_peak_and_shrinks_with_the_load():
@@ -40,3 +49,17 @@ def test_floor_forgets_an_old_peak_and_shrinks_with_the_load():
     assert floor_kbps == 22_000
     assert update_floor_kbps(state, 250, 0, RULE_KBPS / 2, MEAN_KBPS / 2) == 11_000
     assert update_floor_kbps(state, 251, 0, RULE_KBPS, MEAN_KBPS) == 22_000
+
+
+@pytest.mark.parametrize("copy_count", [1, 4])
+def test_copies_of_quiet_feeds_get_the_floor_of_as_many_large_channels(copy_count):
+    feed_count = 20 // copy_count
+    channels_kbit = np.random.default_rng(1).lognormal(3, 0.7, (feed_count, BIN_COUNT)).repeat(copy_count, axis=0)
+    load = tuple(20 * np.array(compute_channel_load(Descriptor(2000, 1500, 600))))
+    feed_load = compute_channel_load(Descriptor(2000 * copy_count, 1500 * copy_count, 600 * copy_count))
+    variance = sum(map(compute_bin_variance, channels_kbit))
+    aggregate_kbps = estimate_aggregate_kbps(channels_kbit.sum(axis=0), variance, load, 100)
+    rule_kbps = compute_required_kbps(*load, 100)
+    floor_kbps = update_floor_kbps([0.0] * FLOOR_STATE_SIZE, 0, aggregate_kbps, rule_kbps, load[0])
+    expected_kbps = compute_required_kbps(*feed_count * np.array(feed_load), 100) if copy_count > 1 else 0
+    assert floor_kbps == pytest.approx(expected_kbps, rel=0.1)

@@ -5,10 +5,9 @@ The functions use only scalar arithmetic, so nodes run them on lists and the sim
 See journal/link-floors.md.
 """
 
-import math
 from collections.abc import MutableSequence, Sequence
 
-from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, KBIT_PER_BYTE
+from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, KBIT_PER_BYTE, Load, compute_required_kbps
 
 # A measurement covers `BIN_COUNT` bins of origin time, which is more than most keyframe intervals.
 BIN_DURATION_S = 0.02
@@ -19,8 +18,8 @@ _TRIGGER_SHARE = 0.6
 # The rule is exact for a few periodic channels, so a smaller excess is the error of the bins.
 _RULE_TOLERANCE = 1.03
 _FLOOR_MARGIN = 1.1
-# The first peaks underestimate the later ones, so a new floor adds this share of its excess, fading over `_MAX_HOLD_S`.
-_INITIAL_EXCESS_MARGIN = 0.6
+# Independent channels rarely reach this ratio of the variance of their aggregate to the sum of their variances.
+_MIN_COPY_COUNT = 1.7
 # A floor outlasts the latest excess by twice the time for which excesses have recurred, within these limits. So one
 # stall of many publishers is billed for seconds, and a lasting correlation keeps the floor of its rare peaks.
 _MIN_HOLD_S = 5 * WINDOW_S
@@ -53,13 +52,40 @@ def compute_aggregate_kbps(sizes_kbit: Sequence[float], queue_delay_ms: float) -
     return rate_kbps
 
 
+def compute_bin_variance(sizes_kbit: Sequence[float]) -> float:
+    """Return the variance of the sums of two adjacent bins, which span about one frame interval."""
+    total_kbit = squares = 0.0
+    count = len(sizes_kbit) - 1
+    for index in range(count):
+        size_kbit = sizes_kbit[index] + sizes_kbit[index + 1]
+        total_kbit += size_kbit
+        squares += size_kbit * size_kbit
+    return squares / count - (total_kbit / count) ** 2
+
+
+def estimate_aggregate_kbps(
+    sizes_kbit: Sequence[float], summed_variance: float, load: Load, queue_delay_ms: float
+) -> float:
+    """Return the rate that a link requires. `summed_variance` is the sum of its channels' `compute_bin_variance`.
+
+    The peaks of variable video are rare, so the latest ones predict them badly. The rule predicts them, if each channel
+    counts as the number of copies that explains the variance of the aggregate.
+    """
+    rate_kbps = compute_aggregate_kbps(sizes_kbit, queue_delay_ms)
+    copy_count = compute_bin_variance(sizes_kbit) / max(summed_variance, 1.0)
+    if copy_count < _MIN_COPY_COUNT or load[2] <= 0:
+        return rate_kbps
+    copies_kbps = compute_required_kbps(load[0], load[1] * copy_count**3, load[2] * copy_count, queue_delay_ms)
+    return max(rate_kbps, copies_kbps / _FLOOR_MARGIN)  # The rule has its own margin.
+
+
 def update_floor_kbps(
     state: MutableSequence[float], now_s: float, aggregate_kbps: float, rule_kbps: float, mean_kbps: float
 ) -> float:
     """Return the link's floor, or 0 if `rule_kbps` suffices.
 
     `state` starts as `FLOOR_STATE_SIZE` zeros, and `now_s` is not negative. `aggregate_kbps` is the result of
-    `compute_aggregate_kbps`, or 0 without a measurement. `mean_kbps` is the summed mean rate of the link's channels.
+    `estimate_aggregate_kbps`, or 0 without a measurement. `mean_kbps` is the summed mean rate of the link's channels.
     """
     if now_s >= state[_PERIOD_END_S]:
         state[_PREVIOUS_PEAK_KBPS] = state[_PEAK_KBPS] if now_s < state[_PERIOD_END_S] + _MAX_HOLD_S else 0.0
@@ -75,8 +101,4 @@ def update_floor_kbps(
         state[_PREVIOUS_PEAK_KBPS] *= share
         state[_MEAN_KBPS], share = mean_kbps, 1.0
     floor_kbps = share * max(state[_PEAK_KBPS], state[_PREVIOUS_PEAK_KBPS])
-    if now_s >= state[_EXPIRY_S] or floor_kbps <= rule_kbps:
-        return 0.0
-    # The margin falls in four steps, because each change of a floor is a report.
-    margin = _INITIAL_EXCESS_MARGIN * max(0.0, 1 - math.floor(4 * (now_s - state[_FIRST_EXCESS_S]) / _MAX_HOLD_S) / 4)
-    return floor_kbps + margin * (floor_kbps - rule_kbps)
+    return floor_kbps if now_s < state[_EXPIRY_S] and floor_kbps > rule_kbps else 0.0

@@ -57,17 +57,21 @@ class FloorMonitor:
             if channel.downstreams and (frame := channel.buffer.get(channel.buffer.last_sequence)) is not None
         }
         self._min_measurement_time_s = now_s + len(newest_times_us) * MIN_INTERVAL_PER_CHANNEL_S
-        end_time_us, bins = max(newest_times_us.values(), default=0), {}
+        end_time_us, bins, variances = max(newest_times_us.values(), default=0), {}, {}
         for channel, time_us in newest_times_us.items():
             is_synchronized = time_us > end_time_us - _MAX_CLOCK_OFFSET_US
             bins[channel.index] = _read_bins(channel, end_time_us if is_synchronized else time_us)
+            variances[channel.index] = link_floor.compute_bin_variance(bins[channel.index])
             yield channel
         floors_kbps, aggregates_kbps = {}, dict[tuple[frozenset[int], float], float]()
         for link in node.active_outgoing_links:
             key = indexes, queue_delay_ms = frozenset(link.downstreams.keys() & bins.keys()), link.row.queue_delay_ms
             if key not in aggregates_kbps:
-                sizes_kbit = [sum(sizes) * KBIT_PER_BYTE for sizes in zip(*map(bins.__getitem__, indexes), strict=True)]
-                aggregates_kbps[key] = link_floor.compute_aggregate_kbps(sizes_kbit, queue_delay_ms)
+                sizes_kbit = [sum(sizes) for sizes in zip(*map(bins.__getitem__, indexes), strict=True)]
+                variance = sum(map(variances.__getitem__, indexes))
+                aggregates_kbps[key] = link_floor.estimate_aggregate_kbps(
+                    sizes_kbit, variance, link.load, queue_delay_ms
+                )
             state = self._states.setdefault(link.shaper, [0.0] * link_floor.FLOOR_STATE_SIZE)
             rule_kbps = compute_required_kbps(*link.load, queue_delay_ms)
             if floor_kbps := link_floor.update_floor_kbps(state, now_s, aggregates_kbps[key], rule_kbps, link.load[0]):
@@ -85,12 +89,12 @@ def _has_burst(link: OutgoingLink) -> bool:
     return link_floor.is_measurement_due(deficit_kbit, shaper.rate_kbps, link.row.queue_delay_ms)
 
 
-def _read_bins(channel: Channel, end_time_us: int) -> list[int]:
-    """Return the bytes of the channel's frames in each bin. Frames above its envelope do not raise a floor."""
-    sizes = [0] * BIN_COUNT
+def _read_bins(channel: Channel, end_time_us: int) -> list[float]:
+    """Return the kbit of the channel's frames in each bin. Frames above its envelope do not raise a floor."""
+    sizes_kbit = [0.0] * BIN_COUNT
     for frame in channel.buffer.values():
         _, _, watermark, _, _, _, _, time_us = FRAME_HEADER.unpack_from(frame)
         index = BIN_COUNT - 1 - (end_time_us - time_us) // _BIN_DURATION_US
         if 0 <= index < BIN_COUNT and watermark != EXCESS_WATERMARK:
-            sizes[index] += len(frame)
-    return sizes
+            sizes_kbit[index] += len(frame) * KBIT_PER_BYTE
+    return sizes_kbit

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from relaytree.model import link_floor
 from relaytree.model.link_floor import BIN_COUNT, BIN_DURATION_S, FLOOR_STATE_SIZE, WINDOW_S
 from relaytree.model.rate_requests import BACKLOG_STATE_SIZE, update_backlog_rate_kbps
-from relaytree.model.sizing import KBIT_PER_BYTE, RATE_MARGIN, Descriptor, compute_envelope
+from relaytree.model.sizing import KBIT_PER_BYTE, RATE_MARGIN, Descriptor, compute_envelope, compute_required_kbps
 from relaytree.node.forwarding.origin import MAX_PUBLISHER_JITTER_S
 from relaytree.node.links.floors import MEASUREMENT_DELAY_S, MIN_INTERVAL_PER_CHANNEL_S
 from relaytree.planning.jit.compilation import njit
@@ -20,8 +20,15 @@ from relaytree.testbed.simulation.frames import FramePlayer
 from relaytree.testbed.simulation.network import Indexes, Network
 from relaytree.testbed.simulation.subscriptions import Overlay
 
-register_jitable(update_backlog_rate_kbps)
-for _function in (link_floor.is_measurement_due, link_floor.compute_aggregate_kbps, link_floor.update_floor_kbps):
+for _function in (
+    update_backlog_rate_kbps,
+    compute_required_kbps,
+    link_floor.is_measurement_due,
+    link_floor.compute_aggregate_kbps,
+    link_floor.compute_bin_variance,
+    link_floor.estimate_aggregate_kbps,
+    link_floor.update_floor_kbps,
+):
     register_jitable(_function)
 
 RatesBySource = dict[int, dict[int, int]]  # Then by target.
@@ -167,7 +174,9 @@ def _measure_links(
     rows = np.array([row for row in range(len(link_queues)) if is_due[overlay.links[row].source]])
     sums_kbit, positions = np.zeros((len(rows), BIN_COUNT), np.float32), np.empty(len(playback.queues), np.int64)
     positions[link_queues[rows]], state.nodes["channel_count"][:] = np.arange(len(rows)), 0
+    variances = np.zeros(len(rows))
     for channel in range(len(playback.tree_ranges)):
+        variance = link_floor.compute_bin_variance(window_kbit[channel])
         block, end = playback.tree_ranges[channel, 0], playback.tree_ranges[channel, 1]
         while block < end:
             sender, start = blocks[block] >> 16, block + HEADER_SIZE
@@ -176,6 +185,7 @@ def _measure_links(
             state.nodes[sender].channel_count += start < block
             while is_due[sender] and start < block:
                 position = positions[blocks[start]]
+                variances[position] += variance
                 for bin_index in range(BIN_COUNT):
                     sums_kbit[position, bin_index] += window_kbit[channel, bin_index]
                 start += RELAY_SIZE if start < leaf_start else 1
@@ -186,7 +196,10 @@ def _measure_links(
         index, link, load, floor_kbps = link_queues[row], overlay.links[row], overlay.loads[row], 0.0
         if load.channel_count > 0:
             queue_delay_ms, floor_state = np.float64(link.queue_delay_ms), state.floor_states[index]
-            aggregate_kbps = link_floor.compute_aggregate_kbps(sums_kbit[position], queue_delay_ms)
+            sums = load.rate_kbps, load.burst_power, load.variance
+            aggregate_kbps = link_floor.estimate_aggregate_kbps(
+                sums_kbit[position], variances[position], sums, queue_delay_ms
+            )
             rule_kbps = size_link(load.rate_kbps, load.burst_power, load.variance, queue_delay_ms)
             floor_kbps = link_floor.update_floor_kbps(floor_state, now_s, aggregate_kbps, rule_kbps, load.rate_kbps)
         raise_count += _set_rate(state, index, link.source, _FLOOR, math.ceil(floor_kbps))
