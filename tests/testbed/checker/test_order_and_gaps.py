@@ -397,3 +397,14 @@ def test_slowed_edge_has_two_seconds_of_its_running_time(history, action, stall_
     history.add_fault(action, "node:east-2", 5, 12, level=0.5)
     history.east.hold_frames(8, 8 + stall_s)
     assert history.check() == expected
+
+
+@pytest.mark.parametrize(("time_s", "expected"), [(7.5, set()), (8.5, {"feasible_refusal"})])
+def test_without_planner_majority_replay_may_be_refused_until_it_leaves_the_buffer(history, time_s, expected):
+    history.add_fault("pause", "planner:all", 2, 15)
+    history.add_fault("isolate", "site:east", 5, 0.2)
+    history.east.end(5, 6.8)
+    history.refuse("east-2", time_s).request.is_retry = True
+    history.viewings[-1].request.after_sequence = history.east.frames[-1].sequence
+    history.resume(history.east, 8.7)
+    assert history.check() == expected

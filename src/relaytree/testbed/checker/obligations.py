@@ -39,6 +39,9 @@ def _find_standing_obligation(stream: Stream, outages: tuple[Outage, ...], plan_
     outages += tuple(outage for outage in changes if outage.is_kill and outage not in outages)
     if pair.observations.faults.is_cut_off(pair.channel, pair.edge, outages):
         return None
+    # A replay needs more than the channel's rate. The viewer's retries need none once `after` has left the buffer.
+    if stream.is_refused and stream.request.reason == "capacity" and stream.is_after_buffered:
+        return None
     if stream.was_admitted and (evidence := _describe_path(stream, outages, Capacity.RESERVED)):
         return evidence
     is_one_edge = len({outage.nodes for outage in changes}) <= 1 and all(

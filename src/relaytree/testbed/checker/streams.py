@@ -17,6 +17,7 @@ from relaytree.testbed.checker.violations import Kind, Violation
 from relaytree.testbed.history.clients import GapRecord, ViewerRequest
 from relaytree.testbed.history.tables import RECEIVED_FRAMES, group_rows
 
+REPLAY_BUFFER_S = 3.0
 _NO_FRAMES = np.empty(0, RECEIVED_FRAMES.dtype)
 
 
@@ -134,6 +135,14 @@ class Stream:
     def was_admitted(self) -> bool:
         """The viewer has received a frame, on this request or on one that it retries."""
         return self.get_frame_before(len(self.sequences)) is not None
+
+    @property
+    def is_after_buffered(self) -> bool:
+        """The request resumes with a frame that was younger than the replay buffer when it was sent."""
+        if self.request.after_sequence is None or self.resumed_frame is None:
+            return False
+        send_time_s = self.pair.publication.find_later_send_time_s(self.resumed_frame.frame_number, 1)
+        return send_time_s <= self.request.start_time_s < send_time_s + REPLAY_BUFFER_S
 
     @property
     def redirect(self) -> "Stream | None":

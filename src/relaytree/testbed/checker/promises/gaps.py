@@ -2,11 +2,10 @@
 
 from collections.abc import Iterator
 
-from relaytree.testbed.checker.streams import Stream
+from relaytree.testbed.checker.streams import REPLAY_BUFFER_S, Stream
 from relaytree.testbed.checker.violations import Kind, Violation
 from relaytree.testbed.history.clients import GapRecord
 
-REPLAY_BUFFER_S = 3.0
 INCARNATION_SHIFT = 32  # Each start of an origin continues at a new multiple of 2 ** 32.
 
 
