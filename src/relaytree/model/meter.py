@@ -11,7 +11,6 @@ import math
 from collections.abc import MutableSequence, Sequence
 
 from relaytree.model.sizing import (
-    POLICED_BURST_S,
     POLICED_DEVIATION_COUNT,
     RATE_MARGIN,
     Descriptor,
@@ -43,13 +42,14 @@ _OUTLIER_FACTOR, _OUTLIER_INTERVAL_S = 2.0, 30.0
 # The averages restart when the recent rate stays this many deviations above or below the mean for this many bins.
 _STEP_DEVIATION_COUNT, _STEP_BIN_COUNT = 2.0, 100
 _RECENT_WEIGHT = _BIN_DURATION_S / 6.0
-# When a stream has used this share of the burst that policing adds, its deviation rises at once to cover its rate.
-_SURGE_SHARE, _SURGE_DEVIATION_COUNT = 0.3, 3.0
+# When a stream is ahead of its policed rate by its burst and this long at one deviation, its deviation rises at once,
+# so that this many cover its rate.
+_SURGE_DEVIATION_S, _SURGE_DEVIATION_COUNT = 2.4, 3.0
 # The backlog above the declared burst, in seconds at the declared rate, up to which a stream conforms.
 _CONFORMANCE_TOLERANCE_S = 0.06
 # A stream is variable once this many pictures other than keyframes differed from the previous one by this factor.
 _VARIABLE_PICTURE_COUNT = 2
-_VARIABLE_SIZE_RATIO = 1.2
+_VARIABLE_SIZE_RATIO = 1.05
 
 # The fields of a meter. The first three are the published descriptor.
 (
@@ -177,7 +177,7 @@ def record_frame(meter: MutableSequence[float], size_kbit: float, interval_s: fl
         # A stream may return to its declared rate at any time without being policed.
         deviation_kbps = max(deviation_kbps, (declared_kbps - mean_kbps) / POLICED_DEVIATION_COUNT)
         surge_kbit = meter[_POLICED_BACKLOG_KBIT] - max(burst_kbit, meter[BURST_KBIT])
-        if surge_kbit > _SURGE_SHARE * POLICED_BURST_S * deviation_kbps:
+        if surge_kbit > _SURGE_DEVIATION_S * deviation_kbps:
             rate_kbps = max(rate_kbps, mean_kbps) + surge_kbit / RATE_WINDOW_S
             deviation_kbps = max(deviation_kbps, (rate_kbps - mean_kbps) / _SURGE_DEVIATION_COUNT)
         # The published deviation does not fall while the rate still requires it.

@@ -26,9 +26,11 @@ REPLAY_DURATION_S = 3.0
 KBIT_PER_BYTE = 0.008
 _BURST_SIZE_KBIT = BURST_SIZE_BYTES * KBIT_PER_BYTE
 # A link must absorb the largest excess over its mean rate in two windows. In the short one, that is a multiple of the
-# burst, which grows with the deviation from the periodic to the variable factor, and some seconds at one deviation.
+# burst, which grows with the deviation from 1 to its maximum, and some seconds at one deviation.
 _SHORT_WINDOW_S, _SHORT_DEVIATION_S = 0.57, 2.0
-_PERIODIC_BURST_FACTOR, _VARIABLE_BURST_FACTOR, _VARIABLE_BURST_S = 1.5, 3.0, 9.0
+_MAX_BURST_FACTOR, _VARIABLE_BURST_S = 3.0, 12.0
+# Keyframes of periodic streams that coincide once do so every time, so such a burst counts with this factor.
+_PERIODIC_BURST_FACTOR = 1.5
 # In the long one, the rate is this many deviations above the mean.
 _LONG_WINDOW_S, _LONG_DEVIATION_COUNT = 16.0, 3.3
 # Every link of a path may queue for this share of the path's slack. Relays forward fragments at once, so a burst waits
@@ -36,9 +38,10 @@ _LONG_WINDOW_S, _LONG_DEVIATION_COUNT = 16.0, 3.3
 _QUEUE_SLACK_FRACTION, _MAX_QUEUE_DELAY_MS, _QUEUE_DELAY_STEP_MS = 0.46, 150.0, 10.0
 # Bursts count in this unit, and up to this size, so that their fourth powers sum to an exact integer below 2^53.
 _BURST_UNIT_KBIT, _MAX_BURST_KBIT = 32.0, 65536.0
-# Policing allows this many deviations above the mean rate, and this long at one deviation above the burst.
+# Policing allows this many deviations above the mean rate. Above the burst, it allows the smaller of these times at one
+# deviation and at the mean rate, which covers the scene changes of recorded streams.
 POLICED_DEVIATION_COUNT = 4.0
-POLICED_BURST_S = 8.0
+_POLICED_DEVIATION_S, _POLICED_MEAN_S = 24.0, 3.5
 
 # The mean rate in kbit/s, the fourth power of the burst, and the variance of the rate. The last two are integers:
 # otherwise the rounding error that a large channel leaves when it is subtracted could exceed a small channel's value.
@@ -72,9 +75,10 @@ def compute_declared_descriptor(channel: Channel) -> Descriptor:
 
 def compute_envelope(descriptor: Descriptor) -> Envelope:
     """Return the token bucket to which the origin polices a channel with `descriptor`."""
+    scene_kbit = min(_POLICED_DEVIATION_S * descriptor.deviation_kbps, _POLICED_MEAN_S * descriptor.mean_kbps)
     return Envelope(
         rate_kbps=descriptor.mean_kbps + POLICED_DEVIATION_COUNT * descriptor.deviation_kbps,
-        burst_bytes=(descriptor.burst_kbit + POLICED_BURST_S * descriptor.deviation_kbps) / KBIT_PER_BYTE,
+        burst_bytes=(descriptor.burst_kbit + scene_kbit) / KBIT_PER_BYTE,
     )
 
 
@@ -83,7 +87,9 @@ def compute_declared_envelope(channel: Channel) -> Envelope:
 
 
 def compute_channel_load(descriptor: Descriptor) -> Load:
-    burst_power = math.ceil((min(descriptor.burst_kbit, _MAX_BURST_KBIT) / _BURST_UNIT_KBIT) ** 4)
+    periodic_kbit = _PERIODIC_BURST_FACTOR * descriptor.burst_kbit - _VARIABLE_BURST_S * descriptor.deviation_kbps
+    burst_kbit = max(descriptor.burst_kbit, periodic_kbit)
+    burst_power = math.ceil((min(burst_kbit, _MAX_BURST_KBIT) / _BURST_UNIT_KBIT) ** 4)
     return descriptor.mean_kbps, float(burst_power), float(math.ceil(descriptor.deviation_kbps**2))
 
 
@@ -103,7 +109,7 @@ def compute_required_kbps(rate_kbps: float, burst_power: float, variance: float,
     buffer_s = BURST_DURATION_S + queue_delay_ms / 1000
     buffer_kbit = _BURST_SIZE_KBIT + rate_kbps * buffer_s
     short_kbit = _SHORT_DEVIATION_S * deviation_kbps + min(
-        _PERIODIC_BURST_FACTOR * burst_kbit + _VARIABLE_BURST_S * deviation_kbps, _VARIABLE_BURST_FACTOR * burst_kbit
+        burst_kbit + _VARIABLE_BURST_S * deviation_kbps, _MAX_BURST_FACTOR * burst_kbit
     )
     excess_kbps = max(
         (burst_kbit - buffer_kbit) / buffer_s,
