@@ -27,7 +27,7 @@ from relaytree.planning.tables.state import (
 )
 
 # The queue delay of a link that has headroom only, as a share of the tightest delay bound, and its range.
-_STANDBY_QUEUE_FRACTION, _STANDBY_QUEUE_RANGE_MS = 0.3, (40.0, 120.0)
+_STANDBY_QUEUE_FRACTION, _STANDBY_QUEUE_RANGE_MS = 0.45, (40.0, 180.0)
 _ORIGIN_COPY_UTILIZATION = 0.7
 _INITIAL_LINKS_PER_NODE = 160  # Unused rows take no physical memory, but growing the tables delays an epoch.
 _MIN_ROUTES_PER_THREAD = 30_000  # Channels times nodes.
