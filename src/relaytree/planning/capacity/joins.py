@@ -1,4 +1,4 @@
-"""Each link's headroom for the forecast joins and for the return of disconnected edges, beside its failure spare."""
+"""Each link's headroom for the forecast joins, beside its failure spare."""
 
 import math
 from collections.abc import Iterator
@@ -10,14 +10,12 @@ from numpy.typing import NDArray
 from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.model.sizing import LOAD_FIELDS
 from relaytree.planning.capacity.protection import clear_headroom, prepare_link, reserve_backup_links, size_with_failure
-from relaytree.planning.failures.disconnected_pairs import HealDemand
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import (
     ACTIVE,
     JOIN_MAX_FIELDS,
     JOIN_SUM_FIELDS,
     LINK_COUNT,
-    NO_INDEX,
     Positions,
     Rates,
     Record,
@@ -132,9 +130,11 @@ def _sum_joins(
                             variance_density,
                             min(arrival_count * item.arrival_share, np.float32(1)),
                         )
-                # The inactive ancestors of a main standby are main standbys too.
-                while node != channel.origin and not flags[node] & ACTIVE and parents[node] != NO_NODE:
+                # The inactive ancestors of a main standby are main standbys too, except on retained routes.
+                for _ in range(len(sites)):
                     ancestor = state.nodes[node].site
+                    if node != standbys[ancestor] or flags[node] & ACTIVE or parents[node] == NO_NODE:
+                        break
                     if arrival_count == 0 and sources[channel_index, ancestor] != NO_NODE:
                         break
                     sites[ancestor].arrival_count += arrival_count * min(site_share, 1.0)
@@ -185,53 +185,8 @@ def _size_join_headroom(link: Record, headroom: Record, min_count: int, worst_jo
     """Any channels with a summed rate of `join_rate_kbps` fit beside the worst failure, and share its replay rate."""
     rate_kbps = to_float(headroom.join_mean_kbps) + _JOIN_DEVIATIONS * math.sqrt(headroom.join_variance)
     rate_kbps = min(max(rate_kbps, min_count * headroom.join_max_rate_kbps), headroom.join_total_kbps)
-    headroom.join_rate_kbps, headroom.join_kbps = rate_kbps, _compute_join_kbps(link, headroom, rate_kbps, worst_joins)
-
-
-@inline_kernel
-def _compute_join_kbps(link: Record, headroom: Record, rate_kbps: float, worst_joins: Records) -> float:
     burst_power = _bound_total(worst_joins[0], rate_kbps, headroom.join_max_burst_density)
     variance = _bound_total(worst_joins[1], rate_kbps, headroom.join_max_variance_density)
+    headroom.join_rate_kbps, headroom.join_burst_power, headroom.join_load_variance = rate_kbps, burst_power, variance
     required_kbps = size_with_failure(link, headroom, rate_kbps, burst_power, variance)
-    return to_float(max(math.ceil(required_kbps) + 1 - link.required_kbps - headroom.protection_kbps, 0.0))
-
-
-def size_heal_headroom(network: Network, demand: HealDemand) -> None:
-    """Write `heal_kbps`, with which all pairs of `demand` can join beside the forecast joins, and `resume_kbps`."""
-    state, (channels, edges) = network.state, demand
-    if network.has_heal_headroom:
-        clear_headroom(network, ("heal_rate_kbps", "heal_kbps"))
-    network.has_heal_headroom = len(channels) > 0
-    # The call without pairs lets `compile_kernels` compile the kernel.
-    worst_joins = _tabulate_worst_joins(state.channels[: None if len(channels) else 0])
-    _size_heals(state, channels, edges, np.full(len(state.nodes), NO_INDEX), worst_joins)
-
-
-@inline_kernel
-def _get_join_source(state: State, channel_index: int, node: int) -> int:
-    """Return the parent that has a branch or join headroom for the channel into `node`, or NO_NODE."""
-    source, backup = to_int(state.parents[channel_index, node]), to_int(state.nodes[node].local_backup)
-    is_cold = source != NO_NODE and not state.flags[channel_index, node] & ACTIVE
-    return backup if is_cold and backup < INGRESS else source
-
-
-@entry_kernel
-def _size_heals(
-    state: State, channels: Positions, edges: Positions, visited_channels: Positions, worst_joins: Records
-) -> None:
-    """Follow each pair's join path as `_sum_joins` does, and count each channel once on each link."""
-    for row, channel_index in enumerate(channels):
-        channel, flags, node = state.channels[channel_index], state.flags[channel_index], edges[row]
-        while node != channel.origin and not flags[node] & ACTIVE and visited_channels[node] != channel_index:
-            visited_channels[node], source = channel_index, _get_join_source(state, channel_index, node)
-            if source == NO_NODE:
-                break
-            headroom, node = state.headrooms[state.link_indexes[source, node]], source
-            max_rate_kbps = max(headroom.join_total_kbps - headroom.join_rate_kbps, 0.0)
-            headroom.heal_rate_kbps = min(headroom.heal_rate_kbps + channel.rate_kbps, max_rate_kbps)
-    for index in range(1, state.counters[LINK_COUNT] if len(channels) else 0):
-        headroom = state.headrooms[index]
-        if headroom.heal_rate_kbps > 0:
-            rate_kbps = to_float(headroom.join_rate_kbps) + headroom.heal_rate_kbps
-            total_kbps = _compute_join_kbps(state.links[index], headroom, rate_kbps, worst_joins)
-            headroom.heal_kbps = max(total_kbps - headroom.join_kbps, 0.0)
+    headroom.join_kbps = max(math.ceil(required_kbps) + 1 - link.required_kbps - headroom.protection_kbps, 0.0)

@@ -44,6 +44,8 @@ from relaytree.planning.tables.state import (
 REPLAY_FRACTION = 0.15
 # Of the channels that an edge relays without viewers, its spare covers the rate of this many of the largest.
 _UNREPORTED_CHANNEL_COUNT = 2
+# A link that has headroom only queues for this share of the smallest slack that a fastest path leaves after a detour.
+_STANDBY_QUEUE_FRACTION, _STANDBY_DETOUR_MS, _STANDBY_QUEUE_RANGE_MS = 0.6, 40.0, (40.0, 180.0)
 _MIN_PARALLEL_BRANCH_COUNT = 20_000
 _PREFETCH_DISTANCE, _SITES_PER_BLOCK = 4, 64
 
@@ -105,6 +107,16 @@ def iterate_protection(
         for field in FAILURE_FIELDS:
             network.state.headrooms[field][rows] = np.max([result[field] for result in results], axis=0)
         _size_protection(network.state, rows)
+
+
+def set_standby_queue_delay(network: Network, fastest_ms: NDArray[np.float64]) -> None:
+    """`fastest_ms` has the delay of the fastest path by [origin slot, site]."""
+    channels = network.state.channels[~network.is_channel_removed]
+    delays_ms = np.nan_to_num(fastest_ms, posinf=0).max(axis=1, initial=0)[channels["origin_slot"]]
+    slack_ms = (channels["delay_bound_ms"] - delays_ms).min(initial=math.inf) - _STANDBY_DETOUR_MS
+    network.state.hops["standby_queue_ms"] = np.clip(
+        _STANDBY_QUEUE_FRACTION * slack_ms, *_STANDBY_QUEUE_RANGE_MS
+    ).round(-1)
 
 
 def reserve_backup_links(network: Network) -> None:

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.planning.routing.site_graph import SiteGraph
@@ -32,14 +33,20 @@ class DisconnectedPairs:
         # The pairs that were watched when their edge was disconnected, as channel * node count + edge.
         self._keys = np.concatenate([np.empty(0, np.int64), *keys])
 
+    def find_cut_off_sites(self) -> NDArray[np.bool_]:
+        """Return, by [origin slot, site], whether a running origin has lost its paths to the site."""
+        state = self._network.state
+        has_origin = state.nodes["rank"][self._network.origins] != UNUSABLE
+        # A site that never had a path has no standby source.
+        return np.asarray(np.isinf(self._graph.fastest_ms) & (state.standby_sources != NO_NODE) & has_origin[:, None])
+
     def update_pairs(self, now_s: float) -> HealDemand:
         """Keep the pairs of each disconnected edge until it has returned or is removed."""
         network, state = self._network, self._network.state
         node_count, sites, slots = len(state.nodes), state.nodes["site"], state.channels["origin_slot"]
         is_lost = state.nodes["rank"] == UNUSABLE
         has_origin = ~is_lost[network.origins]
-        # By [origin slot, site]. A site that never had a path has no standby source.
-        is_cut_off = np.isinf(self._graph.fastest_ms) & (state.standby_sources != NO_NODE) & has_origin[:, None]
+        is_cut_off = self.find_cut_off_sites()
         is_disconnected = (is_lost | is_cut_off.any(axis=0)[sites]) & state.nodes["is_edge"] & ~network.is_node_removed
         is_new = is_disconnected & ~self._is_disconnected
         is_retained = self._expiry_times_s[self._keys % node_count] > now_s

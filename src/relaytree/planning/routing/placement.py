@@ -10,6 +10,7 @@ import numpy as np
 
 from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
+from relaytree.planning.failures.heal_routes import write_retained_routes
 from relaytree.planning.routing.lane_trees import follow_lane, is_gateway
 from relaytree.planning.tables.links import (
     NORM_POWER,
@@ -446,6 +447,8 @@ def write_default_routes(state: State, channel_index: int) -> None:
             continue
         state.route_states[channel_index, site] = UNENCODED
         item, source = state.site_work[site], state.standby_sources[channel.origin_slot, site]
+        if item.sender == NO_NODE and write_retained_routes(state, channel_index, site):
+            continue
         local_source = item.sender if item.sender == NO_NODE or state.nodes[item.relay].rank >= DRAINED else item.relay
         edges = state.site_edges[state.site_offsets[site] : state.site_offsets[site + 1]]
         if local_source != NO_NODE or source == NO_NODE:

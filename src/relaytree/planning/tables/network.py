@@ -26,8 +26,6 @@ from relaytree.planning.tables.state import (
     State,
 )
 
-# The queue delay of a link that has headroom only, as a share of the tightest delay bound, and its range.
-_STANDBY_QUEUE_FRACTION, _STANDBY_QUEUE_RANGE_MS = 0.45, (40.0, 180.0)
 _ORIGIN_COPY_UTILIZATION = 0.7
 _INITIAL_LINKS_PER_NODE = 160  # Unused rows take no physical memory, but growing the tables delays an epoch.
 _MIN_ROUTES_PER_THREAD = 30_000  # Channels times nodes.
@@ -48,8 +46,6 @@ def _create_hops(topology: Topology) -> Records:
     hops = np.zeros(trunk_count + site_count + 1, layout.HOP_DTYPE)
     trunks, local_hops = hops[:trunk_count], hops[trunk_count:-1]
     hops["capacity_kbps"] = np.inf
-    min_bound_ms = min((channel.delay_bound_ms for channel in topology.channels if not channel.is_removed), default=0)
-    hops["standby_queue_ms"] = np.clip(round(_STANDBY_QUEUE_FRACTION * min_bound_ms), *_STANDBY_QUEUE_RANGE_MS)
     for field in ("source_site", "target_site", "delay_ms"):
         trunks[field] = [getattr(trunk, field) for trunk in topology.trunks]
     trunks["price"] = [trunk.price_per_mbps for trunk in topology.trunks]
@@ -114,6 +110,8 @@ class Network:
             standby_sources=np.full((len(self.origins), site_count), NO_NODE, np.uint16),
             backup_sources=np.full((channel_count, site_count), NO_NODE, np.uint16),
             route_states=np.full((channel_count, site_count), layout.STALE, np.uint8),
+            heal_offsets=np.full((channel_count, site_count), NO_INDEX, np.int32),
+            heal_parents=np.empty(0, np.uint16),
             main_standbys=np.full(site_count, NO_NODE, np.int32),
             lane_gateways=np.full((layout.MAX_LANE_COUNT, site_count), NO_NODE, np.uint16),
             lane_parents=np.full((layout.MAX_LANE_COUNT, node_count), NO_NODE, np.uint16),

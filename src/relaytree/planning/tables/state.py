@@ -118,12 +118,14 @@ JOIN_MAX_FIELDS = (
     "join_max_burst_density",
     "join_max_variance_density",
 )  # Density: per kbit/s.
+HEAL_FIELDS = tuple(f"heal_{field}" for field in LOAD_FIELDS)  # Of the channels of disconnected edges.
 HEADROOM_DTYPE = create_dtype(
-    **dict.fromkeys(FAILURE_FIELDS + JOIN_SUM_FIELDS + JOIN_MAX_FIELDS, "f4"),
-    join_rate_kbps="f4",  # The summed rate of the joins that join_kbps admits.
+    **dict.fromkeys(FAILURE_FIELDS + JOIN_SUM_FIELDS + JOIN_MAX_FIELDS + HEAL_FIELDS, "f4"),
+    join_rate_kbps="f4",  # This and the next two fields are the load of the joins that join_kbps admits.
+    join_burst_power="f4",
+    join_load_variance="f4",
     protection_kbps="f4",
     join_kbps="f4",
-    heal_rate_kbps="f4",  # The further rate that heal_kbps admits, for the channels of disconnected edges.
     heal_kbps="f4",
     backup_index="i4",  # Among the links of the backup plane, from 1.
 )
@@ -215,6 +217,8 @@ class State(NamedTuple):
     standby_sources: NDArray[np.uint16]  # [origin slot, site]: the standby plane's source for the site.
     backup_sources: NDArray[np.uint16]  # [channel, site]: the same, with detours around standbys that relay.
     route_states: NDArray[np.uint8]  # [channel, site]
+    heal_offsets: Indexes  # [channel, site]: the start of the retained routes in `heal_parents`, or NO_INDEX.
+    heal_parents: NDArray[np.uint16]
     main_standbys: Indexes  # [site]
     lane_gateways: NDArray[np.uint16]  # [lane, site]; NO_NODE if no edge of the site may relay.
     lane_parents: NDArray[np.uint16]  # [lane, node]: the parent in the lane's local tree, or INGRESS for the gateway.
