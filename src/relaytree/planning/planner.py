@@ -8,12 +8,14 @@ from numpy.typing import NDArray
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Plan
 from relaytree.model.topology import Topology
-from relaytree.planning.capacity.joins import iterate_join_headroom, size_heal_headroom
-from relaytree.planning.capacity.protection import iterate_protection
+from relaytree.planning.capacity.heals import size_heal_headroom
+from relaytree.planning.capacity.joins import iterate_join_headroom
+from relaytree.planning.capacity.protection import iterate_protection, set_standby_queue_delay
 from relaytree.planning.capacity.reservations import find_short_links, restore_reservations
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.demand.descriptors import ChannelDescriptors
 from relaytree.planning.failures.disconnected_pairs import DisconnectedPairs, HealDemand
+from relaytree.planning.failures.heal_routes import retain_routes
 from relaytree.planning.failures.lost_origins import LostOrigins
 from relaytree.planning.failures.slow_links import SlowLinks
 from relaytree.planning.failures.standby import StandbyPlane
@@ -47,6 +49,7 @@ class Planner:
         self.network = Network(topology, saved_plan.descriptors)
         self.demand = Demand(self.network)
         self.graph = SiteGraph(self.network, settings)
+        set_standby_queue_delay(self.network, self.graph.fastest_ms)
         self.editor = TreeEditor(self.network, self.graph, settings, strategy)
         self.resolver = CongestionResolver(self.network, self.graph, self.demand, self.editor)
         self.router = Router(self.network, self.graph, self.demand, self.editor, self.resolver)
@@ -139,6 +142,7 @@ class Planner:
             self.standby_plane.assign_roles(self._is_lost, self._is_drained)
         old_ranks, ranks, channels = old_nodes["rank"], network.state.nodes["rank"], network.state.channels
         self._invalidate_default_routes(old_nodes, old_sources)
+        is_plane_changed |= retain_routes(network, self.disconnected_pairs.find_cut_off_sites())
         if self._saved_plan is not None:
             self._admit_saved_routes(self._saved_plan)
             self._saved_plan, is_plane_changed = None, False
