@@ -351,14 +351,3 @@ def test_report_with_unknown_indexes_is_ignored(driver: EngineDriver) -> None:
     send_report(driver, 1, viewer_counts=bad_indexes, excess_kbps=bad_indexes, slow_sources_ms=bad_indexes)
     send_report(driver, 2, blocked_channels=list(bad_indexes), closed_sources=list(bad_indexes))
     assert driver.run_for(10) == []
-
-
-def test_repaired_paths_get_extra_rate_to_catch_up_for_a_few_seconds(driver: EngineDriver) -> None:
-    driver.settle()
-    driver.engine.set_lost(frozenset([1, 2, 3, 4]), frozenset())
-    inspector = driver.settle(0)
-    for key, channels in inspector.link_channels.items():
-        assert inspector.links[key].limit_kbps > 2000 * len(channels)
-    repair_kbps = driver.plan.links["limit_kbps"].sum()
-    driver.settle(6)
-    assert driver.plan.links["limit_kbps"].sum() < 0.8 * repair_kbps

@@ -4,11 +4,13 @@ import zlib
 from itertools import product
 
 import msgspec
+import numpy as np
 import pytest
 
 from relaytree.model.topology import Topology
 from relaytree.planning.planner import Planner
 from relaytree.planning.tables.saved_state import SavedState, decode_state
+from relaytree.testbed.simulation.network import Network
 from tests.support.planning import LARGE_MBPS, ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
 
 LIVE_EDGE, LOST_EDGES = 1, frozenset([4, 5, 6])
@@ -97,19 +99,25 @@ def test_full_egress_keeps_the_join_headroom_of_live_edges(monkeypatch: pytest.M
     assert sum_join_limits_kbps(driver, 0, 1) == sum_join_limits_kbps(baseline, 0, 1)
 
 
-def lose_two_sites(trunk_capacity_mbps: float) -> EngineDriver:
-    trunks = [create_trunk(0, 1), create_trunk(1, 2, capacity_mbps=trunk_capacity_mbps)]
+def test_trunk_between_two_lost_sites_gets_no_headroom_beyond_what_it_cannot_release() -> None:
+    trunks = [create_trunk(0, 1), create_trunk(1, 2, capacity_mbps=20)]
     driver = EngineDriver(create_topology([3, 3], trunks, map(create_channel, range(8))), LOST_PAIRS)
     driver.settle()
+    old_kbps = sum_rates_kbps(driver, "reserved_kbps", 1, 2)
     driver.engine.set_lost(frozenset(range(1, 7)), frozenset())
-    driver.settle(1)
-    return driver
+    driver.run_for(1, is_acknowledging=False)
+    assert sum_join_limits_kbps(driver, 1, 2) > LOST_RATE_KBPS
+    assert sum_rates_kbps(driver, "reserved_kbps", 1, 2) <= 1.01 * old_kbps
 
 
-def test_trunk_between_two_lost_sites_gets_headroom_up_to_a_quarter_of_its_capacity(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    assert sum_join_limits_kbps(lose_two_sites(trunk_capacity_mbps=100), 1, 2) > LOST_RATE_KBPS
-    limit_kbps = sum_rates_kbps(lose_two_sites(trunk_capacity_mbps=20), "limit_kbps", 1, 2)
-    monkeypatch.setattr(Planner, "update_heal_headroom", lambda _: None)
-    assert limit_kbps - sum_rates_kbps(lose_two_sites(trunk_capacity_mbps=20), "limit_kbps", 1, 2) == 5000
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_site_that_exceeds_the_egress_of_one_edge_heals_without_an_epoch(has_new_leader: bool) -> None:
+    edges, pairs = range(7, 13), list(product(range(24), range(7, 13)))
+    trunks, egress_mbps = [create_trunk(0, 1), create_trunk(1, 2)], dict.fromkeys(range(1, 13), 50.0)
+    driver = EngineDriver(create_topology([6, 6], trunks, map(create_channel, range(24)), egress_mbps), pairs)
+    assert not driver.settle().refused_pairs
+    driver.engine.set_lost(frozenset(edges), frozenset())
+    driver.settle()
+    driver = EngineDriver(driver.plan) if has_new_leader else driver
+    driver.settle(35)
+    assert Network(driver.plan).join_channels(*np.array(pairs).T.copy()).all()

@@ -95,7 +95,8 @@ def compute_channel_load(descriptor: Descriptor) -> Load:
 
 def compute_burst_kbit(load: Load) -> float:
     """Return the most that independent channels with this summed `load` are expected to send at once."""
-    return _BURST_UNIT_KBIT * math.sqrt(math.sqrt(load[1]))
+    burst_kbit = _BURST_UNIT_KBIT * math.sqrt(math.sqrt(load[1]))
+    return min(burst_kbit, (burst_kbit + _VARIABLE_BURST_S * math.sqrt(load[2])) / _PERIODIC_BURST_FACTOR)
 
 
 def compute_required_kbps(rate_kbps: float, burst_power: float, variance: float, queue_delay_ms: float) -> float:

@@ -401,6 +401,10 @@ def test_short_stall_without_spare_or_planner_loses_no_frame():
 def test_child_uses_the_short_tick_while_a_keyframe_waits_for_tokens_at_its_parent():
     channel = msgspec.structs.replace(VIDEO_CHANNEL, keyframe_ratio=20)
     overlay = create_overlay({1: (0, 0)}, compute_limit_kbps(channel), [channel])
+    # This limit admits the channel with a long queue, and its keyframes wait for about 50 ms.
+    rates_kbps = dict.fromkeys(("reserved_kbps", "limit_kbps", "join_limit_kbps"), 4900)
+    overlay.links[0, 1] = overlay.links[0, 1]._replace(queue_delay_ms=200.0, hop_delay_ms=220.0, **rates_kbps)
+    overlay.save_epoch()
     add_viewers(overlay, [(1, 0)])
     states = []
     for _ in range(200):

@@ -33,8 +33,8 @@ RESERVED, _RAISE, _HEADROOM, _SHORTER_QUEUE, _HEAL_RESERVATION = range(_HEAL + 1
 # A viewer waits for a replay, so up to this multiple of a link's traffic, it precedes the other links' join headroom.
 _MIN_REPLAY_FACTOR = 2.0
 # Headroom for a heal leaves the rest of a resource free, so that most raises need not wait for its release.
-MAX_HEAL_UTILIZATION = 0.9
-# One end of a link must acknowledge a release, so a link between two lost nodes gets only this share of its trunk.
+MAX_HEAL_UTILIZATION = 0.95
+# One end of a link must acknowledge a release, so a link between two lost nodes grows only to this share of its trunk.
 _MAX_UNRELEASABLE_SHARE = 0.25
 # A node's egress, or a hop.
 RESOURCE_DTYPE = create_dtype(
@@ -119,7 +119,8 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     target_kbps += _grant_rate(inputs, link, requests_kbps, _REPLAY, replay_kbps - target_kbps)
     max_heal_kbps = math.inf if is_joinable else 0.0
     if not (source.is_usable or target.is_usable):
-        max_heal_kbps = min(max_heal_kbps, _MAX_UNRELEASABLE_SHARE * inputs.hops[link.hop].capacity_kbps)
+        share_kbps = _MAX_UNRELEASABLE_SHARE * inputs.hops[link.hop].capacity_kbps
+        max_heal_kbps = min(max_heal_kbps, max(share_kbps, ledger.reserved_kbps - target_kbps))
     full_heal_kbps = np.ceil(to_float(headroom.heal_kbps))
     heal_kbps = _grant_rate(inputs, link, requests_kbps, _HEAL, min(full_heal_kbps, max_heal_kbps))
 

@@ -47,7 +47,9 @@ class DisconnectedPairs:
         is_lost = state.nodes["rank"] == UNUSABLE
         has_origin = ~is_lost[network.origins]
         is_cut_off = self.find_cut_off_sites()
-        is_disconnected = (is_lost | is_cut_off.any(axis=0)[sites]) & state.nodes["is_edge"] & ~network.is_node_removed
+        is_disconnected = (
+            (is_lost | is_cut_off[:, sites].any(axis=0)) & state.nodes["is_edge"] & ~network.is_node_removed
+        )
         is_new = is_disconnected & ~self._is_disconnected
         is_retained = self._expiry_times_s[self._keys % node_count] > now_s
         self._expiry_times_s[self._is_disconnected] = now_s + RETURN_DURATION_S

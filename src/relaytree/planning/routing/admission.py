@@ -137,7 +137,7 @@ def admit_channel(state: State, channel_index: int, mask: int, options: Record) 
         old_queue_ms = to_float(link.queue_delay_ms)
         queue_ms = min(item.scale, old_queue_ms) if link.branch_count > 0 else item.scale
         if options.is_restoring and state.ledger[state.link_indexes[parent, node]].reserved_kbps > 0:
-            queue_ms = old_queue_ms
+            queue_ms = min(old_queue_ms, 2 * item.scale)
         if is_new:
             longest_queue_ms = max(min(old_queue_ms, 2 * item.scale), _SHORTAGE_QUEUE_FACTOR * allowance_ms)
             if not (
