@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from relaytree.model.node_plan import NO_NODE
-from relaytree.planning.capacity.protection import clear_headroom, prepare_link, size_with_failure
+from relaytree.planning.capacity.protection import REPLAY_FRACTION, clear_headroom, prepare_link, size_with_failure
 from relaytree.planning.failures.disconnected_pairs import HealDemand
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import (
@@ -60,5 +60,7 @@ def _size_heals(state: State, link_count: int) -> None:
             rate_kbps = to_float(headroom.join_rate_kbps) + headroom.heal_rate_kbps
             burst_power = to_float(headroom.join_burst_power) + headroom.heal_burst_power
             variance = to_float(headroom.join_load_variance) + headroom.heal_variance
-            total_kbps = math.ceil(size_with_failure(link, headroom, rate_kbps, burst_power, variance)) + 1
+            replay_kbps = link.rate_kbps + (1 + REPLAY_FRACTION) * headroom.heal_rate_kbps
+            required_kbps = size_with_failure(link, headroom, rate_kbps, burst_power, variance)
+            total_kbps = math.ceil(max(required_kbps, replay_kbps)) + 1
             headroom.heal_kbps = max(total_kbps - link.required_kbps - headroom.protection_kbps - headroom.join_kbps, 0)

@@ -31,6 +31,9 @@ from relaytree.planning.tables.state import (
 
 _JOIN_DEVIATIONS = 2.0
 _MIN_EDGE_JOIN_COUNT = 2
+# A link with few forecast joins often gets twice as many. Beside a large failure spare, more headroom costs little, so
+# a link into a standby gets this share of that spare in addition, up to this many of its largest channel.
+_SPARE_SHARE, _MAX_EXTRA_JOIN_COUNT = 0.05, 2
 _SITES_PER_BLOCK = 64
 # Joins are summed in this many groups of channels, so that rounding does not depend on the number of threads.
 _JOIN_GROUP_COUNT = 8
@@ -177,14 +180,20 @@ def _size_joins(
         if headrooms[index].join_total_kbps > 0:
             link = state.links[index]
             is_edge_backup = nodes[link.target].local_backup == link.source
-            _size_join_headroom(link, headrooms[index], _MIN_EDGE_JOIN_COUNT if is_edge_backup else 1, worst_joins)
+            _size_join_headroom(link, headrooms[index], is_edge_backup, worst_joins)
 
 
 @kernel
-def _size_join_headroom(link: Record, headroom: Record, min_count: int, worst_joins: Records) -> None:
+def _size_join_headroom(link: Record, headroom: Record, is_edge_backup: bool, worst_joins: Records) -> None:
     """Any channels with a summed rate of `join_rate_kbps` fit beside the worst failure, and share its replay rate."""
     rate_kbps = to_float(headroom.join_mean_kbps) + _JOIN_DEVIATIONS * math.sqrt(headroom.join_variance)
-    rate_kbps = min(max(rate_kbps, min_count * headroom.join_max_rate_kbps), headroom.join_total_kbps)
+    max_rate_kbps = to_float(headroom.join_max_rate_kbps)
+    if is_edge_backup:
+        rate_kbps = max(rate_kbps, _MIN_EDGE_JOIN_COUNT * max_rate_kbps)
+    else:
+        extra_kbps = min(_SPARE_SHARE * headroom.worst_rate_kbps, _MAX_EXTRA_JOIN_COUNT * max_rate_kbps)
+        rate_kbps = max(rate_kbps, max_rate_kbps) + extra_kbps * (extra_kbps > max_rate_kbps / 2)
+    rate_kbps = min(rate_kbps, headroom.join_total_kbps)
     burst_power = _bound_total(worst_joins[0], rate_kbps, headroom.join_max_burst_density)
     variance = _bound_total(worst_joins[1], rate_kbps, headroom.join_max_variance_density)
     headroom.join_rate_kbps, headroom.join_burst_power, headroom.join_load_variance = rate_kbps, burst_power, variance

@@ -125,7 +125,9 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     heal_kbps = _grant_rate(inputs, link, requests_kbps, _HEAL, min(full_heal_kbps, max_heal_kbps))
 
     requests_kbps[RESERVED] = reserved_kbps = ledger.reserved_kbps
-    reserved_kbps += _grant_rate(inputs, link, requests_kbps, _RAISE, required_kbps - reserved_kbps)
+    # Channels that the plan does not have on the link may have grown since the sender admitted them.
+    admitted_kbps = max(required_kbps, ledger.excess_kbps * (is_usable and reserved_kbps > 0))
+    reserved_kbps += _grant_rate(inputs, link, requests_kbps, _RAISE, admitted_kbps - reserved_kbps)
     is_waiting = reserved_kbps < required_kbps
     reserved_kbps += _grant_rate(inputs, link, requests_kbps, _HEADROOM, target_kbps - reserved_kbps)
     # A shorter queue delay waits for the rate that it requires.

@@ -81,14 +81,13 @@ def release_reservations(
     """
     state, links = network.state, network.links
     ledger = state.ledger[: len(links)]
+    ledger["excess_kbps"] = excess_kbps = _tabulate_rates(network, acknowledgements.excess_kbps)
     rows = np.flatnonzero(ledger["reserved_kbps"] > ledger["limit_kbps"])
     if len(rows) == 0:
         return math.inf
     epochs = np.zeros(len(state.nodes), np.int64)
     epochs[list(acknowledgements.epochs)] = list(acknowledgements.epochs.values())
-    excess_kbps, is_closed = np.zeros(len(links)), np.zeros(len(links), np.bool_)
-    for source, rates_kbps in acknowledgements.excess_kbps.items():
-        excess_kbps[state.link_indexes[source, list(rates_kbps)]] = list(rates_kbps.values())
+    is_closed = np.zeros(len(links), np.bool_)
     for target, closed_sources in acknowledgements.closed_sources.items():
         is_closed[state.link_indexes[closed_sources, target]] = True
     sources, targets, lowered_epochs = links["source"][rows], links["target"][rows], ledger["lowered_epoch"][rows]

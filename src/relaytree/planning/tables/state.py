@@ -134,6 +134,7 @@ LEDGER_DTYPE = create_dtype(
     reserved_kbps="f8",
     limit_kbps="f8",
     lease_kbps="f8",  # The highest limit, without overlap, since the last full plan.
+    excess_kbps="f8",  # The sender's `NodeReport.excess_kbps`.
     refill_time_s="f8",  # When the token bucket of a link that has ended is full again; 0 until it has ended.
     lowered_epoch="i8",  # The latest epoch that the source must adopt before a release.
     queue_delay_ms="f4",
