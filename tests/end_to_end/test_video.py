@@ -15,7 +15,7 @@ import pytest
 
 from relaytree.client import Client, RequestError
 from relaytree.model.scenario import Scenario
-from relaytree.model.sizing import compute_declared_envelope
+from relaytree.model.sizing import compute_declared_descriptor
 from relaytree.testbed.cluster.handle import LocalCluster
 from tests.support.cluster import create_scenario
 from tests.support.waiting import wait_until
@@ -157,7 +157,7 @@ async def test_player_decodes_every_picture_through_a_switchover_and_a_relay_cra
         await player.wait_for_pictures(3)
         assert (await cluster.fetch_status(edge))["counters"]["repair_count"] > 0
         envelope = (await wait_for_frames(cluster, 1))["envelope"]
-        assert envelope["rate_kbps"] > 1200 > compute_declared_envelope(channel).rate_kbps
+        assert envelope["rate_kbps"] > 1200 > compute_declared_descriptor(channel).mean_kbps
         for checksums, source_checksums in zip(player.read_checksums(), clip_checksums, strict=True):
             assert_contiguous_part(checksums, source_checksums)
 

@@ -1,8 +1,11 @@
+from functools import partial, reduce
+
 import numpy as np
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from relaytree.model.admission import add_load
 from relaytree.model.sizing import (
     BURST_DURATION_S,
     BURST_SIZE_BYTES,
@@ -44,3 +47,10 @@ def test_each_keyframe_drains_in_time(link_descriptors: list[Descriptor], delay_
 
 def test_full_link_requires_little_more_than_its_mean_rate() -> None:
     assert size_link([Descriptor(4000, 800, 0)] * 100, 10) == pytest.approx(400_000, rel=0.005)
+
+
+@given(st.lists(descriptors, min_size=2, max_size=30))
+def test_subtracting_channels_leaves_no_rounding_error(link_descriptors: list[Descriptor]) -> None:
+    loads = [compute_channel_load(descriptor) for descriptor in link_descriptors]
+    total = reduce(partial(add_load, factor=-1), loads[1:], reduce(add_load, loads))
+    assert total[1:] == loads[0][1:]

@@ -209,6 +209,27 @@ def test_link_of_a_lost_sender_is_deleted_only_after_its_bucket_has_refilled(dri
     assert key not in get_limits(driver.plan)
 
 
+def test_reservation_follows_admitted_channels_that_have_grown() -> None:
+    driver = EngineDriver(create_topology([1], [create_trunk(0, 1)]), [(0, 1)])
+    limit_kbps = get_limits(driver.settle().plan)[ORIGIN, 1]
+    send_report(driver, ORIGIN, excess_kbps={1: 2 * limit_kbps})
+    driver.run_for(1, is_acknowledging=False)
+    assert driver.plan.links[["limit_kbps", "reserved_kbps"]].tolist() == [(limit_kbps, 2 * limit_kbps)]
+
+
+def test_queue_stays_long_if_capacity_cannot_cover_unreported_joins_with_a_shorter_one() -> None:
+    channels = [create_channel(0), create_channel(1, bitrate_kbps=64, delay_bound_ms=100)]
+    for capacity_mbps, is_shortened in ((1.5, False), (100, True)):
+        driver = EngineDriver(
+            create_topology([1], [create_trunk(0, 1, capacity_mbps=capacity_mbps)], channels), [(0, 1)]
+        )
+        old_delay_ms = driver.settle().links[ORIGIN, 1].queue_delay_ms
+        driver.set_viewers([(1, 1)], 1)
+        inspector = driver.settle()
+        assert not inspector.refused_pairs
+        assert (inspector.links[ORIGIN, 1].queue_delay_ms < old_delay_ms) == is_shortened
+
+
 def test_floor_is_reserved_only_while_it_is_reported() -> None:
     driver = EngineDriver(create_topology([1], [create_trunk(0, 1)]), [(0, 1)])
     old_limit = get_limits(driver.settle().plan)[ORIGIN, 1]

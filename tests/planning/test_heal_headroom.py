@@ -99,15 +99,22 @@ def test_full_egress_keeps_the_join_headroom_of_live_edges(monkeypatch: pytest.M
     assert sum_join_limits_kbps(driver, 0, 1) == sum_join_limits_kbps(baseline, 0, 1)
 
 
-def test_trunk_between_two_lost_sites_gets_no_headroom_beyond_what_it_cannot_release() -> None:
-    trunks = [create_trunk(0, 1), create_trunk(1, 2, capacity_mbps=20)]
+def lose_two_sites(trunk_capacity_mbps: float) -> EngineDriver:
+    trunks = [create_trunk(0, 1), create_trunk(1, 2, capacity_mbps=trunk_capacity_mbps)]
     driver = EngineDriver(create_topology([3, 3], trunks, map(create_channel, range(8))), LOST_PAIRS)
     driver.settle()
-    old_kbps = sum_rates_kbps(driver, "reserved_kbps", 1, 2)
     driver.engine.set_lost(frozenset(range(1, 7)), frozenset())
-    driver.run_for(1, is_acknowledging=False)
-    assert sum_join_limits_kbps(driver, 1, 2) > LOST_RATE_KBPS
-    assert sum_rates_kbps(driver, "reserved_kbps", 1, 2) <= 1.01 * old_kbps
+    driver.settle(1)
+    return driver
+
+
+def test_trunk_between_two_lost_sites_gets_headroom_up_to_a_quarter_of_its_capacity(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    assert sum_join_limits_kbps(lose_two_sites(trunk_capacity_mbps=100), 1, 2) > LOST_RATE_KBPS
+    limit_kbps = sum_rates_kbps(lose_two_sites(trunk_capacity_mbps=20), "limit_kbps", 1, 2)
+    monkeypatch.setattr(Planner, "update_heal_headroom", lambda _: None)
+    assert limit_kbps - sum_rates_kbps(lose_two_sites(trunk_capacity_mbps=20), "limit_kbps", 1, 2) == 5000
 
 
 @pytest.mark.parametrize("has_new_leader", [False, True])

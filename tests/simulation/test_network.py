@@ -91,7 +91,7 @@ def test_relay_uses_its_backup_for_child_without_alternative():
     assert get_busy_links(network) == {(0, 3), (3, 1), (1, 2)}
 
 
-@pytest.mark.parametrize("options", [{"hop_delay_ms": 251.0}, {"join_share": 0.5}])
+@pytest.mark.parametrize("options", [{"hop_delay_ms": 251.0}, {"join_share": 0.9 * CHANNEL_LOAD[0] / ONE_CHANNEL_KBPS}])
 def test_join_is_refused_by_delay_bound_and_join_limit(options):
     network = Network(create_plan({1: (0, 0), 2: (1, 1)}, dict.fromkeys([(0, 1), (1, 2)], ONE_CHANNEL_KBPS), **options))
     assert not join_channel(network, 0, 2)

@@ -31,7 +31,9 @@ _SHORT_WINDOW_S, _SHORT_DEVIATION_S = 0.57, 2.0
 _MAX_BURST_FACTOR, _VARIABLE_BURST_S = 3.0, 12.0
 # Keyframes of periodic streams that coincide once do so every time, so such a burst counts with this factor.
 _PERIODIC_BURST_FACTOR = 1.5
-# In the long one, the rate is this many deviations above the mean.
+# A path with a shorter queue than this has no slack for a picture above the burst. At 0 ms, it gets this margin.
+_STRICT_QUEUE_DELAY_MS, _PEAK_MARGIN = 130.0, 0.6
+# In the long window, the rate is this many deviations above the mean.
 _LONG_WINDOW_S, _LONG_DEVIATION_COUNT = 16.0, 3.3
 # Every link of a path may queue for this share of the path's slack. Relays forward fragments at once, so a burst waits
 # only on the slowest link, and the links of a path rarely have long queues at the same time.
@@ -82,10 +84,6 @@ def compute_envelope(descriptor: Descriptor) -> Envelope:
     )
 
 
-def compute_declared_envelope(channel: Channel) -> Envelope:
-    return compute_envelope(compute_declared_descriptor(channel))
-
-
 def compute_channel_load(descriptor: Descriptor) -> Load:
     periodic_kbit = _PERIODIC_BURST_FACTOR * descriptor.burst_kbit - _VARIABLE_BURST_S * descriptor.deviation_kbps
     burst_kbit = max(descriptor.burst_kbit, periodic_kbit)
@@ -112,8 +110,10 @@ def compute_required_kbps(rate_kbps: float, burst_power: float, variance: float,
     short_kbit = _SHORT_DEVIATION_S * deviation_kbps + min(
         burst_kbit + _VARIABLE_BURST_S * deviation_kbps, _MAX_BURST_FACTOR * burst_kbit
     )
+    strictness = max(1 - queue_delay_ms / _STRICT_QUEUE_DELAY_MS, 0.0)
+    peak_margin_kbit = strictness * min(_PEAK_MARGIN * burst_kbit, _SHORT_DEVIATION_S * deviation_kbps)
     excess_kbps = max(
-        (burst_kbit - buffer_kbit) / buffer_s,
+        (burst_kbit + peak_margin_kbit - buffer_kbit) / buffer_s,
         (short_kbit - buffer_kbit) / (_SHORT_WINDOW_S + buffer_s),
         (_LONG_DEVIATION_COUNT * deviation_kbps * _LONG_WINDOW_S - buffer_kbit) / (_LONG_WINDOW_S + buffer_s),
         rate_kbps * (RATE_MARGIN - 1) + _THIN_LINK_MARGIN * math.sqrt(1000 * rate_kbps),

@@ -4,8 +4,8 @@ import math
 
 import numpy as np
 
-from relaytree.model.node_plan import NO_NODE
-from relaytree.planning.capacity.protection import REPLAY_FRACTION, clear_headroom, prepare_link, size_with_failure
+from relaytree.model.node_plan import INGRESS, NO_NODE
+from relaytree.planning.capacity.protection import clear_headroom, prepare_link, size_with_failure
 from relaytree.planning.failures.disconnected_pairs import HealDemand
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import (
@@ -22,7 +22,7 @@ from relaytree.planning.tables.state import (
 
 
 def size_heal_headroom(network: Network, demand: HealDemand) -> None:
-    """Write `heal_kbps`, with which all pairs of `demand` can join along their primary routes."""
+    """Write `heal_kbps`, with which all pairs of `demand` can join: along retained routes, or else as cold joins."""
     (channels, edges), node_count = demand, len(network.state.nodes)
     if network.has_heal_headroom:
         clear_headroom(network, (*HEAL_FIELDS, "heal_kbps"))
@@ -41,10 +41,13 @@ def _sum_heals(state: State, channels: Positions, edges: Positions, visited_chan
         if state.counters[LINK_COUNT] + len(state.nodes) > len(state.links):
             return row
         channel, flags, node = state.channels[channel_index], state.flags[channel_index], edges[row]
+        is_retained = state.heal_offsets[channel_index, state.nodes[node].site] != NO_INDEX
         while node != channel.origin and not flags[node] & ACTIVE and visited_channels[node] != channel_index:
             visited_channels[node], source = channel_index, to_int(state.parents[channel_index, node])
             if source == NO_NODE:
                 break
+            if not is_retained and state.nodes[node].local_backup < INGRESS:
+                source = to_int(state.nodes[node].local_backup)
             headroom, node = state.headrooms[prepare_link(state, source, node)], source
             headroom.heal_rate_kbps += channel.rate_kbps
             headroom.heal_burst_power += channel.burst_power
@@ -60,7 +63,5 @@ def _size_heals(state: State, link_count: int) -> None:
             rate_kbps = to_float(headroom.join_rate_kbps) + headroom.heal_rate_kbps
             burst_power = to_float(headroom.join_burst_power) + headroom.heal_burst_power
             variance = to_float(headroom.join_load_variance) + headroom.heal_variance
-            replay_kbps = link.rate_kbps + (1 + REPLAY_FRACTION) * headroom.heal_rate_kbps
-            required_kbps = size_with_failure(link, headroom, rate_kbps, burst_power, variance)
-            total_kbps = math.ceil(max(required_kbps, replay_kbps)) + 1
+            total_kbps = math.ceil(size_with_failure(link, headroom, rate_kbps, burst_power, variance)) + 1
             headroom.heal_kbps = max(total_kbps - link.required_kbps - headroom.protection_kbps - headroom.join_kbps, 0)

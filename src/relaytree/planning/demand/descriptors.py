@@ -26,7 +26,7 @@ from relaytree.planning.tables.state import (
 
 _MAX_VALUE = 1e9
 # Before an admitted stream ends because it has grown, a link's queue takes this multiple of its allowance.
-_GROWTH_QUEUE_FACTOR = 1.8
+_GROWTH_QUEUE_FACTOR = 1.6
 
 
 class ChannelDescriptors:

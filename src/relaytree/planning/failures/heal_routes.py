@@ -1,4 +1,4 @@
-"""A site that is lost or cut off keeps its last routes, because it may heal while no epoch can be saved.
+"""A large site that is lost or cut off keeps its last routes, because it may heal while no epoch can be saved.
 
 Its standbys could carry only a part of a large site's channels, but the old relays and trunks have carried all of them.
 """
@@ -10,13 +10,20 @@ from relaytree.model.node_plan import NO_NODE
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import NO_INDEX, STALE, UNUSABLE, State, inline_kernel
 
+# A site whose incoming links have less than this share of one edge's egress heals over the standby plane, where its
+# channels share their burst headroom and the failure spare serves replays.
+_MAX_STANDBY_SHARE = 0.4
+
 
 def retain_routes(network: Network, is_cut_off: NDArray[np.bool_]) -> bool:
-    """Keep the routes where `is_cut_off[origin slot, site]`, drop all others, and return whether any was dropped."""
+    """Keep the routes of large sites with `is_cut_off[origin slot, site]`. Return whether others were dropped."""
     state = network.state
     if not (is_cut_off.any() or len(state.heal_parents)):
         return False
-    is_retained, was_retained = is_cut_off[state.channels["origin_slot"]], state.heal_offsets != NO_INDEX
+    links, was_retained, sites = network.links, state.heal_offsets != NO_INDEX, state.nodes["site"]
+    site_kbps = np.bincount(sites[links["target"]], state.ledger["limit_kbps"][: len(links)], is_cut_off.shape[1])
+    is_large = site_kbps > _MAX_STANDBY_SHARE * state.nodes["egress_kbps"].take(state.main_standbys, mode="clip")
+    is_retained = is_cut_off[state.channels["origin_slot"]] & (is_large | was_retained)
     if np.array_equal(is_retained, was_retained):
         return False
     parts, offset = [np.empty(0, np.uint16)], 0

@@ -36,7 +36,7 @@ from relaytree.planning.tables.state import (
 
 # Where capacity is short, a link's queue may take this multiple of its allowance. The rest of the slack remains for
 # the growth of admitted streams.
-_SHORTAGE_QUEUE_FACTOR = 1.4
+_SHORTAGE_QUEUE_FACTOR = 1.2
 
 
 @kernel
