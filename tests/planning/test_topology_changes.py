@@ -102,7 +102,7 @@ def test_report_of_an_avoided_link_adds_its_delay_once() -> None:
     driver = EngineDriver(create_topology([1], [create_trunk(0, 1)]), [(0, 1)])
     for _ in range(10):
         link = driver.settle(1).links[ORIGIN, 1]
-        driver.engine.handle_report(NodeReport(1, 1, driver.plan.epoch, slow_sources_ms={0: link.fixed_delay_ms + 140}))
+        driver.engine.handle_report(NodeReport(1, 1, driver.plan.epoch, slow_sources_ms={0: link.hop_delay_ms + 120}))
     assert driver.settle().served_pairs == {(0, 1)}
 
 

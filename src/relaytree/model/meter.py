@@ -11,7 +11,7 @@ import math
 from collections.abc import MutableSequence, Sequence
 
 from relaytree.model.sizing import (
-    POLICED_DEVIATION_COUNT,
+    PEAK_DEVIATION_COUNT,
     RATE_MARGIN,
     Descriptor,
     compute_declared_descriptor,
@@ -42,7 +42,7 @@ _OUTLIER_FACTOR, _OUTLIER_INTERVAL_S = 2.0, 30.0
 # The averages restart when the recent rate stays this many deviations above or below the mean for this many bins.
 _STEP_DEVIATION_COUNT, _STEP_BIN_COUNT = 2.0, 100
 _RECENT_WEIGHT = _BIN_DURATION_S / 6.0
-# When a stream is ahead of its policed rate by its burst and this long at one deviation, its deviation rises at once,
+# When a stream is ahead of its peak rate by its burst and this long at one deviation, its deviation rises at once,
 # so that this many cover its rate.
 _SURGE_DEVIATION_S, _SURGE_DEVIATION_COUNT = 2.4, 3.0
 # The backlog above the declared burst, in seconds at the declared rate, up to which a stream conforms.
@@ -74,7 +74,7 @@ _VARIABLE_SIZE_RATIO = 1.05
     _VARIANCE_SUM,
     _BURST_POWER_SUM,
     _PRIOR_KBPS,
-    _POLICED_BACKLOG_KBIT,
+    _PEAK_BACKLOG_KBIT,
     _OUTLIER_TIMEOUT_S,
     _STEP_BINS,
     _RECENT_KBPS,
@@ -131,8 +131,8 @@ def record_frame(meter: MutableSequence[float], size_kbit: float, interval_s: fl
             meter[_VARIABLE_COUNT] = _VARIABLE_PICTURE_COUNT
         meter[_DECLARED_BACKLOG_KBIT] = max(backlog_kbit - declared_kbps * RATE_MARGIN * interval_s, 0.0)
         is_variable = meter[_VARIABLE_COUNT] >= _VARIABLE_PICTURE_COUNT
-    policed_kbps = meter[MEAN_KBPS] * RATE_MARGIN + POLICED_DEVIATION_COUNT * meter[DEVIATION_KBPS]
-    meter[_POLICED_BACKLOG_KBIT] = max(meter[_POLICED_BACKLOG_KBIT] + picture_kbit - policed_kbps * interval_s, 0.0)
+    peak_kbps = meter[MEAN_KBPS] * RATE_MARGIN + PEAK_DEVIATION_COUNT * meter[DEVIATION_KBPS]
+    meter[_PEAK_BACKLOG_KBIT] = max(meter[_PEAK_BACKLOG_KBIT] + picture_kbit - peak_kbps * interval_s, 0.0)
     meter[_BIN_PEAK_KBIT] = max(meter[_BIN_PEAK_KBIT], picture_kbit)
     meter[_FIRST_BIN + int(meter[_BIN_INDEX]) % _BIN_COUNT] += picture_kbit
     meter[_WINDOW_KBIT] += picture_kbit
@@ -175,8 +175,8 @@ def record_frame(meter: MutableSequence[float], size_kbit: float, interval_s: fl
         burst_kbit = ((_BURST_FACTOR**4 * meter[_BURST_POWER_SUM] + prior_s * prior_burst_power) / weight_s + 1) ** 0.25
         deviation_kbps = math.sqrt((meter[_VARIANCE_SUM] + prior_s * (_PRIOR_VARIATION * prior_kbps) ** 2) / weight_s)
         # A stream may return to its declared rate at any time without being policed.
-        deviation_kbps = max(deviation_kbps, (declared_kbps - mean_kbps) / POLICED_DEVIATION_COUNT)
-        surge_kbit = meter[_POLICED_BACKLOG_KBIT] - max(burst_kbit, meter[BURST_KBIT])
+        deviation_kbps = max(deviation_kbps, (declared_kbps - mean_kbps) / PEAK_DEVIATION_COUNT)
+        surge_kbit = meter[_PEAK_BACKLOG_KBIT] - max(burst_kbit, meter[BURST_KBIT])
         if surge_kbit > _SURGE_DEVIATION_S * deviation_kbps:
             rate_kbps = max(rate_kbps, mean_kbps) + surge_kbit / RATE_WINDOW_S
             deviation_kbps = max(deviation_kbps, (rate_kbps - mean_kbps) / _SURGE_DEVIATION_COUNT)

@@ -40,9 +40,11 @@ _LONG_WINDOW_S, _LONG_DEVIATION_COUNT = 16.0, 3.3
 _QUEUE_SLACK_FRACTION, _MAX_QUEUE_DELAY_MS, _QUEUE_DELAY_STEP_MS = 0.46, 150.0, 10.0
 # Bursts count in this unit, and up to this size, so that their fourth powers sum to an exact integer below 2^53.
 _BURST_UNIT_KBIT, _MAX_BURST_KBIT = 32.0, 65536.0
+# A stream's rate rarely stays more than this many deviations above its mean.
+PEAK_DEVIATION_COUNT = 4.0
 # Policing allows this many deviations above the mean rate. Above the burst, it allows the smaller of these times at one
 # deviation and at the mean rate, which covers the scene changes of recorded streams.
-POLICED_DEVIATION_COUNT = 4.0
+_POLICED_DEVIATION_COUNT = 8.0
 _POLICED_DEVIATION_S, _POLICED_MEAN_S = 24.0, 3.5
 
 # The mean rate in kbit/s, the fourth power of the burst, and the variance of the rate. The last two are integers:
@@ -79,7 +81,7 @@ def compute_envelope(descriptor: Descriptor) -> Envelope:
     """Return the token bucket to which the origin polices a channel with `descriptor`."""
     scene_kbit = min(_POLICED_DEVIATION_S * descriptor.deviation_kbps, _POLICED_MEAN_S * descriptor.mean_kbps)
     return Envelope(
-        rate_kbps=descriptor.mean_kbps + POLICED_DEVIATION_COUNT * descriptor.deviation_kbps,
+        rate_kbps=descriptor.mean_kbps + _POLICED_DEVIATION_COUNT * descriptor.deviation_kbps,
         burst_bytes=(descriptor.burst_kbit + scene_kbit) / KBIT_PER_BYTE,
     )
 

@@ -313,7 +313,7 @@ class PlanningEngine:
         self._has_new_headroom = True
 
     def _note_acknowledgement(self) -> None:
-        if self._has_unreleased_links:
+        if self._has_unreleased_links or self._acknowledgements.excess_kbps:
             self._schedule.add_cause(self._get_release_cause())
 
     def _get_release_cause(self) -> Cause:

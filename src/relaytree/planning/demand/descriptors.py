@@ -5,7 +5,7 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.sizing import POLICED_DEVIATION_COUNT, Descriptor
+from relaytree.model.sizing import PEAK_DEVIATION_COUNT, Descriptor
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.routing.router import Router
 from relaytree.planning.routing.tree_editor import TreeEditor
@@ -59,7 +59,7 @@ class ChannelDescriptors:
         _change_branches(state, channels, 1)
         self._demand.changed_pair_count += len(channels) + int(old_records["served_count"].sum())
         # A channel that grows less is admitted first, so a shortage falls on the one that causes it.
-        growths = _compute_policed_rates_kbps(state.channels[channels]) / _compute_policed_rates_kbps(old_records)
+        growths = _compute_peak_rates_kbps(state.channels[channels]) / _compute_peak_rates_kbps(old_records)
         order = np.argsort(growths, kind="stable")
         channels = channels[order[(old_records["branch_count"] + old_records["unserved_count"])[order] > 0]]
         if _lengthen_queues(state):
@@ -71,8 +71,8 @@ class ChannelDescriptors:
         self._router.serve_channels(channels[state.channels["unserved_count"][channels] > 0])
 
 
-def _compute_policed_rates_kbps(channels: Records) -> NDArray[np.float64]:
-    return np.asarray(channels["rate_kbps"] + POLICED_DEVIATION_COUNT * np.sqrt(channels["variance"]))
+def _compute_peak_rates_kbps(channels: Records) -> NDArray[np.float64]:
+    return np.asarray(channels["rate_kbps"] + PEAK_DEVIATION_COUNT * np.sqrt(channels["variance"]))
 
 
 @entry_kernel
