@@ -137,11 +137,11 @@ def push_frames(playback: Playback, frames: NDArray[Any], initial_age_s: float) 
     for index in range(len(frames)):
         frame = frames[index]
         slot, size_kbit = max(math.floor(frame.time_s / SLOT_S), playback.state[0].slot), frame.size_kbit
-        block = playback.tree_ranges[frame.channel, 0]
+        block, age_s = playback.tree_ranges[frame.channel, 0], initial_age_s + frame.delay_s
         while size_kbit > _FRAGMENT_KBIT:
-            _push_event(playback, slot, initial_age_s, _FRAGMENT_KBIT + _FRAGMENT_HEADER_KBIT, block, FRAGMENT)
+            _push_event(playback, slot, age_s, _FRAGMENT_KBIT + _FRAGMENT_HEADER_KBIT, block, FRAGMENT)
             size_kbit -= _FRAGMENT_KBIT
-        _push_event(playback, slot, initial_age_s, size_kbit, block, FRAME_END + frame.is_keyframe)
+        _push_event(playback, slot, age_s, size_kbit, block, FRAME_END + frame.is_keyframe)
 
 
 @njit(cache=True, inline="always")

@@ -10,8 +10,7 @@ from numpy.typing import NDArray
 from relaytree.model import link_floor
 from relaytree.model.link_floor import BIN_COUNT, BIN_DURATION_S, FLOOR_STATE_SIZE, WINDOW_S
 from relaytree.model.rate_requests import BACKLOG_STATE_SIZE, update_backlog_rate_kbps
-from relaytree.model.sizing import KBIT_PER_BYTE, RATE_MARGIN, Descriptor, compute_envelope, compute_required_kbps
-from relaytree.node.forwarding.origin import MAX_PUBLISHER_JITTER_S
+from relaytree.model.sizing import compute_required_kbps
 from relaytree.node.links.floors import MEASUREMENT_DELAY_S, MIN_INTERVAL_PER_CHANNEL_S
 from relaytree.planning.jit.compilation import njit
 from relaytree.planning.tables.state import size_link
@@ -34,7 +33,6 @@ for _function in (
 RatesBySource = dict[int, dict[int, int]]  # Then by target.
 _RING_SIZE = 2 * BIN_COUNT
 _FLOOR, _REQUEST = range(2)
-_POLICER_DTYPE = np.dtype([(name, "f8") for name in ("rate_kbps", "burst_kbit", "full_time_s")])
 _NODE_DTYPE = np.dtype([("measurement_s", "f8"), ("min_measurement_s", "f8"), ("channel_count", "i8")])
 
 
@@ -58,10 +56,8 @@ class LinkMonitors:
             floor_states=np.zeros((0, FLOOR_STATE_SIZE)),
             backlog_states=np.zeros((0, BACKLOG_STATE_SIZE)),
         )
-        self._policers = np.zeros(len(topology.channels), _POLICER_DTYPE)
-        self._descriptors: dict[int, Descriptor] | None = None
-        self._time_s = self._start_time_s = self._policers["full_time_s"] = start_time_s
-        self.floor_raise_count = self.rate_request_count = self.policed_frame_count = 0
+        self._time_s = self._start_time_s = start_time_s
+        self.floor_raise_count = self.rate_request_count = 0
 
     def check_links(self, frames: NDArray[Any], now_s: float) -> tuple[RatesBySource, RatesBySource]:
         """Follow the player's step with `frames`. Return the floors and the requests of the nodes that changed them."""
@@ -71,8 +67,7 @@ class LinkMonitors:
             tables = {field: np.pad(getattr(state, field), ((0, new_count), (0, 0))) for field in fields}
             state = self._state = state._replace(**tables)
         start_bin, end_bin = (round(time_s / BIN_DURATION_S) for time_s in (self._time_s, now_s))
-        self._update_policers()
-        self.policed_frame_count += _record_frames(state.bins_kbit, self._policers, frames, start_bin, end_bin)
+        _record_frames(state.bins_kbit, frames, start_bin, end_bin)
         uptime_s = now_s - self._start_time_s
         arguments = state, overlay, playback, self._player.link_queues, uptime_s
         self.rate_request_count += _check_backlogs(*arguments, now_s - self._time_s)
@@ -81,18 +76,6 @@ class LinkMonitors:
             self.floor_raise_count += _measure_links(*arguments, window_kbit)
         self._time_s = now_s
         return self._pop_changes(_FLOOR), self._pop_changes(_REQUEST)
-
-    def _update_policers(self) -> None:
-        plan, old_descriptors = self._network.plan, self._descriptors
-        if plan.descriptors is old_descriptors:
-            return
-        for channel in range(len(self._policers)):
-            if old_descriptors is None or old_descriptors.get(channel) != plan.descriptors.get(channel):
-                envelope = compute_envelope(plan.get_descriptor(channel))
-                rate_kbps = self._policers["rate_kbps"][channel] = RATE_MARGIN * envelope.rate_kbps
-                jitter_kbit = rate_kbps * MAX_PUBLISHER_JITTER_S
-                self._policers["burst_kbit"][channel] = envelope.burst_bytes * KBIT_PER_BYTE + jitter_kbit
-        self._descriptors = plan.descriptors
 
     def _pop_changes(self, column: int) -> RatesBySource:
         is_changed, rates_kbps = self._state.is_changed[:, column], self._state.rates_kbps[:, column]
@@ -108,24 +91,13 @@ class LinkMonitors:
 
 
 @njit(cache=True)
-def _record_frames(
-    bins_kbit: NDArray[np.float32], policers: NDArray[Any], frames: NDArray[Any], start_bin: int, end_bin: int
-) -> int:
-    """Add the frames within their envelope to the bins, and return the number of the others."""
-    policed_count = 0
+def _record_frames(bins_kbit: NDArray[np.float32], frames: NDArray[Any], start_bin: int, end_bin: int) -> None:
     for row in bins_kbit:
         for index in range(start_bin, end_bin):
             row[index % _RING_SIZE] = 0
     for frame in frames:
-        policer = policers[frame.channel]
-        full_time_s = max(policer.full_time_s, frame.time_s) + frame.size_kbit / policer.rate_kbps
-        if (full_time_s - frame.time_s) * policer.rate_kbps > policer.burst_kbit:
-            policed_count += 1
-            continue
-        policer.full_time_s = full_time_s
         index = min(max(math.floor(frame.time_s / BIN_DURATION_S), start_bin), end_bin - 1)
-        bins_kbit[frame.channel, index % _RING_SIZE] += frame.size_kbit
-    return policed_count
+        bins_kbit[frame.channel, index % _RING_SIZE] += frame.size_kbit * (not frame.is_excess)
 
 
 @njit(cache=True, inline="always")

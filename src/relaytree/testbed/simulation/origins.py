@@ -18,7 +18,17 @@ from relaytree.testbed.video.streams import create_streams
 
 register_jitable(record_frame)
 
-FRAME_DTYPE = np.dtype([("time_s", "f8"), ("size_kbit", "f8"), ("channel", "i4"), ("is_keyframe", "?")], align=True)
+FRAME_DTYPE = np.dtype(
+    [
+        ("time_s", "f8"),
+        ("size_kbit", "f8"),
+        ("delay_s", "f4"),
+        ("channel", "u2"),
+        ("is_keyframe", "?"),
+        ("is_excess", "?"),
+    ],
+    align=True,
+)
 # The fields of a Stream, whose clip is a range of one concatenated clip, and the index at which its successor begins.
 _STREAM_DTYPE = np.dtype(
     [(name, "i8") for name in ("clip_start", "clip_length", "clip_offset", "successor_index")]
@@ -63,7 +73,7 @@ class Origins:
     def publish_frames(self, end_time_s: float) -> NDArray[Any]:
         """Meter and return the frames since the previous call, or since `start_time_s`."""
         max_count = ((end_time_s - self._time_s) / self._streams["period_s"][:, 0] + 2).sum()
-        frames, self._time_s = np.empty(int(max_count), FRAME_DTYPE), end_time_s
+        frames, self._time_s = np.zeros(int(max_count), FRAME_DTYPE), end_time_s
         return frames[: self._run_kernel(np.arange(len(self._meters)), frames)]
 
     def pop_descriptors(self) -> dict[int, Descriptor]:

@@ -34,6 +34,7 @@ from relaytree.testbed.simulation.link_monitors import LinkMonitors, RatesBySour
 from relaytree.testbed.simulation.metro_bound import compute_metro_lower_bound
 from relaytree.testbed.simulation.network import Indexes, Network
 from relaytree.testbed.simulation.origins import Origins
+from relaytree.testbed.simulation.policing import Policers
 from relaytree.testbed.simulation.report import (
     DelayCheck,
     FullPlan,
@@ -168,6 +169,7 @@ class Simulator:
         self._viewers.apply_demand(demand[is_refused], 0.0)
         self._viewers.retry_requests(0.0)
         self._frames = FramePlayer(self._network, settings.node_delay_s, self._now_s)
+        self._policers = Policers(len(scenario.topology.channels))
         self._monitors = LinkMonitors(self._network, self._frames, self._now_s)
         if self._steering is not None:
             self._steering.adopt_plan(self._result.plan)
@@ -224,6 +226,7 @@ class Simulator:
     def _play_frames(self, end_time_s: float) -> None:
         frames = self._origins.publish_frames(end_time_s)
         if self._settings.delay_check_count:
+            self._policers.police_frames(frames, self._network.plan)
             self._frames.play_frames(frames, end_time_s)
             if any(changes := self._monitors.check_links(frames, end_time_s)):
                 delay_s = end_time_s - self._now_s + _REPORT_LATENCY_S
@@ -423,7 +426,7 @@ class Simulator:
             last_late_frame_s=self._frames.last_late_frame_s,
             floor_raise_count=self._monitors.floor_raise_count,
             rate_request_count=self._monitors.rate_request_count,
-            policed_frame_count=self._monitors.policed_frame_count,
+            policed_frame_count=self._policers.excess_frame_count,
             delay_checks=self._delay_checks,
             longest_waits=self._frames.get_longest_waits(),
             full_plans=self._full_plans,
