@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 import os
 import socket
+import time
 
 import pytest
 
-from relaytree.node.tls import records
+from relaytree.node.tls import link_worker, records
 from relaytree.node.tls.link import LinkCredentials
 from relaytree.runtime.tls import load_credentials
 from tests.support.replicas import create_replica_config
@@ -78,3 +79,23 @@ def test_changed_repeated_and_omitted_records_are_rejected() -> None:
     for data in (*changed, first + first, second):
         with pytest.raises(ConnectionError):
             open_records(data)
+
+
+async def test_link_worker_keeps_the_reservation_after_a_stall_and_reports_a_full_socket() -> None:
+    rate, capacity, size, events = 1e6, 100_000, 50_000, []
+    descriptor_sockets, (own_socket, peer_socket) = socket.socketpair(), socket.socketpair()
+    with descriptor_sockets[0], descriptor_sockets[1], own_socket, peer_socket:
+        worker = link_worker.LinkWorker(descriptor_sockets[1], bytes(size), events.append)
+        socket.send_fds(descriptor_sockets[0], [b"\0"], [own_socket.fileno()])
+        own_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, capacity)
+        peer_socket.setblocking(False)
+        adoption = link_worker.AdoptSender(1, ("TLS_AES_128_GCM_SHA256", os.urandom(32), 0), capacity, capacity)
+        start_time_s, received_size = time.monotonic(), 0
+        worker.apply_commands([adoption, *[link_worker.Send(1, [(0, size)], rate, capacity)] * 20])
+        while not events:
+            await asyncio.sleep(0.01)
+        while received_size < 20 * records.compute_sealed_size(size):
+            received_size += len(await asyncio.get_running_loop().sock_recv(peer_socket, 1 << 20))
+            assert received_size <= capacity + rate * (time.monotonic() - start_time_s)
+        assert events[:2] == [link_worker.SocketState(1, True), link_worker.SocketState(1, False)]
+        worker.apply_commands([link_worker.Close(1)])

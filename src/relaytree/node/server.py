@@ -74,7 +74,7 @@ class NodeApi:
         status = msgspec.structs.asdict(self._data_plane.get_status())
         status["viewer_workers"] = [
             {
-                "pid": each.process.pid,
+                "pid": each.pid,
                 "subscription_count": each.load.admitted_count,
                 "busy_share": each.load.busy_share,
             }

@@ -8,6 +8,7 @@ import random
 import socket
 import time
 
+import psutil
 import pytest
 
 from relaytree.model.addresses import split_address
@@ -19,6 +20,7 @@ from relaytree.node.io import transport
 from relaytree.node.links import handshake
 from relaytree.node.links.parser import MessageParser
 from relaytree.node.links.wire import FRAME_HEADER, FRAME_HEADER_SIZE, MessageKind
+from relaytree.node.tls import offload
 from relaytree.node.tls.link import LinkCredentials
 from relaytree.runtime.config import Endpoint
 from relaytree.runtime.identity import create_cluster_directory
@@ -83,6 +85,30 @@ async def test_frames_of_every_size_cross_a_relay(addresses, credentials, uses_t
         listener = await watch_channel(nodes[2])
         await assert_delivery(nodes[0], listener, [0, 1, 16384, 300_000, MAX_FRAME_SIZE_BYTES] * 3 + [10] * 3000)
         assert nodes[1].get_status().counters.link_failure_count == 0
+
+
+@pytest.mark.parametrize("fail_process", [psutil.Process.kill, psutil.Process.suspend])
+async def test_busy_tls_links_move_to_workers_and_survive_their_failure(
+    addresses, credentials, monkeypatch, fail_process
+):
+    monkeypatch.setattr(transport, "count_available_cpus", iter([1, offload.CPUS_PER_WORKER, 1]).__next__)
+    monkeypatch.setattr(offload, "MIN_TOTAL_MBPS", 1)
+    monkeypatch.setattr(offload, "MIN_LINK_MBPS", 1)
+    moved_links, move_link = [], offload.LinkOffload._move_link
+    monkeypatch.setattr(offload.LinkOffload, "_move_link", lambda *arguments: moved_links.append(move_link(*arguments)))
+    nodes = [create_node(index, addresses, credentials=credentials[index]) for index in range(3)]
+    async with serve_nodes(nodes, addresses), asyncio.timeout(30):
+        listener, relay = await watch_channel(nodes[2]), nodes[1].state
+        connections = relay.incoming_links[0].connection, relay.outgoing_links[2].shaper.connection
+        while len(moved_links) < 2:  # The links move while they carry frames.
+            await assert_delivery(nodes[0], listener, [50_000] * 5)
+        await assert_delivery(nodes[0], listener, [0, 1, 16384, 300_000, MAX_FRAME_SIZE_BYTES] * 3 + [10] * 3000)
+        assert relay.counters.link_failure_count == 0
+        (worker,) = [each for each in psutil.Process().children() if offload.link_worker.__name__ in each.cmdline()]
+        fail_process(worker)
+        await wait_until(lambda: all(each.socket.fileno() < 0 for each in connections) and not worker.is_running())
+        await wait_until(lambda: nodes[2].state.counters.link_failure_count and nodes[2].state.channels[0].is_steady)
+        await assert_delivery(nodes[0], listener)
 
 
 async def test_child_confirms_the_bytes_that_it_has_read(addresses):

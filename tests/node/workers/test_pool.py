@@ -29,8 +29,8 @@ async def test_worker_process_starts_only_for_a_large_audience_and_stops_when_id
         await asyncio.gather(*(edge.subscribe() for _ in range(100)))
         (process,) = edge.node.pool.processes
         await edge.client.close()
-        await wait_until(lambda: process.process.returncode is not None)
-        assert (process.process.returncode, edge.node.pool.processes, edge.node.pool.failure_count) == (0, [], 0)
+        await wait_until(lambda: process.child.process.returncode is not None)
+        assert (process.child.process.returncode, edge.node.pool.processes, edge.node.pool.failure_count) == (0, [], 0)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
@@ -38,7 +38,7 @@ async def test_failed_worker_ends_only_its_viewers_and_is_replaced(one_viewer_pe
     async with serve_live_edge(max_worker_count=2) as edge:
         local, failed, other = [await edge.subscribe() for _ in range(3)]
         after = (await read_frames(failed, 1))[-1].sequence
-        os.kill(edge.node.pool.processes[0].process.pid, signal_number)
+        os.kill(edge.node.pool.processes[0].pid, signal_number)
         with pytest.raises(aiohttp.ClientPayloadError):
             async with asyncio.timeout(2):
                 async for record in failed:

@@ -54,12 +54,13 @@ def restore_pacing(tcp_socket: socket.socket, congestion_control: bytes) -> None
 class PlainConnection:
     """Implements `shaper.Connection`. An error in a write is not reported, because the next read repeats it."""
 
-    __slots__ = ("close_callback", "epoll", "progress", "socket", "splicer")
+    __slots__ = ("close_callback", "epoll", "progress", "register_descriptor", "socket", "splicer")
     FULL_READ_DIVISOR = 1  # A read that yields less than the buffer's size divided by this has emptied the socket.
 
     def __init__(self, tcp_socket: socket.socket) -> None:
         self.socket = tcp_socket
         self.close_callback: Callable[[], None] = lambda: None
+        self.register_descriptor: Callable[[int], None] = lambda _descriptor: None  # Its input is this connection's.
         self.epoll: select.epoll | None = None  # Set once the handshake is complete.
         self.splicer: Splicer | None = None  # Without it, each write is a copy.
         self.progress = StreamProgress()

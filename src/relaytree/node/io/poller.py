@@ -67,19 +67,23 @@ class Poller:
         self._set_watching(True)
 
     def register_connection(self, connection: PlainConnection, link: IncomingLink | OutgoingLink) -> None:
-        descriptor = connection.socket.fileno()
+        descriptors = []
+
+        def register_descriptor(descriptor: int) -> None:
+            descriptors.append(descriptor)
+            self._registrations[descriptor] = registration
+            self._epoll.register(descriptor, READ_EVENTS)
 
         def unregister_connection() -> None:
-            self._epoll.unregister(descriptor)
-            del self._registrations[descriptor]
+            for descriptor in descriptors:
+                self._epoll.unregister(descriptor)
+                del self._registrations[descriptor]
 
         reads = self._source_reads if isinstance(link, IncomingLink) else self._target_reads
-        self._registrations[descriptor] = _Registration(
-            connection, connection.get_reader(), connection.FULL_READ_DIVISOR, link, reads
-        )
-        self._epoll.register(descriptor, READ_EVENTS)
+        registration = _Registration(connection, connection.get_reader(), connection.FULL_READ_DIVISOR, link, reads)
+        register_descriptor(connection.socket.fileno())
         connection.epoll, connection.close_callback = self._epoll, unregister_connection
-        connection.splicer = self._splicer
+        connection.register_descriptor, connection.splicer = register_descriptor, self._splicer
 
     def schedule_poll(self) -> None:
         self._request_count += 1

@@ -16,6 +16,7 @@ from relaytree.model.addresses import split_address
 from relaytree.model.errors import OperationError
 from relaytree.model.reports import NodeReport
 from relaytree.node.forwarding.core import ForwardingCore
+from relaytree.node.forwarding.state import IncomingLink, OutgoingLink
 from relaytree.node.interface import ViewerLoad
 from relaytree.node.io.connections import PlainConnection, avoid_pacing, restore_pacing
 from relaytree.node.io.poller import Poller
@@ -23,6 +24,7 @@ from relaytree.node.links import handshake
 from relaytree.node.links.handshake import Handshake, Hello
 from relaytree.node.links.wire import LinkProtocolError
 from relaytree.runtime.config import ProcessOptions
+from relaytree.runtime.limits import count_available_cpus
 from relaytree.runtime.logs import EventLog
 from relaytree.runtime.tls import Identity
 
@@ -48,6 +50,11 @@ class NetworkNode(ForwardingCore):
         self._options, self._link_secret, self._credentials = options, link_secret, credentials
         self._event_log = event_log
         self._poller = Poller(self)
+        self._offload = None
+        if credentials is not None:
+            from relaytree.node.tls.offload import LinkOffload
+
+            self._offload = LinkOffload(count_available_cpus())
         self._tasks: set[asyncio.Task[None]] = set()
         self._pending_handshake_count = 0
         self._viewer_load: ViewerLoad | None = None
@@ -58,6 +65,8 @@ class NetworkNode(ForwardingCore):
         with _create_listener(self._options.listen_address) as listener:
             self._congestion_control = avoid_pacing(listener)
             self._start_task(self._accept_connections(listener))
+            if self._offload is not None:
+                self._start_task(self._offload.run_workers())
             try:
                 yield
             finally:
@@ -135,7 +144,7 @@ class NetworkNode(ForwardingCore):
             pass  # The core retries, and reports the source if a channel requires it.
         link = self.links.incoming.attach_source(source, epoch, connection)
         if link is not None and connection is not None:
-            self._poller.register_connection(connection, link)
+            self._register_connection(connection, link)
         self.schedule_processing()
 
     async def _run_target_handshake(self, source: int, epoch: int) -> PlainConnection:
@@ -203,9 +212,14 @@ class NetworkNode(ForwardingCore):
             restore_pacing(connection.socket, self._congestion_control)
         link = self.links.outgoing.attach_target(hello.target, hello.epoch, connection)
         if link is not None:
-            self._poller.register_connection(connection, link)
+            self._register_connection(connection, link)
             self.schedule_processing()
         return link is not None
+
+    def _register_connection(self, connection: PlainConnection, link: IncomingLink | OutgoingLink) -> None:
+        self._poller.register_connection(connection, link)
+        if self._offload is not None:
+            self._offload.add_connection(connection, link.shaper.bucket if isinstance(link, OutgoingLink) else None)
 
     def _verify_identity(self, identity: Identity, node: int) -> None:
         name, expected_name = identity.name, self.state.get_node_name(node)

@@ -1,6 +1,5 @@
 """A data link with mutual TLS 1.3."""
 
-import os
 import select
 import socket
 from collections.abc import Awaitable, Callable, Sequence
@@ -12,13 +11,11 @@ from OpenSSL import SSL
 from relaytree.model.errors import InputError
 from relaytree.node.interface import Buffer
 from relaytree.node.io.connections import READ_EVENTS, PlainConnection
-from relaytree.node.tls.records import HEADER, MAX_PLAINTEXT_BYTES, RECORD_OVERHEAD_BYTES
+from relaytree.node.tls.records import HEADER, KeyState, compute_sealed_size
 from relaytree.node.tls.session import TlsSession, create_context
+from relaytree.node.tls.streams import RecordReceiver, RecordSender, create_ciphertext_buffer
 from relaytree.runtime.config import CA_CERTIFICATE_FILE, IDENTITY_FILE, get_process_directory
 from relaytree.runtime.tls import Identity, parse_identity_uri
-
-_MAX_BUFFER_COUNT = os.sysconf("SC_IOV_MAX")
-_CIPHERTEXT_BUFFER_BYTES = 256 << 10  # It stays in the CPU's cache.
 
 
 class LinkCredentials:
@@ -34,7 +31,7 @@ class LinkCredentials:
         self._context.set_min_proto_version(SSL.TLS1_3_VERSION)
         self._context.set_tmp_ecdh(ec.SECP256R1())  # A hybrid key share would take 1.1 kB more of the reservation.
         self._context.set_verify(SSL.VERIFY_PEER | SSL.VERIFY_FAIL_IF_NO_PEER_CERT)
-        self._ciphertext_buffer = memoryview(bytearray(_CIPHERTEXT_BUFFER_BYTES))
+        self._ciphertext_buffer = create_ciphertext_buffer()
 
     def wrap_socket(self, tcp_socket: socket.socket, is_server: bool) -> "TlsConnection":
         return TlsConnection(tcp_socket, TlsSession(self._context, is_server), self._ciphertext_buffer)
@@ -48,8 +45,10 @@ class TlsConnection(PlainConnection):
     def __init__(self, tcp_socket: socket.socket, session: TlsSession, ciphertext_buffer: memoryview) -> None:
         super().__init__(tcp_socket)
         self._session, self._ciphertext_buffer = session, ciphertext_buffer
-        self._incomplete_record = b""
-        self._unsent = memoryview(b"")
+        self._processed_bytes = 0
+        # Set once a link worker has that direction.
+        self._plaintext_socket: socket.socket | None = None
+        self._send_to_worker: Callable[[Sequence[Buffer]], int] | None = None
 
     async def run_tls_handshake(self, write: Callable[[bytes], Awaitable[None]]) -> Identity:
         """Return the peer's identity. It reads record by record, so that later data stays in the socket."""
@@ -61,57 +60,64 @@ class TlsConnection(PlainConnection):
                 break
             header = await self.read_exactly(HEADER.size)
             record = header + await self.read_exactly(HEADER.unpack(header)[1])
-        self._sealer, self._opener = self._session.take_traffic_keys()
+        sealer, opener = self._session.take_traffic_keys()
+        self.sender = RecordSender(self.socket, sealer)
+        self._receiver = RecordReceiver(self.socket, opener, self._ciphertext_buffer)
         return parse_identity_uri(self._session.get_peer_uri())
 
     def get_reader(self) -> Callable[[memoryview], int]:
         return self._receive_into
 
-    def _receive_into(self, buffer: memoryview) -> int:
-        ciphertext, size = self._ciphertext_buffer, 0
-        while size * self.FULL_READ_DIVISOR < len(buffer):
-            start, limit = len(self._incomplete_record), min(len(buffer) - size, len(ciphertext))
-            try:
-                end = start + self.socket.recv_into(ciphertext[start:limit])
-            except OSError:
-                if size:
-                    break
-                raise
-            if end == start:
-                return size
-            ciphertext[:start] = self._incomplete_record
-            offset, opened_size = self._opener.open_records(ciphertext[:end], buffer[size:])
-            self._incomplete_record = ciphertext[offset:end].tobytes()
-            size += opened_size
-            if end < limit:
-                break
-        if not size:
-            raise BlockingIOError
+    def take_processed_bytes(self) -> int:
+        """Return what this process has encrypted and decrypted since the previous call."""
+        size, self._processed_bytes = self._processed_bytes, 0
         return size
 
+    def delegate_sending(self, send_to_worker: Callable[[Sequence[Buffer]], int]) -> KeyState:
+        assert not self.sender.unsent
+        self._send_to_worker = send_to_worker
+        return self.sender.sealer.take_state()
+
+    def delegate_receiving(self, plaintext_socket: socket.socket) -> tuple[KeyState, bytes]:
+        """Read `plaintext_socket` from now on. Return the key and the incomplete record."""
+        self._plaintext_socket = plaintext_socket
+        self.register_descriptor(plaintext_socket.fileno())
+        self._update_events()
+        return self._receiver.opener.take_state(), self._receiver.incomplete_record
+
     def send_buffers(self, buffers: Sequence[Buffer]) -> int:
-        if self._unsent:
+        if self._send_to_worker is not None:
+            return self._send_to_worker(buffers)
+        if self.sender.unsent:
             return 0
         data = b"".join(buffers)
-        records = self._sealer.seal_records(self._sealer.split_records(data))
-        if (sent_size := self._write_buffers(records[:_MAX_BUFFER_COUNT])) < sum(map(len, records)):
-            self._unsent = memoryview(b"".join(records))[sent_size:]
-            if self.epoll is not None:
-                self.epoll.modify(self.socket, READ_EVENTS | select.EPOLLOUT)
+        self.sender.send_data(data)
+        self._processed_bytes += len(data)
+        if self.sender.unsent:
+            self._update_events()
         return len(data)
 
     def handle_writable(self) -> None:
-        self._unsent = self._unsent[self._write_buffers([self._unsent]) :]
-        if not self._unsent and self.epoll is not None:
-            self.epoll.modify(self.socket, READ_EVENTS)
+        self.sender.flush_unsent()
+        if not self.sender.unsent:
+            self._update_events()
 
     def compute_wire_size(self, size: int) -> int:
-        return size + (size + MAX_PLAINTEXT_BYTES - 1) // MAX_PLAINTEXT_BYTES * RECORD_OVERHEAD_BYTES
+        return compute_sealed_size(size)
 
-    def _write_buffers(self, buffers: Sequence[Buffer]) -> int:
-        try:
-            sent_size = os.writev(self.socket.fileno(), buffers)
-        except OSError:
-            return 0
-        self.progress.sent_size += sent_size
-        return sent_size
+    def close(self) -> None:
+        super().close()
+        if self._plaintext_socket is not None:
+            self._plaintext_socket.close()
+
+    def _receive_into(self, buffer: memoryview) -> int:
+        if self._plaintext_socket is not None:
+            return self._plaintext_socket.recv_into(buffer)
+        size = self._receiver.receive_into(buffer)
+        self._processed_bytes += size
+        return size
+
+    def _update_events(self) -> None:
+        if self.epoll is not None:
+            read_events = READ_EVENTS if self._plaintext_socket is None else 0
+            self.epoll.modify(self.socket, read_events | (select.EPOLLOUT if self.sender.unsent else 0))

@@ -18,7 +18,7 @@ MAX_RECORDS_PER_KEY = 1 << 23  # Section 5.5 allows 2^24.5 with AES-GCM.
 HEADER = struct.Struct("!3sH")
 MAX_PLAINTEXT_BYTES = 1 << 14
 _TAG_SIZE_BYTES = 16
-RECORD_OVERHEAD_BYTES = HEADER.size + 1 + _TAG_SIZE_BYTES
+_RECORD_OVERHEAD_BYTES = HEADER.size + 1 + _TAG_SIZE_BYTES
 _MAX_CIPHERTEXT_BYTES = MAX_PLAINTEXT_BYTES + 1 + _TAG_SIZE_BYTES
 _NONCE_SIZE_BYTES = 12
 _HEADER_PREFIX = b"\x17\x03\x03"
@@ -30,6 +30,11 @@ _CLOSE_NOTIFY = bytes([1, 0, _ALERT])
 _NEW_SESSION_TICKET = 4
 
 PlainRecord = tuple[bytes, bytes]  # The header and the inner plaintext.
+KeyState = tuple[str, bytes, int]  # The arguments of a `RecordSealer` or `RecordOpener`.
+
+
+def compute_sealed_size(size: int) -> int:
+    return size + (size + MAX_PLAINTEXT_BYTES - 1) // MAX_PLAINTEXT_BYTES * _RECORD_OVERHEAD_BYTES
 
 
 class _TrafficKey:
@@ -38,8 +43,13 @@ class _TrafficKey:
     __slots__ = ("_cipher", "_cipher_suite", "_initialization_vector", "_secret", "_sequence")
 
     def __init__(self, cipher_suite: str, secret: bytes, sequence: int) -> None:
-        self._cipher_suite, self._secret, self._sequence = CIPHER_SUITES[cipher_suite], secret, sequence
+        self._cipher_suite, self._secret, self._sequence = cipher_suite, secret, sequence
         self._derive_key()
+
+    def take_state(self) -> KeyState:
+        """Return the state for another process. This object is unusable afterwards, so no nonce can be used twice."""
+        del self._cipher
+        return self._cipher_suite, self._secret, self._sequence
 
     def _update_key(self) -> None:
         """Section 7.2."""
@@ -48,7 +58,7 @@ class _TrafficKey:
 
     def _derive_key(self) -> None:
         """Section 7.3."""
-        cipher_type, key_size_bytes, _ = self._cipher_suite
+        cipher_type, key_size_bytes, _ = CIPHER_SUITES[self._cipher_suite]
         self._cipher = cipher_type(self._expand_secret(b"key", key_size_bytes))
         self._initialization_vector = int.from_bytes(self._expand_secret(b"iv", _NONCE_SIZE_BYTES))
 
@@ -56,7 +66,7 @@ class _TrafficKey:
         """HKDF-Expand-Label of section 7.1, with an empty context."""
         label = b"tls13 " + label
         info = struct.pack("!HB", size_bytes, len(label)) + label + b"\0"
-        return HKDFExpand(self._cipher_suite[2], size_bytes, info).derive(self._secret)
+        return HKDFExpand(CIPHER_SUITES[self._cipher_suite][2], size_bytes, info).derive(self._secret)
 
 
 class RecordSealer(_TrafficKey):

@@ -13,12 +13,12 @@ from relaytree.node.interface import RECORD_OFFSET, Buffer
 from relaytree.node.viewers.ordering import Gap
 from relaytree.node.viewers.viewer import Sink, SinkGroup
 from relaytree.node.workers import messages
-from relaytree.node.workers.handle import WorkerHandle, WorkerTransport
+from relaytree.node.workers.handle import CommandQueue, WorkerTransport
 
 _KEEPALIVE_RECORD = encode_record(RecordKind.KEEPALIVE)
 
-# The streams that one command can address: a worker, whether they are chunked, and their record offset.
-_Destination = tuple[WorkerHandle, bool, int]
+# The streams that one command can address: their queue, whether they are chunked, and their record offset.
+_Destination = tuple[CommandQueue, bool, int]
 
 
 @dataclass
@@ -36,7 +36,7 @@ class RecordResponse:
 
     def __init__(self, transport: WorkerTransport, counters: StreamCounters) -> None:
         self.destination: _Destination | None = None  # Set by `start_body`.
-        self.connection_id, self._worker = transport.connection_id, transport.worker
+        self.connection_id, self._queue = transport.connection_id, transport.worker.queue
         self._transport, self._counters = transport, counters
         self.decided = asyncio.Event()  # Set by the first write, or by a refusal.
         self.closed = asyncio.Event()
@@ -45,26 +45,26 @@ class RecordResponse:
 
     def start_body(self, stream_format: messages.StreamFormat) -> None:
         """The response headers have been written, and `refusal` is None."""
-        worker = self._worker
-        output = [item if isinstance(item, tuple) else worker.share_cached_frame(item) for item in self._queued_output]
+        queue = self._queue
+        output = [item if isinstance(item, tuple) else queue.share_cached_frame(item) for item in self._queued_output]
         self._queued_output.clear()
-        worker.add_command(messages.StartStream(self.connection_id, stream_format, output))
-        self.destination = worker, stream_format.is_chunked, stream_format.record_offset
+        queue.add_command(messages.StartStream(self.connection_id, stream_format, output))
+        self.destination = queue, stream_format.is_chunked, stream_format.record_offset
         self._transport.handle_stream_failure = self.close
 
     def write_frame(self, frame: Buffer) -> None:
         if self.destination is None:
             self._queue_output(frame)
         else:
-            self._worker.add_command(messages.WriteFrame([self.connection_id], self._worker.share_frame(frame)))
+            self._queue.add_command(messages.WriteFrame([self.connection_id], self._queue.share_frame(frame)))
 
     def write_gap(self, gap: Gap, reason: str) -> None:
         self._counters.gap_count += 1
         payload = msgspec.json.encode(GapPayload(gap.last_sequence, reason))
-        self._write_data(encode_record(RecordKind.GAP, payload, sequence=gap.first_sequence))
+        self.write_data(encode_record(RecordKind.GAP, payload, sequence=gap.first_sequence))
 
     def write_keepalive(self) -> None:
-        self._write_data(_KEEPALIVE_RECORD)
+        self.write_data(_KEEPALIVE_RECORD)
 
     def close(self, refusal: Refusal) -> None:
         if self.closed.is_set():
@@ -74,17 +74,17 @@ class RecordResponse:
             self.decided.set()
         else:
             self._counters.end_counts[refusal.reason] += 1
-            self._worker.add_command(messages.EndStream(self.connection_id, self._encode_end(refusal)))
+            self._queue.add_command(messages.EndStream(self.connection_id, self._encode_end(refusal)))
         self.closed.set()
 
     def _encode_end(self, refusal: Refusal) -> bytes:
         return encode_record(RecordKind.END, msgspec.json.encode(refusal))
 
-    def _write_data(self, data: bytes) -> None:
+    def write_data(self, data: bytes) -> None:
         if self.destination is None:
             self._queue_output((data,))
         else:
-            self._worker.add_command(messages.WriteToStream(self.connection_id, data))
+            self._queue.add_command(messages.WriteToStream(self.connection_id, data))
 
     def _queue_output(self, item: Buffer | tuple[bytes]) -> None:
         if not self._queued_output:
@@ -111,7 +111,7 @@ class TransportStreamResponse(RecordResponse):
 
     def write_keepalive(self) -> None:
         if self.decided.is_set():
-            self._write_data(NULL_PACKET)
+            self.write_data(NULL_PACKET)
 
     def _encode_end(self, refusal: Refusal) -> bytes:
         """MPEG-TS has no end record; the response just ends."""
@@ -119,7 +119,7 @@ class TransportStreamResponse(RecordResponse):
 
 
 class ResponseGroup(SinkGroup):
-    """Writes a frame to all `RecordResponse`s of one worker and format with one command."""
+    """Writes a frame to all `RecordResponse`s of one queue and format with one command."""
 
     def __init__(self) -> None:
         super().__init__()
@@ -145,8 +145,8 @@ class ResponseGroup(SinkGroup):
     def write_frame(self, frame: Buffer) -> None:
         if self._separate_responses:
             self._write_to_separate_responses(frame)
-        for (worker, _, _), connection_ids in self._connection_ids.items():
-            worker.add_command(messages.WriteFrame(connection_ids, worker.share_frame(frame)))
+        for (queue, _, _), connection_ids in self._connection_ids.items():
+            queue.add_command(messages.WriteFrame(connection_ids, queue.share_frame(frame)))
 
     def write_gap(self, gap: Gap, reason: str) -> None:
         super().write_gap(gap, reason)

@@ -7,10 +7,11 @@ import mmap
 import os
 from collections import deque
 
-from relaytree.model.records import MAX_FRAME_SIZE_BYTES, RECORD_HEADER
+from relaytree.model.records import RECORD_HEADER
 from relaytree.node.interface import RECORD_OFFSET, Buffer
+from relaytree.node.io.receive_arena import LARGE_BLOCK_SIZE
 
-BLOCK_SIZE_BYTES = 2 * MAX_FRAME_SIZE_BYTES
+BLOCK_SIZE_BYTES = LARGE_BLOCK_SIZE  # No buffer is larger.
 # Address space, of which only the blocks in use take memory. A worker that does not answer is killed long before
 # the relay process could copy this much.
 _STORE_SIZE_BYTES = 64 << 30
@@ -37,18 +38,20 @@ class FrameStore:
         self._last_offset = 0
         self._cached_frame_offsets: dict[bytes, int] = {}
 
-    def store_frame(self, frame: Buffer) -> int:
-        """Return the offset of the frame's record."""
-        if frame is self._last_frame:
-            return self._last_offset
-        size_bytes = len(frame) - RECORD_OFFSET
-        if self._offset + size_bytes > self._block_end:
+    def store_data(self, data: Buffer) -> int:
+        """Return the offset of the copy."""
+        if self._offset + len(data) > self._block_end:
             self._start_block()
         offset = self._offset
-        self._offset = end = offset + size_bytes
-        self._memory[offset:end] = memoryview(frame)[RECORD_OFFSET:]
-        self._last_frame, self._last_offset = frame, offset
+        self._offset = end = offset + len(data)
+        self._memory[offset:end] = data
         return offset
+
+    def store_frame(self, frame: Buffer) -> int:
+        """Return the offset of the frame's record."""
+        if frame is not self._last_frame:
+            self._last_frame, self._last_offset = frame, self.store_data(memoryview(frame)[RECORD_OFFSET:])
+        return self._last_offset
 
     def store_cached_frame(self, frame: Buffer) -> int:
         """Like `store_frame`, for a frame that several starting streams may require."""

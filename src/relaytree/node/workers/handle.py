@@ -1,54 +1,36 @@
 """The relay process's side of one worker and of its connections."""
 
 import asyncio
+import os
 import socket
-import subprocess
-import sys
 import time
-from abc import ABC, abstractmethod
 from collections.abc import Callable, Mapping
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import RECORD_OFFSET, Buffer
 from relaytree.node.workers import messages
+from relaytree.node.workers.child_process import ChildProcess, create_descriptor_sockets
 from relaytree.node.workers.frame_store import FrameStore, identify_frame
 from relaytree.node.workers.load import WorkerLoad
-from relaytree.node.workers.messages import Command, CommandBatch, Event, MessagePipe, RecordReference
+from relaytree.node.workers.messages import Command, CommandBatch, Event, RecordReference
 from relaytree.node.workers.worker import Worker
 
 HandleEvents = Callable[["WorkerHandle", list[Event]], None]
 
 
-class WorkerHandle(ABC):
-    """Commands are sent in one batch per loop iteration."""
+class CommandQueue:
+    """Sends the commands of one loop iteration as one batch.
 
-    def __init__(self, report_number: int) -> None:
-        self.load = WorkerLoad()
-        self.transports: dict[int, WorkerTransport] = {}
-        self.report_number = report_number  # Of the latest report.
-        self.has_reported = False
-        self.idle_report_count = 0
-        self.certificate_pem: bytes | None = None
-        self._loop = asyncio.get_running_loop()
+    A reference to a frame is valid for a command of the same iteration. Streams that start together get the same
+    reference from `share_cached_frame`, so a worker makes one copy.
+    """
+
+    def __init__(self, send_batch: Callable[[CommandBatch], None], store: FrameStore | None) -> None:
+        self.share_frame: Callable[[Buffer], RecordReference] = _view_record if store is None else store.store_frame
+        self.share_cached_frame = self._view_cached_record if store is None else store.store_cached_frame
+        self._send_batch, self._loop = send_batch, asyncio.get_running_loop()
         self._batch: CommandBatch | None = None
-        self._descriptor_socket, self._worker_descriptor_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        self._descriptor_socket.setblocking(False)
-
-    @abstractmethod
-    def share_frame(self, frame: Buffer) -> RecordReference:
-        """Return a reference for one command that is added in this loop iteration."""
-
-    @abstractmethod
-    def share_cached_frame(self, frame: Buffer) -> RecordReference:
-        """Like `share_frame`. Streams that start together get the same reference, so the worker makes one copy."""
-
-    @abstractmethod
-    def _send_batch(self, batch: CommandBatch) -> None: ...
-
-    def send_sockets(self, sockets: Mapping[int, socket.socket]) -> None:
-        """Pass on copies of `sockets`, which are by connection id. Raise `OSError` if the worker cannot take them."""
-        socket.send_fds(self._descriptor_socket, [b"\0"], [each.fileno() for each in sockets.values()])
-        self.add_command(messages.Adopt(list(sockets)))
+        self._cached_records: dict[bytes, RecordReference] = {}
 
     def add_command(self, command: Command) -> None:
         if self._batch is None:
@@ -58,79 +40,68 @@ class WorkerHandle(ABC):
 
     def flush_commands(self) -> None:
         batch, self._batch = self._batch, None
+        self._cached_records.clear()
         if batch is not None:
             self._send_batch(batch)
+
+    def _view_cached_record(self, frame: Buffer) -> RecordReference:
+        return self._cached_records.setdefault(identify_frame(frame), _view_record(frame))
+
+
+def _view_record(frame: Buffer) -> memoryview:
+    return memoryview(frame)[RECORD_OFFSET:]
+
+
+class WorkerHandle:
+    def __init__(self, pid: int, queue: CommandQueue, descriptor_socket: socket.socket, report_number: int) -> None:
+        self.pid, self.queue, self._descriptor_socket = pid, queue, descriptor_socket
+        self.load = WorkerLoad()
+        self.transports: dict[int, WorkerTransport] = {}
+        self.report_number = report_number  # Of the latest report.
+        self.has_reported = False
+        self.idle_report_count = 0
+        self.certificate_pem: bytes | None = None
+
+    def send_sockets(self, sockets: Mapping[int, socket.socket]) -> None:
+        """Pass on copies of `sockets`, which are by connection id. Raise `OSError` if the worker cannot take them."""
+        socket.send_fds(self._descriptor_socket, [b"\0"], [each.fileno() for each in sockets.values()])
+        self.queue.add_command(messages.Adopt(self.pid, list(sockets)))
 
 
 class LocalWorker(WorkerHandle):
     """The worker inside the relay process."""
 
     def __init__(self, handle_events: HandleEvents) -> None:
-        super().__init__(0)
-        self._worker = Worker(self._worker_descriptor_socket, None, lambda events: handle_events(self, events))
-        self._records: dict[bytes, RecordReference] = {}  # The cached frames of the current batch.
-
-    def share_frame(self, frame: Buffer) -> RecordReference:
-        return memoryview(frame)[RECORD_OFFSET:]
-
-    def share_cached_frame(self, frame: Buffer) -> RecordReference:
-        return self._records.setdefault(identify_frame(frame), self.share_frame(frame))
+        descriptor_socket, worker_socket = create_descriptor_sockets()
+        self._worker = Worker(worker_socket, None, lambda events: handle_events(self, events))
+        super().__init__(os.getpid(), CommandQueue(self._worker.apply_commands, None), descriptor_socket, 0)
 
     def has_due_output(self) -> bool:
         return self._worker.has_due_output()
 
     def close(self) -> None:
-        self.flush_commands()
+        self.queue.flush_commands()
         self._worker.close()
         self._descriptor_socket.close()
 
-    def _send_batch(self, batch: CommandBatch) -> None:
-        self._records.clear()
-        self._worker.apply_commands(batch)
-
 
 class WorkerProcess(WorkerHandle):
-    """A child process, in the node's process group. `handle_exit` is called when it has closed its socket."""
-
     def __init__(
         self,
         report_number: int,
+        queue: CommandQueue,
         store: FrameStore,
         handle_events: HandleEvents,
         handle_exit: Callable[["WorkerProcess"], None],
     ) -> None:
-        super().__init__(report_number)
-        self._store = store
-        self._command_socket, worker_socket = socket.socketpair()
-        with worker_socket, self._worker_descriptor_socket:
-            descriptors = worker_socket.fileno(), self._worker_descriptor_socket.fileno(), store.descriptor
-            command = [sys.executable, "-P", "-m", "relaytree.node.workers", *map(str, descriptors)]
-            # Unlike the event loop, Popen uses vfork, whose duration does not grow with the replay buffers.
-            self.process = subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=descriptors)
-        self._pipe = MessagePipe(list[Event], lambda events: handle_events(self, events), lambda: handle_exit(self))
-        connection = self._loop.create_unix_connection(lambda: self._pipe, sock=self._command_socket)
-        self._connect_task = asyncio.create_task(connection)
-
-    def share_frame(self, frame: Buffer) -> RecordReference:
-        return self._store.store_frame(frame)
-
-    def share_cached_frame(self, frame: Buffer) -> RecordReference:
-        return self._store.store_cached_frame(frame)
-
-    async def stop(self, timeout_s: float) -> int:
-        """Let the process apply its commands for up to `timeout_s`, kill it, and return its exit status."""
-        self._descriptor_socket.close()
-        self.flush_commands()
-        transport, _ = await self._connect_task
-        transport.close()
-        try:
-            return await asyncio.to_thread(self.process.wait, timeout_s)
-        except subprocess.TimeoutExpired:
-            self.process.kill()
-            return await asyncio.to_thread(self.process.wait)
-
-    def _send_batch(self, batch: CommandBatch) -> None:
-        self._pipe.send_message(batch)
+        self.child = ChildProcess(
+            "relaytree.node.workers",
+            store.descriptor,
+            list[Event],
+            lambda events: handle_events(self, events),
+            lambda: handle_exit(self),
+        )
+        super().__init__(self.child.process.pid, queue, self.child.descriptor_socket, report_number)
 
 
 class WorkerTransport(asyncio.Transport):
@@ -165,12 +136,12 @@ class WorkerTransport(asyncio.Transport):
 
     def write(self, data: bytes | bytearray | memoryview) -> None:
         if data and not self._is_closing:
-            self.worker.add_command(messages.Write(self.connection_id, bytes(data)))
+            self.worker.queue.add_command(messages.Write(self.connection_id, bytes(data)))
 
     def close(self) -> None:
         if not self._is_closing:
             self._is_closing = True
-            self.worker.add_command(messages.Close(self.connection_id))
+            self.worker.queue.add_command(messages.Close(self.connection_id))
 
     def abort(self) -> None:
         """A worker never waits for the client's TLS shutdown, so closing suffices."""
@@ -186,4 +157,4 @@ class WorkerTransport(asyncio.Transport):
         self._is_paused = False
         if self._read_size_bytes >= messages.READ_WINDOW_BYTES:
             self._read_size_bytes = 0
-            self.worker.add_command(messages.ResumeReading(self.connection_id))
+            self.worker.queue.add_command(messages.ResumeReading(self.connection_id))

@@ -1,4 +1,7 @@
-"""Commands from the relay process to a worker, and the worker's events. Both sides read the same monotonic clock."""
+"""Commands from the relay process to a worker, and the worker's events. Both sides read the same monotonic clock.
+
+All worker processes receive the same commands, and each ignores the connections of the others.
+"""
 
 import asyncio
 import struct
@@ -28,8 +31,9 @@ class SetCertificate(_Message):
 
 
 class Adopt(_Message):
-    """The descriptors are in the next message of the descriptor socket."""
+    """The descriptors are in the next message of the descriptor socket of process `pid`."""
 
+    pid: int
     connection_ids: list[int]
 
 
@@ -139,6 +143,11 @@ class CommandBatch(msgspec.Struct, array_like=True, gc=False):
     commands: list[Command]
 
 
+def encode_message(message: object) -> bytes:
+    body = msgspec.msgpack.encode(message)
+    return _LENGTH_PREFIX.pack(len(body)) + body
+
+
 class MessagePipe(asyncio.Protocol, Generic[_Received]):
     """Length-prefixed messages on a Unix socket. Those that are sent before it is connected are queued."""
 
@@ -151,15 +160,14 @@ class MessagePipe(asyncio.Protocol, Generic[_Received]):
         self._decoder = msgspec.msgpack.Decoder(received_type)
         self._handle_message, self._handle_close = handle_message, handle_close
         self._input, self._early_output = bytearray(), bytearray()
-        self._write_data: Callable[[bytes], None] = self._early_output.extend
+        self.send_encoded: Callable[[bytes], None] = self._early_output.extend
 
     def send_message(self, message: object) -> None:
-        body = msgspec.msgpack.encode(message)
-        self._write_data(_LENGTH_PREFIX.pack(len(body)) + body)
+        self.send_encoded(encode_message(message))
 
     def connection_made(self, transport: asyncio.WriteTransport) -> None:  # type: ignore[override]
-        self._write_data = lambda data: None if transport.is_closing() else transport.write(data)
-        self._write_data(bytes(self._early_output))
+        self.send_encoded = lambda data: None if transport.is_closing() else transport.write(data)
+        self.send_encoded(bytes(self._early_output))
 
     def data_received(self, data: bytes) -> None:
         buffer = self._input

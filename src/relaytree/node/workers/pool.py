@@ -11,25 +11,19 @@ import structlog
 
 from relaytree.model.delay_histogram import DELAY_BUCKET_COUNT, add_histograms
 from relaytree.node.io.connections import TCP_NOTSENT_LOWAT
-from relaytree.node.timing import HEARTBEAT_INTERVAL_S, REPAIR_DURATION_S
 from relaytree.node.workers import messages
+from relaytree.node.workers.child_process import REPORT_INTERVAL_S, RESTART_DELAY_S
 from relaytree.node.workers.frame_store import FrameStore
-from relaytree.node.workers.handle import LocalWorker, WorkerHandle, WorkerProcess, WorkerTransport
+from relaytree.node.workers.handle import CommandQueue, LocalWorker, WorkerHandle, WorkerProcess, WorkerTransport
 from relaytree.node.workers.load import MAX_BUSY_SHARE, MIN_CAPACITY
 from relaytree.node.workers.output import LOAD_SMOOTHING_WEIGHT
 from relaytree.node.workers.worker import MAX_UNSENT_KERNEL_BYTES
 from relaytree.runtime.http import ListenerSettings
 
-REPORT_INTERVAL_S = HEARTBEAT_INTERVAL_S
 # The kernel closes a connection that accepts nothing for this long. Until then a stalled viewer can read `end`.
 STALLED_CONNECTION_TIMEOUT_S = 120.0
 FIRST_REQUEST_TIMEOUT_S = 30.0  # It includes the TLS handshake.
-# These three are counted in reports, so a pause of the whole node does not count.
 IDLE_PROCESS_TIMEOUT_S = 30.0
-_SILENT_PROCESS_TIMEOUT_S = REPAIR_DURATION_S
-_START_TIMEOUT_S = 10.0
-_STOP_TIMEOUT_S = 1.0
-_RESTART_DELAY_S = 1.0  # After a process that failed to start.
 # The relay process serves this much load itself before it starts a worker process; less if forwarding keeps it busy.
 MAX_LOCAL_LOAD = MIN_CAPACITY
 _BUSY_RELAY_SHARE = 0.3
@@ -77,7 +71,7 @@ class WorkerPool:
         listener.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(STALLED_CONNECTION_TIMEOUT_S * 1000))
         self._update_certificate(self.local_worker)  # Importing the TLS library later would stall forwarding.
-        self.local_worker.flush_commands()
+        self.local_worker.queue.flush_commands()
         self._set_accepting(True)
 
     async def close(self) -> None:
@@ -140,20 +134,31 @@ class WorkerPool:
                 return self._start_process()
             except OSError as error:
                 _logger.error("viewer_worker_not_started", error=str(error))
-                self._restart_time_s = time.monotonic() + _RESTART_DELAY_S
+                self._restart_time_s = time.monotonic() + RESTART_DELAY_S
         workers: list[WorkerHandle] = [*self.processes] or [local_worker]
         return min(
             workers, key=lambda each: each.load.project_load(len(each.transports)) / each.load.estimate_capacity()
         )
 
     def _start_process(self) -> WorkerProcess:
-        self._store = self._store or FrameStore(self._report_number)
+        if self._store is None:
+            self._store = FrameStore(self._report_number)
+            self._process_queue = CommandQueue(self._send_to_processes, self._store)
         process = WorkerProcess(
-            self._report_number, self._store, self._handle_events, lambda each: self._remove_process(each, "exited")
+            self._report_number,
+            self._process_queue,
+            self._store,
+            self._handle_events,
+            lambda each: self._remove_process(each, "exited"),
         )
         self.processes.append(process)
-        _logger.info("viewer_worker_started", pid=process.process.pid, worker_count=len(self.processes))
+        _logger.info("viewer_worker_started", pid=process.pid, worker_count=len(self.processes))
         return process
+
+    def _send_to_processes(self, batch: messages.CommandBatch) -> None:
+        data = messages.encode_message(batch)
+        for process in self.processes:
+            process.child.pipe.send_encoded(data)
 
     def _send_sockets(self) -> None:
         for worker, sockets in list(self._unsent_sockets.items()):
@@ -172,7 +177,7 @@ class WorkerPool:
         certificate = self._settings.certificate
         if certificate is not None and (pem := certificate.get_loaded_pem()) is not worker.certificate_pem:
             worker.certificate_pem = pem
-            worker.add_command(messages.SetCertificate(pem))
+            worker.queue.add_command(messages.SetCertificate(pem))
 
     def _handle_events(self, worker: WorkerHandle, events: list[messages.Event]) -> None:
         now_s, queue = time.monotonic(), self._connection_events
@@ -234,8 +239,8 @@ class WorkerPool:
         if self._store is not None:
             answered_number = min((each.report_number for each in self.processes), default=0)
             self._store.record_reports(self._report_number, answered_number)
-        for worker in self.list_workers():
-            worker.add_command(messages.RequestReport(self._report_number))
+        for queue in {worker.queue for worker in self.list_workers()}:
+            queue.add_command(messages.RequestReport(self._report_number))
         is_idle = not self.processes and not self.local_worker.transports
         self._report_timer = None if is_idle else self._loop.call_later(REPORT_INTERVAL_S, self._request_reports)
 
@@ -254,29 +259,28 @@ class WorkerPool:
     def _supervise_processes(self) -> None:
         for process in list(self.processes):
             process.idle_report_count = 0 if process.transports else process.idle_report_count + 1
-            timeout_s = _SILENT_PROCESS_TIMEOUT_S if process.has_reported else _START_TIMEOUT_S
-            if (self._report_number - process.report_number) * REPORT_INTERVAL_S > timeout_s:
-                process.process.kill()
-                self._remove_process(process, f"sent no report for {timeout_s:g} s")
+            if process.child.kill_if_silent(self._report_number - process.report_number, process.has_reported):
+                self._remove_process(process, "silent")
             elif process.idle_report_count * REPORT_INTERVAL_S > IDLE_PROCESS_TIMEOUT_S:
                 self._remove_process(process, None)
 
     def _remove_process(self, process: WorkerProcess, failure: str | None) -> None:
         if process not in self.processes:
             return
+        process.queue.flush_commands()
         self.processes.remove(process)
         self._drop_connections(process)
         if not process.has_reported:
-            self._restart_time_s = time.monotonic() + _RESTART_DELAY_S
+            self._restart_time_s = time.monotonic() + RESTART_DELAY_S
         task = asyncio.create_task(self._stop_process(process, failure))
         self._stop_tasks.add(task)
         task.add_done_callback(self._stop_tasks.remove)
 
     async def _stop_process(self, process: WorkerProcess, failure: str | None) -> None:
-        exit_status = await process.stop(_STOP_TIMEOUT_S)
+        exit_status = await process.child.stop()
         if failure is not None:
             self.failure_count += 1
-            _logger.error("viewer_worker_failed", pid=process.process.pid, cause=failure, exit_status=exit_status)
+            _logger.error("viewer_worker_failed", pid=process.pid, cause=failure, exit_status=exit_status)
         if not self.processes and self._store is not None:
             self._store.close()
             self._store = None

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import mmap
+import os
 import random
 import socket
 import time
@@ -86,7 +87,8 @@ class Worker:
         if isinstance(command, messages.RequestReport):
             self._send_report(command.number)
         elif isinstance(command, messages.Adopt):
-            self._adopt_connections(command.connection_ids)
+            if command.pid == os.getpid():
+                self._adopt_connections(command.connection_ids)
         elif isinstance(command, messages.SetCertificate):
             from relaytree.node.tls import session
 
