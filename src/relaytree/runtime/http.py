@@ -178,9 +178,14 @@ class HttpServer:
         await self._runner.setup()
         create_handler = self._runner.server
         assert create_handler is not None
+        free_connection_count = 0  # A lower bound.
 
         def create_protocol() -> asyncio.Protocol:
-            if self._count_connections() < max_connection_count:
+            nonlocal free_connection_count
+            if free_connection_count <= 0:  # Counting takes time in proportion to the connections.
+                free_connection_count = max_connection_count - self._count_connections()
+            if free_connection_count > 0:
+                free_connection_count -= 1
                 return create_handler()
             self._error_counts["connection_limit"] += 1
             return _RejectedConnection(max_connection_count)
