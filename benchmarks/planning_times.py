@@ -39,8 +39,9 @@ def measure_later_epochs(scenario: Scenario, engine: PlanningEngine) -> None:
         engine.update_demand(rows["channel"], rows["edge"], rows["viewers"])
         with measure_time(f"incremental epoch for {end_s - start_s} s of demand"):
             engine.compute_plan(end_s)
-    with measure_time("headroom epoch"):
-        engine.compute_plan(29.5)
+        with measure_time("background sizing after it, if due"):
+            while engine.get_deadline_s() <= end_s:
+                engine.compute_plan(end_s)
     with measure_time("full plan, all steps"):
         while (result := engine.compute_plan(30)) is None or not result.statistics.is_full:
             pass
@@ -49,8 +50,13 @@ def measure_later_epochs(scenario: Scenario, engine: PlanningEngine) -> None:
     with measure_time("repair of the busiest relay"):
         engine.compute_plan(30)
     demand = scenario.get_demand_at(29)
-    with measure_time("new leader's first epoch"):
-        engine = create_engine(engine.plan, demand)
+    plan, rows = engine.plan, scenario.demand[(row_times_s > 29) & (row_times_s <= 30)]
+    with measure_time("follower builds its engine"):
+        engine = create_engine(plan, demand)
+        assert engine.follow_plan(plan, [], 30)
+    with measure_time("elected follower's first epoch, for 1 s of demand"):
+        engine.update_demand(rows["channel"], rows["edge"], rows["viewers"])
+        assert engine.follow_plan(plan, [], 30)
         engine.request_epoch()
         engine.compute_plan(30)
     engine.set_lost(frozenset(max(scenario.topology.group_nodes_by_site(), key=len)), frozenset())

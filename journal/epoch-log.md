@@ -128,3 +128,22 @@ spurious in 15 s. `strace` counted 250 `fdatasync` calls for 69 epochs on three 
 A snapshot is written in the same file and thread as entries. With 40 MB snapshots every 3 s, far more often than any
 plan needs, the slowest save took 310 ms on idle cores and 894 ms on overloaded ones, probably when two replicas wrote at once. A
 separate snapshot file would remove that, at the price of a second crash-consistency protocol.
+
+## A damaged write-ahead log
+
+SQLite takes a bad frame for an interrupted write, so one flipped bit reopened a log at epoch 25 instead of 95. That is safe,
+because the protocol allows an old disk, but it was silent.
+
+| option | judgement; only the last was built |
+| --- | --- |
+| A rollback journal | No second file to damage, but three syncs per epoch instead of one. |
+| Parse the frames before SQLite does | Cannot tell damage in the last transaction from a crash. |
+| **Chosen:** an unsynced commit counter beside the database | One small write. It detects flips in the header, the middle and the last frame. A copy of a running replica's directory can count as damaged. |
+
+## Two replicas across a cut trunk
+
+With one replica down and the trunk between the other two cut, no epoch was saved, although a third site's frontend reached
+both. Relaying messages on the frontends' existing connections would let a frontend forge votes. A frontend therefore forwards
+bytes, and the replicas run their own TLS session inside. Opening a tunnel on demand takes two handshakes, which is longer than
+the election timeout across a backbone, so tunnels are standing, and keepalives every 75 ms select the route. Routes are compared
+with each other and not with the clock, so a stall of the sender changes nothing.

@@ -1,7 +1,7 @@
 """The planner as a sans-I/O state machine. The live worker, `plan` and `simulate` all drive this class."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import msgspec
@@ -12,6 +12,7 @@ from relaytree.model.directives import CapacityChange, Directives
 from relaytree.model.node_plan import OriginStart
 from relaytree.model.origin_assignment import OriginAssignment
 from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan
+from relaytree.model.plan_delta import PlanDelta
 from relaytree.model.rate_requests import RateRequest
 from relaytree.model.refusal import Resource
 from relaytree.model.reports import NodeReport
@@ -21,6 +22,7 @@ from relaytree.planning.capacity.reservations import Acknowledgements, issue_res
 from relaytree.planning.capacity.temporary_rates import TemporaryRates
 from relaytree.planning.capacity.unadmitted_pairs import UnadmittedPairs
 from relaytree.planning.failures.origin_failover import OriginFailover, move_channels, set_active_origins
+from relaytree.planning.follower import PlanFollower
 from relaytree.planning.planner import Planner
 from relaytree.planning.result import PlanResult, PlanStatistics
 from relaytree.planning.routing.refusals import create_refusals, find_unserved_pairs
@@ -73,6 +75,8 @@ class PlanningEngine:
         self._unadmitted_pairs = UnadmittedPairs()
         self._new_blocked_pairs: list[tuple[int, int]] = []
         self._schedule, self._relief = Schedule(), Relief()
+        self._follower: PlanFollower | None = None
+        self._waiting_epoch = saved_plan.epoch  # The latest epoch in which a viewer or a repair waited for a route.
         # Timers; None is not set.
         self._full_plan_s: float | None = None
         self._event_s: float | None = None
@@ -140,11 +144,14 @@ class PlanningEngine:
             & (edges < len(self._planner.network.state.nodes))
         )
         channels, edges = channels[is_known], edges[is_known]
+        if (flags[channels, edges] & ACTIVE).any():
+            self._waiting_epoch = self.plan.epoch
         # The plan already serves or refuses the pairs of an unchanged channel.
         is_new = self._planner.demand.check_pending(channels) & (flags[channels, edges] & ACTIVE == 0)
         if is_new.any():
             self._new_blocked_pairs += zip(channels[is_new].tolist(), edges[is_new].tolist(), strict=True)
             self._schedule.add_cause(Cause.BLOCKED)
+            self._waiting_epoch = self.plan.epoch + 1
 
     def acknowledge_epoch(self, epoch: int, excess_kbps: dict[tuple[int, int], int] | None = None) -> None:
         """Record that every node adopted `epoch`; `excess_kbps` is `NodeReport.excess_kbps` by (source, target)."""
@@ -222,6 +229,17 @@ class PlanningEngine:
         """Record whether `set_lost` will probably be called soon, so that no long step delays the repair."""
         self._schedule.set_verdict_likely(is_likely, now_s)
 
+    def follow_plan(self, plan: Plan, deltas: Sequence[PlanDelta], now_s: float) -> bool:
+        """Advance by the leader's `deltas` to `plan`, before any `compute_plan`. After False, discard the engine."""
+        self._planner.editor.now_s = now_s = float(now_s)
+        self._update_events(now_s)
+        if self._follower is None:
+            self._planner.pin_relays(self._find_unreported_nodes())
+            self._update_availability(now_s)
+            self._follower = PlanFollower(self._planner, self.plan)
+        self.plan, self._new_blocked_pairs = plan, []
+        return self._failover.assignments == plan.origin_assignments and self._follower.follow_plan(plan, deltas)
+
     def get_deadline_s(self) -> float:
         """Return the time at which `compute_plan` is next due; any input can move it. It may be -inf."""
         if self._has_origin_report or self._planner.slow_links.has_new_reports:
@@ -235,6 +253,9 @@ class PlanningEngine:
         """
         planner = self._planner
         planner.editor.now_s = now_s = float(now_s)
+        if self._follower is not None:
+            self._follower.finish_following()
+            self._follower = None
         planner.slow_links.start_timers(now_s)
         if self._has_origin_report and self._find_origin_changes():
             self._invalidate_availability()
@@ -268,7 +289,7 @@ class PlanningEngine:
         return planner
 
     def _invalidate_availability(self) -> None:
-        self._is_availability_stale = True
+        self._is_availability_stale, self._waiting_epoch = True, self.plan.epoch + 1
         self._schedule.add_cause(Cause.AVAILABILITY)
 
     def _list_timers(self) -> Timers:
@@ -317,16 +338,21 @@ class PlanningEngine:
             self._schedule.add_cause(self._get_release_cause())
 
     def _get_release_cause(self) -> Cause:
-        return Cause.BLOCKED if self._is_raise_waiting else Cause.RELEASE
+        if not self._is_raise_waiting:
+            return Cause.RELEASE
+        return Cause.BLOCKED if self._waiting_epoch >= self.plan.epoch else Cause.RATE
+
+    def _update_events(self, now_s: float) -> None:
+        offset_s = self._unix_time_offset_s
+        self._event_s = self._planner.demand.update_events(self._directives.events, now_s + offset_s) - offset_s
 
     def _update_routes(self, causes: set[Cause], now_s: float) -> None:
-        planner, directives = self._planner, self._directives
+        planner = self._planner
         if not self._is_started and (self.plan.epoch > 0 or not planner.demand.site_viewers.any()):
             # Nothing is known about which sites have been idle.
             planner.demand.last_viewer_times_s[:] = now_s
         self._is_started = True
-        offset_s = self._unix_time_offset_s
-        self._event_s = planner.demand.update_events(directives.events, now_s + offset_s) - offset_s
+        self._update_events(now_s)
         overlap_count = len(planner.network.overlaps)
         remove_overlaps(planner.network.state, 0, now_s)
         has_expired_overlaps = len(planner.network.overlaps) < overlap_count
@@ -519,3 +545,4 @@ def compile_kernels() -> None:
     engine.handle_report(NodeReport(node=1, incarnation=0, epoch=1, blocked_channels=[0]))
     for now_s in (1.0, 2.0):
         engine.compute_plan(now_s)
+    PlanningEngine(engine.plan).follow_plan(engine.plan, [], 0.0)

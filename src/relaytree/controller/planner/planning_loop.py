@@ -1,4 +1,4 @@
-"""Drives the worker: on a follower it keeps the saved plan loaded, and on the leader it plans and proposes epochs."""
+"""Drives the worker: on a follower it keeps an engine at the saved plan, and on the leader it proposes epochs."""
 
 import asyncio
 import time
@@ -22,6 +22,8 @@ from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime.logs import EventLog
 
 WORKER_RESTART_DELAY_S = 0.2
+# A follower builds a new engine this long after it has lost one, when the repair that caused that is over.
+FOLLOWER_REBUILD_DELAY_S = 3.0
 MIN_STEP_INTERVAL_S = 0.005  # Lets the reports of one event, which arrive through several frontends, share a step.
 
 Lost = tuple[frozenset[int], frozenset[tuple[int, int]]]
@@ -64,8 +66,8 @@ class PlanningLoop:
         if not self.reports.is_next(report):
             return False
         self.reports.add_report(report)
+        self._new_reports.add_report(report)
         if self._is_engine_running:
-            self._new_reports.add_report(report)
             self._has_input.set()
         return True
 
@@ -175,28 +177,47 @@ class PlanningLoop:
         await worker.call(WorkerState.initialize, self._settings)
         self.is_worker_ready = True
         self._event_log.record_event("worker_ready")
-        worker_epoch = 0
+        worker_epoch, has_engine, rebuild_time_s = 0, False, time.monotonic() + FOLLOWER_REBUILD_DELAY_S
         while worker.process.returncode is None:
             self._has_input.clear()
+            if has_engine:
+                rebuild_time_s = time.monotonic() + FOLLOWER_REBUILD_DELAY_S
             if entries := await self._saved.get_entries_after(worker_epoch):
-                await worker.call(WorkerState.apply_entries, [entry.data for entry in entries])
+                reports = self._new_reports.take_reports() if has_engine else []
+                has_engine = await worker.call(WorkerState.apply_entries, [entry.data for entry in entries], reports)
                 worker_epoch = entries[-1].epoch
             elif self._may_start_engine and not self._is_saving_direct_epoch and worker_epoch == self._saved.epoch:
-                await self._plan_epochs(worker, log)
+                await self._plan_epochs(worker, log, has_engine)
                 await worker.call(WorkerState.stop_engine)
-                worker_epoch = 0  # The worker's plan may be unsaved, so it is replaced by a snapshot.
+                worker_epoch, has_engine = 0, False  # The worker's plan may be unsaved, so a snapshot replaces it.
+            elif not (has_engine or self.is_leader) and time.monotonic() >= rebuild_time_s and self._has_all_reports():
+                await self._start_engine(worker)
+                has_engine = await worker.call(WorkerState.apply_entries, [], [])
+                rebuild_time_s = time.monotonic() + FOLLOWER_REBUILD_DELAY_S
             else:
-                await self._has_input.wait()
+                await self._wait_for_input(FOLLOWER_REBUILD_DELAY_S)
         raise WorkerError(f"the planning worker exited with status {worker.process.returncode}")
 
-    async def _plan_epochs(self, worker: WorkerProcess, log: EpochLog) -> None:
+    def _has_all_reports(self) -> bool:
+        plan = self._saved.plan
+        return plan is not None and all(
+            index in self.reports.reports or index in plan.lost_nodes or node.is_removed
+            for index, node in enumerate(plan.topology.nodes)
+        )
+
+    async def _start_engine(self, worker: WorkerProcess) -> None:
+        self._new_reports = ReportTable()
+        await worker.call(WorkerState.start_engine, ReportList(self.reports.reports.values()))
+
+    async def _plan_epochs(self, worker: WorkerProcess, log: EpochLog, has_engine: bool) -> None:
         leadership_count, epoch = self._leadership_count, self._saved.epoch
         if epoch == 0:
             await worker.call(WorkerState.create_first_plan, self._initial_topology)
-        self._new_reports, self._is_engine_running = ReportTable(), True
+        self._is_engine_running = True
         included_requests: list[asyncio.Future[int | None]] = []
         try:
-            await worker.call(WorkerState.start_engine, ReportList(self.reports.reports.values()))
+            if not has_engine:
+                await self._start_engine(worker)
             sent_lost = None
             while leadership_count == self._leadership_count:
                 self._has_input.clear()

@@ -50,7 +50,7 @@ class StepResult(NamedTuple):
 
 
 class WorkerState:
-    """The first argument of every call. `engine` exists while the replica leads."""
+    """The first argument of every call. A follower's `engine` only follows the saved plan."""
 
     def __init__(self) -> None:
         self.settings = PlannerSettings()
@@ -64,9 +64,17 @@ class WorkerState:
         compile_kernels()
         reduce_garbage_collection()
 
-    def apply_entries(self, entries: list[bytes]) -> None:
-        for entry in entries:
-            self.plan = apply_delta(self.plan, decode_delta(entry), overwrite_routes=True)
+    def apply_entries(self, entries: list[bytes], reports: list[SequencedReport]) -> bool:
+        """Advance `plan`, and with it a follower's engine. Returns whether there is an engine for the new plan."""
+        deltas = list(map(decode_delta, entries))
+        for delta in deltas:
+            self.plan = apply_delta(self.plan, delta, overwrite_routes=True)
+        if self.engine is not None and self.plan is not None:
+            self._feed_reports(self.engine, reports)
+            self.engine.set_unix_time_offset(time.time() - time.monotonic())
+            if not self.engine.follow_plan(self.plan, deltas, time.monotonic()):
+                self.stop_engine()
+        return self.engine is not None
 
     def create_first_plan(self, topology: Topology) -> None:
         self.plan = create_empty_plan(topology)

@@ -25,8 +25,9 @@ from relaytree.planning.capacity.link_rates import (
 from relaytree.planning.jit.parallel import map_blocks
 from relaytree.planning.result import RESERVATION_COMPONENTS
 from relaytree.planning.steiner.graph import Floats
+from relaytree.planning.tables.links import set_queue_delay
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import UNUSABLE, Positions
+from relaytree.planning.tables.state import NO_LINK, UNUSABLE, Positions, State, entry_kernel, to_float
 
 _MIN_LINKS_PER_THREAD = 50_000
 
@@ -63,12 +64,26 @@ def find_short_links(network: Network) -> NDArray[np.bool_]:
 
 
 def restore_reservations(network: Network, links: Table, epoch: int) -> None:
-    """Load the links of the saved `epoch` into an empty network."""
-    rows = network.add_links(links["source"], links["target"])
-    ledger = network.state.ledger[rows]
-    ledger["reserved_kbps"], ledger["lowered_epoch"] = links["reserved_kbps"], epoch
-    ledger["limit_kbps"] = ledger["lease_kbps"] = links["limit_kbps"]
-    ledger["queue_delay_ms"] = network.state.links["queue_delay_ms"][rows] = links["queue_delay_ms"]
+    """Set the ledger rows and queue delays of these links of the saved `epoch`. A deleted link has a row of zeros."""
+    sources, targets = links["source"], links["target"]
+    is_new = network.state.link_indexes[sources, targets] == NO_LINK
+    network.add_links(sources[is_new], targets[is_new])
+    _restore_links(network.state, links.copy(), epoch)  # A read-only table would be compiled separately.
+
+
+@entry_kernel
+def _restore_links(state: State, saved_links: Table, epoch: int) -> None:
+    for saved_link in saved_links:
+        index = state.link_indexes[saved_link.source, saved_link.target]
+        row = state.ledger[index]
+        row.reserved_kbps, row.lowered_epoch, row.queue_delay_ms = (
+            saved_link.reserved_kbps,
+            epoch,
+            saved_link.queue_delay_ms,
+        )
+        row.limit_kbps = row.lease_kbps = saved_link.limit_kbps
+        if saved_link.reserved_kbps > 0:
+            set_queue_delay(state, state.links[index], to_float(saved_link.queue_delay_ms))
 
 
 def release_reservations(

@@ -40,7 +40,7 @@ _CLOSED_COST_FACTOR, _MAX_CLOSING_ROUND_COUNT, _MAX_HUB_UTILIZATION = 8.0, 8, 0.
 class StandbyPlane:
     def __init__(self, network: Network, graph: SiteGraph, settings: PlannerSettings, saved_state: SavedState) -> None:
         self._network, self._graph, self._settings = network, graph, settings
-        site_count, state = len(network.topology.sites), network.state
+        site_count = len(network.topology.sites)
         self._roots, self._root_indexes = np.unique(graph.roots, return_inverse=True)
         self._trees = np.full((len(self._roots), site_count), NO_ARC, np.int32)
         self._standbys: list[list[int]] = [[] for _ in range(site_count)]
@@ -48,16 +48,21 @@ class StandbyPlane:
         self._cost_factors, self._closing_factors = np.ones((2, len(network.trunks)))
         self._is_site_closed = np.zeros(site_count, np.bool_)
         self._standbys[: len(saved_state.standbys)] = saved_state.standbys
-        for tree, root in zip(self._trees, self._roots.tolist(), strict=True):
-            for source_site, target_site in saved_state.trees.get(root, []):
-                hop = state.hop_indexes[source_site, target_site]
-                tree[target_site] = hop if hop < len(network.trunks) else NO_ARC
+        self.restore_trees(saved_state.trees)
         self._min_standby_counts = [len(standbys) for standbys in self._standbys]
         # By site: the expected spare of all links into its edges, and of one link that carries a whole lane.
         self._expected_kbps = np.zeros((site_count, 2))
         self._expected_kbps[: len(saved_state.expected_spare_kbps)] = np.reshape(
             saved_state.expected_spare_kbps, (-1, 2)
         )
+
+    def restore_trees(self, saved_trees: dict[int, list[tuple[int, int]]]) -> None:
+        """Replace the trees by `SavedState.trees`. They take effect in the next `update_trees`."""
+        self._trees[:] = NO_ARC
+        for tree, root in zip(self._trees, self._roots.tolist(), strict=True):
+            for source_site, target_site in saved_trees.get(root, []):
+                hop = self._network.state.hop_indexes[source_site, target_site]
+                tree[target_site] = hop if hop < len(self._network.trunks) else NO_ARC
 
     def create_saved_state(self) -> SavedState:
         trunks = np.column_stack([self._graph.sources, self._graph.targets])

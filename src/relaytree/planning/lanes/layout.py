@@ -49,7 +49,7 @@ class LaneLayout:
         # By site: the expected headroom of all standby links into its edges, and of one that carries a whole lane.
         self.spare_kbps = np.zeros((len(network.topology.sites), 2))
         if saved_lanes is not None:
-            self._restore_lanes(saved_lanes)
+            self.restore_lanes(saved_lanes)
 
     def is_update_due(self, pair_count: int, has_new_descriptors: bool) -> bool:
         """Return whether the demand or its variability has grown so much that `update_layout` should not wait."""
@@ -161,7 +161,7 @@ class LaneLayout:
             unused_trunk_factor=max_factor,
         )
 
-    def _restore_lanes(self, saved: SavedLanes) -> None:
+    def restore_lanes(self, saved: SavedLanes) -> None:
         """The topology may have more nodes and channels than when `saved` was created, and other trunks."""
         state, trunks, lane_count = self._network.state, self._network.trunks, saved.lane_count
         self._is_followed, self._is_demand_assumed = saved.is_followed, saved.is_demand_assumed

@@ -114,11 +114,14 @@ class TreeEditor:
         self._network.state.parents[channels], self._network.state.route_states[channels] = parents, STALE
         self.admit_channels(channels)
 
-    def apply_trees(self, channels: NDArray[Any], trees: Tree | None, **changes: float) -> Record:
-        """Place `channels` along `trees`, if any, and admit them. `changes` are fields of `OPTIONS_DTYPE`."""
+    def admit_saved_channels(self, channels: NDArray[Any], **changes: float) -> None:
+        """Admit edges along routes and links that are those of a saved plan, and leave both unchanged."""
+        no_trees = np.empty((len(channels), 0), np.int32)
+        tables = channels.astype(np.int32), no_trees, no_trees, np.zeros(len(channels), np.bool_)
+        self._update_channels(tables, self._create_options(changes | {"is_restoring": True}))
+
+    def _create_options(self, changes: dict[str, float]) -> Records:
         options = np.zeros(1, OPTIONS_DTYPE)
-        if len(channels) == 0:
-            return options[0]
         defaults = {
             "move_cost": math.inf,
             "burst_share": 1.0,
@@ -132,6 +135,13 @@ class TreeEditor:
         }
         for name, value in (defaults | changes).items():
             options[name] = value
+        return options
+
+    def apply_trees(self, channels: NDArray[Any], trees: Tree | None, **changes: float) -> Record:
+        """Place `channels` along `trees`, if any, and admit them. `changes` are fields of `OPTIONS_DTYPE`."""
+        options = self._create_options(changes)
+        if len(channels) == 0:
+            return options[0]
         channels, is_placing = channels.astype(np.int32), np.full(len(channels), trees is not None)
         trees = np.empty((len(channels), 0), np.int32) if trees is None else np.ascontiguousarray(trees, np.int32)
         tables = channels, trees, np.full_like(trees, NO_NODE), is_placing

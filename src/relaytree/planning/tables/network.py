@@ -249,7 +249,9 @@ class Network:
         """Predict the delays from the saved plan's links, because the demand may not be known yet."""
         nodes, sources = self.state.nodes, saved_links["source"]
         output_kbps = np.bincount(sources, saved_links["limit_kbps"], len(nodes))
-        propagation_ms = self.state.hops["delay_ms"][self.links["hop"][1:]]
+        propagation_ms = self.state.hops["delay_ms"][
+            self.state.hop_indexes[nodes["site"][sources], nodes["site"][saved_links["target"]]]
+        ]
         saved_ms = np.full(len(self.topology.sites), np.inf)
         np.minimum.at(
             saved_ms,

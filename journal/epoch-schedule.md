@@ -1,0 +1,29 @@
+# One schedule for epochs
+
+## Problem
+
+Two mechanisms decided when an epoch was saved: 17 string causes with 13 delays in the engine, and a step pacer in the
+controller, which `simulate` never saw. Three states were encoded as infinite times, and the headroom was sized by three
+methods, chosen at 50,000 and 4 million branches. With real video and steady demand, a cluster saved 3 to 6.5 epochs a second.
+
+## Decision
+
+`planning/schedule.py` has eight causes, each with a token bucket. An epoch serves all pending causes and is charged to
+those that were due, so routine epochs never use up a join's budget. Releases and demand are charged for every epoch,
+so they get only what the others leave. Steady demand therefore cannot exceed two epochs a second, whatever nodes request.
+
+The headroom has one method and one time budget. What does not fit an epoch runs as steps that alternate with epochs.
+
+## Measurements
+
+| case | epochs a second |
+| --- | ---: |
+| live curlew-24, real traces, steady demand, five intervals of 20 s (`benchmarks.epoch_rate`) | 0.05 to 0.35 |
+| `simulate curlew`, real traces and its changing demand, 60 s; a raise that waits for a release is paced as `blocked` | 4.5 |
+| the same, but paced as `rate` unless a viewer or a repair waits (**chosen**) | 3.0 |
+
+The first row's gain comes from the slow descriptors, not from the buckets. In the last row, 57 of the 180 epochs answer
+blocked joins and 100 are `rate` epochs at their limit. Late pairs did not increase: 8 and 0, one run each.
+
+An interval of 0.55 s failed the test with random rate requests (605 epochs in 300 s), because the debt of the deferrable
+causes is bounded. It is 0.6 s.
