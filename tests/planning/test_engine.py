@@ -67,7 +67,8 @@ def test_limits_fall_only_in_a_full_plan(driver: EngineDriver) -> None:
     driver.settle(29)
     assert all(get_limits(driver.plan)[key] >= limit for key, limit in old_limits.items())
     driver.settle(5)
-    assert sum(get_limits(driver.plan).values()) < sum(old_limits.values()) / 2
+    new_limits = get_limits(EngineDriver(driver.plan.topology, driver.pairs).settle().plan)
+    assert sum(get_limits(driver.plan).values()) < 1.1 * sum(new_limits.values()) < 0.75 * sum(old_limits.values())
 
 
 def test_reservation_is_released_only_down_to_what_the_sender_acknowledged(driver: EngineDriver) -> None:

@@ -1,5 +1,7 @@
 """The plan for a snapshot of demand."""
 
+from itertools import pairwise
+
 import numpy as np
 import pytest
 
@@ -9,12 +11,19 @@ from relaytree.planning.bill import compute_bill
 from relaytree.planning.settings import SHARED_HOST_HOP_MARGIN_MS, PlannerSettings, Protection
 from relaytree.planning.steiner.lower_bound import compute_lower_bound
 from relaytree.testbed.builtin_scenarios import load_scenario
-from tests.support.planning import ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
+from tests.support.planning import (
+    ORIGIN,
+    EngineDriver,
+    create_channel,
+    create_topology,
+    create_trunk,
+    create_video_descriptors,
+)
 
 UNPROTECTED = PlannerSettings(protection=Protection.NONE)
 
 
-@pytest.mark.parametrize(("name", "max_bill_ratio"), [("curlew-24", 1.86), ("curlew-300", 1.53)])
+@pytest.mark.parametrize(("name", "max_bill_ratio"), [("curlew-24", 2.4), ("curlew-300", 1.67)])
 def test_builtin_scenario_is_served_protected_and_joinable(name: str, max_bill_ratio: float) -> None:
     scenario = load_scenario(name, seed=7)
     demand, topology = scenario.get_demand_at(0), scenario.topology
@@ -47,6 +56,25 @@ def test_tree_on_a_deep_backbone_keeps_a_margin_per_hop() -> None:
     settings = PlannerSettings(protection=Protection.NONE, hop_margin_ms=SHARED_HOST_HOP_MARGIN_MS)
     inspector = EngineDriver(create_topology([1] * 24, trunks), [(0, 24)], settings).settle(0)
     assert len(inspector.paths[0, 24]) - 1 == 13
+
+
+@pytest.mark.parametrize("is_variable", [False, True])
+@pytest.mark.parametrize("name", ["curlew-24", "curlew-300"])
+def test_backup_paths_avoid_the_trunks_of_the_primary_paths(name: str, is_variable: bool) -> None:
+    scenario = load_scenario(name, seed=7)
+    driver = EngineDriver(scenario.topology, scenario.get_demand_at(0)[["channel", "edge"]].tolist())
+    if is_variable:
+        driver.engine.set_descriptors(create_video_descriptors(scenario.topology))
+    inspector, nodes, shared_count = driver.settle(0), scenario.topology.nodes, 0
+    for (channel, edge), path in inspector.paths.items():
+        backup_path = [edge]
+        while backup_path[-1] != path[-1]:
+            backup_path.append(int(inspector.backup_parents[channel, backup_path[-1]]))
+        hops = [
+            {frozenset(nodes[node].site for node in link) for link in pairwise(each)} for each in (path, backup_path)
+        ]
+        shared_count += any(len(sites) == 2 for sites in hops[0] & hops[1])
+    assert shared_count <= 0.1 * len(inspector.paths)
 
 
 def test_plan_without_demand_admits_any_first_join() -> None:

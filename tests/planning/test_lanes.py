@@ -8,14 +8,13 @@ import pytest
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Plan, compute_parents, create_empty_plan
-from relaytree.model.sizing import Descriptor, compute_declared_descriptor
 from relaytree.model.topology import Topology
 from relaytree.planning.bill import compute_bill
 from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.strategy import Strategy
 from relaytree.testbed.builtin_scenarios import ScenarioParameters, generate_scenario
 from tests.support.plan_validation import Pair, PlanInspector
-from tests.support.planning import EngineDriver
+from tests.support.planning import EngineDriver, create_video_descriptors
 
 PARAMETERS = ScenarioParameters(
     metro_count=6,
@@ -36,13 +35,8 @@ def create_workload(edge_egress_mbps: int = 10_000) -> tuple[Topology, list[Pair
     return scenario.topology, scenario.get_demand_at(0)[["channel", "edge"]].tolist()
 
 
-def create_descriptors(topology: Topology, variation: float = 0.25) -> dict[int, Descriptor]:
-    rates_kbps = [compute_declared_descriptor(channel).mean_kbps for channel in topology.channels]
-    return {index: Descriptor(rate, 3 * variation * rate, variation * rate) for index, rate in enumerate(rates_kbps)}
-
-
 def create_video_plan(topology: Topology, variation: float = 0.25) -> Plan:
-    return dataclasses.replace(create_empty_plan(topology), descriptors=create_descriptors(topology, variation))
+    return dataclasses.replace(create_empty_plan(topology), descriptors=create_video_descriptors(topology, variation))
 
 
 def get_bill(plan: Plan) -> float:
@@ -98,7 +92,7 @@ def test_demand_that_arrives_gradually_costs_about_as_much_as_a_snapshot(
     topology, pairs = create_workload(edge_egress_mbps)
     driver = EngineDriver(topology)
     driver.run_for(1)
-    driver.engine.set_descriptors(create_descriptors(topology))
+    driver.engine.set_descriptors(create_video_descriptors(topology))
     for rows in np.array_split(np.random.default_rng(1).permutation(pairs), 20):
         driver.set_viewers(map(tuple, rows.tolist()), 1, is_blocked=True)
         driver.run_for(1)
@@ -111,7 +105,7 @@ def test_served_channels_move_to_lanes_when_they_are_measured_as_variable() -> N
     topology, pairs = create_workload()
     driver = EngineDriver(topology, pairs)
     driver.run_for(1)
-    driver.engine.set_descriptors(create_descriptors(topology))
+    driver.engine.set_descriptors(create_video_descriptors(topology))
     assert_served_and_protected(driver.settle(35))
     assert not any(len(result.plan.refusals) for result in driver.results)
     assert get_bill(driver.plan) < 1.05 * compute_snapshot_bill()

@@ -36,7 +36,6 @@ def plan_growth_and_failure() -> EngineDriver:
 
 def enable_groups(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(tree_editor, "_GROUP_COUNT", 25)
-    monkeypatch.setattr(tree_editor, "_MIN_GROUP_SIZE", 2)
 
 
 def test_plans_do_not_depend_on_thread_count(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -89,7 +88,7 @@ def test_channels_that_overflow_a_trunk_are_rerouted_together() -> None:
 
 
 def test_large_surge_is_settled_in_several_epochs(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(router, "_MAX_SURGE_BRANCH_COUNT", 500)
+    monkeypatch.setattr(router, "_SURGE_BRANCH_COUNTS", (500, 500))
     scenario = load_scenario("curlew-300")
     pairs = scenario.get_demand_at(0)[["channel", "edge"]].tolist()
     driver = EngineDriver(scenario.topology, pairs[::20])
@@ -183,3 +182,12 @@ def test_incremental_epochs_leave_the_routes_of_a_whole_encoding() -> None:
         expected = replace(driver.plan, routes=routes, local_trees=local_trees)
         for is_backup in (False, True):
             assert np.array_equal(*(compute_parents(plan, channels, is_backup) for plan in (driver.plan, expected)))
+
+
+def test_chain_of_sites_with_deep_local_trees_is_served() -> None:
+    """Each site needs three local hops, and the bound does not allow for those of the sites before it."""
+    trunks = [create_trunk(site, site + 1) for site in range(6)]
+    egress_mbps = dict.fromkeys(range(1, 181), 4.3)
+    topology = create_topology([30] * 6, trunks, [create_channel(delay_bound_ms=130)], egress_mbps)
+    driver = EngineDriver(topology, [(0, edge) for edge in range(1, 181)])
+    assert driver.settle(0).served_pairs == driver.pairs

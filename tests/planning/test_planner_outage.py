@@ -1,15 +1,20 @@
 """One plan on the nodes' forwarding code, with no later epoch: cold joins, the failure of a relay, and heals."""
 
 import random
+from collections.abc import Callable
 from itertools import product
 
 import msgspec
 import pytest
 
+from relaytree.model.node_plan import Directory, NodeUpdate, SiteUpdate, encode_directory
+from relaytree.model.plan import Plan
+from relaytree.planning.settings import PlannerSettings, Protection
 from tests.support.forwarding.checks import RecordingSink
+from tests.support.forwarding.network import Process
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay
 from tests.support.plan_validation import Pair, PlanInspector
-from tests.support.planning import ORIGIN, EngineDriver, create_topology, create_trunk
+from tests.support.planning import ORIGIN, EngineDriver, create_topology, create_trunk, create_video_descriptors
 
 EDGES, CHANNEL_COUNT = range(1, 13), 12
 ALL_PAIRS = list(product(range(CHANNEL_COUNT), EDGES))
@@ -29,15 +34,34 @@ def plan_random_demand(generator: random.Random) -> PlanInspector:
     return create_random_demand(generator).settle(0)
 
 
-def save_plan(overlay: Overlay, inspector: PlanInspector) -> None:
+class PlannedOverlay(Overlay):
+    """Its nodes get the sites, routes and local trees of `plan`."""
+
+    def __init__(self, plan: Plan) -> None:
+        super().__init__(len(plan.topology.nodes), list(plan.topology.channels), max_delay_s=0.005)
+        self.plan, self._directory = plan, encode_directory(Directory(plan.topology.nodes, plan.topology.channels))
+        self._plans: dict[int, Plan] = {}
+
+    def save_epoch(self) -> None:
+        self._plans[self.epoch + 1] = self.plan
+        super().save_epoch()
+
+    def _adopt_epoch(self, process: Process, epoch: int, create: Callable[[bytes | None], NodeUpdate]) -> None:
+        plan = self._plans[epoch]
+        site = plan.topology.nodes[process.node].site
+        update = SiteUpdate(None, plan.routes[site].tobytes(), plan.local_trees[site].tobytes())
+        super()._adopt_epoch(process, epoch, lambda directory: msgspec.structs.replace(create(directory), site=update))
+
+
+def save_plan(overlay: PlannedOverlay, inspector: PlanInspector) -> None:
     parents = zip(inspector.primary_parents.tolist(), inspector.backup_parents.tolist(), strict=True)
     overlay.routes = [dict(enumerate(zip(*rows, strict=True))) for rows in parents]
-    overlay.links = dict(inspector.links)
+    overlay.plan, overlay.links = inspector.plan, dict(inspector.links)
     overlay.save_epoch()
 
 
 def start_overlay(inspector: PlanInspector) -> Overlay:
-    overlay = Overlay(len(inspector.topology.nodes), list(inspector.topology.channels), max_delay_s=0.005)
+    overlay = PlannedOverlay(inspector.plan)
     save_plan(overlay, inspector)
     overlay.start_publishers()
     overlay.network.run_for(1.0)
@@ -69,6 +93,42 @@ def test_relay_failure_after_any_number_of_cold_joins_loses_nothing(seed: int) -
     overlay.network.run_for(3.0)
     for (channel, edge), sink in (sinks | cold_sinks).items():
         assert edge == relay or (sink.gaps, sink.refusal) == ([], None), f"channel {channel} at edge {edge}"
+
+
+@pytest.mark.parametrize("is_variable", [False, True])
+@pytest.mark.parametrize("site", [1, 2, 3])
+@pytest.mark.parametrize("seed", range(3))
+def test_standby_failure_after_any_number_of_cold_joins_ends_no_stream(seed: int, site: int, is_variable: bool) -> None:
+    generator = random.Random(seed)
+    driver = create_random_demand(generator)
+    if is_variable:
+        driver.engine.set_descriptors(create_video_descriptors(driver.plan.topology))
+    inspector = driver.settle(0)
+    overlay, standby = start_overlay(inspector), int(inspector.backup_parents[0, 4 * site - 3])
+    sinks = request_pairs(overlay, sorted(inspector.served_pairs))
+    cold_pairs = [pair for pair in ALL_PAIRS if pair not in sinks]
+    cold_sinks = request_pairs(overlay, generator.sample(cold_pairs, len(cold_pairs)))
+    assert len(EDGES) <= len(cold_sinks) < len(cold_pairs)
+    overlay.network.kill_process(standby)
+    overlay.network.run_for(2.0)
+    for sink in cold_sinks.values():
+        sink.gaps.clear()
+    overlay.network.run_for(2.0)
+    for (channel, edge), sink in (sinks | cold_sinks).items():
+        assert edge == standby or (sink.gaps, sink.refusal) == ([], None), f"channel {channel} at edge {edge}"
+
+
+def test_cut_of_a_trunk_with_full_protection_ends_no_stream() -> None:
+    trunks = [create_trunk(0, 1, 0.5), create_trunk(0, 2, 0.6), create_trunk(1, 2), create_trunk(2, 1)]
+    channels = [msgspec.structs.replace(DEFAULT_CHANNEL, name=f"channel-{index}") for index in range(6)]
+    pairs, settings = list(product(range(6), (1, 2, 6, 7))), PlannerSettings(protection=Protection.TRUNK)
+    overlay = start_overlay(EngineDriver(create_topology([4, 4], trunks, channels), pairs, settings).settle(0))
+    sinks = request_pairs(overlay, pairs)
+    for edge in range(1, 5):
+        overlay.network.cut_path(ORIGIN, edge, 10.0)
+        overlay.network.cut_path(edge, ORIGIN, 10.0)
+    overlay.network.run_for(5.0)
+    assert [pair for pair, sink in sinks.items() if sink.refusal is None] == pairs
 
 
 @pytest.mark.parametrize("seed", range(5))

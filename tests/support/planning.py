@@ -6,6 +6,7 @@ import numpy as np
 
 from relaytree.model.plan import Plan, create_empty_plan
 from relaytree.model.refusal import describe_refusal
+from relaytree.model.sizing import Descriptor, compute_declared_descriptor
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.result import PlanResult
@@ -40,6 +41,11 @@ def create_topology(
     ]
     sites = [Site(f"site-{index}", 0.5, 0.01) for index in range(len(edge_counts) + 1)]
     return Topology(tuple(sites), tuple(nodes), tuple(trunks), tuple(channels) or (create_channel(),))
+
+
+def create_video_descriptors(topology: Topology, variation: float = 0.25) -> dict[int, Descriptor]:
+    rates_kbps = [compute_declared_descriptor(channel).mean_kbps for channel in topology.channels]
+    return {index: Descriptor(rate, 3 * variation * rate, variation * rate) for index, rate in enumerate(rates_kbps)}
 
 
 class EngineDriver:

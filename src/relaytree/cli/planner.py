@@ -7,7 +7,7 @@ import typer
 
 from relaytree.cli import process_options as options
 from relaytree.controller.planner.process import run_planner
-from relaytree.planning.settings import PlannerSettings
+from relaytree.planning.settings import PlannerSettings, Protection
 
 
 def command(
@@ -29,6 +29,9 @@ def command(
     hop_margin_ms: Annotated[
         float, typer.Option(min=0, max=1000, help="Extra delay allowed for each hop. Use 35 if nodes share a host.")
     ] = PlannerSettings.hop_margin_ms,
+    protection: Annotated[
+        Protection, typer.Option(help="The failures for which spare is reserved: one edge, also one trunk, or none.")
+    ] = PlannerSettings.protection,
     listen_address: options.ListenAddress = None,
     http_address: options.HttpAddress = None,
     source_host: options.SourceHost = None,
@@ -39,6 +42,7 @@ def command(
         ("planner",), name, config_directory, listen_address, http_address, source_host, event_log_path
     )
     settings = PlannerSettings(
+        protection=protection,
         max_moved_fraction=max_moved_fraction,
         full_plan_interval_s=full_plan_interval_s,
         join_horizon_s=join_horizon_s,

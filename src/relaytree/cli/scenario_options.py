@@ -21,7 +21,9 @@ def _require_number(value: float) -> float:
 
 
 OutputOption = Annotated[Path | None, typer.Option(dir_okay=False, help="Receives the result as JSON.")]
-ProtectionOption = Annotated[Protection, typer.Option(help="`none` omits the spare for the failure of one edge.")]
+ProtectionOption = Annotated[
+    Protection, typer.Option(help="The failures for which spare is reserved: one edge, also one trunk, or none.")
+]
 StreamAgeOption = Annotated[
     float,
     typer.Option(min=0, max=86_400, callback=_require_number, help="Seconds for which streams have run at time 0."),

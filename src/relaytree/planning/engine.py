@@ -27,6 +27,7 @@ from relaytree.planning.planner import Planner
 from relaytree.planning.result import PlanResult, PlanStatistics
 from relaytree.planning.routing.refusals import create_refusals, find_unserved_pairs
 from relaytree.planning.routing.relief import Relief
+from relaytree.planning.routing.tree_editor import OVERLAP_DURATION_S
 from relaytree.planning.schedule import Cause, Schedule, Timers
 from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.strategy import Strategy
@@ -44,6 +45,7 @@ _SIZING_BUDGET_PER_CHANGE, _SIZING_BUDGET_PER_S = 100, 1e6
 _SURGE_DELAY_S = 3.0
 # Then the limits are renewed too, if the number of pairs has grown by this share since they last were.
 _RENEWAL_GROWTH_FRACTION = 0.25
+_RENEWAL_MOVED_FRACTION = 0.02  # Or if surges have moved this share of them.
 _MAX_CLOCK_DRIFT_S = 0.5
 
 
@@ -83,7 +85,7 @@ class PlanningEngine:
         self._surge_s: float | None = None
         self._refill_s: float | None = None
         self._last_sizing_s: float | None = None
-        self._renewed_pair_count = 0
+        self._renewed_pair_count = self._surge_moved_count = 0
         self._is_headroom_stale = self._has_new_headroom = self._is_renewal_due = False
         self._is_started = self._is_raise_waiting = self._has_unreleased_links = self._has_origin_report = False
         self._invalidate_availability()
@@ -280,6 +282,7 @@ class PlanningEngine:
         is_renewing = self._update_headroom(now_s) and self._is_renewal_due
         if is_renewing:
             self._renewed_pair_count, self._is_renewal_due = planner.demand.pair_count, False
+            self._surge_moved_count = 0
         return self._create_result(causes, is_full, is_renewing)
 
     def _create_planner(self, topology: Topology) -> Planner:
@@ -392,8 +395,11 @@ class PlanningEngine:
         router = self._planner.router
         if self._surge_s is not None and now_s >= self._surge_s:
             router.settle_surges()
+            self._surge_s = now_s + OVERLAP_DURATION_S
             is_grown = self._planner.demand.pair_count > (1 + _RENEWAL_GROWTH_FRACTION) * self._renewed_pair_count
-            self._is_renewal_due |= is_grown and not router.is_surging.any()
+            self._surge_moved_count += self._planner.editor.moved_count
+            is_moved = self._surge_moved_count > _RENEWAL_MOVED_FRACTION * self._planner.demand.pair_count
+            self._is_renewal_due |= (is_grown or is_moved) and not router.is_surging.any()
         if not router.is_surging.any():
             self._surge_s = None
         elif self._surge_s is None:

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Plan
 from relaytree.model.topology import Topology
+from relaytree.planning.capacity.deputies import size_deputy_spare
 from relaytree.planning.capacity.heals import size_heal_headroom
 from relaytree.planning.capacity.joins import iterate_join_headroom
 from relaytree.planning.capacity.protection import iterate_protection, set_standby_queue_delay
@@ -33,8 +34,8 @@ from relaytree.planning.tables.route_tables import decode_routes
 from relaytree.planning.tables.saved_state import decode_state, encode_state
 from relaytree.planning.tables.state import DRAINED, PINNED, REQUESTED, STALE, STANDBY, UNUSABLE, Records
 
-# A small first plan chooses every relay again. In a large one, the loads balance in a single pass.
-_REFINEMENT_COUNT, _MAX_REFINED_PAIR_COUNT = 2, 100_000
+# A first plan chooses every relay again, as often as this budget allows. Many pairs balance in a single pass.
+_MAX_REFINEMENT_COUNT, _REFINED_PAIR_BUDGET = 2, 200_000
 _MAX_SHORTAGE_ROUND_COUNT = 3
 _SHUFFLE_SEED = 1
 # A plan with more branches sizes its headroom in steps of about 0.3 s, between which epochs pass.
@@ -119,8 +120,7 @@ class Planner:
         old_trunk_ranks = self._rank_trunks()
         network.trunks["is_usable"] = ~self._select_trunks(lost_trunks)
         graph.is_trunk_drained = self._select_trunks(drained_trunks)
-        is_first = self._saved_plan is None and bool((network.state.standby_sources == NO_NODE).all())
-        self._update_roles(old_trunk_ranks, is_optimizing=is_first)
+        self._update_roles(old_trunk_ranks, is_optimizing=False)
 
     def _select_trunks(self, site_pairs: frozenset[tuple[int, int]]) -> NDArray[np.bool_]:
         state = self.network.state
@@ -193,8 +193,9 @@ class Planner:
         self._lane_descriptors = self.descriptors.adopted
         if is_full_plan or self.lanes.is_update_due(self.demand.pair_count, has_new_descriptors):
             self.router.is_surging |= self.lanes.update_layout(self.demand.pair_count, is_full_plan)
-            if self.standby_plane.set_expected_spare(self.lanes.spare_kbps):
-                self._update_roles(self._rank_trunks(), is_optimizing=False)
+            is_optimizing = self.standby_plane.set_primary_shares(self.lanes.trunk_shares) or is_full_plan
+            if self.standby_plane.set_expected_spare(self.lanes.spare_kbps) or is_optimizing:
+                self._update_roles(self._rank_trunks(), is_optimizing)
 
     def serve_changed_demand(self) -> None:
         self.update_lanes()
@@ -204,8 +205,8 @@ class Planner:
     def refine_first_plan(self) -> None:
         """Improve channels that no epoch has carried, so that moves are free."""
         self.resolver.negotiate_capacity()
-        is_small = self.network.state.channels["served_count"].sum() <= _MAX_REFINED_PAIR_COUNT
-        for _ in range(_REFINEMENT_COUNT * is_small):
+        pair_count = int(self.network.state.channels["served_count"].sum())
+        for _ in range(min(_REFINED_PAIR_BUDGET // max(pair_count, 1), _MAX_REFINEMENT_COUNT)):
             self.router.refine_relays(self._all_channels)
         # The scheduling delays follow from the load, which is known only now.
         self._prepare_full_pass()
@@ -217,8 +218,6 @@ class Planner:
         """Run a full plan's routing in steps. Other stages may run between two steps."""
         self.network.remove_unused_links()
         self._prepare_full_pass()
-        self._update_roles(self._rank_trunks(), is_optimizing=True)
-        yield
         self.update_lanes(is_full_plan=True)
         yield
         yield from self.router.optimize_trees(
@@ -272,7 +271,7 @@ class Planner:
             is_short = yield from self._iterate_protection(branches, None, step_count)
         if is_short.any():
             yield from self._iterate_protection(branches, is_short, step_count)
-        if self._settings.protection == Protection.EDGE:
+        if self._settings.protection != Protection.NONE:
             self.unprotected_pair_count = int(np.count_nonzero(branches["is_unprotected"]))
         else:
             self.unprotected_pair_count = int(self.network.state.channels["served_count"].sum())
@@ -284,6 +283,8 @@ class Planner:
         arrivals = self.demand.forecast_arrivals(self._settings.join_horizon_s, self.editor.now_s)
         self.editor.session_duration_s = self.demand.session_duration_s
         yield from iterate_join_headroom(self.network, arrivals, step_count)
+        if self._settings.protection != Protection.NONE:
+            size_deputy_spare(self.network, self._is_pinned)
         self.update_heal_headroom()
 
     def update_heal_headroom(self) -> None:
@@ -296,7 +297,8 @@ class Planner:
         self, branches: Records, is_short: NDArray[np.bool_] | None, step_count: int
     ) -> Generator[None, None, NDArray[np.bool_]]:
         """Replay every failure, without the links in `is_short`, and return the links whose spare does not fit."""
-        if self._settings.protection == Protection.EDGE:
-            yield from iterate_protection(self.network, branches, is_short, step_count)
+        if self._settings.protection != Protection.NONE:
+            has_trunk_cuts = self._settings.protection == Protection.TRUNK
+            yield from iterate_protection(self.network, branches, is_short, step_count, has_trunk_cuts)
             yield
         return find_short_links(self.network)

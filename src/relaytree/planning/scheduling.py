@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 IDLE_SCHEDULING_DELAY_MS = 8.0
 _DELAY_MS_PER_GBPS = 0.35
 _DELAY_MS_PER_CHILD = 0.015
+# A relay sends more only if no other edge of its site can, because this output doubles its delay.
+MAX_PREFERRED_OUTPUT_KBPS = 22e6
 
 
 def compute_scheduling_delays_ms(output_kbps: NDArray[Any], child_counts: NDArray[Any]) -> NDArray[np.float64]:

@@ -9,6 +9,7 @@ DEDICATED_HOST_HOP_MARGIN_MS, SHARED_HOST_HOP_MARGIN_MS = 20.0, 35.0
 
 class Protection(StrEnum):
     EDGE = "edge"  # Reserve for the failure of any one edge.
+    TRUNK = "trunk"  # Also for the cut of any one trunk. Off by default for its cost; see journal/standby-plane.md.
     NONE = "none"
 
 

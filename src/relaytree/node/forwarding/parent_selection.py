@@ -5,7 +5,7 @@ from typing import NamedTuple
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.refusal import Refusal
 from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Phase
-from relaytree.node.links.wire import RequestKind
+from relaytree.node.links.wire import PathState, RequestKind
 from relaytree.node.timing import MAX_ADMISSION_LAG_S
 
 
@@ -66,7 +66,7 @@ def select_parent(node: NodeState, channel: Channel, demand: Demand) -> Incoming
     else:
         parents = [primary, backup]
     if demand.requires_backup and demand.kind is RequestKind.REPAIR:
-        parents += _find_fallback_parents(node, channel)
+        parents += find_fallback_parents(node, channel)
     avoided_link, now_s = None, node.clock()
     for parent in parents:
         if not _depends_on_node(channel, parent) and (link := get_usable_link(node, channel, parent)) is not None:
@@ -118,11 +118,18 @@ def has_alternative(node: NodeState, channel: Channel, parent: int, demand: Dema
     )
 
 
-def _find_fallback_parents(node: NodeState, channel: Channel) -> list[int]:
+def _is_parent_cut_off(channel: Channel, link: IncomingLink) -> bool:
+    """Return whether the source of `link` has failed, or has lost its own path to the origin."""
+    if (upstream := link.upstreams.get(channel.index)) is not None and upstream.path_state is PathState.FAILED:
+        return True
+    has_no_path = link.source in channel.tried_parents and channel.refusal and channel.refusal.reason == "unreachable"
+    return not link.is_reachable or bool(has_no_path) or _depends_on_node(channel, link.source)
+
+
+def find_fallback_parents(node: NodeState, channel: Channel) -> list[int]:
     """Return the sources of the other links with failure spare, which stand in for a standby that has failed."""
     plan, links = node.plan, node.incoming_links
-    parents = [parent for parent in channel.parents if parent in links]
-    if all(links[parent].is_reachable and not _depends_on_node(channel, parent) for parent in parents):
+    if not any(_is_parent_cut_off(channel, links[parent]) for parent in channel.parents if parent in links):
         return []
     nodes, origin = plan.directory.nodes, plan.directory.channels[channel.index].origin
     sites = [nodes[each].site for each in (plan.index, *reversed(plan.get_sources(channel.index))) if each != NO_NODE]
@@ -134,7 +141,8 @@ def _find_fallback_parents(node: NodeState, channel: Channel) -> list[int]:
         and nodes[source].site in sites
         and (nodes[source].role == "edge" or source == origin)
     ]
-    return sorted(sources, key=lambda source: sites.index(nodes[source].site))
+    # A deputy has a source in another site. Its local ones are relays, whose spare is for their own channels.
+    return [source for source in sources if nodes[source].site != sites[0]] or sources
 
 
 def _has_failed_primary_path(channel: Channel) -> bool:

@@ -16,6 +16,7 @@ from relaytree.node.forwarding.parent_selection import (
     Demand,
     compute_demand,
     describe_lagging_parent,
+    find_fallback_parents,
     get_usable_link,
     has_alternative,
     is_new_load,
@@ -407,7 +408,8 @@ class UpstreamManager:
     def _is_candidate_obsolete(self, candidate: Upstream, demand: Demand) -> bool:
         if candidate.kind is RequestKind.MOVE and demand.kind is not RequestKind.MOVE:
             return True
-        return candidate.link.source not in candidate.channel.parents
+        source, channel = candidate.link.source, candidate.channel
+        return source not in channel.parents and source not in find_fallback_parents(self._node, channel)
 
     def _block_channel(self, channel: Channel, now_s: float) -> None:
         node = self._node

@@ -78,10 +78,10 @@ def iterate_join_headroom(network: Network, arrivals: Rates, step_count: int) ->
         joins[field][0] = joins[field].sum(axis=0) if field in JOIN_SUM_FIELDS else joins[field].max(axis=0)
     clear_headroom(network, (*JOIN_MAX_FIELDS, *JOIN_SUM_FIELDS, "join_rate_kbps", "join_kbps"))
     reserve_backup_links(network)
-    _size_joins(network.state, arrivals, sources, joins[0], _tabulate_worst_joins(state.channels))
+    _size_joins(network.state, arrivals, sources, joins[0], tabulate_worst_joins(state.channels))
 
 
-def _tabulate_worst_joins(channels: Records) -> Records:
+def tabulate_worst_joins(channels: Records) -> Records:
     """Return the running sums of the burst powers (row 0) and the variances, by descending value per rate."""
     tables = np.empty((2, len(channels)), _WORST_JOINS_DTYPE)
     for table, field in zip(tables, LOAD_FIELDS[1:], strict=True):
@@ -93,7 +93,7 @@ def _tabulate_worst_joins(channels: Records) -> Records:
 
 
 @inline_kernel
-def _bound_total(worst_joins: Records, rate_kbps: float, max_density: float) -> float:
+def bound_total(worst_joins: Records, rate_kbps: float, max_density: float) -> float:
     """Return an upper bound for distinct channels with this summed rate: the optimum of the fractional knapsack."""
     row = worst_joins[np.searchsorted(worst_joins["rate_kbps"][:-1], rate_kbps)]
     return to_float(min(row.total - row.density * (row.rate_kbps - rate_kbps), rate_kbps * max_density))
@@ -194,8 +194,8 @@ def _size_join_headroom(link: Record, headroom: Record, is_edge_backup: bool, wo
         extra_kbps = min(_SPARE_SHARE * headroom.worst_rate_kbps, _MAX_EXTRA_JOIN_COUNT * max_rate_kbps)
         rate_kbps = max(rate_kbps, max_rate_kbps) + extra_kbps * (extra_kbps > max_rate_kbps / 2)
     rate_kbps = min(rate_kbps, headroom.join_total_kbps)
-    burst_power = _bound_total(worst_joins[0], rate_kbps, headroom.join_max_burst_density)
-    variance = _bound_total(worst_joins[1], rate_kbps, headroom.join_max_variance_density)
+    burst_power = bound_total(worst_joins[0], rate_kbps, headroom.join_max_burst_density)
+    variance = bound_total(worst_joins[1], rate_kbps, headroom.join_max_variance_density)
     headroom.join_rate_kbps, headroom.join_burst_power, headroom.join_load_variance = rate_kbps, burst_power, variance
     required_kbps = size_with_failure(link, headroom, rate_kbps, burst_power, variance)
     headroom.join_kbps = max(math.ceil(required_kbps) + 1 - link.required_kbps - headroom.protection_kbps, 0.0)

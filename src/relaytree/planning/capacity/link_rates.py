@@ -27,8 +27,8 @@ from relaytree.planning.tables.state import (
 
 # The stages up to `_HEAL` divide the capacities among the limits, and the others divide them again among the
 # reservations. The requests of `REQUIRED` and `RESERVED` are granted already.
-STAGE_COUNT = 13
-REQUIRED, _FLOOR, _PROTECTION, _MIN_REPLAY, _JOIN, _LEASE, _REPLAY, _HEAL = range(8)
+STAGE_COUNT = 14
+REQUIRED, _FLOOR, _PROTECTION, _MIN_REPLAY, _JOIN, _DEPUTY, _LEASE, _REPLAY, _HEAL = range(9)
 RESERVED, _RAISE, _HEADROOM, _SHORTER_QUEUE, _HEAL_RESERVATION = range(_HEAL + 1, STAGE_COUNT)
 # A viewer waits for a replay, so up to this multiple of a link's traffic, it precedes the other links' join headroom.
 _MIN_REPLAY_FACTOR = 2.0
@@ -107,14 +107,19 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     min_replay_kbps -= required_kbps + floor_kbps + protection_kbps + full_join_kbps
     min_replay_kbps = _grant_rate(inputs, link, requests_kbps, _MIN_REPLAY, min_replay_kbps)
     join_kbps = _grant_rate(inputs, link, requests_kbps, _JOIN, full_join_kbps * is_joinable)
+    deputy_kbps = _grant_rate(inputs, link, requests_kbps, _DEPUTY, np.ceil(to_float(headroom.deputy_kbps)) * is_usable)
+    protection_kbps += deputy_kbps
     target_kbps = required_kbps + floor_kbps + protection_kbps + join_kbps
     lease_kbps = max(np.floor(target_kbps - overlap_kbps), ledger.lease_kbps * (is_usable and not inputs.is_renewing))
-    target_kbps += _grant_rate(inputs, link, requests_kbps, _LEASE, lease_kbps - target_kbps)
+    unused_kbps = _grant_rate(inputs, link, requests_kbps, _LEASE, lease_kbps - target_kbps)
+    target_kbps += unused_kbps
     join_limit_kbps = target_kbps  # Without failure spare, joins may use all but the temporary rate for replay.
     has_spare = protection_kbps + floor_kbps > 0
     planned_rate_kbps = np.ceil(link.rate_kbps + (join_kbps + 1) / (full_join_kbps + 1) * headroom.join_rate_kbps)
     if has_spare:
-        join_limit_kbps = planned_rate_kbps
+        # On a deputy's link, joins may use what departed channels have left.
+        usable_share = link.rate_kbps / max(required_kbps, 1.0) * (protection_kbps + floor_kbps == deputy_kbps)
+        join_limit_kbps = planned_rate_kbps + np.floor(usable_share * unused_kbps)
     target_kbps += min(min_replay_kbps, max(replay_kbps - target_kbps, 0.0))
     target_kbps += _grant_rate(inputs, link, requests_kbps, _REPLAY, replay_kbps - target_kbps)
     max_heal_kbps = math.inf if is_joinable else 0.0

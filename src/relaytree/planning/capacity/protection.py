@@ -1,4 +1,4 @@
-"""Each link's spare for the worst single edge failure.
+"""Each link's spare for the worst failure of one edge, or optionally of one trunk.
 
 A failure is simulated with the nodes' own rule. Each edge below the failed relay asks its backup parent, and the
 request follows the backup plane to the first node with a healthy copy. The standby of the failed relay's site does so
@@ -66,7 +66,7 @@ _BACKUP_LINK_DTYPE = create_dtype(**dict.fromkeys(LOAD_FIELDS + FAILURE_FIELDS +
 
 
 def iterate_protection(
-    network: Network, branches: Records, is_short: NDArray[np.bool_] | None, step_count: int
+    network: Network, branches: Records, is_short: NDArray[np.bool_] | None, step_count: int, has_trunk_cuts: bool
 ) -> Iterator[None]:
     """Set `is_unprotected` of `branches` in `step_count` steps. The last one writes each link's failure spare.
 
@@ -85,23 +85,20 @@ def iterate_protection(
     # By [origin slot, site]: the link from `standby_sources`. The index of a missing link is never read.
     sources, standbys = (indexes.clip(max=len(nodes) - 1) for indexes in (state.standby_sources, state.main_standbys))
     trunk_links = headrooms["backup_index"][state.link_indexes[sources, standbys]]
-    relay_branches = np.flatnonzero(branches["is_relay"]).astype(np.int32)
-    relays = branches["node"][relay_branches]
-    relay_branches = relay_branches[np.argsort(relays, kind="stable")]
-    offsets, results = np.append(0, np.cumsum(np.bincount(relays, minlength=len(nodes)))), []
+    (offsets, top_branches), results = _list_failures(network, branches, has_trunk_cuts), []
 
-    def simulate_failures(failed_nodes: Positions, positions: Positions) -> None:
+    def simulate_failures(failures: Positions, positions: Positions) -> None:
         results.append(private_links := links.copy())
         path, touched_links = np.empty((len(nodes), 2), np.int32), np.empty(len(links), np.int32)
-        tables = offsets, relay_branches, branches, has_detours, trunk_links
+        tables = offsets, top_branches, branches, has_detours, trunk_links
         scratch = nodes.copy(), private_links, path, touched_links
-        _simulate_failures(network.state, failed_nodes[positions], *tables, *scratch)
+        _simulate_failures(network.state, failures[positions], *tables, *scratch)
 
-    min_batch_size = 1 if len(branches) >= _MIN_PARALLEL_BRANCH_COUNT else len(nodes)
+    min_batch_size = 1 if len(branches) >= _MIN_PARALLEL_BRANCH_COUNT else len(offsets)
     for step in range(step_count):
         yield
-        failed_nodes = np.arange(step, len(nodes), step_count)
-        map_batches(partial(simulate_failures, failed_nodes), len(failed_nodes), min_batch_size)
+        failures = np.arange(step, len(offsets) - 1, step_count)
+        map_batches(partial(simulate_failures, failures), len(failures), min_batch_size)
     if is_short is None:
         clear_headroom(network, (*FAILURE_FIELDS, "protection_kbps"))
         for field in FAILURE_FIELDS:
@@ -117,6 +114,22 @@ def set_standby_queue_delay(network: Network, fastest_ms: NDArray[np.float64]) -
     network.state.hops["standby_queue_ms"] = np.clip(
         _STANDBY_QUEUE_FRACTION * slack_ms, *_STANDBY_QUEUE_RANGE_MS
     ).round(-1)
+
+
+def _list_failures(network: Network, branches: Records, has_trunk_cuts: bool) -> tuple[Positions, Indexes]:
+    """Return offsets and rows of `branches`: failure n interrupts the subtrees of `rows[offsets[n] : offsets[n + 1]]`.
+
+    The failures are those of the nodes, and then the cuts of the trunks, which affect both directions.
+    """
+    state, rows = network.state, np.flatnonzero(branches["is_relay"])
+    failures, sites = branches["node"][rows], state.nodes["site"]
+    if has_trunk_cuts:
+        trunk_rows = rows[sites[branches["parent"][rows]] != sites[failures]]
+        ends = sites[branches["parent"][trunk_rows]], sites[branches["node"][trunk_rows]]
+        cuts = len(sites) + np.minimum(state.hop_indexes[ends], state.hop_indexes[ends[::-1]])
+        rows, failures = np.append(rows, trunk_rows), np.append(failures, cuts)
+    offsets = np.append(0, np.cumsum(np.bincount(failures, minlength=len(sites))))
+    return offsets, rows[np.argsort(failures, kind="stable")].astype(np.int32)
 
 
 def reserve_backup_links(network: Network) -> None:
@@ -223,9 +236,9 @@ def _finish_failure(link: Record) -> None:
 @entry_kernel
 def _simulate_failures(
     state: State,
-    failed_nodes: Positions,
+    failures: Positions,
     offsets: Positions,
-    relay_branches: Indexes,
+    top_branches: Indexes,
     branches: Records,
     has_detours: NDArray[np.bool_],
     trunk_links: Indexes,
@@ -234,26 +247,29 @@ def _simulate_failures(
     path: Indexes,
     touched_links: Indexes,
 ) -> None:
-    """Write the worst loads of `links`. `relay_branches[offsets[n] : offsets[n + 1]]` are the branches into relay n."""
+    """Write the worst loads of `links`. `offsets` and `top_branches` are the result of `_list_failures`."""
     stamp = -1
-    for failed_node in failed_nodes:
-        touched_count, standby = 0, to_int(nodes[failed_node].standby)
-        for position in range(offsets[failed_node], offsets[failed_node + 1]):
-            prefetch(branches, relay_branches[min(position + 2 * _PREFETCH_DISTANCE, len(relay_branches) - 1)])
-            next_channel = branches[relay_branches[min(position + _PREFETCH_DISTANCE, len(relay_branches) - 1)]].channel
+    for failure in failures:
+        is_cut = failure >= len(nodes)
+        touched_count, standby = 0, NO_NODE if is_cut else to_int(nodes[failure].standby)
+        for position in range(offsets[failure], offsets[failure + 1]):
+            prefetch(branches, top_branches[min(position + 2 * _PREFETCH_DISTANCE, len(top_branches) - 1)])
+            next_channel = branches[top_branches[min(position + _PREFETCH_DISTANCE, len(top_branches) - 1)]].channel
             prefetch(state.channels, next_channel)
             prefetch(state.flags[next_channel], standby)
             prefetch(has_detours, next_channel)
-            first, stamp = relay_branches[position], stamp + 2
+            first, stamp = top_branches[position], stamp + 2
             channel_index, end = branches[first].channel, first + branches[first].size
             channel, flags = state.channels[channel_index], state.flags[channel_index]
             for index in range(first, end):
                 item = nodes[branches[index].node]
                 item.stamp, item.parent = stamp, branches[index].parent
                 prefetch(flags, item.standby)
-            nodes[failed_node].visit_stamp = stamp
-            for index in range(first + (standby == NO_NODE or flags[standby] & ACTIVE != 0), end):
-                node, depth = standby if index == first else to_int(branches[index].node), 0
+            first_child, cut_sites = first, (nodes[branches[first].parent].site, nodes[branches[first].node].site)
+            if not is_cut:
+                nodes[failure].visit_stamp, first_child = stamp, first + 1
+            for index in range(first_child if standby == NO_NODE or flags[standby] & ACTIVE else first, end):
+                node, depth = standby if index < first_child else to_int(branches[index].node), 0
                 while nodes[node].visit_stamp < stamp:
                     item = nodes[node]
                     item.visit_stamp, backup, link_index = stamp, to_int(item.local_backup), item.backup_index
@@ -266,6 +282,8 @@ def _simulate_failures(
                             link_index = state.headrooms[state.link_indexes[backup, node]].backup_index
                     if backup == NO_NODE:
                         break
+                    if is_cut and cut_sites in ((nodes[backup].site, item.site), (item.site, nodes[backup].site)):
+                        break
                     # The link to a backup that is also the primary parent carries the channel already.
                     is_carried = item.parent == backup and item.stamp == stamp and nodes[backup].is_usable
                     if links[link_index].is_short and not is_carried:
@@ -276,7 +294,7 @@ def _simulate_failures(
                     if is_unaffected and (node == channel.origin or flags[node] & ACTIVE):
                         nodes[node].visit_stamp = stamp + 1
                 if nodes[node].visit_stamp == stamp:
-                    if index > first and branches[index].is_requested:
+                    if index >= first_child and branches[index].is_requested:
                         branches[index].is_unprotected = True
                     continue
                 is_unwatched = not (branches[index].is_requested or nodes[branches[index].node].is_backup_parent)
@@ -285,7 +303,7 @@ def _simulate_failures(
                     if path[step, 1] != NO_LINK:
                         touched_links[touched_count] = path[step, 1]
                         touched_count += link.rate_kbps + link.unwatched_rate_kbps == 0
-                        _add_channel(link, channel, is_unwatched and step == 0 and index > first)
+                        _add_channel(link, channel, is_unwatched and step == 0 and index >= first_child)
         # A requirement is monotone in each element of a load, so their maxima cover every failure.
         for position in range(touched_count):
             _finish_failure(links[touched_links[position]])

@@ -23,7 +23,8 @@ _MAX_GROUP_SIZE = 48
 _MIN_GROUP_COUNT_WITHOUT_MAIN = 3
 # A repair's request and its first frames each cross the tree once, which limits the tree's delay.
 _MAX_TREE_DELAY_MS = 90.0
-_MARGIN_HOP_COUNT = 4  # The limit grows by the margins of this many hops, and every hop has one.
+# Every hop counts with its margin. The limit grows by this many margins, up to this value.
+_MARGIN_HOP_COUNT, _MAX_DELAY_WITH_MARGINS_MS = 7, 230.0
 _MIN_TREE_SLACK_MS = 20.0
 # Origins that use the same trunk share its spare and its join headroom.
 _SHARED_COST_FACTOR = 0.3
@@ -31,6 +32,13 @@ _START_COUNT, _FIRST_START_COUNT = 8, 32
 _MAX_TREE_GROUP_COUNT = 8
 _MINIMUM_GAIN = 0.03
 _SHORT_TRUNK_COST_FACTOR = 4.0
+# A trunk costs this many times its price more if all primary trees of the origin use it. A cut affects both directions,
+# but the sites below a trunk rarely reach the origin along its reverse.
+_PRIMARY_COST_WEIGHT = 10.0
+# Where a standby tree shares a trunk with fewer primary trees than this, those take other trunks.
+_MAX_AVOIDED_SHARE = 0.25
+# Neither applies unless the median trunk can carry all channels, or this many of the largest.
+_AMPLE_CHANNEL_COUNT = 25
 # The expected spare of lanes may fill this share of a standby's egress. It is replaced when it has changed this much.
 _MAX_UTILIZATION, _SPARE_TOLERANCE = 0.85, 0.1
 # The trunks that a main standby has no egress for cost this much more. Each round closes those of further sites.
@@ -46,6 +54,8 @@ class StandbyPlane:
         self._standbys: list[list[int]] = [[] for _ in range(site_count)]
         self._has_new_backups = False
         self._cost_factors, self._closing_factors = np.ones((2, len(network.trunks)))
+        self._primary_shares = np.zeros((len(self._roots), len(network.trunks)))
+        self._has_primary_shares = False
         self._is_site_closed = np.zeros(site_count, np.bool_)
         self._standbys[: len(saved_state.standbys)] = saved_state.standbys
         self.restore_trees(saved_state.trees)
@@ -78,6 +88,18 @@ class StandbyPlane:
         self._expected_kbps[is_changed] = spare_kbps[is_changed].round()
         self._closing_factors[np.take(is_changed, self._graph.sources)] = 1
         return bool(is_changed.any())
+
+    def set_primary_shares(self, shares: Floats) -> bool:
+        """Adopt `LaneLayout.trunk_shares`, and return whether the trees were solved without any."""
+        state, rates_kbps = self._network.state, self._network.state.channels["rate_kbps"]
+        is_first, self._has_primary_shares = not self._has_primary_shares, self._has_primary_shares or shares.size > 0
+        if shares.size:
+            # Disjoint trees take longer paths, and serving a viewer precedes protecting one.
+            ample_kbps = min(rates_kbps.sum(), _AMPLE_CHANNEL_COUNT * rates_kbps.max(initial=0))
+            self._primary_shares = shares * (np.median(self._network.trunks["capacity_kbps"]) >= ample_kbps)
+        if is_first and shares.size and not state.channels["is_live"].any():
+            self._trees[:] = NO_ARC
+        return is_first and shares.size > 0
 
     def _size_groups(self, site: int, egress_kbps: float, trunk_kbps: float) -> tuple[int, float]:
         """Return the standbys that the expected spare of `site` requires, and the main one's share of the edges."""
@@ -157,7 +179,7 @@ class StandbyPlane:
             ranks[[edge for edge in relays if edge not in standbys][self._settings.max_relays_per_site :]] = (
                 RESERVE_RELAY
             )
-            if self._settings.protection == Protection.EDGE:
+            if self._settings.protection != Protection.NONE:
                 ranks[standbys] = STANDBY
             if usable_edges:  # A site that cannot spare an edge uses its best relay.
                 self._standbys[site], standbys = standbys, standbys or usable_edges[:1]
@@ -169,7 +191,8 @@ class StandbyPlane:
                 is_short = len(standbys) > max(min_count, _MIN_GROUP_COUNT_WITHOUT_MAIN)
                 main_count = 0 if is_short else round(min(main_share, 1 / len(standbys)) * len(edges))
                 local_backups[edges] = np.resize(standbys[1:] or standbys, len(edges))
-                local_backups[edges[:main_count]] = standbys[0]
+                # Gateways, whose spare can be the largest, are neighbours.
+                local_backups[edges[np.arange(main_count) * len(edges) // max(main_count, 1)]] = standbys[0]
                 local_backups[standbys], local_backups[standbys[0]] = standbys[0], INGRESS
         self._has_new_backups |= not np.array_equal(local_backups, state.nodes["local_backup"])
         state.nodes["rank"], state.nodes["local_backup"] = ranks, local_backups
@@ -186,7 +209,10 @@ class StandbyPlane:
         has_standby, old_trees = state.main_standbys != NO_NODE, self._trees.copy()
         is_usable = state.nodes["rank"].take(state.main_standbys, mode="clip") < UNUSABLE
         is_terminal = np.tile(has_standby & is_usable, (len(self._roots), 1))
-        margin_ms, max_delay_ms = graph.hop_margin_ms, _MAX_TREE_DELAY_MS + _MARGIN_HOP_COUNT * graph.hop_margin_ms
+        margin_ms, max_delay_ms = (
+            graph.hop_margin_ms,
+            min(_MAX_TREE_DELAY_MS + _MARGIN_HOP_COUNT * graph.hop_margin_ms, _MAX_DELAY_WITH_MARGINS_MS),
+        )
         fastest_ms = graph.fastest_with_margin_ms[np.unique(self._root_indexes, return_index=True)[1]]
         required_ms = np.where(is_terminal & np.isfinite(fastest_ms), fastest_ms, 0).max(axis=1, initial=0)
         bounds_ms = np.maximum(required_ms + _MIN_TREE_SLACK_MS, max_delay_ms)
@@ -197,15 +223,16 @@ class StandbyPlane:
         start_count = _START_COUNT * (is_optimizing or graph.is_avoided[self._trees[self._trees != NO_ARC]].any())
         if is_optimizing and graph.start_count and (self._trees == NO_ARC).all():
             start_count = _FIRST_START_COUNT
-        # Trees that are solved in turn converge on the same trunks. A large network solves all at once, in parallel.
-        group_count = min(len(self._roots), _MAX_TREE_GROUP_COUNT) if is_optimizing and graph.start_count else 1
+        # Trees that are solved in turn converge on the same trunks.
+        group_count = min(len(self._roots), _MAX_TREE_GROUP_COUNT)
         groups = np.array_split(np.arange(len(self._roots)), max(group_count, 1))
 
         def solve_group(rows: NDArray[np.intp], start_count: int) -> None:
             tree_counts, group_counts = (
                 np.bincount(trees[trees != NO_ARC], minlength=len(costs)) for trees in (self._trees, self._trees[rows])
             )
-            factors = np.where(tree_counts > group_counts.clip(max=1), _SHARED_COST_FACTOR, 1)
+            factors = np.where(tree_counts > group_counts.clip(max=1), _SHARED_COST_FACTOR, 1.0)
+            factors *= 1 + _PRIMARY_COST_WEIGHT * self._primary_shares[rows].max(axis=0, initial=0)
             arguments = self._roots[rows], is_terminal[rows], bounds_ms[rows], self._trees[rows]
             self._trees[rows] = solve_trees(
                 graph.create_graph(costs * factors * self._closing_factors, margin_ms),
@@ -224,6 +251,11 @@ class StandbyPlane:
                 solve_group(rows, _START_COUNT if graph.start_count else 1)
         # A site that is lost or cut off keeps its last trunk. No reachable site is below it.
         self._trees = np.where((self._trees == NO_ARC) & has_standby, old_trees, self._trees)
+        graph.standby_trunks = {
+            root: [trunk for trunk in tree.tolist() if trunk != NO_ARC and shares[trunk] < _MAX_AVOIDED_SHARE]
+            for root, tree, shares in zip(self._roots.tolist(), self._trees, self._primary_shares, strict=True)
+            if shares.any() and self._settings.protection != Protection.NONE
+        }
         trees, origins = self._trees[self._root_indexes], self._network.origins[:, None]
         parent_sites = np.append(graph.sources, 0)[trees]
         sources = np.where(parent_sites == graph.roots[:, None], origins, state.main_standbys[parent_sites])

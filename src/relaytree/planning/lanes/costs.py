@@ -22,7 +22,9 @@ _IMBALANCE_DEVIATION_COUNT, _MIN_SPARE_FACTOR = 1.0, 1.15
 # The standby plane spans all sites, so a kbit/s into a site costs this much more on it than on the primary trees.
 _STANDBY_PRICE_FACTOR = 1.5
 # A further relay adds its egress less its own feed. The weight keeps lanes narrow enough to be sent to several sites.
-_FEED_WEIGHT = 3.0
+_FEED_WEIGHT, _MIN_GAIN_SHARE = 3.0, 0.05
+# Lanes are narrow enough for the trunk spare that no other site could send to take this share of a usable egress.
+_MAX_HUB_SHARE = 0.7
 # Join headroom is about this share of the traffic, and this many channels.
 _JOIN_SHARE, _JOIN_CHANNEL_COUNT = 0.01, 6
 # An origin uses at least this multiple of its share of the lanes, so that the lanes can have equal loads.
@@ -35,14 +37,18 @@ class SiteTraffic(NamedTuple):
     trunk_kbps: Floats
     # [site, other site]: the share of the site's traffic that an edge of the other relays. The diagonal is 1.
     transit_shares: Floats
+    # [origin site, trunk], with the origin sites in ascending order: the share of what the trunk's target receives.
+    trunk_shares: Floats
 
 
 class LinkModel:
     """The requirement of a link as a function of its mean rate."""
 
     def __init__(self, network: Network, weights: NDArray[Any]) -> None:
-        """`weights` says how often each channel occurs on links. If all are 0, every channel counts once."""
-        channels, weights = network.state.channels, weights + 1e-9
+        """`weights` says how often each channel occurs on links."""
+        # A channel that has had no publisher looks periodic, so it counts only if no other is watched or measured.
+        channels = network.state.channels
+        weights = weights + (channels["variance"] > 0) + 1e-9
         load = np.array([channels[field] @ weights for field in LOAD_FIELDS]) / weights.sum().clip(1e-9)
         queue_delay_ms = _QUEUE_BOUND_FRACTION * channels["delay_bound_ms"] @ weights / weights.sum().clip(1e-9)
         self.channel_kbps = max(float(load[0]), 1.0)
@@ -61,10 +67,14 @@ class LinkModel:
         lane_kbps = np.minimum(lane_kbps + _IMBALANCE_DEVIATION_COUNT * deviation_kbps, mean_kbps)
         return np.asarray(np.maximum(self.size_links(lane_kbps), _MIN_SPARE_FACTOR * lane_kbps))
 
+    def estimate_joins(self, lane_kbps: Floats) -> Floats:
+        """Return the summed mean rate of the joins that headroom admits, for each column's mean rates."""
+        return np.asarray(_JOIN_SHARE * lane_kbps.sum(axis=0) + _JOIN_CHANNEL_COUNT * self.channel_kbps)
+
     def size_standby_links(self, lane_kbps: Floats) -> Floats:
         """Return the headroom of standby links, for the largest of each column's mean rates and for joins."""
         max_kbps = lane_kbps.max(axis=0)
-        join_kbps = (_JOIN_SHARE * lane_kbps.sum(axis=0)).clip(0, max_kbps) + _JOIN_CHANNEL_COUNT * self.channel_kbps
+        join_kbps = self.estimate_joins(lane_kbps)
         return np.asarray(
             np.maximum(self.size_links(max_kbps + join_kbps), _MIN_SPARE_FACTOR * max_kbps) * (max_kbps > 0)
         )
@@ -79,7 +89,7 @@ class LaneCosts:
     def __init__(self, network: Network, demand: LaneDemand, is_protected: bool) -> None:
         state, trunks = network.state, network.trunks
         self._network, self._is_protected = network, is_protected
-        self.model = LinkModel(network, demand.site_probabilities.sum(axis=1, dtype=np.float64))
+        self.model = LinkModel(network, np.count_nonzero(demand.edge_shares, axis=1))
         self._relay_counts = network.sum_by_site(state.nodes["is_edge"] & (state.nodes["rank"] <= RESERVE_RELAY))
         self._edge_kbps = demand.edge_kbps.sum(axis=0)
         self._site_kbps = demand.channel_kbps.astype(np.float32) @ demand.site_probabilities
@@ -87,7 +97,9 @@ class LaneCosts:
         self._egress_kbps = TARGET_UTILIZATION * edge_egress_kbps / np.diff(state.site_offsets).clip(1)
         self.is_origin_trunk = np.diff(state.site_offsets)[trunks["source_site"]] == 0
         sent_kbps = demand.channel_kbps * demand.site_probabilities.sum(axis=1).clip(max=1)
-        self._origin_kbps = np.bincount(state.channels["origin_slot"], sent_kbps, len(network.origins))
+        self._origin_lane_kbps = np.zeros((len(network.origins), MAX_LANE_COUNT))
+        np.add.at(self._origin_lane_kbps, (state.channels["origin_slot"], state.channels["lane"]), sent_kbps)
+        self._origin_kbps = self._origin_lane_kbps.sum(axis=1)
 
     def count_origin_lanes(self, lane_count: int) -> NDArray[np.int64]:
         """Return the cheapest number of lanes for each origin, whose channels alone fill its links."""
@@ -106,57 +118,67 @@ class LaneCosts:
         counts = np.minimum(source_counts * target_counts, lane_count)
         return np.asarray(np.where(self.is_origin_trunk, origin_counts[trunks["source_site"]], counts).clip(1))
 
-    def compute_trunk_cost(self, lane_count: int, trunk_kbps: Floats) -> float:
-        """Return the price of the primary links between sites."""
-        link_counts = self.count_trunk_links(lane_count)
-        return float(self._network.trunks["price"] @ (link_counts * self.model.size_links(trunk_kbps / link_counts)))
-
     def compute_failure_shares(self, lane_count: int) -> Floats:
         """Return the share of the lanes that each site loses with its busiest gateway."""
         return np.asarray(np.ceil(lane_count / self._relay_counts.clip(1)) / lane_count)
 
-    def compute_cost(self, lane_count: int, traffic: SiteTraffic) -> float:
-        """Return the price of all links and their failure spare."""
-        network, model, trunks, sites = (
-            self._network,
-            self.model,
-            self._network.trunks,
-            self._network.state.nodes["site"],
-        )
-        gateway_counts = self._relay_counts.clip(1, lane_count)
-        trunk_kbps = traffic.trunk_kbps
-        divisors = 1 / (traffic.transit_shares * self.compute_failure_shares(lane_count)).max(axis=1)
-        local_prices = network.state.hops["price"][len(trunks) + sites]
-        cost = local_prices @ (gateway_counts[sites] * model.size_links(self._edge_kbps / gateway_counts[sites]))
-        cost += (
-            self._compute_feed_cost(model.size_links(self._edge_kbps / gateway_counts[sites]), gateway_counts)
-            @ gateway_counts
-        )
-        if self._is_protected:
-            spare_kbps = model.size_spare(self._edge_kbps, divisors[sites])
-            cost += local_prices @ spare_kbps + self._compute_feed_cost(spare_kbps, divisors).sum()
-            # The standby plane pools the spare of all trunks into a site.
-            trunk_costs, site_count = trunks["price"] * trunk_kbps, len(divisors)
-            site_kbps, site_costs = (
-                np.bincount(trunks["target_site"], values * ~self.is_origin_trunk, site_count)
-                for values in (trunk_kbps, trunk_costs)
-            )
-            cost += _STANDBY_PRICE_FACTOR * site_costs @ (model.size_spare(site_kbps, divisors) / site_kbps.clip(1))
-            origin_spare_kbps = model.size_spare(self._origin_kbps, self.count_origin_lanes(lane_count)).sum()
-            cost += trunk_costs @ self.is_origin_trunk * origin_spare_kbps / max(self._origin_kbps.sum(), 1)
-        return float(cost) + self.compute_trunk_cost(lane_count, trunk_kbps)
+    def compute_cost(self, lane_count: int, traffic: SiteTraffic, is_assigned: bool = False) -> float:
+        """Return the price of all links and their failure spare.
 
-    def _compute_feed_cost(self, link_kbps: Floats, lane_counts: Floats) -> Floats:
-        """Return, by site, the price of the further relays without which one edge cannot send on all these links."""
-        network, feed_kbps = self._network, self.model.size_links(self._site_kbps / lane_counts)
+        With `is_assigned`, the origins' links are those of the channels' current lanes instead of the cheapest ones.
+        """
+        # By site: its traffic, divided by what the worst failure interrupts.
+        divisors = 1 / (traffic.transit_shares * self.compute_failure_shares(lane_count)).max(axis=1)
+        origin_cost = self._network.trunks["price"] @ (traffic.trunk_kbps * self.is_origin_trunk)
+        spare_kbps, excess_kbps = self._size_origin_links(lane_count, is_assigned)
+        return float(
+            self._compute_local_cost(lane_count, divisors)
+            + self._compute_trunk_cost(lane_count, traffic.trunk_kbps, divisors)
+            + origin_cost * (spare_kbps + excess_kbps) / max(self._origin_kbps.sum(), 1)
+        )
+
+    def _size_origin_links(self, lane_count: int, is_assigned: bool) -> tuple[float, float]:
+        """Return the origins' summed spare, and what their links require above those of `count_origin_lanes`."""
+        counts, model, lane_kbps = self.count_origin_lanes(lane_count), self.model, self._origin_lane_kbps
+        if not is_assigned:
+            return self._is_protected * model.size_spare(self._origin_kbps / counts + model.channel_kbps, 1).sum(), 0.0
+        excess_kbps = model.size_links(lane_kbps).sum() - counts @ model.size_links(self._origin_kbps / counts)
+        return self._is_protected * model.size_spare(lane_kbps.max(axis=1), 1).sum(), excess_kbps
+
+    def _compute_trunk_cost(self, lane_count: int, trunk_kbps: Floats, divisors: Floats) -> float:
+        trunks, model, link_counts = self._network.trunks, self.model, self.count_trunk_links(lane_count)
+        cost = trunks["price"] @ (link_counts * model.size_links(trunk_kbps / link_counts))
+        if self._is_protected:
+            # The standby plane pools the spare of all trunks into a site.
+            site_costs = np.bincount(
+                trunks["target_site"], trunks["price"] * trunk_kbps * ~self.is_origin_trunk, len(divisors)
+            )
+            spare_kbps = model.size_spare(self._site_kbps, divisors)
+            cost += _STANDBY_PRICE_FACTOR * site_costs @ (spare_kbps / self._site_kbps.clip(1))
+            # A site with few trunks has little choice of the standby that sends its spare.
+            spare_kbps /= np.bincount(trunks["target_site"], ~self.is_origin_trunk, len(divisors)).clip(1)
+            hub_kbps = np.bincount(trunks["source_site"], spare_kbps[trunks["target_site"]], len(divisors))
+            overloads = (hub_kbps / self._egress_kbps.clip(1) - _MAX_HUB_SHARE).clip(0, 1) * (self._relay_counts > 1)
+            cost *= 1 + overloads.max(initial=0)
+        return float(cost)
+
+    def _compute_local_cost(self, lane_count: int, divisors: Floats) -> float:
+        network, sites = self._network, self._network.state.nodes["site"]
+        gateway_counts = self._relay_counts.clip(1, lane_count)
+        link_kbps = self.model.size_links(self._edge_kbps / gateway_counts[sites])
+        site_kbps = gateway_counts * self._add_feeds(network.sum_by_site(link_kbps), gateway_counts)
+        if self._is_protected:
+            spare_kbps = self.model.size_spare(self._edge_kbps, divisors[sites])
+            site_kbps += self._add_feeds(network.sum_by_site(spare_kbps), divisors)
+        return float(network.state.hops["price"][len(network.trunks) : -1] @ site_kbps)
+
+    def _add_feeds(self, output_kbps: Floats, lane_counts: Floats) -> Floats:
+        """Return, by site, one lane's `output_kbps` and the links into the further relays that it requires."""
+        feed_kbps, egress_kbps = self.model.size_links(self._site_kbps / lane_counts), self._egress_kbps
         # On average a site also feeds one other site.
-        excess_kbps = (network.sum_by_site(link_kbps) + feed_kbps - self._egress_kbps).clip(0)
-        relay_counts = excess_kbps / np.maximum(
-            self._egress_kbps - _FEED_WEIGHT * feed_kbps, self._egress_kbps / 20 + 1
-        )
-        return np.asarray(
-            network.state.hops["price"][len(network.trunks) : -1] * feed_kbps * relay_counts * (self._relay_counts > 0)
-        )
+        excess_kbps = (output_kbps + feed_kbps - egress_kbps).clip(0) * (self._relay_counts > 0)
+        gain_kbps = np.maximum(egress_kbps - _FEED_WEIGHT * feed_kbps, _MIN_GAIN_SHARE * egress_kbps + 1)
+        return np.asarray(output_kbps + feed_kbps * excess_kbps / gain_kbps)
 
     def select_lane_count(self, traffic: SiteTraffic, max_count: int) -> int:
         """Return the cheapest number of lanes. No site could use more than it has relays."""

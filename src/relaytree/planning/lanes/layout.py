@@ -12,10 +12,11 @@ from relaytree.planning.lanes.trunks import Backbone, BackboneSearch
 from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.routing.tree_editor import TreeEditor
 from relaytree.planning.settings import PlannerSettings, Protection
+from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.strategy import Strategy
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.saved_state import SavedLanes
-from relaytree.planning.tables.state import MAX_LANE_COUNT, STALE
+from relaytree.planning.tables.state import DEPUTY_LANE, MAX_LANE_COUNT, STALE
 
 # Channels start to follow their lanes above the first burst overhead of a typical link without lanes, and stop below
 # the second. Then a relay that watches its channel saves more than a wide link does.
@@ -51,6 +52,11 @@ class LaneLayout:
         if saved_lanes is not None:
             self.restore_lanes(saved_lanes)
 
+    @property
+    def trunk_shares(self) -> Floats:
+        """The expected `SiteTraffic.trunk_shares` of the primary trees; empty if they are not known yet."""
+        return self._backbone.traffic.trunk_shares
+
     def is_update_due(self, pair_count: int, has_new_descriptors: bool) -> bool:
         """Return whether the demand or its variability has grown so much that `update_layout` should not wait."""
         if self._backbone.lane_count == 0 or (self._is_followed and pair_count > _GROWTH_FACTOR * self._pair_count):
@@ -80,13 +86,15 @@ class LaneLayout:
                 self._searched_scales = scales
         else:
             lane_count = old_lane_count or max(min(self._settings.max_relays_per_site, MAX_LANE_COUNT), 1)
-            self._backbone = self._create_plain_backbone(lane_count)
+            search = BackboneSearch(network, self._graph, self._editor, demand, costs)
+            self._backbone = search.evaluate_backbone(self._create_plain_backbone(lane_count))
         self._graph.trunk_factors, lane_count = self._backbone.trunk_factors, self._backbone.lane_count
         state = network.state
         state.channels["follows_lane"] = is_followed
         if lane_count != old_lane_count:
-            assign_lanes(network, demand, lane_count, costs.count_origin_lanes(lane_count))
             state.lane_gateways[:] = state.lane_parents[:] = state.lane_senders[:] = NO_NODE
+        if is_first or (is_rearranged and is_followed):
+            assign_lanes(network, demand, lane_count, costs.count_origin_lanes(lane_count))
             demand = sum_lane_demand(network, self._is_demand_assumed)
         if is_rearranged:
             demand.trunk_kbps[:] = 0  # Those branches are about to move.
@@ -103,11 +111,14 @@ class LaneLayout:
     def _create_plain_backbone(self, lane_count: int) -> Backbone:
         trunk_count, site_count = len(self._network.trunks), len(self._network.topology.sites)
         return Backbone(
-            lane_count, np.ones(trunk_count), SiteTraffic(np.zeros(trunk_count), np.eye(site_count)), np.inf
+            lane_count,
+            np.ones(trunk_count),
+            SiteTraffic(np.zeros(trunk_count), np.eye(site_count), np.zeros(0)),
+            np.inf,
         )
 
     def _compute_overhead(self) -> float:
-        return LinkModel(self._network, ~self._network.is_channel_removed).compute_unlaned_overhead()
+        return LinkModel(self._network, self._network.state.channels["trunk_branch_count"]).compute_unlaned_overhead()
 
     def _update_backbone(self, demand: LaneDemand, costs: LaneCosts, is_new: bool) -> bool:
         """Adopt a cheaper backbone, and return whether its gain justifies moving every channel at once."""
@@ -117,18 +128,22 @@ class LaneLayout:
         if is_new or candidate.cost < (1 - _MIN_REARRANGEMENT_GAIN) * current.cost:
             self._backbone = candidate
             return True
-        is_cheaper = costs.compute_cost(current.lane_count, candidate.traffic) < (1 - _MIN_TRUNK_GAIN) * current.cost
+        is_cheaper = (
+            costs.compute_cost(current.lane_count, candidate.traffic, is_assigned=True)
+            < (1 - _MIN_TRUNK_GAIN) * current.cost
+        )
         self._backbone = candidate._replace(lane_count=current.lane_count) if is_cheaper else current
         return False
 
     def _update_relays(self, demand: LaneDemand, model: LinkModel, is_optimizing: bool) -> NDArray[np.bool_]:
-        """Return the channels with an overloaded relay."""
+        """Return the channels with an overloaded or shared relay that was replaced."""
         state, lane_count = self._network.state, self._backbone.lane_count
         lanes = state.channels["lane"]
         weights_kbps = ((lanes == np.arange(lane_count)[:, None]) * demand.channel_kbps).astype(np.float32)
         trunk_kbps = np.maximum(demand.trunk_kbps[:lane_count], self._backbone.traffic.trunk_kbps / lane_count)
         mean_kbps = demand.edge_kbps[:lane_count], weights_kbps @ demand.site_probabilities, trunk_kbps
         rates = LaneRates._make(model.size_links(values * self._is_followed) for values in mean_kbps)
+        rates.edge_kbps[DEPUTY_LANE] += model.estimate_joins(mean_kbps[0]) * self._is_followed
         edge_kbps, site_kbps = (model.size_standby_links(values * self._is_followed) for values in mean_kbps[:2])
         self.spare_kbps = np.column_stack([self._network.sum_by_site(edge_kbps), site_kbps])
         is_changed, is_urgent = LaneRelays(self._network, rates).update_relays(is_optimizing)
@@ -136,7 +151,7 @@ class LaneLayout:
             state.route_states[is_changed[lanes]] = STALE
             self._editor.complete_routes(np.flatnonzero(is_changed[lanes].any(axis=1)))
         self.saved_lanes = self._create_saved_lanes()
-        return np.asarray((is_urgent[lanes] & (demand.edge_shares > 0)).any(axis=1))
+        return np.asarray((is_urgent[lanes] & (demand.edge_shares > 0)).any(axis=1) & self._is_followed)
 
     def _create_saved_lanes(self) -> SavedLanes:
         state, trunks, backbone = self._network.state, self._network.trunks, self._backbone

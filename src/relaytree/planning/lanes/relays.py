@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import INGRESS, NO_NODE
+from relaytree.planning.scheduling import MAX_PREFERRED_OUTPUT_KBPS
 from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import RESERVE_RELAY, STANDBY
@@ -33,7 +34,7 @@ class LaneRelays:
         self._rates, self._nodes, self._sites = rates, state.nodes, state.nodes["site"].copy()
         self._gateways, self._parents = state.lane_gateways[:lane_count], state.lane_parents[:lane_count]
         self._senders = state.lane_senders[:lane_count, : len(network.trunks)]
-        self._egress_kbps = state.nodes["egress_kbps"].copy()
+        self._egress_kbps = state.nodes["egress_kbps"].clip(max=MAX_PREFERRED_OUTPUT_KBPS / TARGET_UTILIZATION)
         self._can_relay = state.nodes["is_edge"] & (state.nodes["rank"] <= RESERVE_RELAY)
         self._site_edges = np.split(state.site_edges, state.site_offsets[1:-1])
         trunks = np.argsort(network.trunks["source_site"], kind="stable")
@@ -44,7 +45,7 @@ class LaneRelays:
             self._sum_loads(lane)
 
     def update_relays(self, is_optimizing: bool) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
-        """Return whether each [lane, site] has a new local tree, and whether it has one because of an overload.
+        """Return whether each [lane, site] has a new local tree, and whether it has one because a relay had too much.
 
         With `is_optimizing`, gateways are also spread evenly again, and relays that are not required are removed.
         """
@@ -54,7 +55,9 @@ class LaneRelays:
         is_broken = (self._is_relay & ~self._can_relay) | ((self._parents == NO_NODE) & self._nodes["is_edge"])
         is_due = is_overloaded | (self._sum_by_site(is_broken) > 0)
         if is_optimizing:
-            is_due |= self._find_mergeable_trees() | self._release_crowded_gateways()
+            is_due |= self._find_mergeable_trees()
+            is_overloaded |= self._release_crowded_gateways()
+            is_due |= is_overloaded
         for site in np.flatnonzero(is_due.any(axis=0)).tolist():
             edges, trunks, lanes = self._site_edges[site], self._site_trunks[site], np.flatnonzero(is_due[:, site])
             old_senders = self._senders[:, trunks]

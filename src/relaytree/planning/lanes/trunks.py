@@ -68,7 +68,9 @@ class BackboneSearch:
     def evaluate_backbone(self, backbone: Backbone) -> Backbone:
         """Return `backbone` with its rates and its cost for the current demand."""
         traffic = self._route_sample(backbone.trunk_factors, backbone.traffic.trunk_kbps)
-        return backbone._replace(traffic=traffic, cost=self._costs.compute_cost(backbone.lane_count, traffic))
+        return backbone._replace(
+            traffic=traffic, cost=self._costs.compute_cost(backbone.lane_count, traffic, is_assigned=True)
+        )
 
     def _route_sample(self, factors: Floats, previous_kbps: Floats) -> SiteTraffic:
         """Return the trunks' mean rates. Trunks that `previous_kbps` would nearly fill cost more."""
@@ -76,10 +78,15 @@ class BackboneSearch:
             self._network.trunks["capacity_kbps"] + 1
         )
         start_count = min(self._graph.start_count, _START_COUNT)
-        trees = self._editor.solve_trees(self._graph.compute_costs(factors, utilizations), self._sample, start_count)[0]
+        costs = self._graph.compute_costs(factors, utilizations)
+        trees = self._editor.solve_trees(costs, self._sample, start_count, is_standby_avoided=False)[0]
         rows, sites = np.nonzero(trees != NO_ARC)
         rates_kbps, site_count = self._weights_kbps[rows], trees.shape[1]
-        trunk_kbps = np.bincount(trees[rows, sites], rates_kbps, len(factors)).astype(np.float64)
+        roots = np.unique(self._graph.roots)
+        root_indexes = np.searchsorted(roots, self._sample.roots)[rows]
+        trunk_kbps, site_kbps = np.zeros((len(roots), len(factors))), np.ones((len(roots), site_count))
+        np.add.at(trunk_kbps, (root_indexes, trees[rows, sites]), rates_kbps)
+        np.add.at(site_kbps, (root_indexes, sites), rates_kbps)
         transit_kbps, ancestors = np.zeros((site_count, site_count)), sites
         while len(rows):
             np.add.at(transit_kbps.ravel(), sites * site_count + ancestors, self._weights_kbps[rows])
@@ -87,7 +94,11 @@ class BackboneSearch:
             is_relayed = trees[rows, ancestors] != NO_ARC
             rows, sites, ancestors = rows[is_relayed], sites[is_relayed], ancestors[is_relayed]
         transit_shares = transit_kbps / transit_kbps.diagonal().clip(1)[:, None]
-        return SiteTraffic(trunk_kbps, np.maximum(transit_shares, np.eye(site_count)))
+        return SiteTraffic(
+            trunk_kbps.sum(axis=0),
+            np.maximum(transit_shares, np.eye(site_count)),
+            trunk_kbps / site_kbps[:, self._graph.targets],
+        )
 
     def _compute_factors(self, lane_count: int, trunk_kbps: Floats, share: float) -> Floats:
         """Return the price factors for trunks with these mean rates, with `share` of their burst headroom."""

@@ -82,9 +82,11 @@ def order_routes(state: State, channel_index: int, mask: int) -> int:
 def _divide_slack(state: State, channel_index: int, mask: int, count: int) -> None:
     """Set each node's `scale`: the queue delay that every requested edge below it can afford."""
     work, bound_ms = state.node_work, state.channels[channel_index].delay_bound_ms
+    state.channels[channel_index].has_late_edge = False
     for position in range(count - 1, -1, -1):
         node = work[position].order
         item = work[node]
+        state.channels[channel_index].has_late_edge |= bound_ms < item.delay_ms < math.inf
         if state.flags[channel_index, node] & mask and item.delay_ms <= bound_ms:
             item.scale = min(item.scale, allow_queue_delay(bound_ms - item.delay_ms))
         if item.scale < math.inf:

@@ -33,6 +33,7 @@ _MAX_NEGOTIATED_CHANNEL_COUNT, _MAX_RELIEVED_CHANNEL_COUNT = 4000, 40
 _MAX_NEGOTIATED_TRUNK_COUNT = 1_000_000
 # The moves that free capacity for a waiting viewer must end well before the viewer's timeout.
 _RELIEF_OVERLAP_DURATION_S = 0.4
+_DETOUR_SLACK_FRACTION = 0.1
 _SEED = 1
 
 
@@ -50,6 +51,9 @@ class CongestionResolver:
             old_count, channels = len(channels), self.find_congested_channels(channels)
             if len(channels) > _MAX_REMAINING_FRACTION * old_count:
                 break
+        if len(channels):
+            self._shorten_trees(channels)
+            channels = self.find_congested_channels(channels)
         for channel in channels[: _MAX_NEGOTIATED_TRUNK_COUNT // len(self._network.state.hops)]:
             record, attempt = self._network.state.channels[channel], _CAUTIOUS
             for _ in range(_MAX_RETRY_COUNT):
@@ -151,6 +155,18 @@ class CongestionResolver:
         is_full = ~(has_capacity & has_egress[graph.sources])
         costs = graph.update_costs() + is_full * _FULL_COST_FACTOR * graph.price_scale
         self._editor.apply_trees(channels, self._editor.solve_trees(costs, batch, 0)[0], is_gain_required=True)
+
+    def _shorten_trees(self, channels: NDArray[Any]) -> None:
+        """Give the fastest site trees to those of `channels` with late edges, whose local trees need the time."""
+        batch = self._editor.describe_channels(channels[self._network.state.channels["has_late_edge"][channels]])
+        if len(batch.channels):
+            fastest_ms = self._graph.fastest_ms[self._network.state.channels["origin_slot"][batch.channels]]
+            batch = self._relax_bound(batch)
+            is_feasible = batch.is_terminal & (fastest_ms <= batch.bounds_ms[:, None])
+            required_ms = np.where(is_feasible, fastest_ms, 0).max(axis=1)
+            batch = batch._replace(bounds_ms=required_ms + _DETOUR_SLACK_FRACTION * (batch.bounds_ms - required_ms))
+            trees = self._editor.solve_trees(self._graph.update_costs(), batch, 0)[0]
+            self._editor.apply_trees(batch.channels, trees, is_gain_required=True)
 
     def _select_rerouted_channels(
         self, channels: NDArray[Any], max_count: int = _MAX_REROUTED_COUNT, weight: float = 1.0

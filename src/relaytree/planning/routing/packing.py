@@ -58,14 +58,13 @@ class Packer:
 
     def extend_trees(self, channels: NDArray[Any]) -> None:
         """Serve more edges of `channels` over any nodes and links that have capacity, without moving a branch."""
-        if self._is_searchable():
-            resources = self._create_resources()
-            resources["penalty"] = _MAX_PENALTY
-            moves = self._draw_moves(channels, resources)
-            moves["is_extension"], moves["moved_branch_cost"] = True, 0
-            # The call without moves lets `compile_kernels` compile this kernel too.
-            self._apply_moves(moves, self._network.state.parents, resources, _MAX_EXTENSION_STEP_COUNT * len(channels))
-            self._editor.complete_routes(channels)
+        resources = self._create_resources()
+        resources["penalty"] = _MAX_PENALTY
+        moves = self._draw_moves(channels, resources)
+        moves["is_extension"], moves["moved_branch_cost"] = True, 0
+        # The call without moves lets `compile_kernels` compile this kernel too.
+        self._apply_moves(moves, self._network.state.parents, resources, _MAX_EXTENSION_STEP_COUNT * len(channels))
+        self._editor.complete_routes(channels)
 
     def pack_channels(self) -> None:
         """Reroute all channels, none of which is live yet, if that serves more viewers."""

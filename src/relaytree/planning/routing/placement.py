@@ -12,6 +12,7 @@ from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
 from relaytree.planning.failures.heal_routes import write_retained_routes
 from relaytree.planning.routing.lane_trees import follow_lane, is_gateway
+from relaytree.planning.scheduling import MAX_PREFERRED_OUTPUT_KBPS
 from relaytree.planning.tables.links import (
     NORM_POWER,
     list_flagged_nodes,
@@ -43,6 +44,7 @@ from relaytree.planning.tables.state import (
 
 # A relay is chosen from the best tier that has a node; see _get_tier.
 _FULL_TIER, _PARTIAL_TIER, _STANDBY_TIER, _EXHAUSTED_TIER, _DRAINED_TIER, _NO_TIER = range(2, 8)
+# The rest of an egress is for joins and moves.
 _MAX_PREFERRED_UTILIZATION = 0.85
 _ESTIMATED_QUEUE_DELAY_MS = 130.0
 # At the default bound a channel tolerates a queue of this share of it. The tolerance falls with the bound's square.
@@ -53,7 +55,13 @@ _LINK_COST_FRACTION = 0.1
 _TRUNK_SPARE_WEIGHT = 0.5
 _SLOW_LINK_COST_FACTOR = 10.0
 _MAX_COUNTED_VIEWERS = 15
-_MAX_LOCAL_FAN_OUT = 128
+# The first limit applies above a node's preferred rate, so that a local tree spreads to other nodes.
+_LOADED_FAN_OUT, _MAX_LOCAL_FAN_OUT = 8, 128
+
+
+@inline_kernel
+def _get_preferred_kbps(node: Record) -> float:
+    return to_float(min(_MAX_PREFERRED_UTILIZATION * node.egress_kbps, MAX_PREFERRED_OUTPUT_KBPS))
 
 
 @inline_kernel
@@ -66,7 +74,7 @@ def _get_tier(node: Record, rank: int, branch_kbps: float, child_count: int) -> 
         return _EXHAUSTED_TIER
     if rank == STANDBY:
         return _STANDBY_TIER
-    if node.used_kbps + branch_kbps * child_count <= _MAX_PREFERRED_UTILIZATION * node.egress_kbps:
+    if node.used_kbps + branch_kbps * child_count <= _get_preferred_kbps(node):
         return rank
     return _FULL_TIER if available_kbps >= branch_kbps * child_count else _PARTIAL_TIER
 
@@ -200,7 +208,8 @@ def _select_relay(state: State, channel_index: int, site: int, sender: int, bran
 @inline_kernel
 def _count_slots(node: Record, branch_kbps: float) -> int:
     """Return the number of children that `node` can feed."""
-    return to_int(min(max(node.egress_kbps - node.used_kbps, 0.0) / branch_kbps, _MAX_LOCAL_FAN_OUT))
+    preferred_count = max((_get_preferred_kbps(node) - node.used_kbps) / branch_kbps, _LOADED_FAN_OUT)
+    return to_int(min(max(node.egress_kbps - node.used_kbps, 0.0) / branch_kbps, preferred_count, _MAX_LOCAL_FAN_OUT))
 
 
 @inline_kernel
@@ -247,11 +256,14 @@ def _build_local_tree(
             work[parents[edge]].slot_count -= 1
         else:
             parents[edge] = sites[site].sender
-    slot_count = 0
+    # A child site below another member would add a hop to the paths of all sites below it.
+    held_count = sites[site].child_count * (work[relay].slot_count > sites[site].child_count + 1)
+    work[relay].slot_count -= held_count
+    missing_count, slot_count = missing_count - held_count, 0
     for position in range(member_count):
         slot_count += max(work[work[position].member].slot_count, 0)
     local_source_position = 0
-    while missing_count > sites[site].child_count or slot_count < missing_count:
+    while missing_count > sites[site].child_count - held_count or slot_count < missing_count:
         # While slots are short, the edge with the most slots comes first, and it may be one without viewers.
         is_short, new_member, best_score = slot_count < missing_count, NO_NODE, -1
         for offset in range(first_offset, end_offset):
@@ -283,6 +295,7 @@ def _build_local_tree(
         member_count += 1
         slot_count += work[new_member].slot_count
         missing_count -= flags[new_member] & REQUESTED != 0
+    work[relay].slot_count += held_count
     _assign_senders(state, site, member_count, is_kept)
 
 

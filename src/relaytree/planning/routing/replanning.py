@@ -198,7 +198,8 @@ def propose_placements(
     options = options_array[0]
     for row in positions:
         is_changed = propose_relays(state, to_int(channels[row]), site_trees[row], relays[row], options)
-        is_placing[row] = (is_changed or options.move_cost == math.inf) and not options.is_incremental
+        is_changed |= options.is_rebuilding or options.move_cost == math.inf
+        is_placing[row] = is_changed and not options.is_incremental
 
 
 @entry_kernel

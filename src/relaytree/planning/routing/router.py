@@ -29,7 +29,8 @@ _INITIAL_MOVE_THRESHOLD, _MIN_MOVE_THRESHOLD, _MAX_MOVE_THRESHOLD = 0.1, 0.01, 2
 _THRESHOLD_GAIN = 0.3  # The exponent of the correction; at 0.5 the threshold oscillates.
 _SURGE_MOVE_THRESHOLD = 0.03
 # Other epochs wait for a surge's, so it has a limit on its branches, and this share of a pass's tree searches.
-_MAX_SURGE_BRANCH_COUNT, _SURGE_SEARCH_DIVISOR = 600_000, 8
+# A move also needs capacity for both branches.
+_MAX_SURGE_SHARE, _SURGE_BRANCH_COUNTS, _SURGE_SEARCH_DIVISOR = 0.15, (1000, 600_000), 8
 
 
 def _check_small_extensions(batch: Batch, trees: Tree) -> NDArray[np.bool_]:
@@ -96,7 +97,10 @@ class Router:
         channels = self._demand.sort_by_value(np.flatnonzero(self.is_surging))
         start_count = max(graph.start_count, len(channels) <= graph.search_count // _SURGE_SEARCH_DIVISOR)
         branch_counts = self._network.state.channels["branch_count"][channels]
-        channels = channels[np.cumsum(branch_counts) - branch_counts < _MAX_SURGE_BRANCH_COUNT]
+        max_count = np.clip(
+            _MAX_SURGE_SHARE * self._network.state.channels["branch_count"].sum(), *_SURGE_BRANCH_COUNTS
+        )
+        channels = channels[np.cumsum(branch_counts) - branch_counts < max_count]
         for batch in self._editor.iterate_batches(channels):
             trees = self._improve_trees(batch, move_cost, start_count)
             self._editor.apply_trees(batch.channels, trees, move_cost=move_cost)

@@ -22,7 +22,7 @@ _TRANSIT_WEIGHT = 1.0
 # for queueing. This limits its depth.
 MARGIN_SHARES = (0.0, 0.5, 1.0)
 _MIN_SLACK_FOR_MARGIN_MS, _MIN_SLACK_FOR_HALF_MARGIN_MS = 250.0, 150.0
-_QUEUEING_ALLOWANCE_MS = 200.0
+_QUEUEING_ALLOWANCE_MS, _RAISED_QUEUEING_ALLOWANCE_MS = 160.0, 200.0
 # A channel whose fastest paths take this share of its bound with the whole margin gets half of the margin.
 _DEEP_BOUND_FRACTION = 0.88
 # Any other tree leaves this share of its bound for queueing, or this share of the slack if that is less.
@@ -39,7 +39,7 @@ class SiteGraph:
     """Arc i is `Topology.trunks[i]`. Call `update_arcs` after a change of availability or of scheduling delays."""
 
     def __init__(self, network: Network, settings: PlannerSettings) -> None:
-        self._network, self._is_protected = network, settings.protection == Protection.EDGE
+        self._network, self._is_protected = network, settings.protection != Protection.NONE
         self.hop_margin_ms = settings.hop_margin_ms
         self.sources, self.targets = network.trunks["source_site"].copy(), network.trunks["target_site"].copy()
         self.roots = network.state.nodes["site"][network.origins]
@@ -48,6 +48,7 @@ class SiteGraph:
         self.is_trunk_drained = np.zeros(len(self.sources), np.bool_)
         self.trunk_spare_kbps = np.zeros(len(self.sources))  # The failure spare, which trees should leave free.
         self.trunk_factors = np.ones(len(self.sources))  # Of the prices: the burst headroom that lanes expect.
+        self.standby_trunks: dict[int, list[int]] = {}  # By origin site: those that its primary trees should avoid.
         # Added to the costs of resources for which refused channels compete.
         self.trunk_surcharges = np.zeros(len(self.sources))
         self.site_surcharges = np.zeros(len(network.topology.sites))
@@ -133,7 +134,8 @@ class SiteGraph:
         has_margin = (slack_ms >= _MIN_SLACK_FOR_MARGIN_MS) & (margin_ms + _MIN_DETOUR_MS <= bounds_ms)
         is_margin_raised = self.hop_margin_ms > DEDICATED_HOST_HOP_MARGIN_MS
         levels = np.where(has_margin & (is_margin_raised | ~has_half), 2, has_half)
-        allowance_ms = _QUEUEING_ALLOWANCE_MS if self.start_count else _UNSEARCHED_QUEUEING_ALLOWANCE_MS
+        allowance_ms = _RAISED_QUEUEING_ALLOWANCE_MS if is_margin_raised else _QUEUEING_ALLOWANCE_MS
+        allowance_ms = allowance_ms if self.start_count else _UNSEARCHED_QUEUEING_ALLOWANCE_MS
         tree_bounds_ms = (
             required_ms + slack_ms - queueing_ms,
             np.maximum(bounds_ms - allowance_ms, half_ms + _DEEP_DETOUR_MS),

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
+from relaytree.planning.jit.parallel import map_batches
 from relaytree.planning.routing.replanning import (
     OPTIONS_DTYPE,
     complete_routes,
@@ -19,7 +20,7 @@ from relaytree.planning.routing.replanning import (
 )
 from relaytree.planning.routing.site_graph import MARGIN_SHARES, SiteGraph
 from relaytree.planning.settings import PlannerSettings, Protection
-from relaytree.planning.steiner.graph import NO_ARC, Floats, Tree
+from relaytree.planning.steiner.graph import NO_ARC, NO_SITE, Floats, Tree
 from relaytree.planning.strategy import Strategy
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import (
@@ -38,11 +39,14 @@ OVERLAP_DURATION_S = 1.5
 _MAX_WIDENED_UTILIZATION = 0.9
 # Trees of one batch see the same utilization, so a batch is a small share of the channels.
 _MIN_BATCH_SIZE, _MAX_BATCH_SIZE, _MIN_BATCH_COUNT = 8, 512, 12
-# In a large network, threads propose the relays of a group of channels, all of which see the same loads. A group is
+# Threads propose the relays of a group of channels, all of which see the same loads. A group is
 # this share of the channels, so that its errors are small; see journal/planning-speed.md.
-_GROUP_COUNT, _MIN_GROUP_SIZE = 400, 16
+_GROUP_COUNT = 400
 # The move limit lets a relay stay for about this long.
 _RELAY_LIFETIME_S = 200.0
+# A cut of a trunk that a tree shares with its standby tree interrupts both.
+_STANDBY_TRUNK_FACTOR = 3.0
+_MIN_PARALLEL_TREE_COUNT = 32
 _NO_LIMIT = np.iinfo(np.int64).max
 
 
@@ -61,7 +65,7 @@ class Batch(NamedTuple):
 class TreeEditor:
     def __init__(self, network: Network, graph: SiteGraph, settings: PlannerSettings, strategy: Strategy) -> None:
         self._network, self._graph, self._strategy = network, graph, strategy
-        self._is_protected = settings.protection == Protection.EDGE
+        self._is_protected = settings.protection != Protection.NONE
         self.now_s, self.session_duration_s = 0.0, 600.0
         self.moved_count = self.moved_trunk_count = 0  # Since the last epoch.
 
@@ -92,17 +96,25 @@ class TreeEditor:
         return has_new_site
 
     def solve_trees(
-        self, costs: Floats, batch: Batch, start_counts: Any, minimum_gain: float = 0.0
+        self, costs: Floats, batch: Batch, start_counts: Any, minimum_gain: float = 0.0, is_standby_avoided: bool = True
     ) -> tuple[Tree, Floats]:
         """Return the trees of `batch` for these trunk costs, and the trees' costs."""
         trees, tree_costs = np.empty_like(batch.trees), np.empty(len(batch.trees))
-        for margin_ms in np.unique(batch.hop_margins_ms):
-            rows = batch.hop_margins_ms == margin_ms
-            group, counts = batch.select_rows(rows), np.broadcast_to(start_counts, rows.shape)[rows]
-            arguments = (group.roots, group.is_terminal, group.bounds_ms, group.trees, counts, minimum_gain)
-            trees[rows], tree_costs[rows] = self._strategy.solve_trees(
-                self._graph.create_graph(costs, margin_ms), *arguments
-            )
+        standby_trunks = self._graph.standby_trunks if is_standby_avoided else {}
+        roots = np.where(np.isin(batch.roots, list(standby_trunks)), batch.roots, NO_SITE)
+        keys = sorted(set(zip(batch.hop_margins_ms.tolist(), roots.tolist(), strict=True)))
+
+        def solve_groups(positions: NDArray[np.int64]) -> None:
+            for margin_ms, root in (keys[position] for position in positions):
+                rows, root_costs = (batch.hop_margins_ms == margin_ms) & (roots == root), costs.copy()
+                root_costs[standby_trunks.get(root, [])] *= _STANDBY_TRUNK_FACTOR
+                group, counts = batch.select_rows(rows), np.broadcast_to(start_counts, rows.shape)[rows]
+                arguments = (group.roots, group.is_terminal, group.bounds_ms, group.trees, counts, minimum_gain)
+                trees[rows], tree_costs[rows] = self._strategy.solve_trees(
+                    self._graph.create_graph(root_costs, margin_ms), *arguments
+                )
+
+        map_batches(solve_groups, len(keys), 1 if len(trees) >= _MIN_PARALLEL_TREE_COUNT else len(keys) + 1)
         return trees, tree_costs
 
     def admit_channels(self, channels: NDArray[Any], **changes: float) -> None:
@@ -146,12 +158,12 @@ class TreeEditor:
         trees = np.empty((len(channels), 0), np.int32) if trees is None else np.ascontiguousarray(trees, np.int32)
         tables = channels, trees, np.full_like(trees, NO_NODE), is_placing
         # The relays of a channel that follows its lane do not depend on the loads.
-        is_grouped = trees.size > 0 and not self._network.state.channels["follows_lane"][channels].all()
+        is_one_group = trees.size == 0 or self._network.state.channels["follows_lane"][channels].all()
         group_size = len(self._network.state.channels) // _GROUP_COUNT
-        is_grouped &= min(group_size, len(channels)) >= _MIN_GROUP_SIZE
-        is_laned = self._network.state.channels["follows_lane"][channels].all() and not options["is_rebuilding"][0]
-        is_proposing = is_grouped or (trees.size > 0 and bool(options["is_incremental"][0] or is_laned))
-        group_size = group_size if is_grouped else len(channels)
+        # Placement itself chooses the relays of a group of one.
+        is_proposing = trees.size > 0 and bool(is_one_group or options["is_incremental"][0] or group_size > 1)
+        if is_one_group or options["is_incremental"][0] or not is_proposing:
+            group_size = len(channels)
         for start in range(0, len(channels), group_size):
             group = tuple(table[start : start + group_size] for table in tables)
             # The call without items lets `compile_kernels` compile this kernel too.

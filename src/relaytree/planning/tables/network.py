@@ -226,7 +226,8 @@ class Network:
         state, links, old_count = self.state, self.links, self.link_count
         headrooms = state.headrooms[:old_count]
         is_used = (links["branch_count"] > 0) | (state.ledger["reserved_kbps"][:old_count] > 0)
-        is_used |= (headrooms["protection_kbps"] + headrooms["join_kbps"] > 0) | (links["extra_delay_ms"] > 0)
+        is_used |= headrooms["protection_kbps"] + headrooms["join_kbps"] + headrooms["deputy_kbps"] > 0
+        is_used |= links["extra_delay_ms"] > 0
         is_used[NO_LINK], count = True, int(np.count_nonzero(is_used[1:])) + 1
         if 4 * count > 3 * old_count:
             return

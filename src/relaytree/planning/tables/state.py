@@ -65,6 +65,7 @@ LINK_COUNT, OVERLAP_COUNT, QUEUE_CHANGE_COUNT, STAMP = range(4)
 # One channel's change adds at most this many links, overlaps or queue changes for each node.
 ROWS_PER_NODE = 3
 MAX_LANE_COUNT = 32
+DEPUTY_LANE = 0  # Its relays stand in for a failed standby.
 
 
 def create_dtype(**fields: str) -> np.dtype[Any]:
@@ -126,6 +127,7 @@ HEADROOM_DTYPE = create_dtype(
     join_load_variance="f4",
     protection_kbps="f4",
     join_kbps="f4",
+    deputy_kbps="f4",  # Further failure spare, for the joins that a failed standby relayed.
     heal_kbps="f4",
     backup_index="i4",  # Among the links of the backup plane, from 1.
 )
@@ -151,6 +153,7 @@ CHANNEL_DTYPE = create_dtype(
     served_count="i4",  # This and the next field are as of the channel's last admission.
     unserved_count="i4",
     follows_lane="?",  # Otherwise each site's relay is chosen by marginal cost.
+    has_late_edge="?",  # At its last admission, the route of a requested edge exceeded the bound.
     is_live="?",  # An epoch has carried its branches, so moving one requires overlap.
     is_changed="?",  # Its routes may differ from the last epoch's.
 )
