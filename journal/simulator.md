@@ -25,6 +25,33 @@ after the other. One event heap orders all frames; only relays get events, and l
 takes 9 s per check. The check adds the planner's own scheduling delay to each hop, so it tests the queueing model and
 not the scheduling model.
 
+### The whole run, frame by frame
+
+That check played two keyframe periods, which says nothing about VBR. Its replacement sends every fragment of the run over
+the current subscriptions: 12 billion link crossings for curlew. Events go into a ring of 1 ms slots instead of a heap.
+Each channel's tree is an immutable block, so a frame in flight is neither lost nor duplicated by a move.
+
+I estimated 2 ns for a crossing, and measured 12 to 24 ns on a shared machine: 0.3 to 0.5 s per simulated second, against
+2 s for the heap.
+
+| attempt | result |
+| --- | --- |
+| prefetching the children's queues | slower, 0.51 s against 0.39 s |
+| a plan with a quarter of the links (lanes), and 24-byte queues | 0.28 s, so cache misses are not the main cost |
+| a dense table of queue indexes instead of a binary search | encoding all trees takes 0.04 s instead of 0.19 s, on a plan with lanes |
+
+The inner loop has about 25 instructions, and a sender has four children on average, which leaves little for SIMD. Threads
+by site, within windows of the shortest hop, were not tried: frames are half of a run's time.
+
+**The first version hid late frames.** It counted frames above a channel's envelope but sent them as live, and reported a
+worst delay of 236 ms for a scenario whose live run failed with 518 ms. Each edge must request such a frame as a repair,
+which took 430 to 760 ms. The simulator now adds 400 ms. In 600 s of the traces, this many of 3,000 channels exceeded an
+envelope of mean + A deviations and burst + B seconds at one deviation:
+
+| A, B | 4, 8 | 4, 16 | 6, 16 | 8, 16 | 8, 24 |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| channels | 129 | 12 | 9 | 4 | 0 |
+
 ## What it found
 
 - The first full-size run had 279 refusals and 5,339 link-epochs above their reservation, although the plan at time 0

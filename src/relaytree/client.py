@@ -155,10 +155,12 @@ class Client:
     ) -> AsyncGenerator[Record, None]:
         """Yield frame and gap records without end, each sequence number once and in order.
 
-        After an end record, a refusal or a network failure, resume at the next of `edge_urls`.
+        After an end record, a refusal or a network failure, resume at the next of `edge_urls`; with `is_steered`, also
+        after an invitation to move.
         Raise `RequestError` only for errors that a retry cannot correct, such as an unknown channel or token.
         """
         for edge_url in itertools.cycle(edge_urls):
+            retry_delay_s = _RETRY_INTERVAL_S
             try:
                 async with self.subscribe(
                     edge_url,
@@ -175,12 +177,15 @@ class Client:
                         elif record.kind == RecordKind.GAP:
                             after = decode_gap(record).last_sequence
                             yield record
+                        elif record.kind == RecordKind.MOVE:
+                            retry_delay_s = 0
+                            break
             except RequestError as error:
                 if error.status not in (429, 503):
                     raise
             except (aiohttp.ClientError, TimeoutError):
                 pass
-            await asyncio.sleep(_RETRY_INTERVAL_S)
+            await asyncio.sleep(retry_delay_s)
 
 
 async def _encode_frames(frames: AsyncIterable[Frame]) -> AsyncIterator[bytes]:

@@ -3,11 +3,12 @@
 import asyncio
 import signal
 import time
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, aclosing
 
 import pytest
 
 from relaytree.client import Client
+from relaytree.model.records import RecordKind
 from tests.end_to_end.test_viewer_api import read_frames, run_publisher
 from tests.support.operator import Operator
 
@@ -38,6 +39,36 @@ async def test_viewers_of_a_metro_share_one_edge_until_it_is_drained(cluster, wa
     await Operator("--state-directory", tmp_path / "cluster").run_command("drain", f"node:{home}")
     assert {(await watch_channel(edge))[0] for edge in METRO_EDGES} <= set(METRO_EDGES) - {home}
     await read_frames(answers[0][1], 100)
+
+
+async def test_invited_client_moves_without_loss_and_other_viewer_is_not_forced(cluster, watch_channel, tmp_path):
+    operator, channel = Operator("--state-directory", tmp_path / "cluster"), cluster.topology.channels[0]
+    first_home, subscription = await watch_channel(METRO_EDGES[0])
+    await operator.run_command("drain", f"node:{first_home}")
+    async with asyncio.timeout(15):
+        while RecordKind.MOVE not in [record.kind for record in await subscription.read_records()]:
+            pass
+    await read_frames(subscription, channel.fps)
+
+    async def find_serving_edges() -> set[str]:
+        statuses = await cluster.fetch_statuses(set(METRO_EDGES) - {first_home})
+        return {name for name, each in statuses.items() if each["channels"].get(channel.name, {}).get("viewer_count")}
+
+    urls, records = [cluster.urls[edge] for edge in METRO_EDGES], []
+    async with (
+        Client(cluster.tokens["view"]) as client,
+        aclosing(client.follow_channel(urls, channel.name, is_steered=True)) as stream,
+        asyncio.timeout(30),
+    ):
+        records.append(await anext(stream))
+        (second_home,) = await find_serving_edges()
+        drain = asyncio.create_task(operator.run_command("drain", f"node:{second_home}"))
+        while not await find_serving_edges() - {second_home}:
+            records += [await anext(stream) for _ in range(10)]
+        records += [await anext(stream) for _ in range(10)]
+        await drain
+    assert {record.kind for record in records} == {RecordKind.FRAME}
+    assert [record.sequence - records[0].sequence for record in records] == list(range(len(records)))
 
 
 @pytest.mark.parametrize("has_planners", [True, False])

@@ -17,6 +17,7 @@ class RecordKind(IntEnum):
     GAP = 1
     END = 2
     KEEPALIVE = 3
+    MOVE = 4  # Invites a steered viewer to resume through /v1/watch.
 
 
 def encode_record(kind: int, payload: bytes = b"", flags: int = 0, sequence: int = 0, origin_time_us: int = 0) -> bytes:

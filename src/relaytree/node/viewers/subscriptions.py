@@ -17,6 +17,7 @@ from relaytree.node.requests import get_drain_reason, resolve_channel
 from relaytree.node.timing import ADMISSION_TIMEOUT_S, RESPONSE_MARGIN_S
 from relaytree.node.viewers.capacity import ViewerCapacity
 from relaytree.node.viewers.feed import ChannelFeed
+from relaytree.node.viewers.invitations import Invitations
 from relaytree.node.viewers.responses import RecordResponse, ResponseGroup, StreamCounters, TransportStreamResponse
 from relaytree.node.viewers.steering import BLOCKED_TIMEOUT_S, Router, SteeredRequest
 from relaytree.node.viewers.viewer import Viewer
@@ -59,6 +60,7 @@ class SubscriptionService:
         self._data_plane = data_plane
         self._feeds: dict[int, ChannelFeed] = {}
         self.router = Router(data_plane.plan, data_plane.probe_free_share, self.get_free_share)
+        self._invitations = Invitations(self.router, self._feeds, self.subscriptions)
         data_plane.set_viewer_load(self)
 
     async def get_frames(self, request: web.Request, is_steered: bool = False) -> web.StreamResponse:
@@ -142,6 +144,7 @@ class SubscriptionService:
         try:
             feed.add_viewer(viewer, request_time_s)
             if steering is not None:
+                self._invitations.start_checks()
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(BLOCKED_TIMEOUT_S):
                         await sink.decided.wait()
