@@ -5,6 +5,7 @@ or `NO_NODE`. A *route* belongs to a (site, channel) pair and selects a local tr
 planes, primary and backup. A node whose entry is `INGRESS` has the route's source as its parent.
 """
 
+import math
 import struct
 import zlib
 from array import array
@@ -24,6 +25,8 @@ INGRESS = 0xFFFE
 PRIMARY_TREE, PRIMARY_SOURCE, BACKUP_TREE, BACKUP_SOURCE = range(4)
 ROUTE_FIELD_COUNT = 4
 LINK_FORMAT = struct.Struct("<HHIIIff")
+# A pair that joined just before a new descriptor is refused by one of the next epochs, when the planner knows it.
+_MAX_REFUSAL_LAG_EPOCH_COUNT = 3
 
 
 class Link(NamedTuple):
@@ -115,6 +118,8 @@ class NodePlan:
         self.origin_start: OriginStart | None = None
         self.is_drained = self.is_topology_changing = False
         self._descriptors: dict[int, Descriptor] = {}
+        self._outgrown_channels: set[int] = set()  # Refused because of a new descriptor.
+        self._descriptor_epochs: dict[int, int] = {}  # By channel: when its descriptor last changed.
         self._assignments: dict[int, OriginAssignment] = {}
         self.credentials: tuple[Credential, ...] = ()
         self.site_edges: list[int] = []
@@ -127,6 +132,7 @@ class NodePlan:
         """Adopt `update`: a snapshot of a later epoch, or a delta whose `base_epoch` is the current epoch."""
         if update.directory is not None:
             self._load_directory(update.directory)
+        self._find_outgrown_channels(update)
         if update.base_epoch is None:
             self.outgoing_links, self.incoming_links, self.refusals, self._descriptors = {}, {}, {}, {}
         if update.site is not None:
@@ -147,6 +153,7 @@ class NodePlan:
                 self.refusals.pop(channel, None)
             else:
                 self.refusals[channel] = refusal
+        self._outgrown_channels &= self.refusals.keys()
         self._descriptors.update(update.descriptors)
         self._assignments.update(update.origin_assignments)
         self.origin_start = update.origin_start or self.origin_start
@@ -155,8 +162,8 @@ class NodePlan:
         self.epoch, self.epoch_hash = update.epoch, update.epoch_hash
 
     def is_channel_revoked(self, channel: int) -> bool:
-        """Return whether the node must stop receiving `channel`, because the new topology cannot deliver it."""
-        return self.is_topology_changing and channel in self.refusals
+        """Return whether the node must stop receiving `channel`, which has outgrown its path or the new topology."""
+        return channel in (self.refusals if self.is_topology_changing else self._outgrown_channels)
 
     def get_parents(self, channel: int) -> tuple[int, int]:
         """Return the primary and the backup parent; either may be `NO_NODE`, and they may be equal."""
@@ -205,6 +212,18 @@ class NodePlan:
             return NO_NODE
         parent = self._local_trees[tree * len(self._site_nodes) + self._site_position]
         return source if parent == INGRESS else parent
+
+    def _find_outgrown_channels(self, update: NodeUpdate) -> None:
+        for channel, descriptor in update.descriptors.items():
+            if descriptor != self._descriptors.get(channel):
+                self._descriptor_epochs[channel] = update.epoch
+        for channel, refusal in update.refusals.items():
+            is_new = refusal is not None and refusal.reason == "capacity" and channel not in self.refusals
+            if (
+                is_new
+                and update.epoch - self._descriptor_epochs.get(channel, -math.inf) <= _MAX_REFUSAL_LAG_EPOCH_COUNT
+            ):
+                self._outgrown_channels.add(channel)
 
     def _load_directory(self, encoded_directory: bytes) -> None:
         self.directory = msgspec.msgpack.decode(zlib.decompress(encoded_directory), type=Directory)

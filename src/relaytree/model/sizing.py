@@ -45,7 +45,7 @@ PEAK_DEVIATION_COUNT = 4.0
 # Policing allows this many deviations above the mean rate. Above the burst, it allows the smaller of these times at one
 # deviation and at the mean rate, which covers the scene changes of recorded streams.
 _POLICED_DEVIATION_COUNT = 8.0
-_POLICED_DEVIATION_S, _POLICED_MEAN_S = 24.0, 3.5
+_POLICED_DEVIATION_S, _POLICED_MEAN_S = 24.0, 5.0
 
 # The mean rate in kbit/s, the fourth power of the burst, and the variance of the rate. The last two are integers:
 # otherwise the rounding error that a large channel leaves when it is subtracted could exceed a small channel's value.

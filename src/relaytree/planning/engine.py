@@ -418,6 +418,10 @@ class PlanningEngine:
             refusals[rows[is_same]] = old_refusals[old_rows[is_same]]
         is_published = (refusals["resource"] < Resource.TRUNK) | (not self._relief.is_running)
         is_published[rows] = True
+        # An edge ends its streams only for a refusal that closely follows a new descriptor.
+        for row in np.flatnonzero(~is_published):
+            channel = int(refusals["channel"][row])
+            is_published[row] = self._planner.descriptors.adopted.get(channel) != self.plan.descriptors.get(channel)
         published_refusals: Table = refusals[is_published]
         return published_refusals
 

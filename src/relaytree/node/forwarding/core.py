@@ -248,7 +248,7 @@ class ForwardingCore:
         ):
             return list(node.channels.values())
         indexes = array("H", b"" if site is None else site.channels or b"")
-        indexes.extend(self.plan.refusals if update.is_topology_changing else ())
+        indexes.extend(self.plan.refusals if update.is_topology_changing else update.refusals)
         return [*node.off_primary_channels, *(node.channels[index] for index in indexes if index in node.channels)]
 
     def _apply_route(self, channel: Channel) -> None:

@@ -230,7 +230,7 @@ def write_rates(
         # A new queue delay changes the sender's requirement, so its earlier promise no longer holds either.
         if limit_kbps < ledger.limit_kbps or rates.queue_delay_ms != ledger.queue_delay_ms:
             ledger.lowered_epoch, ledger.refill_time_s = epoch, 0.0
-        ledger.reserved_kbps, ledger.limit_kbps = rates.reserved_kbps, limit_kbps
+        ledger.reserved_kbps, ledger.limit_kbps, ledger.floor_kbps = rates.reserved_kbps, limit_kbps, rates.floor_kbps
         ledger.lease_kbps, ledger.queue_delay_ms = rates.lease_kbps, rates.queue_delay_ms
         if positions[row] < 0:
             continue

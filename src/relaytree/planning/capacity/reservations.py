@@ -198,4 +198,10 @@ def issue_reservations(
     def write_block(rows: Positions) -> bool:
         return write_rates(inputs, rows, np.empty(STAGE_COUNT), epoch, positions, table, components_kbps)
 
-    return table, components_kbps, any(map_blocks(write_block, all_rows, _MIN_LINKS_PER_THREAD))
+    is_waiting = any(map_blocks(write_block, all_rows, _MIN_LINKS_PER_THREAD))
+    rows, state = np.flatnonzero(inputs.floor_kbps), network.state
+    for resources, column in ((state.nodes, "source"), (state.hops, "hop")):
+        resources["floor_kbps"] = np.bincount(
+            state.links[column][rows], state.ledger["floor_kbps"][rows], len(resources)
+        )
+    return table, components_kbps, is_waiting

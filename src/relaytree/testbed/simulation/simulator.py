@@ -253,7 +253,11 @@ class Simulator:
     def _adopt_epoch(self, result: PlanResult) -> None:
         network, required_links = self._network, self._network.plan.links.copy()
         required_links["reserved_kbps"] = network.compute_requirements_kbps()
+        old_descriptors = network.plan.descriptors
         network.adopt_plan(result.plan)
+        if len(result.plan.refusals) and result.plan.descriptors is not old_descriptors:
+            changed_items = result.plan.descriptors.items() - old_descriptors.items()
+            self._viewers.end_refused_pairs([channel for channel, _ in changed_items], self._now_s)
         if self._steering is not None:
             self._steering.adopt_plan(result.plan)
         self._check_reservations(required_links)

@@ -65,6 +65,18 @@ class Viewers:
         self.blocked_count += len(blocked_requests)
         self.max_waiting_viewer_count = max(self.max_waiting_viewer_count, int(self._waiting["viewers"].sum()))
 
+    def end_refused_pairs(self, channels: list[int], now_s: float) -> None:
+        """End the served pairs of `channels` that the plan refuses. Their viewers request them again."""
+        refusals = self._network.plan.refusals
+        is_served = self._states[refusals["channel"], refusals["edge"]] == _SERVED
+        refusals = refusals[is_served & np.isin(refusals["channel"], channels)]
+        requests = np.zeros(len(refusals), _REQUEST_DTYPE)
+        requests["channel"], requests["edge"], requests["time_s"] = refusals["channel"], refusals["edge"], now_s
+        pairs = requests["channel"].copy(), requests["edge"].copy()
+        self._network.leave_channels(*pairs)
+        self._changes.append((now_s, -1, compute_pair_keys(*pairs)))
+        self._states[pairs], self._waiting = _WAITING, np.concatenate([self._waiting, requests])
+
     def retry_requests(self, now_s: float) -> None:
         if not len(self._waiting):
             return
