@@ -48,6 +48,18 @@ async def test_failed_worker_ends_only_its_viewers_and_is_replaced(one_viewer_pe
         assert (len(edge.node.pool.processes), edge.node.pool.failure_count) == (2, 1)
 
 
+async def test_resume_gets_the_same_frames_from_shared_memory_and_from_the_replay_buffer(monkeypatch) -> None:
+    monkeypatch.setattr(pool, "MAX_LOCAL_LOAD", 0)
+    monkeypatch.setattr(pool, "_RETAINED_REPORT_COUNT", 6)
+    monkeypatch.setattr("relaytree.node.workers.frame_store.BLOCK_SIZE_BYTES", 1 << 16)  # Blocks are reused within 1 s.
+    async with serve_live_edge(max_worker_count=1, frame_sizes_bytes=(20_000,)) as edge:
+        await read_frames(await edge.subscribe(), 90)
+        last_sequence, counts = max(edge.node.data_plane.frames), (1, 10, 70)
+        subscriptions = await asyncio.gather(*(edge.subscribe(after=last_sequence - count) for count in counts))
+        for subscription, count in zip(subscriptions, counts, strict=True):
+            assert (await read_frames(subscription, count + 5))[0].sequence == last_sequence - count + 1
+
+
 async def test_pipelined_requests_and_a_large_body_pass_the_read_window() -> None:
     async with serve_live_edge() as edge:
         subscription = await edge.subscribe()
@@ -66,7 +78,7 @@ def test_store_overwrites_only_frames_that_every_worker_has_copied() -> None:
     for number in range(1, 41):
         frame = create_frame(number, 0, bytes([number]) * (BLOCK_SIZE_BYTES // 3))
         unread_frames = [*unread_frames[-5:], (store.store_frame(frame), frame[RECORD_OFFSET:])]
-        offsets.add(store.store_frame(frame))
+        offsets.add(unread_frames[-1][0])
         assert all(memory[offset : offset + len(record)] == record for offset, record in unread_frames)
         store.record_reports(number, max(number - 5, 0))
     assert len(offsets) <= 8

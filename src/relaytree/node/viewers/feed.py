@@ -197,8 +197,7 @@ class ChannelFeed:
             if first_sequence < first_frame:
                 gap = Gap(first_sequence, first_frame - 1)
                 viewer.sink.write_gap(gap, _get_gap_reason(gap, "not_buffered"))
-            for sequence in range(first_frame, end_sequence):
-                viewer.sink.write_frame(frames[sequence])
+            cohort.group.write_cached_frames(viewer.sink, frames, range(first_frame, end_sequence))
         if any(viewer.was_expired_at_request is False for viewer in self._waiting):
             self._set_timer(now_s)
 

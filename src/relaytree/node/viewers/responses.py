@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 import msgspec
@@ -13,6 +14,7 @@ from relaytree.node.interface import RECORD_OFFSET, Buffer
 from relaytree.node.viewers.ordering import Gap
 from relaytree.node.viewers.viewer import Sink, SinkGroup
 from relaytree.node.workers import messages
+from relaytree.node.workers.frame_store import FrameHistory
 from relaytree.node.workers.handle import CommandQueue, WorkerTransport
 
 _KEEPALIVE_RECORD = encode_record(RecordKind.KEEPALIVE)
@@ -36,17 +38,19 @@ class RecordResponse:
 
     def __init__(self, transport: WorkerTransport, counters: StreamCounters) -> None:
         self.destination: _Destination | None = None  # Set by `start_body`.
-        self.connection_id, self._queue = transport.connection_id, transport.worker.queue
+        self.connection_id, self.queue = transport.connection_id, transport.worker.queue
         self._transport, self._counters = transport, counters
         self.decided = asyncio.Event()  # Set by the first write, or by a refusal.
         self.closed = asyncio.Event()
         self.refusal: Refusal | None = None  # Set if the response was closed before `start_body`.
-        self._queued_output: list[Buffer | tuple[bytes]] = []  # Frames, and other data.
+        self._queued_output: list[Buffer | int | tuple[bytes]] = []  # Frames, offsets of stored ones, and other data.
 
     def start_body(self, stream_format: messages.StreamFormat) -> None:
         """The response headers have been written, and `refusal` is None."""
-        queue = self._queue
-        output = [item if isinstance(item, tuple) else queue.share_cached_frame(item) for item in self._queued_output]
+        queue = self.queue
+        output = [
+            item if isinstance(item, (int, tuple)) else queue.share_cached_frame(item) for item in self._queued_output
+        ]
         self._queued_output.clear()
         queue.add_command(messages.StartStream(self.connection_id, stream_format, output))
         self.destination = queue, stream_format.is_chunked, stream_format.record_offset
@@ -56,7 +60,13 @@ class RecordResponse:
         if self.destination is None:
             self._queue_output(frame)
         else:
-            self._queue.add_command(messages.WriteFrame([self.connection_id], self._queue.share_frame(frame)))
+            self.queue.add_command(messages.WriteFrame([self.connection_id], self.queue.share_frame(frame)))
+
+    def write_stored_frames(self, offsets: list[int]) -> None:
+        """Like `write_frame` before `start_body`, for frames in the store of `queue`."""
+        if offsets:
+            self._queued_output += offsets
+            self.decided.set()
 
     def write_gap(self, gap: Gap, reason: str) -> None:
         self._counters.gap_count += 1
@@ -74,7 +84,7 @@ class RecordResponse:
             self.decided.set()
         else:
             self._counters.end_counts[refusal.reason] += 1
-            self._queue.add_command(messages.EndStream(self.connection_id, self._encode_end(refusal)))
+            self.queue.add_command(messages.EndStream(self.connection_id, self._encode_end(refusal)))
         self.closed.set()
 
     def _encode_end(self, refusal: Refusal) -> bytes:
@@ -84,7 +94,7 @@ class RecordResponse:
         if self.destination is None:
             self._queue_output((data,))
         else:
-            self._queue.add_command(messages.WriteToStream(self.connection_id, data))
+            self.queue.add_command(messages.WriteToStream(self.connection_id, data))
 
     def _queue_output(self, item: Buffer | tuple[bytes]) -> None:
         if not self._queued_output:
@@ -125,6 +135,7 @@ class ResponseGroup(SinkGroup):
         super().__init__()
         self._connection_ids: dict[_Destination, list[int]] = {}  # Queued commands refer to the lists, so none changes.
         self._separate_responses: dict[RecordResponse, None] = {}  # They are new, or wait for a keyframe.
+        self._history: FrameHistory | None = None  # It ends with the group's latest frame.
 
     def add_sink(self, sink: Sink) -> None:
         assert isinstance(sink, RecordResponse)
@@ -145,12 +156,28 @@ class ResponseGroup(SinkGroup):
     def write_frame(self, frame: Buffer) -> None:
         if self._separate_responses:
             self._write_to_separate_responses(frame)
+        history, self._history, offset = self._history, None, 0
         for (queue, _, _), connection_ids in self._connection_ids.items():
-            queue.add_command(messages.WriteFrame(connection_ids, queue.share_frame(frame)))
+            if queue.store is None:
+                queue.add_command(messages.WriteFrame(connection_ids, queue.share_frame(frame)))
+                continue
+            if self._history is None or self._history.store is not queue.store:
+                self._history = history if history and history.store is queue.store else FrameHistory(queue.store)
+                offset = self._history.store_frame(frame)
+            queue.add_command(messages.WriteFrame(connection_ids, offset))
+
+    def write_cached_frames(self, sink: Sink, frames: Mapping[int, Buffer], sequences: range) -> None:
+        assert isinstance(sink, RecordResponse)
+        offsets = []
+        if self._history is not None and self._history.store is sink.queue.store and not sink.requires_keyframe:
+            offsets = self._history.list_offsets(len(sequences))
+        super().write_cached_frames(sink, frames, sequences[: len(sequences) - len(offsets)])
+        sink.write_stored_frames(offsets)
 
     def write_gap(self, gap: Gap, reason: str) -> None:
         super().write_gap(gap, reason)
         self._connection_ids.clear()
+        self._history = None
         for sink in self.sinks:
             self.add_sink(sink)
 

@@ -31,6 +31,7 @@ MAX_VIEWER_COUNT = 100_000_000
 PLAYER_KEYFRAME_TIMEOUT_S = 15.0
 # A request waits this long for viewer capacity, which also bounds the rate at which refused clients retry.
 CAPACITY_TIMEOUT_S = 0.4
+_MIN_RECONNECT_FREE_SHARE = 0.3  # On a fuller edge, another handshake would mostly add load.
 _STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}  # The second disables buffering in nginx.
 
 
@@ -179,7 +180,7 @@ class SubscriptionService:
             return
         await asyncio.sleep(deadline_s - time.monotonic())
         if (refusal := self.capacity.find_refusal(channel, transport.worker.load)) is not None:
-            if self.capacity.find_full_reason() is None:
+            if self.capacity.get_free_share() > _MIN_RECONNECT_FREE_SHARE:
                 request.protocol.close()  # After the response. A new connection gets a worker that has capacity.
             raise HttpError(503, refusal.reason, refusal.message)
 

@@ -1,7 +1,7 @@
 """A viewer's request, and the interfaces through which a feed reads the time and writes to the viewer."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -44,6 +44,11 @@ class SinkGroup:
 
     def remove_sink(self, sink: Sink) -> None:
         del self.sinks[sink]
+
+    def write_cached_frames(self, sink: Sink, frames: Mapping[int, Buffer], sequences: range) -> None:
+        """Write to a new sink the frames that directly precede the group's next one."""
+        for sequence in sequences:
+            sink.write_frame(frames[sequence])
 
     def write_frame(self, frame: Buffer) -> None:
         for sink in self.sinks:

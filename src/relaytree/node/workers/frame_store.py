@@ -3,6 +3,7 @@
 A block is overwritten only after every worker has answered a report request that followed the block's last use.
 """
 
+import bisect
 import mmap
 import os
 from collections import deque
@@ -16,6 +17,8 @@ BLOCK_SIZE_BYTES = LARGE_BLOCK_SIZE  # No buffer is larger.
 # the relay process could copy this much.
 _STORE_SIZE_BYTES = 64 << 30
 _MAX_IDLE_REPORT_COUNT = 20  # The memory of a block that is not reused for this long is released.
+_MAX_HISTORY_LENGTH = 128
+_HISTORY_MARGIN_COUNT = 3  # A stream's command follows within two loop iterations, each with at most one request.
 
 
 def identify_frame(frame: Buffer) -> bytes:
@@ -24,7 +27,10 @@ def identify_frame(frame: Buffer) -> bytes:
 
 
 class FrameStore:
-    def __init__(self, report_number: int) -> None:
+    """An offset may be used in commands for `retained_report_count` report requests after it was returned."""
+
+    def __init__(self, report_number: int, retained_report_count: int = 0) -> None:
+        self.retained_report_count = retained_report_count
         self.descriptor = os.memfd_create("relaytree-frames")
         os.ftruncate(self.descriptor, _STORE_SIZE_BYTES)
         self._memory = mmap.mmap(self.descriptor, 0)
@@ -32,11 +38,8 @@ class FrameStore:
         self._unused_offset = BLOCK_SIZE_BYTES
         self._full_blocks: deque[tuple[int, int]] = deque()  # The report that frees each, and its offset.
         self._released_offsets: list[int] = []
-        self._requested_number = self._answered_number = report_number
-        # These are stored since the latest report request.
-        self._last_frame: Buffer | None = None
-        self._last_offset = 0
-        self._cached_frame_offsets: dict[bytes, int] = {}
+        self.requested_number = self._answered_number = report_number
+        self._cached_frame_offsets: dict[bytes, int] = {}  # Since the latest report request.
 
     def store_data(self, data: Buffer) -> int:
         """Return the offset of the copy."""
@@ -49,9 +52,7 @@ class FrameStore:
 
     def store_frame(self, frame: Buffer) -> int:
         """Return the offset of the frame's record."""
-        if frame is not self._last_frame:
-            self._last_frame, self._last_offset = frame, self.store_data(memoryview(frame)[RECORD_OFFSET:])
-        return self._last_offset
+        return self.store_data(memoryview(frame)[RECORD_OFFSET:])
 
     def store_cached_frame(self, frame: Buffer) -> int:
         """Like `store_frame`, for a frame that several starting streams may require."""
@@ -61,8 +62,7 @@ class FrameStore:
 
     def record_reports(self, requested_number: int, answered_number: int) -> None:
         """Workers are being asked for report `requested_number`, and all have sent report `answered_number`."""
-        self._requested_number, self._answered_number = requested_number, answered_number
-        self._last_frame = None
+        self.requested_number, self._answered_number = requested_number, answered_number
         self._cached_frame_offsets.clear()
         if self._full_blocks and self._full_blocks[0][0] < answered_number - _MAX_IDLE_REPORT_COUNT:
             self._released_offsets.append(self._full_blocks.popleft()[1])
@@ -73,7 +73,9 @@ class FrameStore:
         os.close(self.descriptor)
 
     def _start_block(self) -> None:
-        self._full_blocks.append((self._requested_number + 1, self._block_end - BLOCK_SIZE_BYTES))
+        self._full_blocks.append(
+            (self.requested_number + self.retained_report_count + 1, self._block_end - BLOCK_SIZE_BYTES)
+        )
         if self._full_blocks[0][0] <= self._answered_number:
             self._offset = self._full_blocks.popleft()[1]
         elif self._released_offsets:
@@ -82,3 +84,23 @@ class FrameStore:
             self._offset = self._unused_offset
             self._unused_offset += BLOCK_SIZE_BYTES
         self._block_end = self._offset + BLOCK_SIZE_BYTES
+
+
+class FrameHistory:
+    """Stores one channel's consecutive frames. A stream that begins with the latest of them then costs no copy."""
+
+    def __init__(self, store: FrameStore) -> None:
+        self.store = store
+        self._offsets: deque[int] = deque(maxlen=_MAX_HISTORY_LENGTH)
+        self._report_numbers: deque[int] = deque(maxlen=_MAX_HISTORY_LENGTH)
+
+    def store_frame(self, frame: Buffer) -> int:
+        self._offsets.append(offset := self.store.store_frame(frame))
+        self._report_numbers.append(self.store.requested_number)
+        return offset
+
+    def list_offsets(self, max_count: int) -> list[int]:
+        """Return those of the latest frames. They stay valid for `_HISTORY_MARGIN_COUNT` report requests."""
+        min_number = self.store.requested_number - self.store.retained_report_count + _HISTORY_MARGIN_COUNT
+        start = max(bisect.bisect_left(self._report_numbers, min_number), len(self._offsets) - max_count)
+        return list(self._offsets)[start:]

@@ -28,7 +28,7 @@ class CommandQueue:
     def __init__(self, send_batch: Callable[[CommandBatch], None], store: FrameStore | None) -> None:
         self.share_frame: Callable[[Buffer], RecordReference] = _view_record if store is None else store.store_frame
         self.share_cached_frame = self._view_cached_record if store is None else store.store_cached_frame
-        self._send_batch, self._loop = send_batch, asyncio.get_running_loop()
+        self.store, self._send_batch, self._loop = store, send_batch, asyncio.get_running_loop()
         self._batch: CommandBatch | None = None
         self._cached_records: dict[bytes, RecordReference] = {}
 
@@ -42,6 +42,7 @@ class CommandQueue:
         batch, self._batch = self._batch, None
         self._cached_records.clear()
         if batch is not None:
+            batch.send_time_s = time.monotonic()
             self._send_batch(batch)
 
     def _view_cached_record(self, frame: Buffer) -> RecordReference:

@@ -5,6 +5,8 @@ The unit of load is one viewer of 4 Mbit/s and 30 frames/s.
 
 import math
 
+from relaytree.model.delay_histogram import compute_percentile_ms
+from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
 from relaytree.node.timing import MAX_ADMISSION_LAG_S, MAX_LAG_S
 from relaytree.node.workers.messages import Report
 from relaytree.node.workers.output import LOAD_SMOOTHING_WEIGHT, MAX_BATCHING_S
@@ -17,6 +19,8 @@ _TARGET_BUSY_SHARE = 0.4  # Above it, another core is used if there is one, beca
 _INITIAL_COST = 1 / 1500
 _INITIAL_COST_WEIGHT = 200.0
 _BATCHED_COST_RATIO = 0.65  # With `MAX_BATCHING_S`, to the cost without batching.
+# Per report, near the capacity. Otherwise waiting clients would be admitted at each low point of the cost's noise.
+_MAX_COST_DECREASE = 0.003
 _OVERLOAD_REPORT_COUNT = 3
 
 
@@ -41,8 +45,12 @@ class WorkerLoad:
         self._smoothed_load += LOAD_SMOOTHING_WEIGHT * (report.live_share * self.streaming_load - self._smoothed_load)
         self._is_lagging = report.min_lag_s > MAX_ADMISSION_LAG_S or report.start_lag_s > MAX_LAG_S
         weight = self._smoothed_load + _INITIAL_COST_WEIGHT
-        self._cost = (report.busy_share + _INITIAL_COST * _INITIAL_COST_WEIGHT) / weight
-        self._late_report_count = self._late_report_count + 1 if report.min_lag_s > MAX_LAG_S else 0
+        min_cost = (1 - _MAX_COST_DECREASE) * self._cost if report.busy_share > 0.8 * MAX_BUSY_SHARE else 0.0
+        self._cost = max((report.busy_share + _INITIAL_COST * _INITIAL_COST_WEIGHT) / weight, min_cost)
+        # Lag is tolerated while the frames are on time, but only up to a limit, because the wall clocks may be wrong.
+        is_near_bound = (compute_percentile_ms(report.delay_frame_counts, 99) or 0) > 0.75 * DEFAULT_DELAY_BOUND_MS
+        is_late = report.min_lag_s > (MAX_LAG_S if is_near_bound else 2 * MAX_LAG_S)
+        self._late_report_count = self._late_report_count + 1 if is_late else 0
 
     def estimate_capacity(self) -> float:
         batching_gain = (1 - _BATCHED_COST_RATIO) * (1 - self.batching_s / MAX_BATCHING_S)

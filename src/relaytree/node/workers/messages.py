@@ -141,6 +141,7 @@ Event = Received | Closed | StreamFailed | Report
 class CommandBatch(msgspec.Struct, array_like=True, gc=False):
     time_s: float  # Of the first command.
     commands: list[Command]
+    send_time_s: float = 0.0
 
 
 def encode_message(message: object) -> bytes:

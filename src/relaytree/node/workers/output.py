@@ -1,6 +1,6 @@
 """When a worker writes what. Work runs in slices, so that the event loop stays responsive.
 
-Live frames come first. Cached frames and handshakes get the remaining time, and at least a fifth of it all.
+Live frames come first. Cached frames and handshakes get the remaining time, and at least an eighth of it all.
 A stream that waits for its turn accumulates frames, so the number of system calls falls as the load rises.
 """
 
@@ -27,6 +27,7 @@ _MAX_BATCHING_LOAD = 0.5
 _BATCHING_MARGIN_S = 0.08
 _FRAME_JITTER_S = 0.004
 _SLICE_DURATION_S = 0.002
+_LIVE_TO_BACKGROUND_RATIO = 7  # Of the time, while live output is due.
 _MAX_PAUSE_S = GAP_TIMEOUT_S
 
 
@@ -38,7 +39,7 @@ class OutputScheduler:
     def __init__(
         self, read_connection: Callable[[Connection], None], fail_stream: Callable[[Connection, Refusal], None]
     ) -> None:
-        self.busy_duration_s = 0.0  # Of live output, since the previous report.
+        self._busy_duration_s = 0.0  # Of live output, since the previous report.
         self._read_connection, self._fail_stream = read_connection, fail_stream
         self._loop = asyncio.get_running_loop()
         # Groups of streams, with the time at which their output is due.
@@ -55,8 +56,8 @@ class OutputScheduler:
         self._min_lag_s = math.inf
         self._sent_bytes, self._delay_sum_s, self._delay_frame_counts = 0, 0.0, [0] * DELAY_BUCKET_COUNT
 
-    def add_chunk(self, streams: list[Connection], stream_format: StreamFormat, chunk: Chunk) -> None:
-        """Queue `chunk` for `streams`. Call `run_slice` afterwards."""
+    def add_chunk(self, streams: list[Connection], stream_format: StreamFormat, chunk: Chunk, time_s: float) -> None:
+        """Queue `chunk`, which was sent to the worker at `time_s`, for `streams`. Call `run_slice` afterwards."""
         idle_streams = [stream for stream in streams if not stream.chunks]
         for stream in streams:
             stream.chunks.append(chunk)
@@ -64,9 +65,14 @@ class OutputScheduler:
         hold_s = self._batching_s - self._batching_s % stream_format.frame_interval_s
         if hold_s and time.time() + hold_s + _BATCHING_MARGIN_S < chunk.origin_time_s + stream_format.delay_bound_s:
             if idle_streams:
-                self._held_groups.append((chunk.arrival_time_s + hold_s + _FRAME_JITTER_S, iter(idle_streams)))
+                self._held_groups.append((time_s + hold_s + _FRAME_JITTER_S, iter(idle_streams)))
         else:
-            self._due_groups.append((chunk.arrival_time_s, iter(streams)))
+            self._due_groups.append((time_s, iter(streams)))
+
+    def record_work(self, live_duration_s: float, background_duration_s: float) -> None:
+        """Account for the time that commands took."""
+        self._busy_duration_s += live_duration_s
+        self._background_time_s += _LIVE_TO_BACKGROUND_RATIO * min(background_duration_s, _SLICE_DURATION_S)
 
     def has_due_output(self) -> bool:
         return bool(self._due_groups)
@@ -94,7 +100,7 @@ class OutputScheduler:
         while due_groups and self._write_group(due_groups[0][1], end_time_s):
             due_groups.popleft()
         now_s = time.monotonic()
-        self.busy_duration_s += now_s - start_time_s
+        self._busy_duration_s += now_s - start_time_s
         if now_s >= self._background_time_s or not due_groups:
             self._run_background_steps(now_s, end_time_s)
         if due_groups or self._starting_streams or self._readable_connections:
@@ -104,7 +110,7 @@ class OutputScheduler:
 
     def create_report(self, number: int, live_share: float, sampled_count: int, congested_count: int) -> Report:
         now_s = time.monotonic()
-        busy_share = min(self.busy_duration_s / max(now_s - self._report_time_s, _SLICE_DURATION_S), 1)
+        busy_share = min(self._busy_duration_s / max(now_s - self._report_time_s, _SLICE_DURATION_S), 1)
         self._busy_share += LOAD_SMOOTHING_WEIGHT * (busy_share - self._busy_share)
         batching_share = (self._busy_share - _MIN_BATCHING_LOAD) / (_MAX_BATCHING_LOAD - _MIN_BATCHING_LOAD)
         self._batching_s = MAX_BATCHING_S * min(max(batching_share, 0), 1)
@@ -121,7 +127,7 @@ class OutputScheduler:
             delay_frame_counts=self._delay_frame_counts,
             delay_sum_s=self._delay_sum_s,
         )
-        self._report_time_s, self.busy_duration_s, self._min_lag_s = now_s, 0.0, math.inf
+        self._report_time_s, self._busy_duration_s, self._min_lag_s = now_s, 0.0, math.inf
         self._sent_bytes, self._delay_sum_s, self._delay_frame_counts = 0, 0.0, [0] * DELAY_BUCKET_COUNT
         return report
 
@@ -136,7 +142,7 @@ class OutputScheduler:
                 self._write_chunks(stream)
                 stream.is_starting = stream.is_blocked
             now_s = time.monotonic()
-            self._background_time_s = now_s + 4 * (now_s - start_time_s)  # Due live output keeps 80% of the time.
+            self._background_time_s = now_s + _LIVE_TO_BACKGROUND_RATIO * min(now_s - start_time_s, _SLICE_DURATION_S)
             if now_s >= end_time_s:
                 break
 

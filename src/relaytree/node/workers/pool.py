@@ -11,6 +11,7 @@ import structlog
 
 from relaytree.model.delay_histogram import DELAY_BUCKET_COUNT, add_histograms
 from relaytree.node.io.connections import TCP_NOTSENT_LOWAT
+from relaytree.node.timing import MAX_ADMISSION_LAG_S
 from relaytree.node.workers import messages
 from relaytree.node.workers.child_process import REPORT_INTERVAL_S, RESTART_DELAY_S
 from relaytree.node.workers.frame_store import FrameStore
@@ -24,6 +25,7 @@ from relaytree.runtime.http import ListenerSettings
 STALLED_CONNECTION_TIMEOUT_S = 120.0
 FIRST_REQUEST_TIMEOUT_S = 30.0  # It includes the TLS handshake.
 IDLE_PROCESS_TIMEOUT_S = 30.0
+_RETAINED_REPORT_COUNT = 24  # Shared memory keeps 2 s of frames, which covers most resumes and keyframe starts.
 # The relay process serves this much load itself before it starts a worker process; less if forwarding keeps it busy.
 MAX_LOCAL_LOAD = MIN_CAPACITY
 _BUSY_RELAY_SHARE = 0.3
@@ -31,7 +33,8 @@ _BUSY_RELAY_LOCAL_LOAD = 16
 _MAX_LOCAL_BUSY_SHARE = 0.6
 # Per loop iteration, so that overlay links are served in between.
 _ACCEPT_BATCH_SIZE = 64
-_EVENT_BATCH_SIZE = 16
+_EVENT_BATCH_SIZE = 12
+_BUSY_EVENT_BATCH_SIZE = 2
 
 _logger = structlog.get_logger()
 
@@ -58,7 +61,7 @@ class WorkerPool:
         self._report_timer: asyncio.TimerHandle | None = None
         self._report_number = 0
         self._event_count = 0  # Of connections, since the previous round of reports.
-        self._restart_time_s = self._relay_share = 0.0
+        self._restart_time_s = self._dispatch_time_s = self._relay_share = 0.0
         self._report_time_s, self._cpu_time_s = time.monotonic(), time.thread_time()
         self._is_listening = self._is_accepting = False
 
@@ -142,7 +145,7 @@ class WorkerPool:
 
     def _start_process(self) -> WorkerProcess:
         if self._store is None:
-            self._store = FrameStore(self._report_number)
+            self._store = FrameStore(self._report_number, _RETAINED_REPORT_COUNT)
             self._process_queue = CommandQueue(self._send_to_processes, self._store)
         process = WorkerProcess(
             self._report_number,
@@ -200,7 +203,11 @@ class WorkerPool:
 
     def _dispatch_connection_events(self) -> None:
         queue = self._connection_events
-        for _ in range(min(len(queue), 2 if self.local_worker.has_due_output() else _EVENT_BATCH_SIZE)):
+        previous_time_s, self._dispatch_time_s = self._dispatch_time_s, time.monotonic()
+        is_busy = (
+            self._dispatch_time_s - previous_time_s > MAX_ADMISSION_LAG_S / 2 or self.local_worker.has_due_output()
+        )
+        for _ in range(min(len(queue), _BUSY_EVENT_BATCH_SIZE if is_busy else _EVENT_BATCH_SIZE)):
             self._event_count += 1
             transport, data, time_s = queue.popleft()
             if data is None:
@@ -247,7 +254,7 @@ class WorkerPool:
     def _update_shares(self, now_s: float) -> None:
         cpu_time_s, local_load = time.thread_time(), self.local_worker.load
         relay_share = (cpu_time_s - self._cpu_time_s) / (now_s - self._report_time_s) - local_load.busy_share
-        if self._event_count <= _EVENT_BATCH_SIZE:  # Otherwise the retries of refused clients would keep the edge full.
+        if self._event_count <= _BUSY_EVENT_BATCH_SIZE:  # Otherwise refused clients' retries would keep the edge full.
             self._relay_share += LOAD_SMOOTHING_WEIGHT * (relay_share - self._relay_share)
         self._event_count = 0
         self._report_time_s, self._cpu_time_s = now_s, cpu_time_s

@@ -55,12 +55,12 @@ class Worker:
                 if streams and (stream_format := streams[0].format) is not None:
                     chunk = self._copy_record(command.record, stream_format.record_offset, batch.time_s)
                     if chunk.data:  # An empty HTTP chunk would end the response.
-                        scheduler.add_chunk(streams, stream_format, chunk)
+                        scheduler.add_chunk(streams, stream_format, chunk, batch.send_time_s)
             else:
                 other_duration_s -= time.monotonic()
                 self._apply_command(command, batch.time_s)
                 other_duration_s += time.monotonic()
-        scheduler.busy_duration_s += time.monotonic() - start_time_s - other_duration_s
+        scheduler.record_work(time.monotonic() - start_time_s - other_duration_s, other_duration_s)
         scheduler.run_slice()
 
     def has_due_output(self) -> bool:
@@ -99,7 +99,9 @@ class Worker:
             connection.send_segments(split_segments(command.data))
         elif isinstance(command, messages.WriteToStream):
             if connection.id in self._streams and connection.format is not None:
-                self._scheduler.add_chunk([connection], connection.format, Chunk(command.data, time_s))
+                self._scheduler.add_chunk(
+                    [connection], connection.format, Chunk(command.data, time_s), time.monotonic()
+                )
         elif isinstance(command, messages.StartStream):
             self._start_stream(connection, command, time_s)
         elif isinstance(command, messages.EndStream):
@@ -128,7 +130,8 @@ class Worker:
             if (entry := self._cached_chunks.get(key)) is None:
                 entry = self._cached_chunks[key] = self._copy_record(item, record_offset, time_s), item
                 entry[0].origin_time_s = 0.0
-            stream.chunks.append(entry[0])
+            if entry[0].data:
+                stream.chunks.append(entry[0])
         self._streams[stream.id], stream.format, stream.is_starting = stream, command.format, True
         stream.start_sealing()
         if not stream.is_blocked:
