@@ -38,7 +38,7 @@ from relaytree.testbed.simulation.report import SimulationReport
 from relaytree.testbed.simulation.simulator import SimulationSettings, simulate_scenario
 from relaytree.testbed.video.settings import DEFAULT_STREAM_AGE_S
 
-_PRINTED_WAIT_COUNT = 3
+_PRINTED_LINK_COUNT = 3
 
 
 def command(
@@ -135,9 +135,12 @@ def _print_summary(report: SimulationReport) -> None:
         )
     if report.last_late_frame_s is not None:
         print(f"{report.late_frame_pair_count:,} pairs had a late frame, the last at {report.last_late_frame_s:g} s")
-        for wait in report.longest_waits[:_PRINTED_WAIT_COUNT]:
+        for wait in report.longest_waits[:_PRINTED_LINK_COUNT]:
             print(
                 f"  {wait.source}/{wait.target} queued for {wait.wait_ms:.0f} ms at {wait.time_s:g} s: "
                 f"{wait.channel_count} channels of {wait.mean_mbps:g} Mbit/s, shaped to {wait.rate_mbps:g}"
             )
+    for link in report.overloads[:_PRINTED_LINK_COUNT]:
+        rates = f"required {link.required_mbps:g} Mbit/s and had {link.reserved_mbps:g}"
+        print(f"{link.source}/{link.target} {rates} at {link.time_s:g} s")
     print(f"simulated {report.duration_s:.0f} s in {report.wall_time_s:.0f} s")

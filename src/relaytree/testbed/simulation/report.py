@@ -52,6 +52,17 @@ class LinkWait(msgspec.Struct):
     channel_count: int
 
 
+class Overload(msgspec.Struct):
+    """The first time at which a link counted as overloaded."""
+
+    source: str
+    target: str
+    time_s: float
+    reserved_mbps: float
+    required_mbps: float
+    is_lowered: bool  # Otherwise its requirement rose, and no epoch followed in time.
+
+
 class Outage(msgspec.Struct):
     start_s: float
     duration_s: float
@@ -95,6 +106,7 @@ class SimulationReport(msgspec.Struct):
     epoch_counts_by_cause: dict[str, int]
     moved_branch_count: int
     overloaded_link_count: int
+    overloads: list[Overload]
     outage: Outage | None
     late_pair_count: int
     late_frame_pair_count: int

@@ -39,6 +39,7 @@ from relaytree.testbed.simulation.report import (
     DelayCheck,
     FullPlan,
     Outage,
+    Overload,
     PlanningTimes,
     Sample,
     SimulationReport,
@@ -144,7 +145,7 @@ class Simulator:
         self._full_plans: list[FullPlan] = []
         self._epoch_count = self._moved_branch_count = 0
         self._overload_deadlines_s: dict[int, float] = {}
-        self._overloaded_keys: set[int] = set()
+        self._overloads: dict[int, Overload] = {}
         self._cause_counts: Counter[str] = Counter()
         self._planning_times_s: dict[bool, list[float]] = {True: [], False: []}  # By PlanStatistics.is_full.
         self._is_planning = self._has_excess = False
@@ -342,16 +343,21 @@ class Simulator:
 
         One counts at once if an epoch has lowered it below that of `required_links`, its previous requirement.
         """
-        links = self._network.plan.links
-        links = links[self._network.compute_requirements_kbps() > links["reserved_kbps"]]
-        keys, old_deadlines_s = compute_table_keys(links), self._overload_deadlines_s
-        deadline_s = self._now_s + _RESIZING_TIMEOUT_S - 1e-9
+        plan, required_kbps = self._network.plan, self._network.compute_requirements_kbps()
+        rows, old_deadlines_s = np.flatnonzero(required_kbps > plan.links["reserved_kbps"]), self._overload_deadlines_s
+        keys, deadline_s = compute_table_keys(plan.links[rows]), self._now_s + _RESIZING_TIMEOUT_S - 1e-9
         self._overload_deadlines_s = {key: old_deadlines_s.get(key, deadline_s) for key in keys.tolist()}
-        self._overloaded_keys.update(key for key, time_s in self._overload_deadlines_s.items() if time_s <= self._now_s)
+        old_rates_kbps = np.zeros(len(keys))
         if required_links is not None and len(keys):
-            is_lowered = links["reserved_kbps"] < select_rows(required_links, keys)[0]["reserved_kbps"]
-            self._overloaded_keys.update(keys[is_lowered].tolist() - old_deadlines_s.keys())
+            old_rates_kbps = select_rows(required_links, keys)[0]["reserved_kbps"]
             self._schedule_call(_RESIZING_TIMEOUT_S, self._check_reservations)
+        for row, key, old_kbps in zip(rows, keys.tolist(), old_rates_kbps, strict=True):
+            source, target, reserved_kbps = plan.links[row].tolist()[:3]
+            is_lowered = reserved_kbps < old_kbps and key not in old_deadlines_s
+            if is_lowered or self._overload_deadlines_s[key] <= self._now_s:
+                names = plan.topology.nodes[source].name, plan.topology.nodes[target].name
+                rates_mbps = reserved_kbps / 1000, int(required_kbps[row]) / 1000
+                self._overloads.setdefault(key, Overload(*names, round(self._now_s, 3), *rates_mbps, bool(is_lowered)))
 
     def _start_billing(self) -> None:
         self._meter = BillMeter(self._result)
@@ -423,7 +429,8 @@ class Simulator:
             epoch_count=self._epoch_count,
             epoch_counts_by_cause=dict(self._cause_counts),
             moved_branch_count=self._moved_branch_count,
-            overloaded_link_count=len(self._overloaded_keys),
+            overloaded_link_count=len(self._overloads),
+            overloads=list(self._overloads.values()),
             outage=self._outage if self._outage.start_s < duration_s else None,
             late_pair_count=late_pair_count,
             late_frame_pair_count=late_frame_pair_count,
