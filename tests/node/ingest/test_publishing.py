@@ -137,6 +137,12 @@ def test_publisher_without_a_retained_keyframe_starts_at_its_next_one():
     assert simulated.send_frames(2, "main") == list_frames("main", 120, 135)
 
 
+def test_takeover_waits_for_a_keyframe_that_is_due():
+    simulated = SimulatedInput("main", "backup")
+    simulated.send_frames(3, "main", "backup")
+    assert simulated.send_frames(1.5, "backup") == list_frames("backup", 120, 135)
+
+
 def test_pause_of_the_origin_causes_no_takeover():
     simulated = SimulatedInput("main", "backup")
     simulated.send_frames(1, "main", "backup")

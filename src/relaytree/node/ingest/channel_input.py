@@ -24,6 +24,8 @@ BACKUP_START_DELAY_S = 2 * TAKEOVER_TIMEOUT_S
 PUBLISHER_IDLE_TIMEOUT_S = 10.0
 # A measured descriptor stays reserved this long for a publisher that reconnects.
 DESCRIPTOR_RETENTION_S = 3 * PUBLISHER_IDLE_TIMEOUT_S
+# A takeover waits for a keyframe that is due within this time. A replay from the previous one would take as long.
+MAX_KEYFRAME_WAIT_S = RECOVERY_BOUND_S / 4
 MAX_RETAINED_BYTES = 2 * MAX_FRAME_SIZE_BYTES
 
 
@@ -34,20 +36,20 @@ class Publisher:
         self.last_sequence: int | None = None
         self.frame_time_s = now_s  # Of the latest frame, or of the request.
         self.flow_start_s = math.inf  # Of the first frame after its latest silence.
-        self.has_keyframes = False
+        self.keyframe_time_s, self.keyframe_interval_s = -math.inf, math.inf
         self.has_stood_by = False  # Since its latest published frame.
-        self.retained_frames: list[tuple[bytes, int]] = []  # Payload and flags.
+        self.retained_frames: list[tuple[bytes, int, int]] = []  # Payload, flags and origin time.
         self._retention_end_s, self._retention_end_bytes = -math.inf, 0
 
-    def retain_frame(self, payload: bytes, flags: int, now_s: float) -> None:
+    def retain_frame(self, payload: bytes, flags: int, now_s: float, time_us: int) -> None:
         if flags & KEYFRAME_FLAG:
-            self.retained_frames = [(payload, flags)]
-            self._retention_end_s = now_s + REPLAY_DURATION_S
+            self.retained_frames = [(payload, flags, time_us)]
+            self._retention_end_s = now_s + min(self.keyframe_interval_s - MAX_KEYFRAME_WAIT_S, REPLAY_DURATION_S)
             self._retention_end_bytes = self.size_bytes + MAX_RETAINED_BYTES
         elif now_s > self._retention_end_s or self.size_bytes > self._retention_end_bytes:
             self.retained_frames = []
         elif self.retained_frames:
-            self.retained_frames.append((payload, flags))
+            self.retained_frames.append((payload, flags, time_us))
 
 
 class ChannelInput:
@@ -85,15 +87,19 @@ class ChannelInput:
             self.update_state(now_s)
         elif not self._is_flowing:
             self.update_state(now_s)
-        publisher.has_keyframes |= is_keyframe
+        if is_keyframe:  # A scene cut shortens one interval, and says nothing about the next.
+            declared_s = self._data_plane.plan.directory.channels[self._channel].keyframe_interval_s
+            publisher.keyframe_interval_s = max(now_s - publisher.keyframe_time_s, declared_s)
+            publisher.keyframe_time_s = now_s
         if not is_published or publisher.has_stood_by:
-            publisher.retain_frame(payload, flags, now_s)
+            publisher.retain_frame(payload, flags, now_s, time_us)
             # Frames before the next keyframe would be decoded against the other publisher's pictures.
-            publisher.has_stood_by = not is_published or (publisher.has_keyframes and not publisher.retained_frames)
+            lacks_keyframe = publisher.keyframe_time_s > -math.inf and not publisher.retained_frames
+            publisher.has_stood_by = not is_published or lacks_keyframe
             if publisher.has_stood_by:
                 return None
-        for frame in publisher.retained_frames or [(payload, flags)]:
-            result = self._data_plane.publish_frame(self._channel, *frame, time_us)
+        for frame in publisher.retained_frames or [(payload, flags, time_us)]:
+            result = self._data_plane.publish_frame(self._channel, *frame)
             if isinstance(result, Refusal):
                 return result
             publisher.last_sequence = result
