@@ -80,7 +80,7 @@ class Broadcast:
         for records in self.records.values():
             frames = [(time_s, record) for time_s, record in records if record.kind == RecordKind.FRAME]
             _, first_frame = frames[-count_frames(records)]
-            assert first_frame.is_keyframe and first_frame.payload.startswith(origin.encode())
+            assert first_frame.payload.startswith(origin.encode()) and (first_frame.is_keyframe or expected_gap_count)
             steps = np.diff([record.sequence for _, record in frames])
             assert steps.min() == 1 and np.count_nonzero(steps > 1) == len(records) - len(frames) == expected_gap_count
             stall_s = np.diff([time_s for time_s, _ in frames]).max()
@@ -105,8 +105,6 @@ async def test_origins_take_over_from_each_other_when_a_publisher_falls_silent(b
     for silent_origin, origin in (ORIGINS, ORIGINS[::-1]):
         broadcast.silent_origins = {silent_origin}
         await broadcast.assert_takeover(origin, expected_gap_count=1)
-        broadcast.silent_origins = set()
-        await asyncio.sleep(CHANNEL.keyframe_interval_s)
 
 
 async def test_paused_origin_that_returns_is_not_heard(cluster, broadcast) -> None:

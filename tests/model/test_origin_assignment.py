@@ -10,6 +10,7 @@ CHANNEL = Channel("news", MAIN, 1000, 25, 2, 5, backup_origin=BACKUP)
 LIVE = OriginState(is_lost=False, is_drained=False, has_publisher=True, final_sequence=None)
 LOST, DRAINED = LIVE._replace(is_lost=True), LIVE._replace(is_drained=True)
 SILENT, UNREPORTED = LIVE._replace(has_publisher=False), LIVE._replace(has_publisher=None)
+ACCEPTING = LIVE._replace(has_accepted_handover=True)
 STOPPED = DRAINED._replace(final_sequence=77)
 FAILOVER, HANDOVER = OriginAssignment(BACKUP, EPOCH), OriginAssignment(MAIN, handover_epoch=5)
 
@@ -24,7 +25,8 @@ def select_from_states(current, *states):
         (LOST, LIVE, FAILOVER),
         (LOST, DRAINED, FAILOVER),
         (SILENT, LIVE, FAILOVER),
-        (DRAINED, LIVE, OriginAssignment(MAIN, handover_epoch=EPOCH)),
+        (DRAINED, LIVE, OriginAssignment(MAIN, is_offered=True)),
+        (DRAINED, ACCEPTING, OriginAssignment(MAIN, handover_epoch=EPOCH)),
     ],
 )
 def test_backup_with_a_publisher_takes_over(main, backup, expected):
@@ -62,7 +64,8 @@ def test_handover_ends_only_with_the_final_sequence_or_a_loss(main, backup, expe
     ("main", "former", "expected"),
     [
         (SILENT, LIVE, OriginAssignment(FORMER)),
-        (LIVE, LIVE, OriginAssignment(FORMER, handover_epoch=EPOCH)),
+        (LIVE, LIVE, OriginAssignment(FORMER, is_offered=True)),
+        (ACCEPTING, LIVE, OriginAssignment(FORMER, handover_epoch=EPOCH)),
         (SILENT, SILENT, OriginAssignment(FORMER, handover_epoch=EPOCH)),
         (SILENT, LOST, OriginAssignment(MAIN, EPOCH)),
     ],

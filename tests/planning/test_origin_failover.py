@@ -77,6 +77,9 @@ def test_planned_change_waits_for_the_last_sequence_number(driver: EngineDriver,
         assert driver.plan.origin_assignments == {1: OriginAssignment(ORIGIN)}
         report_publishers(driver, BACKUP, [0, 1])
     assert get_roots(driver, channel) == {ORIGIN}
+    assert driver.plan.origin_assignments[channel] == OriginAssignment(ORIGIN, is_offered=True)
+    report_publishers(driver, BACKUP, [0, 1], accepted_handovers=[channel])
+    assert get_roots(driver, channel) == {ORIGIN}
     assert driver.plan.origin_assignments[channel].handover_epoch == driver.plan.epoch
     report_publishers(driver, ORIGIN, [0, 1], final_sequences={channel: 77})
     assert get_roots(driver, channel) == {BACKUP}

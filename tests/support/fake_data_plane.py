@@ -52,7 +52,7 @@ class FakeDataPlane:
         self.overload: Refusal | None = None
         self.replay_requests: list[int] = []
         self.descriptor: Descriptor | None = None
-        self.has_publisher = self.is_flowing = False
+        self.has_publisher = self.is_flowing = self.is_handover_accepted = False
         self.last_sequence = FIRST_SEQUENCE - 1
 
     def receive_frame(self, sequence: int, frame: bytes) -> None:
@@ -133,6 +133,9 @@ class FakeDataPlane:
         self.last_sequence += 1
         self.child.receive_frame(self.last_sequence, create_frame(self.last_sequence, origin_time_us, payload, flags))
         return self.last_sequence
+
+    def accept_handover(self, channel: int) -> None:
+        self.is_handover_accepted = True
 
     def report_input(self, channel: int, descriptor: Descriptor, is_flowing: bool) -> None:
         self.descriptor, self.is_flowing = descriptor, is_flowing

@@ -24,6 +24,7 @@ class OriginAssignment(msgspec.Struct, frozen=True, gc=False, array_like=True):
     last_sequence: int = 0
     # Positive: from this epoch on, `node` publishes nothing and reports its last frame. That is never revoked.
     handover_epoch: int = 0
+    is_offered: bool = False  # A handover begins when the successor accepts it, just before its next keyframe.
 
 
 class OriginState(NamedTuple):
@@ -35,6 +36,7 @@ class OriginState(NamedTuple):
     # From `NodeReport.final_sequences`, if the report is from the process that `origin_starts` names, and its epoch is
     # at least the assignment's `handover_epoch`.
     final_sequence: int | None
+    has_accepted_handover: bool = False
 
 
 def select_assignment(
@@ -59,6 +61,9 @@ def select_assignment(
     is_relieved = active.is_drained and not others[successor].is_drained
     if current.handover_epoch:
         return current
-    if (is_replaced and (is_ready or is_silent)) or (is_relieved and is_ready):
-        return msgspec.structs.replace(current, handover_epoch=epoch)
-    return OriginAssignment(successor, epoch) if is_silent and is_ready else current
+    is_offered = bool((is_replaced and (is_ready or is_silent)) or (is_relieved and is_ready))
+    if is_offered and (is_silent or others[successor].has_accepted_handover):
+        return msgspec.structs.replace(current, handover_epoch=epoch, is_offered=False)
+    if is_silent and is_ready:
+        return OriginAssignment(successor, epoch)
+    return msgspec.structs.replace(current, is_offered=is_offered)

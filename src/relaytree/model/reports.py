@@ -39,6 +39,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     descriptors: dict[int, Descriptor] = {}
     # Origins only: the channels that have a working publisher, which may stand by.
     published_channels: list[int] = []
+    # Origins only: the offered channels whose publisher here will send a keyframe when a handover would end.
+    accepted_handovers: list[int] = []
     # Origins only: the last frame of each channel that the node hands over, once that frame has reached every edge.
     final_sequences: dict[int, int] = {}
     # The node sheds streams or stalls, because it lacks bandwidth or CPU time.

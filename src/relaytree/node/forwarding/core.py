@@ -202,6 +202,9 @@ class ForwardingCore:
     def report_input(self, channel: int, descriptor: Descriptor, is_flowing: bool) -> None:
         self._origin.report_input(channel, descriptor, is_flowing)
 
+    def accept_handover(self, channel: int) -> None:
+        self._origin.accept_handover(channel)
+
     def apply_update(self, update: NodeUpdate) -> None:
         node, plan = self.state, self.plan
         assignments = {

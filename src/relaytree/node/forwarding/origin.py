@@ -102,6 +102,7 @@ class Origin:
         self._node = node
         self._descriptors: dict[int, Descriptor] = {}  # As measured.
         self._flowing_channels: set[int] = set()
+        self._accepted_handovers: set[int] = set()
         self._final_sequences: dict[int, int] = {}
         self._streams: dict[int, _Stream] = {}  # Never removed, so that counters continue.
         self._long_stall: tuple[float, float] | None = None  # The duration and the end of the latest one.
@@ -124,6 +125,8 @@ class Origin:
             _expect_burst(stream, *self._long_stall)
 
     def handle_epoch(self, update: NodeUpdate) -> None:
+        get_assignment = self._node.plan.get_assignment
+        self._accepted_handovers = {each for each in self._accepted_handovers if get_assignment(each).is_offered}
         is_complete = update.base_epoch is None or update.directory is not None
         for index in self._streams if is_complete else (*update.descriptors, *update.origin_assignments):
             if (stream := self._streams.get(index)) is not None:
@@ -136,8 +139,13 @@ class Origin:
             (self._flowing_channels.add if is_flowing else self._flowing_channels.discard)(index)
             self._node.report_callback()
 
+    def accept_handover(self, index: int) -> None:
+        self._accepted_handovers.add(index)
+        self._node.report_callback()
+
     def complete_report(self, report: NodeReport) -> None:
         plan = self._node.plan
+        report.accepted_handovers = sorted(self._accepted_handovers)
         report.published_channels, report.final_sequences = sorted(self._flowing_channels), dict(self._final_sequences)
         report.descriptors = {
             index: descriptor

@@ -15,6 +15,7 @@ from relaytree.node.interface import DataPlane
 from relaytree.node.timing import RECOVERY_BOUND_S
 
 Role = Literal["main", "backup"]
+Frame = tuple[bytes, int, int]  # Payload, flags and origin time.
 
 # A publisher whose next frame is this late yields to one that stands by. Encoders stall for up to 0.5 s.
 TAKEOVER_TIMEOUT_S = 0.3 * RECOVERY_BOUND_S
@@ -26,30 +27,30 @@ PUBLISHER_IDLE_TIMEOUT_S = 10.0
 DESCRIPTOR_RETENTION_S = 3 * PUBLISHER_IDLE_TIMEOUT_S
 # A takeover waits for a keyframe that is due within this time. A replay from the previous one would take as long.
 MAX_KEYFRAME_WAIT_S = RECOVERY_BOUND_S / 4
+# A handover takes the channel's delay bound and two epochs. This allows for the epochs.
+HANDOVER_LEAD_S = RECOVERY_BOUND_S / 4
 MAX_RETAINED_BYTES = 2 * MAX_FRAME_SIZE_BYTES
 
 
 class Publisher:
-    def __init__(self, role: Role, meter: StreamMeter, now_s: float) -> None:
-        self.role, self.meter = role, meter
+    def __init__(self, role: Role, meter: StreamMeter, is_transport_stream: bool, now_s: float) -> None:
+        self.role, self.meter, self.is_transport_stream = role, meter, is_transport_stream
         self.frame_count = self.size_bytes = 0  # Received, also while it stands by.
         self.last_sequence: int | None = None
         self.frame_time_s = now_s  # Of the latest frame, or of the request.
         self.flow_start_s = math.inf  # Of the first frame after its latest silence.
         self.keyframe_time_s, self.keyframe_interval_s = -math.inf, math.inf
-        self.has_stood_by = False  # Since its latest published frame.
-        self.retained_frames: list[tuple[bytes, int, int]] = []  # Payload, flags and origin time.
-        self._retention_end_s, self._retention_end_bytes = -math.inf, 0
+        self.is_standing_by = False  # Until its next published frame.
+        self.retained_frames: list[Frame] = []
+        self._retention_end_bytes = 0
 
-    def retain_frame(self, payload: bytes, flags: int, now_s: float, time_us: int) -> None:
-        if flags & KEYFRAME_FLAG:
-            self.retained_frames = [(payload, flags, time_us)]
-            self._retention_end_s = now_s + min(self.keyframe_interval_s - MAX_KEYFRAME_WAIT_S, REPLAY_DURATION_S)
-            self._retention_end_bytes = self.size_bytes + MAX_RETAINED_BYTES
-        elif now_s > self._retention_end_s or self.size_bytes > self._retention_end_bytes:
+    def retain_frame(self, frame: Frame, now_s: float) -> None:
+        if frame[1] & KEYFRAME_FLAG:
+            self.retained_frames, self._retention_end_bytes = [frame], self.size_bytes + MAX_RETAINED_BYTES
+        elif now_s > self.keyframe_time_s + REPLAY_DURATION_S or self.size_bytes > self._retention_end_bytes:
             self.retained_frames = []
         elif self.retained_frames:
-            self.retained_frames.append((payload, flags, time_us))
+            self.retained_frames.append(frame)
 
 
 class ChannelInput:
@@ -64,6 +65,7 @@ class ChannelInput:
         self._silence_timeout_s = TAKEOVER_TIMEOUT_S
         self._release_time_s = math.inf
         self._has_publisher = self._is_flowing = False
+        self._was_origin_inactive = False  # Since the latest published frame.
 
     def is_published(self, publisher: Publisher) -> bool:
         return publisher is self._selected and self._data_plane.plan.can_publish(self._channel)
@@ -87,23 +89,25 @@ class ChannelInput:
             self.update_state(now_s)
         elif not self._is_flowing:
             self.update_state(now_s)
-        if is_keyframe:  # A scene cut shortens one interval, and says nothing about the next.
-            declared_s = self._data_plane.plan.directory.channels[self._channel].keyframe_interval_s
-            publisher.keyframe_interval_s = max(now_s - publisher.keyframe_time_s, declared_s)
-            publisher.keyframe_time_s = now_s
-        if not is_published or publisher.has_stood_by:
-            publisher.retain_frame(payload, flags, now_s, time_us)
-            # Frames before the next keyframe would be decoded against the other publisher's pictures.
-            lacks_keyframe = publisher.keyframe_time_s > -math.inf and not publisher.retained_frames
-            publisher.has_stood_by = not is_published or lacks_keyframe
-            if publisher.has_stood_by:
-                return None
-        for frame in publisher.retained_frames or [(payload, flags, time_us)]:
+        if is_keyframe:
+            publisher.keyframe_time_s, publisher.keyframe_interval_s = now_s, now_s - publisher.keyframe_time_s
+        frames = [(payload, flags, time_us)]
+        if not is_published:
+            publisher.is_standing_by = True
+            publisher.retain_frame(frames[0], now_s)
+            if publisher is self._selected:
+                self._was_origin_inactive = True
+                self._accept_timely_handover(publisher, now_s)
+            return None
+        if publisher.is_standing_by:
+            publisher.retain_frame(frames[0], now_s)
+            frames = self._select_first_frames(publisher, frames[0], now_s)
+            publisher.is_standing_by, publisher.retained_frames = not frames, []
+        for frame in frames:
             result = self._data_plane.publish_frame(self._channel, *frame)
             if isinstance(result, Refusal):
                 return result
-            publisher.last_sequence = result
-        publisher.retained_frames.clear()
+            publisher.last_sequence, self._was_origin_inactive = result, False
         return None
 
     def end_stream(self) -> None:
@@ -132,6 +136,30 @@ class ChannelInput:
         else:
             self._descriptor, self.deadline_s = compute_declared_descriptor(definition), math.inf
         self._data_plane.report_input(self._channel, self._descriptor, self._is_flowing)
+
+    def _accept_timely_handover(self, publisher: Publisher, now_s: float) -> None:
+        """Accept an offered handover if it would end just before a keyframe, so that no frame is replayed or late."""
+        plan = self._data_plane.plan
+        if not plan.get_assignment(self._channel).is_offered:
+            return
+        definition = plan.directory.channels[self._channel]
+        is_measured = 0 < publisher.keyframe_interval_s < math.inf
+        interval_s = publisher.keyframe_interval_s if is_measured else definition.keyframe_interval_s
+        age_s = now_s + definition.delay_bound_ms / 1000 + HANDOVER_LEAD_S - publisher.keyframe_time_s
+        if age_s == math.inf or age_s % interval_s < HANDOVER_LEAD_S / 5 + 1 / definition.fps:
+            self._data_plane.accept_handover(self._channel)
+
+    def _select_first_frames(self, publisher: Publisher, frame: Frame, now_s: float) -> list[Frame]:
+        """Return what a publisher that takes over begins with, ending with `frame`; nothing to wait for a keyframe."""
+        plan, age_s = self._data_plane.plan, now_s - publisher.keyframe_time_s
+        definition = plan.directory.channels[self._channel]
+        is_failover = self._was_origin_inactive and not plan.get_assignment(self._channel).last_sequence
+        # The gap marker of a failover tells a client of the frames API to wait for a keyframe.
+        if age_s == math.inf or (is_failover and not publisher.is_transport_stream):
+            return [frame]
+        # A scene cut shortens one interval, and says nothing about the next.
+        max_age_s = max(publisher.keyframe_interval_s, definition.keyframe_interval_s) - MAX_KEYFRAME_WAIT_S
+        return publisher.retained_frames if age_s <= max(max_age_s, 0.0) else []
 
     def _can_take_over(self, publisher: Publisher, now_s: float) -> bool:
         selected = self._selected

@@ -34,8 +34,8 @@ _TIMER_RESOLUTION_S = 0.002
 class Publication(Publisher):
     """One publisher's request."""
 
-    def __init__(self, channel_input: ChannelInput, role: Role, meter: StreamMeter) -> None:
-        super().__init__(role, meter, time.monotonic())
+    def __init__(self, channel_input: ChannelInput, role: Role, meter: StreamMeter, is_transport_stream: bool) -> None:
+        super().__init__(role, meter, is_transport_stream, time.monotonic())
         self.error: HttpError | None = None
         self.timeout = asyncio.timeout(None)  # Expires when the publication is aborted.
         self._input = channel_input
@@ -112,7 +112,8 @@ class PublishingService:
             replaced.abort(HttpError(409, "replaced", f"a new publisher of {definition.name} has connected"))
             if channel_input.is_published(replaced):
                 channel_input.end_stream()
-        publication = Publication(channel_input, role, StreamMeter(definition, plan.get_descriptor(channel)))
+        meter = StreamMeter(definition, plan.get_descriptor(channel))
+        publication = Publication(channel_input, role, meter, is_transport_stream=read_body is _read_transport_stream)
         self.publications[channel, role] = channel_input.publishers[role] = publication
         try:
             async with publication.timeout:

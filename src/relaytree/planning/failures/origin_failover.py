@@ -26,7 +26,7 @@ class OriginFailover:
         old_channels = self._published_channels.get(report.node)
         self._reports[report.node] = report
         self._published_channels[report.node] = channels = frozenset(report.published_channels)
-        return channels != old_channels or bool(report.final_sequences)
+        return channels != old_channels or bool(report.final_sequences or report.accepted_handovers)
 
     def keep_active_origins(self, old_topology: Topology, topology: Topology) -> None:
         """Let a channel whose `origin` differs in `topology` stay at the old one, until it can be handed over."""
@@ -47,7 +47,8 @@ class OriginFailover:
             if start is not None and start.incarnation != report.incarnation:  # A new process has no publisher yet.
                 return OriginState(is_lost, is_drained, False, None)
             final_sequence = report.final_sequences.get(index) if report.epoch >= current.handover_epoch else None
-            return OriginState(is_lost, is_drained, index in self._published_channels[node], final_sequence)
+            has_publisher = index in self._published_channels[node]
+            return OriginState(is_lost, is_drained, has_publisher, final_sequence, index in report.accepted_handovers)
 
         changes = {}
         for index, channel in enumerate(topology.channels):
