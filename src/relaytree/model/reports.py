@@ -35,6 +35,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     suspected_sources: list[int] = []
     # By source: the measured delay of each incoming link that is slower than its hop_delay_ms.
     slow_sources_ms: dict[int, float] = {}
+    # Sources whose links have a growing queue, or that the node avoids because they had one.
+    lagging_sources: tuple[int, ...] = ()
     # Origins only: the descriptors that the meters have published, where they differ from the plan's.
     descriptors: dict[int, Descriptor] = {}
     # Origins only: the channels that have a working publisher, which may stand by.

@@ -13,7 +13,7 @@ from relaytree.node.forwarding.state import (
     Phase,
 )
 from relaytree.node.interface import ChannelStatus, LinkStatus, NodeStatus
-from relaytree.node.timing import MAX_LAG_S
+from relaytree.node.timing import AVOIDANCE_DURATION_S
 
 
 def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
@@ -43,17 +43,18 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
             report.closed_sources.append(source)
         if link.is_required and not link.is_reachable:
             report.suspected_sources.append(source)
-        if (delay_ms := _measure_delay_ms(node, link, now_s)) > compute_typical_delay_ms(link.row):
+        if (delay_ms := _measure_delay_ms(link)) > compute_typical_delay_ms(link.row):
             report.slow_sources_ms[source] = delay_ms
+    if not node.overload.is_admitting_on_trial(now_s):  # Otherwise the bottleneck is this node.
+        report.lagging_sources = tuple(link.source for link in node.incoming_links.values() if _has_lagged(link, now_s))
     return report
 
 
-def _measure_delay_ms(node: NodeState, link: IncomingLink, now_s: float) -> float:
-    """Return 0 if the delay is unknown, or if the bottleneck may be this node, so that no other source would help."""
-    if node.overload.is_admitting_on_trial(now_s):
-        return 0.0
-    if link.is_slow(now_s) or link.lag.is_lagging(now_s):
-        return link.row.hop_delay_ms + 1000 * MAX_LAG_S
+def _has_lagged(link: IncomingLink, now_s: float) -> bool:
+    return link.lag.is_lagging(now_s) or (link.is_slow(now_s) and now_s < link.lag.lag_time_s + AVOIDANCE_DURATION_S)
+
+
+def _measure_delay_ms(link: IncomingLink) -> float:
     if not link.upstreams or len(link.round_trips_ms) < ROUND_TRIP_SAMPLE_COUNT:
         return 0.0
     return min(link.round_trips_ms) - link.min_round_trip_ms / 2

@@ -183,9 +183,9 @@ class ForwardingCore:
             return overload.get_refusal(now_s)
         state = self.state.channels[channel]
         if state.active is not None and state.active.kind is RequestKind.JOIN and now_s < state.active.trial_end_s:
-            message = f"the path to {self.plan.name} was overloaded, and is on trial for {TRIAL_DURATION_S:g} s"
-            return overload.get_refusal(now_s) or Refusal("capacity", message)
-        return state.overload
+            return overload.get_refusal(now_s) or overload.describe_trial()
+        is_retry = not state.is_healthy and state.refusal is not None and state.refusal.reason == "capacity"
+        return state.overload or (state.refusal if is_retry and overload.has_shed_recently(now_s) else None)
 
     def set_publisher_state(self, channel: int, has_publisher: bool) -> None:
         self.observe_time()
@@ -334,13 +334,16 @@ class ForwardingCore:
     def _is_end_due(self, channel: Channel, now_s: float) -> bool:
         """An epoch may route a shed channel around a slow link, but not around this node."""
         has_waited = now_s >= (channel.loss_time_s or 0.0) + REROUTING_TIMEOUT_S
-        return channel.candidate is None and (has_waited or self.state.overload.is_shedding(now_s))
+        return has_waited or self.state.overload.is_shedding(now_s)
 
     def _end_receivers(self, channel: Channel) -> None:
         """No parent provides a channel that was shed. What requests it from now on is a join."""
         listener, refusal = channel.listener, channel.overload
         assert refusal is not None
         self.state.overload.record_shedding(refusal, is_own_bottleneck=False, now_s=self.state.clock())
+        if channel.candidate is not None:
+            self._upstreams.close_upstream(channel.candidate)
+            self.state.mark_changed(channel)
         channel.listener = channel.loss_time_s = None
         channel.is_shed, channel.last_parent, channel.missing_ranges = False, NO_NODE, []
         for downstream in list(channel.downstreams.values()):

@@ -196,6 +196,9 @@ class UpstreamManager:
             raise LinkProtocolError(f"{type(answer).__name__} for channel {answer.channel} in {upstream.phase}")
         elif isinstance(answer, Ready):
             upstream.phase = Phase.READY
+        elif answer.is_on_trial and upstream.is_repair and upstream.channel.loss_time_s is not None:
+            refusal = upstream.channel.overload = upstream.channel.overload or self._node.overload.describe_trial()
+            self.fail_upstream(upstream, refusal)
         else:
             self._handle_grant(upstream, answer)
 
@@ -233,7 +236,7 @@ class UpstreamManager:
 
     def _requires_trial(self, link: IncomingLink, kind: RequestKind, now_s: float) -> bool:
         if kind is RequestKind.MOVE:  # An idle link does not show whether it is still slow.
-            return now_s < link.slow_time_s + timing.SLOW_LINK_RETENTION_S
+            return now_s < link.avoidance_end_s + timing.SLOW_LINK_RETENTION_S
         is_nearly_full = link.is_slow(now_s) or now_s < link.lag.lag_time_s + timing.RECOVERY_BOUND_S
         return kind is RequestKind.JOIN and (is_nearly_full or self._node.overload.is_admitting_on_trial(now_s))
 
@@ -384,7 +387,7 @@ class UpstreamManager:
         elif link is not None and is_new_load(channel):
             if demand.kind is RequestKind.REPAIR:  # Running streams cannot wait for a trial.
                 overload = node.overload.get_refusal(now_s)
-            is_trial = self._requires_trial(link, RequestKind.JOIN, now_s)
+            is_trial = not channel.tried_parents and self._requires_trial(link, RequestKind.JOIN, now_s)
             rate_kbps = node.plan.get_descriptor(channel.index).mean_kbps
             overload = overload or node.overload.admit_channel(rate_kbps, is_trial, now_s)
         if link is not None and not (channel.is_shed or channel.tried_parents):  # A new round of requests starts.

@@ -12,6 +12,7 @@ from relaytree.node.timing import (
     PARENT_TIMEOUT_S,
     RECOVERY_BOUND_S,
     SUSPICION_TIMEOUT_S,
+    TRIAL_DURATION_S,
 )
 
 MAX_CPU_UTILIZATION = 0.9
@@ -82,6 +83,11 @@ class OverloadState:
         if self.is_cpu_limited(now_s):
             return self.describe_cpu_shortage()
         return self._shed_refusal if self.is_shedding(now_s) else None
+
+    def describe_trial(self) -> Refusal:
+        return Refusal(
+            "capacity", f"the path to {self._name} was overloaded, and is on trial for {TRIAL_DURATION_S:g} s"
+        )
 
     def describe_cpu_shortage(self) -> Refusal:
         return Refusal(

@@ -54,7 +54,7 @@ class LoadShedder:
 
     def _relieve_blocked_link(self, link: IncomingLink, now_s: float) -> None:
         """Bytes arrive, but so slowly that no heartbeat does. That gives no estimate of the link's capacity."""
-        link.heartbeat_time_s = now_s
+        link.heartbeat_time_s = link.lag.lag_time_s = now_s
         self._leave_link(link, now_s)
         message = f"{self._describe_link(link)}: its queue is longer than {1000 * TRIAL_DURATION_S:.0f} ms"
         for upstream in self._sort_upstreams([link], now_s):

@@ -14,11 +14,15 @@ from relaytree.planning.tables.state import NO_LINK
 MIN_EXCESS_MS = 50.0
 # A link must be reported for this long, which is more than a replay or a busy moment lasts.
 CONFIRMATION_TIME_S = 3.0
+# The same for a shortage of capacity, whose shed streams wait for the epoch.
+SHORTAGE_CONFIRMATION_TIME_S = 0.3
 # A link that the plan allows for is no longer reported, so its delay expires and is measured again. A resource that is
 # slow again within the longest retention gets twice its previous one.
 MIN_RETENTION_S, _MAX_RETENTION_S = 30.0, 960.0
 # If more than this share and this number of links are slow, the hosts are overloaded and moves cannot help.
 _MAX_SLOW_FRACTION, _MIN_OVERLOAD_COUNT = 0.25, 8
+# The same for the nodes and trunks that are short of capacity, as a share of the nodes.
+_MAX_SHORT_FRACTION, _MIN_SHORT_COUNT = 0.05, 2
 # A relay or a trunk is slow if this share of its busy links is.
 _MAJORITY = 0.5
 
@@ -52,8 +56,11 @@ class SlowLinks:
         self._network = network
         self._trunk_delays_ms = network.trunks["delay_ms"].copy()
         self._reports: dict[int, dict[int, float]] = {}  # By target, then by source: the excess in ms.
+        # A link that lags has the excess 0: its queue would grow to any delay that the plan allowed for.
         # A node that reports its own overload is the source and the target of a key.
         self._first_times_s: dict[tuple[int, int], float] = {}
+        self._short_sources: dict[int, list[int]] = {}  # By target, also after their confirmation.
+        self._widespread_end_s = -math.inf
         trunks = {trunk.sites for trunk in network.topology.trunks}
         self._extra_delays_ms = {
             SlowResource(ResourceKind(kind), source, target): delay_ms
@@ -75,23 +82,29 @@ class SlowLinks:
         self._new_keys.clear()
 
     def get_deadline_s(self) -> float | None:
-        times_s = [time_s + CONFIRMATION_TIME_S for time_s in self._first_times_s.values()]
+        times_s = list(map(self._get_confirmation_time_s, self._first_times_s))
         times_s += [self._retentions[resource].expiry_s for resource in self._written_delays_ms]
         return min(times_s, default=None)
 
     def list_saved_rows(self) -> list[tuple[str, int, int, float]]:
         return [(*resource, delay_ms) for resource, delay_ms in self._extra_delays_ms.items()]
 
-    def record_report(self, target: int, delays_ms: dict[int, float], is_overloaded: bool) -> None:
-        """Record `NodeReport.slow_sources_ms`. An overloaded node's measurements say nothing about its sources."""
+    def record_report(
+        self, target: int, delays_ms: dict[int, float], lagging_sources: tuple[int, ...], is_overloaded: bool
+    ) -> None:
+        """Record these fields of a `NodeReport`. An overloaded node cannot measure its sources."""
         state, excesses_ms = self._network.state, {}
         for source, delay_ms in delays_ms.items():
             index = state.link_indexes[source, target] if 0 <= source < len(state.nodes) else NO_LINK
             excess_ms = delay_ms - self._network.compute_hop_delays_ms(state.links[index : index + 1])[0]
             if index != NO_LINK and MIN_EXCESS_MS < excess_ms < math.inf:
                 excesses_ms[source] = float(excess_ms)
+        for source in lagging_sources:
+            if 0 <= source < len(state.nodes) and state.link_indexes[source, target] != NO_LINK:
+                excesses_ms[source] = 0.0
         if is_overloaded:
             excesses_ms = {target: 0.0}
+        self._short_sources[target] = [source for source, excess_ms in excesses_ms.items() if not excess_ms]
         old_excesses_ms = self._reports.pop(target, {})
         for source in old_excesses_ms.keys() - excesses_ms:
             self._first_times_s.pop((source, target), None)
@@ -103,16 +116,13 @@ class SlowLinks:
     def update_delays(self, now_s: float) -> NDArray[np.intp] | None:
         """Return the channels whose links became slower or faster, or None if no delay changed."""
         keys = list(self._first_times_s)
-        confirmed_keys = [key for key in keys if self._first_times_s[key] + CONFIRMATION_TIME_S <= now_s]
+        confirmed_keys = [key for key in keys if self._get_confirmation_time_s(key) <= now_s]
         excesses_ms = {(source, target): self._reports[target].pop(source) for source, target in confirmed_keys}
         for key in confirmed_keys:
             del self._first_times_s[key]
-        nodes = [source for source, target in confirmed_keys if source == target]
-        excesses_ms = {(source, target): value for (source, target), value in excesses_ms.items() if source != target}
-        overloaded_count = len(self.slowness.nodes.union(source for source, target in keys if source == target))
-        resources: dict[SlowResource, float] = {}
-        if overloaded_count <= max(_MAX_SLOW_FRACTION * len(self._network.state.nodes), 1):
-            resources |= {SlowResource(ResourceKind.NODE, node, node): 0.0 for node in nodes}
+        short_keys = [key for key, excess_ms in excesses_ms.items() if not excess_ms]
+        excesses_ms = {key: excess_ms for key, excess_ms in excesses_ms.items() if excess_ms}
+        resources = dict.fromkeys(self._select_short_resources(short_keys, now_s) if short_keys else (), 0.0)
         if excesses_ms and not self._are_hosts_overloaded(len(keys)):
             resources |= self._attribute_delays(excesses_ms)
         for resource, excess_ms in resources.items():
@@ -120,6 +130,47 @@ class SlowLinks:
             self._start_retention(resource, now_s)
         self._expire_delays(now_s)
         return None if self._extra_delays_ms == self._written_delays_ms else self._write_delays()
+
+    def _get_confirmation_time_s(self, key: tuple[int, int]) -> float:
+        has_delay = self._reports[key[1]][key[0]] > 0
+        return self._first_times_s[key] + (CONFIRMATION_TIME_S if has_delay else SHORTAGE_CONFIRMATION_TIME_S)
+
+    def _select_short_resources(self, confirmed_keys: list[tuple[int, int]], now_s: float) -> list[SlowResource]:
+        """Return nothing if the shortage is widespread, because a move would then only overload another resource."""
+        keys = [(source, target) for target, sources in self._short_sources.items() for source in sources]
+        causes = {key: SlowResource(ResourceKind.NODE, *key) for key in keys if key[0] == key[1]}
+        causes |= self._attribute_lags([key for key in keys if (key[0], key[0]) not in causes])
+        count = len({(kind, frozenset(ends)) for kind, *ends in causes.values()})  # A trunk has two directions.
+        if count > max(_MAX_SHORT_FRACTION * len(self._network.state.nodes), _MIN_SHORT_COUNT):
+            self._widespread_end_s = now_s + MIN_RETENTION_S / 2  # The last reports of it outlast it.
+        if now_s < self._widespread_end_s:
+            return []
+        return [causes[key] for key in confirmed_keys if key in causes and causes[key].kind is not ResourceKind.LINK]
+
+    def _attribute_lags(self, keys: list[tuple[int, int]]) -> dict[tuple[int, int], SlowResource]:
+        """Attribute each lagging link to its sender or its trunk, whichever has the larger share of lagging traffic.
+
+        Connections share a bottleneck equally, so its thin links do not lag.
+        """
+        state, links = self._network.state, self._network.links
+        rows = np.array([state.link_indexes[key] for key in keys], np.intp)
+        rates_kbps = links["rate_kbps"] + 1  # A backup link has no planned rate.
+        sender_shares, hop_shares = (
+            np.bincount(groups[rows], rates_kbps[rows])[groups[rows]] / np.bincount(groups, rates_kbps)[groups[rows]]
+            for groups in (links["source"], links["hop"])
+        )
+        causes = {}
+        for (source, target), sender_share, hop_share in zip(keys, sender_shares, hop_shares, strict=True):
+            sites = int(state.nodes["site"][source]), int(state.nodes["site"][target])
+            trunk, sender = SlowResource(ResourceKind.TRUNK, *sites), SlowResource(ResourceKind.NODE, source, source)
+            is_trunk_short = sites[0] != sites[1] and hop_share >= max(sender_share, _MAJORITY / 2)
+            if trunk in self._extra_delays_ms or (is_trunk_short and sender not in self._extra_delays_ms):
+                causes[source, target] = trunk
+            elif sender in self._extra_delays_ms or sender_share >= _MAJORITY / 2:
+                causes[source, target] = sender
+            else:
+                causes[source, target] = SlowResource(ResourceKind.LINK, source, target)
+        return causes
 
     def _are_hosts_overloaded(self, reported_count: int) -> bool:
         busy_count = int(np.count_nonzero(self._network.links["branch_count"]))
