@@ -9,6 +9,7 @@ from relaytree.node.timing import (
     MAX_ADMISSION_LAG_S,
     MAX_LAG_S,
     PING_INTERVAL_S,
+    REROUTING_TIMEOUT_S,
     SUSPICION_TIMEOUT_S,
     TRIAL_DURATION_S,
 )
@@ -72,7 +73,7 @@ class LagMonitor:
             return False
         samples = self._get_unrelieved_samples()
         if len(samples) < 2:
-            return len(samples) == len(self._samples)
+            return len(samples) == len(self._samples) and samples[0][1] > MAX_LAG_S
         return samples[0][1] > samples[-1][1] + _MIN_LAG_CHANGE_S
 
     def is_overloaded(self, now_s: float) -> bool:
@@ -84,6 +85,10 @@ class LagMonitor:
         count = _CONFIRMING_SAMPLE_COUNT - (lag_s > _CONFIRMING_SAMPLE_COUNT * MAX_LAG_S)
         lags_s = [lag_s for _, lag_s in self._get_unrelieved_samples()[:count]]
         return len(lags_s) == count and min(lags_s) > MAX_ADMISSION_LAG_S and lags_s[0] > lags_s[-1]
+
+    def has_lag_lasted(self, now_s: float) -> bool:
+        """Return whether the queue has outlasted a slow start, a burst of losses, and the time to route around it."""
+        return now_s >= self.start_time_s + REROUTING_TIMEOUT_S
 
     def compute_excess_share(self) -> float:
         """Return the share of the load that must go.

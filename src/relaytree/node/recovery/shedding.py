@@ -25,6 +25,8 @@ from relaytree.node.timing import (
 TRIAL_GROWTH_SHARE = 0.1
 # A lag during a trial has too few samples for an estimate, so at least this share of the trial's load is removed.
 MIN_FAILED_TRIAL_SHARE = 0.5
+# If the node's own interface is full, the links that lag carry at least this share of its load.
+MIN_INTERFACE_SHARE = 1 / 3
 
 
 class LoadShedder:
@@ -55,17 +57,20 @@ class LoadShedder:
     def _relieve_blocked_link(self, link: IncomingLink, now_s: float) -> None:
         """Bytes arrive, but so slowly that no heartbeat does. That gives no estimate of the link's capacity."""
         link.heartbeat_time_s = link.lag.lag_time_s = now_s
+        has_lasted = link.is_slow(now_s)
+        self._node.avoid_link(link, AVOIDANCE_DURATION_S)
         self._leave_link(link, now_s)
         message = f"{self._describe_link(link)}: its queue is longer than {1000 * TRIAL_DURATION_S:.0f} ms"
         for upstream in self._sort_upstreams([link], now_s):
-            if _is_new(upstream, now_s) and not upstream.is_leaving:
+            if _is_on_trial(upstream, now_s) or (has_lasted and _is_new(upstream, now_s) and not upstream.is_leaving):
                 self._shed_channel(upstream, Refusal("capacity", message), is_own_bottleneck=False)
 
     def _relieve_process(self, now_s: float) -> None:
         overload = self._node.overload
         upstreams = self._sort_upstreams(list(self._node.incoming_links.values()), now_s)
         excess_kbps = overload.cpu_lag.compute_excess_share() * self._sum_rates_kbps(upstreams)
-        for upstream in self._select_excess(upstreams, excess_kbps, overload.cpu_lag.is_overloaded(now_s), now_s):
+        is_overloaded = overload.cpu_lag.is_overloaded(now_s) and overload.cpu_lag.has_lag_lasted(now_s)
+        for upstream in self._select_excess(upstreams, excess_kbps, is_overloaded, now_s):
             overload.cpu_lag.record_relief(now_s)
             self._shed_channel(upstream, overload.describe_cpu_shortage(), is_own_bottleneck=True)
 
@@ -81,15 +86,19 @@ class LoadShedder:
         values = f"{load_kbps / 1000:.2f} Mbit/s required, {(load_kbps - excess_kbps) / 1000:.2f} Mbit/s available"
         is_overloaded = any(link.lag.is_overloaded(now_s) for link in links)
         is_own_bottleneck = self._have_paths_lagged(now_s, includes_sources=False)
-        if self._node.overload.is_admitting_on_trial(now_s):  # A trial on any link loads the node's own interface.
+        if is_own_bottleneck:  # A trial on any link loads the node's own interface.
             other_links = [link for link in self._node.incoming_links.values() if link not in shares]
             upstreams += [each for each in self._sort_upstreams(other_links, now_s) if _is_on_trial(each, now_s)]
         selection = self._select_excess(upstreams, excess_kbps, is_overloaded, now_s)
+        has_lasted, is_relieved = any(link.lag.has_lag_lasted(now_s) for link in links), False
         for upstream in selection:
-            if is_own_bottleneck or not self._leave_parent(upstream, now_s):
-                refusal = Refusal("capacity", f"{self._describe_link(upstream.link)}: {values}")
+            is_trial = _is_on_trial(upstream, now_s)
+            if not (is_own_bottleneck or is_trial) and self._leave_parent(upstream, now_s):
+                is_relieved = True
+            elif has_lasted or is_trial:
+                refusal, is_relieved = Refusal("capacity", f"{self._describe_link(upstream.link)}: {values}"), True
                 self._shed_channel(upstream, refusal, is_own_bottleneck)
-        for link in lagging_links if selection else ():
+        for link in lagging_links if is_relieved else ():
             link.lag.record_relief(now_s)
 
     def _select_excess(
@@ -113,12 +122,13 @@ class LoadShedder:
     def _update_trials(self, now_s: float) -> None:
         node = self._node
         upstreams = [channel.active for channel in node.channels.values() if channel.active is not None]
-        has_queue = any(link.lag.has_queue(now_s) for link in node.incoming_links.values() if link.upstreams)
-        if has_queue or node.overload.is_cpu_limited(now_s):
+        queued_links = [link for link in node.incoming_links.values() if link.lag.has_queue(now_s)]
+        is_node_full = self._has_interface_share(queued_links) or node.overload.is_cpu_limited(now_s)
+        for upstream in upstreams:
+            if _is_on_trial(upstream, now_s) and (is_node_full or upstream.link in queued_links):
+                upstream.trial_end_s = max(upstream.trial_end_s, now_s + TRIAL_DURATION_S / 2)
+        if is_node_full:
             node.overload.trial_budget_kbps = 0.0
-            for upstream in upstreams:
-                if upstream.kind is RequestKind.JOIN and now_s < upstream.trial_end_s:
-                    upstream.trial_end_s = max(upstream.trial_end_s, now_s + TRIAL_DURATION_S / 2)
             return
         node.overload.renew_trial_budget(TRIAL_GROWTH_SHARE * self._sum_rates_kbps(upstreams) + 1, now_s)
         for channel in node.off_primary_channels:
@@ -177,10 +187,16 @@ class LoadShedder:
             or link.lag.get_lag_s(now_s) > MAX_ADMISSION_LAG_S
             or (includes_sources and link.source_lag_time_s > start_s)
         ]
-        if not sources:
+        if not self._has_interface_share([self._node.incoming_links[source] for source in sources]):
             return False
         own_site = nodes[self._node.plan.index].site
         return len({(nodes[each].site, each if nodes[each].site == own_site else None) for each in sources}) > 1
+
+    def _has_interface_share(self, links: list[IncomingLink]) -> bool:
+        if not links:
+            return False
+        total_count = sum(len(link.upstreams) for link in self._node.incoming_links.values())
+        return sum(len(link.upstreams) for link in links) > MIN_INTERFACE_SHARE * total_count
 
     def _describe_link(self, link: IncomingLink) -> str:
         return f"link {self._node.get_node_name(link.source)}/{self._node.plan.name}"
@@ -193,9 +209,10 @@ def _has_relayed_channel(link: IncomingLink) -> bool:
 def _is_new(upstream: Upstream, now_s: float) -> bool:
     """Return whether `upstream` has recently added load, which may be the cause of a lag."""
     start_time_s = upstream.link.lag.start_time_s if upstream.link.lag.get_lag_s(now_s) else now_s
-    return upstream.kind is not RequestKind.MOVE and start_time_s < upstream.grant_time_s + RECOVERY_BOUND_S
+    # A trial cannot detect a small excess, so a subscription that has passed one stays new for longer.
+    end_s = max(upstream.grant_time_s + RECOVERY_BOUND_S, upstream.trial_end_s + AVOIDANCE_DURATION_S)
+    return upstream.kind is not RequestKind.MOVE and start_time_s < end_s
 
 
 def _is_on_trial(upstream: Upstream, now_s: float) -> bool:
-    """A trial cannot detect a small excess, so a subscription that has just passed one is still the first to go."""
-    return upstream.kind is RequestKind.JOIN and now_s < upstream.trial_end_s + AVOIDANCE_DURATION_S
+    return upstream.kind is RequestKind.JOIN and now_s < upstream.trial_end_s
