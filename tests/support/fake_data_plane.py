@@ -124,6 +124,8 @@ class FakeDataPlane:
     def get_overload(self, channel: int | None = None) -> Refusal | None:
         return self.overload
 
+    get_loss_cause = get_overload
+
     def set_publisher_state(self, channel: int, has_publisher: bool) -> None:
         self.has_publisher = has_publisher
         self.send_keepalive()

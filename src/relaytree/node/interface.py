@@ -179,6 +179,9 @@ class DataPlane(Protocol):
     def get_overload(self, channel: int | None = None) -> Refusal | None:
         """Return why no stream of the watched `channel` may start now. Without one: why the node is overloaded."""
 
+    def get_loss_cause(self, channel: int) -> Refusal | None:
+        """Return the overload on the present path of `channel`, if any, that explains its late or missing frames."""
+
     # Publishers. These methods require `is_ready` and a node with the role origin.
 
     def set_publisher_state(self, channel: int, has_publisher: bool) -> None: ...

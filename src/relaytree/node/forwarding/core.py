@@ -36,7 +36,13 @@ from relaytree.node.links.wire import PathState, RequestKind
 from relaytree.node.recovery import missing_frames
 from relaytree.node.recovery.ranges import OPEN_END, FrameRange
 from relaytree.node.recovery.shedding import LoadShedder
-from relaytree.node.timing import ADMISSION_TIMEOUT_S, CHECK_INTERVAL_S, REROUTING_TIMEOUT_S, TRIAL_DURATION_S
+from relaytree.node.timing import (
+    ADMISSION_TIMEOUT_S,
+    CHECK_INTERVAL_S,
+    MAX_ADMISSION_LAG_S,
+    RECOVERY_BOUND_S,
+    REROUTING_TIMEOUT_S,
+)
 
 # Each check trims the replay buffers of a share of the channels, so that all are visited within this time.
 TRIM_INTERVAL_S = 2.0
@@ -186,6 +192,13 @@ class ForwardingCore:
             return overload.get_refusal(now_s) or overload.describe_trial()
         is_retry = not state.is_healthy and state.refusal is not None and state.refusal.reason == "capacity"
         return state.overload or (state.refusal if is_retry and overload.has_shed_recently(now_s) else None)
+
+    def get_loss_cause(self, channel: int) -> Refusal | None:
+        active, start_s = self.state.channels[channel].active, self.state.clock() - RECOVERY_BOUND_S
+        if active is None or max(active.link.lag.lag_time_s, active.link.source_lag_time_s) < start_s:
+            return self.get_overload(channel)
+        name = f"{self.state.get_node_name(active.link.source)}/{self.plan.name}"
+        return Refusal("capacity", f"the path through link {name} queues for over {1000 * MAX_ADMISSION_LAG_S:.0f} ms")
 
     def set_publisher_state(self, channel: int, has_publisher: bool) -> None:
         self.observe_time()

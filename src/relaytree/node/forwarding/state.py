@@ -88,6 +88,7 @@ class IncomingLink:
     is_source_slow: bool = False
     source_lag_time_s: float = -math.inf  # Of the latest heartbeat with `has_inbound_lag`.
     avoidance_end_s: float = -math.inf  # Until this time, the link is the last resort of a request.
+    shed_time_s: float = -math.inf  # When the node last shed a channel that it received on this link.
     slow_time_s: float = -math.inf  # When the node last avoided it for its lag or for its source's stalls.
     upstreams: dict[int, "Upstream"] = field(default_factory=dict)  # By channel.
     received_size: int = 0  # Bytes since the handshake.

@@ -46,8 +46,8 @@ from relaytree.node.recovery.ranges import OPEN_END, FrameRange
 
 # Ends a request or a probe that circulates among nodes whose epochs disagree.
 MAX_HOP_COUNT = 64
-# Channels return to a link that was slow in steps of this share of its load, or one by one.
-RETURN_STEP_SHARE = 0.2
+# At first, this share of a link's channels, or this many joins or one move, may be on trial at a time.
+TRIAL_WINDOW_SHARE, MIN_JOIN_TRIAL_COUNT = 0.1, 3
 
 ChannelMessage = Ready | Keepalive | Grant | Refuse | PathNotice | ReplayLimit
 
@@ -240,6 +240,20 @@ class UpstreamManager:
         is_nearly_full = link.is_slow(now_s) or now_s < link.lag.lag_time_s + timing.RECOVERY_BOUND_S
         return kind is RequestKind.JOIN and (is_nearly_full or self._node.overload.is_admitting_on_trial(now_s))
 
+    def _is_trial_window_full(self, link: IncomingLink, kind: RequestKind, now_s: float) -> bool:
+        """As in TCP's slow start, each trial that has passed since the last overload widens the window by one."""
+        if not self._requires_trial(link, kind, now_s):
+            return False
+        if now_s < link.shed_time_s + timing.MAX_RETRY_DELAY_S or link.lag.has_queue(now_s):
+            return True
+        upstreams, overload_time_s = link.upstreams.values(), max(link.shed_time_s, link.slow_time_s)
+        if now_s > overload_time_s + timing.AVOIDANCE_DURATION_S and kind is RequestKind.JOIN:
+            return False
+        trial_count = sum(each.phase is not Phase.GRANTED or now_s < each.trial_end_s for each in upstreams)
+        passed_count = sum(overload_time_s < each.trial_end_s <= now_s for each in upstreams)
+        min_count = MIN_JOIN_TRIAL_COUNT if kind is RequestKind.JOIN else 1
+        return trial_count >= max(min_count, TRIAL_WINDOW_SHARE * len(upstreams)) + passed_count
+
     def _has_failed_trial(self, active: Upstream, previous: Upstream, now_s: float) -> bool:
         fps = self._node.plan.directory.channels[active.channel.index].fps
         is_behind = previous.last_sequence - active.last_sequence > 1 + fps * timing.MAX_LAG_S
@@ -329,7 +343,7 @@ class UpstreamManager:
         if link.is_avoided(now_s) and not active.link.is_avoided(now_s):
             return min(link.avoidance_end_s - now_s, timing.RECOVERY_BOUND_S)
         is_lagging = link.lag.is_lagging(now_s) or self._node.overload.get_refusal(now_s) is not None
-        if is_lagging or (self._requires_trial(link, RequestKind.MOVE, now_s) and _is_return_step_full(link, now_s)):
+        if is_lagging or self._is_trial_window_full(link, RequestKind.MOVE, now_s):
             return timing.TRIAL_DURATION_S / 2
         is_replaying = missing_frames.is_frame_missing(channel, active.grant_sequence, Purpose.KEYFRAME)
         # The backup link has the rate for the replay.
@@ -387,9 +401,9 @@ class UpstreamManager:
         elif link is not None and is_new_load(channel):
             if demand.kind is RequestKind.REPAIR:  # Running streams cannot wait for a trial.
                 overload = node.overload.get_refusal(now_s)
-            is_trial = not channel.tried_parents and self._requires_trial(link, RequestKind.JOIN, now_s)
-            rate_kbps = node.plan.get_descriptor(channel.index).mean_kbps
-            overload = overload or node.overload.admit_channel(rate_kbps, is_trial, now_s)
+            overload = overload or node.overload.check_admission(now_s)
+            if overload is None and self._is_trial_window_full(link, RequestKind.JOIN, now_s):
+                overload = node.overload.describe_trial()
         if link is not None and not (channel.is_shed or channel.tried_parents):  # A new round of requests starts.
             channel.refusal, channel.overload = channel.overload or channel.refusal, None
         channel.overload, channel.is_held = channel.overload or overload, overload is not None
@@ -465,8 +479,3 @@ class UpstreamManager:
             if has_changed and upstream.phase in (Phase.PENDING, Phase.GRANTED):
                 upstream.has_alternative, upstream.viewer_count = is_available, count
                 self._node.send_to_parent(upstream.link, UpdateDemand(channel.index, is_available, count))
-
-
-def _is_return_step_full(link: IncomingLink, now_s: float) -> bool:
-    trial_count = sum(each.phase is not Phase.GRANTED or now_s < each.trial_end_s for each in link.upstreams.values())
-    return trial_count > RETURN_STEP_SHARE * len(link.upstreams)

@@ -22,7 +22,7 @@ class OverloadState:
     def __init__(self, name: str) -> None:
         self._name = name
         self.cpu_lag = LagMonitor()  # Its samples are the intervals of consecutive late polls.
-        self.trial_budget_kbps = 0.0  # While the node admits on trial: what it may still add before the next check.
+        self.is_interface_full = False  # The links that carry much of the node's load have a queue.
         self.stall_end_s = self._replay_time_s = -math.inf
         self.inbound_lag_s = 0.0  # The highest of the links that deliver a channel for a child.
         self.has_several_slow_paths = False
@@ -42,12 +42,9 @@ class OverloadState:
         self._busy_end_s = now_s + PARENT_TIMEOUT_S if utilization > MAX_CPU_UTILIZATION else -math.inf
 
     def record_shedding(self, refusal: Refusal, is_own_bottleneck: bool, now_s: float) -> None:
-        self._shed_time_s, self._shed_refusal, self.trial_budget_kbps = now_s, refusal, 0.0
+        self._shed_time_s, self._shed_refusal = now_s, refusal
         if is_own_bottleneck:
             self._own_shed_time_s = now_s
-
-    def renew_trial_budget(self, budget_kbps: float, now_s: float) -> None:
-        self.trial_budget_kbps = budget_kbps if now_s >= self._shed_time_s + MAX_RETRY_DELAY_S else 0.0
 
     def has_shed_recently(self, now_s: float) -> bool:
         """Return whether an overload, here or upstream, has recently removed a channel."""
@@ -96,17 +93,14 @@ class OverloadState:
 
     def admit_replay(self, now_s: float) -> bool:
         """Return whether a viewer's replay may start while the node admits on trial. They start one at a time."""
-        if self.trial_budget_kbps <= 0 or now_s < self._replay_time_s + MAX_LAG_S:
+        if self.is_interface_full or now_s < self._replay_time_s + MAX_LAG_S:
             return False
         self._replay_time_s = now_s
         return True
 
-    def admit_channel(self, rate_kbps: float, is_trial: bool, now_s: float) -> Refusal | None:
-        """Return why the node may not start to receive another channel now, or count the channel and return None."""
+    def check_admission(self, now_s: float) -> Refusal | None:
+        """Return why the node may not start to receive another channel now, or None."""
         if self.is_cpu_limited(now_s):
             return self.describe_cpu_shortage()
-        if is_trial and self.has_shed_recently(now_s):
-            if self.trial_budget_kbps <= 0:
-                return self._shed_refusal
-            self.trial_budget_kbps -= rate_kbps
-        return None
+        is_full = self.is_interface_full or now_s < self._own_shed_time_s + MAX_RETRY_DELAY_S
+        return self._shed_refusal if is_full and self.is_admitting_on_trial(now_s) else None

@@ -21,10 +21,6 @@ from relaytree.node.timing import (
     TRIAL_DURATION_S,
 )
 
-# While a node admits on trial, its load grows by at most this share, or by one channel, at each check.
-TRIAL_GROWTH_SHARE = 0.1
-# A lag during a trial has too few samples for an estimate, so at least this share of the trial's load is removed.
-MIN_FAILED_TRIAL_SHARE = 0.5
 # If the node's own interface is full, the links that lag carry at least this share of its load.
 MIN_INTERFACE_SHARE = 1 / 3
 
@@ -104,19 +100,14 @@ class LoadShedder:
     def _select_excess(
         self, upstreams: list[Upstream], excess_kbps: float, is_overloaded: bool, now_s: float
     ) -> list[Upstream]:
-        """Return the first `upstreams` that sum to `excess_kbps`. While any is on trial, only those are candidates."""
-        if trials := [upstream for upstream in upstreams if _is_on_trial(upstream, now_s)]:
-            min_share = 1.0 if is_overloaded else MIN_FAILED_TRIAL_SHARE
-            upstreams, excess_kbps = trials, max(excess_kbps, min_share * self._sum_rates_kbps(trials))
-        elif not is_overloaded:
-            return []
-        selection: list[Upstream] = []
-        for upstream in upstreams:
-            if not selection or excess_kbps > self._sum_rates_kbps([upstream]) / 2:
-                selection.append(upstream)
-                excess_kbps -= self._sum_rates_kbps([upstream])
-            else:
+        """Return the `upstreams` that are on trial and, if `is_overloaded`, the first others up to `excess_kbps`."""
+        selection = [upstream for upstream in upstreams if _is_on_trial(upstream, now_s)]
+        excess_kbps -= self._sum_rates_kbps(selection)
+        for upstream in [each for each in upstreams if is_overloaded and not _is_on_trial(each, now_s)]:
+            if selection and excess_kbps <= self._sum_rates_kbps([upstream]) / 2:
                 break
+            selection.append(upstream)
+            excess_kbps -= self._sum_rates_kbps([upstream])
         return selection
 
     def _update_trials(self, now_s: float) -> None:
@@ -127,10 +118,7 @@ class LoadShedder:
         for upstream in upstreams:
             if _is_on_trial(upstream, now_s) and (is_node_full or upstream.link in queued_links):
                 upstream.trial_end_s = max(upstream.trial_end_s, now_s + TRIAL_DURATION_S / 2)
-        if is_node_full:
-            node.overload.trial_budget_kbps = 0.0
-            return
-        node.overload.renew_trial_budget(TRIAL_GROWTH_SHARE * self._sum_rates_kbps(upstreams) + 1, now_s)
+        node.overload.is_interface_full = is_node_full
         for channel in node.off_primary_channels:
             if channel.is_held:
                 self._upstreams.allow_retry(channel)
@@ -159,6 +147,7 @@ class LoadShedder:
         if not is_own_bottleneck:
             node.avoid_link(upstream.link, AVOIDANCE_DURATION_S)
         node.counters.shed_channel_count += 1
+        upstream.link.shed_time_s = node.clock()
         node.environment.record_event("channel_shed", channel=name, message=refusal.message)
         self._upstreams.shed_channel(upstream.channel, refusal)
 

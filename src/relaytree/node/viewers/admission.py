@@ -88,7 +88,7 @@ class Admission:
             return overload
         timeout_s = viewer.keyframe_timeout_s if viewer.after_sequence is None else ADMISSION_TIMEOUT_S
         if timeout_s is None or not self._is_live(now_s):
-            return self._describe_outage(ADMISSION_TIMEOUT_S, now_s)
+            return self._data_plane.get_loss_cause(self._channel) or self._describe_outage(ADMISSION_TIMEOUT_S, now_s)
         if now_s < request_time_s + timeout_s:
             return None
         if self._is_waiting_for_live_frame(viewer, now_s):
@@ -106,7 +106,7 @@ class Admission:
 
     def describe_stall(self, timeout_s: float, now_s: float) -> Refusal:
         """Explain the end of a stream. A full backup link is only a consequence of the lost path."""
-        if (overload := self._data_plane.get_overload(self._channel)) is not None:
+        if (overload := self._data_plane.get_loss_cause(self._channel)) is not None:
             return overload
         refusal = self._describe_outage(timeout_s, now_s)
         if refusal is self.upstream_refusal and refusal.reason != "unreachable":
