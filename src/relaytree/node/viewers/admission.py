@@ -10,12 +10,14 @@ from collections.abc import Iterable
 
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
-from relaytree.node.interface import DataPlane
+from relaytree.model.sizing import REPLAY_DURATION_S
+from relaytree.node.interface import DataPlane, read_origin_time_us
 from relaytree.node.timing import (
     ADMISSION_TIMEOUT_S,
     CHECK_INTERVAL_S,
     KEEPALIVE_INTERVAL_S,
     MIN_RETRY_DELAY_S,
+    OVERLAP_DURATION_S,
     REPAIR_DURATION_S,
 )
 from relaytree.node.viewers.liveness import LivenessEstimator
@@ -68,7 +70,7 @@ class Admission:
                 if is_live and (first_frame <= self.last_sequence or first_frame == live_sequence):
                     starts.append((viewer, sequence, first_frame))
             elif sequence != viewer.replay_sequence:
-                viewer.replay_sequence = sequence
+                viewer.replay_sequence, viewer.replay_time_s = sequence, min(viewer.replay_time_s, now_s)
                 purpose = Purpose.KEYFRAME if viewer.after_sequence is None else Purpose.RESUME
                 self._data_plane.request_replay(self._channel, sequence, purpose)
         return starts
@@ -150,7 +152,23 @@ class Admission:
             if sequence < replay_limit:
                 expiry_time_s = now_s - CHECK_INTERVAL_S - (replay_limit - sequence) / self._definition.fps
                 viewer.was_expired_at_request = expiry_time_s <= viewer.request_time_s
+            elif now_s >= viewer.replay_time_s + OVERLAP_DURATION_S and sequence <= self.last_sequence:
+                # A parent holds queued frames beyond their expiry. That must not delay the retry of a starved replay.
+                age_s = self._estimate_age_s(sequence)
+                if age_s >= REPLAY_DURATION_S:
+                    first_age_s = self._estimate_age_s(viewer.after_sequence + 1) - (now_s - viewer.request_time_s)
+                    viewer.was_expired_at_request = first_age_s >= REPLAY_DURATION_S
         return bool(viewer.was_expired_at_request)
+
+    def _estimate_age_s(self, sequence: int) -> float:
+        """Return how much older frame `sequence` is than the newest. A stream may not have its declared frame rate."""
+        frames, interval_s = self._data_plane.get_buffered_frames(self._channel), 1 / self._definition.fps
+        oldest_sequence = self._data_plane.find_contiguous_start(self._channel, self.last_sequence)
+        if oldest_sequence < self.last_sequence:
+            span_us = read_origin_time_us(frames[self.last_sequence]) - read_origin_time_us(frames[oldest_sequence])
+            if span_us / 1e6 >= KEEPALIVE_INTERVAL_S:
+                interval_s = span_us / 1e6 / (self.last_sequence - oldest_sequence)
+        return (self.last_sequence - sequence) * interval_s
 
     def _describe_missing_start(self, viewer: Viewer, timeout_s: float) -> Refusal:
         name, sequence = self._definition.name, self._get_first_sequence(viewer, None)

@@ -216,6 +216,10 @@ class ChannelFeed:
             cohort.stall_deadline_s = live_send_time_s + STALL_TIMEOUT_S
         last_sequence = self._admission.last_sequence
         is_overdue = now_s >= cohort.gap_deadline_s
+        if is_overdue and cohort.buffer.has_hole(last_sequence) and self._data_plane.get_loss_cause(self._channel):
+            cohort.stall_deadline_s = now_s  # An overloaded path would cause one gap after another.
+            self._set_timer(now_s)
+            return
         replay_limit = last_sequence + 1 if is_overdue else self._data_plane.get_replay_limit(self._channel)
         last_frame = None
         for item in cohort.buffer.pop_output(last_sequence, replay_limit):

@@ -27,6 +27,9 @@ class ReorderBuffer:
         if sequence >= self.next_sequence:
             self.pending_frames[sequence] = frame
 
+    def has_hole(self, last_sequence: int) -> bool:
+        return self.next_sequence + len(self.pending_frames) <= last_sequence
+
     def pop_output(self, last_sequence: int, replay_limit: int) -> list[Buffer | Gap]:
         """Return what can be emitted, given that missing frames below `replay_limit` will never arrive.
 

@@ -85,4 +85,5 @@ class Viewer:
     request_time_s: float = field(default=0.0, init=False)
     # Set once a frame above `after_sequence` has expired. If that was after the request, the viewer is refused.
     was_expired_at_request: bool | None = field(default=None, init=False)
+    replay_time_s: float = field(default=math.inf, init=False)  # Of its first replay request.
     replay_sequence: int | None = field(default=None, init=False)  # The first frame of its latest replay request.

@@ -104,7 +104,11 @@ class SlowLinks:
                 excesses_ms[source] = 0.0
         if is_overloaded:
             excesses_ms = {target: 0.0}
+        confirmed_sources = set(self._short_sources.get(target, ())) - self._reports.get(target, {}).keys()
         self._short_sources[target] = [source for source, excess_ms in excesses_ms.items() if not excess_ms]
+        excesses_ms = {
+            source: value for source, value in excesses_ms.items() if value or source not in confirmed_sources
+        }
         old_excesses_ms = self._reports.pop(target, {})
         for source in old_excesses_ms.keys() - excesses_ms:
             self._first_times_s.pop((source, target), None)
@@ -132,8 +136,9 @@ class SlowLinks:
         return None if self._extra_delays_ms == self._written_delays_ms else self._write_delays()
 
     def _get_confirmation_time_s(self, key: tuple[int, int]) -> float:
-        has_delay = self._reports[key[1]][key[0]] > 0
-        return self._first_times_s[key] + (CONFIRMATION_TIME_S if has_delay else SHORTAGE_CONFIRMATION_TIME_S)
+        if self._reports[key[1]][key[0]] > 0:
+            return self._first_times_s[key] + CONFIRMATION_TIME_S
+        return max(self._first_times_s[key] + SHORTAGE_CONFIRMATION_TIME_S, self._widespread_end_s)
 
     def _select_short_resources(self, confirmed_keys: list[tuple[int, int]], now_s: float) -> list[SlowResource]:
         """Return nothing if the shortage is widespread, because a move would then only overload another resource."""
