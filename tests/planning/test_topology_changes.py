@@ -98,12 +98,24 @@ def test_slow_trunk_stays_avoided_by_a_new_planner(driver: EngineDriver, restart
     assert get_parents(driver, 2) == {1}
 
 
-def test_report_of_an_avoided_link_adds_its_delay_once() -> None:
+def test_lagging_link_without_an_alternative_adds_no_delay() -> None:
     driver = EngineDriver(create_topology([1], [create_trunk(0, 1)]), [(0, 1)])
+    link = driver.settle().links[ORIGIN, 1]
     for _ in range(10):
-        link = driver.settle(1).links[ORIGIN, 1]
-        driver.engine.handle_report(NodeReport(1, 1, driver.plan.epoch, slow_sources_ms={0: link.hop_delay_ms + 120}))
-    assert driver.settle().served_pairs == {(0, 1)}
+        driver.engine.handle_report(NodeReport(1, 1, driver.plan.epoch, lagging_sources=(ORIGIN,)))
+        inspector = driver.settle(1)
+    assert (inspector.served_pairs, inspector.links[ORIGIN, 1].hop_delay_ms) == ({(0, 1)}, link.hop_delay_ms)
+
+
+@pytest.mark.parametrize("is_widespread", [False, True])
+def test_lagging_trunk_is_avoided_at_once_unless_the_shortage_is_widespread(
+    driver: EngineDriver, is_widespread: bool
+) -> None:
+    driver.engine.handle_report(NodeReport(2, 1, driver.plan.epoch, lagging_sources=(1,)))
+    for node in (ORIGIN, 3):
+        driver.engine.handle_report(NodeReport(node, 1, driver.plan.epoch, is_overloaded=is_widespread))
+    driver.run_for(0.5)
+    assert get_parents(driver, 2) == ({1} if is_widespread else {ORIGIN})
 
 
 def test_trunk_that_is_slow_again_is_avoided_twice_as_long(driver: EngineDriver) -> None:

@@ -381,8 +381,8 @@ def test_burst_after_a_short_outage_does_not_delay_another_channel(fault):
 def test_resume_gets_frames_that_expire_while_they_wait_for_tokens():
     overlay = create_overlay({1: (0, 0), 2: (1, 1)}, ONE_CHANNEL_KBPS)
     overlay.network.run_for(3.0)
-    sink = overlay.add_viewer(2, after_sequence=max(overlay.published[0]) - 28)
-    overlay.network.run_for(1.0)
+    sink = overlay.add_viewer(2, after_sequence=max(overlay.published[0]) - 29)
+    overlay.network.run_for(0.3)
     overlay.set_plan(overlay.routes, AMPLE_KBPS)
     overlay.network.run_for(0.5)
     assert_uninterrupted(overlay, [sink])
@@ -456,7 +456,7 @@ def test_child_returns_to_a_suspected_parent_only_after_it_has_run_for_a_while()
     overlay.network.pause_process(1, 0.35)
     for _ in range(2):
         overlay.network.run_for(2.0)
-        parents += overlay.get_parents(2)
+        parents.append(overlay.get_parents(2)[0])
     assert parents == [0, 1]
     assert_uninterrupted(overlay, sinks)
 

@@ -669,7 +669,7 @@ def test_refusal_names_the_cause_of_the_wait_until_data_is_due(grant_delay_s: fl
 @pytest.mark.parametrize(("expired_count", "was_buffered"), [(1, True), (20, True), (30, False)])
 def test_age_of_a_resume_counts_at_its_request(expired_count: int, was_buffered: bool) -> None:
     edge = Edge()
-    missed = edge.create_frames(60, is_delivered=False)
+    missed = edge.create_frames(50 + expired_count, is_delivered=False)
     sink, request_time_s = edge.add_viewer(after=BASE - 1), edge.clock.now_s
     edge.grant()
     live = edge.create_frames(25)
