@@ -21,8 +21,8 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
     report = NodeReport(node.plan.index, node.incarnation, node.plan.epoch, is_snapshot, is_draining=node.is_draining)
     if is_snapshot:
         report.viewer_counts = {index: each.viewer_count for index, each in node.channels.items() if each.viewer_count}
-    now_s = node.clock()
-    report.is_overloaded = node.overload.get_refusal(now_s) is not None or node.overload.is_stalling(now_s)
+    now_s, overload = node.clock(), node.overload
+    report.is_overloaded = overload.is_admitting_on_trial(now_s) or overload.is_stalling(now_s)
     # The planner answers these two lists with more rate, which cannot help against an overload.
     for channel in node.off_primary_channels:
         primary_link = node.incoming_links.get(channel.parents[0])

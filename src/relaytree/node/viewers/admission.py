@@ -154,8 +154,9 @@ class Admission:
                 viewer.was_expired_at_request = expiry_time_s <= viewer.request_time_s
             elif now_s >= viewer.replay_time_s + OVERLAP_DURATION_S and sequence <= self.last_sequence:
                 # A parent holds queued frames beyond their expiry. That must not delay the retry of a starved replay.
-                age_s = self._estimate_age_s(sequence)
-                if age_s >= REPLAY_DURATION_S:
+                while sequence in frames:
+                    sequence += 1
+                if self._estimate_age_s(sequence) >= REPLAY_DURATION_S:
                     first_age_s = self._estimate_age_s(viewer.after_sequence + 1) - (now_s - viewer.request_time_s)
                     viewer.was_expired_at_request = first_age_s >= REPLAY_DURATION_S
         return bool(viewer.was_expired_at_request)

@@ -22,7 +22,7 @@ MIN_RETENTION_S, _MAX_RETENTION_S = 30.0, 960.0
 # If more than this share and this number of links are slow, the hosts are overloaded and moves cannot help.
 _MAX_SLOW_FRACTION, _MIN_OVERLOAD_COUNT = 0.25, 8
 # The same for the nodes and trunks that are short of capacity, as a share of the nodes.
-_MAX_SHORT_FRACTION, _MIN_SHORT_COUNT = 0.05, 2
+_MAX_SHORT_FRACTION, _MIN_SHORT_COUNT = 0.05, 3
 # A relay or a trunk is slow if this share of its busy links is.
 _MAJORITY = 0.5
 
@@ -78,6 +78,11 @@ class SlowLinks:
 
     def start_timers(self, now_s: float) -> None:
         """Start the confirmation time of each link that was first reported since the last call."""
+        short_keys = {(source, target) for source, target in self._new_keys if not self._reports[target][source]}
+        if short_keys and self._is_shortage_widespread(self._attribute_shortages(), now_s):
+            self._new_keys -= short_keys
+            for source, target in short_keys:
+                del self._reports[target][source]
         self._first_times_s |= dict.fromkeys(self._new_keys, now_s)
         self._new_keys.clear()
 
@@ -106,6 +111,8 @@ class SlowLinks:
             excesses_ms = {target: 0.0}
         confirmed_sources = set(self._short_sources.get(target, ())) - self._reports.get(target, {}).keys()
         self._short_sources[target] = [source for source, excess_ms in excesses_ms.items() if not excess_ms]
+        if not self._short_sources[target]:
+            del self._short_sources[target]
         excesses_ms = {
             source: value for source, value in excesses_ms.items() if value or source not in confirmed_sources
         }
@@ -136,21 +143,32 @@ class SlowLinks:
         return None if self._extra_delays_ms == self._written_delays_ms else self._write_delays()
 
     def _get_confirmation_time_s(self, key: tuple[int, int]) -> float:
-        if self._reports[key[1]][key[0]] > 0:
-            return self._first_times_s[key] + CONFIRMATION_TIME_S
-        return max(self._first_times_s[key] + SHORTAGE_CONFIRMATION_TIME_S, self._widespread_end_s)
+        has_delay = self._reports[key[1]][key[0]] > 0
+        return self._first_times_s[key] + (CONFIRMATION_TIME_S if has_delay else SHORTAGE_CONFIRMATION_TIME_S)
 
     def _select_short_resources(self, confirmed_keys: list[tuple[int, int]], now_s: float) -> list[SlowResource]:
-        """Return nothing if the shortage is widespread, because a move would then only overload another resource."""
-        keys = [(source, target) for target, sources in self._short_sources.items() for source in sources]
-        causes = {key: SlowResource(ResourceKind.NODE, *key) for key in keys if key[0] == key[1]}
-        causes |= self._attribute_lags([key for key in keys if (key[0], key[0]) not in causes])
-        count = len({(kind, frozenset(ends)) for kind, *ends in causes.values()})  # A trunk has two directions.
-        if count > max(_MAX_SHORT_FRACTION * len(self._network.state.nodes), _MIN_SHORT_COUNT):
-            self._widespread_end_s = now_s + MIN_RETENTION_S / 2  # The last reports of it outlast it.
-        if now_s < self._widespread_end_s:
+        causes = self._attribute_shortages()
+        if self._is_shortage_widespread(causes, now_s):  # A move would only overload another resource.
             return []
         return [causes[key] for key in confirmed_keys if key in causes and causes[key].kind is not ResourceKind.LINK]
+
+    def _is_shortage_widespread(self, causes: dict[tuple[int, int], SlowResource], now_s: float) -> bool:
+        count = len({(kind, frozenset(ends)) for kind, *ends in causes.values()})  # A trunk has two directions.
+        if count > max(_MAX_SHORT_FRACTION * len(self._network.state.nodes), _MIN_SHORT_COUNT):
+            self._widespread_end_s = now_s + CONFIRMATION_TIME_S
+        return now_s < self._widespread_end_s
+
+    def _attribute_shortages(self) -> dict[tuple[int, int], SlowResource]:
+        """A node that is short of capacity explains the lag of every link from it and to it."""
+        keys = [(source, target) for target, sources in self._short_sources.items() for source in sources]
+        causes = self._attribute_lags([(source, target) for source, target in keys if source != target])
+        nodes = {source for source, target in keys if source == target} | self.slowness.nodes
+        nodes |= {cause.source for cause in causes.values() if cause.kind is ResourceKind.NODE}
+        for source, target in keys:
+            if target in nodes or source in nodes:
+                node = target if target in nodes else source
+                causes[source, target] = SlowResource(ResourceKind.NODE, node, node)
+        return causes
 
     def _attribute_lags(self, keys: list[tuple[int, int]]) -> dict[tuple[int, int], SlowResource]:
         """Attribute each lagging link to its sender or its trunk, whichever has the larger share of lagging traffic.
