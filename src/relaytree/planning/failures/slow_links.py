@@ -154,7 +154,8 @@ class SlowLinks:
 
     def _is_shortage_widespread(self, causes: dict[tuple[int, int], SlowResource], now_s: float) -> bool:
         count = len({(kind, frozenset(ends)) for kind, *ends in causes.values()})  # A trunk has two directions.
-        if count > max(_MAX_SHORT_FRACTION * len(self._network.state.nodes), _MIN_SHORT_COUNT):
+        node_count = len(self._network.state.nodes)
+        if count > max(_MAX_SHORT_FRACTION * node_count, min(_MIN_SHORT_COUNT, node_count / 2)):
             self._widespread_end_s = now_s + CONFIRMATION_TIME_S
         return now_s < self._widespread_end_s
 
