@@ -47,7 +47,7 @@ class Planner:
     def __init__(self, topology: Topology, saved_plan: Plan, settings: PlannerSettings, strategy: Strategy) -> None:
         """Continue from `saved_plan`, whose topology may have fewer sites, nodes and channels than `topology`."""
         self._settings, self._rng = settings, np.random.default_rng(_SHUFFLE_SEED)
-        self.network = Network(topology, saved_plan.descriptors)
+        self.network = Network(topology, saved_plan.descriptors, settings.has_data_tls)
         self.demand = Demand(self.network)
         self.graph = SiteGraph(self.network, settings)
         set_standby_queue_delay(self.network, self.graph.fastest_ms)

@@ -1,20 +1,47 @@
-"""The time that a frame spends inside a relay, apart from waiting for its link's reservation."""
+"""What a node's CPUs can do: the time that a frame spends inside it, and the output that it can relay.
+
+Costs are in cores, as benchmarks/relay, edge and ingest measure them. See journal/node-cpu-model.md.
+"""
 
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-# An upper bound of the values that benchmarks/relay measures; see docs/performance.md.
 IDLE_SCHEDULING_DELAY_MS = 8.0
-_DELAY_MS_PER_GBPS = 0.35
+_DELAY_MS_PER_CORE = 7.0  # Of the relay process.
 _DELAY_MS_PER_CHILD = 0.015
-# A relay sends more only if no other edge of its site can, because this output doubles its delay.
-MAX_PREFERRED_OUTPUT_KBPS = 22e6
+_CORES_PER_OUTPUT_GBPS = 0.05
+# This includes the frame's delivery to the viewer workers, whose cost does not depend on the number of viewers.
+_CORES_PER_RECEIVED_FPS = 25e-6
+_CORES_PER_PUBLISHED_FPS = 100e-6
+# A relay gets more only if no other edge of its site can take it. This counts output as reserved, not as sent.
+_PREFERRED_RELAY_CORES = 1.1
+_TLS_CORES_PER_GBPS = 0.08  # Of input and output, in each of two link workers.
+_PREFERRED_TLS_CORES = 0.8
+
+Floats = NDArray[np.float64]
 
 
-def compute_scheduling_delays_ms(output_kbps: NDArray[Any], child_counts: NDArray[Any]) -> NDArray[np.float64]:
-    """Return the 99th percentile for relays with this output rate and fan-out, in whole milliseconds."""
-    load_ms = _DELAY_MS_PER_GBPS * output_kbps / 1e6 + _DELAY_MS_PER_CHILD * child_counts
-    delays_ms: NDArray[np.float64] = np.round(IDLE_SCHEDULING_DELAY_MS + load_ms)
+def compute_input_cores(received_fps: NDArray[Any], published_fps: NDArray[Any]) -> Floats:
+    """Return what receiving, viewers and ingest take of each relay process."""
+    cores: Floats = np.minimum(_CORES_PER_RECEIVED_FPS * received_fps + _CORES_PER_PUBLISHED_FPS * published_fps, 1)
+    return cores
+
+
+def compute_scheduling_delays_ms(
+    input_cores: Floats, output_kbps: NDArray[Any], tls_kbps: NDArray[Any], child_counts: NDArray[Any]
+) -> Floats:
+    """Return the 99th percentile, apart from waiting for a link's reservation, in whole milliseconds."""
+    cores = input_cores + (_CORES_PER_OUTPUT_GBPS * output_kbps + _TLS_CORES_PER_GBPS * tls_kbps) / 1e6
+    load_ms = _DELAY_MS_PER_CORE * cores + _DELAY_MS_PER_CHILD * child_counts
+    delays_ms: Floats = np.round(IDLE_SCHEDULING_DELAY_MS + load_ms)
     return delays_ms
+
+
+def compute_preferred_outputs_kbps(input_cores: Floats, input_kbps: NDArray[Any], has_data_tls: bool) -> Floats:
+    outputs_kbps: Floats = 1e6 * (_PREFERRED_RELAY_CORES - input_cores) / _CORES_PER_OUTPUT_GBPS
+    if has_data_tls:
+        tls_kbps = 1e6 * _PREFERRED_TLS_CORES / _TLS_CORES_PER_GBPS
+        outputs_kbps = np.minimum(outputs_kbps, np.maximum(tls_kbps - input_kbps, tls_kbps / 5))
+    return outputs_kbps

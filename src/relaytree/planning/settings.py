@@ -25,3 +25,4 @@ class PlannerSettings:
     join_horizon_s: float = 20.0
     # How much longer than planned a hop may take on a busy host. A larger margin gives shallower, costlier trees.
     hop_margin_ms: float = DEDICATED_HOST_HOP_MARGIN_MS
+    has_data_tls: bool = False  # A planner takes it from the cluster's configuration.

@@ -1,6 +1,7 @@
 """The planner process: the epoch log, listeners, status and metrics around `PlannerReplica`."""
 
 import asyncio
+import dataclasses
 from contextlib import AsyncExitStack
 from pathlib import Path
 
@@ -39,6 +40,7 @@ async def serve_planner(
 ) -> None:
     """Run until cancelled."""
     config = load_config(options.config_directory)
+    settings = dataclasses.replace(settings, has_data_tls=config.data_tls)
     credentials = load_credentials(options.config_directory, options.name)
     async with AsyncExitStack() as stack:
         event_log = EventLog(options.event_log_path, options.name)

@@ -30,7 +30,7 @@ _RETAINED_REPORT_COUNT = 24  # Shared memory keeps 2 s of frames, which covers m
 MAX_LOCAL_LOAD = MIN_CAPACITY
 _BUSY_RELAY_SHARE = 0.3
 _BUSY_RELAY_LOCAL_LOAD = 16
-_MAX_LOCAL_BUSY_SHARE = 0.6
+_MAX_LOCAL_BUSY_SHARE = 0.5
 # Per loop iteration, so that overlay links are served in between.
 _ACCEPT_BATCH_SIZE = 64
 _EVENT_BATCH_SIZE = 12

@@ -6,7 +6,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import INGRESS, NO_NODE
-from relaytree.planning.scheduling import MAX_PREFERRED_OUTPUT_KBPS
 from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import RESERVE_RELAY, STANDBY
@@ -34,7 +33,7 @@ class LaneRelays:
         self._rates, self._nodes, self._sites = rates, state.nodes, state.nodes["site"].copy()
         self._gateways, self._parents = state.lane_gateways[:lane_count], state.lane_parents[:lane_count]
         self._senders = state.lane_senders[:lane_count, : len(network.trunks)]
-        self._egress_kbps = state.nodes["egress_kbps"].clip(max=MAX_PREFERRED_OUTPUT_KBPS / TARGET_UTILIZATION)
+        self._egress_kbps = state.nodes["egress_kbps"].clip(max=state.nodes["preferred_kbps"] / TARGET_UTILIZATION)
         self._can_relay = state.nodes["is_edge"] & (state.nodes["rank"] <= RESERVE_RELAY)
         self._site_edges = np.split(state.site_edges, state.site_offsets[1:-1])
         trunks = np.argsort(network.trunks["source_site"], kind="stable")

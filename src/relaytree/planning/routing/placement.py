@@ -12,7 +12,6 @@ from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
 from relaytree.planning.failures.heal_routes import write_retained_routes
 from relaytree.planning.routing.lane_trees import follow_lane, is_gateway
-from relaytree.planning.scheduling import MAX_PREFERRED_OUTPUT_KBPS
 from relaytree.planning.tables.links import (
     NORM_POWER,
     list_flagged_nodes,
@@ -61,7 +60,7 @@ _LOADED_FAN_OUT, _MAX_LOCAL_FAN_OUT = 8, 128
 
 @inline_kernel
 def _get_preferred_kbps(node: Record) -> float:
-    return to_float(min(_MAX_PREFERRED_UTILIZATION * node.egress_kbps, MAX_PREFERRED_OUTPUT_KBPS))
+    return to_float(min(_MAX_PREFERRED_UTILIZATION * node.egress_kbps, node.preferred_kbps))
 
 
 @inline_kernel

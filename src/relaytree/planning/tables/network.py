@@ -12,7 +12,12 @@ from relaytree.model.plan import Table
 from relaytree.model.sizing import LOAD_FIELDS, Descriptor, compute_channel_load, compute_declared_descriptor
 from relaytree.model.topology import Topology
 from relaytree.planning.jit.parallel import MAX_THREAD_COUNT, count_threads, create_filled_array, run_threads
-from relaytree.planning.scheduling import IDLE_SCHEDULING_DELAY_MS, compute_scheduling_delays_ms
+from relaytree.planning.scheduling import (
+    IDLE_SCHEDULING_DELAY_MS,
+    compute_input_cores,
+    compute_preferred_outputs_kbps,
+    compute_scheduling_delays_ms,
+)
 from relaytree.planning.tables import state as layout
 from relaytree.planning.tables.links import compute_hop_delay_ms
 from relaytree.planning.tables.state import (
@@ -67,10 +72,12 @@ def _grow_table(table: Records, used_count: int, row_count: int) -> Records:
 class Network:
     """`state` is replaced when a table grows, so do not keep it across a call that can add links."""
 
-    def __init__(self, topology: Topology, descriptors: Mapping[int, Descriptor]) -> None:
+    def __init__(self, topology: Topology, descriptors: Mapping[int, Descriptor], has_data_tls: bool = False) -> None:
+        self._has_data_tls = has_data_tls
         self.topology, self.has_heal_headroom = topology, False
         node_count, site_count, channel_count = len(topology.nodes), len(topology.sites), len(topology.channels)
         nodes = _create_nodes(topology)
+        nodes["preferred_kbps"] = compute_preferred_outputs_kbps(np.zeros(1), np.zeros(1), has_data_tls)
         hops = _create_hops(topology)
         hop_indexes = np.full((site_count, site_count), len(hops) - 1, np.int32)
         hop_indexes[hops["source_site"][:-1], hops["target_site"][:-1]] = np.arange(len(hops) - 1)
@@ -240,10 +247,17 @@ class Network:
         state.counters[LINK_COUNT] = count
 
     def update_scheduling_delays(self) -> None:
-        """Give each node the predicted delay of its site's slowest node, so that delays depend on sites only."""
+        """Give each node the predicted delay of its site's slowest node, so that delays depend on sites only.
+
+        Also update each node's preferred output.
+        """
         nodes, links = self.state.nodes, self.links
         child_counts = np.bincount(links["source"], links["branch_count"] > 0, len(nodes))
-        delays_ms = compute_scheduling_delays_ms(nodes["used_kbps"], child_counts)
+        input_kbps = np.bincount(links["target"], links["rate_kbps"], len(nodes))
+        input_cores = self._estimate_input_cores(np.bincount(links["target"], links["branch_count"], len(nodes)))
+        tls_kbps = self._has_data_tls * (input_kbps + nodes["used_kbps"])
+        delays_ms = compute_scheduling_delays_ms(input_cores, nodes["used_kbps"], tls_kbps, child_counts)
+        nodes["preferred_kbps"] = compute_preferred_outputs_kbps(input_cores, input_kbps, self._has_data_tls)
         nodes["scheduling_ms"] = self.find_max_by_site(delays_ms)[nodes["site"]]
 
     def restore_scheduling_delays(self, saved_links: Table) -> None:
@@ -260,10 +274,21 @@ class Network:
             saved_links["hop_delay_ms"] - saved_links["queue_delay_ms"] - propagation_ms,
         )
         # A changed or slow trunk makes the saved value wrong, so it must lie between the idle and the reserved load's.
-        max_ms = self.find_max_by_site(
-            compute_scheduling_delays_ms(output_kbps, np.bincount(sources, minlength=len(nodes)))
+        input_cores = self._estimate_input_cores(nodes["is_edge"] * len(self.topology.channels))
+        input_kbps = np.bincount(saved_links["target"], saved_links["limit_kbps"], len(nodes))
+        tls_kbps, child_counts = (
+            self._has_data_tls * (input_kbps + output_kbps),
+            np.bincount(sources, minlength=len(nodes)),
         )
+        max_ms = self.find_max_by_site(compute_scheduling_delays_ms(input_cores, output_kbps, tls_kbps, child_counts))
         nodes["scheduling_ms"] = saved_ms.round().clip(IDLE_SCHEDULING_DELAY_MS, max_ms)[nodes["site"]]
+
+    def _estimate_input_cores(self, received_channel_counts: NDArray[Any]) -> NDArray[np.float64]:
+        """Assume that every channel has a publisher, and that an edge receives channels of the mean frame rate."""
+        fps = np.array([channel.fps for channel in self.topology.channels]) * ~self.is_channel_removed
+        mean_fps = fps.sum() / max(np.count_nonzero(fps), 1)
+        published_fps = np.bincount(self.state.channels["origin"], fps, len(self.state.nodes))
+        return compute_input_cores(mean_fps * received_channel_counts, published_fps)
 
     def find_channels_on(self, nodes: NDArray[Any], trunks: NDArray[Any]) -> NDArray[np.intp]:
         """Return the channels with a branch from one of `nodes`, into an unusable one, or along one of `trunks`."""

@@ -78,6 +78,7 @@ NODE_DTYPE = create_dtype(
     used_kbps="f8",  # The summed required_kbps of outgoing links.
     floor_kbps="f8",  # The summed `floor_kbps` of their ledger rows.
     scheduling_ms="f8",
+    preferred_kbps="f8",  # The output that its CPUs can relay beside its input.
     ingress_norm="f8",  # The summed NORM_POWER-th power of the rates of incoming local links.
     arrival_share="f4",  # Of the site's new viewers.
     max_copy_count="i4",  # Origins: the children per channel that the egress allows if all have that many.

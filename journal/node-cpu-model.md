@@ -1,0 +1,29 @@
+# Counting viewers, ingest and TLS in the planner
+
+## Problem
+
+The scheduling delay and the preferred output of a relay followed from its output alone. A relay process with 500 channels and their
+viewers uses about 0.4 core before it sends anything, and an origin with 190 channels 0.49 (records) to 0.76 (MPEG-TS). With TLS, two
+link workers use 1.3 cores for 8.4 Gbit/s.
+
+## Choice
+
+Each of these is a cost in cores: 25 µs per received frame, 100 µs per published frame, and 0.08 core per Gbit/s in each link worker.
+One core adds 7 ms, which is the earlier 0.35 ms per Gbit/s. The number of viewers is not a term, because the relay process pays per
+channel (viewer-workers.md). What the input leaves of the core is the node's preferred output. It is a preference and not a limit: the
+constants are from one machine, so a limit would refuse feasible requests on a faster one. A node that is really full refuses by itself.
+
+First plan of curlew, bill over the lower bound:
+
+| terms | frame traces | VBR | CBR |
+| --- | --- | --- | --- |
+| output only | 1.532 | 1.513 | 1.354 |
+| and ingest | 1.533 | 1.514 | 1.356 |
+| and received frames, without ingest | 1.540 | 1.523 | 1.360 |
+| both | 1.543 | 1.526 | 1.362 |
+| both, with `--data-tls` | 1.557 | 1.540 | 1.372 |
+
+The 0.7% is the price of 2 to 3 ms more per hop. The model is linear and so too low near saturation: at the busiest edge's load, its
+children's viewers measured a p99 of 59 to 162 ms from the publisher. The hop margin covers only part of that.
+
+Batching in the viewer workers is not reserved, because it takes only the delay that a frame has left.
