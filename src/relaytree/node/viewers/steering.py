@@ -21,6 +21,7 @@ PROBE_TIMEOUT_S = 0.25  # Also how long an answer is reused.
 # A join that no link has admitted by then is not about to get its epoch, so another edge may do better.
 BLOCKED_TIMEOUT_S = 0.5
 _MAX_WAITED_MS = 1000
+_REDIRECT_DURATION_MS = 100  # Allowed for the viewer's round trips, which no edge observes.
 _PROBE_BATCH_SIZE = 8
 
 # Takes an edge and a timeout. Returns the free share of that edge's viewer capacity, or None if it does not answer.
@@ -87,13 +88,14 @@ class Router:
 
 
 class SteeredRequest:
-    def __init__(self, router: Router, request: web.Request, channel: int) -> None:
+    def __init__(self, router: Router, request: web.Request, channel: int, arrival_time_s: float) -> None:
         self._router, self._request, self._channel = router, request, channel
         self._visited_edges = [parse_integer("via", text, 0, NO_NODE) for text in request.query.getall("via", [])]
         if len(self._visited_edges) > MAX_REDIRECT_COUNT:
             raise InputError(f"via is given {len(self._visited_edges)} times; expected at most {MAX_REDIRECT_COUNT}")
         waited_ms = sum(parse_integer("waited_ms", text) for text in request.query.getall("waited_ms", []))
-        self._arrival_time_s = time.monotonic()
+        waited_ms += len(self._visited_edges) * _REDIRECT_DURATION_MS
+        self._arrival_time_s = arrival_time_s
         # The promised time to an answer counts from the viewer's first request.
         self.start_time_s = self._arrival_time_s - min(waited_ms, _MAX_WAITED_MS) / 1000
 

@@ -48,6 +48,12 @@ class _LoopClock:
         return asyncio.get_running_loop().call_later(deadline_s - time.monotonic() + 0.0015, callback).cancel
 
 
+def _get_arrival_time_s(request: web.Request) -> float:
+    """The time in the edge's own queues counts toward the answer, but a connection may also have been idle."""
+    transport, now_s = request.transport, time.monotonic()
+    return max(transport.request_time_s, now_s - RESPONSE_MARGIN_S) if isinstance(transport, WorkerTransport) else now_s
+
+
 def _check_viewer_count(request: web.Request, viewer_count: int) -> None:
     if (limit := request[PERMISSION_KEY].max_viewer_count) is not None and viewer_count > limit:
         raise HttpError(403, "forbidden", f"viewers={viewer_count}; the token stands for at most {limit}")
@@ -101,7 +107,9 @@ class SubscriptionService:
     ) -> web.StreamResponse:
         if not is_steered:
             return await self._serve_viewer(request, sink_type, keyframe_timeout_s, None)
-        steering = SteeredRequest(self.router, request, resolve_channel(self._data_plane, request))
+        steering = SteeredRequest(
+            self.router, request, resolve_channel(self._data_plane, request), _get_arrival_time_s(request)
+        )
         if (redirect := await steering.find_redirect(can_serve_here=self.get_free_share() > 0)) is not None:
             return redirect
         if (refusal := get_drain_reason(self._data_plane)) is not None:
@@ -132,10 +140,7 @@ class SubscriptionService:
         if transport is None:
             raise ConnectionResetError("the viewer disconnected before its request was handled")
         assert isinstance(transport, WorkerTransport)
-        # The time in the edge's own queues counts toward the answer, but a connection may also have been idle.
-        request_time_s = max(transport.request_time_s, time.monotonic() - RESPONSE_MARGIN_S)
-        if steering is not None:
-            request_time_s = min(request_time_s, steering.start_time_s)
+        request_time_s = _get_arrival_time_s(request) if steering is None else steering.start_time_s
         await self._wait_for_capacity(request, transport, channel, request_time_s + CAPACITY_TIMEOUT_S)
         sink = sink_type(transport, self.counters)
         viewer = Viewer(sink, viewer_count, after_sequence, keyframe_timeout_s, is_steered=steering is not None)
