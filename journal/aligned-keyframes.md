@@ -1,5 +1,7 @@
 # Delay with aligned keyframes, and on busy hosts
 
+Both mechanisms of this entry were replaced by [link floors](link-floors.md).
+
 Links are sized for independent keyframe phases. The frame-level check of `simulate` showed what happens on curlew when
 all 3,000 channels send a keyframe in the same millisecond: the median pair takes 220 ms, and 0.1 to 0.3% of the pairs
 exceed 400 ms (worst 480). Live runs of curlew-300 had late keyframes even with random phases, because phases are

@@ -1,5 +1,7 @@
 # Envelopes for real streams
 
+Peak envelopes were replaced by [descriptors](link-sizing.md#descriptors).
+
 ## Problem
 
 Links are sized for a channel's declared rate and keyframe. The six frame-size traces reach 3.2 times their mean over

@@ -1,5 +1,7 @@
 # Link sizing
 
+The first sections describe the rule for peak envelopes. [Descriptors](#descriptors) replaced it.
+
 The planner reserves by `compute_required_kbps`, and nodes admit by it, so it must be cheap, additive in the link's
 channels and right for links of 1 to 500 channels. The first formula (a Brownian bridge for the backlog) was a guess.
 
@@ -42,3 +44,84 @@ every full link that carried one channel with a tight bound; I dropped that.
 The steady margin was 0.5%. Live runs showed that a backlog on such a link drains in minutes (see
 [standing backlog](standing-backlog.md)). It is now 0.3% plus 3% at 1 Mbit/s, falling with the root of the rate. That
 costs 2.8 points of the bound on curlew-24, 1.6 on curlew-300 and under 0.2 on curlew.
+
+## Descriptors
+
+Peak envelopes added every channel's worst rate and burst. With recorded streams curlew cost 21 times its bound and refused 11%
+of its pairs. A prototype showed that three additive sums suffice: the means, the fourth powers of the bursts, and the variances.
+
+### The form of the rule
+
+I drew 250 links each of 1 to 300 channels, played 600 s of the six traces over them, and fitted each form with Nelder-Mead. The
+objective was the rate over the mean, weighted toward 16 to 128 channels, plus 3,000 times the share of keyframes that waited over
+270 ms. These runs played a trace at each channel's frame rate without resampling, so the bursts were smaller than they are now.
+
+| form | rate / mean | late per million |
+| --- | ---: | ---: |
+| the prototype: 12 deviations over 0.64 s, and `M + 4 S` | 1.309 | 0.3 |
+| the long term also gets the buffer, as a window of 13 s | 1.254 | 4.6 |
+| burst from the 2 s deviation and the keyframes | 1.253 | 4.2 |
+| the same, plus a share of the mean | 1.248 | 4.3 |
+| burst at least twice the decayed peak | 1.250 | 5.7 |
+| a fitted norm order (3.5) | 1.251 | 5.1 |
+| a mean that partly follows the last 15 s | 1.246 | 3.6 |
+| **burst from the largest pictures, plus `2 S` of the link** | 1.244 | 5.4 |
+
+Only the second row is a real gain; richer meters give under 1%. I chose the last form because its burst is a physical size. So the
+same number gives the term for one picture, which tight delay bounds need, and the policing bucket.
+
+### Held-out traces
+
+With the production meter and resampled traces, I chose three constants (burst factor, short and long deviations) from a grid of 27 on
+five traces, and played only the sixth. The form and the other constants have seen all six. A cell is rate / mean, and late per million.
+
+| held out | chosen on the other five | result | shipped (3, 2, 3.3) |
+| --- | --- | --- | --- |
+| asiancup | 2.5, 2, 3.3 | 1.21, 8.5 | 1.24, 3.5 |
+| fengtimo | 2.5, 2, 3.3 | 1.31, 0.2 | 1.37, 0 |
+| game | 2.5, 2, 3.3 | 1.23, 0.2 | 1.28, 0 |
+| room | 2, 3, 3.3 | 1.36, 24 | 1.39, 5.2 |
+| sports | 2.5, 2, 2.9 | 1.22, 235 | 1.26, 70 |
+| yyf | 2.5, 2, 3.3 | 1.25, 2.1 | 1.30, 1.3 |
+
+`python -m benchmarks.link_sizing --frame-traces DIRECTORY` compares the rule with the lowest constant rate at which no frame waits 280 ms:
+
+| channels | 1 | 2 | 4 | 8 | 16 | 32 | 64 | 128 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| rule / mean | 4.04 | 3.00 | 2.27 | 1.76 | 1.40 | 1.17 | 1.11 | 1.07 |
+| hindsight / mean | 3.14 | 2.21 | 1.67 | 1.35 | 1.17 | 1.08 | 1.04 | 1.02 |
+
+### What each step did
+
+| step | measured on | before | after |
+| --- | --- | --- | --- |
+| rule, fragments and half-slack queues together, without lanes | curlew, traces, 120 s, no floors or rate requests | 20.9 (first plan) | 1.81, with 172 late pairs |
+| the same | curlew-300, periodic | 1.53 | 1.41 |
+| a periodic burst counts 1.5 times | 16 random networks near their capacity, bounds of 150 to 400 ms, 3,615 requests | 114 late pairs, 414 refusals | 11 and 542; curlew-300 costs 1.42 |
+| up to 60% more burst below 130 ms of queue | one channel, traces, 40 ms queue, waits over 87 ms | 2.1% of the keyframes at 6.2 times the mean | 0.24% at 9.1 |
+| more join headroom beside a large failure spare | curlew, traces, 58 s | 26 blocked joins, 1.487 | 1, and 1.491 |
+
+The standby links' queue delay rose from 120 to 180 ms, which I did not measure alone.
+
+### Rounding
+
+A link's fourth powers are added and subtracted for days. In floating point, a departed burst of 30 Mbit leaves an error as large as a
+small channel's value, and the planner and the nodes sum in different orders. Loads are therefore rounded up to integers, in units of
+32 kbit for the burst, and their sums are exact below 2^53.
+
+### The meter
+
+- **The declared descriptor is periodic.** A conservative default would have made periodic streams dearer. The meter instead publishes a
+  prior for video after two pictures that differ by 5%. An edge answers `no_publisher` until frames flow, so that precedes most viewers.
+- **One outsized picture is ignored,** unless another follows within 30 s. In a fourth-power average it would have lasted 20 minutes.
+- **A rise never lowers another value.** In the first version, a fourfold step of the rate raised the deviation, and 8 s later a rise of the
+  burst published a halved deviation. A step that lasts 25 s restarts the averages.
+- **Policing is much wider than sizing.** At 4 deviations of rate and 8 s of one deviation, a tenth of the recorded streams had a demoted
+  frame in 14 minutes, and such a frame is late at every edge. It is now 8 deviations and 24 s, up to 5 s of the mean rate.
+
+### Links above their reservation
+
+A sender admits joins that the planner does not know yet. Two things then raised such a link's requirement above its reservation.
+A shorter queue delay was published even when the capacity did not cover its effect; now the old delay stays published until it does, and
+the join limit protects the planned channels meanwhile. And an admitted channel's descriptor can grow; now the sender's reported
+requirement raises the reservation.

@@ -25,6 +25,7 @@ from relaytree.planning.capacity.link_rates import (
 from relaytree.planning.jit.parallel import map_blocks
 from relaytree.planning.result import RESERVATION_COMPONENTS
 from relaytree.planning.steiner.graph import Floats
+from relaytree.planning.tables.floors import hold_floors
 from relaytree.planning.tables.links import set_queue_delay
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import NO_LINK, UNUSABLE, Positions, State, entry_kernel, to_float
@@ -199,9 +200,5 @@ def issue_reservations(
         return write_rates(inputs, rows, np.empty(STAGE_COUNT), epoch, positions, table, components_kbps)
 
     is_waiting = any(map_blocks(write_block, all_rows, _MIN_LINKS_PER_THREAD))
-    rows, state = np.flatnonzero(inputs.floor_kbps), network.state
-    for resources, column in ((state.nodes, "source"), (state.hops, "hop")):
-        resources["floor_kbps"] = np.bincount(
-            state.links[column][rows], state.ledger["floor_kbps"][rows], len(resources)
-        )
+    hold_floors(network)
     return table, components_kbps, is_waiting

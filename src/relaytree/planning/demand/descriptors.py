@@ -9,6 +9,7 @@ from relaytree.model.sizing import PEAK_DEVIATION_COUNT, Descriptor
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.routing.router import Router
 from relaytree.planning.routing.tree_editor import TreeEditor
+from relaytree.planning.tables.floors import hold_floors, release_floors
 from relaytree.planning.tables.links import change_branch, list_flagged_nodes, set_queue_delay
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import (
@@ -54,6 +55,7 @@ class ChannelDescriptors:
         state, descriptors, self.pending = self._network.state, self.pending, {}
         self.adopted = self.adopted | descriptors
         channels, old_records = np.array(list(descriptors), np.int32), state.channels[list(descriptors)]
+        release_floors(self._network)
         _change_branches(state, channels, -1)
         self._network.set_descriptors(descriptors)
         _change_branches(state, channels, 1)
@@ -69,6 +71,7 @@ class ChannelDescriptors:
             self._editor.admit_channels(channels, mask=0)
             self._editor.restore_routes(channels, routes)
         self._router.serve_channels(channels[state.channels["unserved_count"][channels] > 0])
+        hold_floors(self._network)
 
 
 def _compute_peak_rates_kbps(channels: Records) -> NDArray[np.float64]:

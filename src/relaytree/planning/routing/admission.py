@@ -20,7 +20,6 @@ from relaytree.planning.tables.links import (
 )
 from relaytree.planning.tables.state import (
     ACTIVE,
-    ADMITTED,
     QUEUE_CHANGE_COUNT,
     REQUESTED,
     STAMP,
@@ -108,16 +107,6 @@ def _resize_link(link: Record, sender: Record, hop: Record, channel: Record, cou
     return True
 
 
-@inline_kernel
-def _is_taking_floor(link: Record, sender: Record, hop: Record, channel: Record, queue_ms: float) -> bool:
-    """Return whether `channel` on `link` would take capacity that the floors of correlated channels hold."""
-    if sender.floor_kbps + hop.floor_kbps == 0:
-        return False
-    growth_kbps = size_link_with(link, channel, 1.0, queue_ms) - link.required_kbps
-    is_egress_full = sender.floor_kbps > max(sender.egress_kbps - sender.used_kbps - growth_kbps, 0.0)
-    return bool(is_egress_full or hop.floor_kbps > max(hop.capacity_kbps - hop.used_kbps - growth_kbps, 0.0))
-
-
 @kernel
 def admit_channel(state: State, channel_index: int, mask: int, options: Record) -> None:
     """Activate the branches of every edge with a flag in `mask` that fits, and deactivate all others.
@@ -151,8 +140,6 @@ def admit_channel(state: State, channel_index: int, mask: int, options: Record) 
         queue_ms = min(item.scale, old_queue_ms) if link.branch_count > 0 else item.scale
         if options.is_restoring and state.ledger[state.link_indexes[parent, node]].reserved_kbps > 0:
             queue_ms = min(old_queue_ms, 2 * item.scale)
-        if is_new and mask != ADMITTED and _is_taking_floor(link, sender, hop, channel, queue_ms):
-            continue
         if is_new:
             longest_queue_ms = max(min(old_queue_ms, 2 * item.scale), _SHORTAGE_QUEUE_FACTOR * allowance_ms)
             if not (
