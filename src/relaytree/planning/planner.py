@@ -28,6 +28,7 @@ from relaytree.planning.routing.tree_editor import TreeEditor
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.strategy import Strategy
 from relaytree.planning.tables.branches import list_branches
+from relaytree.planning.tables.floors import release_floors
 from relaytree.planning.tables.links import relax_queue_delays
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.route_tables import decode_routes
@@ -117,6 +118,7 @@ class Planner:
         nodes, self._is_sizing_outdated = np.arange(len(network.state.nodes)), True
         self._is_lost = np.isin(nodes, list(lost_nodes - self.lost_origins.retained_origins)) | network.is_node_removed
         self._is_drained = np.isin(nodes, list(drained_nodes))
+        release_floors(network)
         old_trunk_ranks = self._rank_trunks()
         network.trunks["is_usable"] = ~self._select_trunks(lost_trunks)
         graph.is_trunk_drained = self._select_trunks(drained_trunks)

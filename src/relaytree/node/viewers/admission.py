@@ -111,7 +111,8 @@ class Admission:
         if (overload := self._data_plane.get_loss_cause(self._channel)) is not None:
             return overload
         refusal = self._describe_outage(timeout_s, now_s)
-        if refusal is self.upstream_refusal and refusal.reason != "unreachable":
+        is_revoked = self._data_plane.plan.is_channel_revoked(self._channel)
+        if refusal is self.upstream_refusal and refusal.reason != "unreachable" and not is_revoked:
             return Refusal("unreachable", f"the path has failed, and its repair was refused: {refusal.message}")
         return refusal
 

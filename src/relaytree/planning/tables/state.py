@@ -75,8 +75,8 @@ def create_dtype(**fields: str) -> np.dtype[Any]:
 _LOAD_COLUMNS = dict.fromkeys(LOAD_FIELDS, "f8")
 NODE_DTYPE = create_dtype(
     egress_kbps="f8",
-    used_kbps="f8",  # The summed required_kbps of outgoing links.
-    floor_kbps="f8",  # The summed `floor_kbps` of their ledger rows.
+    used_kbps="f8",  # The summed required_kbps of outgoing links, and `floor_kbps`.
+    floor_kbps="f8",  # What the floors of those links hold.
     scheduling_ms="f8",
     preferred_kbps="f8",  # The output that its CPUs can relay beside its input.
     ingress_norm="f8",  # The summed NORM_POWER-th power of the rates of incoming local links.
