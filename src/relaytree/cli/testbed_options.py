@@ -11,9 +11,7 @@ Duration = Annotated[
 PlannerCount = Annotated[int, typer.Option(help="3 or 5 planner replicas, each with a frontend.")]
 DataTls = Annotated[bool, typer.Option("--data-tls", help="Encrypt the overlay links.")]
 Seed = Annotated[int, typer.Option(min=0, help="Seed of a built-in scenario and of the keyframe phases.")]
-AlignedKeyframes = Annotated[
-    bool, typer.Option("--aligned-keyframes", help="Send the keyframes of all channels at the same time.")
-]
+AlignedKeyframes = Annotated[bool, typer.Option(help="Send the keyframes of all channels at the same time.")]
 FrameRateScale = Annotated[float, typer.Option(help="Multiplies the frame rate; at most 1.")]
 FrameSizeScale = Annotated[float, typer.Option(help="Multiplies the frame size; at most 1.")]
 ChannelShare = Annotated[float, typer.Option(help="Share of the channels that are played.")]

@@ -14,20 +14,20 @@ from relaytree.planning.capacity.joins import iterate_join_headroom
 from relaytree.planning.capacity.protection import iterate_protection, set_standby_queue_delay
 from relaytree.planning.capacity.reservations import find_short_links, restore_reservations
 from relaytree.planning.demand.demand import Demand
-from relaytree.planning.demand.descriptors import ChannelDescriptors
 from relaytree.planning.failures.disconnected_pairs import DisconnectedPairs, HealDemand
 from relaytree.planning.failures.heal_routes import retain_routes
 from relaytree.planning.failures.lost_origins import LostOrigins
 from relaytree.planning.failures.slow_links import SlowLinks
 from relaytree.planning.failures.standby import StandbyPlane
 from relaytree.planning.lanes.layout import LaneLayout
+from relaytree.planning.routing.branches import list_branches
 from relaytree.planning.routing.congestion import CongestionResolver
+from relaytree.planning.routing.descriptors import ChannelDescriptors
 from relaytree.planning.routing.router import Router
 from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.routing.tree_editor import TreeEditor
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.strategy import Strategy
-from relaytree.planning.tables.branches import list_branches
 from relaytree.planning.tables.floors import release_floors
 from relaytree.planning.tables.links import relax_queue_delays
 from relaytree.planning.tables.network import Network

@@ -1,1 +1,1 @@
-"""Current and forecast demand, and the rates of channels."""
+"""Current and forecast demand."""

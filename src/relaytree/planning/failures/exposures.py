@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.planning.jit.parallel import count_threads, create_filled_array, run_threads
-from relaytree.planning.tables.branches import list_branches
+from relaytree.planning.routing.branches import list_branches
 from relaytree.planning.tables.links import change_exposure, raise_to_norm_power
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import Rates, Records, State, entry_kernel, to_float, to_int
