@@ -1,5 +1,7 @@
 # Writing to 2,100 viewers without delaying overlay children
 
+viewer-workers.md replaces this design.
+
 ## Problem
 
 2,100 viewers at 4 Mbit/s and 30 fps are 63,000 writes and 8.4 Gbit/s. One keyframe for all of them is 250 MB. On the

@@ -2,6 +2,7 @@ import asyncio
 import mmap
 import os
 import signal
+import sys
 
 import aiohttp
 import pytest
@@ -13,6 +14,21 @@ from relaytree.node.workers.load import WorkerLoad
 from tests.support.edges import read_frames, serve_live_edge
 from tests.support.fake_data_plane import create_frame
 from tests.support.waiting import wait_until
+
+RELAY_SCRIPT = """
+import asyncio
+from relaytree.node.workers import pool
+from tests.support.edges import serve_live_edge
+
+async def serve_viewer():
+    async with serve_live_edge(max_worker_count=1) as edge:
+        await edge.subscribe()
+        print("worker count:", len(edge.node.pool.processes))
+        await asyncio.sleep(60)
+
+pool.MAX_LOCAL_LOAD = 0
+asyncio.run(serve_viewer())
+"""
 
 
 @pytest.fixture
@@ -58,6 +74,17 @@ async def test_resume_gets_the_same_frames_from_shared_memory_and_from_the_repla
         subscriptions = await asyncio.gather(*(edge.subscribe(after=last_sequence - count) for count in counts))
         for subscription, count in zip(subscriptions, counts, strict=True):
             assert (await read_frames(subscription, count + 5))[0].sequence == last_sequence - count + 1
+
+
+async def test_worker_exits_when_the_relay_process_is_killed(pytestconfig) -> None:
+    relay = await asyncio.create_subprocess_exec(
+        sys.executable, "-uc", RELAY_SCRIPT, stdout=asyncio.subprocess.PIPE, cwd=pytestconfig.rootpath
+    )
+    try:
+        await asyncio.wait_for(relay.stdout.readuntil(b"worker count: 1"), 30)
+    finally:
+        relay.kill()
+    await asyncio.wait_for(relay.communicate(), 2)  # The worker has inherited the pipe, which ends only with it.
 
 
 async def test_pipelined_requests_and_a_large_body_pass_the_read_window() -> None:
