@@ -72,6 +72,7 @@ class Connection:
         "format",
         "id",
         "is_blocked",
+        "is_handshaking",
         "is_starting",
     )
 
@@ -80,6 +81,7 @@ class Connection:
     ) -> None:
         self.id, self._descriptor, self._tls, self._listener = connection_id, descriptor, tls, listener
         self.is_blocked = False  # Output is queued until `resume_writing`, or the connection is closed.
+        self.is_handshaking = False  # From the answer to its ClientHello until its first plaintext.
         # `OutputScheduler` owns these three.
         self.format: StreamFormat | None = None
         self.chunks: list[Chunk] = []
@@ -117,6 +119,7 @@ class Connection:
         except OSError:
             self.abort()
             return b""
+        self.is_handshaking = not data and (self.is_handshaking or bool(output))
         if output:
             self._send_encrypted(output)
         self._read_size_bytes += len(data)

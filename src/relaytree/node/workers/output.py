@@ -27,6 +27,7 @@ _MAX_BATCHING_LOAD = 0.5
 _BATCHING_MARGIN_S = 0.08
 _FRAME_JITTER_S = 0.004
 _SLICE_DURATION_S = 0.002
+_MAX_WAITING_START_COUNT = 2  # With more, no request is read: the live frames of admitted viewers wait behind them.
 _LIVE_TO_BACKGROUND_RATIO = 7  # Of the time, while live output is due.
 _MAX_PAUSE_S = GAP_TIMEOUT_S
 
@@ -87,7 +88,10 @@ class OutputScheduler:
         self._set_timer(0)
 
     def add_readable(self, connection: Connection) -> None:
-        self._readable_connections.append(connection)
+        if connection.is_handshaking:  # The relay process can handle its request during the next handshakes.
+            self._readable_connections.appendleft(connection)
+        else:
+            self._readable_connections.append(connection)
         self._set_timer(0)
 
     def run_slice(self) -> None:
@@ -134,7 +138,7 @@ class OutputScheduler:
     def _run_background_steps(self, start_time_s: float, end_time_s: float) -> None:
         starting_streams, readable_connections = self._starting_streams, self._readable_connections
         while starting_streams or readable_connections:
-            if readable_connections:
+            if readable_connections and len(starting_streams) <= _MAX_WAITING_START_COUNT:
                 self._read_connection(readable_connections.popleft())
             if starting_streams:
                 _, stream = starting_streams.popleft()
