@@ -28,3 +28,10 @@ A fragment is 32 KiB, or 5 ms of the link's rate if that is more: a receiver pol
 
 `tests/node/forwarding/test_fragments.py`: a 400 kB frame crosses five links of 8 Mbit/s within the 400 ms that its bytes
 take on one of them, with under 1% of extra bytes.
+
+CPU per input frame in `benchmarks/relay`, median (worst) of three alternating runs on a shared machine:
+
+| profile | before | after |
+| --- | ---: | ---: |
+| 60 channels to 4 children | 71.2 (71.6) µs | 70.6 (71.3) µs |
+| light | 185 (187) µs | 189 (207) µs |
