@@ -10,6 +10,7 @@ import pytest
 
 from relaytree.client import Client, Frame, RequestError, Subscription
 from relaytree.model.records import Record, RecordKind
+from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.model.topology import Channel
 from relaytree.testbed.cluster.handle import LocalCluster
 from tests.support.cluster import create_scenario
@@ -71,6 +72,7 @@ async def test_cached_starts_at_cold_edges_have_no_gap_and_branches_are_released
             assert (await read_frames(subscription, 3 * channel.fps))[0].sequence == after + 1
         async with viewer.subscribe(cluster.urls["dallas-003"], channel.name, start_at_keyframe=True) as subscription:
             assert (await read_frames(subscription, 2 * channel.fps))[0].is_keyframe
+        await asyncio.sleep(REPLAY_DURATION_S)  # A relay keeps a replayed frame for this long after the replay.
         async with viewer.subscribe(cluster.urls["dallas-002"], channel.name, after=after) as subscription:
             gap = (await subscription.read_records())[0]
             assert (gap.kind, gap.sequence) == (RecordKind.GAP, after + 1)
