@@ -46,7 +46,10 @@ class _State(NamedTuple):
 
 
 class LinkMonitors:
-    def __init__(self, network: Network, player: FramePlayer, start_time_s: float) -> None:
+    def __init__(
+        self, network: Network, player: FramePlayer, start_time_s: float, earlier_frames: NDArray[Any]
+    ) -> None:
+        """Without the `earlier_frames` of the last `WINDOW_S`, all streams would seem to start at the same time."""
         topology, self._network, self._player = network.plan.topology, network, player
         self._state = _State(
             bins_kbit=np.zeros((len(topology.channels), _RING_SIZE), np.float32),
@@ -57,6 +60,8 @@ class LinkMonitors:
             backlog_states=np.zeros((0, BACKLOG_STATE_SIZE)),
         )
         self._time_s = self._start_time_s = start_time_s
+        end_bin = round(start_time_s / BIN_DURATION_S)
+        _record_frames(self._state.bins_kbit, earlier_frames, end_bin - BIN_COUNT, end_bin)
         self.floor_raise_count = self.rate_request_count = 0
 
     def check_links(self, frames: NDArray[Any], now_s: float) -> tuple[RatesBySource, RatesBySource]:

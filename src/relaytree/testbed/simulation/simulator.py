@@ -17,6 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.control_messages import REPORT_INTERVAL_S
+from relaytree.model.link_floor import WINDOW_S
 from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan, find_refused_pairs
 from relaytree.model.plan_delta import select_rows
 from relaytree.model.scenario import Scenario
@@ -153,7 +154,9 @@ class Simulator:
         self._deferred_inputs: list[tuple[Callable[..., None], tuple[Any, ...]]] = []
 
         stream_age_s = 0.0 if settings.warm_up_s else settings.stream_age_s
-        self._origins = Origins(scenario.topology.channels, settings.video, stream_age_s, self._now_s)
+        history_s, channels = min(stream_age_s, WINDOW_S), scenario.topology.channels
+        self._origins = Origins(channels, settings.video, stream_age_s - history_s, self._now_s - history_s)
+        earlier_frames = self._origins.publish_frames(self._now_s)
         self._steering = None if home_plan is None else Steering(scenario, home_plan)
         if self._steering is None:
             demand = scenario.get_demand_at(self._now_s)
@@ -171,7 +174,7 @@ class Simulator:
         self._viewers.retry_requests(0.0)
         self._frames = FramePlayer(self._network, settings.node_delay_s, self._now_s)
         self._policers = Policers(len(scenario.topology.channels))
-        self._monitors = LinkMonitors(self._network, self._frames, self._now_s)
+        self._monitors = LinkMonitors(self._network, self._frames, self._now_s, earlier_frames)
         if self._steering is not None:
             self._steering.adopt_plan(self._result.plan)
 
