@@ -39,3 +39,7 @@ streams have their last late frames at that moment too, so one trace's surge is 
   so steered curlew raised 49,000 floors in 220 s and its bill by 4.5%. A floor now needs 3% above the rule itself.
 - The largest recent peak without any further margin. On a live chain of three sites with 48 aligned channels, the fifth
   burst was still 5 ms late.
+- Counting every bin of the window. Channels that start together, as they do on a relay after a repair, then look like
+  copies. Their covariance is now discounted.
+- Requesting temporary rate for the backlog expected 0.25 s ahead. With feeds of 4 the late pairs went from 10 to 9, and
+  with independent streams the epochs from 489 to 621.

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from relaytree.model.topology import Channel
+from relaytree.node.links import floors
 from tests.support.forwarding.overlay import Overlay, compute_limit_kbps
 
 CHANNEL_COUNT = 10
@@ -14,9 +15,9 @@ LIMIT_KBPS = compute_limit_kbps(CHANNEL, CHANNEL_COUNT)
 ROUTES = [{1: (0, 0), 2: (1, 1)}] * CHANNEL_COUNT
 
 
-def create_overlay(phase_step_s: float) -> Overlay:
+def create_overlay(phase_step_s: float, size_deviation: float = 0.0) -> Overlay:
     channels = [msgspec.structs.replace(CHANNEL, name=f"channel-{index}") for index in range(CHANNEL_COUNT)]
-    overlay = Overlay(3, channels, max_delay_s=0.002)
+    overlay = Overlay(3, channels, max_delay_s=0.002, size_deviation=size_deviation)
     overlay.set_plan(ROUTES, LIMIT_KBPS)
     network, origin = overlay.network, overlay.get_process(0)
     network.run_for(0.5)
@@ -61,3 +62,11 @@ def test_independent_channels_get_no_floor(disturbance):
         overlay.network.pause_process(int(disturbance == "paused relay"), 0.35)
     overlay.network.run_for(3.0)
     assert all(rate_kbps < 1.15 * LIMIT_KBPS for rate_kbps in get_floors_kbps(overlay).values())
+
+
+def test_variable_channels_that_start_together_get_no_floor(monkeypatch):
+    monkeypatch.setattr(floors, "_has_burst", lambda _link: True)
+    overlay = create_overlay(phase_step_s=0.01, size_deviation=0.3)
+    for _ in range(9):  # Until just before the first keyframes.
+        overlay.network.run_for(0.1)
+        assert get_floors_kbps(overlay) == {}

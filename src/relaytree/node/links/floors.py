@@ -24,6 +24,8 @@ _CHANNELS_PER_CHECK = 48
 MIN_INTERVAL_PER_CHANNEL_S = 0.005
 # A channel whose newest frame is older than that of another by this much has an origin with a different clock.
 _MAX_CLOCK_OFFSET_US = 500_000
+# A channel with this run of empty bins has just started here, or was interrupted.
+_INTERRUPTION_PATTERN = bytes(round(0.2 / BIN_DURATION_S))
 _BIN_DURATION_US = round(BIN_DURATION_S * 1e6)
 
 
@@ -58,17 +60,24 @@ class FloorMonitor:
         }
         self._min_measurement_time_s = now_s + len(newest_times_us) * MIN_INTERVAL_PER_CHANNEL_S
         end_time_us, bins, variances = max(newest_times_us.values(), default=0), {}, {}
+        interrupted_indexes = set()
         for channel, time_us in newest_times_us.items():
             is_synchronized = time_us > end_time_us - _MAX_CLOCK_OFFSET_US
             bins[channel.index] = _read_bins(channel, end_time_us if is_synchronized else time_us)
             variances[channel.index] = link_floor.compute_bin_variance(bins[channel.index])
+            if _INTERRUPTION_PATTERN in bytes(map(bool, bins[channel.index])):
+                interrupted_indexes.add(channel.index)
             yield channel
         floors_kbps, aggregates_kbps = {}, dict[tuple[frozenset[int], float], float]()
         for link in node.active_outgoing_links:
             key = indexes, queue_delay_ms = frozenset(link.downstreams.keys() & bins.keys()), link.row.queue_delay_ms
             if key not in aggregates_kbps:
                 sizes_kbit = [sum(sizes) for sizes in zip(*map(bins.__getitem__, indexes), strict=True)]
-                variance = sum(map(variances.__getitem__, indexes))
+                # Channels that start or pause together are no copies, so their largest possible covariance is added.
+                interrupted = indexes & interrupted_indexes
+                variance = sum(
+                    variances[index] * (len(interrupted) if index in interrupted else 1) for index in indexes
+                )
                 aggregates_kbps[key] = link_floor.estimate_aggregate_kbps(
                     sizes_kbit, variance, link.load, queue_delay_ms
                 )
