@@ -394,7 +394,9 @@ class PlanningEngine:
             self._is_availability_stale, self._is_headroom_stale = False, True
 
     def _settle_surges(self, now_s: float) -> None:
-        router = self._planner.router
+        router, requests_kbps = self._planner.router, self._temporary_rates.list_live_requests()
+        if self._planner.follow_measured_rates(self._floor_kbps, requests_kbps) and self._surge_s is None:
+            self._surge_s = now_s
         if self._surge_s is not None and now_s >= self._surge_s:
             router.settle_surges()
             self._surge_s = now_s + OVERLAP_DURATION_S

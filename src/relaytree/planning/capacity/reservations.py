@@ -97,7 +97,7 @@ def release_reservations(
     """
     state, links = network.state, network.links
     ledger = state.ledger[: len(links)]
-    ledger["excess_kbps"] = excess_kbps = _tabulate_rates(network, acknowledgements.excess_kbps)
+    ledger["excess_kbps"] = excess_kbps = tabulate_rates(network, acknowledgements.excess_kbps)
     rows = np.flatnonzero(ledger["reserved_kbps"] > ledger["limit_kbps"])
     if len(rows) == 0:
         return math.inf
@@ -133,7 +133,7 @@ def _select_join_resources(network: Network) -> tuple[NDArray[np.bool_], NDArray
     return np.append(can_send, has_hop), np.append(is_present, has_hop)
 
 
-def _tabulate_rates(network: Network, rates_kbps: ReportedRates) -> Floats:
+def tabulate_rates(network: Network, rates_kbps: ReportedRates) -> Floats:
     link_rates_kbps = np.zeros(network.link_count)
     for source, by_target in rates_kbps.items():
         link_rates_kbps[network.state.link_indexes[source, list(by_target)]] = list(by_target.values())
@@ -153,8 +153,8 @@ def _create_rate_inputs(
         links=network.links,
         headrooms=state.headrooms,
         ledger=state.ledger,
-        floor_kbps=_tabulate_rates(network, floor_kbps),
-        replay_kbps=_tabulate_rates(network, replay_kbps),
+        floor_kbps=tabulate_rates(network, floor_kbps),
+        replay_kbps=tabulate_rates(network, replay_kbps),
         overlap_kbps=np.asarray(np.bincount(overlaps["link"], overlaps["rate_kbps"], link_count), np.float64),
         overlap_counts=np.bincount(overlaps["link"], minlength=link_count),
         resources=resources,

@@ -40,6 +40,13 @@ class TemporaryRates:
         )
         return requests != old_requests, has_risen
 
+    def list_live_requests(self) -> dict[int, dict[int, int]]:
+        """Return the limits in kbit/s that running streams request, by source and target."""
+        return {
+            source: {target: request[Purpose.LIVE] for target, request in requests.items()}
+            for source, requests in self._requests.items()
+        }
+
     def grant_limits(self, network: Network, now_s: float) -> dict[int, dict[int, int]]:
         """Return the temporary limits in kbit/s by source and target. Call it after each release of reservations."""
         elapsed_s = 0.0 if self._update_time_s is None else now_s - self._update_time_s

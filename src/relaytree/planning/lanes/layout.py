@@ -46,6 +46,7 @@ class LaneLayout:
         self._is_followed = self._is_demand_assumed = False
         self._pair_count = self._full_plan_pair_count = 0
         self._overhead, self._searched_scales = 0.0, np.full(2, np.inf)
+        self._floor_factor = 1.0
         self.saved_lanes = saved_lanes
         # By site: the expected headroom of all standby links into its edges, and of one that carries a whole lane.
         self.spare_kbps = np.zeros((len(network.topology.sites), 2))
@@ -101,6 +102,17 @@ class LaneLayout:
         is_urgent = self._update_relays(demand, costs.model, is_full_plan) | is_rearranged
         return np.asarray(is_urgent & (state.channels["branch_count"] > 0))
 
+    def set_floor_factor(self, factor: float) -> NDArray[np.bool_]:
+        """Give the lanes the relays for links with this multiple of their rate. Return the channels that must move."""
+        has_grown = factor > _GROWTH_FACTOR * self._floor_factor
+        if has_grown or factor < self._floor_factor / _GROWTH_FACTOR:
+            self._floor_factor = factor
+        if not (has_grown and self._is_followed):
+            return np.zeros(len(self._network.state.channels), np.bool_)
+        demand = sum_lane_demand(self._network, self._is_demand_assumed)
+        costs = LaneCosts(self._network, demand, self._settings.protection != Protection.NONE)
+        return self._update_relays(demand, costs.model, is_optimizing=False)
+
     def replace_relays(self) -> None:
         """Replace the gateways and relays that are lost, drained or standbys."""
         if self._backbone.lane_count:
@@ -142,7 +154,9 @@ class LaneLayout:
         weights_kbps = ((lanes == np.arange(lane_count)[:, None]) * demand.channel_kbps).astype(np.float32)
         trunk_kbps = np.maximum(demand.trunk_kbps[:lane_count], self._backbone.traffic.trunk_kbps / lane_count)
         mean_kbps = demand.edge_kbps[:lane_count], weights_kbps @ demand.site_probabilities, trunk_kbps
-        rates = LaneRates._make(model.size_links(values * self._is_followed) for values in mean_kbps)
+        rates = LaneRates._make(
+            self._floor_factor * model.size_links(values * self._is_followed) for values in mean_kbps
+        )
         rates.edge_kbps[DEPUTY_LANE] += model.estimate_joins(mean_kbps[0]) * self._is_followed
         edge_kbps, site_kbps = (model.size_standby_links(values * self._is_followed) for values in mean_kbps[:2])
         self.spare_kbps = np.column_stack([self._network.sum_by_site(edge_kbps), site_kbps])

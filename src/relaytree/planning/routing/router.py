@@ -88,13 +88,13 @@ class Router:
             self._graph.update_costs()
             self._editor.apply_trees(batch.channels, batch.trees, move_cost=0.0)
 
-    def settle_surges(self) -> None:
+    def settle_surges(self, channels: NDArray[np.intp] | None = None) -> None:
         """Solve the trees that have grown branch by branch again, or the most valuable ones if there are too many.
 
-        The move limit does not apply.
+        The move limit does not apply. `channels` replaces the surging ones.
         """
         move_cost, graph = self._compute_move_cost(_SURGE_MOVE_THRESHOLD), self._graph
-        channels = self._demand.sort_by_value(np.flatnonzero(self.is_surging))
+        channels = self._demand.sort_by_value(np.flatnonzero(self.is_surging) if channels is None else channels)
         start_count = max(graph.start_count, len(channels) <= graph.search_count // _SURGE_SEARCH_DIVISOR)
         branch_counts = self._network.state.channels["branch_count"][channels]
         max_count = np.clip(
