@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 
 from relaytree.controller.frontend import update_builder
 from relaytree.controller.frontend.update_builder import MAX_HISTORY_LENGTH, UpdateBuilder
-from relaytree.model.node_plan import Link, NodePlan, NodeUpdate, decompress_update
+from relaytree.model.node_plan import NO_NODE, Link, NodePlan, NodeUpdate, decompress_update
 from relaytree.model.plan import Plan, compute_parents
 from relaytree.model.plan_delta import PlanDelta, compute_delta, compute_snapshot
 from relaytree.model.refusal import describe_refusal
@@ -20,7 +20,10 @@ from tests.support.plans import create_random_plans
 def assert_node_holds_plan(node_plan: NodePlan, plan: Plan) -> None:
     node, channels = node_plan.index, np.arange(len(plan.topology.channels))
     parents = zip(*(compute_parents(plan, channels, is_backup)[:, node] for is_backup in (False, True)), strict=True)
-    assert [node_plan.get_parents(channel) for channel in channels] == list(parents)
+    for channel, expected in enumerate(parents):
+        is_revoked = node_plan.is_channel_revoked(channel)
+        assert node_plan.get_parents(channel) == ((NO_NODE, NO_NODE) if is_revoked else expected)
+        assert not is_revoked or (channel in plan.descriptors and node_plan.refusals[channel].reason == "capacity")
     links = [Link(*row) for row in plan.links.tolist()]
     assert node_plan.outgoing_links == {link.target: link for link in links if link.source == node}
     assert node_plan.incoming_links == {link.source: link for link in links if link.target == node}

@@ -14,11 +14,11 @@ from tests.support.cluster import create_scenario
 
 @pytest.fixture
 def scenario():
-    """Houston's trunks carry twice the declared rate of the first channel."""
+    """Houston's trunks carry 1.4 times the declared rate of the first channel."""
     scenario = create_scenario(origin_site_count=1)
     topology = scenario.topology
     trunks = tuple(
-        msgspec.structs.replace(trunk, capacity_mbps=2 * topology.channels[0].bitrate_kbps / 1000)
+        msgspec.structs.replace(trunk, capacity_mbps=1.4 * topology.channels[0].bitrate_kbps / 1000)
         if topology.sites[trunk.target_site].name == "houston"
         else trunk
         for trunk in topology.trunks
@@ -43,7 +43,7 @@ async def test_only_the_viewer_behind_the_trunk_is_ended(cluster) -> None:
         viewer.subscribe(cluster.urls[other_edge], channel.name) as subscription,
     ):
         await read_frames(subscription, 2 * channel.fps)
-        async with run_publisher(cluster, channel, scale=3) as publisher, asyncio.timeout(15):
+        async with run_publisher(cluster, channel, scale=1.5) as publisher, asyncio.timeout(15):
             reason, _ = await asyncio.gather(
                 read_end_reason(limited_subscription), read_frames(subscription, 5 * channel.fps)
             )

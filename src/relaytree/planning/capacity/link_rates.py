@@ -95,7 +95,10 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     hop = inputs.resources[inputs.node_count + link.hop]
     is_usable = source.is_usable & target.is_usable & hop.is_usable
     is_joinable = source.can_send_joins & target.can_receive_joins & hop.can_send_joins
-    requests_kbps[REQUIRED] = required_kbps = link.required_kbps * is_usable
+    required_kbps = link.required_kbps * is_usable
+    # Channels that the plan does not have on the link may have grown since the sender admitted them.
+    has_grown = is_usable and ledger.excess_kbps > ledger.reserved_kbps > 0
+    requests_kbps[REQUIRED] = admitted_kbps = max(required_kbps, ledger.excess_kbps * has_grown)
     overlap_kbps = required_kbps if inputs.overlap_counts[row] == link.branch_count else inputs.overlap_kbps[row]
     floor_kbps = inputs.floor_kbps[row] * (is_usable and ledger.limit_kbps > 0) - required_kbps
     floor_kbps = _grant_rate(inputs, link, requests_kbps, _FLOOR, floor_kbps)
@@ -130,10 +133,8 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     heal_kbps = _grant_rate(inputs, link, requests_kbps, _HEAL, min(full_heal_kbps, max_heal_kbps))
 
     requests_kbps[RESERVED] = reserved_kbps = ledger.reserved_kbps
-    # Channels that the plan does not have on the link may have grown since the sender admitted them.
-    admitted_kbps = max(required_kbps, ledger.excess_kbps * (is_usable and reserved_kbps > 0))
     reserved_kbps += _grant_rate(inputs, link, requests_kbps, _RAISE, admitted_kbps - reserved_kbps)
-    is_waiting = reserved_kbps < required_kbps
+    is_waiting = reserved_kbps < admitted_kbps
     reserved_kbps += _grant_rate(inputs, link, requests_kbps, _HEADROOM, target_kbps - reserved_kbps)
     # A shorter queue delay waits for the rate that it requires.
     queue_delay_ms = to_float(max(link.queue_delay_ms, ledger.queue_delay_ms) if is_waiting else link.queue_delay_ms)
