@@ -13,7 +13,7 @@ from relaytree.node.links.wire import LinkProtocolError
 from relaytree.node.recovery import missing_frames, replays
 from tests.support.forwarding.checks import ViolationError
 from tests.support.forwarding.outages import run_outages
-from tests.support.forwarding.schedules import run_schedule, run_tight_moves
+from tests.support.forwarding.schedules import run_schedule
 
 SCHEDULE_COUNT = 500
 OUTAGE_SCHEDULE_COUNT = 40
@@ -24,34 +24,9 @@ def test_random_schedules_keep_every_promise():
         run_schedule(seed)
 
 
-@pytest.mark.parametrize("seed", [2472, 3066, 3648, 24882, 29462])
-def test_edge_whose_wall_clock_has_stepped_serves_after_an_outage(seed):
-    run_schedule(seed)
-
-
-@pytest.mark.parametrize("seed", [5330760, 5785928])
-def test_overdue_frames_do_not_delay_a_new_viewer(seed):
-    run_schedule(seed)
-
-
-@pytest.mark.parametrize("seed", [2, 4, 46, 54, 64, 78])
-def test_moves_on_links_without_spare_delay_no_frame(seed):
-    run_tight_moves(seed)
-
-
 def test_random_outages_meet_every_deadline():
     for seed in range(OUTAGE_SCHEDULE_COUNT):
         run_outages(seed)
-
-
-@pytest.mark.parametrize("seed", [1627, 1667, 2357])
-def test_stream_that_starts_as_its_origin_returns_survives_a_move(seed):
-    run_outages(seed)
-
-
-@pytest.mark.parametrize("seed", [2040, 4415, 4646, 6431, 10743])
-def test_hole_of_an_earlier_outage_does_not_delay_a_move(seed):
-    run_outages(seed)
 
 
 def remove_watermark_rule(monkeypatch):

@@ -42,12 +42,15 @@ class OutageSchedule:
         self.generator = random.Random(seed)
         self.node_count = self.generator.randint(4, 7)
         self.channel = self.generator.choice(CHANNELS)
-        self.overlay = Overlay(self.node_count, [self.channel], seed, max_delay_s=0.02)
+        size_deviation = 0.4 * (seed % 3 == 2)
+        self.overlay = Overlay(self.node_count, [self.channel], seed, max_delay_s=0.02, size_deviation=size_deviation)
         self.overlay.draw_adoption_delay_s = lambda _node: self.generator.uniform(0.005, 0.04)
         self.network = self.overlay.network
         self.faults: list[Fault] = []
         self.requests: dict[int, list[Request]] = {}  # By node, in order.
-        self._base_limit_kbps = int(compute_limit_kbps(self.channel) * self.generator.choice((1.0, 1.1, 1.5)))
+        self._base_limit_kbps = int(
+            compute_limit_kbps(self.channel, 1, size_deviation) * self.generator.choice((1.0, 1.1, 1.5))
+        )
         self._planned_nodes: list[int] = []
         self._parents: Parents = {}
         self._limits_kbps: dict[tuple[int, int], int] = {}
@@ -77,8 +80,7 @@ class OutageSchedule:
                 self._check_gaps(node, request.sink)
                 if request.sink.frame_times_s:
                     self._check_stream(node, request)
-            if self.grants_rate:
-                self._check_heal(node, requests)
+            self._check_heal(node, requests)
 
     def _inject_fault(self, node: int) -> None:
         network, action = self.network, self.generator.choice(("kill", "pause", "isolate"))
@@ -108,10 +110,8 @@ class OutageSchedule:
                 tree_nodes[node]: (tree_nodes[primary], tree_nodes[backup]) for node, (primary, backup) in tree
             }
         self._limits_kbps = dict.fromkeys(itertools.permutations(range(self.node_count), 2), self._base_limit_kbps)
-        for node in set(range(self.node_count)) - {fault.node for fault in faults}:
-            if (core := self.overlay.get_process(node).core).is_ready() and self.grants_rate:
-                for target, request in core.create_report(is_snapshot=True).rate_requests.items():
-                    self._limits_kbps[node, target] = max(self._base_limit_kbps, *request)
+        if self.grants_rate:
+            self._limits_kbps = self.overlay.add_requested_rates(self._limits_kbps, {fault.node for fault in faults})
         if (self._parents, self._limits_kbps) != old_plan:
             self.overlay.set_plan([self._parents], self._limits_kbps)
 

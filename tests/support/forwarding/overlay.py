@@ -3,7 +3,7 @@
 import math
 import random
 from array import array
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from functools import partial
 
 import msgspec
@@ -134,11 +134,14 @@ class Overlay:
             self.links[key] = Link(*key, reserved_kbps, limit_kbps, limit_kbps, *link[-2:])
         self.save_epoch()
 
-    def add_requested_rates(self, limits_kbps: dict[LinkKey, int]) -> dict[LinkKey, int]:
+    def add_requested_rates(
+        self, limits_kbps: dict[LinkKey, int], unreachable_nodes: Container[int] = ()
+    ) -> dict[LinkKey, int]:
         """Return `limits_kbps`, raised to what the running nodes request."""
         limits_kbps = dict(limits_kbps)
-        for process in self.network.processes:
-            if process is not None and process.resume_time_s <= self.network.now_s and process.core.is_ready():
+        for process in filter(None, self.network.processes):
+            is_running = process.resume_time_s <= self.network.now_s and process.core.is_ready()
+            if is_running and process.node not in unreachable_nodes:
                 for target, request in process.core.create_report(is_snapshot=True).rate_requests.items():
                     limits_kbps[process.node, target] = max(limits_kbps[process.node, target], *request)
         return limits_kbps

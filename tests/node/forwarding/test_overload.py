@@ -1,0 +1,129 @@
+"""Slow relays, a general loss of capacity and excess demand stay local, on the simulated network."""
+
+import msgspec
+import pytest
+
+from relaytree.node.timing import AVOIDANCE_DURATION_S
+from tests.support.forwarding.checks import RECOVERY_BOUND_S
+from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, compute_limit_kbps
+from tests.support.forwarding.overloads import Metros
+
+SIZE_DEVIATIONS = pytest.mark.parametrize("size_deviation", [0.0, 0.4], ids=["periodic", "variable"])
+
+
+def start_metros(channels: range | None = None, **options) -> Metros:
+    metros = Metros(**options)
+    metros.watch_channels(channels)
+    metros.network.run_for(4.0)
+    return metros
+
+
+def start_overlay(parents, channel_count, limits_kbps) -> Overlay:
+    channels = [msgspec.structs.replace(DEFAULT_CHANNEL, name=f"channel-{index}") for index in range(channel_count)]
+    overlay = Overlay(max(parents) + 1, channels, max_delay_s=0.005)
+    overlay.set_plan([parents] * channel_count, limits_kbps)
+    overlay.start_publishers()
+    overlay.network.run_for(0.5)
+    return overlay
+
+
+@SIZE_DEVIATIONS
+@pytest.mark.parametrize("level", [0.17, 0.5, 0.9])
+@pytest.mark.parametrize("fault", ["slow relay", "throttled relay", "throttled trunk"])
+def test_other_edges_are_live_within_two_seconds_without_a_planner(fault, level, size_deviation):
+    metros = start_metros(channel_count=8, site_count=1, size_deviation=size_deviation)
+    network, gateway, duration_s = metros.network, metros.sites[0][0], 1.7 * AVOIDANCE_DURATION_S
+    start_s = network.now_s
+    if fault == "slow relay":
+        network.slow_process(gateway, level, period_s=0.6, duration_s=duration_s)
+    elif fault == "throttled relay":
+        network.throttle_node(gateway, level, duration_s)
+    else:
+        network.throttle_path((0, gateway), level, duration_s)
+    network.run_for(duration_s)
+    excluded_edge = None if fault == "throttled trunk" else gateway
+    assert metros.find_defects(start_s + RECOVERY_BOUND_S, network.now_s, excluded_edge) == {}
+
+
+@SIZE_DEVIATIONS
+def test_general_loss_of_bandwidth_ends_the_least_watched_streams(size_deviation):
+    metros = start_metros(channel_count=30, site_count=1, size_deviation=size_deviation, grants_rate=True)
+    network, start_s = metros.network, metros.network.now_s
+    for node in metros.edges + metros.standbys:
+        network.throttle_path((None, node), level=0.9, duration_s=8.0)
+    network.run_for(12.0)
+    defects = metros.find_defects(start_s, start_s + 8.0)
+    assert 0.05 < len(defects) / len(metros.sinks) <= 0.2
+    assert min(channel for _, channel in defects) >= 20
+    assert all("end at" in defect and "capacity" in defect for defect in defects.values())
+    assert metros.find_defects(start_s + 8.0 + RECOVERY_BOUND_S, network.now_s) == {}
+
+
+def test_demand_beyond_the_real_capacity_is_refused_although_it_has_more_viewers():
+    metros = start_metros(range(12, 32), channel_count=32, site_count=1, grants_rate=True)
+    network, start_s, admitted_pairs = metros.network, metros.network.now_s, set(metros.sinks)
+    for node in metros.edges:
+        network.throttle_path((None, node), level=1.25, duration_s=20.0)
+    for channel in range(12):
+        metros.watch_channels(range(channel, channel + 1))
+        network.run_for(0.3)
+    network.run_for(5.0)
+    defects = metros.find_defects(start_s, network.now_s)
+    assert admitted_pairs.isdisjoint(defects)
+    assert len(metros.find_defects(network.now_s - 1.0, network.now_s)) >= 6 * len(metros.edges)
+    assert metros.get_refusal_reasons() == {"capacity"}
+
+
+def test_sender_that_waits_for_its_socket_asks_for_no_rate():
+    overlay = start_overlay({1: (0, 0)}, 8, compute_limit_kbps(DEFAULT_CHANNEL, 8))
+    for channel in range(8):
+        overlay.add_viewer(1, channel)
+    overlay.network.run_for(3.0)
+    overlay.network.throttle_path((0, 1), level=0.3, duration_s=9.0)
+    sender, receiver, queued_sizes = overlay.get_process(0).core, overlay.get_process(1).core, []
+    for _ in range(20):
+        overlay.network.run_for(0.05)
+        queued_sizes.append(sender.get_status().links[0].queued_bytes)
+        assert sender.create_report(is_snapshot=True).rate_requests == {}
+    assert max(queued_sizes) > 200_000
+    assert receiver.create_report(is_snapshot=True).lagging_sources == (0,)
+
+
+def test_longer_path_is_no_overload():
+    overlay = start_overlay({1: (0, 0)}, 2, 10_000)
+    sinks = [overlay.add_viewer(1, 0)]
+    overlay.network.run_for(3.0)
+    compute_arrival_time_s = overlay.network.compute_arrival_time_s
+    overlay.network.compute_arrival_time_s = lambda *nodes: compute_arrival_time_s(*nodes) + 0.09
+    overlay.network.run_for(4.0)
+    sinks.append(overlay.add_viewer(1, 1))
+    overlay.network.run_for(2.0)
+    assert [(sink.refusal, sink.gaps, sink.frame_count > 5) for sink in sinks] == [(None, [], True)] * 2
+
+
+@SIZE_DEVIATIONS
+def test_kill_of_a_wide_relay_loses_no_frame_without_a_planner(size_deviation):
+    metros = start_metros(channel_count=80, site_count=1, bitrate_kbps=2000, size_deviation=size_deviation)
+    network, gateway = metros.network, metros.sites[0][0]
+    network.pause_process(gateway, 1.0)  # Stands for the time that a repair takes over several trunks.
+    network.run_for(0.12)
+    network.kill_process(gateway)
+    network.run_for(3.0)
+    assert metros.find_defects(network.now_s - 3.2, network.now_s, excluded_edge=gateway) == {}
+    assert max(sinks[-1].max_stall_s for (edge, _), sinks in metros.sinks.items() if edge != gateway) < 0.3
+
+
+@pytest.mark.parametrize("popular_edge", [3, 4])
+def test_spare_for_a_cut_trunk_goes_to_the_most_watched_channels(popular_edge):
+    parents = {1: (0, 2), 2: (1, 0), 3: (1, 2), 4: (1, 2)}
+    limits_kbps = {(parent, node): 10_000 for node, pair in parents.items() for parent in pair}
+    overlay = start_overlay(parents, 4, limits_kbps | {(0, 2): int(1.2 * compute_limit_kbps(DEFAULT_CHANNEL, 2))})
+    overlay.network.delays_s[4, 2] = 0.03  # The requests of this edge reach the standby last.
+    pairs = [(3, 0), (3, 1), (4, 2), (4, 3)]
+    sinks = [
+        overlay.add_viewer(edge, channel, viewer_count=9 if edge == popular_edge else 1) for edge, channel in pairs
+    ]
+    overlay.network.run_for(2.0)
+    overlay.network.cut_path(0, 1, 9.0)
+    overlay.network.run_for(3.0)
+    assert [sink.refusal is None for sink in sinks] == [edge == popular_edge for edge, _ in pairs]
