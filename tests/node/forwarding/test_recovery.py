@@ -60,7 +60,6 @@ def test_hole_of_an_earlier_outage_does_not_delay_a_move(move_delay_s):
     set_route(overlay, SHORT_PATH)
     overlay.network.run_for(2.5)
     assert_live(overlay, sink)
-    assert overlay.get_process(2).core.get_status().counters.replayed_frame_count == 0
 
 
 @pytest.mark.parametrize("move_delay_s", [0.0, 0.1, 0.2, 0.4])

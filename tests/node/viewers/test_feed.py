@@ -666,7 +666,7 @@ def test_refusal_names_the_cause_of_the_wait_until_data_is_due(grant_delay_s: fl
     assert sink.refusal.reason == expected_reason
 
 
-@pytest.mark.parametrize(("expired_count", "was_buffered"), [(1, True), (8, True), (30, False)])
+@pytest.mark.parametrize(("expired_count", "was_buffered"), [(1, True), (8, True), (60, False)])
 def test_age_of_a_resume_counts_at_its_request(expired_count: int, was_buffered: bool) -> None:
     edge = Edge()
     missed = edge.create_frames(50 + expired_count, is_delivered=False)

@@ -26,7 +26,7 @@ from relaytree.model.sizing import Descriptor
 from relaytree.node.control import reporting
 from relaytree.node.forwarding.downstream import DownstreamManager
 from relaytree.node.forwarding.origin import Origin
-from relaytree.node.forwarding.state import Channel, Environment, NodeState
+from relaytree.node.forwarding.state import Channel, Environment, IncomingLink, NodeState
 from relaytree.node.forwarding.upstream import UpstreamManager
 from relaytree.node.interface import Buffer, ChannelListener, NodeStatus
 from relaytree.node.links.floors import FloorMonitor
@@ -190,6 +190,8 @@ class ForwardingCore:
         state = self.state.channels[channel]
         if state.active is not None and state.active.kind is RequestKind.JOIN and now_s < state.active.trial_end_s:
             return overload.get_refusal(now_s) or overload.describe_trial()
+        if state.active is not None and state.active.link.lag.is_lagging(now_s) and overload.has_shed_recently(now_s):
+            return self._describe_lag(state.active.link)
         is_retry = not state.is_healthy and state.refusal is not None and state.refusal.reason == "capacity"
         return state.overload or (state.refusal if is_retry and overload.has_shed_recently(now_s) else None)
 
@@ -197,7 +199,10 @@ class ForwardingCore:
         active, start_s = self.state.channels[channel].active, self.state.clock() - RECOVERY_BOUND_S
         if active is None or max(active.link.lag.lag_time_s, active.link.source_lag_time_s) < start_s:
             return self.get_overload(channel)
-        name = f"{self.state.get_node_name(active.link.source)}/{self.plan.name}"
+        return self._describe_lag(active.link)
+
+    def _describe_lag(self, link: IncomingLink) -> Refusal:
+        name = f"{self.state.get_node_name(link.source)}/{self.plan.name}"
         return Refusal("capacity", f"the path through link {name} queues for over {1000 * MAX_ADMISSION_LAG_S:.0f} ms")
 
     def set_publisher_state(self, channel: int, has_publisher: bool) -> None:

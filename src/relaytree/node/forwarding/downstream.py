@@ -31,6 +31,8 @@ from relaytree.node.timing import MAX_ADMISSION_LAG_S, PARENT_TIMEOUT_S, RECOVER
 # Smaller changes of the predicted delay are not passed on. A stale value that is too high could refuse a feasible join.
 DELAY_DECREASE_THRESHOLD_MS = 0.005
 DELAY_INCREASE_THRESHOLD_MS = 2.0
+# A repair displaces another only with this many times its viewers. Counts are incomplete while requests still arrive.
+DISPLACEMENT_FACTOR = 2
 
 
 class DownstreamManager:
@@ -145,6 +147,7 @@ class DownstreamManager:
         if downstream is not None and isinstance(request, Subscribe):
             downstream.phase, downstream.watermark = Phase.PENDING, request.watermark
             downstream.has_alternative, downstream.is_backup = request.has_alternative, request.is_backup
+            _set_viewer_count(downstream, request.viewer_count)
             self._node.mark_changed(downstream.channel)
 
     def _admit_request(self, link: OutgoingLink, request: Prepare | Subscribe) -> Downstream | None:
@@ -196,7 +199,7 @@ class DownstreamManager:
         repairs = [
             each
             for each in link.downstreams.values()
-            if each.repair_time_s > start_time_s and each.viewer_count < viewer_count
+            if each.repair_time_s > start_time_s and DISPLACEMENT_FACTOR * each.viewer_count < viewer_count
         ]
         repairs.sort(key=lambda each: each.viewer_count)
         for count, downstream in enumerate(repairs, 1):

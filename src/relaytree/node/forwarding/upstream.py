@@ -238,6 +238,7 @@ class UpstreamManager:
         if kind is RequestKind.MOVE:  # An idle link does not show whether it is still slow.
             return now_s < link.avoidance_end_s + timing.SLOW_LINK_RETENTION_S
         is_nearly_full = link.is_slow(now_s) or now_s < link.lag.lag_time_s + timing.RECOVERY_BOUND_S
+        is_nearly_full |= self._node.overload.is_interface_lagging
         return kind is RequestKind.JOIN and (is_nearly_full or self._node.overload.is_admitting_on_trial(now_s))
 
     def _is_trial_window_full(self, link: IncomingLink, kind: RequestKind, now_s: float) -> bool:

@@ -143,6 +143,8 @@ class IncomingLinkManager:
 
     def _handle_heartbeat(self, link: IncomingLink, heartbeat: Heartbeat, now_s: float) -> None:
         node = self._node
+        if link.is_source_slow and not heartbeat.is_slow and now_s > link.lag.lag_time_s + AVOIDANCE_DURATION_S:
+            link.avoidance_end_s = min(link.avoidance_end_s, now_s)  # The link itself has not lagged.
         link.is_probed, link.heartbeat_time_s, link.is_source_slow = False, now_s, heartbeat.is_slow
         link.extra_silence_s = KEEPALIVE_INTERVAL_S if heartbeat.is_sparse else 0.0
         if now_s > node.overload.stall_end_s:  # Otherwise it has waited for this process, and not for the link.
@@ -282,5 +284,6 @@ class IncomingLinkManager:
         if (is_silent and silence_s > PARENT_TIMEOUT_S) or len(link.outbox) > MAX_OUTBOX_BYTES:
             self.close_link(link)
         elif link.ping_time_s <= now_s:
-            link.ping_time_s = now_s + PING_INTERVAL_S * node.generator.uniform(0.8, 1.0)
+            interval_s = KEEPALIVE_INTERVAL_S if link.is_source_slow else PING_INTERVAL_S
+            link.ping_time_s = now_s + interval_s * node.generator.uniform(0.8, 1.0)
             node.send_to_parent(link, Ping(int(now_s * 1000), link.received_size))

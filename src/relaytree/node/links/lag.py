@@ -86,6 +86,14 @@ class LagMonitor:
         lags_s = [lag_s for _, lag_s in self._get_unrelieved_samples()[:count]]
         return len(lags_s) == count and min(lags_s) > MAX_ADMISSION_LAG_S and lags_s[0] > lags_s[-1]
 
+    def has_long_queue(self, now_s: float) -> bool:
+        """Return whether a queue that makes every frame late is not draining."""
+        if self.get_lag_s(now_s) <= 2 * MAX_LAG_S or len(self._samples) < _CONFIRMING_SAMPLE_COUNT:
+            return False
+        return (
+            MAX_LAG_S < self._samples[_CONFIRMING_SAMPLE_COUNT - 1][1] < self._samples[0][1] + MAX_ADMISSION_LAG_S / 2
+        )
+
     def has_lag_lasted(self, now_s: float) -> bool:
         """Return whether the queue has outlasted a slow start, a burst of losses, and the time to route around it."""
         return now_s >= self.start_time_s + REROUTING_TIMEOUT_S

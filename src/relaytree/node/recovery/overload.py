@@ -25,7 +25,8 @@ class OverloadState:
         self.is_interface_full = False  # The links that carry much of the node's load have a queue.
         self.stall_end_s = self._replay_time_s = -math.inf
         self.inbound_lag_s = 0.0  # The highest of the links that deliver a channel for a child.
-        self.has_several_slow_paths = False
+        self.has_several_slow_paths = False  # The links or the sources of independent paths have recently lagged.
+        self.is_interface_lagging = False  # The links themselves have, and one still does.
         self._stalls: deque[tuple[float, float]] = deque(maxlen=4)  # The end and the duration.
         self._busy_end_s = self._shed_time_s = self._own_shed_time_s = self._cpu_sample_time_s = -math.inf
         self._cpu_time_s = 0.0

@@ -16,7 +16,7 @@ from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
     MAX_ADMISSION_LAG_S,
     MAX_RETRY_DELAY_S,
-    PARENT_TIMEOUT_S,
+    OVERLAP_DURATION_S,
     RECOVERY_BOUND_S,
     TRIAL_DURATION_S,
 )
@@ -31,14 +31,22 @@ class LoadShedder:
 
     def check_load(self, now_s: float) -> None:
         node, lagging_links = self._node, []
+        blocked_links = [link for link in node.incoming_links.values() if _is_blocked(link)]
+        for link in blocked_links:
+            link.heartbeat_time_s = link.lag.lag_time_s = now_s
         node.overload.has_several_slow_paths = self._have_paths_lagged(now_s, includes_sources=True)
+        is_own_bottleneck = node.overload.has_several_slow_paths and self._have_paths_lagged(
+            now_s, includes_sources=False
+        )
         for link in node.incoming_links.values():
             if not link.upstreams or link.is_silent:
                 continue
-            if link.receive_time_s > link.heartbeat_time_s + TRIAL_DURATION_S + link.extra_silence_s:
-                self._relieve_blocked_link(link, now_s)
+            if link in blocked_links:
+                self._relieve_blocked_link(link, is_own_bottleneck, now_s)
             elif link.is_source_slow and not node.overload.is_impaired(now_s):
                 self._leave_link(link, now_s)
+            elif link.lag.has_long_queue(now_s) and not is_own_bottleneck:
+                self._leave_link(link, now_s)  # The channels that would fit are late until the queue has drained.
             if link.lag.get_lag_s(now_s) > MAX_ADMISSION_LAG_S:
                 lagging_links.append(link)
         relayed_links = [link for link in lagging_links if link.lag.is_lagging(now_s) and _has_relayed_channel(link)]
@@ -46,20 +54,23 @@ class LoadShedder:
         if node.overload.cpu_lag.is_lag_growing(now_s):
             self._relieve_process(now_s)
         elif lagging_links:
-            self._relieve_links(lagging_links, now_s)
-        if node.overload.has_shed_recently(now_s):
+            self._relieve_links(lagging_links, is_own_bottleneck, now_s)
+        node.overload.is_interface_lagging = is_own_bottleneck and any(
+            link.lag.is_lagging(now_s) for link in lagging_links
+        )
+        if node.overload.has_shed_recently(now_s) or node.overload.is_interface_lagging:
             self._update_trials(now_s)
 
-    def _relieve_blocked_link(self, link: IncomingLink, now_s: float) -> None:
-        """Bytes arrive, but so slowly that no heartbeat does. That gives no estimate of the link's capacity."""
-        link.heartbeat_time_s = link.lag.lag_time_s = now_s
+    def _relieve_blocked_link(self, link: IncomingLink, is_own_bottleneck: bool, now_s: float) -> None:
+        """Without heartbeats, there is no estimate of the link's capacity."""
         has_lasted = link.is_slow(now_s)
         self._node.avoid_link(link, AVOIDANCE_DURATION_S)
-        self._leave_link(link, now_s)
+        if not is_own_bottleneck:
+            self._leave_link(link, now_s)
         message = f"{self._describe_link(link)}: its queue is longer than {1000 * TRIAL_DURATION_S:.0f} ms"
         for upstream in self._sort_upstreams([link], now_s):
             if _is_on_trial(upstream, now_s) or (has_lasted and _is_new(upstream, now_s) and not upstream.is_leaving):
-                self._shed_channel(upstream, Refusal("capacity", message), is_own_bottleneck=False)
+                self._shed_channel(upstream, Refusal("capacity", message), is_own_bottleneck)
 
     def _relieve_process(self, now_s: float) -> None:
         overload = self._node.overload
@@ -70,7 +81,7 @@ class LoadShedder:
             overload.cpu_lag.record_relief(now_s)
             self._shed_channel(upstream, overload.describe_cpu_shortage(), is_own_bottleneck=True)
 
-    def _relieve_links(self, lagging_links: list[IncomingLink], now_s: float) -> None:
+    def _relieve_links(self, lagging_links: list[IncomingLink], is_own_bottleneck: bool, now_s: float) -> None:
         """Links that lag together probably share their bottleneck, so their channels are ranked together."""
         links = [link for link in lagging_links if link.lag.is_lag_growing(now_s)]
         if not links:
@@ -81,7 +92,6 @@ class LoadShedder:
         excess_kbps = sum(shares[each.link] * self._sum_rates_kbps([each]) for each in upstreams)
         values = f"{load_kbps / 1000:.2f} Mbit/s required, {(load_kbps - excess_kbps) / 1000:.2f} Mbit/s available"
         is_overloaded = any(link.lag.is_overloaded(now_s) for link in links)
-        is_own_bottleneck = self._have_paths_lagged(now_s, includes_sources=False)
         if is_own_bottleneck:  # A trial on any link loads the node's own interface.
             other_links = [link for link in self._node.incoming_links.values() if link not in shares]
             upstreams += [each for each in self._sort_upstreams(other_links, now_s) if _is_on_trial(each, now_s)]
@@ -94,6 +104,7 @@ class LoadShedder:
             elif has_lasted or is_trial:
                 refusal, is_relieved = Refusal("capacity", f"{self._describe_link(upstream.link)}: {values}"), True
                 self._shed_channel(upstream, refusal, is_own_bottleneck)
+        is_relieved &= is_overloaded or self._sum_rates_kbps(selection) >= excess_kbps
         for link in lagging_links if is_relieved else ():
             link.lag.record_relief(now_s)
 
@@ -130,9 +141,7 @@ class LoadShedder:
     def _leave_parent(self, upstream: Upstream, now_s: float) -> bool:
         """Start a repair, and keep `upstream` until it succeeds. Return False if that would only move the overload."""
         node, channel = self._node, upstream.channel
-        is_failed_detour = upstream.is_repair and _is_new(upstream, now_s) and not upstream.link.is_source_slow
-        has_just_moved = is_failed_detour or now_s < channel.leave_time_s + PARENT_TIMEOUT_S
-        if has_just_moved or node.overload.is_admitting_on_trial(now_s):
+        if now_s < channel.leave_time_s + OVERLAP_DURATION_S or node.overload.is_admitting_on_trial(now_s):
             return False
         if not has_unimpaired_alternative(node, channel, upstream.link.source, now_s):
             return False
@@ -189,6 +198,12 @@ class LoadShedder:
 
     def _describe_link(self, link: IncomingLink) -> str:
         return f"link {self._node.get_node_name(link.source)}/{self._node.plan.name}"
+
+
+def _is_blocked(link: IncomingLink) -> bool:
+    """Return whether bytes arrive, but so slowly that no heartbeat does."""
+    is_overdue = link.receive_time_s > link.heartbeat_time_s + TRIAL_DURATION_S + link.extra_silence_s
+    return is_overdue and bool(link.upstreams) and not link.is_silent
 
 
 def _has_relayed_channel(link: IncomingLink) -> bool:

@@ -153,23 +153,27 @@ class Admission:
             if sequence < replay_limit:
                 expiry_time_s = now_s - CHECK_INTERVAL_S - (replay_limit - sequence) / self._definition.fps
                 viewer.was_expired_at_request = expiry_time_s <= viewer.request_time_s
-            elif now_s >= viewer.replay_time_s + OVERLAP_DURATION_S and sequence <= self.last_sequence:
+            elif self._estimate_age_s(viewer.after_sequence + 1) > REPLAY_DURATION_S + now_s - viewer.request_time_s:
+                viewer.was_expired_at_request = True
+            elif now_s >= viewer.replay_time_s + OVERLAP_DURATION_S:
                 # A parent holds queued frames beyond their expiry. That must not delay the retry of a starved replay.
                 while sequence in frames:
                     sequence += 1
-                if self._estimate_age_s(sequence) >= REPLAY_DURATION_S:
-                    first_age_s = self._estimate_age_s(viewer.after_sequence + 1) - (now_s - viewer.request_time_s)
-                    viewer.was_expired_at_request = first_age_s >= REPLAY_DURATION_S
+                if self._estimate_age_s(sequence) > REPLAY_DURATION_S:
+                    viewer.was_expired_at_request = False
         return bool(viewer.was_expired_at_request)
 
     def _estimate_age_s(self, sequence: int) -> float:
-        """Return how much older frame `sequence` is than the newest. A stream may not have its declared frame rate."""
-        frames, interval_s = self._data_plane.get_buffered_frames(self._channel), 1 / self._definition.fps
+        """Return a low estimate of how much older frame `sequence` is than the newest, from the measured frame rate."""
+        frames = self._data_plane.get_buffered_frames(self._channel)
         oldest_sequence = self._data_plane.find_contiguous_start(self._channel, self.last_sequence)
-        if oldest_sequence < self.last_sequence:
-            span_us = read_origin_time_us(frames[self.last_sequence]) - read_origin_time_us(frames[oldest_sequence])
-            if span_us / 1e6 >= KEEPALIVE_INTERVAL_S:
-                interval_s = span_us / 1e6 / (self.last_sequence - oldest_sequence)
+        oldest_sequence = sequence if sequence in frames else oldest_sequence
+        if oldest_sequence >= self.last_sequence or self.last_sequence not in frames:
+            return 0.0
+        span_us = read_origin_time_us(frames[self.last_sequence]) - read_origin_time_us(frames[oldest_sequence])
+        if span_us / 1e6 < 2 * KEEPALIVE_INTERVAL_S:
+            return 0.0
+        interval_s = (span_us / 1e6 - CHECK_INTERVAL_S) / (self.last_sequence - oldest_sequence)
         return (self.last_sequence - sequence) * interval_s
 
     def _describe_missing_start(self, viewer: Viewer, timeout_s: float) -> Refusal:
