@@ -34,8 +34,11 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
     for target, outgoing_link in node.outgoing_links.items():
         if outgoing_link.rate_request != NO_RATE_REQUEST:
             report.rate_requests[target] = outgoing_link.rate_request
-        if outgoing_link.shaper.rate_kbps > outgoing_link.row.limit_kbps:
-            report.excess_kbps[target] = outgoing_link.shaper.rate_kbps
+        rate_kbps = outgoing_link.shaper.rate_kbps
+        if outgoing_link.downstreams:  # Their descriptors may have risen since they were admitted.
+            rate_kbps = max(rate_kbps, compute_link_requirement_kbps(outgoing_link.row, outgoing_link.load))
+        if rate_kbps > outgoing_link.row.limit_kbps:
+            report.excess_kbps[target] = rate_kbps
     for source, link in node.incoming_links.items():
         # A handshake that names an earlier epoch could still reach a source that has the earlier limit.
         is_closed = link.connection is None and link.connecting_epoch in (None, node.plan.epoch)

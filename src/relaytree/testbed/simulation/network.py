@@ -28,6 +28,7 @@ class Network:
         self._may_have_detour = np.zeros(len(topology.channels), np.bool_)
         self._open_moves: dict[int, Indexes] = {}  # The unfinished results of `start_moves`, by identity.
         self._is_changed = np.zeros(len(topology.channels), np.bool_)
+        self._previous_rates_kbps = np.zeros(len(plan.links), np.int64)  # Of the shapers, before the latest epoch.
         self.detour_count = 0  # Subscriptions whose last move to the primary parent was refused.
 
     def adopt_plan(self, plan: Plan) -> None:
@@ -41,6 +42,8 @@ class Network:
             raise OperationError(f"epoch {plan.epoch} deletes the link {source}/{target}, which has a subscription")
         loads = np.zeros(len(keys), subscriptions.LOAD_DTYPE)
         loads[rows] = old_loads[busy_links]
+        rates_kbps, self._previous_rates_kbps = self.compute_rates_kbps(), np.zeros(len(keys), np.int64)
+        self._previous_rates_kbps[rows] = rates_kbps[busy_links]
         self._may_have_detour |= (plan.routes != old_plan.routes).any(axis=0).any(axis=1)
         for site, (old_trees, trees) in enumerate(zip(old_plan.local_trees, plan.local_trees, strict=True)):
             if trees is not old_trees:
@@ -100,8 +103,9 @@ class Network:
         return dict(zip(links[["source", "target"]][rows].tolist(), requirements_kbps[rows].tolist(), strict=True))
 
     def compute_rates_kbps(self) -> Indexes:
-        """Return the rate of each link's shaper."""
-        return self.compute_requirements_kbps().clip(self.plan.links["limit_kbps"], self.plan.links["reserved_kbps"])
+        """Return the rate of each link's shaper. Above the limit, it only falls."""
+        rates_kbps: Indexes = np.minimum(self.compute_requirements_kbps(), self._previous_rates_kbps)
+        return rates_kbps.clip(self.plan.links["limit_kbps"], self.plan.links["reserved_kbps"])
 
     def _create_overlay(self, loads: NDArray[Any]) -> subscriptions.Overlay:
         plan, offset = self.plan, 0

@@ -256,7 +256,7 @@ class Simulator:
 
     def _adopt_epoch(self, result: PlanResult) -> None:
         network, required_links = self._network, self._network.plan.links.copy()
-        required_links["reserved_kbps"] = network.compute_requirements_kbps()
+        required_links["reserved_kbps"] = np.minimum(network.compute_requirements_kbps(), network.compute_rates_kbps())
         old_descriptors = network.plan.descriptors
         network.adopt_plan(result.plan)
         if len(result.plan.refusals) and result.plan.descriptors is not old_descriptors:
@@ -344,7 +344,7 @@ class Simulator:
     def _check_reservations(self, required_links: Table | None = None) -> None:
         """Count the links that require more than their reservation.
 
-        One counts at once if an epoch has lowered it below that of `required_links`, its previous requirement.
+        One counts at once if an epoch has lowered it below that of `required_links`, the rate that it was using.
         """
         plan, required_kbps = self._network.plan, self._network.compute_requirements_kbps()
         rows, old_deadlines_s = np.flatnonzero(required_kbps > plan.links["reserved_kbps"]), self._overload_deadlines_s
@@ -356,7 +356,7 @@ class Simulator:
             self._schedule_call(_RESIZING_TIMEOUT_S, self._check_reservations)
         for row, key, old_kbps in zip(rows, keys.tolist(), old_rates_kbps, strict=True):
             source, target, reserved_kbps = plan.links[row].tolist()[:3]
-            is_lowered = reserved_kbps < old_kbps and key not in old_deadlines_s
+            is_lowered = reserved_kbps < old_kbps
             if is_lowered or self._overload_deadlines_s[key] <= self._now_s:
                 names = plan.topology.nodes[source].name, plan.topology.nodes[target].name
                 rates_mbps = reserved_kbps / 1000, int(required_kbps[row]) / 1000
