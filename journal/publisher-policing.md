@@ -16,4 +16,6 @@ This replaces the peak envelopes of [envelopes.md](envelopes.md). [link-sizing.m
   219 ms. A silence above 0.7 s now earns nothing.
 - Cutting a stream without picture starts into parts of 0.5 s. A 43 Mbit/s multiplex then required 318 Mbit/s, because the
   parts looked like pictures of variable video. By frame it requires under 1.1 times its rate.
+- Recognizing a multiplex only by its paced arrival. `ffmpeg -muxrate 43M` writes each picture with its padding at once,
+  got the prior of variable video, and required 199 Mbit/s. Null packets now mark a stream as constant-rate too.
 - Backpressure for floods was considered and not built: the flooded channel's edges would still handle every frame.

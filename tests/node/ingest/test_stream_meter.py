@@ -91,3 +91,18 @@ def test_constant_rate_multiplex_requires_about_its_rate(start_probability: floa
         now_s = max(now_s, index / 100 + generator.uniform(0, 0.5 if generator.random() < 0.003 else 0.03))
         meter.record_frame(53_768, is_picture_start and index % 25 == 1, is_picture_start, now_s)
     assert 43_000 < compute_required_kbps(*compute_channel_load(meter.descriptor), 100.0) < 1.1 * 43_000
+
+
+@pytest.mark.parametrize("declared_kbps", [4000, 40_000, 43_000])
+def test_padded_multiplex_that_arrives_by_picture_requires_about_its_rate(declared_kbps: float) -> None:
+    channel, generator, now_s = Channel("multiplex", 0, declared_kbps, 25, 1, 1), random.Random(0), 0.0
+    meter = StreamMeter(channel, compute_declared_descriptor(channel))
+    for index in range(1000):
+        if index == 10:
+            meter.record_padding(now_s)
+        duration_s = generator.uniform(0.01, 0.07)
+        now_s += duration_s
+        meter.record_frame(round(43_000 * 125 * duration_s), index % 25 == 0, True, now_s)
+        assert (
+            now_s < 4 or 43_000 < compute_required_kbps(*compute_channel_load(meter.descriptor), 150.0) < 1.1 * 43_000
+        )

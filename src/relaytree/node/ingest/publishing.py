@@ -15,7 +15,7 @@ from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import compute_envelope
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.ingest.channel_input import ChannelInput, Publisher, Role
-from relaytree.node.ingest.mpegts import Segment, TransportStreamSegmenter
+from relaytree.node.ingest.mpegts import NULL_PACKET, Segment, TransportStreamSegmenter
 from relaytree.node.ingest.stream_meter import StreamMeter
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import resolve_channel
@@ -181,6 +181,9 @@ async def _read_transport_stream(body: StreamReader, publication: Publication) -
     timer: asyncio.TimerHandle | None = None
 
     def publish_segment(segment: Segment) -> None:
+        # A multiplexer pads until the next picture is due, so the padding is at the end of a segment.
+        if not publication.meter.is_padded and segment.payload.startswith(NULL_PACKET[:3], -len(NULL_PACKET)):
+            publication.meter.record_padding(time.monotonic())
         publication.publish_frame(segment.payload, KEYFRAME_FLAG * segment.is_keyframe, segment.is_picture_start)
 
     def close_segment() -> None:

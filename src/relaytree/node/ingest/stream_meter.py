@@ -2,8 +2,16 @@
 
 import math
 
+import msgspec
+
 from relaytree.model import meter
-from relaytree.model.sizing import FRAME_OVERHEAD_BYTES, KBIT_PER_BYTE, RATE_MARGIN, Descriptor
+from relaytree.model.sizing import (
+    FRAME_OVERHEAD_BYTES,
+    KBIT_PER_BYTE,
+    RATE_MARGIN,
+    Descriptor,
+    compute_declared_descriptor,
+)
 from relaytree.model.topology import Channel
 
 _MAX_JITTER_S = 5.0
@@ -16,6 +24,11 @@ _MIN_PACED_SHARE = 1 / 3
 _PACED_SHARE_DECAY = 0.99
 _MAX_PACED_JITTER_S = 0.2
 _MAX_PICTURE_FRAME_COUNT = 50
+# A stream that is padded to a constant rate above its declaration is measured anew, as if it had declared that rate.
+# One that exceeds it this many times has a variable rate after all.
+_MAX_RESTART_COUNT = 3
+_PADDED_RATE_MARGIN = 1.03
+_PADDED_BURST_FRAME_COUNT = 3.0  # Replaces `keyframe_ratio`, and is added again after each restart.
 
 
 class StreamMeter:
@@ -33,6 +46,14 @@ class StreamMeter:
         self._frames: list[tuple[float, float]] = []  # The size in kbit and the arrival time, for the current picture.
         self._is_keyframe = False
         self._paced_surplus_kbit = 0.0  # A moving sum, which is positive for a paced stream.
+        self.is_padded = False
+        self._channel, self._restart_count = channel, 0
+        self._padded_start_s, self._padded_kbit = math.inf, 0.0
+
+    def record_padding(self, now_s: float) -> None:
+        """The stream has MPEG-TS null packets, so its rate is constant however its pictures vary."""
+        self.is_padded, self._padded_start_s = True, now_s + _CATCH_UP_DURATION_S
+        self._restart_meter(self._channel.bitrate_kbps)
 
     def record_frame(self, payload_size_bytes: int, is_keyframe: bool, is_picture_start: bool, now_s: float) -> None:
         """Measure a frame once its picture is complete."""
@@ -42,16 +63,32 @@ class StreamMeter:
             self._frames, self._is_keyframe = [], is_keyframe
         self._frames.append(((payload_size_bytes + FRAME_OVERHEAD_BYTES) * KBIT_PER_BYTE, now_s))
 
+    def _restart_meter(self, bitrate_kbps: float) -> None:
+        ratio = _PADDED_BURST_FRAME_COUNT * (1 + self._restart_count)
+        channel = msgspec.structs.replace(self._channel, bitrate_kbps=bitrate_kbps, keyframe_ratio=ratio)
+        self.descriptor, self._meter = compute_declared_descriptor(channel), meter.create_meter(channel)
+        self._arrival_time_s = None
+
     def _record_frames(self, frames: list[tuple[float, float]]) -> None:
         first_kbit, time_s = frames[0]
         size_kbit = first_kbit if len(frames) == 1 else sum(each for each, _ in frames)
         surplus_kbit = size_kbit * (1 - _MIN_PACED_SHARE) - first_kbit
         self._paced_surplus_kbit = self._paced_surplus_kbit * _PACED_SHARE_DECAY + surplus_kbit
-        if self._paced_surplus_kbit <= 0:
+        if self._paced_surplus_kbit <= 0 and not self.is_padded:
             self._record_picture(size_kbit, self._advance_stream_time(self._is_keyframe, time_s), self._is_keyframe)
             return
         for size_kbit, time_s in frames:  # The meter does not compare the sizes of keyframes.
             self._record_picture(size_kbit, self._advance_paced_time(size_kbit, time_s), is_keyframe=True)
+            self._padded_kbit += size_kbit * (time_s > self._padded_start_s)
+        duration_s = time_s - self._padded_start_s
+        if (
+            self.descriptor.deviation_kbps
+            and duration_s > meter.RATE_WINDOW_S
+            and self._restart_count < _MAX_RESTART_COUNT
+        ):
+            self._restart_meter(max(_PADDED_RATE_MARGIN * self._padded_kbit / duration_s, self._channel.bitrate_kbps))
+            self._restart_count += 1
+            self._padded_start_s, self._padded_kbit = time_s, 0.0
 
     def _record_picture(self, size_kbit: float, interval_s: float, is_keyframe: bool) -> None:
         if meter.record_frame(self._meter, size_kbit, interval_s, is_keyframe):
