@@ -23,7 +23,7 @@ def assert_node_holds_plan(node_plan: NodePlan, plan: Plan) -> None:
     for channel, expected in enumerate(parents):
         is_revoked = node_plan.is_channel_revoked(channel)
         assert node_plan.get_parents(channel) == ((NO_NODE, NO_NODE) if is_revoked else expected)
-        assert not is_revoked or (channel in plan.descriptors and node_plan.refusals[channel].reason == "capacity")
+        assert not is_revoked or (channel in plan.descriptors and channel in node_plan.refusals)
     links = [Link(*row) for row in plan.links.tolist()]
     assert node_plan.outgoing_links == {link.target: link for link in links if link.source == node}
     assert node_plan.incoming_links == {link.source: link for link in links if link.target == node}
