@@ -142,3 +142,14 @@ Thin links are sized exactly, so any subscription that the plan does not know ca
 a transit site on 604 nodes, 173 reachable streams ended for that reason. A repair epoch now doubles every branch above
 an interrupted pair for 4 s, and a planned pair that stays blocked or detoured gets the same. Only a unit test covers
 this; I did not repeat the 604-node run.
+
+## Late pairs that were refused for capacity
+
+A chain of seven sites with up to 500 edges refused 17,464 of 875,099 pairs with nothing full. Neither the grouped placement
+nor the skipped packing was the cause. Relays with 100 Gbit/s were filled, which made every hop of their site take 50 ms, and the next site
+hung below the last member of a deep local tree. The last site's paths then exceeded the bound.
+
+A relay now keeps slots for its child sites, and a local tree spreads once a node passes its preferred output. Together
+they serve every pair, and lower the bill from 1.27 to 1.23 times the bound; I did not measure them apart. A channel that
+still has a late edge gets a nearly fastest site tree. Grouped placement (0.1 points on curlew) and node-level extension
+now run at every size. Only the packing of whole networks still has a size limit, because it copies the planner's state.

@@ -172,3 +172,39 @@ These changes may cost a few joins in a 30 s planner outage: on three seeds of c
 Shared trunks also overloaded one hub's main standby on bellcanada by 1%, which left 238,000 pairs unprotected. The site had five
 standbys by then, but the main one still fed six trunks, the other standbys and a local group. It now gives up that group after a
 shortage, and no pair is unprotected.
+
+## Deputies
+
+A viewer that joins during a planner outage gets its channel through a standby, and had no other path: 23 of 115 pairs
+lost their video for 15 s when that standby was killed.
+
+| option | result |
+| --- | --- |
+| A second plane as the default primary route of idle edges | Not built. Every channel would need its own local tree, about 700 MB of plan at curlew-10x. |
+| Join headroom on every primary link | Not built. The floor of one channel on 30 links per edge is about 7 points. |
+| **A third parent** | After both parents, a repair tries the other links with failure spare. Each link with join headroom has a copy through a deputy. The same kill interrupts no pair for over 0.1 s. |
+
+It costs 3.5 points on curlew with the traces and 4 with periodic frames, 20 on curlew-300, and 17 on three metros, where
+each of 16 origins gets one more thin link. The spare has its own stage after the join headroom: as part of the failure
+spare it took capacity from replays and joins on full trunks. My first node rule offered a deputy its local relays too,
+whose repairs then waited for each other. With all join headroom used up, one of 78 seeded cases lost a few frames.
+
+## Disjoint trunks
+
+Each origin site's standby tree pays up to 11 times the price of a trunk that its sampled primary trees use, and the
+primary trees then pay 3 times for the standby tree's trunks. On curlew and curlew-300, 0 to 3% of a primary path's trunks
+remain on its backup path; on sparse backbones 9 to 48%. It costs 1 to 2 points on curlew, and about 30 on curlew-300 with
+video. The reverse direction costs twice its price, which adds 0.5 points (4 on curlew-300); without that, 23% of one seed's
+pairs had a trunk on both paths.
+Networks whose median trunk holds under 25 channels skip it, because their refusals rose from 2 to 13 of 10,000 pairs.
+
+Spare for the cut of any whole trunk is far above the 5% that would make it the default, so it is `--protection trunk`:
+
+| first plan, bill / bound | `edge` | `trunk` |
+| --- | ---: | ---: |
+| curlew-24, periodic; traces | 2.24; 6.08 | 2.67; 6.08 |
+| curlew-300, periodic; traces | 1.68; 3.53 | 2.28; 4.01 |
+| curlew, periodic; traces | 1.22; 1.53 | 1.78; 2.10 |
+
+On curlew that spare does not fit: a main standby would have to pass all of a site's traffic, and nearly every pair is
+reported as unprotected.

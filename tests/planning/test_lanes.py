@@ -2,6 +2,7 @@
 
 import dataclasses
 import functools
+import itertools
 
 import numpy as np
 import pytest
@@ -14,7 +15,7 @@ from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.strategy import Strategy
 from relaytree.testbed.builtin_scenarios import ScenarioParameters, generate_scenario
 from tests.support.plan_validation import Pair, PlanInspector
-from tests.support.planning import EngineDriver, create_video_descriptors
+from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk, create_video_descriptors
 
 PARAMETERS = ScenarioParameters(
     metro_count=6,
@@ -149,3 +150,14 @@ def test_route_of_an_unwatched_channel_names_its_home_edge(is_variable: bool) ->
     if is_variable:
         driver.set_viewers(enumerate(homes[:20].tolist()), 1)
         assert all(sites[path[1]] != 0 for path in driver.settle().paths.values())
+
+
+def test_standby_trees_leave_a_hub_that_lacks_the_egress_for_their_spare() -> None:
+    """Site 1 has the cheapest trunks, but its standby can send the spare of only a few of them."""
+    sites = range(1, 11)
+    trunks = [create_trunk(0, 1, 0.5)]
+    trunks += [create_trunk(*ends, 0.001 if ends[0] == 1 else 0.1) for ends in itertools.permutations(sites, 2)]
+    channels = [create_channel(index) for index in range(24)]
+    topology = create_topology([8] + [4] * 9, trunks, channels, dict.fromkeys(range(1, 45), 100.0))
+    pairs = list(itertools.product(range(24), range(9, 45, 4)))
+    assert_served_and_protected(EngineDriver(create_video_plan(topology), pairs).settle(0))

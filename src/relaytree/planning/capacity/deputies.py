@@ -27,7 +27,7 @@ from relaytree.planning.tables.state import (
     to_float,
 )
 
-_WATCHED_CHANNEL_COUNT = 2
+_WATCHED_CHANNEL_COUNT = _FLOOR_CHANNEL_COUNT = 2
 # A link that carries only such repairs is thin, and no delay bound applies during a failure.
 _SPARE_QUEUE_DELAY_MS = 300.0
 
@@ -83,7 +83,10 @@ def _list_spare_links(network: Network) -> tuple[NDArray[Any], ...]:
 
 
 @entry_kernel
-def _size_spare(state: State, sources: Positions, targets: Positions, rates_kbps: Floats, worst_joins: Records) -> None:
+def _size_spare(
+    state: State, sources: Positions, targets: Positions, rates_kbps: Floats, worst_joins: Records, floor_kbps: float
+) -> None:
+    """A rate above `floor_kbps` is a forecast with a margin, which leaves rate for replay."""
     for row, rate_kbps in enumerate(rates_kbps):
         index = prepare_link(state, sources[row], targets[row])
         link, headroom = state.links[index], state.headrooms[index]
@@ -95,7 +98,9 @@ def _size_spare(state: State, sources: Positions, targets: Positions, rates_kbps
             link.variance + bound_total(worst_joins[1], rate_kbps, np.inf),
             to_float(link.queue_delay_ms),
         )
-        required_kbps = max(required_kbps, link.rate_kbps + (1 + REPLAY_FRACTION) * rate_kbps) + 1
+        required_kbps = (
+            max(required_kbps, link.rate_kbps + rate_kbps + REPLAY_FRACTION * min(rate_kbps, floor_kbps)) + 1
+        )
         headroom.deputy_kbps = max(headroom.deputy_kbps, required_kbps - link.required_kbps - headroom.protection_kbps)
 
 
@@ -106,6 +111,7 @@ def size_deputy_spare(network: Network, is_pinned: NDArray[np.bool_]) -> None:
     """
     sources, targets, rates_kbps = _list_spare_links(network)
     rows, worst_joins = ~is_pinned[targets], tabulate_worst_joins(network.state.channels)
+    floor_kbps = _FLOOR_CHANNEL_COUNT * network.state.channels["rate_kbps"].max(initial=0)
     clear_headroom(network, ("deputy_kbps",))
     network.reserve_rows(len(sources))
-    _size_spare(network.state, sources[rows], targets[rows], rates_kbps[rows], worst_joins)
+    _size_spare(network.state, sources[rows], targets[rows], rates_kbps[rows], worst_joins, floor_kbps)

@@ -16,6 +16,8 @@ def compute_exposures(network: Network, row_count: int) -> None:
     """Replace `exposures_kbps` and `exposure_norms` by tables for the current `exposure_rows`."""
     exposures_kbps = create_filled_array((row_count, len(network.state.nodes)), 0, np.float32)
     network.state = state = network.state._replace(exposures_kbps=exposures_kbps, exposure_norms=np.zeros(row_count))
+    if row_count == 0:
+        return
     branches, sites = list_branches(network), state.nodes["site"].copy()
     thread_count = count_threads(len(branches), _MIN_BRANCHES_PER_THREAD)
 

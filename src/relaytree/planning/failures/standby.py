@@ -11,9 +11,10 @@ from numpy.typing import NDArray
 
 from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.planning.failures.exposures import compute_exposures
+from relaytree.planning.failures.fan_out import MAX_BOUND_FACTOR, FanOutLimiter
 from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.settings import PlannerSettings, Protection
-from relaytree.planning.steiner.graph import NO_ARC, Floats
+from relaytree.planning.steiner.graph import NO_ARC, Floats, compute_arrivals_ms
 from relaytree.planning.steiner.solver import solve_trees
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.saved_state import SavedState
@@ -34,15 +35,15 @@ _MINIMUM_GAIN = 0.03
 _SHORT_TRUNK_COST_FACTOR = 4.0
 # A trunk costs this many times its price more if all primary trees of the origin use it. A cut affects both directions,
 # but the sites below a trunk rarely reach the origin along its reverse.
-_PRIMARY_COST_WEIGHT = 10.0
+_PRIMARY_COST_WEIGHT, _REVERSE_WEIGHT = 10.0, 0.1
 # Where a standby tree shares a trunk with fewer primary trees than this, those take other trunks.
 _MAX_AVOIDED_SHARE = 0.25
 # Neither applies unless the median trunk can carry all channels, or this many of the largest.
 _AMPLE_CHANNEL_COUNT = 25
 # The expected spare of lanes may fill this share of a standby's egress. It is replaced when it has changed this much.
 _MAX_UTILIZATION, _SPARE_TOLERANCE = 0.85, 0.1
-# The trunks that a main standby has no egress for cost this much more. Each round closes those of further sites.
-_CLOSED_COST_FACTOR, _MAX_CLOSING_ROUND_COUNT, _MAX_HUB_UTILIZATION = 8.0, 8, 0.95
+# The trunks that a main standby has no egress for cost this much more.
+_CLOSED_COST_FACTOR, _MAX_HUB_UTILIZATION = 8.0, 0.9
 
 
 class StandbyPlane:
@@ -55,8 +56,8 @@ class StandbyPlane:
         self._has_new_backups = False
         self._cost_factors, self._closing_factors = np.ones((2, len(network.trunks)))
         self._primary_shares = np.zeros((len(self._roots), len(network.trunks)))
-        self._has_primary_shares = False
-        self._is_site_closed = np.zeros(site_count, np.bool_)
+        self._has_primary_shares = self._is_following_lanes = False
+        self._bounds_ms = np.zeros(len(self._roots))  # Of the last `update_trees`.
         self._standbys[: len(saved_state.standbys)] = saved_state.standbys
         self.restore_trees(saved_state.trees)
         self._min_standby_counts = [len(standbys) for standbys in self._standbys]
@@ -94,6 +95,9 @@ class StandbyPlane:
         state, rates_kbps = self._network.state, self._network.state.channels["rate_kbps"]
         is_first, self._has_primary_shares = not self._has_primary_shares, self._has_primary_shares or shares.size > 0
         if shares.size:
+            reverse_trunks = state.hop_indexes[self._graph.targets, self._graph.sources]
+            reverse_shares = np.pad(shares, ((0, 0), (0, 1))).take(reverse_trunks, axis=1, mode="clip")
+            shares = np.maximum(shares, _REVERSE_WEIGHT * reverse_shares)
             # Disjoint trees take longer paths, and serving a viewer precedes protecting one.
             ample_kbps = min(rates_kbps.sum(), _AMPLE_CHANNEL_COUNT * rates_kbps.max(initial=0))
             self._primary_shares = shares * (np.median(self._network.trunks["capacity_kbps"]) >= ample_kbps)
@@ -122,22 +126,29 @@ class StandbyPlane:
         has_children = np.bincount(graph.sources, tree_counts, len(lane_kbps)) > 0
         return np.asarray(shares * np.where(has_children, lane_kbps.max(initial=0), lane_kbps)[graph.targets])
 
-    def _close_trunks(self) -> bool:
-        """Raise the costs of the trunks that exceed a main standby's egress, and return whether any changed."""
-        state, graph, spare_kbps = self._network.state, self._graph, self._estimate_trunk_spare()
-        budgets_kbps = _MAX_HUB_UTILIZATION * state.nodes["egress_kbps"].take(state.main_standbys, mode="clip")
+    def _limit_expected_fan_out(self) -> None:
+        budgets_kbps = _MAX_HUB_UTILIZATION * self._get_main_egress_kbps()
         (local_kbps, lane_kbps), can_divide = self._expected_kbps.T, self._count_max_standbys() > 1
         feed_kbps = lane_kbps * np.ceil(local_kbps / budgets_kbps.clip(1))
         budgets_kbps -= np.where(can_divide, np.minimum(feed_kbps, local_kbps), local_kbps)
-        is_full = np.bincount(graph.sources, spare_kbps, len(budgets_kbps)) > budgets_kbps.clip(0)
-        sites = np.flatnonzero(is_full & (state.main_standbys != NO_NODE) & ~self._is_site_closed)
-        for site in sites:
-            trunks = np.flatnonzero(graph.sources == site)
-            trunks = trunks[np.argsort(-spare_kbps[trunks], kind="stable")]
-            is_closed = (np.cumsum(spare_kbps[trunks]) > budgets_kbps[site]) | (spare_kbps[trunks] == 0)
-            self._closing_factors[trunks] = np.where(is_closed, _CLOSED_COST_FACTOR, 1)
-        self._is_site_closed[sites] = True
-        return len(sites) > 0
+        self._limit_fan_out(self._estimate_trunk_spare(), budgets_kbps)
+
+    def _limit_fan_out(self, trunk_spare_kbps: Floats, budgets_kbps: Floats) -> Floats:
+        """Move trunks off the sites whose spare exceeds their budget, and return the excess that remains."""
+        tree_counts = np.bincount(self._trees[self._trees != NO_ARC], minlength=len(trunk_spare_kbps))
+        spare_kbps = np.append(trunk_spare_kbps / tree_counts.clip(1), 0)[self._trees]
+        # An origin sends for its own site.
+        spare_kbps[np.append(self._graph.sources, NO_INDEX)[self._trees] == self._roots[:, None]] = 0
+        is_hub, excess_kbps = self._limiter.limit_fan_out(self._trees, spare_kbps, budgets_kbps)
+        self._closing_factors[is_hub[self._graph.sources]] = _CLOSED_COST_FACTOR
+        self._closing_factors[self._trees[self._trees != NO_ARC]] = 1
+        return excess_kbps
+
+    def _get_main_egress_kbps(self) -> Floats:
+        state = self._network.state
+        return np.where(
+            state.main_standbys == NO_NODE, np.inf, state.nodes["egress_kbps"].take(state.main_standbys, mode="clip")
+        )
 
     def _count_max_standbys(self) -> NDArray[Any]:
         """Return the standbys that each site can have: a quarter of its edges, or all but one gateway per lane."""
@@ -220,6 +231,25 @@ class StandbyPlane:
         # The failure of a standby that also relays interrupts both planes.
         is_shared = (self._network.sum_by_site(state.nodes["rank"] == STANDBY) == 0) & (graph.relay_counts > 0)
         costs = graph.prices * self._cost_factors * (1 + is_shared[graph.sources])
+        plain_graph, avoidance_factors = (
+            graph.create_graph(costs, margin_ms),
+            1 + _PRIMARY_COST_WEIGHT * self._primary_shares,
+        )
+        self._limiter = FanOutLimiter(plain_graph, self._roots, bounds_ms, avoidance_factors)
+        # A tree keeps the paths that the load or the limiter has made somewhat slower.
+        latest_ms = np.array(
+            [
+                compute_arrivals_ms(plain_graph, tree, root)[is_terminal[0]].max(initial=0)
+                for root, tree in zip(self._roots.tolist(), self._trees, strict=True)
+            ]
+        )
+        are_trees_valid = (latest_ms < MAX_BOUND_FACTOR * bounds_ms).all()
+        bounds_ms = np.where(
+            latest_ms < np.inf,
+            latest_ms.clip(bounds_ms, MAX_BOUND_FACTOR * bounds_ms),
+            np.maximum(bounds_ms, self._bounds_ms),
+        )
+        self._bounds_ms = np.nan_to_num(bounds_ms, posinf=0)
         start_count = _START_COUNT * (is_optimizing or graph.is_avoided[self._trees[self._trees != NO_ARC]].any())
         if is_optimizing and graph.start_count and (self._trees == NO_ARC).all():
             start_count = _FIRST_START_COUNT
@@ -243,12 +273,16 @@ class StandbyPlane:
 
         for rows in groups * (1 + is_optimizing):
             solve_group(rows, start_count)
-        self._is_site_closed[:] = False
-        for _ in range(_MAX_CLOSING_ROUND_COUNT):
-            if not self._close_trunks():
-                break
-            for rows in groups:
-                solve_group(rows, _START_COUNT if graph.start_count else 1)
+        self._limit_expected_fan_out()
+        # After that limit, the optimized trees can cost more than the old ones.
+        if are_trees_valid and self._closing_factors.max(initial=1) > 1:
+            old_cost, cost = (
+                np.take_along_axis(np.pad(costs * avoidance_factors, ((0, 0), (0, 1))), trees, 1)[is_terminal].sum()
+                for trees in (old_trees, self._trees)
+            )
+            if cost > (1 - _MINIMUM_GAIN) * old_cost:
+                self._trees = old_trees.copy()
+                self._limit_expected_fan_out()
         # A site that is lost or cut off keeps its last trunk. No reachable site is below it.
         self._trees = np.where((self._trees == NO_ARC) & has_standby, old_trees, self._trees)
         graph.standby_trunks = {
@@ -265,6 +299,8 @@ class StandbyPlane:
         is_changed, self._has_new_backups = self._has_new_backups, False
         if not np.array_equal(sources, state.standby_sources):
             state.standby_sources[:], is_changed = sources, True
+            self._index_exposures()
+        elif self._is_following_lanes != state.channels["follows_lane"].any():
             self._index_exposures()
         return is_changed
 
@@ -284,20 +320,37 @@ class StandbyPlane:
         self._cost_factors[is_avoided] = (self._cost_factors[is_avoided] * _SHORT_TRUNK_COST_FACTOR).clip(max=100)
         senders = np.unique(links["source"][is_short & ~is_hop_full[links["hop"]]])
         short_sites = set(state.nodes["site"][senders[state.nodes["rank"][senders] == STANDBY]].tolist())
-        # Each further standby is one relay less.
+        # Each further standby is one relay less, and does not help a main standby that its trunks fill.
+        old_trees, node_kbps = self._trees.copy(), np.bincount(links["source"], spare_kbps, len(state.nodes))
+        is_main = state.nodes["local_backup"][links["source"]] == INGRESS
+        main_spare_kbps = (spare_kbps - links["required_kbps"]) * is_main
+        trunk_kbps = np.bincount(links["hop"], main_spare_kbps, len(state.hops)).astype(np.float64)[: len(trunks)]
+        site_kbps = np.bincount(self._graph.sources, trunk_kbps, len(self._standbys))
+        local_kbps = node_kbps.take(state.main_standbys, mode="clip") - site_kbps
+        if any(site_kbps[site] > local_kbps[site] for site in short_sites):
+            budgets_kbps = _MAX_UTILIZATION * self._get_main_egress_kbps() - local_kbps
+            excess_kbps = self._limit_fan_out(
+                trunk_kbps, np.maximum(budgets_kbps, site_kbps * (site_kbps <= local_kbps))
+            )
+            short_sites = {site for site in short_sites if excess_kbps[site] > 0 or site_kbps[site] <= local_kbps[site]}
         sites = [site for site in short_sites if 4 * len(self._standbys[site]) < np.diff(state.site_offsets)[site]]
-        utilizations = np.bincount(links["source"], spare_kbps, len(state.nodes)) / state.nodes["egress_kbps"].clip(1)
+        # A main standby without a group of edges would only have one more standby to feed.
+        is_local = is_main & (links["hop"] >= len(trunks)) & (state.nodes["rank"][links["target"]] != STANDBY)
+        group_kbps = self._network.sum_by_site(np.bincount(links["source"], spare_kbps * is_local, len(state.nodes)))
+        sites = [site for site in sites if group_kbps[site] > 0 or np.isin(self._standbys[site][1:], senders).any()]
+        utilizations = node_kbps / state.nodes["egress_kbps"].clip(1)
         for site in sites:
             # At best, a standby's load is inversely proportional to their number.
             count, edge_count = len(self._standbys[site]), np.diff(state.site_offsets)[site]
             min_count = min(count * utilizations[self._standbys[site]].max(), edge_count / 4)
             self._min_standby_counts[site] = max(count + 1, math.ceil(min_count))
-        return bool(sites), bool(len(short_trunks))
+        return bool(sites) or not np.array_equal(old_trees, self._trees), bool(len(short_trunks))
 
     def _index_exposures(self) -> None:
         state = self._network.state
         has_source = state.standby_sources != NO_NODE
-        if self._settings.protection == Protection.NONE:
+        self._is_following_lanes = bool(state.channels["follows_lane"].any())  # Then no relay is chosen by its spare.
+        if self._settings.protection == Protection.NONE or self._is_following_lanes:
             has_source[:] = False
         keys = state.standby_sources.astype(np.int64) * len(state.main_standbys) + np.arange(len(state.main_standbys))
         unique_keys, rows = np.unique(keys[has_source], return_inverse=True)

@@ -25,6 +25,8 @@ _STANDBY_PRICE_FACTOR = 1.5
 _FEED_WEIGHT, _MIN_GAIN_SHARE = 3.0, 0.05
 # Lanes are narrow enough for the trunk spare that no other site could send to take this share of a usable egress.
 _MAX_HUB_SHARE = 0.7
+# Factors for the spare on a trunk, and for the bursts and the further relays in a site.
+_TRUNK_HEADROOM, _RELAY_HEADROOM = 1.2, 1.5
 # Join headroom is about this share of the traffic, and this many channels.
 _JOIN_SHARE, _JOIN_CHANNEL_COUNT = 0.01, 6
 # An origin uses at least this multiple of its share of the lanes, so that the lanes can have equal loads.
@@ -118,6 +120,18 @@ class LaneCosts:
         counts = np.minimum(source_counts * target_counts, lane_count)
         return np.asarray(np.where(self.is_origin_trunk, origin_counts[trunks["source_site"]], counts).clip(1))
 
+    def estimate_utilizations(self, trunk_kbps: Floats) -> Floats:
+        """Return the utilization of each trunk at these mean rates, or that of its source's relays if it is higher."""
+        network, trunks = self._network, self._network.trunks
+        output_kbps = np.bincount(trunks["source_site"], trunk_kbps, len(self._site_kbps)) + network.sum_by_site(
+            self._edge_kbps
+        )
+        site_utilizations = output_kbps * (self._relay_counts > 0) / (self._relay_counts * self._egress_kbps + 1)
+        utilizations = (self.model.size_links(trunk_kbps) + 1) / (trunks["capacity_kbps"] + 1)
+        return np.asarray(
+            np.maximum(_TRUNK_HEADROOM * utilizations, _RELAY_HEADROOM * site_utilizations[trunks["source_site"]])
+        )
+
     def compute_failure_shares(self, lane_count: int) -> Floats:
         """Return the share of the lanes that each site loses with its busiest gateway."""
         return np.asarray(np.ceil(lane_count / self._relay_counts.clip(1)) / lane_count)
@@ -180,7 +194,8 @@ class LaneCosts:
         gain_kbps = np.maximum(egress_kbps - _FEED_WEIGHT * feed_kbps, _MIN_GAIN_SHARE * egress_kbps + 1)
         return np.asarray(output_kbps + feed_kbps * excess_kbps / gain_kbps)
 
-    def select_lane_count(self, traffic: SiteTraffic, max_count: int) -> int:
-        """Return the cheapest number of lanes. No site could use more than it has relays."""
+    def select_lane_count(self, traffic: SiteTraffic, min_count: int, max_count: int) -> int:
+        """Return the cheapest number of lanes in this range. No site could use more than it has relays."""
         max_count = max(min(max_count, MAX_LANE_COUNT, int(self._relay_counts.max(initial=0))), 1)
-        return min(range(1, max_count + 1), key=lambda count: self.compute_cost(count, traffic))
+        counts = range(min(max(min_count, 1), max_count), max_count + 1)
+        return min(counts, key=lambda count: self.compute_cost(count, traffic))

@@ -7,7 +7,7 @@ from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.planning.lanes.assignment import assign_added_channels, assign_lanes
 from relaytree.planning.lanes.costs import LaneCosts, LinkModel, SiteTraffic
 from relaytree.planning.lanes.demand import LaneDemand, sum_lane_demand
-from relaytree.planning.lanes.relays import LaneRates, LaneRelays
+from relaytree.planning.lanes.relays import LaneRates, LaneRelays, find_broken_relays
 from relaytree.planning.lanes.trunks import Backbone, BackboneSearch
 from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.routing.tree_editor import TreeEditor
@@ -24,6 +24,8 @@ _START_OVERHEAD, _STOP_OVERHEAD = 0.2, 0.1
 # Between full plans, the layout is examined when the number of pairs or that overhead has grown by the first factor,
 # and the backbone when one has grown by the second.
 _GROWTH_FACTOR, _SEARCH_GROWTH_FACTOR = 1.15, 2.0
+# Otherwise the backbone is searched in one of this many full plans, or in the next one after a change by the first.
+_SEARCH_INTERVAL = 10
 # The estimated savings, as shares of the bill, that justify other trunks, and another number of lanes.
 _MIN_TRUNK_GAIN, _MIN_REARRANGEMENT_GAIN = 0.01, 0.03
 
@@ -48,6 +50,8 @@ class LaneLayout:
         self._overhead, self._searched_scales = 0.0, np.full(2, np.inf)
         self._floor_factor = 1.0
         self.saved_lanes = saved_lanes
+        self._rates: LaneRates | None = None  # As of the last `update_layout`.
+        self._unsearched_plan_count = _SEARCH_INTERVAL
         # By site: the expected headroom of all standby links into its edges, and of one that carries a whole lane.
         self.spare_kbps = np.zeros((len(network.topology.sites), 2))
         if saved_lanes is not None:
@@ -80,11 +84,7 @@ class LaneLayout:
         is_rearranged, self._is_followed = is_first or is_followed != self._is_followed, is_followed
         old_lane_count = self._backbone.lane_count
         if is_followed:
-            # A search delays the epoch, so between full plans it waits for a change that can justify moving all.
-            scales = np.array([demand.edge_kbps.sum(), self._overhead])
-            if is_rearranged or is_full_plan or (scales > _SEARCH_GROWTH_FACTOR * self._searched_scales).any():
-                is_rearranged |= self._update_backbone(demand, costs, is_rearranged)
-                self._searched_scales = scales
+            is_rearranged |= self._update_backbone(demand, costs, is_rearranged, is_full_plan)
         else:
             lane_count = old_lane_count or max(min(self._settings.max_relays_per_site, MAX_LANE_COUNT), 1)
             search = BackboneSearch(network, self._graph, self._editor, demand, costs)
@@ -99,7 +99,8 @@ class LaneLayout:
             demand = sum_lane_demand(network, self._is_demand_assumed)
         if is_rearranged:
             demand.trunk_kbps[:] = 0  # Those branches are about to move.
-        is_urgent = self._update_relays(demand, costs.model, is_full_plan) | is_rearranged
+        is_urgent = self._adapt_relays(demand, costs.model, is_full_plan)
+        is_urgent |= is_rearranged and (is_followed or not is_first)
         return np.asarray(is_urgent & (state.channels["branch_count"] > 0))
 
     def set_floor_factor(self, factor: float) -> NDArray[np.bool_]:
@@ -111,14 +112,15 @@ class LaneLayout:
             return np.zeros(len(self._network.state.channels), np.bool_)
         demand = sum_lane_demand(self._network, self._is_demand_assumed)
         costs = LaneCosts(self._network, demand, self._settings.protection != Protection.NONE)
-        return self._update_relays(demand, costs.model, is_optimizing=False)
+        return self._adapt_relays(demand, costs.model, is_optimizing=False)
 
     def replace_relays(self) -> None:
         """Replace the gateways and relays that are lost, drained or standbys."""
-        if self._backbone.lane_count:
-            demand = sum_lane_demand(self._network, self._is_demand_assumed)
-            costs = LaneCosts(self._network, demand, self._settings.protection != Protection.NONE)
-            self._update_relays(demand, costs.model, is_optimizing=False)
+        if self._backbone.lane_count and find_broken_relays(self._network.state, self._backbone.lane_count).any():
+            if self._rates is None:
+                demand = sum_lane_demand(self._network, self._is_demand_assumed)
+                self._rates = self._estimate_rates(demand, LaneCosts(self._network, demand, is_protected=True).model)
+            self._update_relays(self._rates, is_optimizing=False)
 
     def _create_plain_backbone(self, lane_count: int) -> Backbone:
         trunk_count, site_count = len(self._network.trunks), len(self._network.topology.sites)
@@ -132,8 +134,15 @@ class LaneLayout:
     def _compute_overhead(self) -> float:
         return LinkModel(self._network, self._network.state.channels["trunk_branch_count"]).compute_unlaned_overhead()
 
-    def _update_backbone(self, demand: LaneDemand, costs: LaneCosts, is_new: bool) -> bool:
+    def _update_backbone(self, demand: LaneDemand, costs: LaneCosts, is_new: bool, is_full_plan: bool) -> bool:
         """Adopt a cheaper backbone, and return whether its gain justifies moving every channel at once."""
+        scales = np.array([demand.edge_kbps.sum() + 1, self._overhead])
+        ratios, self._unsearched_plan_count = scales / self._searched_scales, self._unsearched_plan_count + is_full_plan
+        is_outdated = ratios.max() > _GROWTH_FACTOR or ratios.min() < 1 / _GROWTH_FACTOR
+        is_outdated |= self._unsearched_plan_count >= _SEARCH_INTERVAL
+        if not (is_new or (is_full_plan and is_outdated) or ratios.max() > _SEARCH_GROWTH_FACTOR):
+            return False
+        self._searched_scales, self._unsearched_plan_count = scales, _SEARCH_INTERVAL * self._is_demand_assumed
         search = BackboneSearch(self._network, self._graph, self._editor, demand, costs)
         candidate = search.find_backbone(self._settings.max_relays_per_site)
         current = self._backbone if is_new else search.evaluate_backbone(self._backbone)
@@ -147,8 +156,14 @@ class LaneLayout:
         self._backbone = candidate._replace(lane_count=current.lane_count) if is_cheaper else current
         return False
 
-    def _update_relays(self, demand: LaneDemand, model: LinkModel, is_optimizing: bool) -> NDArray[np.bool_]:
-        """Return the channels with an overloaded or shared relay that was replaced."""
+    def _adapt_relays(self, demand: LaneDemand, model: LinkModel, is_optimizing: bool) -> NDArray[np.bool_]:
+        """Choose the relays for `demand`, and return the channels that must leave an overloaded or shared one."""
+        self._rates = self._estimate_rates(demand, model)
+        is_relieved = self._update_relays(self._rates, is_optimizing)[self._network.state.channels["lane"]]
+        return np.asarray((is_relieved & (demand.edge_shares > 0)).any(axis=1) & self._is_followed)
+
+    def _estimate_rates(self, demand: LaneDemand, model: LinkModel) -> LaneRates:
+        """Also writes `spare_kbps`."""
         state, lane_count = self._network.state, self._backbone.lane_count
         lanes = state.channels["lane"]
         weights_kbps = ((lanes == np.arange(lane_count)[:, None]) * demand.channel_kbps).astype(np.float32)
@@ -160,20 +175,26 @@ class LaneLayout:
         rates.edge_kbps[DEPUTY_LANE] += model.estimate_joins(mean_kbps[0]) * self._is_followed
         edge_kbps, site_kbps = (model.size_standby_links(values * self._is_followed) for values in mean_kbps[:2])
         self.spare_kbps = np.column_stack([self._network.sum_by_site(edge_kbps), site_kbps])
-        is_changed, is_urgent = LaneRelays(self._network, rates).update_relays(is_optimizing)
+        return rates
+
+    def _update_relays(self, rates: LaneRates, is_optimizing: bool) -> NDArray[np.bool_]:
+        """Return whether each [lane, site] has new relays because one was overloaded or shared."""
+        state, lanes = self._network.state, self._network.state.channels["lane"]
+        is_changed, is_relieved = LaneRelays(self._network, rates).update_relays(is_optimizing)
         if is_changed.any():
             state.route_states[is_changed[lanes]] = STALE
             self._editor.complete_routes(np.flatnonzero(is_changed[lanes].any(axis=1)))
         self.saved_lanes = self._create_saved_lanes()
-        return np.asarray((is_urgent[lanes] & (demand.edge_shares > 0)).any(axis=1) & self._is_followed)
+        return is_relieved
 
     def _create_saved_lanes(self) -> SavedLanes:
         state, trunks, backbone = self._network.state, self._network.trunks, self._backbone
         senders = state.lane_senders[: backbone.lane_count, : len(trunks)]
         is_delegated = senders != state.lane_gateways[: backbone.lane_count, trunks["source_site"]]
         lanes, columns = np.nonzero(is_delegated)
-        max_factor = float(backbone.trunk_factors.max(initial=1))
-        rows = np.flatnonzero(backbone.trunk_factors < max_factor)
+        factors, counts = np.unique(np.append(backbone.trunk_factors, 1), return_counts=True)
+        unused_factor = float(factors[counts.argmax()])
+        rows = np.flatnonzero(backbone.trunk_factors != unused_factor)
         ends = trunks["source_site"][rows].tolist(), trunks["target_site"][rows].tolist()
         return SavedLanes(
             lane_count=backbone.lane_count,
@@ -187,12 +208,13 @@ class LaneLayout:
                 )
             ),
             trunk_factors=list(zip(*ends, backbone.trunk_factors[rows].tolist(), strict=True)),
-            unused_trunk_factor=max_factor,
+            unused_trunk_factor=unused_factor,
         )
 
     def restore_lanes(self, saved: SavedLanes) -> None:
         """The topology may have more nodes and channels than when `saved` was created, and other trunks."""
         state, trunks, lane_count = self._network.state, self._network.trunks, saved.lane_count
+        self._rates = None
         self._is_followed, self._is_demand_assumed = saved.is_followed, saved.is_demand_assumed
         sites, saved_channel_count = state.nodes["site"], len(saved.channel_lanes)
         state.channels["follows_lane"] = saved.is_followed

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import RESERVE_RELAY, STANDBY
+from relaytree.planning.tables.state import RESERVE_RELAY, STANDBY, State
 
 # A local tree is built for the first utilization of its relays' egress, and again when one exceeds the second. It loses
 # a relay when the others would stay below the third. The rest of an egress is for joins, moves and replay.
@@ -25,6 +25,16 @@ class LaneRates(NamedTuple):
     trunk_kbps: Floats  # [lane, trunk]
 
 
+def find_broken_relays(state: State, lane_count: int) -> NDArray[np.bool_]:
+    """Return whether each [lane, node] is an edge without a parent, or below or at a relay that may not relay."""
+    parents, can_relay = state.lane_parents[:lane_count], state.nodes["rank"] <= RESERVE_RELAY
+    is_broken = np.where(parents == INGRESS, ~can_relay, (parents == NO_NODE) | ~can_relay.take(parents, mode="clip"))
+    lanes, trunks = np.nonzero(state.lane_senders[:lane_count] < INGRESS)
+    senders = state.lane_senders[lanes, trunks]
+    is_broken[lanes, senders] |= ~can_relay[senders]
+    return np.asarray(is_broken & state.nodes["is_edge"])
+
+
 class LaneRelays:
     """One update of `lane_gateways`, `lane_parents` and `lane_senders`. It keeps every local tree that still fits."""
 
@@ -35,6 +45,7 @@ class LaneRelays:
         self._senders = state.lane_senders[:lane_count, : len(network.trunks)]
         self._egress_kbps = state.nodes["egress_kbps"].clip(max=state.nodes["preferred_kbps"] / TARGET_UTILIZATION)
         self._can_relay = state.nodes["is_edge"] & (state.nodes["rank"] <= RESERVE_RELAY)
+        self._is_broken = find_broken_relays(state, lane_count)
         self._site_edges = np.split(state.site_edges, state.site_offsets[1:-1])
         trunks = np.argsort(network.trunks["source_site"], kind="stable")
         offsets = np.searchsorted(network.trunks["source_site"][trunks], np.arange(1, len(self._site_edges)))
@@ -51,8 +62,7 @@ class LaneRelays:
         old_parents, is_changed = self._parents.copy(), np.zeros(self._gateways.shape, np.bool_)
         is_full = self._loads_kbps.sum(axis=0) > _MAX_UTILIZATION * self._egress_kbps
         is_overloaded = self._sum_by_site(self._is_relay & is_full) > 0
-        is_broken = (self._is_relay & ~self._can_relay) | ((self._parents == NO_NODE) & self._nodes["is_edge"])
-        is_due = is_overloaded | (self._sum_by_site(is_broken) > 0)
+        is_due = is_overloaded | (self._sum_by_site(self._is_broken) > 0)
         if is_optimizing:
             is_due |= self._find_mergeable_trees()
             is_overloaded |= self._release_crowded_gateways()
@@ -62,8 +72,12 @@ class LaneRelays:
             old_senders = self._senders[:, trunks]
             for lane in lanes.tolist():
                 self._select_gateway(lane, site)
-            for lane in lanes.tolist():
-                self._build_tree(lane, site)
+            if self._rates.relay_kbps[:, site].any() or self._rates.trunk_kbps[:, trunks].any():
+                for lane in lanes.tolist():
+                    self._build_tree(lane, site)
+            else:
+                gateways = self._senders[:, trunks] = self._gateways[:, site, None]
+                self._parents[:, edges] = np.where(edges == gateways, INGRESS, gateways)
             is_changed[:, site] = (self._parents[:, edges] != old_parents[:, edges]).any(axis=1)
             is_changed[:, site] |= (self._senders[:, trunks] != old_senders).any(axis=1)
         return is_changed, is_changed & is_overloaded

@@ -18,10 +18,13 @@ from relaytree.planning.tables.network import Network
 _SEED, _SAMPLE_SIZE, _START_COUNT = 1, 256, 2
 # The burst headroom is priced in gradually, so that the first rounds close only the thinnest trunks.
 _ROUND_COUNT, _RAMP_ROUND_COUNT = 10, 5
-# A trunk's utilization is that of its mean rate in this many rounds, with this factor for the failure spare.
-_AVERAGED_ROUND_COUNT, _SPARE_FACTOR = 3, 1.2
-# A gateway of several lanes raises the spare of all sites below it, which costs about this many times one trunk.
-_TRANSIT_WEIGHT = 8.0
+# After these rounds, the number of lanes changes only in small steps.
+_FULL_RANGE_ROUND_COUNT, _MAX_COUNT_STEP = 2, 3
+# A trunk's utilization is that of its mean rate in this many rounds.
+_AVERAGED_ROUND_COUNT = 3
+_MAX_OVERLOAD_STEP = 1.5
+# Each further lane of a gateway raises the spare of all sites below it, which costs about this many times one trunk.
+_TRANSIT_WEIGHT = 1.0
 
 
 class Backbone(NamedTuple):
@@ -56,13 +59,18 @@ class BackboneSearch:
         """Return the cheapest backbone of all rounds. The first round has the trunks' plain prices."""
         costs, backbones = self._costs, list[Backbone]()
         factors, mean_kbps = np.ones(len(self._network.trunks)), np.zeros(len(self._network.trunks))
+        min_count, max_count, overload_factors = 1, max_lane_count, np.ones(len(factors))
         for round_index in range(_ROUND_COUNT):
             traffic = self._route_sample(factors, mean_kbps)
-            trunk_kbps, lane_count = traffic.trunk_kbps, costs.select_lane_count(traffic, max_lane_count)
+            trunk_kbps, lane_count = traffic.trunk_kbps, costs.select_lane_count(traffic, min_count, max_count)
+            if round_index >= _FULL_RANGE_ROUND_COUNT:
+                min_count, max_count = lane_count - _MAX_COUNT_STEP, min(lane_count + _MAX_COUNT_STEP, max_lane_count)
             backbones.append(Backbone(lane_count, factors, traffic, costs.compute_cost(lane_count, traffic)))
             mean_kbps += (trunk_kbps - mean_kbps) / min(round_index + 1, _AVERAGED_ROUND_COUNT)
             share = min((round_index + 1) / _RAMP_ROUND_COUNT, 1)
-            factors = self._compute_factors(lane_count, trunk_kbps, share)
+            # A resource that stays full gets dearer in every round, also for the trees that are solved first.
+            overload_factors *= costs.estimate_utilizations(trunk_kbps).clip(1, _MAX_OVERLOAD_STEP) ** (trunk_kbps > 0)
+            factors = self._compute_factors(lane_count, trunk_kbps, share) * overload_factors
         return min(backbones[1:], key=lambda backbone: backbone.cost)
 
     def evaluate_backbone(self, backbone: Backbone) -> Backbone:
@@ -74,9 +82,7 @@ class BackboneSearch:
 
     def _route_sample(self, factors: Floats, previous_kbps: Floats) -> SiteTraffic:
         """Return the trunks' mean rates. Trunks that `previous_kbps` would nearly fill cost more."""
-        utilizations = (self._costs.model.size_links(previous_kbps) * _SPARE_FACTOR + 1) / (
-            self._network.trunks["capacity_kbps"] + 1
-        )
+        utilizations = self._costs.estimate_utilizations(previous_kbps)
         start_count = min(self._graph.start_count, _START_COUNT)
         costs = self._graph.compute_costs(factors, utilizations)
         trees = self._editor.solve_trees(costs, self._sample, start_count, is_standby_avoided=False)[0]
@@ -105,5 +111,5 @@ class BackboneSearch:
         costs = self._costs
         link_kbps = (trunk_kbps / costs.count_trunk_links(lane_count)).clip(costs.model.channel_kbps)
         burst_factors = 1 + share * (costs.model.size_links(link_kbps) / link_kbps - 1)
-        excess_shares = (costs.compute_failure_shares(lane_count) - 1 / lane_count)[self._graph.sources]
-        return np.asarray(burst_factors * (1 + _TRANSIT_WEIGHT * excess_shares * ~costs.is_origin_trunk))
+        excess_counts = (costs.compute_failure_shares(lane_count) * lane_count - 1)[self._graph.sources]
+        return np.asarray(burst_factors * (1 + _TRANSIT_WEIGHT * excess_counts * ~costs.is_origin_trunk))

@@ -49,7 +49,7 @@ _ESTIMATED_QUEUE_DELAY_MS = 130.0
 # At the default bound a channel tolerates a queue of this share of it. The tolerance falls with the bound's square.
 _MAX_QUEUE_FRACTION = 0.375
 # A new link costs its endpoints CPU time, which is valued as this share of a local branch.
-_LINK_COST_FRACTION = 0.1
+_LINK_COST_FRACTION = 0.04
 # The norm grows with every load, but the spare only with the largest, so its full price would overstate the cost.
 _TRUNK_SPARE_WEIGHT = 0.5
 _SLOW_LINK_COST_FACTOR = 10.0

@@ -9,7 +9,7 @@ from relaytree.planning.settings import DEDICATED_HOST_HOP_MARGIN_MS, PlannerSet
 from relaytree.planning.steiner.graph import Floats, Graph, create_graph
 from relaytree.planning.steiner.solver import compute_fastest_arrivals_ms
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import DRAINED, PREFERRED_RELAY, UNUSABLE, Indexes
+from relaytree.planning.tables.state import DRAINED, PREFERRED_RELAY, STANDBY, UNUSABLE, Indexes
 
 # A drained trunk or site costs this many times the highest trunk price, so only a site with no other path uses it.
 _DRAINED_COST_FACTOR = 1000.0
@@ -17,20 +17,18 @@ _DRAINED_COST_FACTOR = 1000.0
 _CONGESTION_THRESHOLD = 0.75
 _FULL_COST_FACTOR = 3.0
 # A relay's failure moves 1 / relay count of its site's traffic, which the standby plane must hold.
-_TRANSIT_WEIGHT = 1.0
+_TRANSIT_WEIGHT = 2.0
 # A channel with enough slack gets a tree that has a share of `hop_margin_ms` on every hop and still leaves an allowance
 # for queueing. This limits its depth.
 MARGIN_SHARES = (0.0, 0.5, 1.0)
 _MIN_SLACK_FOR_MARGIN_MS, _MIN_SLACK_FOR_HALF_MARGIN_MS = 250.0, 150.0
-_QUEUEING_ALLOWANCE_MS, _RAISED_QUEUEING_ALLOWANCE_MS = 160.0, 200.0
+_QUEUEING_ALLOWANCE_MS, _RAISED_QUEUEING_ALLOWANCE_MS = 140.0, 200.0
 # A channel whose fastest paths take this share of its bound with the whole margin gets half of the margin.
 _DEEP_BOUND_FRACTION = 0.88
 # Any other tree leaves this share of its bound for queueing, or this share of the slack if that is less.
 _QUEUEING_BOUND_FRACTION, _QUEUEING_SLACK_FRACTION = 0.25, 0.6
-# A new tree gets as many starts as this budget, in channels times trunks, allows for all channels. A network too large
-# for one start has many sites and only greedy trees, which a tight bound makes expensive, so its trees may be deeper.
-_START_BUDGET, _MAX_START_COUNT = 24e6, 16
-_UNSEARCHED_QUEUEING_ALLOWANCE_MS = 80.0
+# A new tree gets as many starts as this budget, in channels times trunks, allows for all channels.
+_START_BUDGET, _MAX_START_COUNT = 36e6, 16
 # Every tree may be this much slower than the fastest path, if its bound allows that.
 _MIN_DETOUR_MS, _DEEP_DETOUR_MS = 15.0, 40.0
 
@@ -40,7 +38,7 @@ class SiteGraph:
 
     def __init__(self, network: Network, settings: PlannerSettings) -> None:
         self._network, self._is_protected = network, settings.protection != Protection.NONE
-        self.hop_margin_ms = settings.hop_margin_ms
+        self.hop_margin_ms = float(settings.hop_margin_ms)
         self.sources, self.targets = network.trunks["source_site"].copy(), network.trunks["target_site"].copy()
         self.roots = network.state.nodes["site"][network.origins]
         self.search_count = int(_START_BUDGET / max(len(self.sources), 1))  # The tree searches of one pass.
@@ -94,7 +92,7 @@ class SiteGraph:
     def update_costs(self) -> Floats:
         """Return the cost of each trunk to a primary tree, at the current utilization, and give it to placement too."""
         network, nodes, trunks = self._network, self._network.state.nodes, self._network.trunks
-        is_sender = nodes["rank"] < DRAINED
+        is_sender = nodes["rank"] < (STANDBY if network.state.channels["follows_lane"].any() else DRAINED)
         egress_kbps = network.sum_by_site(nodes["egress_kbps"] * is_sender)
         site_utilization = network.sum_by_site(nodes["used_kbps"] * is_sender) / egress_kbps.clip(1)
         site_utilization[egress_kbps == 0] = 1
@@ -131,13 +129,11 @@ class SiteGraph:
         queueing_ms = np.minimum(_QUEUEING_BOUND_FRACTION * bounds_ms, _QUEUEING_SLACK_FRACTION * slack_ms)
         # On a deep backbone, the whole margin allows only the fastest paths, and none gives trees of over 20 hops.
         is_deep = margin_ms + _MIN_DETOUR_MS > _DEEP_BOUND_FRACTION * bounds_ms
-        is_deep &= self.start_count > 0  # Greedy trees require their looser bound.
         has_half = is_deep & (slack_ms >= _MIN_SLACK_FOR_HALF_MARGIN_MS) & (half_ms + _DEEP_DETOUR_MS <= bounds_ms)
         has_margin = (slack_ms >= _MIN_SLACK_FOR_MARGIN_MS) & (margin_ms + _MIN_DETOUR_MS <= bounds_ms)
         is_margin_raised = self.hop_margin_ms > DEDICATED_HOST_HOP_MARGIN_MS
         levels = np.where(has_margin & (is_margin_raised | ~has_half), 2, has_half)
         allowance_ms = _RAISED_QUEUEING_ALLOWANCE_MS if is_margin_raised else _QUEUEING_ALLOWANCE_MS
-        allowance_ms = allowance_ms if self.start_count else _UNSEARCHED_QUEUEING_ALLOWANCE_MS
         tree_bounds_ms = (
             required_ms + slack_ms - queueing_ms,
             np.maximum(bounds_ms - allowance_ms, half_ms + _DEEP_DETOUR_MS),

@@ -75,25 +75,44 @@ def create_graph(
     """Return the directed graph with these arcs. Costs are non-negative; an infinite cost disables an arc."""
     arcs = np.zeros(len(sources), ARC_DTYPE)
     arcs["source"], arcs["target"], arcs["cost"], arcs["delay_ms"] = sources, targets, costs, delays_ms
-    usable_arcs = np.argsort(arcs["cost"], kind="stable")[: np.isfinite(arcs["cost"]).sum()].astype(np.int32)
+    usable_arcs = np.argsort(costs, kind="stable")[: np.isfinite(costs).sum()]
+    offsets, incoming_arcs = np.zeros((2, site_count + 1), np.int32), np.empty(len(usable_arcs), np.int32)
+    outgoing_arcs = np.empty(len(usable_arcs), _OUTGOING_ARC_DTYPE)
     arc_matrix = np.full((site_count, site_count), NO_ARC, np.int32)
-    arc_matrix[arcs["source"][usable_arcs], arcs["target"][usable_arcs]] = usable_arcs
-    arcs["reverse"] = arc_matrix[arcs["target"], arcs["source"]]
-
-    def group_arcs(field: str) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
-        # numpy sorts 16-bit keys by radix.
-        grouped_arcs = usable_arcs[np.argsort(arcs[field][usable_arcs].astype(np.uint16), kind="stable")]
-        return np.searchsorted(arcs[field][grouped_arcs], np.arange(site_count + 1)).astype(np.int32), grouped_arcs
-
-    outgoing_offsets, indexes = group_arcs("source")
-    outgoing_arcs = np.empty(len(indexes), _OUTGOING_ARC_DTYPE)
-    outgoing_arcs["index"] = indexes
-    for field in ("target", "cost", "delay_ms"):
-        outgoing_arcs[field] = arcs[field][indexes]
-    incoming_offsets, incoming_arcs = group_arcs("target")
-    min_costs = np.sort(arcs["cost"][incoming_arcs[incoming_offsets[:-1][np.diff(incoming_offsets) > 0]]])
+    _link_arcs(arcs, usable_arcs, arc_matrix, offsets[0], outgoing_arcs, offsets[1], incoming_arcs)
+    min_costs = np.sort(arcs["cost"][incoming_arcs[offsets[1, :-1][np.diff(offsets[1]) > 0]]])
     typical_cost = float(min_costs[len(min_costs) // 2]) if len(min_costs) else 0.0
-    return Graph(arcs, outgoing_offsets, outgoing_arcs, incoming_offsets, incoming_arcs, int(site_count), typical_cost)
+    return Graph(arcs, offsets[0], outgoing_arcs, offsets[1], incoming_arcs, int(site_count), typical_cost)
+
+
+@njit(cache=True, nogil=True)
+def _link_arcs(
+    arcs: NDArray[Any],
+    usable_arcs: NDArray[np.intp],
+    arc_matrix: NDArray[np.int32],
+    outgoing_offsets: NDArray[np.int32],
+    outgoing_arcs: NDArray[Any],
+    incoming_offsets: NDArray[np.int32],
+    incoming_arcs: NDArray[np.int32],
+) -> None:
+    """Write `reverse` and the adjacency lists, by a counting sort that keeps the order of `usable_arcs`."""
+    for index in usable_arcs:
+        arc = arcs[index]
+        arc_matrix[arc.source, arc.target] = index
+        outgoing_offsets[arc.source] += 1
+        incoming_offsets[arc.target] += 1
+    for arc in arcs:
+        arc.reverse = arc_matrix[arc.target, arc.source]
+    for site in range(1, len(outgoing_offsets)):
+        outgoing_offsets[site] += outgoing_offsets[site - 1]
+        incoming_offsets[site] += incoming_offsets[site - 1]
+    for position in range(len(usable_arcs) - 1, -1, -1):
+        index = usable_arcs[position]
+        arc = arcs[index]
+        outgoing_offsets[arc.source] -= 1
+        incoming_offsets[arc.target] -= 1
+        incoming_arcs[incoming_offsets[arc.target]], item = index, outgoing_arcs[outgoing_offsets[arc.source]]
+        item["index"], item.target, item.cost, item.delay_ms = index, arc.target, arc.cost, arc.delay_ms
 
 
 @compile_without_allocation

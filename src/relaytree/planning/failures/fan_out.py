@@ -1,0 +1,62 @@
+"""Moves subtrees of the standby trees away from main standbys whose egress cannot hold the spare of their trunks."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.planning.steiner.graph import Floats, Graph, Tree, compute_arrivals_ms
+
+# Protection precedes the speed of a repair, so a tree may exceed its bound by this factor, at this cost factor.
+MAX_BOUND_FACTOR, _LATE_COST_FACTOR = 1.3, 4.0
+_USED_TRUNK_FACTOR = 0.7
+
+
+class FanOutLimiter:
+    def __init__(self, graph: Graph, roots: NDArray[np.int32], bounds_ms: Floats, cost_factors: Floats) -> None:
+        """`bounds_ms` and the rows of `cost_factors`, which multiply the costs of `graph`, are by root."""
+        self._graph, self._roots, self._bounds_ms, self._cost_factors = graph, roots, bounds_ms, cost_factors
+        self._sources = np.append(graph.arcs["source"], graph.site_count)  # NO_ARC has a site of its own.
+
+    def limit_fan_out(self, trees: Tree, spare_kbps: Floats, budgets_kbps: Floats) -> tuple[NDArray[np.bool_], Floats]:
+        """Change `trees` until each site's trunks fit its budget, or have no alternative.
+
+        `spare_kbps[root, site]` is the spare of the trunk into the site. Returns whether each site was above its
+        budget, and by how much it still is.
+        """
+        free_kbps = (
+            budgets_kbps - np.bincount(self._sources[trees].ravel(), spare_kbps.ravel(), len(budgets_kbps) + 1)[:-1]
+        )
+        is_hub = np.isin(np.arange(len(budgets_kbps)), self._sources[trees]) & (free_kbps < 0)
+        for hub in np.flatnonzero(is_hub):
+            rows, sites = np.nonzero(self._sources[trees] == hub)
+            # Leaves move first, and then the sites with the most expensive trunks.
+            has_children = (self._sources[trees[rows]] == sites[:, None]).any(axis=1)
+            for index in np.lexsort((-self._graph.arcs["cost"][trees[rows, sites]], has_children)):
+                if free_kbps[hub] < 0:
+                    self._move_subtree(rows[index], trees, sites[index], spare_kbps[rows[index]], free_kbps)
+        return is_hub, (-free_kbps).clip(0)
+
+    def _move_subtree(self, row: int, trees: Tree, site: int, spare_kbps: Floats, free_kbps: Floats) -> None:
+        """Give `site` the cheapest other parent that has the egress, if there is one."""
+        graph, tree, bound_ms = self._graph, trees[row], self._bounds_ms[row]
+        arrivals_ms, parents = compute_arrivals_ms(graph, tree, int(self._roots[row])), self._sources[tree]
+        is_below = np.arange(graph.site_count + 1) == site
+        while (is_new := is_below[parents] & ~is_below[:-1]).any():
+            is_below[:-1] |= is_new
+        trunks = graph.incoming_arcs[graph.incoming_offsets[site] : graph.incoming_offsets[site + 1]]
+        if arrivals_ms[site] == np.inf:
+            return
+        sources, height_ms = (
+            self._sources[trunks],
+            np.nan_to_num(arrivals_ms[is_below[:-1]], posinf=0).max() - arrivals_ms[site],
+        )
+        latest_ms = arrivals_ms[sources] + graph.arcs["delay_ms"][trunks] + height_ms
+        costs = graph.arcs["cost"][trunks] * self._cost_factors[row, trunks]
+        costs *= np.where(latest_ms > bound_ms, _LATE_COST_FACTOR, 1)
+        costs *= np.where((trunks == trees[:, site, None]).any(axis=0), _USED_TRUNK_FACTOR, 1)
+        is_allowed = (
+            ~is_below[sources] & (free_kbps[sources] >= spare_kbps[site]) & (latest_ms < MAX_BOUND_FACTOR * bound_ms)
+        )
+        if is_allowed.any():
+            tree[site] = trunks[is_allowed][costs[is_allowed].argmin()]
+            free_kbps[parents[site]] += spare_kbps[site]
+            free_kbps[self._sources[tree[site]]] -= spare_kbps[site]
