@@ -135,3 +135,25 @@ planner, and then 2 s of CPU time in its worker. These runs had no bytecode cach
 Three other runs had no valid total, because the benchmark's first version let the old leader save an epoch after the
 fault's time. Where the leader came after 4 s, the simulated nodes logged 88 to 367 uvloop errors for TLS reads on closed
 transports. I take them for replaced connections on the saturated cores, and did not trace them.
+
+## Followers keep an engine
+
+All figures are of curlew-10x with periodic frames, in one process on 3 busy vCPUs; no live run of that size was made.
+A new engine took 13.9 s to its first encoded epoch: 3.9 s for the tables, 5.7 s to admit the saved routes, and 1.1 s to
+encode the result. Admission is sequential, so tuning cannot reach 2 s. Followers cannot repeat the leader's searches either,
+because those depend on its timing. They repeat its results instead (`planning/follower.py`).
+
+| on a follower | time |
+| --- | ---: |
+| an epoch with 1 s of demand | 0.6 to 1.0 s |
+| the same, if it also decodes the routes of channels that only gained or lost viewers | 0.9 to 1.1 s |
+| an epoch that changes lanes and standby trees | 3.1 s |
+| **its first encoded epoch as the leader** | **1.2 s** |
+
+The election and the rest of a running update add to the last row. After a change of the topology, the lost set, the
+directives or a standby, a follower builds a new engine 3 s later, which takes 9 to 15 s. A failover within that time is as slow
+as before. The one full plan that I replayed caused such a rebuild.
+
+**Epoch size, not fixed.** Over 65 s of demand the mean epoch is 12.9 KiB on curlew and 267 KiB on curlew-10x: 21 times, for
+12.8 times the pairs. About 80% of it is link rows, and the links grow 22 times. A denser encoding would shrink both sizes and
+leave the ratio.

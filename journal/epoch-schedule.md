@@ -8,7 +8,7 @@ methods, chosen at 50,000 and 4 million branches. With real video and steady dem
 
 ## Decision
 
-`planning/schedule.py` has eight causes, each with a token bucket. An epoch serves all pending causes and is charged to
+`planning/schedule.py` has nine causes, each with a token bucket. An epoch serves all pending causes and is charged to
 those that were due, so routine epochs never use up a join's budget. Releases and demand are charged for every epoch,
 so they get only what the others leave. Steady demand therefore cannot exceed two epochs a second, whatever nodes request.
 
@@ -27,3 +27,20 @@ blocked joins and 100 are `rate` epochs at their limit. Late pairs did not incre
 
 An interval of 0.55 s failed the test with random rate requests (605 epochs in 300 s), because the debt of the deferrable
 causes is bounded. It is 0.6 s.
+
+## Flash crowds
+
+`benchmarks/flash_crowd.py --pair-share 0.2` on 32 vCPUs of a starved host. Ten of the 15 runs were invalid, for the
+first release too. Of the others, the second and third row had delay violations. Times are median / p99 in ms:
+
+| version, variant | epochs | first frame at a new edge | first keyframe |
+| --- | ---: | --- | --- |
+| first release, `several` | 91 | 309 / 493 | 372 / 571 |
+| `blocked` every 0.15 s (**kept**), `fast` | 62 | 119 / 295 | 526 / 1,271 |
+| the same, `several` | 63 | 404 / 705 | 638 / 1,407 |
+| `blocked` every 0.04 s, `fast` | 57 | 180 / 478 | 591 / 1,602 |
+| the same, `several` | 60 | 346 / 619 | 567 / 1,094 |
+
+A higher limit saved no more epochs, so it is not what keeps the p99 above 250 ms. I did not find what does. Keyframe
+starts had become slower. Their requests shared the bucket of `rate`, so they now have the ninth cause, `replay`. The
+benchmark was not repeated after that change.

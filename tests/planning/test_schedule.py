@@ -8,7 +8,9 @@ from relaytree.controller.failure_detection.detector import (
     DATA_PROBE_TIMEOUT_S,
     LIKELY_VERDICT_DELAY_S,
 )
+from relaytree.model.rate_requests import Purpose
 from relaytree.planning.schedule import MAX_VERDICT_WAIT_S, MIN_VERDICT_WAIT_INTERVAL_S, PACINGS, Cause, Schedule
+from tests.support.planning import ORIGIN, EngineDriver, create_topology, create_trunk
 
 
 def try_epoch(schedule: Schedule, now_s: float, *causes: Cause) -> set[Cause]:
@@ -61,3 +63,17 @@ def test_continuous_investigations_do_not_stop_planning():
         schedule.set_verdict_likely(True, time_s)
         results.append(bool(try_epoch(schedule, time_s, Cause.BLOCKED)))
     assert results == [False, True, True, False]
+
+
+@pytest.mark.parametrize("purpose", list(Purpose))
+def test_replay_for_a_viewer_or_a_repair_does_not_wait_behind_steady_rate_requests(purpose):
+    driver = EngineDriver(create_topology([1, 1], [create_trunk(0, 1), create_trunk(0, 2)]), [(0, 1)])
+    for step in range(100):
+        driver.engine.set_rate_requests(ORIGIN, {1: (2000 + 10 * step, 0, 0)})
+        driver.run_for(0.1)
+    if purpose is Purpose.LIVE:
+        driver.engine.set_lost(frozenset([2]), frozenset())
+        driver.run_for(0)
+    for rate_kbps in (3500, 4000, 4500):
+        driver.engine.set_rate_requests(ORIGIN, {1: tuple(rate_kbps * (each is purpose) for each in Purpose)})
+        assert driver.settle(0.05).links[ORIGIN, 1].limit_kbps == pytest.approx(rate_kbps, abs=1)

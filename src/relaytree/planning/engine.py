@@ -13,7 +13,7 @@ from relaytree.model.node_plan import OriginStart
 from relaytree.model.origin_assignment import OriginAssignment
 from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan
 from relaytree.model.plan_delta import PlanDelta
-from relaytree.model.rate_requests import RateRequest
+from relaytree.model.rate_requests import Purpose, RateRequest
 from relaytree.model.refusal import Resource
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Descriptor
@@ -46,6 +46,7 @@ _SURGE_DELAY_S = 3.0
 # Then the limits are renewed too, if the number of pairs has grown by this share since they last were.
 _RENEWAL_GROWTH_FRACTION = 0.25
 _RENEWAL_MOVED_FRACTION = 0.02  # Or if surges have moved this share of them.
+_REPAIR_DURATION_S = 2.0  # After a change of availability, running streams replay what they have missed.
 _MAX_CLOCK_DRIFT_S = 0.5
 
 
@@ -84,6 +85,7 @@ class PlanningEngine:
         self._event_s: float | None = None
         self._surge_s: float | None = None
         self._refill_s: float | None = None
+        self._repair_end_s: float | None = None
         self._last_sizing_s: float | None = None
         self._renewed_pair_count = self._surge_moved_count = 0
         self._is_headroom_stale = self._has_new_headroom = self._is_renewal_due = False
@@ -187,9 +189,12 @@ class PlanningEngine:
 
     def set_rate_requests(self, source: int, requests: dict[int, RateRequest]) -> None:
         """Replace `NodeReport.rate_requests` of the node `source`."""
-        is_changed, is_raised = self._temporary_rates.record_requests(source, requests)
-        if is_changed:
-            self._schedule.add_cause(Cause.RATE if is_raised else Cause.RELEASE)
+        is_changed, risen_purposes = self._temporary_rates.record_requests(source, requests)
+        is_repairing = self._repair_end_s is not None and self._planner.editor.now_s < self._repair_end_s
+        if risen_purposes:
+            self._schedule.add_cause(Cause.REPLAY if is_repairing or risen_purposes - {Purpose.LIVE} else Cause.RATE)
+        elif is_changed:
+            self._schedule.add_cause(Cause.RELEASE)
 
     def set_directives(self, directives: Directives) -> None:
         """Replace the operator's directives. Their `capacity_change` is ignored."""
@@ -392,6 +397,7 @@ class PlanningEngine:
             drained_trunks = directives.drained_trunks | planner.slow_links.slowness.trunks
             planner.update_availability(self._lost_nodes, drained_nodes, self._lost_trunks, drained_trunks)
             self._is_availability_stale, self._is_headroom_stale = False, True
+            self._repair_end_s = now_s + _REPAIR_DURATION_S
 
     def _settle_surges(self, now_s: float) -> None:
         router, requests_kbps = self._planner.router, self._temporary_rates.list_live_requests()

@@ -14,7 +14,8 @@ class Cause(StrEnum):
     AVAILABILITY = "availability"  # A node or trunk is lost, slow, drained or back, or a channel changes its origin.
     REQUEST = "request"  # An operator's change or a starting node waits for an epoch.
     BLOCKED = "blocked"  # A viewer waits for a route or for capacity.
-    RATE = "rate"  # A link requires more rate now.
+    REPLAY = "replay"  # A viewer or a repair waits for the rate that replays its frames.
+    RATE = "rate"  # The running streams of a link require more rate now.
     RELEASE = "release"  # A reservation can fall.
     DEMAND = "demand"  # Viewers, descriptors or events have changed, and nothing waits for the plan to follow.
     HEADROOM = "headroom"  # The background sizing of failure spare and join headroom is complete.
@@ -33,6 +34,7 @@ PACINGS = {
     Cause.AVAILABILITY: Pacing(0.0, 0.05, 8),
     Cause.REQUEST: Pacing(0.0, 0.15, 4),
     Cause.BLOCKED: Pacing(0.02, 0.15, 4),
+    Cause.REPLAY: Pacing(0.02, 0.15, 4),
     Cause.RATE: Pacing(0.05, STEADY_INTERVAL_S, 12),
     Cause.RELEASE: Pacing(0.5, STEADY_INTERVAL_S, 12),
     Cause.DEMAND: Pacing(1.0, STEADY_INTERVAL_S, 12),

@@ -28,17 +28,18 @@ class TemporaryRates:
         self._viewer_share = self._debt_s = 0.0
         self._update_time_s: float | None = None
 
-    def record_requests(self, source: int, requests: dict[int, RateRequest]) -> tuple[bool, bool]:
-        """Replace the requests of `source`. Return whether they have changed, and whether one has risen."""
+    def record_requests(self, source: int, requests: dict[int, RateRequest]) -> tuple[bool, set[Purpose]]:
+        """Replace the requests of `source`. Return whether they have changed, and the purposes that have risen."""
         old_requests = self._requests.pop(source, {})
         if requests:
             self._requests[source] = requests
-        has_risen = any(
-            limit_kbps > old_kbps
+        risen_purposes = {
+            purpose
             for target, request in requests.items()
-            for limit_kbps, old_kbps in zip(request, old_requests.get(target, (0, 0, 0)), strict=True)
-        )
-        return requests != old_requests, has_risen
+            for purpose in Purpose
+            if request[purpose] > max([old_requests.get(target, (0, 0, 0))[purpose], *request[:purpose]])
+        }
+        return requests != old_requests, risen_purposes
 
     def list_live_requests(self) -> dict[int, dict[int, int]]:
         """Return the limits in kbit/s that running streams request, by source and target."""
