@@ -285,7 +285,7 @@ class AdminApi:
 
     async def _get_export(self, _request: web.Request) -> web.Response:
         plan, demand = await self._get_plan_and_demand()
-        archive = await asyncio.to_thread(create_scenario_archive, plan.topology, demand)
+        archive = await asyncio.to_thread(create_scenario_archive, compute_target_topology(plan), demand)
         return web.Response(body=archive, content_type="application/zip")
 
     async def _get_backup(self, _request: web.Request) -> web.Response:
