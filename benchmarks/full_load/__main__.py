@@ -69,6 +69,7 @@ def prepare_cluster(
     seed: int = 1,
     channel_stride: ChannelStride = 1,
     trunk_delay_ms: Annotated[float, typer.Option(help="The one-way delay between the machines' sites.")] = 7,
+    skip_s: Annotated[float, typer.Option(help="Begin at this time of curlew, whose kick-off peaks at 210 s.")] = 0,
 ) -> None:
     """Keep the metros that have edge machines, and every origin. Each edge keeps its demand."""
     machines = list(csv.DictReader(machines_file.read_text().splitlines()))
@@ -87,7 +88,9 @@ def prepare_cluster(
         nodes.append(replace(node, address=f"{host}:{port}", http_url=f"http://{host}:{port + HTTP_PORT_OFFSET}"))
     sites = {node.site for node in nodes if not node.is_removed}
     trunks = tuple(replace(trunk, delay_ms=trunk_delay_ms) for trunk in topology.trunks if set(trunk.sites) <= sites)
-    demand = scenario.demand[~np.array([node.is_removed for node in nodes])[scenario.demand["edge"]]]
+    demand = np.concatenate([scenario.get_demand_at(skip_s), scenario.demand[scenario.demand["time_s"] > skip_s]])
+    demand = demand[~np.array([node.is_removed for node in nodes])[demand["edge"]]]
+    demand["time_s"] = np.maximum(demand["time_s"] - skip_s, 0)
     topology = replace(topology, nodes=tuple(nodes), trunks=trunks)
     write_scenario(dataclasses.replace(scenario, topology=topology, demand=demand), directory / "scenario")
     initialize_cluster(directory, machines)
