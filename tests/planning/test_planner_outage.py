@@ -261,3 +261,10 @@ def test_viewers_that_resume_after_a_short_partition_get_every_missed_frame_or_a
     for pair, sink in resumed_sinks.items():
         assert sink.gaps == [], pair
         assert (sink.refusal and sink.refusal.reason, sink.frame_count > 0) in ((None, True), ("capacity", False)), pair
+    retried_sinks = [
+        overlay.add_viewer(edge, channel, after_sequence=sink.next_sequence - 1)
+        for (channel, edge), sink in resumed_sinks.items()
+        if sink.refusal is not None
+    ]
+    overlay.network.run_for(0.5)
+    assert all(sink.refusal is None and sink.frame_count and len(sink.gaps) <= 1 for sink in retried_sinks)

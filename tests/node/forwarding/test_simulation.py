@@ -13,7 +13,7 @@ from relaytree.node.links.wire import LinkProtocolError
 from relaytree.node.recovery import missing_frames, replays
 from tests.support.forwarding.checks import ViolationError
 from tests.support.forwarding.outages import run_outages
-from tests.support.forwarding.schedules import run_schedule
+from tests.support.forwarding.schedules import run_schedule, run_tight_moves
 
 SCHEDULE_COUNT = 500
 OUTAGE_SCHEDULE_COUNT = 40
@@ -27,6 +27,19 @@ def test_random_schedules_keep_every_promise():
 def test_random_outages_meet_every_deadline():
     for seed in range(OUTAGE_SCHEDULE_COUNT):
         run_outages(seed)
+
+
+@pytest.mark.parametrize(
+    ("run_seed", "seeds"),
+    [
+        (run_schedule, [2472, 3066, 3648, 24882, 29462, 5330760, 5785928]),
+        (run_tight_moves, [2, 4, 46, 54, 64, 78]),
+        (run_outages, [1627, 1667, 2040, 2357, 4415, 4646, 6431, 10743]),
+    ],
+)
+def test_schedules_that_once_found_a_fault_keep_every_promise(run_seed, seeds):
+    for seed in seeds:
+        run_seed(seed)
 
 
 def remove_watermark_rule(monkeypatch):
