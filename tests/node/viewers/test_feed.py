@@ -680,3 +680,14 @@ def test_age_of_a_resume_counts_at_its_request(expired_count: int, was_buffered:
         sink = edge.add_viewer(after=BASE - 1)
     assert sink.items == [Gap(missed[0], missed[-1]), *live]
     assert sink.times_s[0] - request_time_s < 1.1
+
+
+def test_redirected_resume_of_an_expired_frame_gets_its_gap() -> None:
+    edge = Edge()
+    missed = edge.create_frames(10, is_delivered=False)
+    sink = RecordingSink(edge.clock)
+    edge.feed.add_viewer(Viewer(sink, after_sequence=BASE - 1), request_time_s=edge.clock.now_s - 0.3)
+    edge.raise_replay_limit(missed[1])
+    edge.grant()
+    live = edge.create_frames(2)
+    assert sink.items == [Gap(missed[0], missed[-1]), *live]

@@ -152,7 +152,7 @@ class Admission:
                 sequence += 1
             if sequence < replay_limit:
                 expiry_time_s = now_s - CHECK_INTERVAL_S - (replay_limit - sequence) / self._definition.fps
-                viewer.was_expired_at_request = expiry_time_s <= viewer.request_time_s
+                viewer.was_expired_at_request = expiry_time_s <= viewer.arrival_time_s
             elif self._estimate_age_s(viewer.after_sequence + 1) > REPLAY_DURATION_S + now_s - viewer.request_time_s:
                 viewer.was_expired_at_request = True
             elif now_s >= viewer.replay_time_s + OVERLAP_DURATION_S:

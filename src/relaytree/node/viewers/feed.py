@@ -48,6 +48,7 @@ class ChannelFeed:
     def add_viewer(self, viewer: Viewer, request_time_s: float | None = None) -> None:
         now_s = self._clock.get_time_s()
         viewer.request_time_s = now_s if request_time_s is None else request_time_s
+        viewer.arrival_time_s = now_s
         if not self._is_watched:
             self._is_watched = True
             self._data_plane.watch_channel(self._channel, self)

@@ -83,6 +83,7 @@ class Viewer:
     keyframe_timeout_s: float | None = None
     is_steered: bool = False
     request_time_s: float = field(default=0.0, init=False)
+    arrival_time_s: float = field(default=0.0, init=False)  # At this edge's feed; after any redirects.
     # Set once a frame above `after_sequence` has expired. If that was after the request, the viewer is refused.
     was_expired_at_request: bool | None = field(default=None, init=False)
     replay_time_s: float = field(default=math.inf, init=False)  # Of its first replay request.
