@@ -1,5 +1,7 @@
 # Which missing frames a node waits for
 
+Ranges with deadlines have replaced most of these mechanisms: see [overload.md](overload.md).
+
 ## Problem
 
 Three of 17 runs of the [independent check](independent-check.md) had a gap of one or two frames, about 1.5 s after an origin

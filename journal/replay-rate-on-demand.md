@@ -1,5 +1,7 @@
 # Link rate for replays, on demand
 
+The requests described here now have a budget, and last only while frames wait: see [overload.md](overload.md).
+
 ## Problem
 
 `after=` and `start=keyframe` at an edge that does not carry the channel need up to 3 s of old frames from upstream.

@@ -1,5 +1,7 @@
 # A backlog on a link without spare
 
+Ranges with deadlines have replaced most of these mechanisms: see [overload.md](overload.md).
+
 ## Problem
 
 The first 300-node run had no fault, and yet a median delay of 359 ms and a p99 of 1.4 s. 15 s later the p99 was still
