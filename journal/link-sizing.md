@@ -91,6 +91,10 @@ five traces, and played only the sixth. The form and the other constants have se
 | rule / mean | 4.04 | 3.00 | 2.27 | 1.76 | 1.40 | 1.17 | 1.11 | 1.07 |
 | hindsight / mean | 3.14 | 2.21 | 1.67 | 1.35 | 1.17 | 1.08 | 1.04 | 1.02 |
 
+The grid prefers a burst factor of 2.5. I tried 2.6 on curlew for 600 s, together with a faulty admission check for floors. The bill did
+not fall (1.615), because nodes raised 46 floors and 10 rate requests a second, and 1,301 pairs had a late frame. With 3, a run of 200 s
+had 26 and 1 a second, 9 such pairs, and cost 1.591. I kept 3.
+
 ### What each step did
 
 | step | measured on | before | after |
@@ -125,3 +129,9 @@ A sender admits joins that the planner does not know yet. Two things then raised
 A shorter queue delay was published even when the capacity did not cover its effect; now the old delay stays published until it does, and
 the join limit protects the planned channels meanwhile. And an admitted channel's descriptor can grow; now the sender's reported
 requirement raises the reservation.
+
+### Floors and new pairs
+
+A new pair must not take the capacity of a floor. I first checked that only in admission. Placement and congestion control still saw free
+capacity, proposed the same relay again, and curlew refused 10 pairs. Granted floors now count in each resource's usage, and it refuses none.
+Repairs and grown streams may still take that capacity, because their viewers would otherwise end.

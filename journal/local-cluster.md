@@ -86,6 +86,10 @@ one such write per 100 ms, which is two minutes for 1,216 nodes. Grouping nodes 
 intermediate parent for each group, and was not tried. Timers that no longer wait also no longer show an overloaded
 machine, so the checker needs the nodes' own time in the run queue.
 
+Small clusters first kept equal weights. On 2 cores, a restarting planner then saturated the machine for 5 s and cut the emulator from
+0.19 to 0.13 cores. Nodes cannot tell that from slow links, and shed channels: the periodic demo without steering failed 5 of 8 runs.
+With nine times the weight for the emulator and the load workers only, it passed 6 of 6.
+
 The weights do not help when the VM's host takes the CPUs. Of four full runs of `curlew-300 --seed 12` at `07ac02d`, the two on
 a quiet host passed (worst keyframe p99 300 and 268 ms). The host withheld 485 and 226 s of CPU time from the other two, and
 both failed: 210 and 248 pairs had late keyframes, of up to 734 ms, and there were 8 and 7 gap violations.

@@ -126,7 +126,8 @@ class Supervisor:
             else:
                 os.setsid()
             if process.node is None:
-                raise_session_priority(sum(each.node is not None for each in self._processes.values()))
+                node_count = sum(each.node is not None for each in self._processes.values())
+                raise_session_priority(node_count, is_control_plane=process.role != "emulator")
             _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
             _prctl(_PR_SET_NAME, process.name.encode())
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
