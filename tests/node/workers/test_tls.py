@@ -56,6 +56,14 @@ async def test_worker_takes_a_new_certificate_and_keeps_its_streams(process_dire
         await read_frames(subscription, 20)
 
 
+async def test_certificate_that_the_workers_cannot_load_is_ignored(process_directory, tmp_path, monkeypatch):
+    monkeypatch.setattr(pool, "MAX_LOCAL_LOAD", 0)
+    context = create_http_client_context(tmp_path)
+    async with serve_live_edge(1, certificate=ServerCertificate(process_directory), client_context=context) as edge:
+        monkeypatch.setattr(ServerCertificate, "get_loaded_pem", lambda _certificate: b"accepted only by ssl")
+        await read_frames(await edge.subscribe(), 5)
+
+
 @pytest.mark.parametrize("data", [b"", b"GET / HTTP/1.1\r\n\r\n", b"\x16\x03\x01\x02\x00\x01"])
 async def test_connection_without_a_handshake_is_closed(process_directory, monkeypatch, data):
     monkeypatch.setattr(pool, "FIRST_REQUEST_TIMEOUT_S", 0.3)

@@ -6,11 +6,13 @@ Invariant: once a `RecordSealer` has the sending key, OpenSSL's output is never 
 import contextlib
 
 from cryptography import x509
+from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
 from OpenSSL import SSL
 
 from relaytree.node.tls.records import CIPHER_SUITES, HEADER, MAX_PLAINTEXT_BYTES, RecordOpener, RecordSealer
 
+CERTIFICATE_ERRORS = (ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion, SSL.Error)
 _READ_SIZE_BYTES = 1 << 16
 _SECRET_LABELS = {False: b"CLIENT_TRAFFIC_SECRET_0", True: b"SERVER_TRAFFIC_SECRET_0"}  # By whether the server sends.
 

@@ -10,6 +10,7 @@ from collections.abc import Callable
 import structlog
 
 from relaytree.model.delay_histogram import DELAY_BUCKET_COUNT, add_histograms
+from relaytree.model.errors import InputError
 from relaytree.node.io.connections import TCP_NOTSENT_LOWAT
 from relaytree.node.timing import MAX_ADMISSION_LAG_S
 from relaytree.node.workers import messages
@@ -53,6 +54,8 @@ class WorkerPool:
         self._sampled_count = self._congested_count = 0
         self._loop = asyncio.get_running_loop()
         self._store: FrameStore | None = None
+        self._checked_pem: bytes | None = None
+        self._certificate_pem: bytes | None = None
         self._connection_ids = itertools.count()
         self._unused_transports: dict[WorkerTransport, None] = {}  # Without any data so far, oldest first.
         self._unsent_sockets: defaultdict[WorkerHandle, dict[int, socket.socket]] = defaultdict(dict)
@@ -176,11 +179,28 @@ class WorkerPool:
             else:
                 del self._unsent_sockets[worker]
 
+    def _load_certificate(self, pem: bytes) -> None:
+        """Select `pem` for the workers, unless their TLS library rejects it, which is stricter than `ssl`."""
+        from relaytree.node.tls import session
+
+        if pem is self._checked_pem:
+            return
+        self._checked_pem = pem
+        try:
+            session.create_context(pem)
+        except session.CERTIFICATE_ERRORS as error:
+            if self._certificate_pem is None:
+                raise InputError(f"cannot load the HTTPS key and certificate chain: {error}") from error
+            _logger.warning("certificate_not_reloaded", error=str(error))
+        else:
+            self._certificate_pem = pem
+
     def _update_certificate(self, worker: WorkerHandle) -> None:
-        certificate = self._settings.certificate
-        if certificate is not None and (pem := certificate.get_loaded_pem()) is not worker.certificate_pem:
-            worker.certificate_pem = pem
-            worker.queue.add_command(messages.SetCertificate(pem))
+        if self._settings.certificate is not None:
+            self._load_certificate(self._settings.certificate.get_loaded_pem())
+        if self._certificate_pem is not None and self._certificate_pem is not worker.certificate_pem:
+            worker.certificate_pem = self._certificate_pem
+            worker.queue.add_command(messages.SetCertificate(self._certificate_pem))
 
     def _handle_events(self, worker: WorkerHandle, events: list[messages.Event]) -> None:
         now_s, queue = time.monotonic(), self._connection_events
