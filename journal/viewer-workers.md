@@ -26,7 +26,9 @@ no dependence on `wmem_max`.
 | Shared memory keeps 2 s of frames, and a resume is a list of offsets. | In a storm a request had cost about 1.2 ms, and its wait made the next replay longer. It takes 480 MiB on a full edge. |
 | Workers have nice 5, and a busy loop takes 2 requests per iteration instead of 16. | Before, the storm made the relay lag, and it shed 29 to 248 channels. |
 
-The last two were measured only together; docs/performance.md has the result.
+The last two were measured only together with finishing begun handshakes first. With 6.4 Gbit/s of relay duty, 0 to 407 of 2,100 resuming
+viewers had started within 2 s, and then 285 to 1,030. The relay still shed channels in the two runs on a contended host. Its one core remains
+the limit, so the next step would be to parse and answer requests in the workers.
 
 ## Batching
 

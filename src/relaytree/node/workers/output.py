@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
 from relaytree.model.refusal import Refusal
-from relaytree.node.timing import GAP_TIMEOUT_S
+from relaytree.node.timing import GAP_TIMEOUT_S, HEARTBEAT_INTERVAL_S
 from relaytree.node.workers.connection import MAX_SEGMENT_BYTES, Chunk, Connection, Segment, split_segments
 from relaytree.node.workers.messages import Report, StreamFormat
 
@@ -114,7 +114,8 @@ class OutputScheduler:
 
     def create_report(self, number: int, live_share: float, sampled_count: int, congested_count: int) -> Report:
         now_s = time.monotonic()
-        busy_share = min(self._busy_duration_s / max(now_s - self._report_time_s, _SLICE_DURATION_S), 1)
+        # A process that has just started answers several requests at once.
+        busy_share = min(self._busy_duration_s / max(now_s - self._report_time_s, HEARTBEAT_INTERVAL_S), 1)
         self._busy_share += LOAD_SMOOTHING_WEIGHT * (busy_share - self._busy_share)
         batching_share = (self._busy_share - _MIN_BATCHING_LOAD) / (_MAX_BATCHING_LOAD - _MIN_BATCHING_LOAD)
         self._batching_s = MAX_BATCHING_S * min(max(batching_share, 0), 1)
