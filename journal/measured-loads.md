@@ -27,3 +27,6 @@ a link whose request is 20% above its limit, and 130 s of independent streams gi
 
 The promise is 4 s. The moves need capacity for both branches and are paced, and the lanes need about 15 s for their further
 relays. Meeting 4 s would take idle capacity on every trunk and relay in advance, which was not tried.
+
+Requesting rate for a backlog's expected growth over the next 0.3 s also failed. In 130 s of independent streams it made 1,312
+requests instead of 227, and 18 pairs had a late frame instead of 12.

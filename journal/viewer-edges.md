@@ -31,7 +31,17 @@ Curlew, bill over the metro bound.
 | a site's first viewers reserved for 20 s instead of 4 s | +0.016 | +0.009 (generated VBR) | joins admitted in a 20 s outage: from 48% to 96%, and from 63% to 96% |
 
 The second row is an artifact of the simulator's start, but it shows what a new lane count costs a running cluster:
-viewers are not invited to move, so each stays on its old edge until it leaves.
+few viewers are invited to move, so most stay on their old edge until they leave.
 
 The simulation also found that an edge with a free share below one viewer's bitrate kept attracting viewers. Three such
 edges used up a viewer's redirects although others had capacity. The router now counts such an edge as full.
+
+## Result
+
+With the deputy's spare, which came later, 600 s cost 1.322 with periodic frames and 1.809 with the traces; the targets are
+1.30 and 1.75. That spare raised the protection from about 2,200 to 3,800, and from 6,800 to 9,700. Before it, minutes 30 to 40
+cost 1.243. At most 43 viewers wait in the outage.
+
+Periodic pairs drift from 74,300 to 79,500 in 600 s. Part of it is the simulator's start: the first plan has 6,800 pairs off
+their home edge, and placing the viewers again twice leaves 3,000, for 1% less. I did not adopt that, because it would tune the
+initial condition to the target. Edges now invite such viewers to move, but the simulator does not model that.
