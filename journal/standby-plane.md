@@ -194,8 +194,9 @@ whose repairs then waited for each other. With all join headroom used up, one of
 Each origin site's standby tree pays up to 11 times the price of a trunk that its sampled primary trees use, and the
 primary trees then pay 3 times for the standby tree's trunks. On curlew and curlew-300, 0 to 3% of a primary path's trunks
 remain on its backup path; on sparse backbones 9 to 48%. It costs 1 to 2 points on curlew, and about 30 on curlew-300 with
-video. The reverse direction costs twice its price, which adds 0.5 points (4 on curlew-300); without that, 23% of one seed's
-pairs had a trunk on both paths.
+video. Ignoring the reverse direction left 23% of one seed's pairs with a
+trunk on both paths. Doubling the price of every reverse trunk cost 4 points on curlew-300 and still left 18%. Only the reverse
+trunks that reach the same sites are now avoided, which costs under 1 point and leaves 0.4% of that seed's trunks shared.
 Networks whose median trunk holds under 25 channels skip it, because their refusals rose from 2 to 13 of 10,000 pairs.
 
 Spare for the cut of any whole trunk is far above the 5% that would make it the default, so it is `--protection trunk`:

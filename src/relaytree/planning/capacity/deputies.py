@@ -52,7 +52,7 @@ def _select_deputies(state: State) -> NDArray[np.int64]:
 
 
 def _list_spare_links(network: Network) -> tuple[NDArray[Any], ...]:
-    """Return the sources, the targets and the rates of the copies. A link can occur several times."""
+    """Return the sources, targets, mean rates and least spare of the copies. A link can occur several times."""
     state, deputies, sites = network.state, _select_deputies(network.state), network.state.nodes["site"]
     # The only edge of a site is its own deputy.
     main_deputies = state.main_standbys.astype(np.int64)
@@ -79,7 +79,10 @@ def _list_spare_links(network: Network) -> tuple[NDArray[Any], ...]:
     rates_kbps, is_usable = np.append(rates_kbps[is_feed], edge_kbps[edges]), state.nodes["rank"] < UNUSABLE
     is_copy = (sources != targets) & ~((is_standby | ~state.nodes["is_edge"])[sources] & is_standby[targets])
     is_copy &= (rates_kbps > 0) & is_usable[sources] & is_usable[targets]
-    return sources[is_copy], targets[is_copy], rates_kbps[is_copy]
+    # On a link without spare, smooth channels can fill the burst headroom of its joins too.
+    min_kbps = state.headrooms["join_kbps"][rows] * (state.headrooms["protection_kbps"][rows] == 0)
+    min_kbps = np.append(min_kbps[is_feed], np.bincount(links["target"][rows], min_kbps * ~is_feed, len(sites))[edges])
+    return sources[is_copy], targets[is_copy], rates_kbps[is_copy], min_kbps[is_copy]
 
 
 @entry_kernel
@@ -109,9 +112,11 @@ def size_deputy_spare(network: Network, is_pinned: NDArray[np.bool_]) -> None:
 
     The traffic into `is_pinned` nodes is unknown, so those links only keep their previous limits.
     """
-    sources, targets, rates_kbps = _list_spare_links(network)
+    sources, targets, rates_kbps, min_kbps = _list_spare_links(network)
     rows, worst_joins = ~is_pinned[targets], tabulate_worst_joins(network.state.channels)
     floor_kbps = _FLOOR_CHANNEL_COUNT * network.state.channels["rate_kbps"].max(initial=0)
     clear_headroom(network, ("deputy_kbps",))
     network.reserve_rows(len(sources))
     _size_spare(network.state, sources[rows], targets[rows], rates_kbps[rows], worst_joins, floor_kbps)
+    link_indexes = network.state.link_indexes[sources[rows], targets[rows]]
+    np.maximum.at(network.state.headrooms["deputy_kbps"], link_indexes, min_kbps[rows])

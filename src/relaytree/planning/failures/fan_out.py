@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.planning.failures.reverse_trunks import select_subtree
 from relaytree.planning.steiner.graph import Floats, Graph, Tree, compute_arrivals_ms
 
 # Protection precedes the speed of a repair, so a tree may exceed its bound by this factor, at this cost factor.
@@ -39,15 +40,13 @@ class FanOutLimiter:
         """Give `site` the cheapest other parent that has the egress, if there is one."""
         graph, tree, bound_ms = self._graph, trees[row], self._bounds_ms[row]
         arrivals_ms, parents = compute_arrivals_ms(graph, tree, int(self._roots[row])), self._sources[tree]
-        is_below = np.arange(graph.site_count + 1) == site
-        while (is_new := is_below[parents] & ~is_below[:-1]).any():
-            is_below[:-1] |= is_new
+        is_below = select_subtree(parents, site)
         trunks = graph.incoming_arcs[graph.incoming_offsets[site] : graph.incoming_offsets[site + 1]]
         if arrivals_ms[site] == np.inf:
             return
         sources, height_ms = (
             self._sources[trunks],
-            np.nan_to_num(arrivals_ms[is_below[:-1]], posinf=0).max() - arrivals_ms[site],
+            np.nan_to_num(arrivals_ms[is_below], posinf=0).max() - arrivals_ms[site],
         )
         latest_ms = arrivals_ms[sources] + graph.arcs["delay_ms"][trunks] + height_ms
         costs = graph.arcs["cost"][trunks] * self._cost_factors[row, trunks]

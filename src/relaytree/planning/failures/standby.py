@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.planning.failures.exposures import compute_exposures
 from relaytree.planning.failures.fan_out import MAX_BOUND_FACTOR, FanOutLimiter
+from relaytree.planning.failures.reverse_trunks import find_opposed_trunks
 from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.settings import PlannerSettings, Protection
 from relaytree.planning.steiner.graph import NO_ARC, Floats, compute_arrivals_ms
@@ -28,14 +29,15 @@ _MAX_TREE_DELAY_MS = 90.0
 _MARGIN_HOP_COUNT, _MAX_DELAY_WITH_MARGINS_MS = 7, 230.0
 _MIN_TREE_SLACK_MS = 20.0
 # Origins that use the same trunk share its spare and its join headroom.
-_SHARED_COST_FACTOR = 0.3
+# Existing trees get the second factor, because the first would hold them together on trunks that no longer suit any.
+_SHARED_COST_FACTOR, _WARM_SHARED_COST_FACTOR = 0.3, 0.55
 _START_COUNT, _FIRST_START_COUNT = 8, 32
 _MAX_TREE_GROUP_COUNT = 8
 _MINIMUM_GAIN = 0.03
 _SHORT_TRUNK_COST_FACTOR = 4.0
-# A trunk costs this many times its price more if all primary trees of the origin use it. A cut affects both directions,
-# but the sites below a trunk rarely reach the origin along its reverse.
-_PRIMARY_COST_WEIGHT, _REVERSE_WEIGHT = 10.0, 0.1
+# A trunk costs this many times its price more if all primary trees of the origin use it, or if it has been opposed to
+# them. Each round finds further opposed trunks.
+_PRIMARY_COST_WEIGHT, _MAX_OPPOSITION_ROUND_COUNT = 10.0, 3
 # Where a standby tree shares a trunk with fewer primary trees than this, those take other trunks.
 _MAX_AVOIDED_SHARE = 0.25
 # Neither applies unless the median trunk can carry all channels, or this many of the largest.
@@ -57,6 +59,7 @@ class StandbyPlane:
         self._cost_factors, self._closing_factors = np.ones((2, len(network.trunks)))
         self._primary_shares = np.zeros((len(self._roots), len(network.trunks)))
         self._has_primary_shares = self._is_following_lanes = False
+        self._is_opposed = np.zeros(self._primary_shares.shape, np.bool_)  # See `find_opposed_trunks`.
         self._bounds_ms = np.zeros(len(self._roots))  # Of the last `update_trees`.
         self._standbys[: len(saved_state.standbys)] = saved_state.standbys
         self.restore_trees(saved_state.trees)
@@ -95,9 +98,6 @@ class StandbyPlane:
         state, rates_kbps = self._network.state, self._network.state.channels["rate_kbps"]
         is_first, self._has_primary_shares = not self._has_primary_shares, self._has_primary_shares or shares.size > 0
         if shares.size:
-            reverse_trunks = state.hop_indexes[self._graph.targets, self._graph.sources]
-            reverse_shares = np.pad(shares, ((0, 0), (0, 1))).take(reverse_trunks, axis=1, mode="clip")
-            shares = np.maximum(shares, _REVERSE_WEIGHT * reverse_shares)
             # Disjoint trees take longer paths, and serving a viewer precedes protecting one.
             ample_kbps = min(rates_kbps.sum(), _AMPLE_CHANNEL_COUNT * rates_kbps.max(initial=0))
             self._primary_shares = shares * (np.median(self._network.trunks["capacity_kbps"]) >= ample_kbps)
@@ -214,26 +214,25 @@ class StandbyPlane:
         edges = edges[np.argsort(-self._network.state.nodes["egress_kbps"][edges], kind="stable")]
         return [edge for edge in self._standbys[site] if edge in edges] or edges[:1].tolist()
 
-    def update_trees(self, is_optimizing: bool) -> bool:
-        """Repair or improve the trees, and return whether any backup route changed since the last call."""
-        state, graph = self._network.state, self._graph
-        has_standby, old_trees = state.main_standbys != NO_NODE, self._trees.copy()
-        is_usable = state.nodes["rank"].take(state.main_standbys, mode="clip") < UNUSABLE
-        is_terminal = np.tile(has_standby & is_usable, (len(self._roots), 1))
-        margin_ms, max_delay_ms = (
-            graph.hop_margin_ms,
-            min(_MAX_TREE_DELAY_MS + _MARGIN_HOP_COUNT * graph.hop_margin_ms, _MAX_DELAY_WITH_MARGINS_MS),
+    def _compute_bounds_ms(self, is_terminal: NDArray[np.bool_]) -> Floats:
+        """Return each tree's delay bound, which includes the margin of every hop."""
+        max_delay_ms = min(
+            _MAX_TREE_DELAY_MS + _MARGIN_HOP_COUNT * self._graph.hop_margin_ms, _MAX_DELAY_WITH_MARGINS_MS
         )
-        fastest_ms = graph.fastest_with_margin_ms[np.unique(self._root_indexes, return_index=True)[1]]
+        fastest_ms = self._graph.fastest_with_margin_ms[np.unique(self._root_indexes, return_index=True)[1]]
         required_ms = np.where(is_terminal & np.isfinite(fastest_ms), fastest_ms, 0).max(axis=1, initial=0)
         bounds_ms = np.maximum(required_ms + _MIN_TREE_SLACK_MS, max_delay_ms)
-        bounds_ms[~np.isfinite(fastest_ms).any(axis=1)] = np.inf
+        return np.where(np.isfinite(fastest_ms).any(axis=1), bounds_ms, np.inf)
+
+    def _solve_trees(self, is_terminal: NDArray[np.bool_], is_optimizing: bool) -> None:
+        state, graph, old_trees = self._network.state, self._graph, self._trees.copy()
+        margin_ms, bounds_ms = graph.hop_margin_ms, self._compute_bounds_ms(is_terminal)
         # The failure of a standby that also relays interrupts both planes.
         is_shared = (self._network.sum_by_site(state.nodes["rank"] == STANDBY) == 0) & (graph.relay_counts > 0)
         costs = graph.prices * self._cost_factors * (1 + is_shared[graph.sources])
         plain_graph, avoidance_factors = (
             graph.create_graph(costs, margin_ms),
-            1 + _PRIMARY_COST_WEIGHT * self._primary_shares,
+            1 + _PRIMARY_COST_WEIGHT * np.maximum(self._primary_shares, self._is_opposed),
         )
         self._limiter = FanOutLimiter(plain_graph, self._roots, bounds_ms, avoidance_factors)
         # A tree keeps the paths that the load or the limiter has made somewhat slower.
@@ -255,14 +254,15 @@ class StandbyPlane:
             start_count = _FIRST_START_COUNT
         # Trees that are solved in turn converge on the same trunks.
         group_count = min(len(self._roots), _MAX_TREE_GROUP_COUNT)
+        shared_factor = _SHARED_COST_FACTOR if (old_trees == NO_ARC).all() else _WARM_SHARED_COST_FACTOR
         groups = np.array_split(np.arange(len(self._roots)), max(group_count, 1))
 
         def solve_group(rows: NDArray[np.intp], start_count: int) -> None:
             tree_counts, group_counts = (
                 np.bincount(trees[trees != NO_ARC], minlength=len(costs)) for trees in (self._trees, self._trees[rows])
             )
-            factors = np.where(tree_counts > group_counts.clip(max=1), _SHARED_COST_FACTOR, 1.0)
-            factors *= 1 + _PRIMARY_COST_WEIGHT * self._primary_shares[rows].max(axis=0, initial=0)
+            factors = np.where(tree_counts > group_counts.clip(max=1), shared_factor, 1.0)
+            factors *= avoidance_factors[rows].max(axis=0, initial=1)
             arguments = self._roots[rows], is_terminal[rows], bounds_ms[rows], self._trees[rows]
             self._trees[rows] = solve_trees(
                 graph.create_graph(costs * factors * self._closing_factors, margin_ms),
@@ -273,6 +273,13 @@ class StandbyPlane:
 
         for rows in groups * (1 + is_optimizing):
             solve_group(rows, start_count)
+        for rows in groups * (_MAX_OPPOSITION_ROUND_COUNT * is_optimizing):
+            old_count = self._is_opposed.sum()
+            for row in rows:
+                trunks = find_opposed_trunks(plain_graph, self._trees[row], self._primary_shares[row])
+                self._is_opposed[row, trunks], avoidance_factors[row, trunks] = True, 1 + _PRIMARY_COST_WEIGHT
+            if self._is_opposed.sum() > old_count:
+                solve_group(rows, start_count)
         self._limit_expected_fan_out()
         # After that limit, the optimized trees can cost more than the old ones.
         if are_trees_valid and self._closing_factors.max(initial=1) > 1:
@@ -283,6 +290,14 @@ class StandbyPlane:
             if cost > (1 - _MINIMUM_GAIN) * old_cost:
                 self._trees = old_trees.copy()
                 self._limit_expected_fan_out()
+
+    def update_trees(self, is_optimizing: bool) -> bool:
+        """Repair or improve the trees, and return whether any backup route changed since the last call."""
+        state, graph = self._network.state, self._graph
+        has_standby, old_trees = state.main_standbys != NO_NODE, self._trees.copy()
+        is_usable = state.nodes["rank"].take(state.main_standbys, mode="clip") < UNUSABLE
+        is_terminal = np.tile(has_standby & is_usable, (len(self._roots), 1))
+        self._solve_trees(is_terminal, is_optimizing)
         # A site that is lost or cut off keeps its last trunk. No reachable site is below it.
         self._trees = np.where((self._trees == NO_ARC) & has_standby, old_trees, self._trees)
         graph.standby_trunks = {
