@@ -18,6 +18,9 @@ that replaced one shared standby link by several thin ones without idle rate for
 edge's egress keeps them. Two attempts to help such a resume changed nothing in the tests and were removed: three times the rate on thin
 links, and refusing a replay that had delivered less than half of its frames after 1 s.
 
+With lanes, the failure spare nearly fills the standbys, and curlew's busiest edge alone got only 60% of its pairs through them. A lost
+edge's headroom therefore follows its lanes.
+
 ## The planner's estimates of temporary rate
 
 The resume headroom and the doubled rate after a repair are deleted, because nodes request that rate. Two seconds after the loss of

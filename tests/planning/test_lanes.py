@@ -161,3 +161,17 @@ def test_standby_trees_leave_a_hub_that_lacks_the_egress_for_their_spare() -> No
     topology = create_topology([8] + [4] * 9, trunks, channels, dict.fromkeys(range(1, 45), 100.0))
     pairs = list(itertools.product(range(24), range(9, 45, 4)))
     assert_served_and_protected(EngineDriver(create_video_plan(topology), pairs).settle(0))
+
+
+def test_lost_edge_has_headroom_on_its_lanes() -> None:
+    topology, pairs = create_workload(edge_egress_mbps=1200)
+    driver = EngineDriver(topology, pairs)
+    driver.engine.set_descriptors(create_video_descriptors(topology))
+    driver.settle()
+    lost_edge = int(np.bincount([edge for _, edge in pairs]).argmax())
+    driver.engine.set_lost(frozenset([lost_edge]), frozenset())
+    inspector = driver.settle()
+    channels = np.array([channel for channel, edge in pairs if edge == lost_edge])
+    parents = inspector.primary_parents[channels, lost_edge]
+    for parent in np.unique(parents).tolist():
+        assert inspector.can_admit((parent, lost_edge), channels[parents == parent].tolist())

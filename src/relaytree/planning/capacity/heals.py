@@ -13,6 +13,7 @@ from relaytree.planning.tables.state import (
     HEAL_FIELDS,
     LINK_COUNT,
     NO_INDEX,
+    UNUSABLE,
     Positions,
     State,
     entry_kernel,
@@ -22,7 +23,7 @@ from relaytree.planning.tables.state import (
 
 
 def size_heal_headroom(network: Network, demand: HealDemand) -> None:
-    """Write `heal_kbps`, with which all pairs of `demand` can join: along retained routes, or else as cold joins."""
+    """Write `heal_kbps`, with which all pairs of `demand` can join: on retained routes, lanes or standbys."""
     (channels, edges), node_count = demand, len(network.state.nodes)
     if network.has_heal_headroom:
         clear_headroom(network, (*HEAL_FIELDS, "heal_kbps"))
@@ -42,11 +43,13 @@ def _sum_heals(state: State, channels: Positions, edges: Positions, visited_chan
             return row
         channel, flags, node = state.channels[channel_index], state.flags[channel_index], edges[row]
         is_retained = state.heal_offsets[channel_index, state.nodes[node].site] != NO_INDEX
+        # A lane's failure spare nearly fills the standbys, and its gateway still has the egress for a lost edge.
+        is_primary = is_retained or (channel.follows_lane and state.nodes[node].rank == UNUSABLE)
         while node != channel.origin and not flags[node] & ACTIVE and visited_channels[node] != channel_index:
             visited_channels[node], source = channel_index, to_int(state.parents[channel_index, node])
             if source == NO_NODE:
                 break
-            if not is_retained and state.nodes[node].local_backup < INGRESS:
+            if not is_primary and state.nodes[node].local_backup < INGRESS:
                 source = to_int(state.nodes[node].local_backup)
             headroom, node = state.headrooms[prepare_link(state, source, node)], source
             headroom.heal_rate_kbps += channel.rate_kbps
