@@ -62,7 +62,7 @@ at a 30 s horizon. Both served 100.0% of the joins in the outage. At a 5 s horiz
 ## Measured again
 
 The full-size `ramp` workload now gives 1.250, 2.39% and 24.5% with last-value, against 1.209, 0.02% and 47.1% above; the other methods are in
-[the manual](../docs/simulation.md#forecast). Shrunk now blocks a third as many joins for the same bill; I did not repeat the other
+the output of `benchmarks.forecasts`. Shrunk now blocks a third as many joins for the same bill; I did not repeat the other
 workloads, so the choice stands. The blocked joins of curlew-10x had also grown, from 5,081 to 14,302, still without a refusal.
 The two have different causes, and I changed no code for either.
 

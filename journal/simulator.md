@@ -82,3 +82,11 @@ Each check now reports both cases. The second is not fitted: it adds the node's 
 exit status, because it would reject deep trees that are sound when each node has its own machine. It does not bound an
 overloaded machine either: the failed run reached 817 ms. The first case has not been compared with a cluster that has
 a machine for each node.
+
+### With video
+
+`--warm-up` starts the simulated cluster empty, as a live run does. With the traces, the simulated bill is 2.9% low on
+curlew-24 and 0.8% low on 12 edges with 80 channels; an earlier run of the latter, before the lanes' layout waited for measured
+channels, was 5.7% low. Gradual demand did not explain a run of three metros on noisy machines, which cost 5,300 to 6,600:
+the simulator gave 4,365 with the warm-up and 4,299 without. That run also had about 35 changes of availability, which the
+simulator does not model. The second delay case is now the option `--node-delay-ms`.
