@@ -408,3 +408,13 @@ def test_without_planner_majority_replay_may_be_refused_until_it_leaves_the_buff
     history.viewings[-1].request.after_sequence = history.east.frames[-1].sequence
     history.resume(history.east, 8.7)
     assert history.check() == expected
+
+
+@pytest.mark.parametrize(("planner_site", "expected"), [("source", set()), ("west", {"interruption"})])
+def test_edge_that_reaches_no_frontend_has_only_reserved_capacity(history, planner_site, expected):
+    planners = {"planner-1": "source", "planner-2": "source", "planner-3": planner_site}
+    history.manifest = replace(history.manifest, planners=planners)
+    history.add_fault("cut", "trunk:source/east", 5, 6)
+    history.east.end(5, 6.8)
+    history.resume(history.east, 11.5)
+    assert history.check() == expected

@@ -26,6 +26,7 @@ def find_obligation(stream: Stream) -> str | None:
     # A stream ends up to 2 s after the fault that required a planner.
     need_time_s = request.start_time_s - offset_s if stream.is_refused else first_time_s
     absence_time_s = faults.find_planner_absence_time_s(need_time_s - RECOVERY_LIMIT_S, last_time_s)
+    absence_time_s = absence_time_s or faults.find_site_partition_time_s(pair.edge, outages)
     if absence_time_s is not None:
         return _find_standing_obligation(stream, outages, absence_time_s - RECOVERY_LIMIT_S)
     return _describe_path(stream, outages, Capacity.UNRESERVED if changes else Capacity.UNUSED)

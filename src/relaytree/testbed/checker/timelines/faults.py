@@ -80,13 +80,30 @@ class FaultTimeline:
         return [outage for outage in self.outages if outage.is_kill and node in outage.nodes]
 
     def has_planner_majority(self, outages: tuple[Outage, ...]) -> bool:
-        """Return whether some replica must reach a majority."""
+        return bool(self._select_majority_replicas(outages))
+
+    def find_site_partition_time_s(self, node: int, outages: tuple[Outage, ...]) -> float | None:
+        """Return since when cut trunks have kept `node` from every frontend that reaches a majority, if they have."""
+        planners, site = self._history.manifest.planners, self._topology.sites[self._topology.nodes[node].site].name
+        cuts = {frozenset(each.fault.trunk or ()): each.start_time_s for each in outages if each.fault.action == "cut"}
+        targets = {outage.fault.target for outage in outages}
+        is_connected = any(
+            frozenset((site, frontend_site)) not in cuts and frozenset((frontend_site, planners[name])) not in cuts
+            for name in self._select_majority_replicas(outages)
+            for frontend_site in planners.values()
+            if f"site:{frontend_site}" not in targets
+        )
+        return None if is_connected else min(cuts.values(), default=None)
+
+    def _select_majority_replicas(self, outages: tuple[Outage, ...]) -> list[str]:
+        """Return the replicas that must reach a majority."""
         planners = self._history.manifest.planners
         names = set(planners).difference(*(outage.fault.planners for outage in outages))
-        return any(
-            sum(self._are_replicas_connected(name, other, outages) for other in names) > len(planners) / 2
+        return [
+            name
             for name in names
-        )
+            if sum(self._are_replicas_connected(name, other, outages) for other in names) > len(planners) / 2
+        ]
 
     def find_planner_absence_time_s(self, first_time_s: float, last_time_s: float) -> float | None:
         """Return since when no leader may have been planning, or None if one had to throughout the interval."""
