@@ -79,3 +79,13 @@ A gateway watches its channel only by chance, which costs 5 points, and fewer tr
 
 Not built: choosing a channel's lane so that its gateways watch it (estimated 0.5 points, and it decays with churn), and
 spare on the other lanes' links instead of a standby's (no gain under the same admission rule).
+
+## Whole runs, and what is missed
+
+With deputies, disjoint trunks and link floors, curlew averages 1.59 with the traces, 1.49 with capped VBR and 1.39 with
+CBR, and curlew-300 averages 3.37. Periodic curlew averages 1.232 against a target of 1.22: its first plan costs 1.156, the
+deputies add 3.9 points, disjoint trunks 1.3, and drift 2.4. Lifting the limit on moved trunk branches gained about 0.5
+points, and another relay lifetime or number of relays gained nothing.
+
+On 4 cores, the first plan of curlew-10x takes 27 s with periodic frames and 32 s with the traces. The latter costs 2.07
+and leaves 4% of the pairs unprotected. In earlier runs the cause was main standbys whose trunk spare exceeded the estimate.
