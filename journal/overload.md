@@ -36,6 +36,8 @@ Every edge of a 12-edge local cluster throttled to 90%, one run each. The rows a
 | --- | ---: | ---: |
 | The excess is the slope of the lag. Lagging links are reported as a longer delay. | 32% | 2.67 |
 | The slope counts over at least 1 s. A lag is reported as such, and the planner does nothing if many nodes lag. | 76% | 1.34 |
+| Shed only after 0.8 s of lag, and trials in a window (both for real networks, below). | 47% | 1.31 |
+| That wait applies only to a node's first shedding. | 63% | 1.24 |
 
 A threshold is crossed during a keyframe burst, so a short slope overestimated a 10% shortage as 25 to 50%. A reported delay was added
 at each confirmation, which shortened the queue delays of all links and so raised their rates.
@@ -68,3 +70,6 @@ The first row has the fewest late frames. It was rejected because lags of half a
 - Receivers decide alone. If a relay's egress is the bottleneck, all of its children shed and try again at the same time.
 - With fair queueing at the receiver's interface, only its widest link lags. That looks like a slow trunk, so the node first moves
   channels, which makes it worse. With unthrottled standbys, up to 75% of the simulated pairs then had a late frame or an end.
+- With the same cluster's edges at 90% of their CPU time, 41% of the pairs were served throughout. With demand doubled against 1.5
+  times the bandwidth, 49 admitted pairs were ended. An edge there has about 12 channels, so one keyframe is a large part of the
+  permitted lag.

@@ -96,7 +96,11 @@ class LoadShedder:
             other_links = [link for link in self._node.incoming_links.values() if link not in shares]
             upstreams += [each for each in self._sort_upstreams(other_links, now_s) if _is_on_trial(each, now_s)]
         selection = self._select_excess(upstreams, excess_kbps, is_overloaded, now_s)
-        has_lasted, is_relieved = any(link.lag.has_lag_lasted(now_s) for link in links), False
+        # After a first shedding, the shortage is known to be real.
+        has_lasted = self._node.overload.has_shed_recently(now_s) or any(
+            link.lag.has_lag_lasted(now_s) for link in links
+        )
+        is_relieved = False
         for upstream in selection:
             is_trial = _is_on_trial(upstream, now_s)
             if not (is_own_bottleneck or is_trial) and self._leave_parent(upstream, now_s):

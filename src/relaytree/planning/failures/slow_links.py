@@ -150,7 +150,11 @@ class SlowLinks:
         causes = self._attribute_shortages()
         if self._is_shortage_widespread(causes, now_s):  # A move would only overload another resource.
             return []
-        return [causes[key] for key in confirmed_keys if key in causes and causes[key].kind is not ResourceKind.LINK]
+        kinds = {ResourceKind.TRUNK}
+        # Each drained relay adds load to the others, which would then be drained one after another.
+        if len(self.slowness.nodes) < max(_MAX_SHORT_FRACTION * len(self._network.state.nodes), _MIN_SHORT_COUNT - 1):
+            kinds.add(ResourceKind.NODE)
+        return [causes[key] for key in confirmed_keys if key in causes and causes[key].kind in kinds]
 
     def _is_shortage_widespread(self, causes: dict[tuple[int, int], SlowResource], now_s: float) -> bool:
         count = len({(kind, frozenset(ends)) for kind, *ends in causes.values()})  # A trunk has two directions.
