@@ -205,3 +205,13 @@ def test_requested_frames_are_sent_by_purpose_and_deadline_and_never_after_it():
     shaper.flush(connection.now_s)
     expected_sequences = [4, 2, 3, 1, 0]
     assert [FRAME_ROUTING_HEADER.unpack_from(frame)[-1] for frame in connection.get_frames()[1]] == expected_sequences
+
+
+def test_sender_that_was_stopped_on_a_full_socket_leaves_room_for_the_bytes_in_the_kernel():
+    connection = AuditedConnection()
+    shaper, connection.max_write_size = create_shaper(connection, 16_000), 0
+    shaper.queue.append(encode_frame(0, 1, 0, 1, 0, bytes(500_000)))
+    shaper.flush(0.0)
+    connection.now_s, connection.max_write_size = 0.5, 1 << 30
+    shaper.flush(connection.now_s)
+    assert 0 < len(connection.data) < shaper.bucket.capacity - 65536

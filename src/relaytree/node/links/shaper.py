@@ -92,6 +92,7 @@ class Shaper:
         self.replay_queue = ReplayQueue()  # Whoever adds a frame sets `has_backlog`.
         self.repair_end_s = -math.inf  # Until this time, the backlog may include what a repair has borrowed.
         self._short_write_time_s = -math.inf  # When the connection last accepted less than it was given.
+        self._is_last_write_short = False
         # While the socket is the limit: the balance if it had accepted the whole backlog.
         self._unblocked_bucket = TokenBucket(clock())
         self._unsent_limit = MIN_UNSENT_BYTES
@@ -180,7 +181,10 @@ class Shaper:
                 self._finish_write(connection, sent_size, size)
                 return 0.0
         self._move_queue_to_backlog(size)
-        tokens = self.bucket.refill_tokens(now_s)
+        self.bucket.refill_tokens(now_s)
+        if self._is_last_write_short:  # The bucket may have refilled while the process was stopped.
+            self._limit_tokens()
+        tokens = self.bucket.tokens
         budget = 2 * int(tokens) - connection.compute_wire_size(int(tokens)) if tokens > 0 else 0
         if not self.is_socket_limited(now_s):
             self._add_fragments(budget, now_s)
@@ -248,10 +252,14 @@ class Shaper:
             if not was_limited:
                 self._unblocked_bucket.refill_tokens(now_s)
                 self._unblocked_bucket.tokens = self.bucket.tokens - self.backlog_bytes
-            # The kernel may exceed its unsent limit by one segment of up to BURST_SIZE_BYTES.
-            ceiling = self.bucket.capacity - self._unsent_limit - BURST_SIZE_BYTES
-            self.bucket.tokens = min(self.bucket.tokens, max(ceiling, MIN_FRAGMENT_BYTES))
+            self._limit_tokens()
+        self._is_last_write_short = sent_size < size
         return sent_size == size
+
+    def _limit_tokens(self) -> None:
+        """Leave room for what the kernel holds: its unsent limit, and one segment of `BURST_SIZE_BYTES`."""
+        ceiling = self.bucket.capacity - self._unsent_limit - BURST_SIZE_BYTES
+        self.bucket.tokens = min(self.bucket.tokens, max(ceiling, MIN_FRAGMENT_BYTES))
 
     def _compute_reserve_bytes(self, entry: QueuedFrame, now_s: float) -> float:
         """Return the balance that `entry` leaves in the bucket. Below 0, it delays the next live frames.
