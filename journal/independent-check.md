@@ -435,3 +435,35 @@ and 2113 were not repeated, so these runs do not show that their misses are fixe
 | | what the record showed | probable cause |
 | --- | --- | --- |
 | R | The busiest relay was killed at 65.97 s, without planners. detroit-013 got the next three frames of channel-00093 at 66.16, 66.52 and 66.87 s, the last 830 ms after it was sent. It lost none. The channel's other 298 streams stalled for at most 194 ms. | The edge sent nothing from 66.01 to 66.11 s; it waited 60 ms for a CPU, and the hypervisor stole 2.5 cores. It then read its parent's notices of the lost and the restored path together, and logged no repair request. The missed frames came over its primary link, which has 2,092 kbit/s for a stream of 2,025. Its site's other edges used backup links of about 12,000 kbit/s. This is read from link records and events, and was not confirmed by a fix. |
+
+## Seventh check: real video, steering, slowdowns and backup origins
+
+The check gained its own VBR generator and frame traces, zapping and steered viewers, `slow` and `throttle`, and publishers at
+backup origins. It now rejects an `end` while a path remains, and counts the age of `after` at the request. `mutate` detected 66
+of its 67 insertions; the other, `overload:wait`, was already present in that record. A model that wrote no product code in this
+round made these changes and the runs. It also edited the project's own checker, so the two are no longer by different authors.
+
+### Findings
+
+| finding | found by | outcome |
+| --- | --- | --- |
+| A resume that waited at a cut-off edge got a gap, although its `after` was buffered at the request | both checkers | fixed: all frames or a refusal |
+| Backup trees used the primary's trunks, so a cut without planners ended 43 streams | `run` | standby trees avoid those trunks |
+| A backup origin refused subscriptions after a failover | `run` | fixed |
+| A stream that outgrew a trunk stayed late, with a gap every 2 s | a black-box case | fixed: `end` with `capacity` |
+| Two redirects and a refusal took 2.035 s | `run --steering` | fixed: each hop counts |
+| That fix made old resumes look buffered, so they were refused for 3 s after a heal | 17 machines | fixed; repeated on one machine only |
+| A stopped sender sent a full bucket after about 60 KB that its kernel had held | `benchmarks.overload` | cause inferred from link records |
+| A slow or throttled origin causes gap markers more than 2 s after the fault began | random faults | open |
+| On nearly full trunks, overlapping throttles end streams although another trunk has capacity | random faults | open |
+
+### Errors of the project's checker
+
+| error | correction |
+| --- | --- |
+| Frames for a channel's two origins share a counter, which looked like renumbering | Numbers are compared with each origin's own count. |
+| A slowdown's own viewers were judged as after a heal | The heal deadline begins with its end. |
+| Without planners, a refused replay was "feasible" at the live rate | Accepted until `after` leaves the buffer. This is looser. |
+| A site that reached no frontend was expected to use unreserved capacity | It is judged by its reservations. This is looser, and followed a failed test. |
+
+Two fault runs at once on four cores gave false leads: a restarted planner took 6 s to start, and the runs still counted as valid.
