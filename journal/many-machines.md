@@ -97,3 +97,30 @@ emulator do: 0.35% of curlew-24's segments were retransmitted needlessly, and th
 frame was 382 and 378 µs with the option, and 391 and 335 µs without it.
 
 On the cluster, the p99.99 delay during the loss fell from 285 to 157 ms, and the maximum from 410 to 212 ms.
+
+## Whole metros at full bitrate
+
+`benchmarks/full_load` has its own client, because `relaytree load` stores every frame and cannot play 2,000 connections per edge. The layout
+is 25 edges with 8 vCPUs each; `docs/performance.md` has the table.
+
+**The control.** Plain paced TCP at 1.8 Gbit/s per edge delivered 650 to 1,800 Mbit/s, and 12 of 25 machines had a p99 above 400 ms. Eight
+vCPUs are therefore still too few for all 3,000 channels, and a run with 100 edges at full load would only have measured that again.
+
+**Before and after the overload rewrite,** 1,000 channels, no injected fault, 100 s each, on different machines: 544 streams ended and
+22,088 frames were late before; 13 and 4,074 after. The join phase still ended 236.
+
+**The live bill is 2.6 times the bound, where `simulate` gives about 2.2.** The first guess was that demand which arrives gradually leaves
+poor lanes. `simulate --warm-up 30` refuted it: 4,365 against 4,299. The live planner's log instead had 107 to 117 origin links against
+about 70, and about 25 drains of slow nodes, each of which keeps its old reservations for 30 s. Slow machines are the probable cause;
+the local comparisons agree within 3%.
+
+**Steering did not lower the live bill** (5,900 to 6,400 against 5,300 to 5,800). Local links are only 5% of the bill of three small metros,
+so there is little to gain, and the run had no `viewer_egress_mbps`.
+
+**Three faults at the kick-off's peak** broke promise 1: four edges in the destroyed relay's metro stalled for 2.4 to 4.1 s, and every edge ended
+some streams for `capacity`, also in the metro without a fault. The likely chain is that repairs add lag on machines with no CPU to spare,
+and lag causes shedding; it was not traced.
+
+**Load steps** of 2, 4, 7 and 10 times the viewers followed. Timely frames rose at every step, from 0.45 to 2.9 million a second, but 9,913
+admitted streams ended at 4 times. From 7 times on the clients lagged by seconds, so those steps are invalid, and 6 of the 72
+client processes never wrote their records. `cores` in the summary counts only relay processes, so CPU per Gbit was not obtained.
