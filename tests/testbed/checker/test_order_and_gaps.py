@@ -418,3 +418,14 @@ def test_edge_that_reaches_no_frontend_has_only_reserved_capacity(history, plann
     history.east.end(5, 6.8)
     history.resume(history.east, 11.5)
     assert history.check() == expected
+
+
+@pytest.mark.parametrize(("save_time_s", "expected"), [(3, {"interruption"}), (5.5, set())])
+def test_edge_that_reaches_no_frontend_must_use_only_the_links_of_its_epoch(history, save_time_s, expected):
+    history.manifest = replace(history.manifest, planners=dict.fromkeys(history.manifest.planners, "source"))
+    adopters = ("origin", "west-1", *(("east-1", "east-2") if save_time_s < 5 else ()))
+    history.save_epoch(2, save_time_s, {("west-1", "east-2"): 2000}, adopters=adopters)
+    history.add_fault("cut", "trunk:source/east", 5, 6)
+    history.east.end(5, 6.8)
+    history.resume(history.east, 11.5)
+    assert history.check() == expected

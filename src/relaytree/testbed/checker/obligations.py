@@ -61,7 +61,12 @@ def _find_standing_obligation(stream: Stream, outages: tuple[Outage, ...], plan_
 
 def _describe_path(stream: Stream, outages: tuple[Outage, ...], capacity: Capacity) -> str | None:
     pair, observations = stream.pair, stream.pair.observations
-    path = find_feasible_path(observations, pair.channel, pair.edge, stream.request.end_time_s, outages, capacity)
+    adoption_time_s = time_s = stream.request.end_time_s
+    if observations.faults.find_site_partition_time_s(pair.edge, outages) is not None:  # Later epochs cannot reach it.
+        name, events = observations.topology.nodes[pair.edge].name, observations.history.select_events("epoch_adopted")
+        times_s = [event.time_s for event in events if event.process == name and event.time_s <= time_s]
+        adoption_time_s = max(times_s, default=time_s)
+    path = find_feasible_path(observations, pair.channel, pair.edge, time_s, outages, capacity, adoption_time_s)
     if path is None:
         return None
     names = " -> ".join(observations.topology.nodes[node].name for node in path)
