@@ -87,3 +87,12 @@ The search for upstream subscriptions uses the second. Histories without these t
 run still fails; with a signal time of 82 ms inserted for that node, it passes.
 
 My first version also recorded SIGTERM, after which a node still forwards. The rolling-restart test then had 18 false reports.
+
+## A site that reaches no frontend
+
+Random seed 1 cuts both of chicago's trunks to the other metros while its own planner is dead. The majority keeps saving epochs, and chicago
+adopts none. The checker judged that site by its reservations, but still failed one run in three: its proof used a link from the origin that
+epoch 36 had reserved 1.6 s into the partition. It now counts only what was reserved when the edge last adopted an epoch.
+
+The viewers there do lose their stream, although a trunk from the origin site is intact. Serving them would need control connections that
+are relayed through other nodes, which was not built.
