@@ -92,7 +92,8 @@ My first version also recorded SIGTERM, after which a node still forwards. The r
 
 Random seed 1 cuts both of chicago's trunks to the other metros while its own planner is dead. The majority keeps saving epochs, and chicago
 adopts none. The checker judged that site by its reservations, but still failed one run in three: its proof used a link from the origin that
-epoch 36 had reserved 1.6 s into the partition. It now counts only what was reserved when the edge last adopted an epoch.
+epoch 36 had reserved 1.6 s into the partition. It now counts only what was reserved before the partition. An independent review found that the first version also excused cuts that never overlapped, and refusals; both
+are violations again. It also confirmed that promise 1, read strictly, is broken here.
 
 The viewers there do lose their stream, although a trunk from the origin site is intact. Serving them would need control connections that
 are relayed through other nodes, which was not built.

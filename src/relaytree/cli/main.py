@@ -24,7 +24,7 @@ COMMAND_SUMMARIES = {
         "generate": "Write a built-in scenario as CSV files.",
         "plan": "Compute the trees, links and bill for the demand at time 0.",
         "simulate": "Play all the demand in virtual time.",
-        "compare": "Show the bill beside five other policies.",
+        "compare": "Show the bill beside other policies.",
     },
     "Deploy": {
         "init": "Create a cluster's identity, tokens and certificates.",

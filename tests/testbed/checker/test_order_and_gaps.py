@@ -3,7 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from relaytree.testbed.checker.observations import Observations
 from relaytree.testbed.history.clients import GapRecord, PublisherConnection
+from relaytree.testbed.history.run import read_run_history
 from tests.support.history import DURATION_S, START_TIME_S
 
 
@@ -429,3 +431,13 @@ def test_edge_that_reaches_no_frontend_must_use_only_the_links_of_its_epoch(hist
     history.east.end(5, 6.8)
     history.resume(history.east, 11.5)
     assert history.check() == expected
+
+
+@pytest.mark.parametrize(("duration_s", "expected"), [(0.9, False), (2, True)])
+def test_only_simultaneous_cuts_separate_an_edge_from_the_frontends(history, duration_s, expected):
+    planners = {"planner-1": "source", "planner-2": "source", "planner-3": "west"}
+    history.manifest = replace(history.manifest, planners=planners)
+    history.add_fault("cut", "trunk:west/east", 4, duration_s)
+    history.add_fault("cut", "trunk:source/east", 5, 6)
+    faults = Observations(read_run_history(history.write())).faults
+    assert (faults.find_site_partition_time_s(2, tuple(faults.outages)) is not None) == expected

@@ -26,7 +26,8 @@ def find_obligation(stream: Stream) -> str | None:
     # A stream ends up to 2 s after the fault that required a planner.
     need_time_s = request.start_time_s - offset_s if stream.is_refused else first_time_s
     absence_time_s = faults.find_planner_absence_time_s(need_time_s - RECOVERY_LIMIT_S, last_time_s)
-    absence_time_s = absence_time_s or faults.find_site_partition_time_s(pair.edge, outages)
+    if absence_time_s is None and not stream.is_refused:
+        absence_time_s = faults.find_site_partition_time_s(pair.edge, outages)
     if absence_time_s is not None:
         return _find_standing_obligation(stream, outages, absence_time_s - RECOVERY_LIMIT_S)
     return _describe_path(stream, outages, Capacity.UNRESERVED if changes else Capacity.UNUSED)
@@ -61,11 +62,8 @@ def _find_standing_obligation(stream: Stream, outages: tuple[Outage, ...], plan_
 
 def _describe_path(stream: Stream, outages: tuple[Outage, ...], capacity: Capacity) -> str | None:
     pair, observations = stream.pair, stream.pair.observations
-    adoption_time_s = time_s = stream.request.end_time_s
-    if observations.faults.find_site_partition_time_s(pair.edge, outages) is not None:  # Later epochs cannot reach it.
-        name, events = observations.topology.nodes[pair.edge].name, observations.history.select_events("epoch_adopted")
-        times_s = [event.time_s for event in events if event.process == name and event.time_s <= time_s]
-        adoption_time_s = max(times_s, default=time_s)
+    time_s = stream.request.end_time_s
+    adoption_time_s = observations.faults.find_site_partition_time_s(pair.edge, outages) or time_s
     path = find_feasible_path(observations, pair.channel, pair.edge, time_s, outages, capacity, adoption_time_s)
     if path is None:
         return None

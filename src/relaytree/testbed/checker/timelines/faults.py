@@ -84,16 +84,22 @@ class FaultTimeline:
 
     def find_site_partition_time_s(self, node: int, outages: tuple[Outage, ...]) -> float | None:
         """Return since when cut trunks have kept `node` from every frontend that reaches a majority, if they have."""
+        for time_s in sorted(outage.start_time_s for outage in outages):
+            concurrent_outages = tuple(outage for outage in outages if outage.overlaps(time_s, time_s))
+            if self.has_planner_majority(concurrent_outages) and not self._can_reach_majority(node, concurrent_outages):
+                return time_s
+        return None
+
+    def _can_reach_majority(self, node: int, outages: tuple[Outage, ...]) -> bool:
         planners, site = self._history.manifest.planners, self._topology.sites[self._topology.nodes[node].site].name
-        cuts = {frozenset(each.fault.trunk or ()): each.start_time_s for each in outages if each.fault.action == "cut"}
+        cuts = {frozenset(each.fault.trunk or ()) for each in outages if each.fault.action == "cut"}
         targets = {outage.fault.target for outage in outages}
-        is_connected = any(
+        return any(
             frozenset((site, frontend_site)) not in cuts and frozenset((frontend_site, planners[name])) not in cuts
             for name in self._select_majority_replicas(outages)
             for frontend_site in planners.values()
             if f"site:{frontend_site}" not in targets
         )
-        return None if is_connected else min(cuts.values(), default=None)
 
     def _select_majority_replicas(self, outages: tuple[Outage, ...]) -> list[str]:
         """Return the replicas that must reach a majority."""
