@@ -467,3 +467,13 @@ round made these changes and the runs. It also edited the project's own checker,
 | A site that reached no frontend was expected to use unreserved capacity | It is judged by its reservations. This is looser, and followed a failed test. |
 
 Two fault runs at once on four cores gave false leads: a restarted planner took 6 s to start, and the runs still counted as valid.
+
+### Last runs
+
+One run each on curlew-300 (324 processes) with recorded frame traces, on 28 vCPUs. Both were valid, and both failed.
+
+| run | violations | cause |
+| --- | --- | --- |
+| `run` with its `faults.csv` | 132 `interruption`, 17 `keyframe_delay` | All came 1.4 to 2.1 s after a transit site was isolated, with 1,303 pairs below it. The other eight faults had none. |
+| independent check, seed 911, 27 faults, `--load-share 0.16` | 18 `stall` | A main publisher left during the outage of all planners. Its backup cannot become active without a majority, so viewers got keepalives for 3 s. |
+| the same run | 1 `stall` | A throttled edge had no live frame or `end` until 2.2 s after the fault began. |
