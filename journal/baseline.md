@@ -99,3 +99,50 @@ on 32 vCPUs. The seed was new. The host withheld much more CPU time than in the 
 Rows with two values omit the baseline's invalid run. Both failures of `cf63662` are late keyframes, at 30 and 49 pairs. Its verdict, bill and
 CPU per frame follow the withheld time, which is the probable cause; I did not repeat the runs on a quiet host to confirm that.
 All three stalls miss the target of 300 ms, which seed 13 met in [three runs](random-faults.md#last-campaigns).
+
+## The release against the next source
+
+On curlew-300, `python -m benchmarks.full_load local RELAYTREE --seed 4242 --duration 20 --video VIDEO`, which is one outside client for both,
+and `relaytree plan curlew --seed 4242`. They ran alternately on 32 vCPUs of an AMD EPYC that ran nothing else. The lower bound is that of
+time 0, 243.55. The stall is the longest of any viewer in the 5 s after the busiest relay is killed; without a fault it is 160 to 309 ms.
+
+| video | | `37c27de` | `9d592c5` |
+| --- | --- | --- | --- |
+| VBR | bill / lower bound | 10.95, 11.26, 11.45 | 4.08, 3.92, 3.93 |
+| | p99 delay of all frames, ms | 146, 146, 143 | 153, 148, 148 |
+| | slowest first frame before the crash, ms | 294, 267, 301 | 309, 237, 199 |
+| | stall after the crash, ms | 254, 170, 251 | 252, 289, 537 |
+| | frames above 400 ms after the crash | 0, 0, 0 | 0, 0, 44 |
+| | node CPU per delivered frame, µs | 90, 90, 90 | 104, 101, 101 |
+| periodic | bill / lower bound | 1.50, 1.49, 1.49 | 1.77, 1.73, 1.73 |
+| | p99 delay of all frames, ms | 144, 143, 144 | 152, 152, 151 |
+| | slowest first frame before the crash, ms | 160, 173, 183 | 200, 171, 237 |
+| | stall after the crash, ms | 245, 234, 167 | 215, 201, 196 |
+| | node CPU per delivered frame, µs | 100, 93, 97 | 119, 119, 121 |
+| | first plan of curlew-300; of curlew | 1.458; 1.203 | 1.627; 1.207 |
+| | planning time of curlew, s | 0.83, 0.75, 0.72 | 1.28, 1.19, 1.25 |
+
+Real video costs 65% less. The periodic bill, the CPU per frame and the planning time are worse. Of the first plan's increase of 41, 33 is on
+local links. The probable cause of the CPU time is the worker inside each small node, with its commands and ten reports a second; I did not profile it.
+
+The same comparison with the baseline, at a later commit:
+
+| video | | `aaf0b90` | `ec5d0c3` |
+| --- | --- | --- | --- |
+| VBR | bill / lower bound | 10.39, 10.54, 10.91 | 4.08, 3.83, 4.02 |
+| | p99 delay of all frames, ms | 216, 216, 216 | 155, 143, 151 |
+| | slowest first frame before the crash, ms | 262, 201, 265 | 245, 268, 237 |
+| | stall after the crash, ms | 236, 182, 514 | 310, 341, 329 |
+| | frames above 400 ms before the crash; after it | 22, 13, 7; 0, 0, 32 | 0, 0, 0; 0, 2, 0 |
+| | node CPU per delivered frame, µs | 96, 90, 93 | 102, 95, 100 |
+| periodic | bill / lower bound | 1.42, 1.41, 1.39 | **4.04**, 1.74, 1.73 |
+| | p99 delay of all frames, ms | 234, 226, 226 | **3,397**, 151, 152 |
+| | slowest first frame before the crash, ms | 210, 192, 204 | **27,136**, 213, 183 |
+| | stall after the crash, ms | 286, 327, 264 | **27,573**, 244, 299 |
+| | node CPU per delivered frame, µs | 101, 96, 96 | **158**, 121, 120 |
+| | first plan of curlew-300; of curlew | 1.369; 1.195 | 1.647; 1.206 |
+| | planning time of curlew, s | 2.79, 2.21, 2.20 | 1.44, 1.42, 1.32 |
+| both | CPU time that the host withheld, s | 49, 3, 1 | 20, 2, 1 |
+
+The bold run collapsed before the crash, with 2,767 gaps and 202 ended streams. Its clients lagged by up to 3 s, which makes it invalid. I do not
+know whether the host or the nodes' higher CPU use started that; the baseline's first run lost more time to the host and did not collapse.
