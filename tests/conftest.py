@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-CPUS_PER_WORKER = 3
+CPUS_PER_WORKER = 4
 
 
 def pytest_xdist_auto_num_workers() -> int:
