@@ -73,3 +73,10 @@ The first row has the fewest late frames. It was rejected because lags of half a
 - With the same cluster's edges at 90% of their CPU time, 41% of the pairs were served throughout. With demand doubled against 1.5
   times the bandwidth, 49 admitted pairs were ended. An edge there has about 12 channels, so one keyframe is a large part of the
   permitted lag.
+
+## Unsolved: a move onto the other direction of a throttled trunk
+
+`test_random_overlapping_faults[1-3-with slowdowns]` failed two of four runs of the whole suite, after the trunk dallas/chicago was throttled at
+8.64 s. In one, chicago left the trunk at 9.30 s. The next epoch reversed the tree, so dallas moved onto chicago/dallas at 9.59 s. It had never
+avoided that link, so the move had no trial, and its frames were up to 276 ms late until it left at 11.16 s. In the other, one stream was shed
+at 10.19 s although the origin's trunk had capacity. Treating both directions of a slow trunk as slow is the next thing to try.
