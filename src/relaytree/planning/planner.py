@@ -243,11 +243,6 @@ class Planner:
         self.graph.update_arcs()
         self.network.links["allowed_queue_ms"] = np.inf
 
-    @property
-    def is_very_large(self) -> bool:
-        """Whether a pass over the plan is too long for one epoch, so that `iterate_headroom` must size it."""
-        return self._count_sizing_steps() > 1
-
     def _count_sizing_steps(self) -> int:
         return 1 + int(self.network.state.channels["branch_count"].sum()) // BRANCHES_PER_SIZING_STEP
 
