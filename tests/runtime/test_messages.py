@@ -60,6 +60,19 @@ async def test_server_learns_the_name_in_the_certificate(address: str, tmp_path:
     assert await exchange_message(address, tmp_path) == b"planner-1 hello"
 
 
+async def test_exit_with_an_open_connection_logs_no_error(address: str, tmp_path: Path, caplog) -> None:
+    earlier_tasks = asyncio.all_tasks()
+    connection = await connect(address, load_credentials(tmp_path, "planner-1"), create_protocol(), SERVER)
+    with contextlib.closing(connection):
+        connection.send(b"")
+        await connection.receive()
+        (handler_task,) = asyncio.all_tasks() - earlier_tasks
+        handler_task.cancel()  # As `asyncio.run` does before it returns.
+        with pytest.raises(ConnectionError):
+            await connection.receive()
+    assert caplog.text == ""
+
+
 async def test_other_role_version_or_server_is_refused(address: str, tmp_path: Path) -> None:
     with pytest.raises(ConnectionError):
         await exchange_message(address, tmp_path, name="edge")

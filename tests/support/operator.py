@@ -49,7 +49,7 @@ class Operator:
         """Return standard output and standard error."""
         result = await asyncio.to_thread(run_command, *arguments, *self._options)
         assert result.returncode == expected_status, result.stdout + result.stderr
-        assert "Traceback" not in result.stderr
+        assert "Traceback" not in result.stderr, result.stderr
         return result.stdout + result.stderr
 
     async def fetch_json(self, *arguments: object, expected_status: int = 0) -> Any:

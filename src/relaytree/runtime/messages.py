@@ -141,7 +141,7 @@ class MessageServer:
 
     def __init__(self, handlers: Mapping[MessageProtocol[Any, Any], Handler]) -> None:
         self._handlers = {protocol.name: (protocol, handler) for protocol, handler in handlers.items()}
-        self._writers: set[asyncio.StreamWriter] = set()
+        self._tasks: dict[asyncio.StreamWriter, asyncio.Task[None]] = {}
 
     @property
     def port(self) -> int:
@@ -150,7 +150,7 @@ class MessageServer:
     async def listen(self, address: str, credentials: Credentials) -> None:
         try:
             self._listener = await asyncio.start_server(
-                self._handle_connection,
+                self._start_handler,
                 *split_address(address),
                 ssl=credentials.server_context,
                 ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
@@ -162,11 +162,14 @@ class MessageServer:
     def close(self) -> None:
         """Stop listening and close every connection."""
         self._listener.close()
-        for writer in self._writers:
+        for writer in self._tasks:
             writer.transport.abort()
 
+    def _start_handler(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        # If `start_server` created the task, Python 3.11 would log its cancellation at exit as an error.
+        self._tasks[writer] = asyncio.create_task(self._handle_connection(reader, writer))
+
     async def _handle_connection(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self._writers.add(writer)
         try:
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
                 name = await read_message(reader, _protocol_name_decoder, MAX_PROTOCOL_NAME_BYTES)
@@ -188,7 +191,7 @@ class MessageServer:
         except OSError as error:
             _logger.debug("connection_closed", error=str(error))
         finally:
-            self._writers.discard(writer)
+            del self._tasks[writer]
             writer.transport.abort()
 
 
