@@ -22,7 +22,7 @@ CLAIMS = {"role": "view", "exp": 1 << 33}
 
 @pytest.mark.parametrize("algorithm", KEYS)
 def test_signed_token_gives_its_role_and_channel_and_counts_as_one_viewer(algorithm: str) -> None:
-    token = jwt.encode(CLAIMS | {"channel": "news", "sub": "subscriber-7"}, KEYS[algorithm], algorithm)
+    token = jwt.encode(CLAIMS | {"channel": "news", "sub": "subscriber-7"}, jwt.Key.load(KEYS[algorithm], algorithm))
     assert AUTHORIZER.verify_token(token) == Permission("view", "news", 1)
 
 
@@ -39,12 +39,12 @@ def test_signed_token_gives_its_role_and_channel_and_counts_as_one_viewer(algori
 )
 def test_invalid_claims_are_named(claims: dict, cause: str) -> None:
     with pytest.raises(InvalidTokenError, match=cause):
-        AUTHORIZER.verify_token(jwt.encode(claims, KEYS["ES256"], "ES256"))
+        AUTHORIZER.verify_token(jwt.encode(claims, jwt.Key.load(KEYS["ES256"], "ES256")))
 
 
 def test_token_without_the_signature_of_a_current_key_is_rejected() -> None:
     other_key = ec.generate_private_key(ec.SECP256R1())
-    signers = [(other_key, "ES256"), (None, "none"), ("x" * 32, "HS256")]
+    signers = [(jwt.Key.load(other_key, "ES256"),), (None, "none"), (jwt.Key.load("x" * 32, "HS256"),)]
     for token in ["..", "a.b.c", "é.\udc80.c", *(jwt.encode(CLAIMS, *signer) for signer in signers)]:
         with pytest.raises(InvalidTokenError):
             AUTHORIZER.verify_token(token)

@@ -16,7 +16,7 @@ from relaytree.model.errors import InputError
 from relaytree.runtime import identity
 from relaytree.runtime.config import SIGNING_KEY_FILE, TOKENS_FILE, hash_token, load_tokens
 from relaytree.runtime.private_files import write_private_file
-from relaytree.runtime.signed_tokens import Claims, encode_public_key, load_public_key, sign_token
+from relaytree.runtime.signed_tokens import Claims, encode_public_key, normalize_public_key, sign_token
 
 command = typer.Typer(help="Issue signed tokens, and replace tokens and signing keys.", no_args_is_help=True)
 
@@ -50,7 +50,7 @@ def rotate_credential(
     if kind != Kind.KEY and public_key is not None:
         raise InputError(f"--public-key applies to `key`, not to `{kind}`")
     if public_key is not None:
-        value = encode_public_key(load_public_key(public_key.read_text("utf-8-sig", errors="replace"))[0])
+        value = normalize_public_key(public_key.read_text("utf-8-sig", errors="replace"))
     else:
         value = encode_public_key(key.public_key()) if kind == Kind.KEY else hash_token(token)
     # The stored secret is valid at every step, so an interrupted rotation can be repeated.

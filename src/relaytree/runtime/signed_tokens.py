@@ -3,7 +3,7 @@
 import contextlib
 import functools
 from collections.abc import Iterable
-from typing import Annotated, Literal
+from typing import Annotated, Literal, cast
 
 import jwt
 import msgspec
@@ -29,18 +29,18 @@ class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 @functools.lru_cache(maxsize=64)
-def load_public_key(pem: str) -> tuple[PublicKey, str]:
-    """Return the key and the one algorithm that it verifies."""
+def _load_public_key(pem: str) -> jwt.Key:
+    """Return the key, bound to the one algorithm that it verifies."""
     try:
         key = serialization.load_pem_public_key(pem.encode())
     except (ValueError, UnsupportedAlgorithm) as error:
         raise InputError("the key is not a public key in PEM format (BEGIN PUBLIC KEY)") from error
     if isinstance(key, ec.EllipticCurvePublicKey) and isinstance(key.curve, ec.SECP256R1):
-        return key, "ES256"
+        return jwt.Key.load(key, "ES256")
     if isinstance(key, ed25519.Ed25519PublicKey):
-        return key, "EdDSA"
+        return jwt.Key.load(key, "EdDSA")
     if isinstance(key, rsa.RSAPublicKey) and key.key_size >= _MIN_RSA_KEY_BITS:
-        return key, "RS256"
+        return jwt.Key.load(key, "RS256")
     raise InputError(
         f"the key's type is unsupported; expected P-256, Ed25519 or RSA with {_MIN_RSA_KEY_BITS} bits or more"
     )
@@ -50,17 +50,22 @@ def encode_public_key(key: PublicKey) -> str:
     return key.public_bytes(serialization.Encoding.PEM, serialization.PublicFormat.SubjectPublicKeyInfo).decode()
 
 
+def normalize_public_key(pem: str) -> str:
+    """Return the one spelling of the key in `pem`, or raise InputError if no token can be verified with it."""
+    return encode_public_key(cast(PublicKey, _load_public_key(pem).prepared))
+
+
 def sign_token(claims: Claims, private_key_pem: bytes) -> str:
     """`private_key_pem` is a P-256 key."""
-    return jwt.encode(msgspec.to_builtins(claims), private_key_pem, "ES256")
+    return jwt.encode(msgspec.to_builtins(claims), jwt.Key.load(private_key_pem, "ES256"))
 
 
 def verify_signed_token(token: str, public_key_pems: Iterable[str]) -> Claims:
     try:
-        for key, algorithm in map(load_public_key, public_key_pems):
+        for key in map(_load_public_key, public_key_pems):
             with contextlib.suppress(jwt.InvalidSignatureError, jwt.InvalidAlgorithmError):
                 # An issuer's clock may be ahead of this one, so `iat` can be in the future.
-                payload = jwt.decode(token, key, [algorithm], options={"verify_iat": False, "verify_aud": False})
+                payload = jwt.decode(token, key, options={"verify_iat": False, "verify_aud": False})
                 claims = msgspec.convert(payload, Claims)
                 if AUDIENCE not in ([claims.aud] if isinstance(claims.aud, str) else claims.aud):
                     raise jwt.InvalidAudienceError(f"aud does not name {AUDIENCE}")

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from relaytree.model.credentials import Credential, CredentialKind
 from relaytree.model.errors import InputError
-from relaytree.runtime.signed_tokens import encode_public_key, load_public_key
+from relaytree.runtime.signed_tokens import normalize_public_key
 
 MAX_CREDENTIAL_COUNT = 32
 MAX_OVERLAP_S = 366 * 86_400
@@ -25,7 +25,7 @@ def rotate_credential(
     """Make `rotation.value` the current credential of `kind`; the others of that kind end within the overlap."""
     value, end_time_s = rotation.value, now_s + rotation.overlap_s
     if kind == "key":
-        value = encode_public_key(load_public_key(value)[0])
+        value = normalize_public_key(value)
     elif not re.fullmatch("[0-9a-f]{64}", value):
         raise InputError("value is invalid; expected the token's SHA-256 hash as 64 lower-case hexadecimal digits")
     if any(each.value == value and each.kind != kind for each in credentials):
