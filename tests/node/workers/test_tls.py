@@ -75,6 +75,56 @@ async def test_connection_without_a_handshake_is_closed(process_directory, monke
         writer.close()
 
 
+@contextlib.asynccontextmanager
+async def run_openssl_client(port: int, *options: str):
+    """Request a stream with `openssl s_client`, which also prints each TLS message."""
+    if shutil.which("openssl") is None:
+        pytest.skip("requires the openssl command")
+    process = await asyncio.create_subprocess_exec(
+        *("openssl", "s_client", "-connect", f"127.0.0.1:{port}", "-msg", *options),
+        stdin=asyncio.subprocess.PIPE,
+        stdout=asyncio.subprocess.PIPE,
+        limit=1 << 24,
+    )
+    try:
+        process.stdin.write(b"GET /v1/channels/channel-1/frames?token=view-token HTTP/1.0\r\n\r\n")
+        async with asyncio.timeout(20):
+            yield process
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+        await process.communicate()
+
+
+async def test_records_keep_the_maximum_fragment_length_of_the_client(process_directory):
+    async with (
+        serve_live_edge(0, (50_000,), ServerCertificate(process_directory)) as edge,
+        run_openssl_client(edge.node.port, "-tls1_3", "-maxfraglen", "1024") as client,
+    ):
+        assert b"Alert" not in await client.stdout.readexactly(500_000)
+
+
+async def test_request_for_a_key_update_is_answered(process_directory):
+    async with (
+        serve_live_edge(0, (20_000,), ServerCertificate(process_directory)) as edge,
+        run_openssl_client(edge.node.port, "-tls1_3") as client,
+    ):
+        for _ in range(2):
+            await client.stdout.readexactly(100_000)
+            client.stdin.write(b"K\n")
+            await client.stdout.readuntil(b"<<< TLS 1.3, Handshake [length 0005], KeyUpdate")
+        assert b"Alert" not in await client.stdout.readexactly(100_000)
+
+
+async def test_failed_handshake_sends_an_alert(process_directory):
+    context = ssl.create_default_context()
+    context.maximum_version = ssl.TLSVersion.TLSv1_2
+    context.set_ciphers("AES128-GCM-SHA256")  # It has no forward secrecy.
+    async with serve_live_edge(certificate=ServerCertificate(process_directory)) as edge:
+        with pytest.raises(ssl.SSLError, match="ALERT_HANDSHAKE_FAILURE"):
+            await asyncio.open_connection("127.0.0.1", edge.node.port, ssl=context)
+
+
 @pytest.mark.parametrize(
     "cipher_suite", ["TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384", "TLS_CHACHA20_POLY1305_SHA256"]
 )
@@ -97,14 +147,12 @@ def test_sealer_continues_the_session_through_key_updates(process_directory, mon
     with pytest.raises(SSL.WantReadError):
         client.do_handshake()
     for _ in range(2):
-        assert session.create_sealer() is None
         decrypt_output(session.decrypt_data(client.bio_read(1 << 16))[1])
     data = os.urandom(40_000)
+    assert (decrypt_output(session.encrypt_data(b"headers")), session.sealer) == (b"headers", None)
     assert decrypt_output(session.encrypt_data(data)) == data
-    sealer, records = session.create_sealer(), RecordSealer.split_records(data)
-    assert session.create_sealer() is None
-    outputs = [sealer.seal_records(records) for _ in range(4)]
-    assert [len(buffers) // 2 for buffers in outputs] == [3, 4, 3, 3]  # A fourth record is a KeyUpdate.
+    outputs = [session.sealer.seal_records(RecordSealer.split_records(data)) for _ in range(4)]
+    assert sorted(len(buffers) // 2 for buffers in outputs) == [3, 3, 4, 4]  # A fourth record is a KeyUpdate.
     assert [decrypt_output(b"".join(buffers)) for buffers in outputs] == [data] * 4
     with pytest.raises(SSL.ZeroReturnError):
-        decrypt_output(b"".join(sealer.seal_close_notify()))
+        decrypt_output(session.encrypt_final_alert())

@@ -103,8 +103,8 @@ class _Sender:
                 if (wait_s := bucket.compute_wait_s(min(size, bucket.capacity))) < math.inf:
                     self._timer = self._loop.call_later(wait_s + 0.001, self._flush_writes)
                 break
-            bucket.tokens -= size
             sender.send_data(writes.popleft())
+            bucket.consume_tokens(time.monotonic(), size)  # A pause before the write earns no tokens.
         if self._is_blocked != bool(sender.unsent):
             self._is_blocked = not self._is_blocked
             self._send_event(SocketState(self._link_id, self._is_blocked))

@@ -70,7 +70,11 @@ class _TrafficKey:
 
 
 class RecordSealer(_TrafficKey):
-    __slots__ = ()
+    __slots__ = ("is_key_update_due",)
+
+    def __init__(self, cipher_suite: str, secret: bytes, sequence: int) -> None:
+        super().__init__(cipher_suite, secret, sequence)
+        self.is_key_update_due = False  # Set it to answer the peer's KeyUpdate (section 4.6.3).
 
     @staticmethod
     def split_records(data: bytes) -> list[PlainRecord]:
@@ -83,20 +87,23 @@ class RecordSealer(_TrafficKey):
 
     def seal_records(self, records: Sequence[PlainRecord]) -> list[bytes]:
         """Return buffers, all of which must be sent."""
-        cipher, vector, sequence = self._cipher, self._initialization_vector, self._sequence
-        if is_key_exhausted := sequence >= MAX_RECORDS_PER_KEY:
-            records = [*records, _create_record(_KEY_UPDATE)]
-        self._sequence += len(records)
         buffers: list[bytes] = []
-        for header, plaintext in records:
-            buffers += header, cipher.encrypt((vector ^ sequence).to_bytes(_NONCE_SIZE_BYTES), plaintext, header)
-            sequence += 1
-        if is_key_exhausted:
+        if self.is_key_update_due or self._sequence >= MAX_RECORDS_PER_KEY:
+            self._append_records([_create_record(_KEY_UPDATE)], buffers)
             self._update_key()
+            self.is_key_update_due = False
+        self._append_records(records, buffers)
         return buffers
 
     def seal_close_notify(self) -> list[bytes]:
         return self.seal_records([_create_record(_CLOSE_NOTIFY)])
+
+    def _append_records(self, records: Sequence[PlainRecord], buffers: list[bytes]) -> None:
+        cipher, vector, sequence = self._cipher, self._initialization_vector, self._sequence
+        self._sequence += len(records)
+        for header, plaintext in records:
+            buffers += header, cipher.encrypt((vector ^ sequence).to_bytes(_NONCE_SIZE_BYTES), plaintext, header)
+            sequence += 1
 
 
 class RecordOpener(_TrafficKey):

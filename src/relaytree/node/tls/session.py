@@ -4,6 +4,7 @@ Invariant: once a `RecordSealer` has the sending key, OpenSSL's output is never 
 """
 
 import contextlib
+import functools
 
 from cryptography import x509
 from cryptography.exceptions import UnsupportedAlgorithm
@@ -25,7 +26,8 @@ class TlsSession:
         self._secrets: dict[bytes, bytes] = {}
         self._connection.set_app_data(self._secrets)
         (self._connection.set_accept_state if is_server else self._connection.set_connect_state)()
-        self.is_established = self._has_sealer = False
+        self.is_established = self._has_tried_takeover = False
+        self.sealer: RecordSealer | None = None  # Callers may use it instead of `encrypt_data`, to share plaintext.
         self._record_count, self._last_record = 0, b""  # Of the output under the traffic key.
 
     def continue_handshake(self, data: bytes) -> bytes:
@@ -51,6 +53,8 @@ class TlsSession:
     def decrypt_data(self, data: bytes) -> tuple[bytes, bytes]:
         """Return the plaintext and the bytes to send. `data` may also belong to the handshake."""
         plaintext = output = b""
+        if self.sealer is not None:
+            self._connection.set_info_callback(functools.partial(_answer_key_update, self.sealer))
         if self.is_established:
             self._connection.bio_write(data)
         else:
@@ -62,42 +66,53 @@ class TlsSession:
             output += self._take_output()
         except SSL.Error as error:
             raise ConnectionResetError(f"the TLS session has ended: {error!r}") from error
-        return plaintext, b"" if self._has_sealer else output
+        return plaintext, output if self.sealer is None else b""
 
     def encrypt_data(self, data: bytes) -> bytes:
-        assert not self._has_sealer
+        """The first `data` that fills a record also sets `sealer`, if the session allows that."""
+        output = b""
+        if not self._has_tried_takeover and len(data) >= MAX_PLAINTEXT_BYTES:
+            output, data = self._encrypt_in_openssl(data[:MAX_PLAINTEXT_BYTES]), data[MAX_PLAINTEXT_BYTES:]
+            self.sealer, self._has_tried_takeover = self._create_sealer(), True
+        if self.sealer is not None:
+            return b"".join([output, *self.sealer.seal_records(self.sealer.split_records(data))])
+        return output + self._encrypt_in_openssl(data)
+
+    def encrypt_final_alert(self) -> bytes:
+        """Return close_notify, or the alert that explains a failed handshake."""
+        if self.sealer is not None:
+            return b"".join(self.sealer.seal_close_notify())
+        with contextlib.suppress(SSL.Error):  # The handshake is incomplete.
+            self._connection.shutdown()
+        return self._take_output()
+
+    def take_traffic_keys(self) -> tuple[RecordSealer, RecordOpener]:
+        """Take over a TLS 1.3 session with another node that has received nothing after its handshake."""
+        cipher_suite = self._connection.get_cipher_name()
+        assert self.is_established and not self._has_tried_takeover and cipher_suite is not None
+        self._has_tried_takeover = True
+        self.sealer = RecordSealer(cipher_suite, self._secrets[_SECRET_LABELS[self._is_server]], self._record_count)
+        return self.sealer, RecordOpener(cipher_suite, self._secrets[_SECRET_LABELS[not self._is_server]], 0)
+
+    def _encrypt_in_openssl(self, data: bytes) -> bytes:
+        assert self.sealer is None
         try:
             self._connection.sendall(data)
         except SSL.Error as error:
             raise ConnectionResetError(f"the TLS session has ended: {error!r}") from error
         return self._take_output()
 
-    def encrypt_close_notify(self) -> bytes:
-        assert not self._has_sealer
-        with contextlib.suppress(SSL.Error):  # The handshake is incomplete.
-            self._connection.shutdown()
-        return self._take_output()
-
-    def take_traffic_keys(self) -> tuple[RecordSealer, RecordOpener]:
-        """Take over a TLS 1.3 session that has received nothing after its handshake."""
-        cipher_suite = self._connection.get_cipher_name()
-        assert self.is_established and not self._has_sealer and cipher_suite is not None
-        self._has_sealer = True
-        return (
-            RecordSealer(cipher_suite, self._secrets[_SECRET_LABELS[self._is_server]], self._record_count),
-            RecordOpener(cipher_suite, self._secrets[_SECRET_LABELS[not self._is_server]], 0),
-        )
-
-    def create_sealer(self) -> RecordSealer | None:
-        """Take over the sending after `encrypt_data`. Return None with TLS 1.2, or if OpenSSL has updated its key."""
+    def _create_sealer(self) -> RecordSealer | None:
+        """Return None with TLS 1.2, if OpenSSL has updated its key, or if the peer has negotiated smaller records."""
         secret, cipher_suite = self._secrets.get(_SECRET_LABELS[self._is_server]), self._connection.get_cipher_name()
-        if self._has_sealer or secret is None or cipher_suite not in CIPHER_SUITES or not self._record_count:
+        if secret is None or cipher_suite not in CIPHER_SUITES:
             return None
-        record = memoryview(self._last_record)
-        with contextlib.suppress(ConnectionError):  # Opening the last record proves the key and the sequence number.
-            opener = RecordOpener(cipher_suite, secret, self._record_count - 1)
-            self._has_sealer = opener.open_records(record, memoryview(bytearray(len(record))))[1] > 0
-        return RecordSealer(cipher_suite, secret, self._record_count) if self._has_sealer else None
+        record, opener = memoryview(self._last_record), RecordOpener(cipher_suite, secret, self._record_count - 1)
+        self._last_record = b""
+        with contextlib.suppress(ConnectionError):  # The last record proves the key, the sequence number and the size.
+            if opener.open_records(record, memoryview(bytearray(len(record))))[1] == MAX_PLAINTEXT_BYTES:
+                return RecordSealer(cipher_suite, secret, self._record_count)
+        return None
 
     def _take_output(self) -> bytes:
         output = b""
@@ -131,6 +146,12 @@ def create_context(pem: bytes) -> SSL.Context:
     context.set_mode(SSL.MODE_RELEASE_BUFFERS)
     context.set_keylog_callback(_store_traffic_secret)
     return context
+
+
+def _answer_key_update(sealer: RecordSealer, connection: SSL.Connection, event: int, result: int) -> None:
+    """An info callback. KeyUpdate is the only handshake message that a client may send in an established session."""
+    if event == SSL.SSL_CB_ACCEPT_LOOP:
+        sealer.is_key_update_due = True
 
 
 def _store_traffic_secret(connection: SSL.Connection, line: bytes) -> None:

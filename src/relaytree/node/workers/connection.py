@@ -12,7 +12,7 @@ import msgspec
 from relaytree.node.workers.messages import READ_WINDOW_BYTES, StreamFormat
 
 if TYPE_CHECKING:
-    from relaytree.node.tls.records import PlainRecord, RecordSealer
+    from relaytree.node.tls.records import PlainRecord
     from relaytree.node.tls.session import TlsSession
 
 # The most that is encrypted at once, which bounds the output that a blocked connection does not share with others.
@@ -63,7 +63,6 @@ class Connection:
         "_listener",
         "_loop",
         "_read_size_bytes",
-        "_sealer",
         "_segments",
         "_socket",
         "_tls",
@@ -89,16 +88,11 @@ class Connection:
         self._socket = socket.SocketType(fileno=descriptor)
         self._socket.setblocking(False)
         self._loop = asyncio.get_running_loop()
-        self._sealer: RecordSealer | None = None
         self._unsent = b""  # Encrypted already. It precedes `_segments`.
         self._segments: list[Segment] = []
         self._read_size_bytes = 0
         self._is_closing = self._is_read_deferred = False
         self.resume_reading()
-
-    def start_sealing(self) -> None:
-        if self._tls is not None:
-            self._sealer = self._sealer or self._tls.create_sealer()
 
     def resume_reading(self) -> None:
         """Open the next read window, once the client has read the responses to its earlier requests."""
@@ -117,6 +111,7 @@ class Connection:
         except BlockingIOError:
             data = b""
         except OSError:
+            self._send_final_alert()
             self.abort()
             return b""
         self.is_handshaking = not data and (self.is_handshaking or bool(output))
@@ -128,18 +123,18 @@ class Connection:
         return data
 
     def send_segments(self, segments: Sequence[Segment]) -> None:
-        sealer = self._sealer
+        tls = self._tls
         for segment in segments:
             if self.is_blocked:
                 self._segments.append(segment)
                 continue
             try:
-                if sealer is not None:
+                if tls is not None and (sealer := tls.sealer) is not None:
                     if segment.records is None:
                         segment.records = sealer.split_records(segment.data)
                     buffers = sealer.seal_records(segment.records)
                 else:
-                    buffers = [segment.data if self._tls is None else self._tls.encrypt_data(segment.data)]
+                    buffers = [segment.data if tls is None else tls.encrypt_data(segment.data)]
                 sent_bytes = os.writev(self._descriptor, buffers)
             except BlockingIOError:
                 sent_bytes = 0
@@ -171,13 +166,9 @@ class Connection:
     def close(self) -> None:
         """Close the connection after its queued output."""
         self._is_closing = True
-        if self.is_blocked:
-            return
-        if self._sealer is not None:
-            self._send_encrypted(b"".join(self._sealer.seal_close_notify()))
-        elif self._tls is not None:
-            self._send_encrypted(self._tls.encrypt_close_notify())
-        self.abort()
+        if not self.is_blocked:
+            self._send_final_alert()
+            self.abort()
 
     def abort(self) -> None:
         if self._descriptor >= 0:
@@ -186,6 +177,10 @@ class Connection:
             self._socket.close()
             self._descriptor, self.is_blocked = -1, True
             self._listener.handle_closed(self)
+
+    def _send_final_alert(self) -> None:
+        if self._tls is not None:
+            self._send_encrypted(self._tls.encrypt_final_alert())
 
     def _send_encrypted(self, data: bytes) -> None:
         if self.is_blocked:

@@ -133,7 +133,6 @@ class Worker:
             if entry[0].data:
                 stream.chunks.append(entry[0])
         self._streams[stream.id], stream.format, stream.is_starting = stream, command.format, True
-        stream.start_sealing()
         if not stream.is_blocked:
             stream.is_blocked = True  # Live output skips the stream until its turn.
             self._scheduler.add_writable(stream)
