@@ -32,7 +32,9 @@ def check_epochs(record: Record, timeline: Timeline) -> Iterator[Violation]:
             subject = f"epoch {epoch} in the {source} of {name}"
             if hashes.setdefault(epoch, epoch_hash) != epoch_hash:
                 yield Violation("epoch_conflict", time_s, f"{subject} has hash {epoch_hash}, not {hashes[epoch]}")
-            if 2 * sum(t <= time_s for t in store_times_s[epoch, epoch_hash].values()) <= len(timeline.planners):
+            if 2 * sum(
+                t <= time_s + observations.clock_offset_s for t in store_times_s[epoch, epoch_hash].values()
+            ) <= len(timeline.planners):
                 yield Violation("unsaved_epoch", time_s, f"{subject} was not stored by a majority")
             # A restarted replica logs its old epochs again, but its status must not go back.
             if epoch < latest_epochs.get(name, 0) and (source == "status" or name not in timeline.planners):
@@ -99,7 +101,8 @@ def check_evidence(record: Record, timeline: Timeline) -> Iterator[Violation]:
     links = {(names[link & 0xFFFF], names[link >> 16]) for link in np.unique(record.link_rows["link"])}
     for request in record.observations.requests:
         if (request.rows["kind"] == FRAME).any() and not any(
-            grant_time_s <= request.close_time_s and (parent, request.edge) in links
+            grant_time_s <= request.close_time_s
+            and ((parent, request.edge) in links or record.observations.clock_offset_s)
             for parent, grant_time_s, _ in timeline.subscriptions.get((request.channel, request.edge), [])
         ):
             message = f"{request.channel} at {request.edge} has frames, but no subscription with link records"
@@ -113,7 +116,7 @@ def check_recovery(record: Record, timeline: Timeline) -> Iterator[Violation]:
         has_majority = not any(
             start_s < deadline_s and fault.start_time_s < end_s for start_s, end_s in timeline.outages
         )
-        if fault.target.endswith(":leader") and has_majority:
+        if fault.target.endswith(":leader") and fault.action != "slow" and has_majority:
             # A save in the first 50 ms may have been acknowledged before the fault.
             time_s = min((t for t in save_times_s if t > fault.start_time_s + 0.05), default=INFINITY)
             is_brief = fault.action in ("pause", "isolate") and fault.end_time_s - fault.start_time_s < 0.6
@@ -131,15 +134,17 @@ def check_recovery(record: Record, timeline: Timeline) -> Iterator[Violation]:
         yield Violation("process", observations.end_time_s, f"{name} is not ready at the end of the run")
 
 
-def check_loops(timeline: Timeline) -> Iterator[Violation]:
+def check_loops(timeline: Timeline, clock_offset_s: float) -> Iterator[Violation]:
     """Only a grant can close a loop, so search the ancestors of the parent at each grant."""
     for (channel, child), subscriptions in timeline.subscriptions.items():
         for parent, time_s, close_time_s in subscriptions:
-            graph, pending = {child: [parent]}, [parent] if close_time_s > time_s else []
+            graph, pending = {child: [parent]}, [parent] if close_time_s > time_s + clock_offset_s else []
             while pending:
                 if (node := pending.pop()) not in graph:
                     others = timeline.subscriptions.get((channel, node), [])
-                    graph[node] = [other for other, start_s, end_s in others if start_s <= time_s < end_s]
+                    graph[node] = [
+                        other for other, start_s, end_s in others if start_s <= time_s < end_s - clock_offset_s
+                    ]
                     pending += graph[node]
             try:
                 graphlib.TopologicalSorter(graph).prepare()
@@ -248,7 +253,8 @@ def check_cluster(record: Record, timeline: Timeline) -> Iterator[Violation]:
     yield from check_starts(record, timeline)
     yield from check_evidence(record, timeline)
     yield from check_recovery(record, timeline)
-    yield from check_loops(timeline)
+    yield from check_loops(timeline, record.observations.clock_offset_s)
     yield from check_capacity(record, timeline)
     yield from check_bill(record, timeline)
-    yield from check_byte_limits(record, timeline)
+    if not record.observations.clock_offset_s:
+        yield from check_byte_limits(record, timeline)

@@ -54,7 +54,7 @@ def summarize_machine(record: Record) -> dict:
     )
     idle_core_count = np.mean([sample.idle_core_count for sample in observations.cpu_samples])
     return {
-        "process_count": sum(not name.startswith("client") for name in observations.cpu_samples[-1].usage),
+        "process_count": len({event["process"] for event in record.events}),
         "core_count": observations.core_count,
         "mean_busy_core_count": round(observations.core_count - idle_core_count, 1),
         "mean_stolen_core_count": round(np.mean([sample.stolen_core_count for sample in observations.cpu_samples]), 1),

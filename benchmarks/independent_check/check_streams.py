@@ -14,6 +14,8 @@ RESUME_DEADLINE_S = 0.5
 PUBLISHER_SILENCE_S = 0.2
 FRAME_JITTER_S = 0.05
 MAX_RELAY_STALL_S = 0.3
+JOIN_HORIZON_S = 20.0
+MAX_REFUSED_JOIN_SHARE = 0.05
 
 
 def create_violation(kind: str, time_s: float, request: Request, message: str) -> Violation:
@@ -78,12 +80,19 @@ def compute_delays(request: Request, timeline: Timeline) -> tuple[np.ndarray, np
     return frames, frames["time_s"] - send_times_s, is_replay & (send_times_s < request.rows["time_s"][0])
 
 
+def lacks_publisher(channel: str, start_time_s: float, end_time_s: float, timeline: Timeline) -> bool:
+    """Without a planner majority, the other origin has no reservation, so only the active one's publisher counts."""
+    has_outage = timeline.has_outage(end_time_s - DEADLINE_S, end_time_s)
+    origin = timeline.get_active_origin(channel, start_time_s) if has_outage else None
+    return timeline.get_longest_silence_s(channel, start_time_s, end_time_s, origin) > PUBLISHER_SILENCE_S
+
+
 def select_idle_times(request: Request, timeline: Timeline) -> list[float]:
-    """Return the times of the truthful keepalives: the publisher was silent, and the edge was not cut off."""
+    """Return the times of the truthful keepalives: there was no publisher, and the edge was not cut off."""
     return [
         time_s
         for time_s in request.rows["time_s"][request.rows["kind"] == KEEPALIVE]
-        if timeline.get_longest_silence_s(request.channel, time_s - 0.6, time_s) > PUBLISHER_SILENCE_S
+        if lacks_publisher(request.channel, time_s - 0.6, time_s, timeline)
         and not timeline.is_cut_off_throughout(request.channel, request.edge, time_s - 0.4, time_s)
     ]
 
@@ -150,17 +159,42 @@ def check_pauses(request: Request, timeline: Timeline) -> Iterator[Violation]:
             yield create_violation("stale_backlog", frames["time_s"][index], request, message)
 
 
+def check_answer_time(request: Request, timeline: Timeline) -> Iterator[Violation]:
+    """A live frame, a refusal or `end` is due DEADLINE_S after the request, redirects and replay included."""
+    channel, edge, answer_time_s = request.channel, request.edge, request.close_time_s
+    start_time_s = request.start_time_s - request.redirect_duration_s
+    # The edge that redirected the request may have been stopped itself.
+    if any(fault.action in ("pause", "slow") for fault in select_site_faults(request, start_time_s, timeline)):
+        start_time_s = request.start_time_s
+    for pause in timeline.list_faults(edge, "pause"):
+        if pause.start_time_s <= start_time_s + DEADLINE_S:
+            start_time_s = max(start_time_s, pause.end_time_s)
+    deadline_s = timeline.extend_deadline(edge, start_time_s + DEADLINE_S)
+    if len(request.rows):
+        frames, delays_s, _ = compute_delays(request, timeline)
+        # A fault that begins after the request has its own deadline for live frames, which `check_stalls` applies.
+        if not any(start_time_s < start_s < deadline_s for start_s, _ in timeline.list_recovery_windows(channel, edge)):
+            frames = frames[delays_s <= timeline.network.channels[channel].delay_bound_s]
+        answer_time_s = min([answer_time_s, *frames["time_s"][:1], *select_idle_times(request, timeline)[:1]])
+    if answer_time_s > deadline_s:
+        message = f"status {request.status} after {request.redirect_duration_s:.2f} s of redirects, {request.error}"
+        yield create_violation("slow_answer", answer_time_s, request, message)
+
+
+def select_site_faults(request: Request, start_time_s: float, timeline: Timeline) -> Iterator[Fault]:
+    """Yield the faults in the edge's site that were active between `start_time_s` and the request."""
+    sites = timeline.network.node_sites
+    for fault in timeline.data_faults:
+        is_active = fault.start_time_s <= request.start_time_s and start_time_s <= fault.end_time_s
+        if is_active and sites[request.edge] in map(sites.get, fault.processes):
+            yield fault
+
+
 def check_outcome(request: Request, timeline: Timeline) -> Iterator[Violation]:
-    """Check the time to the first frame, and that a fault explains an `end` record or a broken connection."""
+    """Check that a fault explains an `end` record or a broken connection, and that status 200 was truthful."""
     channel, time_s = request.channel, request.close_time_s
     frame_times_s = request.rows["time_s"][request.rows["kind"] == FRAME]
     answer_time_s = min([time_s, *frame_times_s[:1], *select_idle_times(request, timeline)[:1]])
-    start_time_s = request.start_time_s
-    for pause in timeline.list_faults(request.edge, "pause"):
-        if pause.start_time_s <= start_time_s + DEADLINE_S:
-            start_time_s = max(start_time_s, pause.end_time_s)
-    if answer_time_s > timeline.extend_deadline(request.edge, start_time_s + DEADLINE_S):
-        yield create_violation("slow_answer", answer_time_s, request, f"status {request.status}, {request.error}")
     if request.outcome == "broken":
         # A restarted edge may refuse connections until it listens, but must not break one that it has answered.
         kills = timeline.list_faults(request.edge, "kill")
@@ -222,7 +256,7 @@ def classify_refusal(request: Request, timeline: Timeline) -> str | None:
         index for index, each in enumerate(publication.connections) if each.start_time_s <= time_s <= each.close_time_s
     ]
     if reason == "no_publisher" and (
-        not open_indexes or timeline.get_longest_silence_s(channel, start_time_s - 0.4, time_s) > PUBLISHER_SILENCE_S
+        not open_indexes or lacks_publisher(channel, start_time_s - 0.4, time_s, timeline)
     ):
         return "no_publisher"
     if reason == "no_keyframe":
@@ -242,15 +276,47 @@ def classify_refusal(request: Request, timeline: Timeline) -> str | None:
             for _, grant_time_s, close_time_s in timeline.subscriptions.get((channel, edge), [])
         ):
             return "within_2_s_of_fault_or_heal"
-    if reason == "capacity" and timeline.has_planner_absence(time_s - DEADLINE_S, time_s):
-        return "no_planner_majority"
+    if (
+        reason == "capacity"
+        and timeline.has_outage(time_s - DEADLINE_S, time_s)
+        and needs_reservation(request, timeline)
+    ):
+        return "no_join_headroom"
     return "no_planner_majority" if needs_absent_planner(request, timeline) else None
 
 
+def needs_reservation(request: Request, timeline: Timeline) -> bool:
+    """Return False if the edge already received, and had buffered, all that the request asks for."""
+    is_replay = request.after is not None or request.is_keyframe_start
+    return not any(
+        grant_time_s < request.start_time_s - REPLAY_BUFFER_S * is_replay and request.close_time_s < close_time_s
+        for _, grant_time_s, close_time_s in timeline.subscriptions.get((request.channel, request.edge), [])
+    )
+
+
+def check_join_headroom(record: Record, timeline: Timeline) -> Iterator[Violation]:
+    """Reservations cover 20 s of forecast joins. A forecast is a distribution, so a few joins may exceed it."""
+    for start_s, end_s in timeline.outages:
+        joins = [
+            request
+            for request in record.observations.requests
+            if start_s < request.start_time_s < min(end_s, start_s + JOIN_HORIZON_S) - DEADLINE_S
+            and request.outcome != "redirected"
+            and not request.is_retry
+        ]
+        count = sum(
+            join.outcome == "refused" and classify_refusal(join, timeline) == "no_join_headroom" for join in joins
+        )
+        if count > 1 + MAX_REFUSED_JOIN_SHARE * len(joins):
+            yield Violation("join_headroom", start_s, f"{count} of {len(joins)} joins without planners got `capacity`")
+
+
 def needs_absent_planner(request: Request, timeline: Timeline) -> bool:
+    """The failure of a leader leaves a majority, so it excuses only a restarted node's `not_ready`."""
     time_s = request.close_time_s
-    for begin_s, end_s in timeline.list_planner_absences():
-        if begin_s <= time_s <= end_s + DEADLINE_S * (1 + (request.outcome == "ended")):
+    is_starting = request.error.get("reason") == "not_ready"
+    for begin_s, end_s in timeline.list_planner_absences() if is_starting else timeline.outages:
+        if begin_s <= time_s <= end_s + DEADLINE_S:
             # Running nodes keep joining within their headroom, also around one failed edge.
             # A healed fault excuses nothing, but a restarted node still waits for the majority.
             faults = select_changed_faults(timeline, begin_s - DEADLINE_S, time_s)
@@ -292,8 +358,8 @@ def compute_pair_delays(record: Record, timeline: Timeline) -> Iterator[tuple[st
         frames, delays_s, is_exempt = map(np.concatenate, columns)
         slow_windows_s = [
             (fault.start_time_s, fault.end_time_s + DEADLINE_S)
-            for fault in timeline.data_faults
-            if fault.action in SLOWDOWN_ACTIONS and edge in fault.processes
+            for fault in timeline.get_upstream_faults(channel, edge)
+            if fault.action in SLOWDOWN_ACTIONS and timeline.is_cut_off(channel, edge, fault.start_time_s)
         ]
         for start_s, end_s in timeline.list_recovery_windows(channel, edge) + slow_windows_s:
             is_exempt |= (frames["time_s"] >= start_s) & (frames["time_s"] <= end_s)
@@ -331,12 +397,14 @@ def check_publishers(timeline: Timeline) -> Iterator[Violation]:
 
 def check_streams(record: Record, timeline: Timeline) -> Iterator[Violation]:
     yield from check_publishers(timeline)
+    yield from check_join_headroom(record, timeline)
     for request in record.observations.requests:
         yield from check_order(request, timeline)
         yield from check_gaps(request, timeline)
         if request.behavior == "slow" and request.status == 200:
             yield from check_slow_reader(request, timeline)
             continue
+        yield from check_answer_time(request, timeline)
         yield from check_outcome(request, timeline)
         if request.outcome == "refused":
             yield from check_refusal(request, timeline)

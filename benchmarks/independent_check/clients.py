@@ -5,6 +5,7 @@ import contextlib
 import gc
 import itertools
 import os
+import random
 import time
 import zlib
 from collections.abc import AsyncIterator
@@ -81,11 +82,11 @@ class Worker:
     async def generate_frames(
         self, plan: PublisherPlan, rows: list[tuple], connection_index: int, end_time_s: float, is_half_open: bool
     ) -> AsyncIterator[bytes]:
-        channel = plan.channel
+        channel, generator = plan.channel, random.Random(plan.channel.name)
         content = os.urandom(plan.clip["size_bytes"].max())
         tick = int(np.ceil(self.get_time_s() * channel.fps))
-        while tick / channel.fps < end_time_s - 0.01:
-            await self.sleep_until(tick / channel.fps)
+        while tick / channel.fps < end_time_s - plan.jitter_s - 0.01:
+            await self.sleep_until(tick / channel.fps + generator.uniform(0, plan.jitter_s))
             size_bytes, flags = plan.clip[tick % len(plan.clip)].item()
             payload = FRAME_NUMBER.pack(len(rows)) + content[4:size_bytes]
             rows.append((time.time(), flags, zlib.crc32(payload), connection_index))
@@ -107,11 +108,15 @@ class Worker:
                 request = Request(plan.channel, edge, plan.behavior, after, is_keyframe_start, time.time())
                 request.previous_close_time_s, request.steered_viewer = close_time_s, plan.steered_viewer
                 response = Response(request)
+                if location is None:
+                    first_request = request
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(end_time_s - self.get_time_s()):
                         await self.read_response(plan, response, location)
                 self.poller.close_response(response)
                 request.rows = np.frombuffer(response.packed_rows, RECEIVED_ROW)
+                request.redirect_duration_s = request.start_time_s - first_request.start_time_s
+                request.is_retry = first_request.previous_close_time_s is not None
                 close_time_s = None if request.outcome == "left" else request.close_time_s
                 self.observations.requests.append(request)
                 covering_rows = request.rows[request.rows["kind"] <= GAP]

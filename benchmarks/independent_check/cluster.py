@@ -18,7 +18,8 @@ from .network import Network
 from .record import SLOWDOWN_ACTIONS, Fault, Observations
 from .workload import FaultPlan
 
-CLUSTER_COMMAND = [sys.executable, "-m", "relaytree", "cluster"]
+RELAYTREE_COMMAND = [sys.executable, "-m", "relaytree"]
+CLUSTER_COMMAND = [*RELAYTREE_COMMAND, "cluster"]
 MAX_RESTARTED_SITE_SIZE = 12  # Each `cluster start` is a Python process, and more at once would overload the machine.
 
 
@@ -27,9 +28,11 @@ class Cluster:
         self.directory = directory
         self.network = network
         self.observations = observations
-        self.generator = random.Random(seed)
-        self.tokens = json.loads((directory / "cluster.json").read_text())["tokens"]
+        self.seed = seed
+        self.tokens = self.read_tokens()
         self.processes = self.read_processes()
+        self.local_names = set(self.processes)
+        self.host_count = 1
         self.planners = self.list_names("planner")
         self.statuses: dict[str, dict] = {}
         self.active_faults: list[Fault] = []
@@ -41,13 +44,16 @@ class Cluster:
             headers={"Authorization": f"Bearer {self.tokens['admin']}"},
         )
 
+    def read_tokens(self) -> dict[str, str]:
+        return json.loads((self.directory / "cluster.json").read_text())["tokens"]
+
     def read_processes(self) -> dict[str, dict]:
         processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
         return {process["name"]: process for process in processes}
 
     def get_pids(self) -> dict[str, int]:
         clients = {f"client-{index}": process.pid for index, process in enumerate(multiprocessing.active_children())}
-        return {name: process["pid"] for name, process in self.processes.items()} | clients | {"client": os.getpid()}
+        return {name: self.processes[name]["pid"] for name in self.local_names} | clients | {"client": os.getpid()}
 
     def list_names(self, role: str) -> list[str]:
         return [name for name, process in self.processes.items() if process["role"] == role]
@@ -62,9 +68,9 @@ class Cluster:
     async def poll_status(self, name: str) -> None:
         is_planner = name in self.planners
         while True:
-            await asyncio.sleep(0.1 if is_planner else self.generator.uniform(1, 3))
+            await asyncio.sleep(0.1 if is_planner else random.uniform(1, 3) * self.host_count**0.5)
             status = self.statuses[name] = json.loads(await self.fetch_body(name, "/v1/status") or "{}")
-            if epoch := status.get("saved_epoch" if is_planner else "epoch"):
+            if (epoch := status.get("saved_epoch" if is_planner else "epoch")) and name in self.local_names:
                 self.observations.polled_epochs.append((time.time(), name, epoch, status["epoch_hash"]))
 
     def find_planner(self, role: str) -> str:
@@ -76,19 +82,19 @@ class Cluster:
         for epoch in {epoch for _, _, epoch, _ in self.observations.polled_epochs}:
             body = await self.fetch_body(leader, f"/v1/epochs/{epoch}")
             self.observations.final_hashes[epoch] = body and json.loads(body)["epoch_hash"]
-        for name in self.processes:
+        for name in self.local_names:
             if await self.fetch_body(name, "/readyz") is None:
                 self.observations.unready_processes.append(name)
 
     def copy_planner_disks(self) -> None:
-        for name in self.planners:
+        for name in self.local_names.intersection(self.planners):
             self.send_signal([name], signal.SIGSTOP)
             time.sleep(0.01)
             shutil.copytree(self.processes[name]["data_directory"], self.directory / "old-disks" / name)
             self.send_signal([name], signal.SIGCONT)
 
     def send_signal(self, names: list[str], signal_number: int) -> None:
-        for name in names:
+        for name in self.local_names.intersection(names):
             os.killpg(self.processes[name]["pid"], signal_number)
 
     def count_subtrees(self) -> tuple[Counter, Counter]:
@@ -110,7 +116,7 @@ class Cluster:
                 node = parent
         return node_counts, trunk_counts
 
-    def select_processes(self, plan: FaultPlan) -> list[str]:
+    def select_processes(self, plan: FaultPlan, generator: random.Random) -> list[str]:
         """Return the processes of plan.target that have no active fault."""
         faulty = {name for fault in self.active_faults for name in fault.processes}
         edges = [name for name in self.network.edges if name not in faulty]
@@ -122,11 +128,13 @@ class Cluster:
                 node_counts = self.count_subtrees()[0]
                 names = sorted(edges, key=lambda name: -node_counts[name])[: 2 if selector == "two" else 1]
             case ["edge"]:
-                names = [self.generator.choice(edges)]
+                names = [generator.choice(edges)]
             case ["origin"]:
-                names = [self.generator.choice(self.list_names("origin"))]
+                names = [generator.choice(self.list_names("origin"))]
             case ["planner", "all"]:
                 names = self.planners
+            case ["planner", "frontend"]:
+                names = [generator.choice(self.list_names("frontend"))]
             case ["planner", role]:
                 names = [self.find_planner(role)]
             case ["site", "leader"]:
@@ -136,7 +144,7 @@ class Cluster:
                 sites -= {self.processes[name]["site"] for name in self.planners}
                 if plan.action == "kill":
                     sites = {site for site in sites if len(members[site]) <= MAX_RESTARTED_SITE_SIZE}
-                names = members[self.generator.choice(sorted(sites))]
+                names = members[generator.choice(sorted(sites))]
         return [name for name in names if name not in faulty]
 
     async def send_partitions(self) -> None:
@@ -163,6 +171,9 @@ class Cluster:
             data_directory.mkdir()
             if action == "kill_rollback":
                 shutil.copytree(self.directory / "old-disks" / name, data_directory, dirs_exist_ok=True)
+        await self.start_process(name)
+
+    async def start_process(self, name: str) -> None:
         process = await asyncio.create_subprocess_exec(
             *CLUSTER_COMMAND, "start", name, "--state-directory", self.directory, stdout=asyncio.subprocess.DEVNULL
         )
@@ -186,23 +197,23 @@ class Cluster:
         ]
 
     async def play_duty_cycle(self, fault: Fault, duration_s: float) -> None:
-        period_s = self.generator.uniform(0.05, 0.7)
-        for _ in range(int(duration_s / period_s)):
+        for _ in range(int(duration_s / fault.period_s)):
             for signal_number, share in ((signal.SIGSTOP, 1 - fault.level), (signal.SIGCONT, fault.level)):
                 self.send_signal(fault.processes, signal_number)
-                await asyncio.sleep(share * period_s)
+                await asyncio.sleep(share * fault.period_s)
 
     async def play_fault(self, plan: FaultPlan) -> None:
         await asyncio.sleep(self.observations.start_time_s + plan.time_s - time.time())
+        generator = random.Random(self.seed + plan.time_s)
         if plan.target == "trunk":
-            names, trunk = [], self.generator.choice(self.count_subtrees()[1].most_common(4))[0]
+            names, trunk = [], generator.choice(self.count_subtrees()[1].most_common(4))[0]
         else:
-            names, trunk = self.select_processes(plan), None
+            names, trunk = self.select_processes(plan, generator), None
             if not names:
                 return
-        fault = Fault(plan.action, plan.target, names, trunk, time.time())
+        fault = Fault(plan.action, plan.target, names, trunk, time.time(), planned_time_s=plan.time_s)
         if plan.action in SLOWDOWN_ACTIONS:
-            fault.level = self.generator.uniform(0.1, 0.9)
+            fault.level, fault.period_s = generator.uniform(0.1, 0.9), generator.uniform(0.05, 0.7)
         if plan.action == "throttle":
             self.rate_limits[fault] = await self.create_rate_limits(fault)
             fault.start_time_s = time.time()
@@ -219,7 +230,9 @@ class Cluster:
         if plan.action in ("pause", "slow"):
             self.send_signal(names, signal.SIGCONT)
         elif not is_partition:
-            await asyncio.gather(*(self.restart_process(name, plan.action) for name in names))
+            await asyncio.gather(
+                *(self.restart_process(name, plan.action) for name in self.local_names.intersection(names))
+            )
         self.active_faults.remove(fault)
         if is_partition:
             await self.send_partitions()

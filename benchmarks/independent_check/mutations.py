@@ -7,7 +7,7 @@ from collections import Counter
 import numpy as np
 
 from .check_streams import PUBLISHER_SILENCE_S
-from .record import FRAME, GAP, Fault, PublisherConnection, Record, Request
+from .record import FRAME, GAP, KEEPALIVE, Fault, PublisherConnection, Record, Request
 from .report import find_violations
 from .timeline import DEADLINE_S, Timeline
 from .workload import FIRST_FAULT_TIME_S
@@ -26,6 +26,8 @@ MUTATIONS = [
     *("unconfirmed_start:old_epoch", "missing_evidence", "keyframe_delay:after_pause", "publisher:after_restart"),
     *("stall:pause_and_fault", "stall:pause_and_healed_fault", "stall:pause_and_unrelated_fault"),
     *("slow_heal:cached_frames", "slow_heal:no_keyframe", "slow_heal:first_keyframe", "slow_heal:other_refusal"),
+    *("slow_answer:redirect", "slow_answer:replay", "stall:slow_edge", "stall:keepalives", "interruption:leader"),
+    *("feasible_refusal:leader", "feasible_refusal:present_channel", "join_headroom"),
 ]
 HEAL_TIME_S = 9.0  # Of an inserted fault. Its deadline precedes FIRST_FAULT_TIME_S.
 
@@ -49,9 +51,10 @@ def select_stream(record: Record, timeline: Timeline) -> int:
     raise ValueError(f"no channel has two streams with continuous frames in the first {FIRST_FAULT_TIME_S} s")
 
 
-def insert_fault(record: Record, action: str, name: str, start_time_s: float, end_time_s: float) -> None:
-    record.observations.faults.append(Fault(action, "node", [name], None, start_time_s, end_time_s))
-    record.observations.faults.sort(key=lambda fault: fault.start_time_s)
+def insert_fault(record: Record, action: str, name: str, start_time_s: float, end_time_s: float) -> Fault:
+    record.observations.faults.append(fault := Fault(action, "node", [name], None, start_time_s, end_time_s))
+    record.observations.faults.sort(key=lambda each: each.start_time_s)
+    return fault
 
 
 def insert_planner_outage(record: Record, end_time_s: float) -> None:
@@ -134,6 +137,36 @@ def mutate_stream(name: str, record: Record, request: Request) -> None:
     match name:
         case "order:duplicate":
             request.rows = np.insert(rows, 10, rows[10])
+        case "slow_answer:redirect":
+            request.redirect_duration_s = 0.6
+        case "slow_answer:replay":
+            request.after, request.rows = int(rows["sequence"][0]) - 1, rows[:1]
+            rows["time_s"][0], request.close_time_s = request.start_time_s + 1.9, request.start_time_s + 2.1
+        case "stall:slow_edge":
+            insert_fault(record, "slow", request.edge, *rows["time_s"][[9, 200]]).level = 0.5
+            rows["time_s"][10:] = np.maximum(rows["time_s"][10:], rows["time_s"][9] + 2.05)
+        case "stall:keepalives":
+            insert_planner_outage(record, rows["time_s"][200])
+            rows["kind"][10:200] = KEEPALIVE
+        case "interruption:leader":
+            time_s, request.outcome = request.close_time_s, "ended"
+            fault = insert_fault(record, "pause", find_parent(record, request, time_s), time_s - 1, time_s)
+            fault.target, fault.processes = "site:leader", [*fault.processes, "planner-1"]
+        case "feasible_refusal:leader":
+            request.is_keyframe_start = True
+            insert_fault(
+                record, "pause", "planner-1", request.start_time_s, request.close_time_s
+            ).target = "planner:leader"
+            refuse_request(request, "capacity", "2 of 1 Mbit/s")
+        case "feasible_refusal:present_channel":
+            request.start_time_s = request.close_time_s
+            insert_planner_outage(record, request.close_time_s)
+            refuse_request(request, "capacity", "2 of 1 Mbit/s")
+        case "join_headroom":
+            request.start_time_s, request.close_time_s, request.rows = 1, 2, rows[:0]
+            insert_planner_outage(record, 10)
+            refuse_request(request, "capacity", "2 of 1 Mbit/s")
+            record.observations.requests.append(request)
         case "order:omission":
             request.rows = np.delete(rows, 10)
         case "order:resume":

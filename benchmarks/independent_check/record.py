@@ -35,6 +35,8 @@ class Request:
     error: dict = field(default_factory=dict)  # The body of the refusal or of the end record.
     rows: np.ndarray = field(default_factory=lambda: np.empty(0, RECEIVED_ROW))
     steered_viewer: int | None = None  # Equal for all requests of one viewer that asks at /v1/watch.
+    redirect_duration_s: float = 0.0  # From the request that was first redirected to this one.
+    is_retry: bool = False  # Whether the viewer asks again after a refusal, `end` or a broken connection.
 
 
 @dataclass
@@ -61,6 +63,8 @@ class Fault:
     start_time_s: float
     end_time_s: float = float("inf")
     level: float = 1.0  # Of SLOWDOWN_ACTIONS.
+    period_s: float = 0.0  # Of the duty cycle of `slow`.
+    planned_time_s: float = 0.0  # Identifies the fault on all hosts.
 
 
 @dataclass
@@ -86,6 +90,7 @@ class Observations:
     final_hashes: dict[int, str | None] = field(default_factory=dict)  # GET /v1/epochs/N after the last fault.
     final_cluster_status: dict | None = None  # GET /v1/cluster after the last fault; empty if the request failed.
     unready_processes: list[str] = field(default_factory=list)  # At the end of the run.
+    clock_offset_s: float = 0.0  # The largest between two hosts. 0 for a local cluster, which also has link records.
 
 
 @dataclass
@@ -103,12 +108,30 @@ class Violation:
     message: str
 
 
-def write_observations(observations: Observations, directory: Path) -> None:
-    (directory / "observations.pickle").write_bytes(pickle.dumps(observations))
+def write_observations(observations: Observations, path: Path) -> None:
+    path.write_bytes(pickle.dumps(observations))
+
+
+def read_observations(directory: Path) -> Observations:
+    """Merge the observations of all hosts. Each has recorded its own part of a fault that spans several."""
+    observations, *parts = (pickle.loads(path.read_bytes()) for path in sorted(directory.glob("observations*.pickle")))
+    for part in parts:
+        for name in ("requests", "publications", "cpu_samples", "polled_epochs", "unready_processes"):
+            getattr(observations, name).extend(getattr(part, name))
+        observations.lags |= part.lags
+        observations.final_hashes |= part.final_hashes
+        faults = {fault.planned_time_s: fault for fault in observations.faults}
+        for fault in part.faults:
+            if (merged := faults.setdefault(fault.planned_time_s, fault)) is not fault:
+                merged.processes += fault.processes
+                merged.start_time_s = min(merged.start_time_s, fault.start_time_s)
+                merged.end_time_s = max(merged.end_time_s, fault.end_time_s)
+        observations.faults = sorted(faults.values(), key=lambda fault: fault.start_time_s)
+    return observations
 
 
 def read_record(directory: Path) -> Record:
-    observations = pickle.loads((directory / "observations.pickle").read_bytes())
+    observations = read_observations(directory)
     history = directory / "history"
     events = [json.loads(line) for path in history.glob("events/*.jsonl") for line in path.read_text().splitlines()]
     events.sort(key=lambda event: event["time_s"])
@@ -117,5 +140,6 @@ def read_record(directory: Path) -> Record:
     for name, rows in observations.lags.items():
         observations.lags[name] = rows[(rows["time_s"] > start_time_s) & (rows["time_s"] - rows["lag_s"] < end_time_s)]
     observations.cpu_samples = [each for each in observations.cpu_samples if start_time_s < each.time_s < end_time_s]
-    link_rows = np.concatenate([np.fromfile(path, LINK_ROW) for path in history.glob("links/*.bin")])
+    link_paths = history.glob("links/*.bin")
+    link_rows = np.concatenate([np.empty(0, LINK_ROW), *(np.fromfile(path, LINK_ROW) for path in link_paths)])
     return Record(read_network(directory / "scenario"), observations, events, link_rows)

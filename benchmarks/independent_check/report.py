@@ -14,6 +14,7 @@ from .record import FRAME, GAP, Fault, Record, Violation
 from .timeline import DEADLINE_S, Timeline
 
 PRINTED_VIOLATIONS_PER_KIND = 6
+TARGET_KINDS = {"relay_stall", "failover"}  # Speed targets that are shorter than any promised deadline.
 
 
 def find_violations(record: Record, timeline: Timeline) -> list[Violation]:
@@ -45,6 +46,12 @@ def describe_fault(fault: Fault, record: Record, timeline: Timeline) -> str:
     )
 
 
+def select_verdict(kinds: set[str]) -> str:
+    if "overload" in kinds:
+        return "invalid"
+    return "failed" if kinds - TARGET_KINDS else "missed_target" if kinds else "passed"
+
+
 def create_report(record: Record) -> dict:
     timeline, observations = Timeline(record), record.observations
     violations, requests = find_violations(record, timeline), observations.requests
@@ -57,7 +64,7 @@ def create_report(record: Record) -> dict:
         and any(start_s < request.start_time_s < end_s - 2 for start_s, end_s in timeline.outages)
     ]
     return {
-        "verdict": "invalid" if "overload" in counts else "failed" if counts else "passed",
+        "verdict": select_verdict(set(counts)),
         "violation_counts": counts,
         "statistics": {
             "frame_count": sum(int((request.rows["kind"] == FRAME).sum()) for request in requests),

@@ -32,16 +32,24 @@ def record_run(options: Namespace) -> None:
     history_option = ["--history-directory", directory / "history"]
     subprocess.run([*CLUSTER_COMMAND, "up", directory / "scenario", *state_option, *history_option], check=True)
     try:
-        observations = asyncio.run(play_workload(options))
+        observations = asyncio.run(play_local_cluster(options))
     finally:
         os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
         subprocess.run([*CLUSTER_COMMAND, "down", *state_option], check=True)
-    write_observations(observations, directory)
+    write_observations(observations, directory / "observations.pickle")
 
 
-async def play_workload(options: Namespace) -> Observations:
+async def play_local_cluster(options: Namespace) -> Observations:
+    network = read_network(options.directory / "scenario")
+    cluster = Cluster(options.directory / "cluster", network, Observations(), options.seed)
+    await play_workload(cluster, options)
+    return cluster.observations
+
+
+async def play_workload(cluster: Cluster, options: Namespace) -> None:
+    """Play the clients of `cluster.local_names`, from the start time of its observations if that is set."""
     generator, duration_s = random.Random(options.seed), options.duration
-    network, demand = read_network(options.directory / "scenario"), read_rows(options.scenario, "demand")
+    network, observations, demand = cluster.network, cluster.observations, read_rows(options.scenario, "demand")
     channels = select_channels(network, demand, options.load_share, generator)
     traces = read_traces(options.frame_traces) if options.frame_traces else []
     clips = [create_clip(each, options.video, traces, options.aligned_keyframes, generator) for each in channels]
@@ -50,15 +58,16 @@ async def play_workload(options: Namespace) -> Observations:
     steer_viewers(network, viewers, options.steered_share, generator)
     faults = plan_faults(duration_s, options.fault_interval, generator) if options.fault_interval else []
     faults = [plan for plan in faults if not (options.no_slowdowns and plan.action in SLOWDOWN_ACTIONS)]
+    viewers = [plan for plan in viewers if plan.edges[0] in cluster.local_names]
+    publishers = [plan for plan in publishers if plan.channel.origin in cluster.local_names]
     viewer_worker_count = 1 + len(viewers) // VIEWER_PLANS_PER_WORKER
     jobs = {f"viewers-{index}": viewers[index::viewer_worker_count] for index in range(viewer_worker_count)}
     jobs |= {
         f"publishers-{index}": publishers[index::PUBLISHER_WORKER_COUNT] for index in range(PUBLISHER_WORKER_COUNT)
     }
 
-    start_time_s = time.time() + 5
-    observations = Observations(start_time_s, start_time_s + duration_s, core_count=len(os.sched_getaffinity(0)))
-    cluster = Cluster(options.directory / "cluster", network, observations, options.seed)
+    start_time_s = observations.start_time_s = observations.start_time_s or time.time() + 5
+    observations.end_time_s, observations.core_count = start_time_s + duration_s, len(os.sched_getaffinity(0))
     cluster.copy_planner_disks()
     for pid in [0, *(cluster.processes[name]["pid"] for name in cluster.list_names("emulator"))]:
         raise_priority(pid)
@@ -82,4 +91,3 @@ async def play_workload(options: Namespace) -> Observations:
         for poller in pollers:
             poller.cancel()
         await cluster.record_final_state()
-    return observations

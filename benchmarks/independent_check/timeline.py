@@ -45,6 +45,20 @@ class Timeline:
             frames = np.concatenate(arrays)
             frames = frames[np.lexsort((frames["number"], frames["sequence"]))][["sequence", "number"]]
             self.numberings[channel] = frames[np.r_[True, frames[1:] != frames[:-1]][: len(frames)]]
+        self.active_origins = {channel: self.find_active_origins(channel) for channel in self.numberings}
+
+    def find_active_origins(self, channel: str) -> list[tuple[float, str]]:
+        """Return (send time, origin) of each first delivered frame after a change of the origin."""
+        origins, publication = self.network.channels[channel].origins, self.publications[channel]
+        sent = publication.rows[self.numberings[channel]["number"]]
+        indexes = np.array([int(connection.is_backup) for connection in publication.connections])[sent["connection"]]
+        # A backup can begin with a keyframe that is older than the previous origin's last frame.
+        times_s = np.maximum.accumulate(sent["time_s"])
+        changes = np.flatnonzero(np.diff(indexes, prepend=0))
+        return [(-INFINITY, origins[0]), *((times_s[index], origins[indexes[index]]) for index in changes)]
+
+    def get_active_origin(self, channel: str, time_s: float) -> str:
+        return next(origin for start_s, origin in reversed(self.active_origins[channel]) if start_s <= time_s)
 
     def find_recovery_time(self, planner: str, kill: Fault, kind: str) -> float:
         """Return when the restarted replica logged `kind`, at most MAX_RECOVERY_S after the faults that hindered it."""
@@ -124,7 +138,7 @@ class Timeline:
         """Return the faults on the pair's chain of subscriptions, as it was in each fault's first DEADLINE_S."""
         faults, sites = [], self.network.node_sites
         for fault in self.data_faults:
-            nodes, pending, trunks = {edge, self.network.channels[channel].origin}, [edge], []
+            nodes, pending, trunks = {edge, self.get_active_origin(channel, fault.start_time_s)}, [edge], []
             while pending:
                 child = pending.pop()
                 for parent, grant_time_s, close_time_s in self.subscriptions.get((channel, child), []):
@@ -165,8 +179,10 @@ class Timeline:
         lost_origins = {origin for origin in origins if edge not in self.get_reachable_edges(origin, nodes, trunks)}
         if is_certain or len(lost_origins) in (0, len(origins)):
             return len(lost_origins) == len(origins)
-        times_s = [fault.start_time_s for fault in faults if lost_origins.intersection(fault.processes)]
-        return not times_s or self.has_planner_absence(times_s[0] - DEADLINE_S, times_s[0] + DEADLINE_S)
+        if (origin := self.get_active_origin(channel, time_s)) not in lost_origins:
+            return False
+        has_failed = any(origin in fault.processes and fault.action not in SLOWDOWN_ACTIONS for fault in faults)
+        return not has_failed or self.has_outage(time_s - DEADLINE_S, time_s)
 
     def sample_cut_off(
         self, channel: str, edge: str, start_time_s: float, end_time_s: float, is_certain: bool = False
@@ -179,15 +195,13 @@ class Timeline:
     def is_cut_off_throughout(self, channel: str, edge: str, start_time_s: float, end_time_s: float) -> bool:
         return all(self.sample_cut_off(channel, edge, start_time_s, end_time_s, is_certain=True))
 
-    def has_planner_absence(self, start_time_s: float, end_time_s: float) -> bool:
-        return any(first_s <= end_time_s and start_time_s <= last_s for first_s, last_s in self.list_planner_absences())
+    def has_outage(self, start_time_s: float, end_time_s: float) -> bool:
+        return any(first_s <= end_time_s and start_time_s <= last_s for first_s, last_s in self.outages)
 
     def extend_deadline(self, edge: str, deadline_s: float) -> float:
-        """A slow edge has DEADLINE_S of its own running time."""
-        for fault in self.list_faults(edge, "slow"):
-            if fault.start_time_s <= deadline_s <= fault.end_time_s + DEADLINE_S:
-                deadline_s = min(deadline_s + DEADLINE_S * (1 / fault.level - 1), fault.end_time_s + DEADLINE_S)
-        return deadline_s
+        """A `slow` edge may be stopped at `deadline_s`, and then cannot write until its next period."""
+        faults = self.list_faults(edge, "slow")
+        return deadline_s + sum(each.period_s for each in faults if each.start_time_s <= deadline_s <= each.end_time_s)
 
     def list_origin_changes(self, channel: str) -> list[tuple[float, float]]:
         """Return the periods that each explain one skip of the sequence numbers: a restart or a failover."""
@@ -218,8 +232,8 @@ class Timeline:
 
     def list_planner_absences(self) -> list[tuple[float, float]]:
         """Return the periods without a majority, and the instants at which the leader failed."""
-        times_s = [fault.start_time_s for fault in self.faults if fault.target.endswith(":leader")]
-        return self.outages + [(time_s, time_s) for time_s in times_s]
+        faults = [fault for fault in self.faults if fault.target.endswith(":leader")]
+        return self.outages + [(fault.start_time_s, fault.start_time_s) for fault in faults]
 
     def find_majority_time(self, name: str, kill: Fault) -> float:
         """Return the node's restart time, or the end of the planner absences that delayed its first epoch."""
@@ -233,9 +247,16 @@ class Timeline:
     def list_faults(self, name: str, action: str) -> list[Fault]:
         return [fault for fault in self.faults if fault.action == action and name in fault.processes]
 
-    def get_longest_silence_s(self, channel: str, start_time_s: float, end_time_s: float) -> float:
-        """Return the longest time within the interval in which the publisher sent no frame."""
-        times_s = self.publications[channel].rows["time_s"]
+    def get_longest_silence_s(
+        self, channel: str, start_time_s: float, end_time_s: float, origin: str | None = None
+    ) -> float:
+        """Return the longest time within the interval in which no publisher sent a frame to `origin`, or to any."""
+        publication = self.publications[channel]
+        times_s = publication.rows["time_s"]
+        if origin:
+            origins = self.network.channels[channel].origins
+            is_selected = np.array([origins[each.is_backup] == origin for each in publication.connections])
+            times_s = times_s[is_selected[publication.rows["connection"]]]
         first, last = np.searchsorted(times_s, [start_time_s, end_time_s])
         return float(np.diff(np.r_[start_time_s, times_s[first:last], end_time_s]).max())
 

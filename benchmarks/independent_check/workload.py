@@ -12,6 +12,8 @@ from .network import Channel, Network
 SLOW_READER_PAUSE_S = 25.0
 FIRST_FAULT_TIME_S = 12.0
 QUIET_END_S = 8.0
+OUTAGE_DURATION_S = 11.0
+PUBLISHER_JITTER_S = 0.08
 
 
 @dataclass
@@ -20,6 +22,7 @@ class PublisherPlan:
     clip: np.ndarray
     # (start, end, is_half_open). A half-open connection stays open after its last frame.
     periods: list[tuple[float, float, bool]]
+    jitter_s: float
 
 
 @dataclass
@@ -67,7 +70,7 @@ def select_channels(
 def plan_publishers(
     channels: list[Channel], clips: list[np.ndarray], duration_s: float, generator: random.Random
 ) -> list[PublisherPlan]:
-    """Of every six publishers, one starts late, one leaves for 3 s and one replaces its half-open connection."""
+    """Of every six publishers, one starts late, one leaves for 3 s, one jitters and one replaces its connection."""
     plans = []
     for index, channel in enumerate(channels):
         time_s, end_time_s = generator.uniform(5, duration_s - 10), duration_s + 1
@@ -76,7 +79,7 @@ def plan_publishers(
             3: [(-1, time_s, False), (time_s + 3, end_time_s, False)],
             5: [(-1, time_s, True), (time_s, end_time_s, False)],
         }.get(index % 6, [(-1, end_time_s, False)])
-        plans.append(PublisherPlan(channel, clips[index], periods))
+        plans.append(PublisherPlan(channel, clips[index], periods, PUBLISHER_JITTER_S * (index % 6 == 4)))
     return plans
 
 
@@ -134,27 +137,30 @@ def steer_viewers(network: Network, plans: list[ViewerPlan], share: float, gener
 def plan_faults(duration_s: float, mean_interval_s: float, generator: random.Random) -> list[FaultPlan]:
     """Overlap a sequence of planner faults with a Poisson process of other faults.
 
-    One planner fault stops every replica, and the busiest relay is killed during it with no other fault active.
+    One planner fault stops every replica. During it, a partition or pause heals, and then the busiest relay fails.
     """
     last_time_s = duration_s - QUIET_END_S
     outage_time_s = generator.uniform(0.55, 0.65) * duration_s
-    plans = [
-        FaultPlan(outage_time_s, generator.choice(["pause", "kill", "isolate"]), "planner:all", 8),
-        FaultPlan(outage_time_s + 3, "kill", "relay:busiest", 3),
-    ]
     node_actions = ["kill", "pause", "isolate"]
+    healing_fault = generator.choice([*itertools.product(["pause", "isolate"], ["edge", "site"]), ("cut", "trunk")])
+    plans = [
+        FaultPlan(outage_time_s, generator.choice(node_actions), "planner:all", OUTAGE_DURATION_S),
+        FaultPlan(outage_time_s + 1, *healing_fault, generator.uniform(0.5, 3)),
+        FaultPlan(outage_time_s + 6.5, generator.choice(["kill", *node_actions]), "relay:busiest", 3),
+    ]
     data_faults = [*itertools.product(node_actions, ["relay:busiest", "edge", "origin", "site"]), ("cut", "trunk")]
     data_faults += [("cut", "trunk"), ("kill", "relay:two"), ("throttle", "trunk")]
-    data_faults += itertools.product(["slow", "throttle"], ["relay:busiest", "edge"])
+    data_faults += itertools.product(["slow", "throttle"], ["relay:busiest", "edge", "origin"])
     planner_faults = list(itertools.product([*node_actions, "kill_wipe", "kill_rollback"], ["planner:leader"]))
     planner_faults += [("kill_wipe", "planner:follower"), ("pause", "site:leader"), ("isolate", "site:leader")]
+    planner_faults += [("slow", "planner:leader"), ("kill", "planner:frontend")]
     for combinations in (data_faults, planner_faults):
         generator.shuffle(combinations)
         remaining = itertools.cycle(combinations)
         time_s = FIRST_FAULT_TIME_S + generator.uniform(0, 2)
         while time_s < last_time_s - 1:
             fault_duration_s = min(generator.uniform(0.3, 6), last_time_s - time_s)
-            if outage_time_s - 4 - fault_duration_s < time_s < outage_time_s + 11:
+            if outage_time_s - 4 - fault_duration_s < time_s < outage_time_s + OUTAGE_DURATION_S + 3:
                 time_s += 1
                 continue
             plans.append(FaultPlan(time_s, *next(remaining), fault_duration_s))
