@@ -118,6 +118,17 @@ def test_lagging_trunk_is_avoided_at_once_unless_the_shortage_is_widespread(
     assert get_parents(driver, 2) == ({1} if is_widespread else {ORIGIN})
 
 
+def test_tree_is_not_reversed_onto_the_other_direction_of_a_lagging_trunk() -> None:
+    trunks = [create_trunk(0, 1, 0.5), create_trunk(0, 2, 0.6), create_trunk(1, 2), create_trunk(2, 1)]
+    topology = create_topology([1, 1], trunks, map(create_channel, range(CHANNEL_COUNT)))
+    driver = EngineDriver(topology, [pair for pair in PAIRS if pair[1] < 3], SETTINGS)
+    driver.settle()
+    assert get_parents(driver, 2) == {1}
+    driver.engine.handle_report(NodeReport(2, 1, driver.plan.epoch, lagging_sources=(1,)))
+    driver.settle(10)
+    assert get_parents(driver, 1) == get_parents(driver, 2) == {ORIGIN}
+
+
 def test_trunk_that_is_slow_again_is_avoided_twice_as_long(driver: EngineDriver) -> None:
     for retention_s in (MIN_RETENTION_S, 2 * MIN_RETENTION_S):
         report_slow_sources(driver, 2, 1)

@@ -61,11 +61,11 @@ class SlowLinks:
         self._first_times_s: dict[tuple[int, int], float] = {}
         self._short_sources: dict[int, list[int]] = {}  # By target, also after their confirmation.
         self._widespread_end_s = -math.inf
-        trunks = {trunk.sites for trunk in network.topology.trunks}
+        self._trunks = {trunk.sites for trunk in network.topology.trunks}
         self._extra_delays_ms = {
             SlowResource(ResourceKind(kind), source, target): delay_ms
             for kind, source, target, delay_ms in saved_rows
-            if kind != ResourceKind.TRUNK or (source, target) in trunks
+            if kind != ResourceKind.TRUNK or (source, target) in self._trunks
         }
         self._written_delays_ms: dict[SlowResource, float] = {}
         self._retentions: dict[SlowResource, _Retention] = {}  # Also those that have expired recently.
@@ -154,7 +154,13 @@ class SlowLinks:
         # Each drained relay adds load to the others, which would then be drained one after another.
         if len(self.slowness.nodes) < max(_MAX_SHORT_FRACTION * len(self._network.state.nodes), _MIN_SHORT_COUNT - 1):
             kinds.add(ResourceKind.NODE)
-        return [causes[key] for key in confirmed_keys if key in causes and causes[key].kind in kinds]
+        resources = [causes[key] for key in confirmed_keys if key in causes and causes[key].kind in kinds]
+        # A trunk loses capacity in both directions, and the cheapest way around one is often the other.
+        return resources + [
+            SlowResource(kind, target, source)
+            for kind, source, target in resources
+            if kind is ResourceKind.TRUNK and (target, source) in self._trunks
+        ]
 
     def _is_shortage_widespread(self, causes: dict[tuple[int, int], SlowResource], now_s: float) -> bool:
         count = len({(kind, frozenset(ends)) for kind, *ends in causes.values()})  # A trunk has two directions.
