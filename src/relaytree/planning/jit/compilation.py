@@ -1,4 +1,4 @@
-"""numba's `njit`, with a cache whose stamp covers every file that can be compiled into a kernel.
+"""numba's `njit`, with a cache whose stamp covers a kernel's file and the modules that it imports.
 
 numba's own stamp covers only the file of the cached function, so an edit to a function that it calls, or to a constant
 or dtype, would leave the old machine code in use.
@@ -6,6 +6,7 @@ or dtype, would leave the old machine code in use.
 
 import functools
 import hashlib
+import re
 from pathlib import Path
 from typing import Any
 
@@ -16,22 +17,33 @@ import relaytree
 
 __all__ = ["njit"]
 
-_PACKAGE_DIRECTORY = Path(relaytree.__file__).parent
-_SOURCE_PATTERNS = ("planning/**/*.py", "model/sizing.py", "model/admission.py", "model/node_plan.py")
-_SIMULATOR_SOURCE_PATTERNS = ("planning/**/*.py", "model/*.py", "testbed/simulation/*.py")
+_SOURCE_DIRECTORY = Path(relaytree.__file__).parent.parent
+# Parsing each module with `ast` would add 0.2 s to the start of a planner.
+_IMPORT_PATTERN = re.compile(r"^\s*(?:from|import) (relaytree[\w.]*)(?: import (\([^)]*|.*))?", re.MULTILINE)
 
 
 @functools.cache
-def _hash_kernel_sources(patterns: tuple[str, ...]) -> bytes:
-    paths = sorted(path for pattern in patterns for path in _PACKAGE_DIRECTORY.glob(pattern))
-    return hashlib.sha256(b"".join(path.read_bytes() for path in paths)).digest()
+def _read_module(path: Path) -> tuple[bytes, set[Path]]:
+    """Return the hash of the source file `path`, and the files of the relaytree modules that it imports."""
+    source = path.read_bytes()
+    paths = {
+        _SOURCE_DIRECTORY.joinpath(*module.split("."), name).with_suffix(".py")
+        for module, names in _IMPORT_PATTERN.findall(source.decode())
+        for name in ("", *re.findall(r"\w+", names))
+    }
+    return hashlib.sha256(source).digest(), set(filter(Path.is_file, paths))
+
+
+def _hash_kernel_sources(path: Path) -> bytes:
+    paths = [path]
+    for each in paths:
+        paths += sorted(_read_module(each)[1].difference(paths))
+    return hashlib.sha256(b"".join(_read_module(each)[0] for each in paths)).digest()
 
 
 def _extend_stamp(locator_class: Any) -> type:
-    def get_source_stamp(locator: Any) -> object:
-        is_planning = Path(locator._py_file).is_relative_to(_PACKAGE_DIRECTORY / "planning")
-        patterns = _SOURCE_PATTERNS if is_planning else _SIMULATOR_SOURCE_PATTERNS
-        return locator_class.get_source_stamp(locator), _hash_kernel_sources(patterns)
+    def get_source_stamp(locator: Any) -> bytes:
+        return _hash_kernel_sources(Path(locator._py_file))
 
     return type(locator_class.__name__, (locator_class,), {"get_source_stamp": get_source_stamp})
 
