@@ -22,6 +22,7 @@ HANDSHAKE_POLL_INTERVAL_S = 0.02
 MIN_PROCESSING_INTERVAL_S = 0.002
 TRAFFIC_WINDOW_S = 2.0
 MIN_THROTTLED_BYTES_PER_S = 2000.0
+_TICK_PHASE_STEP = 0.618
 
 Path = tuple[int | None, int | None]  # The sender and the receiver; None stands for every node.
 
@@ -32,6 +33,8 @@ class Network:
         self.processes: list[Process | None] = [None] * node_count
         self.loop_checker, self.byte_auditor = LoopChecker(), ByteAuditor()
         self.closes_invalid_connections = False  # Otherwise a protocol error, which no correct node causes, is raised.
+        self.node_names = [f"node-{node}" for node in range(node_count)]
+        self.tick_s = 0.0  # If positive, a node reads its sockets only at this interval.
         self.delays_s = {}
         for first, second in itertools.combinations(range(node_count), 2):
             self.delays_s[first, second] = self.delays_s[second, first] = generator.uniform(0.0005, max_delay_s)
@@ -195,6 +198,9 @@ class Socket:
                 network.bottlenecks[path].add_segment(self, size, forward_segment)
                 return
         time_s = network.compute_arrival_time_s(self.process.node, peer.process.node)
+        if network.tick_s:
+            phase = peer.process.node * _TICK_PHASE_STEP % 1
+            time_s = (math.ceil(time_s / network.tick_s - phase) + phase) * network.tick_s
         peer._arrival_time_s = max(peer._arrival_time_s, time_s)
         network.schedule(peer._arrival_time_s, peer.process, peer._handle_arrival)
 
@@ -221,7 +227,10 @@ class Socket:
                         raise
                     self._handle_failure()
                     break
-        self.process.process_events()
+        if self.process.network.tick_s:
+            self.process.schedule_processing()
+        else:
+            self.process.process_events()
 
 
 class Process:
@@ -232,7 +241,7 @@ class Process:
         self.resume_time_s = 0.0
         self.wall_clock_offset_s = 1e9
         self.sockets: dict[Socket, None] = {}
-        self.core = ForwardingCore(f"node-{node}", network.get_time_s, self, network.generator)
+        self.core = ForwardingCore(network.node_names[node], network.get_time_s, self, network.generator)
         self.timer_time_s = math.inf
         self._feeds: dict[int, ChannelFeed] = {}
 

@@ -421,6 +421,7 @@ class UpstreamManager:
             and not (link.upstreams or link.is_probed or link.is_silent)
         ):
             link.is_probed, link.receive_time_s, link.extra_silence_s = True, now_s + link.answer_delay_s, 0.0
+            link.heartbeat_time_s = math.inf
             self._node.send_to_parent(link, Ping(int(now_s * 1000)))
 
     def _is_candidate_obsolete(self, candidate: Upstream, demand: Demand) -> bool:
