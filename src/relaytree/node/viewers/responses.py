@@ -60,7 +60,7 @@ class RecordResponse:
         if self.destination is None:
             self._queue_output(frame)
         else:
-            self.queue.add_command(messages.WriteFrame([self.connection_id], self.queue.share_frame(frame)))
+            self.queue.write_frame([self.connection_id], frame)
 
     def write_stored_frames(self, offsets: list[int]) -> None:
         """Like `write_frame` before `start_body`, for frames in the store of `queue`."""
@@ -159,7 +159,7 @@ class ResponseGroup(SinkGroup):
         history, self._history, offset = self._history, None, 0
         for (queue, _, _), connection_ids in self._connection_ids.items():
             if queue.store is None:
-                queue.add_command(messages.WriteFrame(connection_ids, queue.share_frame(frame)))
+                queue.write_frame(connection_ids, frame)
                 continue
             if self._history is None or self._history.store is not queue.store:
                 self._history = history if history and history.store is queue.store else FrameHistory(queue.store)

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Protocol
 
 import msgspec
 
+from relaytree.node.interface import Buffer
 from relaytree.node.workers.messages import READ_WINDOW_BYTES, StreamFormat
 
 if TYPE_CHECKING:
@@ -116,7 +117,7 @@ class Connection:
             return b""
         self.is_handshaking = not data and (self.is_handshaking or bool(output))
         if output:
-            self._send_encrypted(output)
+            self._send_encrypted([output])
         self._read_size_bytes += len(data)
         if self._read_size_bytes < READ_WINDOW_BYTES and self._descriptor >= 0:
             self._loop.add_reader(self._descriptor, self._handle_readable)
@@ -127,22 +128,24 @@ class Connection:
         for segment in segments:
             if self.is_blocked:
                 self._segments.append(segment)
-                continue
-            try:
-                if tls is not None and (sealer := tls.sealer) is not None:
-                    if segment.records is None:
-                        segment.records = sealer.split_records(segment.data)
-                    buffers = sealer.seal_records(segment.records)
-                else:
-                    buffers = [segment.data if tls is None else tls.encrypt_data(segment.data)]
-                sent_bytes = os.writev(self._descriptor, buffers)
-            except BlockingIOError:
-                sent_bytes = 0
-            except OSError:
-                self.abort()
-                return
-            if sent_bytes < sum(map(len, buffers)):
-                self._wait_for_socket(b"".join(buffers)[sent_bytes:])
+            elif tls is None:
+                self._send_encrypted([segment.data])
+            elif (sealer := tls.sealer) is not None:
+                if segment.records is None:
+                    segment.records = sealer.split_records(segment.data)
+                self._send_encrypted(sealer.seal_records(segment.records))
+            else:
+                try:
+                    self._send_encrypted([tls.encrypt_data(segment.data)])
+                except ConnectionError:
+                    self.abort()
+
+    def send_buffers(self, buffers: Sequence[Buffer]) -> None:
+        """Write plaintext that no other connection shares. Requires that `is_blocked` is False."""
+        if self._tls is None:
+            self._send_encrypted(buffers)
+        else:
+            self.send_segments(split_segments(b"".join(buffers)))
 
     def resume_writing(self) -> None:
         if self._descriptor < 0:
@@ -150,7 +153,7 @@ class Connection:
         unsent, segments = self._unsent, self._segments
         self.is_blocked, self._unsent, self._segments = False, b"", []
         if unsent:
-            self._send_encrypted(unsent)
+            self._send_encrypted([unsent])
         self.send_segments(segments)
         if self._is_closing:
             self.close()
@@ -180,23 +183,25 @@ class Connection:
 
     def _send_final_alert(self) -> None:
         if self._tls is not None:
-            self._send_encrypted(self._tls.encrypt_final_alert())
+            self._send_encrypted([self._tls.encrypt_final_alert()])
 
-    def _send_encrypted(self, data: bytes) -> None:
+    def _send_encrypted(self, buffers: Sequence[Buffer]) -> None:
         if self.is_blocked:
-            self._unsent += data
+            self._unsent += b"".join(buffers)
             return
         try:
-            if (sent_bytes := self._socket.send(data)) < len(data):
-                self._wait_for_socket(data[sent_bytes:])
+            sent_bytes = os.writev(self._descriptor, buffers)
         except BlockingIOError:
-            self._wait_for_socket(data)
+            sent_bytes = 0
         except OSError:
             self.abort()
-
-    def _wait_for_socket(self, unsent: bytes) -> None:
-        self.is_blocked, self._unsent = True, unsent
-        self._loop.add_writer(self._descriptor, self._handle_writable)
+            return
+        unsent_bytes = -sent_bytes
+        for buffer in buffers:  # Faster than `sum` and `map` for a few buffers, with cold caches.
+            unsent_bytes += len(buffer)
+        if unsent_bytes:
+            self.is_blocked, self._unsent = True, b"".join(buffers)[sent_bytes:]
+            self._loop.add_writer(self._descriptor, self._handle_writable)
 
     def _handle_readable(self) -> None:
         self._loop.remove_reader(self._descriptor)

@@ -4,6 +4,7 @@ import asyncio
 import os
 import socket
 import time
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Mapping
 
 from relaytree.model.refusal import Refusal
@@ -18,19 +19,14 @@ from relaytree.node.workers.worker import Worker
 HandleEvents = Callable[["WorkerHandle", list[Event]], None]
 
 
-class CommandQueue:
-    """Sends the commands of one loop iteration as one batch.
+class CommandQueue(ABC):
+    """Sends the commands of one loop iteration as one batch."""
 
-    A reference to a frame is valid for a command of the same iteration. Streams that start together get the same
-    reference from `share_cached_frame`, so a worker makes one copy.
-    """
+    store: FrameStore | None = None
 
-    def __init__(self, send_batch: Callable[[CommandBatch], None], store: FrameStore | None) -> None:
-        self.share_frame: Callable[[Buffer], RecordReference] = _view_record if store is None else store.store_frame
-        self.share_cached_frame = self._view_cached_record if store is None else store.store_cached_frame
-        self.store, self._send_batch, self._loop = store, send_batch, asyncio.get_running_loop()
+    def __init__(self, send_batch: Callable[[CommandBatch], None]) -> None:
+        self._send_batch, self._loop = send_batch, asyncio.get_running_loop()
         self._batch: CommandBatch | None = None
-        self._cached_records: dict[bytes, RecordReference] = {}
 
     def add_command(self, command: Command) -> None:
         if self._batch is None:
@@ -40,17 +36,50 @@ class CommandQueue:
 
     def flush_commands(self) -> None:
         batch, self._batch = self._batch, None
-        self._cached_records.clear()
         if batch is not None:
             batch.send_time_s = time.monotonic()
             self._send_batch(batch)
 
-    def _view_cached_record(self, frame: Buffer) -> RecordReference:
-        return self._cached_records.setdefault(identify_frame(frame), _view_record(frame))
+    @abstractmethod
+    def write_frame(self, connection_ids: list[int], frame: Buffer) -> None: ...
+
+    @abstractmethod
+    def share_cached_frame(self, frame: Buffer) -> RecordReference:
+        """Return a reference for a command of this iteration. Streams that start together get the same one."""
 
 
-def _view_record(frame: Buffer) -> memoryview:
-    return memoryview(frame)[RECORD_OFFSET:]
+class ProcessQueue(CommandQueue):
+    store: FrameStore
+
+    def __init__(self, send_batch: Callable[[CommandBatch], None], store: FrameStore) -> None:
+        super().__init__(send_batch)
+        self.store = store
+
+    def write_frame(self, connection_ids: list[int], frame: Buffer) -> None:
+        self.add_command(messages.WriteFrame(connection_ids, self.store.store_frame(frame)))
+
+    def share_cached_frame(self, frame: Buffer) -> RecordReference:
+        return self.store.store_cached_frame(frame)
+
+
+class _LocalQueue(CommandQueue):
+    def __init__(self, worker: Worker) -> None:
+        super().__init__(worker.apply_commands)
+        self._worker = worker
+        self._cached_records: dict[bytes, RecordReference] = {}
+
+    def flush_commands(self) -> None:
+        self._cached_records.clear()
+        super().flush_commands()
+
+    def write_frame(self, connection_ids: list[int], frame: Buffer) -> None:
+        """A frame for one stream has nothing to share, so it skips the queues if they are empty."""
+        is_direct = self._batch is None and len(connection_ids) == 1
+        if not (is_direct and self._worker.write_frame_directly(connection_ids[0], frame)):
+            self.add_command(messages.WriteFrame(connection_ids, memoryview(frame)[RECORD_OFFSET:]))
+
+    def share_cached_frame(self, frame: Buffer) -> RecordReference:
+        return self._cached_records.setdefault(identify_frame(frame), memoryview(frame)[RECORD_OFFSET:])
 
 
 class WorkerHandle:
@@ -75,7 +104,7 @@ class LocalWorker(WorkerHandle):
     def __init__(self, handle_events: HandleEvents) -> None:
         descriptor_socket, worker_socket = create_descriptor_sockets()
         self._worker = Worker(worker_socket, None, lambda events: handle_events(self, events))
-        super().__init__(os.getpid(), CommandQueue(self._worker.apply_commands, None), descriptor_socket, 0)
+        super().__init__(os.getpid(), _LocalQueue(self._worker), descriptor_socket, 0)
 
     def has_due_output(self) -> bool:
         return self._worker.has_due_output()
@@ -90,14 +119,13 @@ class WorkerProcess(WorkerHandle):
     def __init__(
         self,
         report_number: int,
-        queue: CommandQueue,
-        store: FrameStore,
+        queue: ProcessQueue,
         handle_events: HandleEvents,
         handle_exit: Callable[["WorkerProcess"], None],
     ) -> None:
         self.child = ChildProcess(
             "relaytree.node.workers",
-            store.descriptor,
+            queue.store.descriptor,
             list[Event],
             lambda events: handle_events(self, events),
             lambda: handle_exit(self),

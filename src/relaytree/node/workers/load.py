@@ -64,6 +64,10 @@ class WorkerLoad:
     def is_below_target(self, connection_count: int) -> bool:
         return self.project_load(connection_count) < min(_TARGET_BUSY_SHARE / self._cost, self.estimate_capacity())
 
+    def is_negligible(self, connection_count: int) -> bool:
+        """Return whether the load is so far below `MIN_CAPACITY` that no decision depends on its cost."""
+        return max(connection_count, self.admitted_load) < MIN_CAPACITY / 3
+
     def take_overload(self) -> bool:
         """Return whether output has been late for so long, since the previous overload, that load must be removed."""
         if self._late_report_count < _OVERLOAD_REPORT_COUNT or self.admitted_load <= MIN_CAPACITY:

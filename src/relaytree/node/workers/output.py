@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
 from relaytree.model.refusal import Refusal
+from relaytree.node.interface import Buffer
 from relaytree.node.timing import GAP_TIMEOUT_S, HEARTBEAT_INTERVAL_S
 from relaytree.node.workers.connection import MAX_SEGMENT_BYTES, Chunk, Connection, Segment, split_segments
 from relaytree.node.workers.messages import Report, StreamFormat
@@ -30,6 +31,7 @@ _SLICE_DURATION_S = 0.002
 _MAX_WAITING_START_COUNT = 2  # With more, no request is read: the live frames of admitted viewers wait behind them.
 _LIVE_TO_BACKGROUND_RATIO = 7  # Of the time, while live output is due.
 _MAX_PAUSE_S = GAP_TIMEOUT_S
+_DELAY_BUCKET_BOUNDS_S = [bound_ms / 1000 for bound_ms in DELAY_BUCKET_BOUNDS_MS]
 
 
 def encode_body(parts: list[bytes], is_chunked: bool) -> list[Segment]:
@@ -69,6 +71,17 @@ class OutputScheduler:
                 self._held_groups.append((time_s + hold_s + _FRAME_JITTER_S, iter(idle_streams)))
         else:
             self._due_groups.append((time_s, iter(streams)))
+
+    def write_if_idle(self, stream: Connection, data: Buffer, is_chunked: bool, origin_time_s: float) -> bool:
+        """Write a live frame to a stream without queued output and return True, unless the worker is busy."""
+        if self._batching_s or self._due_groups:
+            return False
+        start_time_s, size_bytes = time.monotonic(), len(data)
+        stream.send_buffers((b"%x\r\n" % size_bytes, data, b"\r\n") if is_chunked else (data,))
+        self._sent_bytes += size_bytes
+        self._record_delay(time.time() - origin_time_s, 1)
+        self._busy_duration_s += time.monotonic() - start_time_s
+        return True
 
     def record_work(self, live_duration_s: float, background_duration_s: float) -> None:
         """Account for the time that commands took."""
@@ -199,7 +212,7 @@ class OutputScheduler:
         return written_chunks
 
     def _observe_time(self) -> float:
-        """Return the time, and detect a pause. While the worker has connections, it gets a command every 0.1 s."""
+        """Return the time, and detect a pause. While the worker has connections, it gets a command every 0.5 s."""
         now_s = time.monotonic()
         if now_s - self._observed_time_s > _MAX_PAUSE_S:
             self._stale_time_s = now_s - _MAX_PAUSE_S
@@ -211,10 +224,12 @@ class OutputScheduler:
         for chunk in chunks:
             self._sent_bytes += stream_count * len(chunk.data)
             if chunk.origin_time_s:
-                delay_s = wall_time_s - chunk.origin_time_s
-                self._delay_frame_counts[bisect.bisect_left(DELAY_BUCKET_BOUNDS_MS, delay_s * 1000)] += stream_count
-                if delay_s > 0:
-                    self._delay_sum_s += stream_count * delay_s
+                self._record_delay(wall_time_s - chunk.origin_time_s, stream_count)
+
+    def _record_delay(self, delay_s: float, stream_count: int) -> None:
+        self._delay_frame_counts[bisect.bisect_left(_DELAY_BUCKET_BOUNDS_S, delay_s)] += stream_count
+        if delay_s > 0.0:
+            self._delay_sum_s += stream_count * delay_s
 
     def _set_timer(self, time_s: float) -> None:
         """Make a slice run at `time_s` or earlier."""

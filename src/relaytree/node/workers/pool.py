@@ -16,7 +16,7 @@ from relaytree.node.timing import MAX_ADMISSION_LAG_S
 from relaytree.node.workers import messages
 from relaytree.node.workers.child_process import REPORT_INTERVAL_S, RESTART_DELAY_S
 from relaytree.node.workers.frame_store import FrameStore
-from relaytree.node.workers.handle import CommandQueue, LocalWorker, WorkerHandle, WorkerProcess, WorkerTransport
+from relaytree.node.workers.handle import LocalWorker, ProcessQueue, WorkerHandle, WorkerProcess, WorkerTransport
 from relaytree.node.workers.load import MAX_BUSY_SHARE, MIN_CAPACITY
 from relaytree.node.workers.output import LOAD_SMOOTHING_WEIGHT
 from relaytree.node.workers.worker import MAX_UNSENT_KERNEL_BYTES
@@ -26,6 +26,7 @@ from relaytree.runtime.http import ListenerSettings
 STALLED_CONNECTION_TIMEOUT_S = 120.0
 FIRST_REQUEST_TIMEOUT_S = 30.0  # It includes the TLS handshake.
 IDLE_PROCESS_TIMEOUT_S = 30.0
+_SMALL_NODE_REPORT_INTERVAL_S = 5 * REPORT_INTERVAL_S  # Each round wakes the process.
 _RETAINED_REPORT_COUNT = 24  # Shared memory keeps 2 s of frames, which covers most resumes and keyframe starts.
 # The relay process serves this much load itself before it starts a worker process; less if forwarding keeps it busy.
 MAX_LOCAL_LOAD = MIN_CAPACITY
@@ -121,8 +122,7 @@ class WorkerPool:
             worker.transports[connection_id], self._unused_transports[transport] = transport, None
             self._unsent_sockets[worker][connection_id] = client_socket
         self._send_sockets()
-        if self._report_timer is None:
-            self._report_timer = self._loop.call_later(REPORT_INTERVAL_S, self._request_reports)
+        self._schedule_reports()
 
     def _select_worker(self) -> WorkerHandle:
         """Fill the workers in order, so that the last ones become idle when the audience shrinks."""
@@ -149,11 +149,10 @@ class WorkerPool:
     def _start_process(self) -> WorkerProcess:
         if self._store is None:
             self._store = FrameStore(self._report_number, _RETAINED_REPORT_COUNT)
-            self._process_queue = CommandQueue(self._send_to_processes, self._store)
+            self._process_queue = ProcessQueue(self._send_to_processes, self._store)
         process = WorkerProcess(
             self._report_number,
             self._process_queue,
-            self._store,
             self._handle_events,
             lambda each: self._remove_process(each, "exited"),
         )
@@ -268,8 +267,19 @@ class WorkerPool:
             self._store.record_reports(self._report_number, answered_number)
         for queue in {worker.queue for worker in self.list_workers()}:
             queue.add_command(messages.RequestReport(self._report_number))
-        is_idle = not self.processes and not self.local_worker.transports
-        self._report_timer = None if is_idle else self._loop.call_later(REPORT_INTERVAL_S, self._request_reports)
+        self._report_timer = None
+        if self.processes or self.local_worker.transports:
+            self._schedule_reports()
+
+    def _schedule_reports(self) -> None:
+        local_worker = self.local_worker
+        is_small = not self.processes and local_worker.load.is_negligible(len(local_worker.transports))
+        time_s = self._loop.time() + (_SMALL_NODE_REPORT_INTERVAL_S if is_small else REPORT_INTERVAL_S)
+        if self._report_timer is not None:
+            if self._report_timer.when() <= time_s:
+                return
+            self._report_timer.cancel()
+        self._report_timer = self._loop.call_at(time_s, self._request_reports)
 
     def _update_shares(self, now_s: float) -> None:
         cpu_time_s, local_load = time.thread_time(), self.local_worker.load

@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING
 
 from relaytree.model.records import RECORD_HEADER
 from relaytree.model.refusal import Refusal
+from relaytree.node.interface import ORIGIN_TIME, ORIGIN_TIME_OFFSET, RECORD_OFFSET, Buffer
 from relaytree.node.timing import MAX_LAG_S
 from relaytree.node.workers import messages
 from relaytree.node.workers.connection import Chunk, Connection, split_segments
@@ -62,6 +63,15 @@ class Worker:
                 other_duration_s += time.monotonic()
         scheduler.record_work(time.monotonic() - start_time_s - other_duration_s, other_duration_s)
         scheduler.run_slice()
+
+    def write_frame_directly(self, connection_id: int, frame: Buffer) -> bool:
+        """Write `frame` without a copy and return True, unless other output must precede it."""
+        stream = self._streams.get(connection_id)
+        if stream is None or stream.is_blocked or stream.chunks or (stream_format := stream.format) is None:
+            return False
+        data = frame[RECORD_OFFSET + stream_format.record_offset :]
+        origin_time_s = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)[0] / 1e6
+        return not data or self._scheduler.write_if_idle(stream, data, stream_format.is_chunked, origin_time_s)
 
     def has_due_output(self) -> bool:
         return self._scheduler.has_due_output()
