@@ -80,11 +80,12 @@ def compute_delays(request: Request, timeline: Timeline) -> tuple[np.ndarray, np
     return frames, frames["time_s"] - send_times_s, is_replay & (send_times_s < request.rows["time_s"][0])
 
 
-def lacks_publisher(channel: str, start_time_s: float, end_time_s: float, timeline: Timeline) -> bool:
-    """Without a planner majority, the other origin has no reservation, so only the active one's publisher counts."""
-    has_outage = timeline.has_outage(end_time_s - DEADLINE_S, end_time_s)
-    origin = timeline.get_active_origin(channel, start_time_s) if has_outage else None
-    return timeline.get_longest_silence_s(channel, start_time_s, end_time_s, origin) > PUBLISHER_SILENCE_S
+def needs_absent_failover(request: Request, timeline: Timeline) -> bool:
+    """Return whether only the inactive origin had a publisher, while no planner could reserve a path from it."""
+    channel, start_s, end_s = request.channel, request.close_time_s - DEADLINE_S, request.close_time_s
+    silence_s = timeline.get_longest_silence_s(channel, start_s, end_s, timeline.get_active_origin(channel, start_s))
+    has_backup = silence_s > timeline.get_longest_silence_s(channel, start_s, end_s) + PUBLISHER_SILENCE_S
+    return request.error.get("reason") == "no_publisher" and has_backup and timeline.has_outage(start_s, end_s)
 
 
 def select_idle_times(request: Request, timeline: Timeline) -> list[float]:
@@ -92,7 +93,7 @@ def select_idle_times(request: Request, timeline: Timeline) -> list[float]:
     return [
         time_s
         for time_s in request.rows["time_s"][request.rows["kind"] == KEEPALIVE]
-        if lacks_publisher(request.channel, time_s - 0.6, time_s, timeline)
+        if timeline.get_longest_silence_s(request.channel, time_s - 0.6, time_s) > PUBLISHER_SILENCE_S
         and not timeline.is_cut_off_throughout(request.channel, request.edge, time_s - 0.4, time_s)
     ]
 
@@ -205,6 +206,7 @@ def check_outcome(request: Request, timeline: Timeline) -> Iterator[Violation]:
             yield create_violation("interruption", time_s, request, f"broken connection: {request.error}")
     if request.outcome == "ended" and not (
         (timeline.is_recovering(channel, request.edge, time_s) and needs_absent_planner(request, timeline))
+        or needs_absent_failover(request, timeline)
         or any(timeline.sample_cut_off(channel, request.edge, max(request.start_time_s, time_s - DEADLINE_S), time_s))
     ):
         yield create_violation("interruption", time_s, request, f"end although a path remained: {request.error}")
@@ -256,7 +258,7 @@ def classify_refusal(request: Request, timeline: Timeline) -> str | None:
         index for index, each in enumerate(publication.connections) if each.start_time_s <= time_s <= each.close_time_s
     ]
     if reason == "no_publisher" and (
-        not open_indexes or lacks_publisher(channel, start_time_s - 0.4, time_s, timeline)
+        not open_indexes or timeline.get_longest_silence_s(channel, start_time_s - 0.4, time_s) > PUBLISHER_SILENCE_S
     ):
         return "no_publisher"
     if reason == "no_keyframe":
@@ -320,13 +322,15 @@ def needs_absent_planner(request: Request, timeline: Timeline) -> bool:
             # Running nodes keep joining within their headroom, also around one failed edge.
             # A healed fault excuses nothing, but a restarted node still waits for the majority.
             faults = select_changed_faults(timeline, begin_s - DEADLINE_S, time_s)
-            faults = [fault for fault in faults if fault.action == "kill" or time_s <= fault.end_time_s]
+            # The first frame after a heal takes up to the delay bound.
+            heal_s = time_s - timeline.network.channels[request.channel].delay_bound_s
+            faults = [fault for fault in faults if fault.action == "kill" or heal_s <= fault.end_time_s]
             endpoints = {request.edge, *timeline.network.channels[request.channel].origins}
             is_restarted = any(fault.action == "kill" and endpoints.intersection(fault.processes) for fault in faults)
             needs_plan = len(faults) > 1 or any(len(fault.processes) != 1 for fault in faults)
             if (request.error.get("reason") == "delay" and faults) or is_restarted or needs_plan:
                 return True
-    return False
+    return needs_absent_failover(request, timeline)
 
 
 def check_refusal(request: Request, timeline: Timeline) -> Iterator[Violation]:

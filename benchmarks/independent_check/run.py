@@ -82,12 +82,14 @@ async def play_workload(cluster: Cluster, options: Namespace) -> None:
             results = [
                 loop.run_in_executor(pool, run_worker, name, plans, urls, cluster.tokens, start_time_s)
                 for name, plans in jobs.items()
+                if plans
             ]
             await asyncio.gather(*map(cluster.play_fault, faults))
             for result in await asyncio.gather(*results):
                 observations.requests += result.requests
                 observations.publications += result.publications
                 observations.lags |= result.lags
+        await asyncio.sleep(observations.end_time_s - time.time())  # A host may have no client.
         for poller in pollers:
             poller.cancel()
         await cluster.record_final_state()
