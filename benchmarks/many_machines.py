@@ -100,7 +100,7 @@ def find_http_addresses(directory: Path, host: str) -> dict[str, str]:
 @application.command("start")
 def start_processes(
     directory: Path, host: str, output_directory: Path, data_directory: Path, first_start: bool = False
-) -> None:
+) -> list[subprocess.Popen]:
     """Start the nodes, planners and frontends of `host` in the background."""
     config = load_config(directory / "config")
     commands = [
@@ -111,11 +111,13 @@ def start_processes(
         commands += [[role, each.name, *options] for each in endpoints if split_address(each.address)[0] == host]
     for name in ("events", "logs"):
         (output_directory / name).mkdir(parents=True, exist_ok=True)
+    processes = []
     for command in commands:
         event_log_path = output_directory / "events" / f"{command[1]}.jsonl"
         with (output_directory / "logs" / f"{command[1]}.log").open("a") as log_file:
             arguments = [*command, "--config-directory", directory / "config", "--event-log", event_log_path]
-            subprocess.Popen([*RELAYTREE, *arguments], stdout=log_file, stderr=log_file)
+            processes.append(subprocess.Popen([*RELAYTREE, *arguments], stdout=log_file, stderr=log_file))
+    return processes
 
 
 @application.command("load", context_settings={"allow_extra_args": True, "ignore_unknown_options": True})

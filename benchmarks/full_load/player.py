@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import functools
 import gc
 import itertools
-import json
 import math
+import os
 import random
 import re
+import time
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,13 +19,16 @@ import aiohttp
 import numpy as np
 import uvloop
 
+from benchmarks.full_load.delegation import Delegator
 from benchmarks.full_load.recorder import Recorder
-from benchmarks.full_load.viewer import HEADER, SEND_TIME, Viewer
+from benchmarks.full_load.viewer import HEADER, SEND_TIME, Position, RequestSender, follow_channel, send_request
 from relaytree.model.records import MAX_FRAME_SIZE_BYTES
 from relaytree.model.scenario import Scenario
 from relaytree.testbed.video.streams import Stream
 
 SAMPLE_INTERVAL_S = 5
+# A process that waited in epoll instead would make the edge pay for a wake-up with each frame.
+_POLL_INTERVAL_S = 0.002
 _FILLER = memoryview(bytes(MAX_FRAME_SIZE_BYTES))
 
 
@@ -40,22 +45,41 @@ class Job:
     is_steered: bool = False
     # Real connections for each viewer of the scenario, in equal periods of the run. Empty: one for each pair.
     connection_factors: tuple[float, ...] = ()
+    host: str = ""  # Empty if all nodes are on this machine.
 
 
-def play_shard(job: Job, shard: int, shard_count: int, output_path: Path) -> None:
+def play_shard(job: Job, shard: int, shard_count: int, output_directory: Path) -> None:
     async def play_load() -> None:
         channels = job.scenario.topology.channels
         own_channels = [index for index, channel in enumerate(channels) if channel.origin in job.nodes]
-        coroutines = [recorder.measure_lag(), _play_demand(job, recorder, shard, shard_count)]
+        coroutines = [recorder.measure_lag("client_lag"), _pace_polls()]
+        sender: RequestSender = functools.partial(send_request, recorder)
+        if job.is_steered and job.host:
+            delegator = Delegator(recorder, shard)
+            sender = delegator.send_request
+            coroutines.append(delegator.serve_peers())
+        coroutines.append(_play_demand(job, recorder, sender, shard, shard_count))
         coroutines += [_publish_channel(job, recorder, channel) for channel in own_channels[shard::shard_count]]
         coroutines += [_sample_node(job, recorder, node) for node in job.nodes[shard::shard_count]]
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(asyncio.gather(*coroutines), job.duration_s - recorder.get_time_s())
+        load = asyncio.gather(*coroutines)
+        await asyncio.wait([load], timeout=job.duration_s - recorder.get_time_s())
+        if load.done():
+            load.result()
+        recorder.write_record(output_directory, str(shard))
+        os._exit(0)  # Closing thousands of connections one by one can take seconds.
 
-    recorder = Recorder(job.start_time_s)
+    recorder = Recorder(job.start_time_s, job.host)
     gc.disable()
+    with contextlib.suppress(PermissionError):  # Otherwise an overloaded edge also delays the clients that measure it.
+        os.nice(-10)
     uvloop.run(play_load())
-    output_path.write_text(json.dumps(vars(recorder)))
+
+
+async def _pace_polls() -> None:
+    while True:
+        start_time_s = time.monotonic()
+        await asyncio.sleep(0)
+        time.sleep(max(start_time_s + _POLL_INTERVAL_S - time.monotonic(), 0))
 
 
 async def _publish_channel(job: Job, recorder: Recorder, index: int) -> None:
@@ -80,7 +104,7 @@ async def _publish_channel(job: Job, recorder: Recorder, index: int) -> None:
         await asyncio.sleep(1)
 
 
-async def _play_demand(job: Job, recorder: Recorder, shard: int, shard_count: int) -> None:
+async def _play_demand(job: Job, recorder: Recorder, sender: RequestSender, shard: int, shard_count: int) -> None:
     def update_connections(channel: int, edge: int) -> None:
         count, query, viewers = counts[channel, edge], f"token={job.tokens['view']}", connections[channel, edge]
         if job.connection_factors:
@@ -89,10 +113,13 @@ async def _play_demand(job: Job, recorder: Recorder, shard: int, shard_count: in
             count, query = min(count, 1), f"{query}&viewers={count}"
         own_count = len(range((shard + channel + edge) % shard_count, count, shard_count))
         while len(viewers) > own_count:
-            viewers.pop(random.randrange(len(viewers))).task.cancel()
+            viewers.pop(random.randrange(len(viewers))).cancel()
         while len(viewers) < own_count:
-            urls = [job.urls[node] for node in (edge, *site_nodes[topology.nodes[edge].site])]
-            viewers.append(Viewer(recorder, urls, topology.channels[channel].name, query, job.is_steered))
+            edges = [edge, *site_nodes[topology.nodes[edge].site]] if job.is_steered else [edge]
+            name = quote(topology.channels[channel].name, safe="")
+            path = f"/v1/{'watch' if job.is_steered else 'channels'}/{name}/frames?{query}"
+            viewer = follow_channel(sender, [job.urls[node] for node in edges], path, Position(recorder.get_time_s()))
+            viewers.append(asyncio.create_task(viewer))
 
     topology, demand = job.scenario.topology, job.scenario.demand
     site_nodes, counts, connections = topology.group_nodes_by_site(), {}, defaultdict(list)

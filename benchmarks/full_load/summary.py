@@ -1,18 +1,12 @@
-"""Merges the records of the load processes."""
+"""Merges the records of a run's processes."""
 
-import json
 from collections import Counter, defaultdict
-from pathlib import Path
 
 import numpy as np
 
 from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
 
-_RATE_NAMES = ("bill", "cores", "output_gbps", "epochs_per_s")
-
-
-def read_records(directory: Path) -> list[dict]:
-    return [json.loads(path.read_text()) for path in directory.rglob("load-*.json")]
+_RATE_SUFFIXES = ("bill", "cores", "_gbps", "_per_s")
 
 
 def summarize_period(records: list[dict], seconds: range) -> dict:
@@ -28,11 +22,26 @@ def summarize_period(records: list[dict], seconds: range) -> dict:
         "late_frames": sum(
             count for value, count in histograms["delay"].items() if int(value) >= DEFAULT_DELAY_BOUND_MS
         ),
+        **count_late_pairs(records, seconds),
     }
     for name, histogram in sorted(histograms.items()):
         if histogram:
             values, weights = list(map(int, histogram)), list(histogram.values())
             summary[name] = np.percentile(values, [50, 99, 99.9, 100], weights=weights, method="inverted_cdf").tolist()
-    return summary | {
-        name: round(count / len(seconds), 1) if name in _RATE_NAMES else count for name, count in sorted(counts.items())
-    }
+    for name, count in sorted(counts.items()):
+        summary[name] = round(count / len(seconds), 2) if name.endswith(_RATE_SUFFIXES) else count
+    return summary
+
+
+def count_late_pairs(records: list[dict], seconds: range) -> dict[str, int]:
+    """Count the pairs whose p99 delay, or that of their keyframes, is late in the intervals that begin in `seconds`."""
+    totals = defaultdict(lambda: np.zeros(4, int))
+    for record in records:
+        for second in map(str, seconds):
+            for pair, counts in record["pair_counts"].get(second, {}).items():
+                totals[pair] += counts
+    if not totals:
+        return {}
+    frames, late_frames, keyframes, late_keyframes = np.array(list(totals.values())).T
+    is_late = (late_frames > frames / 100) | (late_keyframes > keyframes / 100)
+    return {"pairs": len(totals), "late_pairs": int(is_late.sum())}
