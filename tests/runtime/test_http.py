@@ -170,3 +170,15 @@ def test_rejected_https_publisher_is_logged_and_disconnected(tmp_path: Path) -> 
         "forbidden",
     )
     assert "secret" not in str(event)
+
+
+async def test_rate_limited_publisher_is_logged_and_a_flood_is_counted() -> None:
+    server = HttpServer(Authorizer(TOKEN_ROLES), lambda: None, HttpLimits(requests_per_s=0.001, request_burst_count=2))
+    server.add_route("PUT", "/{channel}", "publish", echo_numbers)
+    with structlog.testing.capture_logs() as events:
+        async with aiohttp.ClientSession(f"http://127.0.0.1:{await server.start('127.0.0.1:0')}") as session:
+            for token in [*["unknown"] * 7, "view-secret"]:
+                await session.put("/news", params={"token": token})
+    await server.close()
+    rejections = [(event["status"], event["unlogged_count"]) for event in events]
+    assert rejections == [(401, 0), (401, 0), (429, 0), (429, 0), (403, 3)]

@@ -119,6 +119,7 @@ class HttpServer:
             name: _create_request_bucket(limits) for name in (*get_args(TokenRole), "unauthenticated", "public")
         }
         self._error_counts: Counter[str] = Counter()
+        self._rejection_log_bucket, self._unlogged_rejection_count = _create_request_bucket(limits), 0
         self._publisher_routes: set[web.AbstractRoute] = set()
         self._application = web.Application(
             middlewares=[web.middleware(lambda request, handler: self._convert_errors(request, handler))],
@@ -277,12 +278,27 @@ class HttpServer:
             response.force_close()
             if request.transport is not None:  # A TLS shutdown would wait for a client that only sends.
                 asyncio.get_running_loop().call_later(_LINGERING_TIME_S, request.transport.abort)
-        if request.match_info.route in self._publisher_routes and reason != "rate_limit":
-            channel = request.match_info["channel"][:200]
-            _logger.warning(
-                "publisher_rejected", channel=channel, peer=request.remote, status=status, reason=reason, error=message
-            )
+        if request.match_info.route in self._publisher_routes:
+            self._log_rejected_publisher(request, status, Refusal(reason, message))
         return response
+
+    def _log_rejected_publisher(self, request: web.Request, status: int, refusal: Refusal) -> None:
+        """A flood must not fill the log, so answers 429 above the request rate limit are only counted."""
+        if status == 429:
+            if self._rejection_log_bucket.refill_tokens(time.monotonic()) < 1:
+                self._unlogged_rejection_count += 1
+                return
+            self._rejection_log_bucket.tokens -= 1
+        _logger.warning(
+            "publisher_rejected",
+            channel=request.match_info["channel"][:200],
+            peer=request.remote,
+            status=status,
+            reason=refusal.reason,
+            error=refusal.message,
+            unlogged_count=self._unlogged_rejection_count,
+        )
+        self._unlogged_rejection_count = 0
 
     async def _add_cors_headers(self, request: web.Request, response: web.StreamResponse) -> None:
         if request.match_info.route.resource in self._cors_resources:
