@@ -47,6 +47,9 @@ class ChannelListener(Protocol):
     def handle_keepalive(self, last_sequence: int, has_publisher: bool) -> None:
         """The path from the origin works, and the channel has no frame above `last_sequence`."""
 
+    def handle_overdue_failover(self) -> None:
+        """Replaces `handle_keepalive` while a publisher waits too long for an epoch that activates its origin."""
+
     def handle_replay_limit(self) -> None:
         """A parent has raised `DataPlane.get_replay_limit`."""
 

@@ -21,6 +21,7 @@ class TwoOriginOverlay(Overlay):
         nodes = [Node(f"node-{node}", node, "edge" if node in EDGES else "origin", 1e6) for node in range(NODE_COUNT)]
         self._directory = encode_directory(Directory(tuple(nodes), (DEFAULT_CHANNEL,)))
         self.assignments: dict[int, OriginAssignment] = {}  # By epoch.
+        self.is_silent = False
         self.assign_origin(OriginAssignment(ORIGINS[0]))
         for node, index in itertools.product(ORIGINS, range(1, 200)):
             self.network.schedule(index / DEFAULT_CHANNEL.fps, self.get_process(node), partial(self._send_frame, node))
@@ -41,7 +42,7 @@ class TwoOriginOverlay(Overlay):
 
     def _send_frame(self, node: int) -> None:
         process, payload = self.get_process(node), self.generator.randbytes(1000)
-        if process.core.plan.can_publish(0):
+        if process.core.plan.can_publish(0) and not self.is_silent:
             if not process.core.state.get_or_create_channel(0).has_publisher:
                 process.core.set_publisher_state(0, True)
             sequence = process.core.publish_frame(0, payload, 0, int(process.get_wall_time_s() * 1e6))
@@ -74,3 +75,23 @@ def test_viewers_follow_two_changes_of_the_origin(change, first_seed):
         for sink in sinks:
             assert (sink.refusal, len(sink.gaps)) == (None, expected_gap_count), f"seed {seed}: {sink.gaps}"
             assert sink.frame_time_s > network.now_s - 0.3 and sink.max_stall_s < 2, f"seed {seed}"
+
+
+@pytest.mark.parametrize("situation", ["publisher at the backup", "unfinished handover", "no other publisher"])
+def test_without_an_epoch_silent_channel_ends_in_time_unless_it_has_no_publisher(situation):
+    overlay = TwoOriginOverlay(seed=1)
+    network, origin = overlay.network, overlay.get_process(ORIGINS[0]).core
+    network.run_for(0.5)
+    sinks = [overlay.add_viewer(edge) for edge in EDGES]
+    origin.set_standby_channels(ORIGINS[1], {0} if situation == "publisher at the backup" else set())
+    network.run_for(1.5)
+    if situation == "unfinished handover":
+        origin.report_input(0, origin.plan.get_descriptor(0), is_flowing=True)
+        overlay.assign_origin(replace(overlay.assignments[overlay.epoch], handover_epoch=overlay.epoch + 1))
+    else:
+        overlay.is_silent = True
+    network.run_for(1.5)
+    assert [sink.refusal for sink in sinks] == [None] * len(sinks)
+    network.run_for(0.3)
+    reasons = {sink.refusal and sink.refusal.reason for sink in sinks}
+    assert reasons == {None if situation == "no other publisher" else "no_publisher"}

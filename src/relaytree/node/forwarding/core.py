@@ -15,7 +15,7 @@ import math
 import random
 from array import array
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Set
 from operator import attrgetter
 
 from relaytree.model.node_plan import NO_NODE, NodePlan, NodeUpdate
@@ -219,6 +219,12 @@ class ForwardingCore:
 
     def report_input(self, channel: int, descriptor: Descriptor, is_flowing: bool) -> None:
         self._origin.report_input(channel, descriptor, is_flowing)
+
+    def get_flowing_channels(self) -> Set[int]:
+        return self._origin.flowing_channels
+
+    def set_standby_channels(self, origin: int, channels: Set[int]) -> None:
+        self._origin.set_standby_channels(origin, channels)
 
     def accept_handover(self, channel: int) -> None:
         self._origin.accept_handover(channel)

@@ -190,5 +190,7 @@ def receive_keepalive(node: NodeState, upstream: Upstream, keepalive: Keepalive)
 
 def forward_keepalive(node: NodeState, channel: Channel, keepalive: Keepalive) -> None:
     node.send_to_children(channel, keepalive)
-    if channel.listener is not None:
+    if channel.listener is not None and keepalive.is_failover_overdue:
+        channel.listener.handle_overdue_failover()
+    elif channel.listener is not None:
         channel.listener.handle_keepalive(keepalive.last_sequence, keepalive.has_publisher)

@@ -1,7 +1,10 @@
 """The origin's side of a channel: sequence numbers, watermarks, keepalives and policing."""
 
 import math
+from collections.abc import Set
 from dataclasses import dataclass
+
+import msgspec
 
 from relaytree.model.node_plan import NodeUpdate
 from relaytree.model.origin_assignment import EPOCH_SHIFT
@@ -15,7 +18,7 @@ from relaytree.node.forwarding.state import Channel, NodeState
 from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, encode_frame
 from relaytree.node.recovery import replays
 from relaytree.node.recovery.stale_frames import MAX_LIVE_LATENESS_S, MIN_SILENCE_S
-from relaytree.node.timing import KEEPALIVE_INTERVAL_S
+from relaytree.node.timing import KEEPALIVE_INTERVAL_S, RECOVERY_BOUND_S
 
 # The usual variation of a publisher's delay, and the largest after which its frames still conform to the envelope.
 PUBLISHER_JITTER_S = 0.1
@@ -33,6 +36,10 @@ MAX_RECOVERY_S = 0.5
 # Frames above this multiple of the envelope, or the origin's egress, are refused, which bounds the replay buffer.
 PEAK_RATE_FACTOR = 8
 PEAK_BURST_BYTES = 4 * MAX_FRAME_MESSAGE_SIZE
+# A failover is overdue this long after the last frame. The rest of the bound is for the path to the viewers.
+FAILOVER_TIMEOUT_S = 0.8 * RECOVERY_BOUND_S
+# For a publisher that starts to stand by during the silence, the planner has at least this long.
+MIN_FAILOVER_WAIT_S = RECOVERY_BOUND_S / 4
 
 
 @dataclass(slots=True)
@@ -101,7 +108,9 @@ class Origin:
     def __init__(self, node: NodeState) -> None:
         self._node = node
         self._descriptors: dict[int, Descriptor] = {}  # As measured.
-        self._flowing_channels: set[int] = set()
+        self.flowing_channels: set[int] = set()
+        # By other origin and channel: since when a publisher has been standing by there.
+        self._standby_times_s: dict[int, dict[int, float]] = {}
         self._accepted_handovers: set[int] = set()
         self._final_sequences: dict[int, int] = {}
         self._streams: dict[int, _Stream] = {}  # Never removed, so that counters continue.
@@ -134,10 +143,14 @@ class Origin:
                 self._apply_envelope(stream)
 
     def report_input(self, index: int, descriptor: Descriptor, is_flowing: bool) -> None:
-        if (descriptor, is_flowing) != (self._descriptors.get(index), index in self._flowing_channels):
+        if (descriptor, is_flowing) != (self._descriptors.get(index), index in self.flowing_channels):
             self._descriptors[index] = descriptor
-            (self._flowing_channels.add if is_flowing else self._flowing_channels.discard)(index)
+            (self.flowing_channels.add if is_flowing else self.flowing_channels.discard)(index)
             self._node.report_callback()
+
+    def set_standby_channels(self, origin: int, indexes: Set[int]) -> None:
+        times_s, now_s = self._standby_times_s.get(origin, {}), self._node.clock()
+        self._standby_times_s[origin] = {index: times_s.get(index, now_s) for index in indexes}
 
     def accept_handover(self, index: int) -> None:
         self._accepted_handovers.add(index)
@@ -146,7 +159,7 @@ class Origin:
     def complete_report(self, report: NodeReport) -> None:
         plan = self._node.plan
         report.accepted_handovers = sorted(self._accepted_handovers)
-        report.published_channels, report.final_sequences = sorted(self._flowing_channels), dict(self._final_sequences)
+        report.published_channels, report.final_sequences = sorted(self.flowing_channels), dict(self._final_sequences)
         report.descriptors = {
             index: descriptor
             for index, descriptor in self._descriptors.items()
@@ -224,8 +237,21 @@ class Origin:
             self._node.channel_deadlines_s[channel] = stream.backdating_end_s
         elif self._is_assigned(channel.index) and self._advance_watermark(channel):
             channel.keepalive_watermark = channel.watermark
+            keepalive, deadline_s = frames.create_keepalive(channel), self._compute_failover_deadline_s(stream)
             stream.keepalive_time_s = now_s + KEEPALIVE_INTERVAL_S
-            frames.forward_keepalive(self._node, channel, frames.create_keepalive(channel))
+            if now_s < deadline_s:
+                stream.keepalive_time_s = min(stream.keepalive_time_s, deadline_s)
+            else:
+                keepalive = msgspec.structs.replace(keepalive, is_failover_overdue=True)
+            frames.forward_keepalive(self._node, channel, keepalive)
+
+    def _compute_failover_deadline_s(self, stream: _Stream) -> float:
+        """Return when the streams of a silent channel end, because a publisher waits for an epoch; else infinity."""
+        index = stream.channel.index
+        if index in self.flowing_channels:  # It is silent only during a handover.
+            return math.inf if self._node.plan.can_publish(index) else stream.frame_time_s + FAILOVER_TIMEOUT_S
+        standby_time_s = min((each.get(index, math.inf) for each in self._standby_times_s.values()), default=math.inf)
+        return max(stream.frame_time_s + FAILOVER_TIMEOUT_S, standby_time_s + MIN_FAILOVER_WAIT_S)
 
     def _advance_watermark(self, channel: Channel) -> bool:
         """Return whether the watermark, which bounds the sequence numbers, stays below those of a later process.

@@ -131,6 +131,7 @@ class Keepalive(Message, tag=7):
     last_sequence: Counter
     has_publisher: bool
     ended_sequence: Counter  # The last frame of the publishers that have ended.
+    is_failover_overdue: bool = False  # The channel is silent although one of its origins has a publisher.
 
 
 class Grant(Message, tag=8):

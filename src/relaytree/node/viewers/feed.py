@@ -129,6 +129,11 @@ class ChannelFeed:
             if cohort.buffer.next_sequence > last_sequence:
                 cohort.group.write_keepalive()
 
+    def handle_overdue_failover(self) -> None:
+        message = f"the active origin is silent, and no epoch after {self._data_plane.plan.epoch} has replaced it"
+        for viewer in [*self._streaming, *self._waiting]:
+            self._close_viewer(viewer, Refusal("no_publisher", message))
+
     def handle_replay_limit(self) -> None:
         self._set_timer(self._clock.get_time_s())
 
