@@ -554,7 +554,7 @@ def compile_kernels() -> None:
     """Plan a tiny topology, so that numba has compiled or loaded every kernel before the first real plan."""
     topology = Topology(
         sites=(Site("a", 1.0, 0.01), Site("b", 1.0, 0.01)),
-        nodes=(Node("origin", 0, "origin", 10.0), Node("edge", 1, "edge", 10.0)),
+        nodes=(Node("origin", 0, "origin", 10.0), Node("edge", 1, "edge", 10.0, viewer_egress_mbps=10.0)),
         trunks=(Trunk(0, 1, 1.0, 0.1, 10.0),),
         channels=(Channel("channel", 0, 1000.0, 30.0, 2.0, 5.0),),
     )
@@ -562,7 +562,7 @@ def compile_kernels() -> None:
     engine.update_demand(np.array([0]), np.array([1]), np.array([1]))
     engine.compute_plan(0.0)
     engine.set_descriptors({0: Descriptor(1000.0, 400.0, 100.0)})
-    engine.handle_report(NodeReport(node=1, incarnation=0, epoch=1, blocked_channels=[0]))
+    engine.handle_report(NodeReport(node=1, incarnation=0, epoch=1, blocked_channels=[0], steered_percent=100))
     for now_s in (1.0, 2.0):
         engine.compute_plan(now_s)
     PlanningEngine(engine.plan).follow_plan(engine.plan, [], 0.0)
