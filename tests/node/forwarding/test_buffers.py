@@ -1,11 +1,16 @@
 """The receive arena and the replay buffer."""
 
+import mmap
+import resource
+
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
 from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.node.forwarding.channel_table import ChannelTable
+from relaytree.node.io import receive_arena
+from relaytree.node.io.prefault import prefault_memory
 from relaytree.node.io.receive_arena import (
     BLOCK_SIZE,
     LARGE_BLOCK_SIZE,
@@ -79,6 +84,23 @@ def test_blocks_are_large_only_while_the_input_rate_is_high():
     arena.release_idle_blocks(now_s=MAX_IDLE_DURATION_S + 0.1)
     assert [len(receive_data(arena, 255, BLOCK_SIZE).obj) for _ in range(3)] == [BLOCK_SIZE] * 3
     assert [frame[-1] for frame in frames] == list(range(len(frames)))
+
+
+def test_growing_arena_takes_its_page_faults_in_another_thread(monkeypatch):
+    monkeypatch.setattr(receive_arena, "prefault_memory", lambda *arguments: prefault_memory(*arguments).result())
+    arena, payload = ReceiveArena(), bytes([255]) * BLOCK_SIZE
+    frames = [receive_data(arena, 1, BLOCK_SIZE) for _ in range(receive_arena.MIN_PREFAULT_BLOCK_COUNT + 1)]
+    start_count = resource.getrusage(resource.RUSAGE_THREAD).ru_minflt
+    arena.view[:] = payload
+    assert resource.getrusage(resource.RUSAGE_THREAD).ru_minflt - start_count < BLOCK_SIZE / mmap.PAGESIZE / 10
+    assert {frame[-1] for frame in frames} == {1}
+
+
+def test_prefaulting_keeps_the_bytes_that_were_already_written():
+    memory = mmap.mmap(-1, BLOCK_SIZE, mmap.MAP_PRIVATE)
+    memory[:5] = b"frame"
+    prefault_memory(memory, 0, BLOCK_SIZE).result()
+    assert memory[:] == b"frame".ljust(BLOCK_SIZE, b"\0")
 
 
 @given(st.lists(st.tuples(st.sampled_from(["add", "add", "note", "expire"]), st.integers(-4, 3))))

@@ -9,12 +9,15 @@ from collections import deque
 from dataclasses import dataclass
 
 from relaytree.model.sizing import REPLAY_DURATION_S
+from relaytree.node.io.prefault import prefault_memory
 
 BLOCK_SIZE = 2 << 20
 # The end of a block splits a frame, which is then copied and divides the writes to children. So a node that retains
 # `MAX_SMALL_BLOCK_COUNT` blocks adds large ones.
 LARGE_BLOCK_SIZE = 16 << 20
 MAX_SMALL_BLOCK_COUNT = 64
+# A node that retains fewer blocks has few page faults, and keeps neither a spare block nor a thread for them.
+MIN_PREFAULT_BLOCK_COUNT = 8
 MIN_READ_SIZE = 64 << 10
 # A block that is not reused within this time is surplus, or a slow consumer holds it. Its last view then unmaps it.
 MAX_IDLE_DURATION_S = REPLAY_DURATION_S + 0.5
@@ -37,6 +40,7 @@ class ReceiveArena:
     def __init__(self) -> None:
         self._full_blocks: deque[tuple[float, Block]] = deque()  # With the time at which each was filled.
         self._block = _create_block(BLOCK_SIZE)
+        self._spare_block: Block | None = None
         self.view = memoryview(self._block)
         self.offset = 0  # The free space starts here, and has at least `MIN_READ_SIZE` bytes.
 
@@ -45,20 +49,31 @@ class ReceiveArena:
         self.offset += size
         if self.offset > len(self.view) - MIN_READ_SIZE:
             self._full_blocks.append((now_s, self._block))
-            block_size = BLOCK_SIZE if len(self._full_blocks) < MAX_SMALL_BLOCK_COUNT else LARGE_BLOCK_SIZE
-            self._start_block(self._take_reusable_block() or _create_block(block_size))
+            self._start_block(self._take_reusable_block() or self._take_new_block())
 
     def release_idle_blocks(self, now_s: float) -> None:
         """One idle block remains. Otherwise a node that fills a block in over 0.5 s would fault in each page anew."""
         blocks, idle_time_s = self._full_blocks, now_s - MAX_IDLE_DURATION_S
         while len(blocks) > 1 and blocks[1][0] < idle_time_s:
             blocks.popleft()
+        if len(blocks) < MIN_PREFAULT_BLOCK_COUNT:
+            self._spare_block = None
         if blocks and blocks[-1][0] < idle_time_s and LARGE_BLOCK_SIZE in (len(self._block), len(blocks[-1][1])):
             blocks.clear()
             self._start_block(_create_block(BLOCK_SIZE))
 
     def _start_block(self, block: Block) -> None:
         self._block, self.view, self.offset = block, memoryview(block), 0
+
+    def _take_new_block(self) -> Block:
+        block_count = len(self._full_blocks)
+        block, self._spare_block = self._spare_block or _create_block(BLOCK_SIZE), None
+        if block_count >= MIN_PREFAULT_BLOCK_COUNT:
+            self._spare_block = _create_block(
+                BLOCK_SIZE if block_count + 1 < MAX_SMALL_BLOCK_COUNT else LARGE_BLOCK_SIZE
+            )
+            prefault_memory(self._spare_block, 0, len(self._spare_block))
+        return block
 
     def _take_reusable_block(self) -> Block | None:
         blocks = self._full_blocks

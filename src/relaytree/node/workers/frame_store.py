@@ -10,6 +10,7 @@ from collections import deque
 
 from relaytree.model.records import RECORD_HEADER
 from relaytree.node.interface import RECORD_OFFSET, Buffer
+from relaytree.node.io.prefault import prefault_memory
 from relaytree.node.io.receive_arena import LARGE_BLOCK_SIZE
 
 BLOCK_SIZE_BYTES = LARGE_BLOCK_SIZE  # No buffer is larger.
@@ -35,7 +36,7 @@ class FrameStore:
         os.ftruncate(self.descriptor, _STORE_SIZE_BYTES)
         self._memory = mmap.mmap(self.descriptor, 0)
         self._offset, self._block_end = 0, BLOCK_SIZE_BYTES
-        self._unused_offset = BLOCK_SIZE_BYTES
+        self._spare_offset, self._unused_offset = BLOCK_SIZE_BYTES, 2 * BLOCK_SIZE_BYTES
         self._full_blocks: deque[tuple[int, int]] = deque()  # The report that frees each, and its offset.
         self._released_offsets: list[int] = []
         self.requested_number = self._answered_number = report_number
@@ -78,12 +79,16 @@ class FrameStore:
         )
         if self._full_blocks[0][0] <= self._answered_number:
             self._offset = self._full_blocks.popleft()[1]
-        elif self._released_offsets:
-            self._offset = self._released_offsets.pop()
         else:
-            self._offset = self._unused_offset
-            self._unused_offset += BLOCK_SIZE_BYTES
+            self._offset, self._spare_offset = self._spare_offset, self._allocate_block()
+            prefault_memory(self._memory, self._spare_offset, BLOCK_SIZE_BYTES)
         self._block_end = self._offset + BLOCK_SIZE_BYTES
+
+    def _allocate_block(self) -> int:
+        if self._released_offsets:
+            return self._released_offsets.pop()
+        self._unused_offset += BLOCK_SIZE_BYTES
+        return self._unused_offset - BLOCK_SIZE_BYTES
 
 
 class FrameHistory:
