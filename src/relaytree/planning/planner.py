@@ -292,7 +292,7 @@ class Planner:
         self.editor.session_duration_s = self.demand.session_duration_s
         yield from iterate_join_headroom(self.network, arrivals, step_count)
         if self._settings.protection != Protection.NONE:
-            size_deputy_spare(self.network, self._is_pinned)
+            size_deputy_spare(self.network, branches, self._is_pinned)
         self.update_heal_headroom()
 
     def update_heal_headroom(self) -> None:

@@ -141,6 +141,7 @@ def find_fallback_parents(node: NodeState, channel: Channel) -> list[int]:
         and nodes[source].site in sites
         and (nodes[source].role == "edge" or source == origin)
     ]
+    sources.sort(key=lambda source: source == origin)  # The origin's spare is for the channels that no edge receives.
     # A deputy has a source in another site. Its local ones are relays, whose spare is for their own channels.
     return [source for source in sources if nodes[source].site != sites[0]] or sources
 

@@ -16,6 +16,7 @@ from relaytree.planning.capacity.protection import REPLAY_FRACTION, clear_headro
 from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import (
+    ACTIVE,
     DEPUTY_LANE,
     RESERVE_RELAY,
     UNUSABLE,
@@ -51,7 +52,7 @@ def _select_deputies(state: State) -> NDArray[np.int64]:
     return deputies
 
 
-def _list_spare_links(network: Network) -> tuple[NDArray[Any], ...]:
+def _list_spare_links(network: Network, branches: Records) -> tuple[NDArray[Any], ...]:
     """Return the sources, targets, mean rates and least spare of the copies. A link can occur several times."""
     state, deputies, sites = network.state, _select_deputies(network.state), network.state.nodes["site"]
     # The only edge of a site is its own deputy.
@@ -59,11 +60,12 @@ def _list_spare_links(network: Network) -> tuple[NDArray[Any], ...]:
     main_deputies[sites[deputies == INGRESS]] = np.flatnonzero(deputies == INGRESS)
     links, is_standby = network.links, state.main_standbys[sites] == np.arange(len(sites))
     rates_kbps = state.headrooms["join_rate_kbps"][: len(links)].astype(np.float64)
-    # Edges also join the channels that a standby receives for its own viewers.
+    # Edges also join the channels that a standby receives for its own viewers, of which its deputy may have some.
+    branches = branches[is_standby[branches["node"]]]
+    branches = branches[state.flags[branches["channel"], main_deputies[sites[branches["node"]]]] & ACTIVE == 0]
+    watched_kbps = np.bincount(branches["link"], state.channels["rate_kbps"][branches["channel"]], len(links))
     max_kbps = _WATCHED_CHANNEL_COUNT * state.channels["rate_kbps"].max(initial=0) * rates_kbps.any()
-    rates_kbps = np.maximum(
-        rates_kbps, (rates_kbps + links["rate_kbps"] * is_standby[links["target"]]).clip(0, max_kbps)
-    )
+    rates_kbps = np.maximum(rates_kbps, (rates_kbps + watched_kbps).clip(0, max_kbps))
     rows = np.flatnonzero(rates_kbps)
     sources, targets, rates_kbps = links["source"][rows], links["target"][rows], rates_kbps[rows]
     is_feed, is_trunk = targets == state.main_standbys[sites[targets]], sites[sources] != sites[targets]
@@ -107,12 +109,12 @@ def _size_spare(
         headroom.deputy_kbps = max(headroom.deputy_kbps, required_kbps - link.required_kbps - headroom.protection_kbps)
 
 
-def size_deputy_spare(network: Network, is_pinned: NDArray[np.bool_]) -> None:
+def size_deputy_spare(network: Network, branches: Records, is_pinned: NDArray[np.bool_]) -> None:
     """Write `deputy_kbps`, after the other spare and the join headroom.
 
     The traffic into `is_pinned` nodes is unknown, so those links only keep their previous limits.
     """
-    sources, targets, rates_kbps, min_kbps = _list_spare_links(network)
+    sources, targets, rates_kbps, min_kbps = _list_spare_links(network, branches)
     rows, worst_joins = ~is_pinned[targets], tabulate_worst_joins(network.state.channels)
     floor_kbps = _FLOOR_CHANNEL_COUNT * network.state.channels["rate_kbps"].max(initial=0)
     clear_headroom(network, ("deputy_kbps",))

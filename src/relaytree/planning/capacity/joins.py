@@ -30,7 +30,8 @@ from relaytree.planning.tables.state import (
 )
 
 _JOIN_DEVIATIONS = 2.0
-_MIN_EDGE_JOIN_COUNT = 2
+# A link into an edge admits its largest channel beside this many times its forecast joins, up to a second such channel.
+_EDGE_FORECAST_FACTOR = 1.0
 # A link with few forecast joins often gets twice as many. Beside a large failure spare, more headroom costs little, so
 # a link into a standby gets this share of that spare in addition, up to this many of its largest channel.
 _SPARE_SHARE, _MAX_EXTRA_JOIN_COUNT = 0.05, 2
@@ -189,7 +190,7 @@ def _size_join_headroom(link: Record, headroom: Record, is_edge_backup: bool, wo
     rate_kbps = to_float(headroom.join_mean_kbps) + _JOIN_DEVIATIONS * math.sqrt(headroom.join_variance)
     max_rate_kbps = to_float(headroom.join_max_rate_kbps)
     if is_edge_backup:
-        rate_kbps = max(rate_kbps, _MIN_EDGE_JOIN_COUNT * max_rate_kbps)
+        rate_kbps = max(rate_kbps, max_rate_kbps + min(_EDGE_FORECAST_FACTOR * headroom.join_mean_kbps, max_rate_kbps))
     else:
         extra_kbps = min(_SPARE_SHARE * headroom.worst_rate_kbps, _MAX_EXTRA_JOIN_COUNT * max_rate_kbps)
         rate_kbps = max(rate_kbps, max_rate_kbps) + extra_kbps * (extra_kbps > max_rate_kbps / 2)

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.planning.failures.exposures import compute_exposures
 from relaytree.planning.failures.fan_out import MAX_BOUND_FACTOR, FanOutLimiter
+from relaytree.planning.failures.join_sources import select_entry_sites
 from relaytree.planning.failures.reverse_trunks import find_opposed_trunks
 from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.settings import PlannerSettings, Protection
@@ -163,7 +164,10 @@ class StandbyPlane:
         # A gateway has such a route only if the main standby has it too.
         standby = (self._standbys[site] or [node])[0]
         is_standby = state.parents[:, standby] == state.parents[:, node]
-        return np.asarray(is_standby & (np.append(self._graph.sources, NO_INDEX)[trunks] == parent_sites))
+        tree_sites = np.append(self._graph.sources, NO_INDEX)[trunks]
+        is_entry_route = np.isin(state.parents[:, node], [standbys[0] for standbys in self._standbys if standbys])
+        is_entry_route &= tree_sites == state.nodes["site"][state.channels["origin"]]
+        return np.asarray(is_standby & (is_entry_route | (tree_sites == parent_sites)))
 
     def assign_roles(self, is_lost: NDArray[np.bool_], is_drained: NDArray[np.bool_]) -> None:
         """Write each node's `rank` and `local_backup`. A standby keeps its role while it is available."""
@@ -317,6 +321,9 @@ class StandbyPlane:
             self._index_exposures()
         elif self._is_following_lanes != state.channels["follows_lane"].any():
             self._index_exposures()
+        entry_sites = select_entry_sites(self._network, graph)
+        is_changed |= not np.array_equal(entry_sites, state.entry_sites)
+        state.entry_sites[:] = entry_sites
         return is_changed
 
     def relieve_shortage(self, is_short: NDArray[np.bool_]) -> tuple[bool, bool]:

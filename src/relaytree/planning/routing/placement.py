@@ -11,6 +11,7 @@ import numpy as np
 from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
 from relaytree.planning.failures.heal_routes import write_retained_routes
+from relaytree.planning.failures.join_sources import write_join_sources
 from relaytree.planning.routing.lane_trees import follow_lane, is_gateway
 from relaytree.planning.tables.links import (
     NORM_POWER,
@@ -453,12 +454,13 @@ def find_ingresses(state: State, channel_index: int) -> None:
 def write_default_routes(state: State, channel_index: int) -> None:
     """Route each inactive edge of a `STALE` site to its relay, or along the standby plane if it has none."""
     find_ingresses(state, channel_index)
+    write_join_sources(state, channel_index)
     channel, parents = state.channels[channel_index], state.parents[channel_index]
     for site in range(len(state.site_work)):
         if state.route_states[channel_index, site] != STALE:
             continue
         state.route_states[channel_index, site] = UNENCODED
-        item, source = state.site_work[site], state.standby_sources[channel.origin_slot, site]
+        item, source = state.site_work[site], state.site_work[site].join_source
         if item.sender == NO_NODE and write_retained_routes(state, channel_index, site):
             continue
         local_source = item.sender if item.sender == NO_NODE or state.nodes[item.relay].rank >= DRAINED else item.relay

@@ -115,6 +115,7 @@ class Network:
             flag_words=flag_words,
             viewer_counts=create_filled_array((channel_count, node_count), 0, np.uint16),
             standby_sources=np.full((len(self.origins), site_count), NO_NODE, np.uint16),
+            entry_sites=np.full((len(self.origins), site_count), NO_INDEX, np.int32),
             backup_sources=np.full((channel_count, site_count), NO_NODE, np.uint16),
             route_states=np.full((channel_count, site_count), layout.STALE, np.uint8),
             heal_offsets=np.full((channel_count, site_count), NO_INDEX, np.int32),

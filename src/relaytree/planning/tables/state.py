@@ -196,6 +196,7 @@ SITE_WORK_DTYPE = create_dtype(
     relay="i4",
     next_site="i4",
     old_backup_source="i4",
+    join_source="i4",  # The primary parent of the main standby while the site lacks the channel.
     distance="f8",
     arrival_count="f8",
     is_fixed="?",
@@ -223,7 +224,8 @@ class State(NamedTuple):
     flag_words: NDArray[np.int64]  # The same memory, to skip nodes without flags quickly.
     viewer_counts: NDArray[np.uint16]  # [channel, node], saturating.
     standby_sources: NDArray[np.uint16]  # [origin slot, site]: the standby plane's source for the site.
-    backup_sources: NDArray[np.uint16]  # [channel, site]: the same, with detours around standbys that relay.
+    entry_sites: Indexes  # [origin slot, site]: the site that may join at this one, or NO_INDEX; see `join_sources`.
+    backup_sources: NDArray[np.uint16]  # [channel, site]: `standby_sources`, with detours around relaying ones.
     route_states: NDArray[np.uint8]  # [channel, site]
     heal_offsets: Indexes  # [channel, site]: the start of the retained routes in `heal_parents`, or NO_INDEX.
     heal_parents: NDArray[np.uint16]
