@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from relaytree.model.node_plan import NO_NODE
+from relaytree.model.node_plan import NO_NODE, Link
 from relaytree.model.refusal import Refusal
 from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Phase
 from relaytree.node.links.wire import PathState, RequestKind
@@ -126,17 +126,30 @@ def _is_parent_cut_off(channel: Channel, link: IncomingLink) -> bool:
     return not link.is_reachable or bool(has_no_path) or _depends_on_node(channel, link.source)
 
 
+def _has_fallback_request(channel: Channel) -> bool:
+    """Return whether a child asks this node as a deputy. The failed standby may then be in another site."""
+    return any(
+        each.kind is RequestKind.REPAIR and not each.is_backup and _has_failure_spare(each.link.row)
+        for each in channel.waiting_downstreams.values()
+    )
+
+
+def _has_failure_spare(row: Link) -> bool:
+    return row.join_limit_kbps < row.limit_kbps
+
+
 def find_fallback_parents(node: NodeState, channel: Channel) -> list[int]:
     """Return the sources of the other links with failure spare, which stand in for a standby that has failed."""
     plan, links = node.plan, node.incoming_links
-    if not any(_is_parent_cut_off(channel, links[parent]) for parent in channel.parents if parent in links):
+    is_cut_off = any(_is_parent_cut_off(channel, links[parent]) for parent in channel.parents if parent in links)
+    if not (is_cut_off or _has_fallback_request(channel)):
         return []
     nodes, origin = plan.directory.nodes, plan.directory.channels[channel.index].origin
     sites = [nodes[each].site for each in (plan.index, *reversed(plan.get_sources(channel.index))) if each != NO_NODE]
     sources = [
         source
         for source, link in links.items()
-        if link.row.join_limit_kbps < link.row.limit_kbps
+        if _has_failure_spare(link.row)
         and source not in channel.parents
         and nodes[source].site in sites
         and (nodes[source].role == "edge" or source == origin)
