@@ -89,24 +89,56 @@ async def _measure_one_core(name: str, viewer_count: int, channel_count: int, du
         return served_count, served_count / cores[-1], audience.compute_delays_ms(*interval)[1]
 
 
+@application.command("steps")
+def measure_load_steps(
+    step_viewers: int = 1000, steps: int = 6, step_duration: float = 5, channels: int = 60, cores: int = 2
+) -> None:
+    """Add viewers in steps, each at once, beyond what the edge carries. Refused viewers retry every 0.2 s."""
+    uvloop.run(_measure_load_steps(step_viewers, steps, step_duration, channels, cores))
+
+
+async def _measure_load_steps(
+    viewer_count: int, step_count: int, duration_s: float, channel_count: int, core_count: int
+) -> None:
+    async with open_harness(CPUS[core_count:]) as harness:
+        await harness.create_cluster(channel_count)
+        process = await harness.start_cluster(CPUS[:core_count])
+        await harness.publish_to_origins()
+        requests = list(map(harness.get_server("edge").create_request, draw_channels(viewer_count, channel_count)))
+        audiences, phases = [await harness.create_audience(1, niceness=10) for _ in range(step_count)], []
+        for index, audience in enumerate(audiences):
+            start_time_s, remaining_s = time.monotonic(), (step_count - index) * duration_s
+            audience.start_viewers(requests, 0, remaining_s, duration_s, should_retry=True)
+            phases.append((format_usage(process, await measure_cpu(process, duration_s)), start_time_s))
+        await asyncio.gather(*(audience.collect_outcomes() for audience in audiences))
+        print(await harness.describe_errors("edge"))
+        for audience, (usage, start_time_s) in zip(audiences, phases, strict=True):
+            delays = audiences[0].format_delays(start_time_s, start_time_s + duration_s)
+            print(f"{audience.format_answers()}; {usage}; first step's {delays}")
+
+
 @application.command("full")
 def measure_full_edge(
     viewers: int = 2100,
     channels: int = 400,
     moved_viewers: Annotated[int, typer.Option(help="A dead neighbour's viewers, which then resume at once.")] = 2100,
+    new_channels: Annotated[int, typer.Option(help="The channels that only the moved viewers watch.")] = 0,
     children: int = 40,
     child_channels: Annotated[int, typer.Option(help="The channels that the edge relays to each child.")] = 40,
     cores: int = 8,
     duration: float = 10,
 ) -> None:
     """An edge with viewers and relay duty, which then takes more viewers. Refused viewers retry every 0.2 s."""
-    uvloop.run(_measure_full_edge(viewers, channels, moved_viewers, children, child_channels, cores, duration))
+    uvloop.run(
+        _measure_full_edge(viewers, channels, moved_viewers, new_channels, children, child_channels, cores, duration)
+    )
 
 
 async def _measure_full_edge(
     viewer_count: int,
     channel_count: int,
     moved_count: int,
+    new_channel_count: int,
     child_count: int,
     child_channel_count: int,
     core_count: int,
@@ -116,11 +148,12 @@ async def _measure_full_edge(
     async with open_harness(CPUS[core_count:]) as harness:
         # As on curlew's busiest edges, half as many channels are relayed as watched, and half of those have no viewer.
         relayed_channels = range(channel_count * 3 // 4, channel_count * 5 // 4 if child_count else channel_count)
-        await harness.create_cluster(relayed_channels.stop, child_count)
+        await harness.create_cluster(max(relayed_channels.stop, channel_count + new_channel_count), child_count)
         process = await harness.start_cluster(CPUS[:core_count])
         await harness.publish_to_origins()
         server, mover_count = harness.get_server("edge"), min(len(CPUS) - core_count, 8)
-        earlier, relayed, moved = [await harness.create_audience(count) for count in (2, 2, mover_count)]
+        earlier, relayed = await harness.create_audience(2), await harness.create_audience(2)
+        moved = await harness.create_audience(mover_count, niceness=10)  # Its handshakes must not delay the origins.
         requests = [server.create_request(channel) for channel in draw_channels(viewer_count, channel_count)]
         child_servers, channel_cycle = map(harness.get_server, harness.children), itertools.cycle(relayed_channels)
         child_requests = [
@@ -137,13 +170,15 @@ async def _measure_full_edge(
             phases.append((f"{title}: {usage}", start_time_s, time.monotonic()))
 
         await measure_phase("before", duration_s)
-        statuses = (await harness.deployment.fetch_document("edge", "/v1/status"))["channels"]
-        queries = {int(name[1:]): f"&after={status['last_sequence']}" for name, status in statuses.items()}
-        requests = [
-            server.create_request(each, queries.get(each, "")) for each in draw_channels(moved_count, channel_count, 2)
-        ]
+        statuses = await asyncio.gather(
+            *(harness.deployment.fetch_document(each, "/v1/status") for each in harness.origins)
+        )
+        sequences = {name: each["last_sequence"] for status in statuses for name, each in status["publishers"].items()}
+        moved_channels = draw_channels(moved_count, channel_count + new_channel_count, 2)
+        requests = [server.create_request(each, f"&after={sequences[f'c{each}']}") for each in moved_channels]
         await asyncio.sleep(0.3)  # The viewers notice the failure.
         moved.start_viewers(requests, 0, 3, duration_s + 0.5, should_retry=True)
+        print(f"{moved_count} viewers resume at monotonic time {time.monotonic():.2f}")
         await measure_phase("first 2 s", 2)
         await measure_phase("after", duration_s)
         print(await harness.describe_errors("edge"))

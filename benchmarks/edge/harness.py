@@ -115,8 +115,11 @@ class Harness:
         process.start()
         self.stack.callback(process.kill)
 
-    async def create_audience(self, process_count: int) -> "Audience":
-        executors = [self.stack.enter_context(ProcessPoolExecutor(1, _CONTEXT)) for _ in range(process_count)]
+    async def create_audience(self, process_count: int, niceness: int = 0) -> "Audience":
+        executors = [
+            self.stack.enter_context(ProcessPoolExecutor(1, _CONTEXT, os.nice, (niceness,)))
+            for _ in range(process_count)
+        ]
         await asyncio.gather(*(asyncio.wrap_future(each.submit(run_viewers, Job([], 0, 0))) for each in executors))
         return Audience(executors)
 

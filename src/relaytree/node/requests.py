@@ -1,7 +1,5 @@
 """Checks that viewers' and publishers' requests share."""
 
-from aiohttp import web
-
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import DataPlane
 from relaytree.runtime.http import HttpError
@@ -18,11 +16,10 @@ def get_drain_reason(data_plane: DataPlane) -> Refusal | None:
     return Refusal("draining", f"{data_plane.plan.name} is drained or stopping") if data_plane.is_draining() else None
 
 
-def resolve_channel(data_plane: DataPlane, request: web.Request) -> int:
-    """Return the index of the request's channel; raise 503 if the node is not ready and 404 if it is unknown."""
+def resolve_channel(data_plane: DataPlane, name: str) -> int:
+    """Return the index of channel `name`; raise 503 if the node is not ready and 404 if it is unknown."""
     if (refusal := get_unready_reason(data_plane)) is not None:
         raise HttpError(503, refusal.reason, refusal.message)
-    name = request.match_info["channel"]
     channel = data_plane.plan.channel_indexes.get(name)
     if channel is None:
         raise HttpError(404, "unknown_channel", f"epoch {data_plane.plan.epoch} has no channel {name[:200]!r}")

@@ -13,12 +13,13 @@ from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET
 from relaytree.model.refusal import Refusal
 from relaytree.node.ingest.publishing import PublishingService
 from relaytree.node.interface import DataPlane
-from relaytree.node.requests import get_drain_reason, get_unready_reason
+from relaytree.node.requests import get_drain_reason, get_unready_reason, resolve_channel
+from relaytree.node.viewers.stream_protocol import STREAM_ROUTE, StreamProtocol
 from relaytree.node.viewers.subscriptions import SubscriptionService
 from relaytree.node.workers.pool import WorkerPool
 from relaytree.runtime.authorization import Authorizer
 from relaytree.runtime.config import ClusterConfig, ProcessOptions, load_process_config
-from relaytree.runtime.http import HttpServer, create_json_response
+from relaytree.runtime.http import HttpError, HttpServer, create_json_response
 from relaytree.runtime.limits import count_available_cpus
 from relaytree.runtime.metrics import METRIC_PREFIX
 
@@ -30,15 +31,13 @@ class NodeApi:
         self._data_plane, self._pool = data_plane, pool
         self._subscriptions = subscriptions = SubscriptionService(data_plane, pool)
         self._publishing = publishing = PublishingService(data_plane)
+        pool.create_protocol = self._create_protocol = partial(StreamProtocol, server, subscriptions.open_stream)
         self._reported_delay_counts = [0] * DELAY_BUCKET_COUNT
         frames_path, stream_path = "/v1/channels/{channel:[^/]+}/frames", "/v1/channels/{channel:[^/]+}/stream.ts"
-        server.add_route("GET", frames_path, "view", subscriptions.get_frames)
         server.add_route("PUT", frames_path, "publish", publishing.put_frames)
-        server.add_route("GET", stream_path, "view", subscriptions.get_transport_stream)
         server.add_route("PUT", stream_path, "publish", publishing.put_transport_stream)
         server.add_route("POST", stream_path, "publish", publishing.put_transport_stream)  # The default of ffmpeg.
-        for name, handler in (("frames", subscriptions.get_frames), ("stream.ts", subscriptions.get_transport_stream)):
-            server.add_route("GET", "/v1/watch/{channel:[^/]+}/" + name, "view", partial(handler, is_steered=True))
+        server.add_route("GET", STREAM_ROUTE, "view", self._get_stream)
         server.add_route("PATCH", "/v1/subscriptions/{id}", "view", subscriptions.patch_subscription)
         server.add_route("GET", "/v1/status", "admin", self._get_status)
         server.add_readiness_check(self._find_full_reason)
@@ -61,10 +60,19 @@ class NodeApi:
         self._subscriptions.close_all(refusal)
         self._publishing.close_all(refusal)
 
-    def _find_full_reason(self) -> Refusal | None:
+    def _is_edge(self) -> bool:
         plan = self._data_plane.plan
-        is_edge = plan.directory.nodes[plan.index].role == "edge"
-        return self._subscriptions.capacity.find_full_reason() if is_edge else None
+        return plan.directory.nodes[plan.index].role == "edge"
+
+    def _find_full_reason(self) -> Refusal | None:
+        return self._subscriptions.capacity.find_full_reason() if self._is_edge() else None
+
+    async def _get_stream(self, request: web.Request) -> web.StreamResponse:
+        resolve_channel(self._data_plane, request.match_info["channel"])
+        if not self._is_edge():
+            message = f"{self._data_plane.plan.name} is an origin; expected a request to an edge"
+            raise HttpError(409, "wrong_node", message)
+        return await self._create_protocol().adopt_request(request)
 
     async def _get_status(self, request: web.Request) -> web.Response:
         publishers = {

@@ -13,6 +13,7 @@ import msgspec
 import structlog
 from aiohttp import hdrs, web
 from aiohttp.http_exceptions import HttpProcessingError
+from yarl import URL
 
 from relaytree.model.addresses import split_address
 from relaytree.model.credentials import InvalidTokenError, TokenRole
@@ -39,7 +40,7 @@ _SHUTDOWN_TIMEOUT_S = 0.25
 # After an early error response the rest of the body is discarded for this long, so that the client can read the error.
 _LINGERING_TIME_S = 1.0
 # Any page may read a viewer's response: the credential is a token that the page supplies, never a cookie.
-_CORS_HEADERS = {"Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "*"}
+CORS_HEADERS = {"Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "*"}
 _PREFLIGHT_HEADERS = {
     "Access-Control-Allow-Methods": "GET, HEAD, PATCH",
     "Access-Control-Allow-Headers": "Authorization, *",  # The wildcard does not cover Authorization.
@@ -63,13 +64,14 @@ class HttpLimits:
 
 @dataclass(frozen=True)
 class ListenerSettings:
-    create_protocol: Callable[[], asyncio.Protocol]
     certificate: ServerCertificate | None
+    max_connection_count: int  # Further connections get `create_rejecting_protocol`.
+    create_rejecting_protocol: Callable[[], asyncio.Protocol]
     max_socket_count: int  # Further connections are closed without an answer.
 
 
-# Takes over a listening socket: it accepts the connections, and terminates their TLS.
-StartListening = Callable[[socket.socket, ListenerSettings], None]
+# Takes over a listening socket: it accepts the connections, and terminates their TLS. Its result counts them.
+StartListening = Callable[[socket.socket, ListenerSettings], Callable[[], int]]
 
 
 class HttpError(Exception):
@@ -78,6 +80,9 @@ class HttpError(Exception):
     def __init__(self, status: int, reason: str, message: str) -> None:
         super().__init__(f"HTTP {status} {reason}: {message}")
         self.status, self.reason, self.message = status, reason, message
+
+
+HANDLER_ERRORS = (HttpError, InputError, OperationError)
 
 
 def create_json_response(value: object, status: int = 200) -> web.Response:
@@ -114,7 +119,7 @@ class HttpServer:
         self.metrics = Metrics()
         self._authorizer = authorizer
         self._readiness_checks = [get_unready_reason]
-        self._limits = limits
+        self.limits = limits
         self._request_buckets = {
             name: _create_request_bucket(limits) for name in (*get_args(TokenRole), "unauthenticated", "public")
         }
@@ -139,10 +144,11 @@ class HttpServer:
             shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
         )
         self._listener: asyncio.Server | TlsListener | None = None
+        self._count_connections: Callable[[], int] = self._count_own_connections
         self.add_route("GET", "/healthz", None, self._get_health)
         self.add_route("GET", "/readyz", None, self._get_readiness)
         self.add_route("GET", "/metrics", None, self._get_metrics)
-        self.metrics.add_gauge("http_connections", "Open HTTP connections.", self._count_connections)
+        self.metrics.add_gauge("http_connections", "Open HTTP connections.", lambda: self._count_connections())
         self.metrics.add_labeled_counter("http_errors", "HTTP error responses.", "reason", lambda: self._error_counts)
 
     def add_route(self, method: str, path: str, role: TokenRole | None, handler: Handler) -> None:
@@ -175,11 +181,13 @@ class HttpServer:
     ) -> int:
         """Listen on `address` (host:port) and return the port."""
         descriptor_limit = raise_descriptor_limit()
-        max_connection_count = min(self._limits.max_connection_count, descriptor_limit - _RESERVED_DESCRIPTOR_COUNT)
+        max_connection_count = min(self.limits.max_connection_count, descriptor_limit - _RESERVED_DESCRIPTOR_COUNT)
         await self._runner.setup()
-        create_handler = self._runner.server
-        assert create_handler is not None
         free_connection_count = 0  # A lower bound.
+
+        def create_rejecting_protocol() -> asyncio.Protocol:
+            self._error_counts["connection_limit"] += 1
+            return _RejectedConnection(max_connection_count)
 
         def create_protocol() -> asyncio.Protocol:
             nonlocal free_connection_count
@@ -187,9 +195,8 @@ class HttpServer:
                 free_connection_count = max_connection_count - self._count_connections()
             if free_connection_count > 0:
                 free_connection_count -= 1
-                return create_handler()
-            self._error_counts["connection_limit"] += 1
-            return _RejectedConnection(max_connection_count)
+                return self.create_protocol()
+            return create_rejecting_protocol()
 
         def get_handshake_limit() -> int:
             return max_connection_count + _REJECTED_HANDSHAKE_COUNT - self._count_connections()
@@ -202,7 +209,10 @@ class HttpServer:
             raise OperationError(f"cannot listen for HTTP on {address}: {error.strerror}") from error
         port = int(listener.getsockname()[1])
         if start_listening is not None:
-            start_listening(listener, ListenerSettings(create_protocol, certificate, get_handshake_limit()))
+            settings = ListenerSettings(
+                certificate, max_connection_count, create_rejecting_protocol, get_handshake_limit()
+            )
+            self._count_connections = start_listening(listener, settings)
         elif certificate is not None:
             self._listener = TlsListener(listener, certificate.get_context, create_protocol, get_handshake_limit)
         else:
@@ -228,52 +238,65 @@ class HttpServer:
             self._listener.close()
         await self._runner.cleanup()
 
-    def _count_connections(self) -> int:
-        return len(self._runner.server.connections) if self._runner.server else 0
+    def create_protocol(self) -> asyncio.Protocol:
+        """Return the protocol that serves the routes on one connection. Requires `start`."""
+        assert self._runner.server is not None
+        return self._runner.server()
 
-    def _authorize(self, request: web.Request, required_role: TokenRole | None) -> None:
-        if required_role is None:
-            self._count_request("public")
-            return
+    def authorize_token(self, token: str, required_role: TokenRole, channel_name: str | None) -> Permission:
+        """Count a request, and raise `HttpError` unless `token` and the rate limit permit it."""
         try:
-            request[PERMISSION_KEY] = role, channel, _ = self._authorizer.verify_token(_read_token(request))
+            permission = role, channel, _ = self._authorizer.verify_token(token)
         except InvalidTokenError as error:
             self._count_request("unauthenticated")
             raise HttpError(401, "unauthorized", f"{error}; expected the {required_role} token") from error
         self._count_request(role)
         if role != required_role:
             raise HttpError(403, "forbidden", f"the token has the role {role}; expected the {required_role} token")
-        if channel is not None and channel != request.match_info.get("channel", channel):
+        if channel is not None and channel_name not in (None, channel):
             raise HttpError(403, "forbidden", f"the token is valid only for channel {channel[:200]!r}")
+        return permission
+
+    def encode_error(self, error: Exception) -> tuple[int, dict[str, str], bytes]:
+        """Count `error`, and return the status, the headers and the body of its response."""
+        status, reason, message = _describe_error(error)
+        self._error_counts[reason] += 1
+        headers = {"Content-Type": "application/json"}
+        if status == 401:
+            headers[hdrs.WWW_AUTHENTICATE] = "Bearer"
+        elif status in (429, 503):
+            headers[hdrs.RETRY_AFTER] = "1"
+        return status, headers, msgspec.json.encode(Refusal(reason, message))
+
+    def _count_own_connections(self) -> int:
+        return len(self._runner.server.connections) if self._runner.server else 0
+
+    def _authorize(self, request: web.Request, required_role: TokenRole | None) -> None:
+        if required_role is None:
+            self._count_request("public")
+        else:
+            token = read_token(request.headers.get(hdrs.AUTHORIZATION, ""), request.rel_url)
+            request[PERMISSION_KEY] = self.authorize_token(token, required_role, request.match_info.get("channel"))
 
     def _count_request(self, client_class: str) -> None:
         bucket = self._request_buckets[client_class]
         if bucket.refill_tokens(time.monotonic()) < 1:
-            limit = f"{self._limits.requests_per_s:g} requests per second after a burst of {bucket.capacity}"
+            limit = f"{self.limits.requests_per_s:g} requests per second after a burst of {bucket.capacity}"
             raise HttpError(429, "rate_limit", f"the request rate exceeds {limit}")
         bucket.tokens -= 1
 
     async def _convert_errors(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        headers: dict[str, str] = {}
+        allow_header: dict[str, str] = {}
         try:
             return await handler(request)
-        except HttpError as error:
-            status, reason, message = error.status, error.reason, error.message
-        except (InputError, web.RequestPayloadError, HttpProcessingError) as error:
-            status, reason, message = 400, "bad_request", str(error)
-        except OperationError as error:
-            status, reason, message = 503, "unavailable", str(error)
+        except (*HANDLER_ERRORS, web.RequestPayloadError, HttpProcessingError) as error:
+            status, reason, message = _describe_error(error)
         except web.HTTPError as error:
             status, reason = error.status, error.reason.lower().replace(" ", "_")
             message = f"{request.method} {request.path[:200]}: {error.text}"
-            headers = {name: error.headers[name] for name in (hdrs.ALLOW,) if name in error.headers}
-        self._error_counts[reason] += 1
-        response = create_json_response(Refusal(reason, message), status)
-        response.headers.update(headers)
-        if status == 401:
-            response.headers[hdrs.WWW_AUTHENTICATE] = "Bearer"
-        elif status in (429, 503):
-            response.headers[hdrs.RETRY_AFTER] = "1"
+            allow_header = {name: error.headers[name] for name in (hdrs.ALLOW,) if name in error.headers}
+        _, headers, body = self.encode_error(HttpError(status, reason, message))
+        response = web.Response(status=status, headers=headers | allow_header, body=body)
         if not request.content.is_eof():
             response.force_close()
             if request.transport is not None:  # A TLS shutdown would wait for a client that only sends.
@@ -302,7 +325,7 @@ class HttpServer:
 
     async def _add_cors_headers(self, request: web.Request, response: web.StreamResponse) -> None:
         if request.match_info.route.resource in self._cors_resources:
-            response.headers.update(_CORS_HEADERS)
+            response.headers.update(CORS_HEADERS)
 
     async def _get_health(self, request: web.Request) -> web.Response:
         return create_json_response({"status": "alive"})
@@ -320,9 +343,16 @@ class HttpServer:
         return web.Response(body=self.metrics.render_text(), headers=headers)
 
 
-def _read_token(request: web.Request) -> str:
-    scheme, _, credentials = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
-    return credentials.strip() if scheme.lower() == "bearer" else request.query.get("token", "")
+def read_token(authorization_header: str, url: URL) -> str:
+    scheme, _, credentials = authorization_header.partition(" ")
+    return credentials.strip() if scheme.lower() == "bearer" else url.query.get("token", "")
+
+
+def _describe_error(error: Exception) -> tuple[int, str, str]:
+    """Return the status, the reason and the message."""
+    if isinstance(error, HttpError):
+        return error.status, error.reason, error.message
+    return (503, "unavailable", str(error)) if isinstance(error, OperationError) else (400, "bad_request", str(error))
 
 
 async def _answer_preflight(request: web.Request) -> web.Response:

@@ -192,6 +192,57 @@ async def test_only_viewer_routes_allow_other_origins(
         assert response.headers.get("Access-Control-Allow-Origin") == expected_origin
 
 
+@pytest.mark.parametrize(
+    "parts",
+    [
+        ["GET {path} HTTP/1.1\r\nHost: edge\r\nauthorization:  Bearer view-token \r\n\r\n"],
+        ["GET {path} HTTP/1.1\r\nHost: edge\r\n", "Authorization: Bearer view-token\r\n\r\n"],
+        ["GET {path}?token=view-token HTTP/1.1\r\nHost: edge\r\nContent-Length: 0\r\n\r\n"],
+        ["GET /v1/channels/channel%2D1/frames?token=view%2Dtoken HTTP/1.1\r\nHost: edge\r\n\r\n"],
+        ["GET {path} HTTP/1.1\r\nHost: edge\r\n\r\n", "GET {path}?token=view-token HTTP/1.1\r\nHost: edge\r\n\r\n"],
+        ["GET /healthz HTTP/1.1\r\nHost: edge\r\n\r\nGET {path}?token=view-token HTTP/1.1\r\nHost: edge\r\n\r\n"],
+    ],
+    ids=["plain", "split", "with_length", "escaped", "after_an_error", "after_another_route"],
+)
+async def test_stream_is_the_same_for_every_form_of_its_request(origin, edge, parts) -> None:
+    origin.data_plane.has_publisher = True
+    reader, writer = await asyncio.open_connection("127.0.0.1", edge.port)
+    for part in parts:
+        writer.write(part.format(path=FRAMES_PATH).encode())
+        await asyncio.sleep(0.05)
+        if part.endswith("\r\n\r\n") and "token" not in part:
+            assert b'"unauthorized"' in await reader.readuntil(b"}")
+    await reader.readuntil(b"Subscription-Id")
+    assert b"Transfer-Encoding: chunked" in await reader.readuntil(b"\r\n\r\n")
+    assert await reader.readexactly(28) == b"16\r\n%b\r\n" % encode_record(RecordKind.KEEPALIVE)
+    edge.api.close_streams()
+    assert (await reader.read()).endswith(b'stopping"}\r\n0\r\n\r\n')
+    await wait_until(lambda: edge.data_plane.listener is None)
+    writer.close()
+
+
+async def test_disconnect_of_a_waiting_viewer_releases_the_channel(edge, monkeypatch) -> None:
+    monkeypatch.setattr("relaytree.node.viewers.admission.ADMISSION_TIMEOUT_S", 1000)
+    _, writer = await asyncio.open_connection("127.0.0.1", edge.port)
+    writer.write(f"GET {FRAMES_PATH}?token=view-token HTTP/1.0\r\n\r\n".encode())
+    await wait_until(lambda: edge.data_plane.viewer_count)
+    writer.close()
+    await wait_until(lambda: edge.data_plane.listener is None)
+
+
+async def test_open_streams_count_toward_the_connection_limit(monkeypatch, viewer) -> None:
+    monkeypatch.setattr("relaytree.runtime.http.raise_descriptor_limit", lambda: 513)
+    async with (
+        serve_fake_node(FakeDataPlane("edge-1")) as edge,
+        serve_fake_node(FakeDataPlane("origin-1", child=edge.data_plane)) as origin,
+    ):
+        origin.data_plane.has_publisher = True
+        async with viewer.subscribe(edge.url, "channel-1"):
+            with pytest.raises(RequestError, match="503 connection_limit"):
+                async with viewer.subscribe(edge.url, "channel-1"):
+                    pass
+
+
 async def test_node_without_an_epoch_refuses_service(edge, session) -> None:
     edge.data_plane.plan.epoch = None
     for target in ("/readyz", f"{FRAMES_PATH}?token=view-token"):

@@ -2,7 +2,6 @@ import time
 from array import array
 
 import pytest
-from aiohttp.test_utils import make_mocked_request
 from yarl import URL
 
 from relaytree.model.node_plan import INGRESS, Directory, NodePlan, NodeUpdate, SiteUpdate, encode_directory
@@ -54,21 +53,19 @@ async def test_redirects_end_although_each_edge_takes_the_other_for_the_home(can
     first_target = target
     while True:
         router = create_router(edges[-1], {}, home=5 if edges[-1] == 4 else 4)
-        response = await SteeredRequest(router, make_mocked_request("GET", target), 0, time.monotonic()).find_redirect(
-            can_serve
-        )
-        if response is None:
+        steering = SteeredRequest(router, URL(target, encoded=True), 0, time.monotonic())
+        if (location := await steering.find_redirect(can_serve)) is None:
             break
-        url = URL(response.headers["Location"], encoded=True)
+        url = URL(location, encoded=True)
         target = url.raw_path_qs
         edges.append(int(url.host.removeprefix("edge-")))
-        assert response.status == 307 and target.startswith(first_target)
+        assert target.startswith(first_target)
     assert len(set(edges)) == len(edges) == 1 + expected_count
 
 
 async def test_time_to_an_answer_includes_earlier_edges_and_the_redirects() -> None:
-    request = make_mocked_request("GET", "/v1/watch/a/frames?via=5&waited_ms=130&via=6&waited_ms=660")
+    url = URL("/v1/watch/a/frames?via=5&waited_ms=130&via=6&waited_ms=660")
     arrival_time_s = time.monotonic() - 0.05
-    steering = SteeredRequest(create_router(4, {}), request, 0, arrival_time_s)
+    steering = SteeredRequest(create_router(4, {}), url, 0, arrival_time_s)
     assert steering.start_time_s == pytest.approx(arrival_time_s - 0.99, abs=0.001)
     assert await steering.find_redirect(can_serve_here=False) is None

@@ -3,6 +3,7 @@ import mmap
 import os
 import signal
 import sys
+import time
 
 import aiohttp
 import pytest
@@ -11,6 +12,7 @@ from relaytree.node.interface import RECORD_OFFSET
 from relaytree.node.workers import pool
 from relaytree.node.workers.frame_store import BLOCK_SIZE_BYTES, FrameStore
 from relaytree.node.workers.load import WorkerLoad
+from relaytree.node.workers.request_queue import RequestQueue
 from tests.support.edges import read_frames, serve_live_edge
 from tests.support.fake_data_plane import create_frame
 from tests.support.waiting import wait_until
@@ -97,6 +99,23 @@ async def test_pipelined_requests_and_a_large_body_pass_the_read_window() -> Non
         assert (await asyncio.wait_for(reader.read(), 20)).count(b" 200 OK\r\n") == 1001
         assert edge.node.data_plane.viewer_count == 7
         writer.close()
+
+
+async def test_flood_of_requests_leaves_cpu_time_to_forwarding() -> None:
+    class CostlyTransport:
+        request_count = 0
+
+        def receive_data(self, data: bytes, time_s: float) -> None:
+            end_time_s, self.request_count = time.thread_time() + 0.0003, self.request_count + 1
+            while time.thread_time() < end_time_s:
+                pass
+
+    start_time_s, start_cpu_time_s = time.monotonic(), time.thread_time()
+    queue, transport = RequestQueue(), CostlyTransport()
+    for _ in range(2000):
+        queue.add_event(transport, b"", start_time_s)
+    await wait_until(lambda: transport.request_count == 2000)
+    assert time.thread_time() - start_cpu_time_s < 0.9 * (time.monotonic() - start_time_s)
 
 
 def test_store_overwrites_only_frames_that_every_worker_has_copied() -> None:

@@ -98,7 +98,8 @@ class PublishingService:
     async def _serve_publisher(
         self, request: web.Request, read_body: Callable[[StreamReader, Publication], Awaitable[None]]
     ) -> web.Response:
-        channel, role, plan = resolve_channel(self._data_plane, request), _parse_role(request), self._data_plane.plan
+        channel = resolve_channel(self._data_plane, request.match_info["channel"])
+        role, plan = _parse_role(request), self._data_plane.plan
         if (error := self._check_origin(channel)) is not None:
             raise error
         if not request.body_exists:

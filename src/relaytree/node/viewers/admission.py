@@ -47,6 +47,7 @@ class Admission:
         self.has_publisher: bool | None = None  # None until a frame or a keepalive arrives.
         self.upstream_refusal: Refusal | None = None
         self.grant_time_s = math.inf  # Of the first grant since `upstream_refusal`.
+        self._ages_s: dict[int, float] = {}  # Since `select_starts` began. Many viewers resume at the same frames.
 
     def select_starts(
         self, viewers: Iterable[Viewer], now_s: float, live_sequence: int | None
@@ -55,6 +56,7 @@ class Admission:
 
         A gap precedes the first frame if the two numbers differ. `live_sequence` is the next live frame, if known.
         """
+        self._ages_s.clear()
         # The grant tells which frames have expired.
         if self.last_sequence < 0 or self._data_plane.get_overload(self._channel) is not None:
             return []
@@ -153,15 +155,20 @@ class Admission:
             if sequence < replay_limit:
                 expiry_time_s = now_s - CHECK_INTERVAL_S - (replay_limit - sequence) / self._definition.fps
                 viewer.was_expired_at_request = expiry_time_s <= viewer.arrival_time_s
-            elif self._estimate_age_s(viewer.after_sequence + 1) > REPLAY_DURATION_S + now_s - viewer.request_time_s:
+            elif self._get_age_s(viewer.after_sequence + 1) > REPLAY_DURATION_S + now_s - viewer.request_time_s:
                 viewer.was_expired_at_request = True
             elif now_s >= viewer.replay_time_s + OVERLAP_DURATION_S:
                 # A parent holds queued frames beyond their expiry. That must not delay the retry of a starved replay.
                 while sequence in frames:
                     sequence += 1
-                if self._estimate_age_s(sequence) > REPLAY_DURATION_S:
+                if self._get_age_s(sequence) > REPLAY_DURATION_S:
                     viewer.was_expired_at_request = False
         return bool(viewer.was_expired_at_request)
+
+    def _get_age_s(self, sequence: int) -> float:
+        if sequence not in self._ages_s:
+            self._ages_s[sequence] = self._estimate_age_s(sequence)
+        return self._ages_s[sequence]
 
     def _estimate_age_s(self, sequence: int) -> float:
         """Return a low estimate of how much older frame `sequence` is than the newest, from the measured frame rate."""

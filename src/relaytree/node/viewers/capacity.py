@@ -4,19 +4,24 @@ Growing demand is only refused. Streams are ended when output is late neverthele
 was a wrong estimate, and then those of the least watched channels. See journal/viewer-capacity.md.
 """
 
+import asyncio
+import heapq
 import math
 import time
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from relaytree.model.node_plan import NodePlan
 from relaytree.model.refusal import Refusal
-from relaytree.node.timing import AVOIDANCE_DURATION_S, RECOVERY_BOUND_S
+from relaytree.node.timing import AVOIDANCE_DURATION_S, CHECK_INTERVAL_S, RECOVERY_BOUND_S
 from relaytree.node.viewers.viewer import Viewer
 from relaytree.node.workers.load import WorkerLoad, compute_load
 from relaytree.node.workers.pool import WorkerPool
 from relaytree.runtime.limits import read_available_memory_bytes
 
+# A request waits this long at a full edge, which also bounds the rate at which refused clients retry.
+_CAPACITY_TIMEOUT_S = RECOVERY_BOUND_S / 5
+_MEASUREMENT_TIMEOUT_S = 0.7 * RECOVERY_BOUND_S  # For the cost of the viewers that were admitted just before it.
 MIN_AVAILABLE_MEMORY_BYTES = 64 << 20
 _MEMORY_CHECK_INTERVAL_S = 0.25
 # A viewer's own network congests only its socket. Above these shares of the streams, the cause is the edge's network.
@@ -33,15 +38,22 @@ _NETWORK_DOUBLING_DURATION_S = 120.0
 
 @dataclass(eq=False, slots=True)
 class Allocation:
-    """The capacity that one request holds."""
+    """The capacity that one request requires."""
 
     viewer: Viewer
     channel: int
     worker_load: WorkerLoad
     load: float
     rate_mbps: float
-    time_s: float
+    time_s: float  # Of the request.
     is_streaming: bool = False
+
+
+@dataclass(order=True, slots=True)
+class _WaitingRequest:
+    time_s: float
+    allocation: Allocation = field(compare=False)
+    refusal: asyncio.Future[Refusal | None] = field(compare=False)
 
 
 class ViewerCapacity:
@@ -53,38 +65,37 @@ class ViewerCapacity:
         self._memory_time_s = -math.inf
         self._network_overload_time_s = -math.inf
         self._overloaded_mbps = self._relieved_mbps = 0.0  # The admitted rate before and after that overload.
+        self._waiting_requests: dict[WorkerLoad, list[_WaitingRequest]] = {}  # Heaps.
         pool.handle_reports = self._shed_overload
 
-    def find_refusal(self, channel: int, worker_load: WorkerLoad) -> Refusal | None:
-        """Return why the worker cannot serve one more connection of `channel`."""
-        load, rate_mbps = self._compute_demand(channel)
-        capacity = worker_load.estimate_capacity()
-        if worker_load.admitted_load + load > capacity and worker_load.admitted_count:
-            return self._describe_full_cpu(worker_load.admitted_load + load, capacity)
-        return self._find_shared_refusal(rate_mbps)
+    def create_allocation(self, viewer: Viewer, channel: int, worker_load: WorkerLoad, time_s: float) -> Allocation:
+        rate_kbps = self._plan.get_descriptor(channel).mean_kbps
+        load = compute_load(rate_kbps, self._plan.directory.channels[channel].fps)
+        return Allocation(viewer, channel, worker_load, load, rate_kbps / 1000, time_s)
+
+    async def acquire(self, allocation: Allocation) -> Refusal | None:
+        """Hold `allocation` until `release`, which must also follow a cancellation; or return why it does not fit."""
+        worker_load = allocation.worker_load
+        if self._find_refusal(allocation) is None and not worker_load.is_awaiting_measurement():
+            self._add_allocation(allocation)
+            return None
+        loop = asyncio.get_running_loop()
+        if worker_load not in self._waiting_requests:
+            loop.call_later(CHECK_INTERVAL_S, self._answer_waiting_requests, worker_load)
+        request = _WaitingRequest(allocation.time_s, allocation, loop.create_future())
+        heapq.heappush(self._waiting_requests.setdefault(worker_load, []), request)
+        return await request.refusal
 
     def find_full_reason(self) -> Refusal | None:
         """Return why the edge cannot serve one more viewer like its present ones."""
-        load, capacity = self._sum_loads()
-        count = max(len(self._allocations), 1)
-        if load + load / count > capacity:
-            return self._describe_full_cpu(load + load / count, capacity)
-        return self._find_shared_refusal(self.admitted_mbps / count)
+        return self._find_full_reason(*self._sum_loads())
 
     def get_free_share(self) -> float:
-        if self.find_full_reason() is not None:
-            return 0.0
         load, capacity = self._sum_loads()
+        if self._find_full_reason(load, capacity) is not None:
+            return 0.0
         limit_mbps = min(self._get_declared_limit_mbps(), self._compute_network_limit_mbps())
         return min(max(1 - max(load / capacity, self.admitted_mbps / limit_mbps), 0.0), 1.0)
-
-    def allocate(self, viewer: Viewer, channel: int, worker_load: WorkerLoad) -> Allocation:
-        allocation = Allocation(viewer, channel, worker_load, *self._compute_demand(channel), time.monotonic())
-        self._allocations[allocation] = None
-        self.admitted_mbps += allocation.rate_mbps
-        worker_load.admitted_load += allocation.load
-        worker_load.admitted_count += 1
-        return allocation
 
     def record_start(self, allocation: Allocation) -> None:
         if allocation in self._allocations:
@@ -100,9 +111,41 @@ class ViewerCapacity:
             allocation.worker_load.admitted_count -= 1
             allocation.worker_load.streaming_load -= allocation.load * allocation.is_streaming
 
-    def _compute_demand(self, channel: int) -> tuple[float, float]:
-        rate_kbps = self._plan.get_descriptor(channel).mean_kbps
-        return compute_load(rate_kbps, self._plan.directory.channels[channel].fps), rate_kbps / 1000
+    def _add_allocation(self, allocation: Allocation) -> None:
+        self._allocations[allocation] = None
+        self.admitted_mbps += allocation.rate_mbps
+        allocation.worker_load.admitted_load += allocation.load
+        allocation.worker_load.admitted_count += 1
+
+    def _answer_waiting_requests(self, worker_load: WorkerLoad) -> None:
+        requests, now_s = self._waiting_requests[worker_load], time.monotonic()
+        while requests:
+            if not (request := requests[0]).refusal.cancelled():
+                refusal, timeout_s = self._find_refusal(request.allocation), _CAPACITY_TIMEOUT_S
+                if refusal is None and worker_load.is_awaiting_measurement():
+                    load, timeout_s = worker_load.admitted_load, _MEASUREMENT_TIMEOUT_S
+                    refusal = self._describe_full_cpu(load + request.allocation.load, load)
+                if refusal is None:
+                    self._add_allocation(request.allocation)
+                elif now_s < request.time_s + timeout_s:
+                    asyncio.get_running_loop().call_later(CHECK_INTERVAL_S, self._answer_waiting_requests, worker_load)
+                    return
+                request.refusal.set_result(refusal)
+            heapq.heappop(requests)
+        del self._waiting_requests[worker_load]
+
+    def _find_refusal(self, allocation: Allocation) -> Refusal | None:
+        worker_load = allocation.worker_load
+        load, capacity = worker_load.admitted_load + allocation.load, worker_load.estimate_capacity()
+        if load > capacity and worker_load.admitted_count:
+            return self._describe_full_cpu(load, capacity)
+        return self._find_shared_refusal(allocation.rate_mbps)
+
+    def _find_full_reason(self, load: float, capacity: float) -> Refusal | None:
+        count = max(len(self._allocations), 1)
+        if load + load / count > capacity:
+            return self._describe_full_cpu(load + load / count, capacity)
+        return self._find_shared_refusal(self.admitted_mbps / count)
 
     def _sum_loads(self) -> tuple[float, float]:
         """Return the load and the capacity of the workers that take new connections, started or not."""

@@ -5,7 +5,7 @@ starts or refuses it, and then *streaming*. Its cohort is *behind* while it lack
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import (
@@ -15,11 +15,21 @@ from relaytree.node.interface import (
     DataPlane,
     read_origin_time_us,
 )
-from relaytree.node.timing import GAP_TIMEOUT_S, KEEPALIVE_INTERVAL_S, OUTAGE_TIMEOUT_S, RETRY_GRACE_S, STALL_TIMEOUT_S
+from relaytree.node.timing import (
+    CHECK_INTERVAL_S,
+    GAP_TIMEOUT_S,
+    KEEPALIVE_INTERVAL_S,
+    OUTAGE_TIMEOUT_S,
+    RETRY_GRACE_S,
+    STALL_TIMEOUT_S,
+)
 from relaytree.node.viewers.admission import Admission, compute_next_deadline_s
 from relaytree.node.viewers.liveness import MAX_PATH_DELAY_S, LivenessEstimator
 from relaytree.node.viewers.ordering import Gap, ReorderBuffer
 from relaytree.node.viewers.viewer import Clock, Cohort, SinkGroup, Viewer
+
+# Each timer visits every waiting viewer, so many of them share one.
+_TIMER_INTERVAL_PER_VIEWER_S = CHECK_INTERVAL_S / 50
 
 
 class ChannelFeed:
@@ -106,7 +116,7 @@ class ChannelFeed:
             else:
                 cohort.buffer.add_frame(sequence, frame)
                 self._write_output(cohort, now_s, previous_send_time_s)
-        if self._waiting:
+        if self._waiting and (is_newest or self._completes_replay(sequence)):
             self._admit_viewers(self._waiting, now_s, live_sequence=sequence if is_newest else None)
 
     def handle_keepalive(self, last_sequence: int, has_publisher: bool) -> None:
@@ -165,7 +175,9 @@ class ChannelFeed:
             elif cohort.buffer.next_sequence <= self._admission.last_sequence or cohort.gap_deadline_s < math.inf:
                 self._write_output(cohort, now_s, send_time_s)
         if self._waiting:
-            self._set_timer(min(compute_next_deadline_s(viewer, now_s) for viewer in self._waiting))
+            deadline_s = min(compute_next_deadline_s(viewer, now_s) for viewer in self._waiting)
+            min_interval_s = min((len(self._waiting) - 1) * _TIMER_INTERVAL_PER_VIEWER_S, CHECK_INTERVAL_S)
+            self._set_timer(max(deadline_s, now_s + min_interval_s))
         if self._streaming:
             silence_deadline_s = max(liveness.silence_deadline_s, liveness.timely_time_s + STALL_TIMEOUT_S)
             self._set_timer(min(send_time_s + STALL_TIMEOUT_S, silence_deadline_s))
@@ -194,7 +206,10 @@ class ChannelFeed:
             self._is_watched = False
             self._data_plane.unwatch_channel(self._channel)
 
-    def _admit_viewers(self, viewers: Iterable[Viewer], now_s: float, live_sequence: int | None = None) -> None:
+    def _completes_replay(self, sequence: int) -> bool:
+        return self._data_plane.find_contiguous_start(self._channel, self._admission.last_sequence) <= sequence
+
+    def _admit_viewers(self, viewers: Collection[Viewer], now_s: float, live_sequence: int | None = None) -> None:
         frames, end_sequence = self._data_plane.get_buffered_frames(self._channel), self._admission.last_sequence + 1
         for viewer, first_sequence, first_frame in self._admission.select_starts(viewers, now_s, live_sequence):
             del self._waiting[viewer]
@@ -204,7 +219,7 @@ class ChannelFeed:
                 gap = Gap(first_sequence, first_frame - 1)
                 viewer.sink.write_gap(gap, _get_gap_reason(gap, "not_buffered"))
             cohort.group.write_cached_frames(viewer.sink, frames, range(first_frame, end_sequence))
-        if any(viewer.was_expired_at_request is False for viewer in self._waiting):
+        if any(viewer.was_expired_at_request is False and viewer in self._waiting for viewer in viewers):
             self._set_timer(now_s)
 
     def _find_cohort(self, next_sequence: int) -> Cohort:

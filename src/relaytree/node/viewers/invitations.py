@@ -46,7 +46,7 @@ class Invitations:
                 self._budget.tokens -= len(sinks)
                 self._invited_sinks.update(sinks)
                 for sink in sinks:
-                    if not sink.closed.is_set():
+                    if not sink.is_closed:
                         sink.write_data(_MOVE_RECORD)
 
     async def _run_checks(self) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 
 import msgspec
@@ -40,14 +40,15 @@ class RecordResponse:
         self.destination: _Destination | None = None  # Set by `start_body`.
         self.connection_id, self.queue = transport.connection_id, transport.worker.queue
         self._transport, self._counters = transport, counters
-        self.decided = asyncio.Event()  # Set by the first write, or by a refusal.
-        self.closed = asyncio.Event()
+        self.decision = asyncio.get_running_loop().create_future()  # Done at the first write, or at a refusal.
+        self.is_closed = False
+        self._handle_end: Callable[[], None] | None = None
         self.refusal: Refusal | None = None  # Set if the response was closed before `start_body`.
         self._queued_output: list[Buffer | int | tuple[bytes]] = []  # Frames, offsets of stored ones, and other data.
 
-    def start_body(self, stream_format: messages.StreamFormat) -> None:
-        """The response headers have been written, and `refusal` is None."""
-        queue = self.queue
+    def start_body(self, stream_format: messages.StreamFormat, handle_end: Callable[[], None]) -> None:
+        """The response headers have been written, and `refusal` is None. `close` calls `handle_end`."""
+        queue, self._handle_end = self.queue, handle_end
         output = [
             item if isinstance(item, (int, tuple)) else queue.share_cached_frame(item) for item in self._queued_output
         ]
@@ -66,7 +67,7 @@ class RecordResponse:
         """Like `write_frame` before `start_body`, for frames in the store of `queue`."""
         if offsets:
             self._queued_output += offsets
-            self.decided.set()
+            self._record_decision()
 
     def write_gap(self, gap: Gap, reason: str) -> None:
         self._counters.gap_count += 1
@@ -77,15 +78,20 @@ class RecordResponse:
         self.write_data(_KEEPALIVE_RECORD)
 
     def close(self, refusal: Refusal) -> None:
-        if self.closed.is_set():
+        if self.is_closed:
             return
-        if self.destination is None:
+        self.is_closed = True
+        if self._handle_end is None:
             self.refusal = refusal
-            self.decided.set()
+            self._record_decision()
         else:
             self._counters.end_counts[refusal.reason] += 1
             self.queue.add_command(messages.EndStream(self.connection_id, self._encode_end(refusal)))
-        self.closed.set()
+            self._handle_end()
+
+    def _record_decision(self) -> None:
+        if not self.decision.done():
+            self.decision.set_result(None)
 
     def _encode_end(self, refusal: Refusal) -> bytes:
         return encode_record(RecordKind.END, msgspec.json.encode(refusal))
@@ -98,7 +104,7 @@ class RecordResponse:
 
     def _queue_output(self, item: Buffer | tuple[bytes]) -> None:
         if not self._queued_output:
-            self.decided.set()
+            self._record_decision()
         self._queued_output.append(item)
 
 
@@ -120,7 +126,7 @@ class TransportStreamResponse(RecordResponse):
         self.requires_keyframe = True
 
     def write_keepalive(self) -> None:
-        if self.decided.is_set():
+        if self.decision.done():
             self.write_data(NULL_PACKET)
 
     def _encode_end(self, refusal: Refusal) -> bytes:

@@ -9,7 +9,7 @@ import random
 import time
 from collections.abc import Awaitable, Callable, Collection, Sequence
 
-from aiohttp import hdrs, web
+from yarl import URL
 
 from relaytree.model.errors import InputError
 from relaytree.model.node_plan import BACKUP_TREE, NO_NODE, NodePlan
@@ -88,19 +88,19 @@ class Router:
 
 
 class SteeredRequest:
-    def __init__(self, router: Router, request: web.Request, channel: int, arrival_time_s: float) -> None:
-        self._router, self._request, self._channel = router, request, channel
-        self._visited_edges = [parse_integer("via", text, 0, NO_NODE) for text in request.query.getall("via", [])]
+    def __init__(self, router: Router, url: URL, channel: int, arrival_time_s: float) -> None:
+        self._router, self._url, self._channel = router, url, channel
+        self._visited_edges = [parse_integer("via", text, 0, NO_NODE) for text in url.query.getall("via", [])]
         if len(self._visited_edges) > MAX_REDIRECT_COUNT:
             raise InputError(f"via is given {len(self._visited_edges)} times; expected at most {MAX_REDIRECT_COUNT}")
-        waited_ms = sum(parse_integer("waited_ms", text) for text in request.query.getall("waited_ms", []))
+        waited_ms = sum(parse_integer("waited_ms", text) for text in url.query.getall("waited_ms", []))
         waited_ms += len(self._visited_edges) * _REDIRECT_DURATION_MS
         self._arrival_time_s = arrival_time_s
         # The promised time to an answer counts from the viewer's first request.
         self.start_time_s = self._arrival_time_s - min(waited_ms, _MAX_WAITED_MS) / 1000
 
-    async def find_redirect(self, can_serve_here: bool) -> web.Response | None:
-        """Return the response that sends the viewer to a better edge, if there is one."""
+    async def find_redirect(self, can_serve_here: bool) -> str | None:
+        """Return the URL of the request at a better edge, if there is one."""
         plan, visited_edges = self._router.plan, self._visited_edges
         is_late = time.monotonic() > self.start_time_s + _MAX_WAITED_MS / 1000
         if is_late or len(visited_edges) == MAX_REDIRECT_COUNT or (visited_edges and can_serve_here):
@@ -109,8 +109,7 @@ class SteeredRequest:
         edge = await self._router.select_edge(self._channel, excluded_edges)
         if edge is None or edge == plan.index:
             return None
-        url, waited_ms = self._request.rel_url, round((time.monotonic() - self._arrival_time_s) * 1000)
+        url, waited_ms = self._url, round((time.monotonic() - self._arrival_time_s) * 1000)
         query = "&".join(filter(None, [url.raw_query_string, f"via={plan.index}", f"waited_ms={waited_ms}"]))
         self._router.redirect_count += 1
-        location = f"{plan.directory.nodes[edge].http_url}{url.raw_path}?{query}"
-        return web.Response(status=307, headers={hdrs.LOCATION: location, hdrs.CACHE_CONTROL: "no-store"})
+        return f"{plan.directory.nodes[edge].http_url}{url.raw_path}?{query}"

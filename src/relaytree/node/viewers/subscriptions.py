@@ -1,37 +1,37 @@
 """Viewers' requests: GET frames, GET stream.ts and PATCH subscriptions."""
 
 import asyncio
-import contextlib
 import secrets
 import time
 from collections.abc import Callable
+from functools import partial
 from typing import Annotated
 
 import msgspec
-from aiohttp import HttpVersion11, hdrs, web
+from aiohttp import web
 
 from relaytree.model.errors import InputError
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import get_drain_reason, resolve_channel
-from relaytree.node.timing import ADMISSION_TIMEOUT_S, RESPONSE_MARGIN_S
-from relaytree.node.viewers.capacity import ViewerCapacity
+from relaytree.node.timing import ADMISSION_TIMEOUT_S
+from relaytree.node.viewers.capacity import Allocation, ViewerCapacity
 from relaytree.node.viewers.feed import ChannelFeed
 from relaytree.node.viewers.invitations import Invitations
 from relaytree.node.viewers.responses import RecordResponse, ResponseGroup, StreamCounters, TransportStreamResponse
 from relaytree.node.viewers.steering import BLOCKED_TIMEOUT_S, Router, SteeredRequest
+from relaytree.node.viewers.stream_protocol import StreamProtocol, StreamRequest
 from relaytree.node.viewers.viewer import Viewer
-from relaytree.node.workers.handle import WorkerTransport
 from relaytree.node.workers.messages import StreamFormat
 from relaytree.node.workers.pool import WorkerPool
+from relaytree.runtime.authorization import Permission
 from relaytree.runtime.http import PERMISSION_KEY, HttpError, create_json_response, parse_integer, read_json_body
 
 MAX_VIEWER_COUNT = 100_000_000
 # A player cannot retry as a program does, so stream.ts waits out a keyframe interval above the replay duration.
 PLAYER_KEYFRAME_TIMEOUT_S = 15.0
-# A request waits this long for viewer capacity, which also bounds the rate at which refused clients retry.
-CAPACITY_TIMEOUT_S = 0.4
 _MIN_RECONNECT_FREE_SHARE = 0.3  # On a fuller edge, another handshake would mostly add load.
+_SINK_TYPES = {"frames": RecordResponse, "stream.ts": TransportStreamResponse}
 _STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}  # The second disables buffering in nginx.
 
 
@@ -48,15 +48,27 @@ class _LoopClock:
         return asyncio.get_running_loop().call_later(deadline_s - time.monotonic() + 0.0015, callback).cancel
 
 
-def _get_arrival_time_s(request: web.Request) -> float:
-    """The time in the edge's own queues counts toward the answer, but a connection may also have been idle."""
-    transport, now_s = request.transport, time.monotonic()
-    return max(transport.request_time_s, now_s - RESPONSE_MARGIN_S) if isinstance(transport, WorkerTransport) else now_s
-
-
-def _check_viewer_count(request: web.Request, viewer_count: int) -> None:
-    if (limit := request[PERMISSION_KEY].max_viewer_count) is not None and viewer_count > limit:
+def _check_viewer_count(permission: Permission, viewer_count: int) -> None:
+    if (limit := permission.max_viewer_count) is not None and viewer_count > limit:
         raise HttpError(403, "forbidden", f"viewers={viewer_count}; the token stands for at most {limit}")
+
+
+def _parse_parameters(request: StreamRequest, permission: Permission) -> tuple[int, int | None, float | None]:
+    """Return the `viewer_count`, `after_sequence` and `keyframe_timeout_s` of the `Viewer`."""
+    query, keyframe_timeout_s = request.url.query, None
+    if request.resource == "stream.ts":
+        keyframe_timeout_s = PLAYER_KEYFRAME_TIMEOUT_S
+    elif (start := query.get("start", "live")) == "keyframe":
+        keyframe_timeout_s = ADMISSION_TIMEOUT_S
+    elif start != "live":
+        raise InputError(f"start={start[:40]!r}; expected 'keyframe' or 'live'")
+    after_sequence = parse_integer("after", query["after"]) if "after" in query else None
+    viewer_count = permission.max_viewer_count or 1
+    viewer_count = parse_integer("viewers", query.get("viewers", str(viewer_count)), 1, MAX_VIEWER_COUNT)
+    _check_viewer_count(permission, viewer_count)
+    if request.is_head:  # Any live record decides the status, so it causes no replay.
+        return viewer_count, None, None
+    return viewer_count, after_sequence, keyframe_timeout_s
 
 
 class SubscriptionService:
@@ -64,25 +76,37 @@ class SubscriptionService:
         self.counters = StreamCounters()
         self.capacity = ViewerCapacity(data_plane.plan, pool)
         self.subscriptions: dict[str, tuple[ChannelFeed, Viewer]] = {}
-        self._data_plane = data_plane
+        self._data_plane, self._steered_count = data_plane, 0
         self._feeds: dict[int, ChannelFeed] = {}
         self.router = Router(data_plane.plan, data_plane.probe_free_share, self.get_free_share)
         self._invitations = Invitations(self.router, self._feeds, self.subscriptions)
         data_plane.set_viewer_load(self)
 
-    async def get_frames(self, request: web.Request, is_steered: bool = False) -> web.StreamResponse:
-        start = request.query.get("start", "live")
-        if start not in ("live", "keyframe"):
-            raise InputError(f"start={start[:40]!r}; expected 'keyframe' or 'live'")
-        keyframe_timeout_s = ADMISSION_TIMEOUT_S if start == "keyframe" else None
-        return await self._route_viewer(request, RecordResponse, keyframe_timeout_s, is_steered)
-
-    async def get_transport_stream(self, request: web.Request, is_steered: bool = False) -> web.StreamResponse:
-        return await self._route_viewer(request, TransportStreamResponse, PLAYER_KEYFRAME_TIMEOUT_S, is_steered)
+    async def open_stream(self, request: StreamRequest, permission: Permission, protocol: StreamProtocol) -> str | None:
+        """Implements `stream_protocol.OpenStream`."""
+        parameters, steering = _parse_parameters(request, permission), None
+        channel = resolve_channel(self._data_plane, request.channel_name)
+        if request.collection == "watch":
+            steering = SteeredRequest(self.router, request.url, channel, protocol.get_arrival_time_s())
+            if (location := await steering.find_redirect(can_serve_here=self.get_free_share() > 0)) is not None:
+                return location
+            if (refusal := get_drain_reason(self._data_plane)) is not None:
+                message = f"{refusal.message}, and no other edge of its site accepts viewers"
+                raise HttpError(503, refusal.reason, message)
+        sink = (RecordResponse if request.is_head else _SINK_TYPES[request.resource])(protocol.transport, self.counters)
+        viewer = Viewer(sink, *parameters, is_steered=steering is not None)
+        try:
+            return await self._serve_viewer(request, protocol, channel, viewer, steering)
+        except HttpError as error:
+            if steering is None or error.reason != "capacity":
+                raise
+            if (location := await steering.find_redirect(can_serve_here=False)) is None:
+                raise
+            return location
 
     async def patch_subscription(self, request: web.Request) -> web.Response:
         change = await read_json_body(request, _SubscriptionChange)
-        _check_viewer_count(request, change.viewers)
+        _check_viewer_count(request[PERMISSION_KEY], change.viewers)
         subscription_id = request.match_info["id"]
         if subscription_id not in self.subscriptions:
             raise HttpError(404, "unknown_subscription", f"no open stream has the id {subscription_id[:200]!r}")
@@ -100,110 +124,84 @@ class SubscriptionService:
         return self.capacity.get_free_share() if is_open else 0.0
 
     def get_steered_share(self) -> float:
-        return sum(viewer.is_steered for _, viewer in self.subscriptions.values()) / max(len(self.subscriptions), 1)
-
-    async def _route_viewer(
-        self, request: web.Request, sink_type: type[RecordResponse], keyframe_timeout_s: float | None, is_steered: bool
-    ) -> web.StreamResponse:
-        if not is_steered:
-            return await self._serve_viewer(request, sink_type, keyframe_timeout_s, None)
-        steering = SteeredRequest(
-            self.router, request, resolve_channel(self._data_plane, request), _get_arrival_time_s(request)
-        )
-        if (redirect := await steering.find_redirect(can_serve_here=self.get_free_share() > 0)) is not None:
-            return redirect
-        if (refusal := get_drain_reason(self._data_plane)) is not None:
-            raise HttpError(503, refusal.reason, f"{refusal.message}, and no other edge of its site accepts viewers")
-        try:
-            return await self._serve_viewer(request, sink_type, keyframe_timeout_s, steering)
-        except HttpError as error:
-            if error.reason != "capacity" or (redirect := await steering.find_redirect(can_serve_here=False)) is None:
-                raise
-            return redirect
+        return self._steered_count / max(len(self.subscriptions), 1)
 
     async def _serve_viewer(
         self,
-        request: web.Request,
-        sink_type: type[RecordResponse],
-        keyframe_timeout_s: float | None,
+        request: StreamRequest,
+        protocol: StreamProtocol,
+        channel: int,
+        viewer: Viewer,
         steering: SteeredRequest | None,
-    ) -> web.StreamResponse:
-        after_sequence = parse_integer("after", request.query["after"]) if "after" in request.query else None
-        default_count = str(request[PERMISSION_KEY].max_viewer_count or 1)
-        viewer_count = parse_integer("viewers", request.query.get("viewers", default_count), 1, MAX_VIEWER_COUNT)
-        _check_viewer_count(request, viewer_count)
-        content_type = sink_type.content_type
-        if request.method == hdrs.METH_HEAD:  # Any live record decides the status, so it causes no replay.
-            sink_type, after_sequence, keyframe_timeout_s = RecordResponse, None, None
-        channel = resolve_channel(self._data_plane, request)
-        feed, transport = self._get_feed(channel), request.transport
-        if transport is None:
-            raise ConnectionResetError("the viewer disconnected before its request was handled")
-        assert isinstance(transport, WorkerTransport)
-        request_time_s = _get_arrival_time_s(request) if steering is None else steering.start_time_s
-        await self._wait_for_capacity(request, transport, channel, request_time_s + CAPACITY_TIMEOUT_S)
-        sink = sink_type(transport, self.counters)
-        viewer = Viewer(sink, viewer_count, after_sequence, keyframe_timeout_s, is_steered=steering is not None)
-        subscription_id = secrets.token_hex(12)
-        self.subscriptions[subscription_id] = feed, viewer
-        allocation = self.capacity.allocate(viewer, channel, transport.worker.load)
+    ) -> str | None:
+        feed, sink, subscription_id = self._get_feed(channel), viewer.sink, secrets.token_hex(12)
+        assert isinstance(sink, RecordResponse)
+        request_time_s = protocol.get_arrival_time_s() if steering is None else steering.start_time_s
+        allocation = self.capacity.create_allocation(viewer, channel, protocol.transport.worker.load, request_time_s)
+        release_viewer = partial(self._release_viewer, subscription_id, allocation)
         try:
+            if (refusal := await self.capacity.acquire(allocation)) is not None:
+                if self.capacity.get_free_share() > _MIN_RECONNECT_FREE_SHARE:
+                    request.is_persistent = False  # A new connection gets a worker that has capacity.
+                raise HttpError(503, refusal.reason, refusal.message)
+            self.subscriptions[subscription_id] = feed, viewer
+            self._steered_count += viewer.is_steered
             feed.add_viewer(viewer, request_time_s)
             if steering is not None:
                 self._invitations.start_checks()
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(BLOCKED_TIMEOUT_S):
-                        await sink.decided.wait()
-                if not sink.decided.is_set() and feed.is_blocked:
-                    redirect = await steering.find_redirect(can_serve_here=False)
-                    if redirect is not None and not sink.decided.is_set():
-                        return redirect
-            await sink.decided.wait()
+                if (location := await _redirect_if_blocked(steering, feed, sink)) is not None:
+                    return location
+            await sink.decision
             if sink.refusal is not None:
                 raise HttpError(503, sink.refusal.reason, sink.refusal.message)
-            response = web.StreamResponse(headers=_STREAM_HEADERS | {"Subscription-Id": subscription_id})
-            response.content_type = content_type
-            response.force_close()
-            await response.prepare(request)
-            if request.method == hdrs.METH_HEAD:
-                return response
-            sink.start_body(self._create_stream_format(request, channel, sink.record_offset))
+            headers = {"Content-Type": _SINK_TYPES[request.resource].content_type, "Subscription-Id": subscription_id}
+            protocol.start_response(_STREAM_HEADERS | headers, request.is_chunked)
+            if request.is_head:
+                protocol.finish_response(has_last_chunk=False)
+                return None
+            # After a last chunk, ffmpeg would exit instead of reconnecting.
+            has_last_chunk = request.is_chunked and type(sink) is RecordResponse
+            stream_format = self._create_stream_format(allocation, request.is_chunked, sink.record_offset)
+            sink.start_body(stream_format, partial(_end_stream, protocol, has_last_chunk))
             self.capacity.record_start(allocation)
-            await sink.closed.wait()
+            protocol.handle_disconnect = release_viewer
+            return None
         finally:
-            feed.remove_viewer(viewer)
-            self.capacity.release(allocation)
-            del self.subscriptions[subscription_id]
-        if sink_type is TransportStreamResponse:  # After a final chunk, ffmpeg would exit instead of reconnecting.
-            transport.close()
-        return response
+            if protocol.handle_disconnect is None:
+                release_viewer()
 
-    async def _wait_for_capacity(
-        self, request: web.Request, transport: WorkerTransport, channel: int, deadline_s: float
-    ) -> None:
-        if self.capacity.find_refusal(channel, transport.worker.load) is None:
-            return
-        await asyncio.sleep(deadline_s - time.monotonic())
-        if (refusal := self.capacity.find_refusal(channel, transport.worker.load)) is not None:
-            if self.capacity.get_free_share() > _MIN_RECONNECT_FREE_SHARE:
-                request.protocol.close()  # After the response. A new connection gets a worker that has capacity.
-            raise HttpError(503, refusal.reason, refusal.message)
+    def _release_viewer(self, subscription_id: str, allocation: Allocation) -> None:
+        self._feeds[allocation.channel].remove_viewer(allocation.viewer)
+        self.capacity.release(allocation)
+        if self.subscriptions.pop(subscription_id, None) is not None:
+            self._steered_count -= allocation.viewer.is_steered
 
-    def _create_stream_format(self, request: web.Request, channel: int, record_offset: int) -> StreamFormat:
-        plan = self._data_plane.plan
-        definition = plan.directory.channels[channel]
+    def _create_stream_format(self, allocation: Allocation, is_chunked: bool, record_offset: int) -> StreamFormat:
+        definition = self._data_plane.plan.directory.channels[allocation.channel]
         return StreamFormat(
-            is_chunked=request.version >= HttpVersion11,
+            is_chunked=is_chunked,
             record_offset=record_offset,
             delay_bound_s=definition.delay_bound_ms / 1000,
             frame_interval_s=1 / definition.fps,
-            rate_kbps=plan.get_descriptor(channel).mean_kbps,
+            rate_kbps=1000 * allocation.rate_mbps,
         )
 
     def _get_feed(self, channel: int) -> ChannelFeed:
-        plan = self._data_plane.plan
-        if plan.directory.nodes[plan.index].role != "edge":
-            raise HttpError(409, "wrong_node", f"{plan.name} is an origin; expected a request to an edge")
         if channel not in self._feeds:
             self._feeds[channel] = ChannelFeed(channel, self._data_plane, _LoopClock(), ResponseGroup)
         return self._feeds[channel]
+
+
+async def _redirect_if_blocked(steering: SteeredRequest, feed: ChannelFeed, sink: RecordResponse) -> str | None:
+    if not sink.decision.done():
+        await asyncio.wait([sink.decision], timeout=BLOCKED_TIMEOUT_S)
+    if sink.decision.done() or not feed.is_blocked:
+        return None
+    location = await steering.find_redirect(can_serve_here=False)
+    return None if sink.decision.done() else location
+
+
+def _end_stream(protocol: StreamProtocol, has_last_chunk: bool) -> None:
+    """The viewer is released without waiting for it to read the end, but outside the feed's call to the sink."""
+    protocol.finish_response(has_last_chunk)
+    asyncio.get_running_loop().call_soon(protocol.connection_lost, None)

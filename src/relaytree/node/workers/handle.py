@@ -87,6 +87,7 @@ class WorkerHandle:
         self.pid, self.queue, self._descriptor_socket = pid, queue, descriptor_socket
         self.load = WorkerLoad()
         self.transports: dict[int, WorkerTransport] = {}
+        self.new_transports: dict[WorkerTransport, None] = {}  # Without any data so far, oldest first.
         self.report_number = report_number  # Of the latest report.
         self.has_reported = False
         self.idle_report_count = 0
@@ -105,9 +106,6 @@ class LocalWorker(WorkerHandle):
         descriptor_socket, worker_socket = create_descriptor_sockets()
         self._worker = Worker(worker_socket, None, lambda events: handle_events(self, events))
         super().__init__(os.getpid(), _LocalQueue(self._worker), descriptor_socket, 0)
-
-    def has_due_output(self) -> bool:
-        return self._worker.has_due_output()
 
     def close(self) -> None:
         self.queue.flush_commands()
@@ -134,22 +132,28 @@ class WorkerProcess(WorkerHandle):
 
 
 class WorkerTransport(asyncio.Transport):
-    """A connection of a worker, as the HTTP server sees it. Its protocol is created when the first data arrives."""
+    """A connection of a worker, as the HTTP server sees it. It has no protocol until the first data arrives."""
 
-    def __init__(self, worker: WorkerHandle, connection_id: int, extra: Mapping[str, object]) -> None:
+    def __init__(
+        self,
+        worker: WorkerHandle,
+        connection_id: int,
+        create_protocol: Callable[[], asyncio.Protocol],
+        extra: Mapping[str, object],
+    ) -> None:
         super().__init__(extra)
-        self.worker, self.connection_id = worker, connection_id
+        self.worker, self.connection_id, self._create_protocol = worker, connection_id, create_protocol
         self.request_time_s = time.monotonic()  # When the latest data arrived; for the first, the connection.
         self.handle_stream_failure: Callable[[Refusal], None] | None = None
         self._protocol: asyncio.Protocol | None = None
         self._read_size_bytes = 0
         self._is_closing = self._is_paused = False
 
-    def receive_data(self, data: bytes, time_s: float, create_protocol: Callable[[], asyncio.Protocol]) -> None:
+    def receive_data(self, data: bytes, time_s: float) -> None:
         if self._is_closing:
             return
         if self._protocol is None:
-            self._protocol = create_protocol()
+            self._protocol = self._create_protocol()
             self._protocol.connection_made(self)
         else:
             self.request_time_s = time_s
@@ -157,6 +161,16 @@ class WorkerTransport(asyncio.Transport):
         self._read_size_bytes += len(data)
         if not self._is_paused:
             self.resume_reading()
+
+    def switch_protocol(self, protocol: asyncio.Protocol) -> asyncio.Protocol:
+        """Return `protocol`, which gets all further input. For the previous one, the connection is lost."""
+        previous_protocol, self._protocol = self._protocol, protocol
+        if previous_protocol is not None:
+            was_closing, self._is_closing = self._is_closing, True  # aiohttp closes a transport that it has lost.
+            previous_protocol.connection_lost(None)
+            self._is_closing = was_closing
+        protocol.connection_made(self)
+        return protocol
 
     def handle_closed(self) -> None:
         protocol, self._protocol, self.handle_stream_failure, self._is_closing = self._protocol, None, None, True
@@ -178,6 +192,9 @@ class WorkerTransport(asyncio.Transport):
 
     def is_closing(self) -> bool:
         return self._is_closing
+
+    def is_reading(self) -> bool:
+        return not self._is_paused
 
     def pause_reading(self) -> None:
         self._is_paused = True

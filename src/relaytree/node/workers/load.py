@@ -38,24 +38,36 @@ class WorkerLoad:
         self._smoothed_load = 0.0
         self._cost = _INITIAL_COST
         self._late_report_count = 0
-        self._is_lagging = False
+        self._is_lagging = self._has_waiting_starts = False
 
     def record_report(self, report: Report) -> None:
+        is_catching_up = report.min_lag_s < self.lag_s - MAX_ADMISSION_LAG_S
         self.busy_share, self.batching_s, self.lag_s = report.busy_share, report.batching_s, report.min_lag_s
         self._smoothed_load += LOAD_SMOOTHING_WEIGHT * (report.live_share * self.streaming_load - self._smoothed_load)
-        self._is_lagging = report.min_lag_s > MAX_ADMISSION_LAG_S or report.start_lag_s > MAX_LAG_S
+        self._is_lagging = report.min_lag_s > MAX_ADMISSION_LAG_S
+        self._has_waiting_starts = report.start_lag_s > MAX_LAG_S
         weight = self._smoothed_load + _INITIAL_COST_WEIGHT
         min_cost = (1 - _MAX_COST_DECREASE) * self._cost if report.busy_share > 0.8 * MAX_BUSY_SHARE else 0.0
         self._cost = max((report.busy_share + _INITIAL_COST * _INITIAL_COST_WEIGHT) / weight, min_cost)
         # Lag is tolerated while the frames are on time, but only up to a limit, because the wall clocks may be wrong.
         is_near_bound = (compute_percentile_ms(report.delay_frame_counts, 99) or 0) > 0.75 * DEFAULT_DELAY_BOUND_MS
         is_late = report.min_lag_s > (MAX_LAG_S if is_near_bound else 2 * MAX_LAG_S)
-        self._late_report_count = self._late_report_count + 1 if is_late else 0
+        # After a stall, or in a worker that is mostly idle, fewer viewers would not shorten the lag.
+        is_overloaded = is_late and not is_catching_up and report.busy_share > _TARGET_BUSY_SHARE
+        self._late_report_count = self._late_report_count + is_overloaded if is_late else 0
 
     def estimate_capacity(self) -> float:
         batching_gain = (1 - _BATCHED_COST_RATIO) * (1 - self.batching_s / MAX_BATCHING_S)
         capacity = self.max_busy_share / (self._cost * (1 - batching_gain))
         return max(min(capacity, self.admitted_load if self._is_lagging else math.inf), MIN_CAPACITY)
+
+    def is_awaiting_measurement(self) -> bool:
+        """Return whether the load that no report covers yet would fill the worker at twice its estimated cost.
+
+        A viewer costs more on a busy machine, whose cores share caches and execution units.
+        """
+        max_load = (self._smoothed_load + self.estimate_capacity()) / 2
+        return self.admitted_load > MIN_CAPACITY and (self.admitted_load > max_load or self._has_waiting_starts)
 
     def project_load(self, connection_count: int) -> float:
         """Return the load if each connection without a stream requested one."""

@@ -24,6 +24,7 @@ LOAD_SMOOTHING_WEIGHT = 0.15  # Of each report.
 # Batching grows from nothing to its maximum between these shares of the time spent on live output.
 _MIN_BATCHING_LOAD = 0.3
 _MAX_BATCHING_LOAD = 0.5
+_MAX_UNBATCHED_REQUEST_COUNT = 32  # If more wait, batching frees time for them.
 # A frame is written at once if batching would leave less than this of its channel's delay bound.
 _BATCHING_MARGIN_S = 0.08
 _FRAME_JITTER_S = 0.004
@@ -88,9 +89,6 @@ class OutputScheduler:
         self._busy_duration_s += live_duration_s
         self._background_time_s += _LIVE_TO_BACKGROUND_RATIO * min(background_duration_s, _SLICE_DURATION_S)
 
-    def has_due_output(self) -> bool:
-        return bool(self._due_groups)
-
     def add_writable(self, connection: Connection) -> None:
         """`connection` is blocked, and its socket may accept data."""
         if connection.is_starting:
@@ -131,6 +129,8 @@ class OutputScheduler:
         busy_share = min(self._busy_duration_s / max(now_s - self._report_time_s, HEARTBEAT_INTERVAL_S), 1)
         self._busy_share += LOAD_SMOOTHING_WEIGHT * (busy_share - self._busy_share)
         batching_share = (self._busy_share - _MIN_BATCHING_LOAD) / (_MAX_BATCHING_LOAD - _MIN_BATCHING_LOAD)
+        if len(self._readable_connections) > _MAX_UNBATCHED_REQUEST_COUNT:
+            batching_share = 1
         self._batching_s = MAX_BATCHING_S * min(max(batching_share, 0), 1)
         report = Report(
             number=number,

@@ -2,9 +2,10 @@
 
 import asyncio
 import itertools
+import math
 import socket
 import time
-from collections import defaultdict, deque
+from collections import defaultdict
 from collections.abc import Callable
 
 import structlog
@@ -12,13 +13,13 @@ import structlog
 from relaytree.model.delay_histogram import DELAY_BUCKET_COUNT, add_histograms
 from relaytree.model.errors import InputError
 from relaytree.node.io.connections import TCP_NOTSENT_LOWAT
-from relaytree.node.timing import MAX_ADMISSION_LAG_S
 from relaytree.node.workers import messages
 from relaytree.node.workers.child_process import REPORT_INTERVAL_S, RESTART_DELAY_S
 from relaytree.node.workers.frame_store import FrameStore
 from relaytree.node.workers.handle import LocalWorker, ProcessQueue, WorkerHandle, WorkerProcess, WorkerTransport
 from relaytree.node.workers.load import MAX_BUSY_SHARE, MIN_CAPACITY
 from relaytree.node.workers.output import LOAD_SMOOTHING_WEIGHT
+from relaytree.node.workers.request_queue import RequestQueue
 from relaytree.node.workers.worker import MAX_UNSENT_KERNEL_BYTES
 from relaytree.runtime.http import ListenerSettings
 
@@ -30,19 +31,22 @@ _SMALL_NODE_REPORT_INTERVAL_S = 5 * REPORT_INTERVAL_S  # Each round wakes the pr
 _RETAINED_REPORT_COUNT = 24  # Shared memory keeps 2 s of frames, which covers most resumes and keyframe starts.
 # The relay process serves this much load itself before it starts a worker process; less if forwarding keeps it busy.
 MAX_LOCAL_LOAD = MIN_CAPACITY
+_TLS_COST_FACTOR = 2.5
 _BUSY_RELAY_SHARE = 0.3
 _BUSY_RELAY_LOCAL_LOAD = 16
 _MAX_LOCAL_BUSY_SHARE = 0.5
+_MAX_HANDSHAKE_COUNT = 48  # Of one worker at a time, while another CPU is unused. A burst is limited by its handshakes.
 # Per loop iteration, so that overlay links are served in between.
 _ACCEPT_BATCH_SIZE = 64
-_EVENT_BATCH_SIZE = 12
-_BUSY_EVENT_BATCH_SIZE = 2
+_MAX_NEGLIGIBLE_EVENT_COUNT = 2  # Per round of reports.
 
 _logger = structlog.get_logger()
 
 
 class WorkerPool:
     """`handle_reports` is called after each round of reports, while the pool has connections."""
+
+    create_protocol: Callable[[], asyncio.Protocol]  # Set it before `start_listening`.
 
     def __init__(self, max_process_count: int) -> None:
         self.max_process_count = max_process_count
@@ -58,18 +62,17 @@ class WorkerPool:
         self._checked_pem: bytes | None = None
         self._certificate_pem: bytes | None = None
         self._connection_ids = itertools.count()
-        self._unused_transports: dict[WorkerTransport, None] = {}  # Without any data so far, oldest first.
         self._unsent_sockets: defaultdict[WorkerHandle, dict[int, socket.socket]] = defaultdict(dict)
-        self._connection_events: deque[tuple[WorkerTransport, bytes | None, float]] = deque()  # None: closed.
+        self._requests = RequestQueue()
         self._stop_tasks: set[asyncio.Task[None]] = set()
         self._report_timer: asyncio.TimerHandle | None = None
         self._report_number = 0
         self._event_count = 0  # Of connections, since the previous round of reports.
-        self._restart_time_s = self._dispatch_time_s = self._relay_share = 0.0
+        self._restart_time_s = self._relay_share = 0.0
         self._report_time_s, self._cpu_time_s = time.monotonic(), time.thread_time()
         self._is_listening = self._is_accepting = False
 
-    def start_listening(self, listener: socket.socket, settings: ListenerSettings) -> None:
+    def start_listening(self, listener: socket.socket, settings: ListenerSettings) -> Callable[[], int]:
         self._listener, self._settings, self._is_listening = listener, settings, True
         listener.setblocking(False)
         # Connections inherit these.
@@ -80,6 +83,7 @@ class WorkerPool:
         self._update_certificate(self.local_worker)  # Importing the TLS library later would stall forwarding.
         self.local_worker.queue.flush_commands()
         self._set_accepting(True)
+        return self._count_connections
 
     async def close(self) -> None:
         self._set_accepting(False)
@@ -96,6 +100,9 @@ class WorkerPool:
     def list_workers(self) -> list[WorkerHandle]:
         return [self.local_worker, *self.processes]
 
+    def _count_connections(self) -> int:
+        return sum(len(worker.transports) for worker in self.list_workers())
+
     def _set_accepting(self, is_accepting: bool) -> None:
         if is_accepting and not self._is_accepting:
             self._loop.add_reader(self._listener.fileno(), self._accept_connections)
@@ -104,7 +111,7 @@ class WorkerPool:
         self._is_accepting = is_accepting
 
     def _accept_connections(self) -> None:
-        settings, connection_count = self._settings, sum(len(worker.transports) for worker in self.list_workers())
+        settings, connection_count = self._settings, self._count_connections()
         ssl_context = None if settings.certificate is None else settings.certificate.get_context()
         for _ in range(_ACCEPT_BATCH_SIZE):
             try:
@@ -118,8 +125,11 @@ class WorkerPool:
                 client_socket.close()
                 continue
             worker, connection_id = self._select_worker(), next(self._connection_ids)
-            transport = WorkerTransport(worker, connection_id, {"peername": address, "sslcontext": ssl_context})
-            worker.transports[connection_id], self._unused_transports[transport] = transport, None
+            is_rejected = connection_count > settings.max_connection_count
+            create_protocol = settings.create_rejecting_protocol if is_rejected else self.create_protocol
+            extra = {"peername": address, "sslcontext": ssl_context}
+            transport = WorkerTransport(worker, connection_id, create_protocol, extra)
+            worker.transports[connection_id], worker.new_transports[transport] = transport, None
             self._unsent_sockets[worker][connection_id] = client_socket
         self._send_sockets()
         self._schedule_reports()
@@ -127,13 +137,15 @@ class WorkerPool:
     def _select_worker(self) -> WorkerHandle:
         """Fill the workers in order, so that the last ones become idle when the audience shrinks."""
         local_worker = self.local_worker
-        max_local_load = MAX_LOCAL_LOAD
+        max_local_load, max_new_count = MAX_LOCAL_LOAD, math.inf
+        if self._certificate_pem is not None:
+            max_local_load, max_new_count = MAX_LOCAL_LOAD / _TLS_COST_FACTOR, _MAX_HANDSHAKE_COUNT
         if self._relay_share > _BUSY_RELAY_SHARE or self.processes:
             max_local_load = min(max_local_load, _BUSY_RELAY_LOCAL_LOAD)
         if local_worker.load.project_load(len(local_worker.transports)) < max_local_load:
             return local_worker
         for process in self.processes:
-            if process.load.is_below_target(len(process.transports)):
+            if len(process.new_transports) < max_new_count and process.load.is_below_target(len(process.transports)):
                 return process
         if len(self.processes) < self.max_process_count and time.monotonic() >= self._restart_time_s:
             try:
@@ -202,8 +214,7 @@ class WorkerPool:
             worker.queue.add_command(messages.SetCertificate(self._certificate_pem))
 
     def _handle_events(self, worker: WorkerHandle, events: list[messages.Event]) -> None:
-        now_s, queue = time.monotonic(), self._connection_events
-        was_empty = not queue
+        now_s = time.monotonic()
         for event in events:
             if isinstance(event, messages.Report):
                 self._record_report(worker, event)
@@ -213,32 +224,11 @@ class WorkerPool:
                 if transport.handle_stream_failure is not None:
                     transport.handle_stream_failure(event.refusal)
             else:
-                self._unused_transports.pop(transport, None)
+                worker.new_transports.pop(transport, None)
                 if isinstance(event, messages.Closed):
                     del worker.transports[event.connection_id]
-                queue.append((transport, event.data if isinstance(event, messages.Received) else None, now_s))
-        if was_empty and queue:
-            self._loop.call_soon(self._dispatch_connection_events)
-
-    def _dispatch_connection_events(self) -> None:
-        queue = self._connection_events
-        previous_time_s, self._dispatch_time_s = self._dispatch_time_s, time.monotonic()
-        is_busy = (
-            self._dispatch_time_s - previous_time_s > MAX_ADMISSION_LAG_S / 2 or self.local_worker.has_due_output()
-        )
-        for _ in range(min(len(queue), _BUSY_EVENT_BATCH_SIZE if is_busy else _EVENT_BATCH_SIZE)):
-            self._event_count += 1
-            transport, data, time_s = queue.popleft()
-            if data is None:
-                transport.handle_closed()
-                continue
-            try:
-                transport.receive_data(data, time_s, self._settings.create_protocol)
-            except Exception as error:  # As with a transport of the event loop, only this connection fails.
-                _logger.warning("http_protocol_failed", error=type(error).__name__)  # Its text may quote a token.
-                transport.close()
-        if queue:
-            self._loop.call_soon(self._dispatch_connection_events)
+                self._event_count += 1
+                self._requests.add_event(transport, event.data if isinstance(event, messages.Received) else None, now_s)
 
     def _record_report(self, worker: WorkerHandle, report: messages.Report) -> None:
         worker.report_number, worker.has_reported = report.number, True
@@ -255,11 +245,12 @@ class WorkerPool:
         self._supervise_processes()
         self._set_accepting(True)
         self._send_sockets()
-        while (transport := next(iter(self._unused_transports), None)) is not None:
-            if now_s < transport.request_time_s + FIRST_REQUEST_TIMEOUT_S:
-                break
-            del self._unused_transports[transport]
-            transport.close()
+        for worker in self.list_workers():
+            while (transport := next(iter(worker.new_transports), None)) is not None:
+                if now_s < transport.request_time_s + FIRST_REQUEST_TIMEOUT_S:
+                    break
+                del worker.new_transports[transport]
+                transport.close()
         self.handle_reports()
         self._report_number += 1
         if self._store is not None:
@@ -284,7 +275,7 @@ class WorkerPool:
     def _update_shares(self, now_s: float) -> None:
         cpu_time_s, local_load = time.thread_time(), self.local_worker.load
         relay_share = (cpu_time_s - self._cpu_time_s) / (now_s - self._report_time_s) - local_load.busy_share
-        if self._event_count <= _BUSY_EVENT_BATCH_SIZE:  # Otherwise refused clients' retries would keep the edge full.
+        if self._event_count <= _MAX_NEGLIGIBLE_EVENT_COUNT:  # Otherwise retries would keep the edge full.
             self._relay_share += LOAD_SMOOTHING_WEIGHT * (relay_share - self._relay_share)
         self._event_count = 0
         self._report_time_s, self._cpu_time_s = now_s, cpu_time_s
@@ -327,5 +318,5 @@ class WorkerPool:
             client_socket.close()
         while worker.transports:
             _, transport = worker.transports.popitem()
-            self._unused_transports.pop(transport, None)
+            worker.new_transports.pop(transport, None)
             transport.handle_closed()

@@ -73,9 +73,6 @@ class Worker:
         origin_time_s = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)[0] / 1e6
         return not data or self._scheduler.write_if_idle(stream, data, stream_format.is_chunked, origin_time_s)
 
-    def has_due_output(self) -> bool:
-        return self._scheduler.has_due_output()
-
     def close(self) -> None:
         for connection in list(self._connections.values()):
             connection.abort()

@@ -1,0 +1,178 @@
+"""The HTTP exchange of a request for a stream, outside aiohttp. See journal/viewer-requests.md.
+
+An edge's connection begins with a `StreamProtocol`. If its input is anything but one plain request for a stream, it
+goes to aiohttp, whose stream routes hand it back. So aiohttp parses unusual input, and this module writes each answer.
+"""
+
+import asyncio
+import functools
+import re
+import time
+from collections.abc import Awaitable, Callable, Mapping
+from dataclasses import dataclass
+from email.utils import formatdate
+from http.client import responses
+from urllib.parse import unquote
+
+import structlog
+from aiohttp import HttpVersion11, hdrs, web
+from yarl import URL
+
+from relaytree.node.timing import RESPONSE_MARGIN_S
+from relaytree.node.workers.handle import WorkerTransport
+from relaytree.runtime.authorization import Permission
+from relaytree.runtime.http import CORS_HEADERS, HANDLER_ERRORS, PERMISSION_KEY, HttpServer, read_token
+
+STREAM_ROUTE = r"/v1/{collection:channels|watch}/{channel:[^/]+}/{resource:frames|stream\.ts}"
+_MAX_PLAIN_REQUEST_BYTES = 8000
+_PLAIN_REQUEST = re.compile(
+    r"GET (/v1/(channels|watch)/([\w.~%-]+)/(frames|stream\.ts))(?:\?([!$-~]*))? HTTP/1\.([01])\r\n"
+    r"((?:[\w-]+:[ -~]*\r\n){0,64})\r\n",
+    re.ASCII,
+)
+_UNUSUAL_HEADERS = frozenset(("content-length", "transfer-encoding", "expect", "upgrade"))
+_LAST_CHUNK = b"0\r\n\r\n"
+
+_logger = structlog.get_logger()
+
+
+@dataclass(slots=True)
+class StreamRequest:
+    url: URL  # The path and the query.
+    collection: str
+    channel_name: str
+    resource: str
+    authorization: str  # The header.
+    is_chunked: bool
+    is_persistent: bool = False  # The connection stays open after a refusal or a redirect.
+    is_head: bool = False
+
+
+# It calls `start_response` and returns None, returns the URL of a redirect, or raises one of `HANDLER_ERRORS`.
+OpenStream = Callable[[StreamRequest, Permission, "StreamProtocol"], Awaitable[str | None]]
+
+
+def parse_plain_request(data: bytes) -> StreamRequest | None:
+    """Return None unless `data` is exactly one GET request for a stream, without a body or a repeated header."""
+    if len(data) > _MAX_PLAIN_REQUEST_BYTES or (match := _PLAIN_REQUEST.fullmatch(data.decode("latin-1"))) is None:
+        return None
+    path, collection, channel_name, resource, query, minor_version, header_text = match.groups("")
+    fields = [line.partition(":") for line in header_text.splitlines()]
+    headers, is_chunked = {name.lower(): value.strip() for name, _, value in fields}, minor_version == "1"
+    if len(headers) < len(fields) or not _UNUSUAL_HEADERS.isdisjoint(headers) or (is_chunked and "host" not in headers):
+        return None
+    url = URL.build(path=path, query_string=query, encoded=True)
+    is_persistent = is_chunked and "close" not in headers.get("connection", "").lower()
+    authorization = headers.get("authorization", "")
+    return StreamRequest(url, collection, unquote(channel_name), resource, authorization, is_chunked, is_persistent)
+
+
+class StreamProtocol(asyncio.Protocol):
+    __slots__ = ("_idle_timer", "_is_busy", "_open_stream", "_server", "_task", "handle_disconnect", "transport")
+
+    def __init__(self, server: HttpServer, open_stream: OpenStream) -> None:
+        self._server, self._open_stream = server, open_stream
+        self.handle_disconnect: Callable[[], None] | None = (
+            None  # Until `open_stream` returns, it is cancelled instead.
+        )
+        self._task: asyncio.Task[None] | None = None
+        self._idle_timer: asyncio.TimerHandle | None = None
+        self._is_busy = False  # From a request until the end of its response.
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        assert isinstance(transport, WorkerTransport)
+        self.transport = transport
+
+    def data_received(self, data: bytes) -> None:
+        self._cancel_idle_timer()
+        if self._is_busy:  # The connection closes after the response, so the client repeats a pipelined request.
+            self.transport.pause_reading()
+        elif (request := parse_plain_request(data)) is not None:
+            self._start_request(request, None)
+        else:
+            self.transport.switch_protocol(self._server.create_protocol()).data_received(data)
+
+    def connection_lost(self, exception: Exception | None) -> None:
+        self._cancel_idle_timer()
+        handle_disconnect, self.handle_disconnect = self.handle_disconnect, None
+        if handle_disconnect is not None:
+            handle_disconnect()
+        elif self._task is not None:
+            self._task.cancel()
+
+    async def adopt_request(self, request: web.Request) -> web.StreamResponse:
+        """Take over the connection of an authorized request to `STREAM_ROUTE`. aiohttp then cancels this handler."""
+        if not isinstance(transport := request.transport, WorkerTransport):
+            raise ConnectionResetError("the viewer disconnected before its request was handled")
+        collection, channel_name, resource = (request.match_info[key] for key in ("collection", "channel", "resource"))
+        is_chunked, is_head = request.version >= HttpVersion11, request.method == hdrs.METH_HEAD
+        transport.switch_protocol(self)
+        adopted = StreamRequest(request.rel_url, collection, channel_name, resource, "", is_chunked, is_head=is_head)
+        self._start_request(adopted, request[PERMISSION_KEY])
+        return await asyncio.Future()
+
+    def get_arrival_time_s(self) -> float:
+        """The time in the edge's own queues counts toward the answer, but a connection may also have been idle."""
+        return max(self.transport.request_time_s, time.monotonic() - RESPONSE_MARGIN_S)
+
+    def start_response(self, headers: dict[str, str], is_chunked: bool) -> None:
+        self._write_response(200, headers | {"Transfer-Encoding": "chunked"} if is_chunked else headers, b"", False)
+
+    def finish_response(self, has_last_chunk: bool) -> None:
+        self.transport.write(_LAST_CHUNK if has_last_chunk else b"")
+        self.transport.close()
+
+    def _start_request(self, request: StreamRequest, permission: Permission | None) -> None:
+        self._is_busy, self._task = True, asyncio.create_task(self._handle_request(request, permission))
+
+    async def _handle_request(self, request: StreamRequest, permission: Permission | None) -> None:
+        try:
+            if permission is None:
+                token = read_token(request.authorization, request.url)
+                permission = self._server.authorize_token(token, "view", request.channel_name)
+            if (location := await self._open_stream(request, permission, self)) is not None:
+                self._answer_request(request, 307, {"Location": location, "Cache-Control": "no-store"}, b"")
+        except HANDLER_ERRORS as error:
+            self._answer_request(request, *self._server.encode_error(error))
+        except Exception:  # As in aiohttp, only this connection fails.
+            _logger.exception("stream_request_failed")
+            self.transport.close()
+        finally:
+            self._task = None
+
+    def _answer_request(self, request: StreamRequest, status: int, headers: dict[str, str], body: bytes) -> None:
+        transport, headers["Content-Length"] = self.transport, str(len(body))
+        is_persistent = request.is_persistent and transport.is_reading()
+        self._write_response(status, headers, b"" if request.is_head else body, is_persistent)
+        if is_persistent:
+            timeout_s, self._is_busy = self._server.limits.idle_timeout_s, False
+            self._idle_timer = asyncio.get_running_loop().call_later(timeout_s, transport.close)
+        else:
+            transport.close()
+
+    def _write_response(self, status: int, headers: Mapping[str, str], body: bytes, is_persistent: bool) -> None:
+        status_line, common_lines = (
+            f"HTTP/1.1 {status} {responses[status]}\r\n",
+            _format_common_headers(int(time.time())),
+        )
+        head = (
+            status_line + common_lines + _format_headers(headers) + ("" if is_persistent else "Connection: close\r\n")
+        )
+        self.transport.write(head.encode() + b"\r\n" + body)
+
+    def _cancel_idle_timer(self) -> None:
+        if self._idle_timer is not None:
+            self._idle_timer.cancel()
+            self._idle_timer = None
+
+
+@functools.lru_cache(maxsize=1)
+def _format_common_headers(time_s: int) -> str:
+    return _format_headers({"Date": formatdate(time_s, usegmt=True), **CORS_HEADERS})
+
+
+def _format_headers(headers: Mapping[str, str]) -> str:
+    text = "".join([f"{name}: {value}\r\n" for name, value in headers.items()])
+    if not text.count("\r") == text.count("\n") == len(headers):
+        raise ValueError(f"a value of the response headers {list(headers)} has a line break")
+    return text

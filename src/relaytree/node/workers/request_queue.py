@@ -1,0 +1,56 @@
+"""The input of an edge's HTTP connections waits here for CPU time that forwarding and live output leave.
+
+See journal/viewer-requests.md.
+"""
+
+import asyncio
+import time
+from collections import deque
+
+import structlog
+
+from relaytree.node.timing import MAX_ADMISSION_LAG_S
+from relaytree.node.workers.handle import WorkerTransport
+
+# Requests raise the process's CPU use only up to this share, which is below that at which it refuses joins.
+MAX_CPU_SHARE = 0.85
+_MAX_SAVED_CPU_TIME_S = MAX_ADMISSION_LAG_S / 2
+_MAX_BATCH_SIZE = 24  # Per loop iteration, so that overlay links are served in between.
+_EVENT_DURATION_S = 0.0002  # An estimate, which only sizes the batches.
+# Without spare time, this many events per interval keep health checks and refusals going.
+_MIN_BATCH_SIZE = 1
+_BUSY_INTERVAL_S = 0.005
+
+_logger = structlog.get_logger()
+
+
+class RequestQueue:
+    def __init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._events: deque[tuple[WorkerTransport, bytes | None, float]] = deque()
+        self._spare_time_s, self._time_s, self._cpu_time_s = 0.0, time.monotonic(), time.thread_time()
+
+    def add_event(self, transport: WorkerTransport, data: bytes | None, now_s: float) -> None:
+        """`data` is None if the connection has closed."""
+        if not self._events:
+            self._loop.call_soon(self._dispatch_events)
+        self._events.append((transport, data, now_s))
+
+    def _dispatch_events(self) -> None:
+        now_s, cpu_time_s = time.monotonic(), time.thread_time()
+        spare_time_s = self._spare_time_s + MAX_CPU_SHARE * (now_s - self._time_s) - (cpu_time_s - self._cpu_time_s)
+        self._spare_time_s = min(max(spare_time_s, -_BUSY_INTERVAL_S), _MAX_SAVED_CPU_TIME_S)
+        self._time_s, self._cpu_time_s = now_s, cpu_time_s
+        batch_size = min(int(self._spare_time_s / _EVENT_DURATION_S), _MAX_BATCH_SIZE)
+        for _ in range(min(len(self._events), max(batch_size, _MIN_BATCH_SIZE))):
+            transport, data, time_s = self._events.popleft()
+            if data is None:
+                transport.handle_closed()
+                continue
+            try:
+                transport.receive_data(data, time_s)
+            except Exception as error:  # As with a transport of the event loop, only this connection fails.
+                _logger.warning("http_protocol_failed", error=type(error).__name__)  # Its text may quote a token.
+                transport.close()
+        if self._events:
+            self._loop.call_later(0 if batch_size > _MIN_BATCH_SIZE else _BUSY_INTERVAL_S, self._dispatch_events)
