@@ -1,5 +1,7 @@
 """The pacing of epochs and background steps, on a virtual clock."""
 
+from collections.abc import Iterable
+
 import numpy as np
 import pytest
 
@@ -23,9 +25,41 @@ def try_epoch(schedule: Schedule, now_s: float, *causes: Cause) -> set[Cause]:
 
 def test_requests_are_paced_after_a_burst_and_delay_no_repair():
     schedule, (_, interval_s, burst_count) = Schedule(), PACINGS[Cause.REQUEST]
-    assert sum(bool(try_epoch(schedule, 10, Cause.REQUEST)) for _ in range(100)) == burst_count
+    assert count_epochs(schedule, Cause.REQUEST, [10] * 100) == burst_count
     assert 10 < schedule.get_deadline_s([]) <= 10 + interval_s
     assert try_epoch(schedule, 10, Cause.AVAILABILITY) == {Cause.AVAILABILITY, Cause.REQUEST}
+
+
+def count_epochs(schedule: Schedule, cause: Cause, times_s: Iterable[float]) -> int:
+    return sum(bool(try_epoch(schedule, time_s, cause)) for time_s in times_s)
+
+
+@pytest.mark.parametrize("other_cause", sorted(PACINGS.keys() - {Cause.BLOCKED}))
+def test_blocked_joins_are_paced_only_by_each_other(other_cause):
+    schedule, (delay_s, interval_s, burst_count) = Schedule(), PACINGS[Cause.BLOCKED]
+    now_s = 0.0
+    for _ in range(100):
+        schedule.add_cause(other_cause)
+        now_s = max(now_s, schedule.get_deadline_s([]))
+        assert try_epoch(schedule, now_s)
+    times_s = now_s + 1.001 * delay_s * np.arange(1, burst_count + 1)
+    assert count_epochs(schedule, Cause.BLOCKED, times_s) == burst_count
+    assert count_epochs(schedule, Cause.BLOCKED, np.linspace(times_s[-1], times_s[0] + 10 * interval_s, 1000)) == 10
+
+
+@pytest.mark.parametrize("cause", sorted(PACINGS.keys() - {Cause.RELEASE, Cause.DEMAND}))
+def test_many_repairs_delay_the_next_awaited_epoch_by_at_most_150_ms(cause):
+    schedule = Schedule()
+    assert count_epochs(schedule, Cause.AVAILABILITY, np.linspace(5, 10, 100)) == 100
+    schedule.add_cause(cause)
+    assert schedule.get_deadline_s([]) <= 10.15
+
+
+def test_many_repairs_do_not_delay_a_background_step():
+    schedule = Schedule()
+    count_epochs(schedule, Cause.AVAILABILITY, np.linspace(0, 10, 1001))
+    schedule.start_job(iter([None]), Cause.INTERVAL)
+    assert schedule.get_deadline_s([]) <= 10
 
 
 @pytest.mark.parametrize("rate_request_probability", [0, 0.005, 0.015, 0.03, 1])
