@@ -1,6 +1,7 @@
 """The simulated nodes on hand-written plans. Node 0 is the origin, and each node is a site of its own."""
 
 import math
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -13,6 +14,7 @@ from relaytree.model.sizing import (
     BURST_DURATION_S,
     BURST_SIZE_BYTES,
     FRAME_OVERHEAD_BYTES,
+    Descriptor,
     compute_channel_load,
     compute_declared_descriptor,
     compute_required_kbps,
@@ -63,6 +65,24 @@ def join_channel(network, channel, edge):
 
 def get_busy_links(network):
     return set(network.plan.links[["source", "target"]][network.compute_requirements_kbps() > 0].tolist())
+
+
+@pytest.mark.parametrize("field", ["reserved_kbps", "queue_delay_ms"])
+def test_epoch_with_lower_reservation_or_shorter_queue_overloads_a_full_link_at_once(field):
+    network = Network(plan := create_plan({1: (0, 0)}, {(0, 1): ONE_CHANNEL_KBPS}))
+    assert join_channel(network, 0, 1) and not network.find_overloaded_links(plan)
+    links = plan.links.copy()
+    links[field] -= 2
+    network.adopt_plan(replace(plan, links=links, descriptors={0: Descriptor(8000, 8000, 100)}))
+    assert list(network.find_overloaded_links(plan)) == [0]
+
+
+def test_raised_descriptor_overloads_a_full_link_once_it_is_acknowledged():
+    network = Network(plan := create_plan({1: (0, 0)}, {(0, 1): ONE_CHANNEL_KBPS}))
+    assert join_channel(network, 0, 1)
+    network.adopt_plan(replace(plan, descriptors={0: Descriptor(8000, 8000, 100)}))
+    assert not network.find_overloaded_links(plan)
+    assert list(network.find_overloaded_links(network.plan)) == [0]
 
 
 def test_join_opens_path_and_last_viewer_releases_it():

@@ -5,8 +5,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.admission import add_load, compute_link_requirement_kbps
 from relaytree.model.errors import OperationError
-from relaytree.model.node_plan import PRIMARY_TREE
+from relaytree.model.node_plan import PRIMARY_TREE, Link
 from relaytree.model.plan import Plan, compute_table_keys, find_keys
 from relaytree.model.sizing import compute_channel_load
 from relaytree.testbed.simulation import subscriptions
@@ -53,7 +54,7 @@ class Network:
         self.plan = plan
         self.overlay = self._create_overlay(loads)
         if plan.descriptors is not old_plan.descriptors:
-            old_branches = np.concatenate([np.empty((0, 3), np.int64), *self._open_moves.values()])
+            old_branches = self._list_old_branches()
             for channel, descriptor in plan.descriptors.items():
                 if descriptor != old_plan.descriptors.get(channel):
                     branches = old_branches[old_branches[:, 0] == channel]
@@ -106,6 +107,28 @@ class Network:
         """Return the rate of each link's shaper. Above the limit, it only falls."""
         rates_kbps: Indexes = np.minimum(self.compute_requirements_kbps(), self._previous_rates_kbps)
         return rates_kbps.clip(self.plan.links["limit_kbps"], self.plan.links["reserved_kbps"])
+
+    def find_overloaded_links(self, acknowledged_plan: Plan) -> dict[int, int]:
+        """Return the requirement in kbit/s of each row of `plan.links` whose reservation is below it.
+
+        A sender admits joins that the planner does not know, and reports their growth with its acknowledgement. So a
+        descriptor that has risen since `acknowledged_plan`, which changes no traffic, counts with its value there.
+        """
+        overloads_kbps, old_branches = {}, self._list_old_branches()
+        for row in np.flatnonzero(self.compute_requirements_kbps() > self.plan.links["reserved_kbps"]).tolist():
+            link, load = Link(*self.plan.links[row].tolist()), self.overlay.loads[row].tolist()[1:]
+            received = self._subscriptions[:, link.target]
+            channels = np.flatnonzero((received["user_count"] > 0) & (received["parent"] == link.source)).tolist()
+            channels += old_branches[(old_branches[:, 1:] == link[:2]).all(axis=1), 0].tolist()
+            for channel in channels:
+                loads = [compute_channel_load(plan.get_descriptor(channel)) for plan in (self.plan, acknowledged_plan)]
+                load = add_load(load, np.subtract(loads[0], loads[1]).clip(0).tolist(), -1)
+            if (required_kbps := compute_link_requirement_kbps(link, load)) > link.reserved_kbps:
+                overloads_kbps[row] = required_kbps
+        return overloads_kbps
+
+    def _list_old_branches(self) -> Indexes:
+        return np.concatenate([np.empty((0, 3), np.int64), *self._open_moves.values()])
 
     def _create_overlay(self, loads: NDArray[Any]) -> subscriptions.Overlay:
         plan, offset = self.plan, 0

@@ -60,7 +60,6 @@ class Overload(msgspec.Struct):
     time_s: float
     reserved_mbps: float
     required_mbps: float
-    is_lowered: bool  # Otherwise its requirement rose, and no epoch followed in time.
 
 
 class Outage(msgspec.Struct):

@@ -18,8 +18,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.control_messages import REPORT_INTERVAL_S
 from relaytree.model.link_floor import WINDOW_S
-from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan, find_refused_pairs
-from relaytree.model.plan_delta import select_rows
+from relaytree.model.plan import Plan, create_empty_plan, find_refused_pairs
 from relaytree.model.scenario import Scenario
 from relaytree.model.sizing import Descriptor
 from relaytree.node.timing import OVERLAP_DURATION_S
@@ -58,8 +57,6 @@ _REPORT_LATENCY_S = 0.05
 _SAVE_LATENCY_S = 0.02
 _DISTRIBUTION_LATENCY_S = 0.05
 _OVERLAP_DURATION_S = 0.2  # For which a moved branch keeps its old subscription.
-# A new descriptor or queue delay changes no traffic, so a link has this long to get the rate that it then requires.
-_RESIZING_TIMEOUT_S = 2.0
 # Planning time is modelled, so that a run is reproducible: a fixed part, and a part per (channel, edge) pair.
 _BASE_PLANNING_TIME_S = 0.01
 _STEP_TIME_PER_PAIR_S = 0.06e-6
@@ -145,8 +142,7 @@ class Simulator:
         self._delay_checks: list[DelayCheck] = []
         self._full_plans: list[FullPlan] = []
         self._epoch_count = self._moved_branch_count = 0
-        self._overload_deadlines_s: dict[int, float] = {}
-        self._overloads: dict[int, Overload] = {}
+        self._overloads: dict[tuple[int, int], Overload] = {}
         self._cause_counts: Counter[str] = Counter()
         self._planning_times_s: dict[bool, list[float]] = {True: [], False: []}  # By PlanStatistics.is_full.
         self._is_planning = self._has_excess = False
@@ -166,6 +162,7 @@ class Simulator:
         self._result = compute_first_plan(engine, demand, self._origins.pop_descriptors())
         self._first_planning_time_s = time.perf_counter() - start_time_s
         self._meter, self._network = BillMeter(self._result), Network(self._result.plan)
+        self._acknowledged_plan = self._result.plan  # The latest one for which the planner has the senders' reports.
         self._count_epoch(self._result)
         self._viewers = Viewers(self._network)
         is_refused = find_refused_pairs(self._result.plan, demand["channel"], demand["edge"])
@@ -251,20 +248,18 @@ class Simulator:
     def _send_acknowledgements(self) -> None:
         excess_kbps = self._network.compute_excess_kbps()
         self._has_excess = bool(excess_kbps)
-        arguments = self._engine.acknowledge_epoch, self._network.plan.epoch, excess_kbps
+        arguments = self._apply_acknowledgements, self._network.plan, excess_kbps
         self._schedule_call(_REPORT_LATENCY_S, self._receive_input, *arguments)
 
-    def _adopt_epoch(self, result: PlanResult) -> None:
-        network, required_links = self._network, self._network.plan.links.copy()
-        required_links["reserved_kbps"] = np.minimum(network.compute_requirements_kbps(), network.compute_rates_kbps())
-        old_descriptors = network.plan.descriptors
+    def _adopt_epoch(self, result: PlanResult, acknowledged_plan: Plan) -> None:
+        network, old_descriptors = self._network, self._network.plan.descriptors
         network.adopt_plan(result.plan)
         if len(result.plan.refusals) and result.plan.descriptors is not old_descriptors:
             changed_items = result.plan.descriptors.items() - old_descriptors.items()
             self._viewers.end_refused_pairs([channel for channel, _ in changed_items], self._now_s)
         if self._steering is not None:
             self._steering.adopt_plan(result.plan)
-        self._check_reservations(required_links)
+        self._check_reservations(acknowledged_plan)
         self._move_branches()
         self._viewers.retry_requests(self._now_s)
         if self._settings.delay_check_count:
@@ -293,6 +288,10 @@ class Simulator:
         self._engine.update_demand(rows["channel"], rows["edge"], rows["viewers"])
         if len(blocked_channels):
             self._engine.report_blocked(blocked_channels, blocked_edges)
+
+    def _apply_acknowledgements(self, plan: Plan, excess_kbps: dict[tuple[int, int], int]) -> None:
+        self._acknowledged_plan = plan
+        self._engine.acknowledge_epoch(plan.epoch, excess_kbps)
 
     def _apply_link_reports(self, floors_kbps: RatesBySource, requests_kbps: RatesBySource) -> None:
         for source, rates_kbps in floors_kbps.items():
@@ -335,32 +334,19 @@ class Simulator:
         self._meter.advance_time(max(self._now_s, 0.0))
         self._meter.record_epoch(result)
         self._count_epoch(result)
-        self._schedule_call(_DISTRIBUTION_LATENCY_S, self._adopt_epoch, result)
+        self._schedule_call(_DISTRIBUTION_LATENCY_S, self._adopt_epoch, result, self._acknowledged_plan)
         self._result = result
         self._finish_planning()
 
     # Measurements.
 
-    def _check_reservations(self, required_links: Table | None = None) -> None:
-        """Count the links that require more than their reservation.
-
-        One counts at once if an epoch has lowered it below that of `required_links`, the rate that it was using.
-        """
-        plan, required_kbps = self._network.plan, self._network.compute_requirements_kbps()
-        rows, old_deadlines_s = np.flatnonzero(required_kbps > plan.links["reserved_kbps"]), self._overload_deadlines_s
-        keys, deadline_s = compute_table_keys(plan.links[rows]), self._now_s + _RESIZING_TIMEOUT_S - 1e-9
-        self._overload_deadlines_s = {key: old_deadlines_s.get(key, deadline_s) for key in keys.tolist()}
-        old_rates_kbps = np.zeros(len(keys))
-        if required_links is not None and len(keys):
-            old_rates_kbps = select_rows(required_links, keys)[0]["reserved_kbps"]
-            self._schedule_call(_RESIZING_TIMEOUT_S, self._check_reservations)
-        for row, key, old_kbps in zip(rows, keys.tolist(), old_rates_kbps, strict=True):
+    def _check_reservations(self, acknowledged_plan: Plan) -> None:
+        plan = self._network.plan
+        for row, required_kbps in self._network.find_overloaded_links(acknowledged_plan).items():
             source, target, reserved_kbps = plan.links[row].tolist()[:3]
-            is_lowered = reserved_kbps < old_kbps
-            if is_lowered or self._overload_deadlines_s[key] <= self._now_s:
-                names = plan.topology.nodes[source].name, plan.topology.nodes[target].name
-                rates_mbps = reserved_kbps / 1000, int(required_kbps[row]) / 1000
-                self._overloads.setdefault(key, Overload(*names, round(self._now_s, 3), *rates_mbps, bool(is_lowered)))
+            names = plan.topology.nodes[source].name, plan.topology.nodes[target].name
+            overload = Overload(*names, round(self._now_s, 3), reserved_kbps / 1000, required_kbps / 1000)
+            self._overloads.setdefault((source, target), overload)
 
     def _start_billing(self) -> None:
         self._meter = BillMeter(self._result)
