@@ -190,9 +190,9 @@ class PlanningEngine:
     def set_rate_requests(self, source: int, requests: dict[int, RateRequest]) -> None:
         """Replace `NodeReport.rate_requests` of the node `source`."""
         is_changed, risen_purposes = self._temporary_rates.record_requests(source, requests)
-        is_repairing = self._repair_end_s is not None and self._planner.editor.now_s < self._repair_end_s
         if risen_purposes:
-            self._schedule.add_cause(Cause.REPLAY if is_repairing or risen_purposes - {Purpose.LIVE} else Cause.RATE)
+            is_replay = self._is_repairing() or risen_purposes - {Purpose.LIVE}
+            self._schedule.add_cause(Cause.REPLAY if is_replay else Cause.RATE)
         elif is_changed:
             self._schedule.add_cause(Cause.RELEASE)
 
@@ -301,6 +301,9 @@ class PlanningEngine:
     def _invalidate_availability(self) -> None:
         self._is_availability_stale, self._waiting_epoch = True, self.plan.epoch + 1
         self._schedule.add_cause(Cause.AVAILABILITY)
+
+    def _is_repairing(self) -> bool:
+        return self._repair_end_s is not None and self._planner.editor.now_s < self._repair_end_s
 
     def _list_timers(self) -> Timers:
         planner, overlaps = self._planner, self._planner.network.overlaps
@@ -482,7 +485,8 @@ class PlanningEngine:
         self._refill_s = release_reservations(network, self._acknowledgements, editor.now_s, self._is_raise_waiting)
         # The demand of a node that has not reported is unknown, so no limit may fall.
         is_renewing &= not self._find_unreported_nodes().any()
-        temporary_kbps = self._temporary_rates.grant_limits(network, editor.now_s)
+        is_loss_unprotected = self._is_repairing() and (len(self._lost_nodes) > 1 or bool(self._lost_trunks))
+        temporary_kbps = self._temporary_rates.grant_limits(network, editor.now_s, is_loss_unprotected)
         links, components_kbps, self._is_raise_waiting = issue_reservations(
             network, epoch, is_renewing, temporary_kbps, self._floor_kbps
         )

@@ -11,7 +11,7 @@ from relaytree.model.sizing import Descriptor, compute_channel_load
 from relaytree.node.io import tick
 from relaytree.node.links.fragments import FragmentAssembler
 from relaytree.node.links.parser import MessageParser
-from relaytree.node.links.shaper import MAX_REPAIR_BACKLOG_S, Shaper
+from relaytree.node.links.shaper import Shaper
 from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_ROUTING_HEADER, MessageKind, encode_frame
 from relaytree.node.recovery.ranges import FrameRange
 from tests.support.forwarding.checks import ByteAuditor
@@ -167,15 +167,13 @@ def test_tick_grows_only_while_the_process_waits_for_a_cpu():
         assert controller.tick_s == expected_tick_s
 
 
-@pytest.mark.parametrize(
-    ("spare_kbps", "expected_backlog_s"), [(0, 0.0), (5000, 0.05 * 1.3), (50_000, MAX_REPAIR_BACKLOG_S)]
-)
-def test_repair_borrows_what_the_spare_rate_repays(spare_kbps, expected_backlog_s):
-    shaper = create_shaper(AuditedConnection(), 100_000)
-    shaper.set_load((100_000 - spare_kbps, 0.0, 0.0))
+@pytest.mark.parametrize(("spare_kbps", "expected_tokens"), [(0, 40_000), (100, 40_000 - 1.3 * 12_500), (5000, 0)])
+def test_repair_takes_the_tokens_that_the_spare_rate_repays_and_queues_nothing(spare_kbps, expected_tokens):
+    shaper = create_shaper(AuditedConnection(), 10_000)
+    shaper.set_load(compute_channel_load(Descriptor(10_000 - spare_kbps, 320.0, 100.0)))
     request_frame(shaper, encode_frame(0, 1, 0, 1, 0, bytes(4 << 20)), Purpose.LIVE, deadline_s=1.0)
     shaper.flush(0.0)
-    assert shaper.compute_token_wait_s(0.0) == pytest.approx(expected_backlog_s, abs=0.001)
+    assert (shaper.bucket.tokens, shaper.backlog_bytes) == (pytest.approx(expected_tokens, abs=2), 0)
 
 
 @pytest.mark.parametrize(

@@ -32,6 +32,7 @@ from tests.support.forwarding.network import Network, Process
 CONTROL_DELAY_S = 0.025  # Between a node and the leader.
 EPOCH_DURATION_S = 0.06  # For planning and saving.
 KILL_DETECTION_S, SILENCE_DETECTION_S, RETURN_DETECTION_S = 0.1, 0.7, 0.4
+SOCKET_BUFFER_BYTES = 4 << 20  # Linux's default limit.
 METER_INTERVAL_S = 0.25
 MIN_STREAM_AGE_S = 20.0
 
@@ -57,6 +58,7 @@ class SimulatedCluster:
         self._plan_history(scenario, start_time_s)
         self._builder = UpdateBuilder(compute_snapshot(self.engine.plan), "")
         network.now_s, network.tick_s = start_time_s, EXTENDED_TICK_S
+        network.socket_buffer_bytes = SOCKET_BUFFER_BYTES
         self._start_nodes()
         network.run_for(0.5)
         for channel, stream in enumerate(self._streams):

@@ -7,6 +7,7 @@ import sys
 from collections import Counter
 from dataclasses import dataclass, field
 
+from relaytree.node.forwarding.state import Phase
 from relaytree.planning.bill import compute_bill
 from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.video.settings import VideoKind, VideoSettings
@@ -48,6 +49,7 @@ def play_fault(cluster: SimulatedCluster, action: str, target: str, duration_s: 
     """`action` is kill, pause or isolate. Without `duration_s`, the fault lasts."""
     (nodes, trunks), start_time_s = select_target(cluster, target), cluster.network.now_s
     bill, epoch_count = compute_bill(cluster.topology, cluster.engine.plan.links).total, len(cluster.epochs)
+    downstream_pairs = {pair for pair in cluster.sinks if _is_downstream(cluster, pair, nodes, trunks)}
     if action == "kill":
         cluster.kill_nodes(nodes)
     elif action == "pause":
@@ -63,14 +65,30 @@ def play_fault(cluster: SimulatedCluster, action: str, target: str, duration_s: 
         sinks = [sink for sink in sinks if sink.close_time_s > start_time_s]
         if pair[1] not in nodes:
             _measure_stream(effect, sinks[0], start_time_s)
-            violation = _find_violation(sinks[0], start_time_s + RECOVERY_BOUND_S, cluster.network.now_s)
+            deadline_s = start_time_s + RECOVERY_BOUND_S * (pair in downstream_pairs)
+            violation = _find_violation(sinks[0], deadline_s, cluster.network.now_s)
         elif duration_s is not None:
             violation = _find_violation(sinks[-1], start_time_s + duration_s + RECOVERY_BOUND_S, cluster.network.now_s)
         else:
             continue
         if violation is not None:
-            effect.violations[pair] = violation + " after the heal" * (pair[1] in nodes)
+            position = "at" if pair[1] in nodes else "below" if pair in downstream_pairs else "beside"
+            effect.violations[pair] = f"{violation} {position} the fault"
     return effect
+
+
+def _is_downstream(cluster: SimulatedCluster, pair: Pair, nodes: list[int], trunks: Trunks) -> bool:
+    (channel, child), all_nodes = pair, cluster.topology.nodes
+    if (process := cluster.network.processes[child]) is None or channel not in process.core.state.channels:
+        return False
+    return any(
+        parent in nodes
+        or (all_nodes[parent].site, all_nodes[child].site) in trunks
+        or _is_downstream(cluster, (channel, parent), nodes, trunks)
+        for upstream in process.core.state.channels[channel].get_upstreams()
+        if upstream.phase is Phase.GRANTED
+        for parent in [upstream.link.source]
+    )
 
 
 def _measure_stream(effect: FaultEffect, sink: RecordingSink, start_time_s: float) -> None:

@@ -87,7 +87,7 @@ class DownstreamManager:
         _set_viewer_count(downstream, 0)
         if downstream.phase is Phase.GRANTED:
             self._record_event("subscription_closed", downstream)
-            channel.queues = [queue for queue in channel.queues if queue is not link.shaper.queue]
+            channel.queues = [queue for queue in channel.queues if queue is not downstream.queue]
             replays.cancel_requests(downstream)
         else:
             del channel.waiting_downstreams[link.target]
@@ -275,7 +275,7 @@ class DownstreamManager:
         node.counters.granted_subscription_count += 1
         downstream.phase = Phase.GRANTED
         del channel.waiting_downstreams[link.target]
-        channel.queues.append(link.shaper.queue)
+        channel.queues.append(downstream.queue)
         state, buffer = frames.create_keepalive(channel), channel.buffer
         fields = downstream.subscription_id, state, buffer.keyframe_sequence, buffer.replay_limit, delay_ms
         is_on_trial = channel.active is not None and node.clock() < channel.active.trial_end_s

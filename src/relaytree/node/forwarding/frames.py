@@ -105,7 +105,7 @@ def receive_fragment(node: NodeState, upstream: Upstream, fragment: bytes) -> No
         partial.forwarded_size = partial.received_size
         for downstream in channel.downstreams.values():
             if downstream in partial.receivers:
-                downstream.link.shaper.queue.append(fragment)
+                downstream.queue.append(fragment)
 
 
 def receive_live_frame(node: NodeState, upstream: Upstream, frame: Buffer, partial: PartialFrame | None = None) -> None:
@@ -147,7 +147,7 @@ def forward_live_frame(channel: Channel, sequence: int, frame: Buffer, partial: 
     else:
         last_fragment = encode_fragment(MessageKind.LIVE_FRAGMENT, frame, partial.forwarded_size, len(frame))
         for downstream in channel.get_granted_downstreams():
-            downstream.link.shaper.queue.append(last_fragment if downstream in partial.receivers else frame)
+            downstream.queue.append(last_fragment if downstream in partial.receivers else frame)
     if channel.listener is not None:
         channel.listener.handle_frame(sequence, frame)
 

@@ -31,6 +31,7 @@ from relaytree.node.links.wire import (
     RequestKind,
     encode_message,
 )
+from relaytree.node.recovery.deferred_frames import DeferredFrames
 from relaytree.node.recovery.overload import OverloadState
 from relaytree.node.recovery.ranges import FrameRange
 from relaytree.node.recovery.replay_buffer import ReplayBuffer
@@ -134,6 +135,7 @@ class OutgoingLink:
     is_balance_uncertain: bool = False
     heartbeat_time_s: float = 0.0  # The first write after this time includes a heartbeat.
     replaying_downstreams: dict["Downstream", None] = field(default_factory=dict)
+    deferred_frames: DeferredFrames = field(default_factory=DeferredFrames)
     backlog_state: list[float] = field(default_factory=lambda: [0.0] * BACKLOG_STATE_SIZE)
     late_check_count: int = 0  # Consecutive checks with a backlog above the planned queue delay.
     rate_request: RateRequest = NO_RATE_REQUEST
@@ -141,7 +143,7 @@ class OutgoingLink:
 
     def reset_connection(self) -> None:
         self.shaper.set_connection(None)
-        self.deferred_prepares, self.parser = {}, MessageParser()
+        self.deferred_prepares, self.deferred_frames, self.parser = {}, DeferredFrames(), MessageParser()
         self.withdraw_rate_request()
 
     def withdraw_rate_request(self) -> None:
@@ -209,6 +211,12 @@ class Downstream:
     queued_frames: dict[int, QueuedFrame] = field(default_factory=dict)
     awaited_frames: dict[int, FrameRange] = field(default_factory=dict)
 
+    @property
+    def queue(self) -> list[Buffer]:
+        """Receives the channel's live frames and keepalives."""
+        deferral = self.link.deferred_frames.deferrals.get(self.channel.index)
+        return self.link.shaper.queue if deferral is None else deferral.queue
+
 
 @dataclass(slots=True, eq=False)
 class Channel:
@@ -218,7 +226,7 @@ class Channel:
     is_origin: bool
     buffer: ReplayBuffer
     assembler: FragmentAssembler = field(default_factory=FragmentAssembler)
-    queues: list[list[Buffer]] = field(default_factory=list)  # `Shaper.queue` of each granted downstream.
+    queues: list[list[Buffer]] = field(default_factory=list)  # The `queue` of each granted downstream.
     listener: ChannelListener | None = None  # `watcher`, from its first `handle_grant` on.
     watcher: ChannelListener | None = None
     viewer_count: int = 0

@@ -326,12 +326,14 @@ class UpstreamManager:
     def _is_repair_required(self, candidate: Upstream, now_s: float) -> bool:
         """Return whether a repair outlasts the recovery of the primary path, which may lack rate for a replay.
 
-        A relay waits only until its next cycle probe is due, because its frozen watermark delays all grants below it.
+        After a recent epoch it does not: the planner grants that rate, and has sized only the primary path for the
+        failure. A relay waits only until its next cycle probe is due, because its frozen watermark delays all grants.
         """
         channel = candidate.channel
         return (
             candidate.kind is RequestKind.REPAIR
             and candidate.link.source == channel.parents[1]
+            and now_s > self._node.epoch_time_s + timing.OVERLAP_DURATION_S
             and (not channel.downstreams or now_s < candidate.probe_time_s)
             and missing_frames.is_frame_missing(channel, OPEN_END)
         )

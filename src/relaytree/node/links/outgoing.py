@@ -13,7 +13,7 @@ from relaytree.node.links.wire import (
     Ping,
     decode_child_message,
 )
-from relaytree.node.recovery import rate_requests
+from relaytree.node.recovery import rate_requests, replays
 from relaytree.node.timing import CHILD_TIMEOUT_S
 
 
@@ -112,6 +112,8 @@ class OutgoingLinkManager:
         delay_s = math.inf
         for link in self._node.active_outgoing_links:
             shaper = link.shaper
+            if link.deferred_frames.deferrals or link.deferred_frames.size_bytes:
+                delay_s = min(delay_s, replays.release_live_frames(self._node, link, now_s))
             if shaper.queue or shaper.has_backlog:
                 if link.heartbeat_time_s <= now_s and shaper.queue:  # The child measures its lag by them.
                     shaper.queue.insert(0, self._node.create_heartbeat(link))

@@ -41,8 +41,6 @@ MIN_UNSENT_BYTES = 16384
 SPARE_DURATION_S = 0.015
 SPARE_BYTES = 8192
 JITTER_DURATION_S = 0.1
-# The longest backlog that a repair may put in front of live frames.
-MAX_REPAIR_BACKLOG_S = 0.3 * RESPONSE_MARGIN_S
 MIN_FRAGMENT_BYTES = 1024
 # A live fragment has the larger of these sizes. A receiver polls once per tick, so shorter ones would save no delay.
 LIVE_FRAGMENT_DURATION_S = 0.005
@@ -90,7 +88,6 @@ class Shaper:
         self._backlog: deque[Buffer] = deque()
         self._is_inside_message = False  # The first item of the backlog is the rest of a partly sent message.
         self.replay_queue = ReplayQueue()  # Whoever adds a frame sets `has_backlog`.
-        self.repair_end_s = -math.inf  # Until this time, the backlog may include what a repair has borrowed.
         self._short_write_time_s = -math.inf  # When the connection last accepted less than it was given.
         self._is_last_write_short = False
         # While the socket is the limit: the balance if it had accepted the whole backlog.
@@ -142,6 +139,9 @@ class Shaper:
         if self.is_socket_limited(now_s):
             return self.bucket.capacity - self._unblocked_bucket.refill_tokens(now_s)
         return self.bucket.capacity - self.bucket.refill_tokens(now_s) + self.backlog_bytes
+
+    def compute_spare_share(self) -> float:
+        return 1 - self._live_rate / self.bucket.rate if self.bucket.rate > self._live_rate else 0.0
 
     def compute_token_wait_s(self, now_s: float) -> float:
         if not (self.backlog_bytes and self.rate_kbps):
@@ -262,10 +262,9 @@ class Shaper:
         self.bucket.tokens = min(self.bucket.tokens, max(ceiling, MIN_FRAGMENT_BYTES))
 
     def _compute_reserve_bytes(self, entry: QueuedFrame, now_s: float) -> float:
-        """Return the balance that `entry` leaves in the bucket. Below 0, it delays the next live frames.
+        """Return the balance that `entry` leaves in the bucket.
 
-        Viewers need frames in order, so live frames are of no use to a stream that lacks earlier ones. A repair
-        therefore borrows what the link's spare rate repays within the recovery bound.
+        A repair also takes the tokens that the link's spare rate repays within the recovery bound.
         """
         rate = self.bucket.rate
         reserve_bytes = min(self._live_burst_bytes, self.bucket.capacity - rate * SPARE_DURATION_S - SPARE_BYTES)
@@ -273,7 +272,7 @@ class Shaper:
             return reserve_bytes
         keyframe_bytes = min(reserve_bytes, self._typical_burst_bytes) - self.replay_queue.missed_keyframe_bytes
         repaid_bytes = max(0.0, rate - self._live_rate) * (entry.deadline_s + RESPONSE_MARGIN_S - now_s)
-        return max(max(keyframe_bytes, 0.0) - repaid_bytes, -rate * MAX_REPAIR_BACKLOG_S)
+        return max(keyframe_bytes - repaid_bytes, 0.0)
 
     def _add_fragments(self, budget: int, now_s: float) -> None:
         """Append requested frames to the backlog, as far as `budget` exceeds the backlog and their reserve."""
@@ -285,8 +284,6 @@ class Shaper:
             entry.sent_size += len(fragment) - FRAGMENT_HEADER_SIZE
             self._backlog.append(fragment)
             self.backlog_bytes += len(fragment)
-            if self.backlog_bytes > budget:
-                self.repair_end_s = entry.deadline_s + RESPONSE_MARGIN_S
             if is_end_of_frame(fragment):
                 entry.frame, entry.is_sent = None, True
 

@@ -57,9 +57,23 @@ def request_frames(node: NodeState, channel: Channel, now_s: float) -> None:
     if upstream is None or upstream.phase in (Phase.PREPARING, Phase.READY):
         return
     ranges = [each for each in channel.missing_ranges if _is_request_useful(node, upstream, each, now_s)]
+    _send_request(node, upstream, ranges, now_s)
+    # A parent that has moved too may get a frame by a replay, and then forwards it only on request.
+    if (previous := channel.previous) is not None and previous.is_healthy and not upstream.is_repair:
+        ranges = [each for each in channel.missing_ranges if _is_overlapped(upstream, each)]
+        _send_request(node, previous, ranges, now_s)
+
+
+def _is_overlapped(upstream: Upstream, frame_range: FrameRange) -> bool:
+    """Return whether running streams lack `frame_range`, and it precedes the grant of `upstream`."""
+    return frame_range.purpose is Purpose.LIVE and frame_range.last_sequence <= upstream.grant_sequence
+
+
+def _send_request(node: NodeState, upstream: Upstream, ranges: list[FrameRange], now_s: float) -> None:
     if ranges != upstream.requested_ranges:
         upstream.requested_ranges = ranges
-        node.send_to_parent(upstream.link, RequestFrames(channel.index, [encode_range(each, now_s) for each in ranges]))
+        request = RequestFrames(upstream.channel.index, [encode_range(each, now_s) for each in ranges])
+        node.send_to_parent(upstream.link, request)
 
 
 def _trim_range(channel: Channel, frame_range: FrameRange, now_s: float) -> bool:
@@ -94,7 +108,7 @@ def _is_request_useful(node: NodeState, upstream: Upstream, frame_range: FrameRa
             return True
         return upstream is upstream.channel.active and node.overload.admit_replay(now_s)
     previous = upstream.channel.previous
-    if previous is not None and previous.is_healthy and frame_range.last_sequence <= upstream.grant_sequence:
+    if previous is not None and previous.is_healthy and _is_overlapped(upstream, frame_range):
         return upstream.is_repair or previous.link.lag.is_overloaded(now_s)  # Otherwise the previous parent sends them.
     # A replay that starts too late to finish would only take rate from those that can.
     return frame_range in upstream.requested_ranges or frame_range.deadline_s - now_s >= OVERLAP_DURATION_S

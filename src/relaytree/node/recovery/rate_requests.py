@@ -9,7 +9,6 @@ import math
 from relaytree.model.rate_requests import TARGET_DURATIONS_S, Purpose, update_backlog_rate_kbps
 from relaytree.model.sizing import KBIT_PER_BYTE, compute_burst_kbit
 from relaytree.node.forwarding.state import NO_RATE_REQUEST, NodeState, OutgoingLink, Phase
-from relaytree.node.links.shaper import MAX_REPAIR_BACKLOG_S
 from relaytree.node.links.wire import FRAME_ROUTING_HEADER
 from relaytree.node.recovery import replays
 from relaytree.node.timing import CHECK_INTERVAL_S, PARENT_TIMEOUT_S, SUSPICION_TIMEOUT_S
@@ -38,6 +37,7 @@ def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:
 def _compute_replay_rates_kbps(node: NodeState, link: OutgoingLink, now_s: float) -> list[float]:
     """Count the frames that are still on their way to this node too, so that one epoch raises the whole path."""
     sizes_kbit = [size * KBIT_PER_BYTE for size in link.shaper.replay_queue.count_bytes(now_s)]
+    sizes_kbit[Purpose.LIVE] += link.deferred_frames.size_bytes * KBIT_PER_BYTE
     for downstream in link.replaying_downstreams:
         frame_kbit = downstream.load[0] / node.plan.directory.channels[downstream.channel.index].fps
         for frame_range in downstream.awaited_frames.values():
@@ -67,13 +67,12 @@ def _drop_stale_frames(node: NodeState, link: OutgoingLink, waits_for_tokens: bo
         link.late_check_count = 0
         return
     excess_s = shaper.backlog_bytes / shaper.bucket.rate - link.row.queue_delay_ms / 1000
-    if node.clock() < shaper.repair_end_s:
-        excess_s -= MAX_REPAIR_BACKLOG_S
     # Behind an empty bucket a keyframe is a backlog too, but one that drains before the next keyframe.
     stale_s = max(SUSPICION_TIMEOUT_S, REQUEST_MARGIN * compute_burst_kbit(link.load) / shaper.rate_kbps)
     # The longer a backlog has stood, the less likely it is to drain by itself or by a grant.
     link.late_check_count = link.late_check_count + 1 if excess_s > 0 else 0
-    if excess_s > 2 * stale_s * (1 - link.late_check_count * CHECK_INTERVAL_S / PARENT_TIMEOUT_S):
+    drained_s = min(stale_s, shaper.compute_spare_share() * PARENT_TIMEOUT_S)
+    if excess_s > max(drained_s, 2 * stale_s * (1 - link.late_check_count * CHECK_INTERVAL_S / PARENT_TIMEOUT_S)):
         for message in shaper.remove_backlog_frames():
             _, index, _, _, _, sequence = FRAME_ROUTING_HEADER.unpack_from(message)
             downstream = link.downstreams.get(index)

@@ -1,9 +1,10 @@
 """The parent's side of recovery: which of the frames that a child requests are queued, awaited or gone."""
 
 from relaytree.model.rate_requests import Purpose
-from relaytree.node.forwarding.state import Channel, Downstream, NodeState
+from relaytree.node.forwarding.state import Channel, Downstream, NodeState, OutgoingLink
 from relaytree.node.interface import Buffer
 from relaytree.node.links.wire import ReplayLimit
+from relaytree.node.recovery.deferred_frames import Deferral
 from relaytree.node.recovery.ranges import FrameRange
 
 MAX_RANGE_LENGTH = 4096  # Exceeds the frames of a replay buffer, and bounds the work for one request.
@@ -32,7 +33,21 @@ def serve_requests(node: NodeState, downstream: Downstream) -> None:
         downstream.link.replaying_downstreams.pop(downstream, None)
 
 
+def release_live_frames(node: NodeState, link: OutgoingLink, now_s: float) -> float:
+    """Queue deferred frames, and end the deferrals of finished repairs. Return the delay until the next call."""
+    deferred = link.deferred_frames
+    delay_s = deferred.release_frames(link.shaper, now_s)
+    for index, deferral in list(deferred.deferrals.items()):
+        downstream = link.downstreams[index]
+        if (now_s >= deferral.deadline_s or not downstream.requested_ranges) and deferred.is_empty(deferral, now_s):
+            del deferred.deferrals[index]
+            _update_queues(node, downstream.channel)
+    return delay_s
+
+
 def cancel_requests(downstream: Downstream) -> None:
+    if (deferral := downstream.link.deferred_frames.deferrals.pop(downstream.channel.index, None)) is not None:
+        deferral.is_cancelled = True  # Its frames must not follow the grant of a later subscription.
     downstream.link.replaying_downstreams.pop(downstream, None)
     for entry in downstream.queued_frames.values():
         entry.frame = None
@@ -42,8 +57,14 @@ def withhold_frame(node: NodeState, downstream: Downstream, sequence: int, frame
     """Record that the child does not get frame `sequence` live. It is sent if the child requests it."""
     downstream.withheld_sequences.add(sequence)
     downstream.queued_frames.pop(sequence, None)
-    if frame is not None and (frame_range := downstream.awaited_frames.pop(sequence, None)) is not None:
-        _queue_frame(node, downstream, sequence, frame, frame_range)
+    if frame is None or not downstream.requested_ranges:
+        return
+    # A range with an open end also covers frames that the node did not know of when the request arrived.
+    ranges = [each for each in downstream.requested_ranges if each.first_sequence <= sequence <= each.last_sequence]
+    if ranges:
+        downstream.awaited_frames.pop(sequence, None)
+        downstream.link.replaying_downstreams[downstream] = None
+        _queue_frame(node, downstream, sequence, frame, min(ranges, key=_get_priority))
 
 
 def forward_replay_limit(node: NodeState, channel: Channel) -> None:
@@ -55,12 +76,21 @@ def forward_replay_limit(node: NodeState, channel: Channel) -> None:
         channel.listener.handle_replay_limit()
 
 
+def _update_queues(node: NodeState, channel: Channel) -> None:
+    channel.queues = [downstream.queue for downstream in channel.get_granted_downstreams()]
+    node.mark_changed(channel)
+
+
+def _get_priority(frame_range: FrameRange) -> tuple[Purpose, float]:
+    return frame_range.purpose, -frame_range.deadline_s
+
+
 def _select_frames(node: NodeState, downstream: Downstream) -> dict[int, FrameRange]:
     """Return the most urgent range of each requested frame that the child has not been sent, and that can exist."""
     buffer, entries, limit = downstream.channel.buffer, downstream.queued_frames, downstream.channel.buffer.replay_limit
     requests: dict[int, FrameRange] = {}
     has_expired_range = False
-    for frame_range in sorted(downstream.requested_ranges, key=lambda each: (each.purpose, -each.deadline_s)):
+    for frame_range in sorted(downstream.requested_ranges, key=_get_priority):
         first_sequence, last_sequence = frame_range.first_sequence, min(frame_range.last_sequence, buffer.last_sequence)
         entry = entries.get(first_sequence)
         if first_sequence < limit and (entry is None or not (entry.is_sent or entry.frame)):
@@ -97,5 +127,8 @@ def _queue_frame(
     else:
         entry.frame, sent_size = None, entry.sent_size
     fps = node.plan.directory.channels[downstream.channel.index].fps
-    downstream.queued_frames[sequence] = shaper.replay_queue.add_frame(frame, frame_range, fps, sent_size)
-    shaper.has_backlog = True
+    entry = downstream.queued_frames[sequence] = shaper.replay_queue.add_frame(frame, frame_range, fps, sent_size)
+    shaper.has_backlog, deferrals = True, downstream.link.deferred_frames.deferrals
+    if entry.priority is Purpose.LIVE and downstream.channel.index not in deferrals:
+        deferrals[downstream.channel.index] = Deferral(frame_range.deadline_s)
+        _update_queues(node, downstream.channel)

@@ -9,6 +9,8 @@ from relaytree.planning.tables.state import NO_LINK
 
 # These are shares of the *standing bill*, which is the bill without temporary rate and overlaps.
 MAX_TOTAL_SHARE = 0.3  # At any instant.
+# The same while streams catch up after a loss for which no link has failure spare: that of a trunk or of several nodes.
+MAX_UNPROTECTED_SHARE = 1.0
 VIEWER_SHARE = 0.04  # On average, for resumes and keyframe starts together.
 # Viewers may be ahead of their share by this many seconds of the standing bill. After a heal many resume at once.
 _MAX_DEBTS_S = {Purpose.LIVE: np.inf, Purpose.RESUME: 2.0, Purpose.KEYFRAME: 0.2}
@@ -48,7 +50,7 @@ class TemporaryRates:
             for source, requests in self._requests.items()
         }
 
-    def grant_limits(self, network: Network, now_s: float) -> dict[int, dict[int, int]]:
+    def grant_limits(self, network: Network, now_s: float, is_loss_unprotected: bool) -> dict[int, dict[int, int]]:
         """Return the temporary limits in kbit/s by source and target. Call it after each release of reservations."""
         elapsed_s = 0.0 if self._update_time_s is None else now_s - self._update_time_s
         self._debt_s = max(0.0, self._debt_s + (self._viewer_share - VIEWER_SHARE) * elapsed_s)
@@ -67,7 +69,8 @@ class TemporaryRates:
             _MIN_BRANCH_COUNT * float(row_prices.max() * np.median(state.channels["rate_kbps"])),
         )
         limits_kbps = np.array(list(requests.values()), np.float64) * (rows != NO_LINK)[:, None]
-        granted_kbps = self._divide_budget(limits_kbps, ledger["lease_kbps"], row_prices, standing_bill)
+        max_share = MAX_UNPROTECTED_SHARE if is_loss_unprotected else MAX_TOTAL_SHARE
+        granted_kbps = self._divide_budget(limits_kbps, ledger["lease_kbps"], row_prices, standing_bill, max_share)
         unreleased_kbps = ledger["reserved_kbps"] - ledger["lease_kbps"] - granted_kbps[:, Purpose.LIVE]
         viewer_kbps = np.minimum([self._viewer_kbps.get(key, 0.0) for key in requests], unreleased_kbps)
         viewer_kbps = np.maximum(viewer_kbps, granted_kbps[:, Purpose.RESUME :].sum(axis=1))
@@ -87,10 +90,11 @@ class TemporaryRates:
         leases_kbps: NDArray[np.float64],
         prices: NDArray[np.float64],
         bill: float,
+        max_share: float,
     ) -> NDArray[np.float64]:
         """Return the rates above `leases_kbps` by [link, purpose]. A purpose's requests all get the same fraction."""
         rates_kbps = np.diff(np.maximum.accumulate(np.column_stack([leases_kbps, limits_kbps]), axis=1))
-        total_budget, viewer_cost = MAX_TOTAL_SHARE * bill, 0.0
+        total_budget, viewer_cost = max_share * bill, 0.0
         for purpose in Purpose:
             viewer_budget = (_MAX_DEBTS_S[purpose] - self._debt_s) / _GRANT_DURATION_S * bill - viewer_cost
             cost = float(prices @ rates_kbps[:, purpose])
