@@ -90,6 +90,18 @@ Small clusters first kept equal weights. On 2 cores, a restarting planner then s
 0.19 to 0.13 cores. Nodes cannot tell that from slow links, and shed channels: the periodic demo without steering failed 5 of 8 runs.
 With nine times the weight for the emulator and the load workers only, it passed 6 of 6.
 
+Equal weights among the nodes put a whole shortage on the few that use most: origins and gateways, on which all others depend. With 18
+edges and one origin of 100 channels on 3 cores, the origin got 0.2 cores, failed the planner's probes, and had its trunks declared lost.
+The edges then used as much CPU for refused requests (10 per pair and second) as for video, so the origin never caught up. The supervisor now
+makes each node's weight proportional to its CPU time in the last second.
+
+| weights of the nodes | pair-seconds without live video, one figure per run |
+| --- | --- |
+| equal | 92.5%, 9.75%, 0.00% |
+| proportional | 0.06%, 0.00%, 0.00% |
+
+That scenario is at the limit of 3 cores: only one of the six runs passed. The cost of the refused requests is unchanged.
+
 The weights do not help when the VM's host takes the CPUs. Of four full runs of `curlew-300 --seed 12` at `07ac02d`, the two on
 a quiet host passed (worst keyframe p99 300 and 268 ms). The host withheld 485 and 226 s of CPU time from the other two, and
 both failed: 210 and 248 pairs had late keyframes, of up to 734 ms, and there were 8 and 7 gap violations.

@@ -1,23 +1,55 @@
-"""The CPU share of the processes that serve a whole local cluster.
+"""The CPU shares of the processes of a local cluster.
 
 Linux divides a saturated machine equally between sessions. In a large cluster an emulator, a load worker or a planner
 needs ten times the CPU of a node, so with equal shares they would be the first to wait. In a small one, the planners
-keep the default share, or a starting planner would starve the nodes. See journal/local-cluster.md.
+keep the default share, or a starting planner would starve the nodes. An origin or a relay needs several times the
+CPU of a leaf, and if it waits, so does every node below it. See journal/local-cluster.md.
 """
 
 import contextlib
 import math
+import statistics
+import time
+from collections.abc import Iterable
 from pathlib import Path
+
+import psutil
 
 # An emulator or a load worker handles the frames of many nodes. If it waits for a CPU, every link seems to be too slow.
 _NODES_PER_DATA_PATH_WEIGHT, _NODES_PER_CONTROL_WEIGHT = 3, 32
 _WEIGHT_FACTOR_PER_NICE_STEP = 1.25
 _MAX_NICE_STEP_COUNT = 10  # Nine times the default weight.
+_BALANCING_INTERVAL_S = 1.0
 
 
 def raise_session_priority(node_count: int, is_control_plane: bool = False) -> None:
     """Make the weight of the caller's session proportional to `node_count`. This requires CAP_SYS_NICE."""
     nodes_per_weight = _NODES_PER_CONTROL_WEIGHT if is_control_plane else _NODES_PER_DATA_PATH_WEIGHT
-    step_count = round(math.log(max(1, node_count / nodes_per_weight), _WEIGHT_FACTOR_PER_NICE_STEP))
+    _set_session_weight("self", node_count / nodes_per_weight)
+
+
+class NodeWeightBalancer:
+    """Makes the weight of each node's session proportional to the CPU time that it uses."""
+
+    def __init__(self) -> None:
+        self._due_time_s = 0.0
+        self._cpu_times_s: dict[int, float] = {}
+
+    def update_weights(self, pids: Iterable[int]) -> None:
+        """`pids` are unreaped children of the caller."""
+        if time.monotonic() < self._due_time_s:
+            return
+        self._due_time_s, previous_times_s = time.monotonic() + _BALANCING_INTERVAL_S, self._cpu_times_s
+        self._cpu_times_s = {pid: sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids}
+        durations_s = {  # A process that has just started may still be in its parent's session.
+            pid: self._cpu_times_s[pid] - time_s for pid, time_s in previous_times_s.items() if pid in self._cpu_times_s
+        }
+        if median_s := statistics.median(durations_s.values() or [0.0]):
+            for pid, duration_s in durations_s.items():
+                _set_session_weight(pid, duration_s / median_s)
+
+
+def _set_session_weight(pid: int | str, weight: float) -> None:
+    step_count = round(math.log(max(1, weight), _WEIGHT_FACTOR_PER_NICE_STEP))
     with contextlib.suppress(OSError):
-        Path("/proc/self/autogroup").write_text(str(-min(step_count, _MAX_NICE_STEP_COUNT)))
+        Path(f"/proc/{pid}/autogroup").write_text(str(-min(step_count, _MAX_NICE_STEP_COUNT)))

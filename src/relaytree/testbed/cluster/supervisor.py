@@ -31,7 +31,7 @@ from relaytree.testbed.cluster.entry_points import run_process
 from relaytree.testbed.cluster.layout import ProcessLayout, StateDirectory
 from relaytree.testbed.cluster.supervisor_protocol import ProcessExit, Reply, Request
 from relaytree.testbed.cluster_file import ClusterFile, ProcessRecord, write_cluster_file
-from relaytree.testbed.priority import raise_session_priority
+from relaytree.testbed.priority import NodeWeightBalancer, raise_session_priority
 
 POLL_INTERVAL_S = 0.05
 REQUEST_TIMEOUT_S = 2
@@ -65,7 +65,11 @@ class Supervisor:
                 self._fork_process(process, is_first_start=True)
             self._write_cluster_file()
             print(flush=True)  # The launcher waits for this line.
+            balancer = NodeWeightBalancer()
             while self._running_names:
+                balancer.update_weights(
+                    pid for pid, name in self._running_names.items() if self._processes[name].node is not None
+                )
                 inputs = [self._listener.fileno(), *([] if self._is_detached else [sys.stdin.fileno()])]
                 readable = select.select(inputs, [], [], POLL_INTERVAL_S)[0]
                 self._reap_children()
