@@ -44,9 +44,11 @@ _EDGE_JOINS_DTYPE = create_dtype(**dict.fromkeys((*JOIN_SUM_FIELDS, *JOIN_MAX_FI
 
 
 @inline_kernel
-def _add_join(joins: Record, rate_kbps: float, burst_density: float, variance_density: float, probability: Any) -> None:
+def _add_join(joins: Record, rate_kbps: float, burst_density: float, variance_density: float, arrivals: Any) -> None:
+    """A channel joins at most once. `probability` is a close upper bound of 1 - exp(-arrivals)."""
+    probability = min(arrivals / (np.float32(1) + np.float32(0.5) * arrivals), np.float32(1))
     joins.join_mean_kbps += probability * rate_kbps
-    joins.join_variance += probability * rate_kbps * rate_kbps
+    joins.join_variance += probability * (np.float32(1) - probability) * rate_kbps * rate_kbps
     joins.join_total_kbps += rate_kbps
     joins.join_max_rate_kbps = max(joins.join_max_rate_kbps, rate_kbps)
     joins.join_max_burst_density = max(joins.join_max_burst_density, burst_density)
@@ -127,13 +129,7 @@ def _sum_joins(
                     edge, item = np.uint32(state.site_edges[offset]), joins[group, np.uint32(offset)]
                     if not flags[edge] & ACTIVE and parents[edge] != NO_NODE:
                         site_share += item.arrival_share
-                        _add_join(
-                            item,
-                            rate_kbps,
-                            burst_density,
-                            variance_density,
-                            min(arrival_count * item.arrival_share, np.float32(1)),
-                        )
+                        _add_join(item, rate_kbps, burst_density, variance_density, arrival_count * item.arrival_share)
                 # The inactive ancestors of a main standby are main standbys too, except on retained routes.
                 for _ in range(len(sites)):
                     ancestor = state.nodes[node].site
@@ -171,11 +167,7 @@ def _size_joins(
                 if sources[channel_index, site] != NO_NODE:
                     index = prepare_link(state, to_int(sources[channel_index, site]), to_int(state.main_standbys[site]))
                     _add_join(
-                        headrooms[index],
-                        rate_kbps,
-                        burst_density,
-                        variance_density,
-                        min(arrivals[channel_index, site], np.float32(1)),
+                        headrooms[index], rate_kbps, burst_density, variance_density, arrivals[channel_index, site]
                     )
     for index in range(1, state.counters[LINK_COUNT]):
         if headrooms[index].join_total_kbps > 0:

@@ -26,8 +26,9 @@ _START_OVERHEAD, _STOP_OVERHEAD = 0.2, 0.1
 _GROWTH_FACTOR, _SEARCH_GROWTH_FACTOR = 1.15, 2.0
 # Otherwise the backbone is searched in one of this many full plans, or in the next one after a change by the first.
 _SEARCH_INTERVAL = 10
-# The estimated savings, as shares of the bill, that justify other trunks, and another number of lanes.
-_MIN_TRUNK_GAIN, _MIN_REARRANGEMENT_GAIN = 0.01, 0.03
+# The estimated saving, as a share of the bill, that justifies other trunks or another number of lanes. Every channel
+# then moves at once, because a gradual change would pay for the thin links of both backbones.
+_MIN_REARRANGEMENT_GAIN = 0.03
 
 
 class LaneLayout:
@@ -88,7 +89,7 @@ class LaneLayout:
         else:
             lane_count = old_lane_count or max(min(self._settings.max_relays_per_site, MAX_LANE_COUNT), 1)
             search = BackboneSearch(network, self._graph, self._editor, demand, costs)
-            self._backbone = search.evaluate_backbone(self._create_plain_backbone(lane_count))
+            self._backbone = search.select_origin_trunks(self._backbone._replace(lane_count=lane_count))
         self._graph.trunk_factors, lane_count = self._backbone.trunk_factors, self._backbone.lane_count
         state = network.state
         state.channels["follows_lane"] = is_followed
@@ -135,7 +136,7 @@ class LaneLayout:
         return LinkModel(self._network, self._network.state.channels["trunk_branch_count"]).compute_unlaned_overhead()
 
     def _update_backbone(self, demand: LaneDemand, costs: LaneCosts, is_new: bool, is_full_plan: bool) -> bool:
-        """Adopt a cheaper backbone, and return whether its gain justifies moving every channel at once."""
+        """Adopt a backbone whose gain justifies moving every channel, and return whether there was one."""
         scales = np.array([demand.edge_kbps.sum() + 1, self._overhead])
         ratios, self._unsearched_plan_count = scales / self._searched_scales, self._unsearched_plan_count + is_full_plan
         is_outdated = ratios.max() > _GROWTH_FACTOR or ratios.min() < 1 / _GROWTH_FACTOR
@@ -149,11 +150,7 @@ class LaneLayout:
         if is_new or candidate.cost < (1 - _MIN_REARRANGEMENT_GAIN) * current.cost:
             self._backbone = candidate
             return True
-        is_cheaper = (
-            costs.compute_cost(current.lane_count, candidate.traffic, is_assigned=True)
-            < (1 - _MIN_TRUNK_GAIN) * current.cost
-        )
-        self._backbone = candidate._replace(lane_count=current.lane_count) if is_cheaper else current
+        self._backbone = current
         return False
 
     def _adapt_relays(self, demand: LaneDemand, model: LinkModel, is_optimizing: bool) -> NDArray[np.bool_]:

@@ -25,6 +25,9 @@ _AVERAGED_ROUND_COUNT = 3
 _MAX_OVERLOAD_STEP = 1.5
 # Each further lane of a gateway raises the spare of all sites below it, which costs about this many times one trunk.
 _TRANSIT_WEIGHT = 1.0
+# Without lanes, the further trunks of an origin site cost about this many of the largest channels in join headroom and
+# in detours of the standby tree, up to this share of their price. The previous choice keeps the last advantage.
+_ORIGIN_TRUNK_CHANNEL_COUNT, _MAX_ORIGIN_SURCHARGE, _ORIGIN_HYSTERESIS = 10, 0.5, 0.02
 
 
 class Backbone(NamedTuple):
@@ -72,6 +75,19 @@ class BackboneSearch:
             overload_factors *= costs.estimate_utilizations(trunk_kbps).clip(1, _MAX_OVERLOAD_STEP) ** (trunk_kbps > 0)
             factors = self._compute_factors(lane_count, trunk_kbps, share) * overload_factors
         return min(backbones[1:], key=lambda backbone: backbone.cost)
+
+    def select_origin_trunks(self, previous: Backbone) -> Backbone:
+        """Return the backbone for channels that follow no lane: each origin site prefers its most used trunk."""
+        sources, is_origin_trunk = self._graph.sources, self._costs.is_origin_trunk
+        factors = 1 + is_origin_trunk * (previous.trunk_factors - 1).clip(max=_ORIGIN_HYSTERESIS)
+        trunk_kbps = self._route_sample(factors, np.zeros(len(factors))).trunk_kbps
+        site_kbps = np.bincount(sources, trunk_kbps, len(self._graph.site_surcharges))
+        np.maximum.at(max_kbps := np.zeros(len(site_kbps)), sources, trunk_kbps)
+        fixed_kbps = _ORIGIN_TRUNK_CHANNEL_COUNT * self._network.state.channels["rate_kbps"].max(initial=0)
+        surcharges = (fixed_kbps / site_kbps.clip(1)).clip(max=_MAX_ORIGIN_SURCHARGE).round(2)
+        factors = 1 + surcharges[sources] * (is_origin_trunk & (trunk_kbps < max_kbps[sources]))
+        traffic = self._route_sample(factors, np.zeros(len(factors)))
+        return Backbone(previous.lane_count, factors, traffic, np.inf)
 
     def evaluate_backbone(self, backbone: Backbone) -> Backbone:
         """Return `backbone` with its rates and its cost for the current demand."""
