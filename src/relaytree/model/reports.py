@@ -37,6 +37,9 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     slow_sources_ms: dict[int, float] = {}
     # Sources whose links have a growing queue, or that the node avoids because they had one.
     lagging_sources: tuple[int, ...] = ()
+    # Sources whose links are nearly full, and the node itself if it has just stalled. They show how far a shortage has
+    # spread, and cause no move.
+    short_sources: tuple[int, ...] = ()
     # Origins only: the descriptors that the meters have published, where they differ from the plan's.
     descriptors: dict[int, Descriptor] = {}
     # Origins only: the channels that have a working publisher, which may stand by.

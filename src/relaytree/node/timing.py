@@ -47,14 +47,14 @@ MAX_RETRY_DELAY_S = RECOVERY_BOUND_S / 5
 MAX_ADMISSION_LAG_S = CHECK_INTERVAL_S
 # Above this lag, load is removed.
 MAX_LAG_S = 0.06 * RECOVERY_BOUND_S
-# After an overload, a new subscription must run for this long without lag before a stream depends on it.
-TRIAL_DURATION_S = 0.3 * RECOVERY_BOUND_S
-# A shed channel waits this long for another route. A later repair would not get the missing frames.
-REROUTING_TIMEOUT_S = REPAIR_DURATION_S - OVERLAP_DURATION_S
-# How long a node avoids a link that it has left, and admits on trial after it has shed load.
+# A lag shows a queue once a second heartbeat has confirmed it.
+MIN_QUEUE_DURATION_S = 1.25 * HEARTBEAT_INTERVAL_S
+# Load above a measured capacity must cause no queue for this long before a stream depends on it. A subscription that
+# is added to such load needs only the second duration.
+TRIAL_DURATION_S = 0.4 * RECOVERY_BOUND_S
+MIN_TRIAL_DURATION_S = TRIAL_DURATION_S / 2
+# How long a node avoids a link that it has left, and applies a measured capacity to joins.
 AVOIDANCE_DURATION_S = 5 * RECOVERY_BOUND_S
-# For this long, a move back to such a link is on trial.
-SLOW_LINK_RETENTION_S = 30 * AVOIDANCE_DURATION_S
 
 # A stalled node suspects a parent before it closes the connection.
 assert SUSPICION_TIMEOUT_S + MAX_SUSPICION_EXTENSION_S < PARENT_TIMEOUT_S
@@ -64,7 +64,7 @@ assert PARENT_TIMEOUT_S < REPAIR_DURATION_S < GAP_TIMEOUT_S < STALL_TIMEOUT_S < 
 assert OVERLAP_DURATION_S <= TRIAL_DURATION_S < REPAIR_DURATION_S
 # After a heal, a connection attempt that is under way times out and the next one succeeds.
 assert PARENT_TIMEOUT_S + MAX_RETRY_DELAY_S < STALL_TIMEOUT_S
-# After an overload, a request waits for one retry and for its trial, which a late sample may extend once.
-assert MAX_RETRY_DELAY_S + 2 * TRIAL_DURATION_S < STALL_TIMEOUT_S
+# After an overload, a request waits for one retry and for its trial.
+assert MAX_RETRY_DELAY_S + TRIAL_DURATION_S < ADMISSION_TIMEOUT_S
 # A lagging link is left before it seems silent.
 assert MAX_ADMISSION_LAG_S < MAX_LAG_S < SUSPICION_TIMEOUT_S

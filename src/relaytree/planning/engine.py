@@ -115,9 +115,7 @@ class PlanningEngine:
         self.set_rate_requests(
             node, {key: value for key, value in report.rate_requests.items() if 0 <= key < node_count}
         )
-        self._planner.slow_links.record_report(
-            node, report.slow_sources_ms, report.lagging_sources, report.is_overloaded
-        )
+        self._planner.slow_links.record_report(report)
         if not state.nodes["is_edge"][node]:
             self._has_origin_report |= self._failover.record_report(report)
         if report.is_draining != (node in self._draining_nodes):

@@ -79,6 +79,7 @@ def test_sender_that_waits_for_its_socket_asks_for_no_rate():
     for channel in range(8):
         overlay.add_viewer(1, channel)
     overlay.network.run_for(3.0)
+    overlay.network.socket_buffer_bytes //= 2  # It fills before the receiver sheds.
     overlay.network.throttle_path((0, 1), level=0.3, duration_s=9.0)
     sender, receiver, queued_sizes = overlay.get_process(0).core, overlay.get_process(1).core, []
     for _ in range(20):

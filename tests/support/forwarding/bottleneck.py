@@ -3,7 +3,7 @@
 from collections import deque
 from collections.abc import Callable, Hashable
 
-SEGMENT_SIZE_BYTES = 4096
+SEGMENT_SIZE_BYTES = 1448  # Of TCP over Ethernet.
 
 Callback = Callable[[], None]
 

@@ -39,6 +39,7 @@ def draw_message(generator: random.Random, is_from_parent: bool, identifier: int
         wire.Unsubscribe(channel),
         wire.CycleProbe(channel, draw_counter(), draw_counter()),
         wire.Ping(draw_counter(), draw_counter()),
+        wire.LagReport(generator.choice((0, 10_000)), is_set),
     ]
     parent_messages = [
         frame,
@@ -51,7 +52,7 @@ def draw_message(generator: random.Random, is_from_parent: bool, identifier: int
             channel, generator.choice(list(wire.PathState)), draw_counter(), draw_counter(), generator.choice((0, 1e9))
         ),
         wire.ReplayLimit(channel, draw_counter()),
-        wire.Heartbeat(is_set, draw_counter(), generator.choice((0, 10_000)), is_set, is_set, draw_counter()),
+        wire.Heartbeat(is_set, draw_counter(), generator.choice((0, 10_000)), is_set, draw_counter()),
     ]
     message = generator.choice(parent_messages if is_from_parent != (generator.random() < 0.02) else child_messages)
     return message if isinstance(message, bytes) else wire.encode_message(message)

@@ -13,7 +13,7 @@ from relaytree.node.forwarding.state import (
     Phase,
 )
 from relaytree.node.interface import ChannelStatus, LinkStatus, NodeStatus
-from relaytree.node.timing import AVOIDANCE_DURATION_S
+from relaytree.node.timing import HEARTBEAT_INTERVAL_S, RECOVERY_BOUND_S
 
 
 def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
@@ -22,7 +22,7 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
     if is_snapshot:
         report.viewer_counts = {index: each.viewer_count for index, each in node.channels.items() if each.viewer_count}
     now_s, overload = node.clock(), node.overload
-    report.is_overloaded = overload.is_admitting_on_trial(now_s) or overload.is_stalling(now_s)
+    report.is_overloaded = overload.is_impaired(now_s)
     # The planner answers these two lists with more rate, which cannot help against an overload.
     for channel in node.off_primary_channels:
         primary_link = node.incoming_links.get(channel.parents[0])
@@ -48,13 +48,20 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
             report.suspected_sources.append(source)
         if (delay_ms := _measure_delay_ms(link)) > compute_typical_delay_ms(link.row):
             report.slow_sources_ms[source] = delay_ms
-    if not node.overload.is_admitting_on_trial(now_s):  # Otherwise the bottleneck is this node.
+    if not overload.is_ingress_limited(now_s):
         report.lagging_sources = tuple(link.source for link in node.incoming_links.values() if _has_lagged(link, now_s))
+    report.short_sources = tuple(
+        link.source for link in node.incoming_links.values() if link.capacity.is_full(0, now_s)
+    )
+    if now_s < overload.stall_end_s + HEARTBEAT_INTERVAL_S:
+        report.short_sources += (node.plan.index,)
     return report
 
 
 def _has_lagged(link: IncomingLink, now_s: float) -> bool:
-    return link.lag.is_lagging(now_s) or (link.is_slow(now_s) and now_s < link.lag.lag_time_s + AVOIDANCE_DURATION_S)
+    return link.capacity.is_severely_short or (
+        link.is_slow(now_s) and now_s < link.capacity.queue_time_s + RECOVERY_BOUND_S
+    )
 
 
 def _measure_delay_ms(link: IncomingLink) -> float:

@@ -26,22 +26,23 @@ from relaytree.model.sizing import Descriptor
 from relaytree.node.control import reporting
 from relaytree.node.forwarding.downstream import DownstreamManager
 from relaytree.node.forwarding.origin import Origin
-from relaytree.node.forwarding.state import Channel, Environment, IncomingLink, NodeState
+from relaytree.node.forwarding.state import Channel, Environment, NodeState
 from relaytree.node.forwarding.upstream import UpstreamManager
 from relaytree.node.interface import Buffer, ChannelListener, NodeStatus
 from relaytree.node.links.floors import FloorMonitor
 from relaytree.node.links.operations import LinkManager
 from relaytree.node.links.shaper import Clock
-from relaytree.node.links.wire import PathState, RequestKind
-from relaytree.node.recovery import missing_frames
+from relaytree.node.links.wire import PathState
+from relaytree.node.recovery import missing_frames, trials
 from relaytree.node.recovery.ranges import OPEN_END, FrameRange
 from relaytree.node.recovery.shedding import LoadShedder
 from relaytree.node.timing import (
     ADMISSION_TIMEOUT_S,
     CHECK_INTERVAL_S,
-    MAX_ADMISSION_LAG_S,
+    HEARTBEAT_INTERVAL_S,
+    MAX_LAG_S,
     RECOVERY_BOUND_S,
-    REROUTING_TIMEOUT_S,
+    REPAIR_DURATION_S,
 )
 
 # Each check trims the replay buffers of a share of the channels, so that all are visited within this time.
@@ -67,8 +68,8 @@ class ForwardingCore:
         self._check_time_s = math.inf
         self._running_time_s = math.inf  # The node has stalled if it finds the clock far past this time.
         self._trim_order: deque[Channel] = deque()
-        self._shedder = LoadShedder(node, self._upstreams)
-        self._stall_s = 0.0  # Since the previous call of `process_events`.
+        self._shedder = LoadShedder(node, self._upstreams, self._downstreams)
+        self._poll_time_s = self._poll_interval_s = math.inf  # The interval is the shortest since the last check.
         self._changed_viewer_counts: dict[int, int] = {}
 
     # The driver's methods.
@@ -79,7 +80,6 @@ class ForwardingCore:
         if now_s > self._running_time_s + STALL_THRESHOLD_S:
             self.links.handle_own_stall(now_s - self._running_time_s)
             self._origin.handle_own_stall(now_s - self._running_time_s + CHECK_INTERVAL_S)
-            self._stall_s += now_s - self._running_time_s
             self.state.overload.record_stall(now_s - self._running_time_s, now_s)
             self._running_time_s = now_s
         return now_s
@@ -87,8 +87,7 @@ class ForwardingCore:
     def process_events(self) -> float:
         """Act on everything since the last call, and write to the connections. Return the time of the next call."""
         node, now_s = self.state, self.observe_time()
-        node.overload.cpu_lag.record_lag(self._stall_s and self._stall_s + CHECK_INTERVAL_S, now_s)
-        self._stall_s = 0.0
+        self._poll_interval_s, self._poll_time_s = min(self._poll_interval_s, now_s - self._poll_time_s), now_s
         if now_s >= self._check_time_s - CHECK_ADVANCE_S:
             self._run_checks(now_s)
         if self.links.incoming.reconnect_times_s:
@@ -188,22 +187,16 @@ class ForwardingCore:
         if channel is None:
             return overload.get_refusal(now_s)
         state = self.state.channels[channel]
-        if state.active is not None and state.active.kind is RequestKind.JOIN and now_s < state.active.trial_end_s:
-            return overload.get_refusal(now_s) or overload.describe_trial()
-        if state.active is not None and state.active.link.lag.is_lagging(now_s) and overload.has_shed_recently(now_s):
-            return self._describe_lag(state.active.link)
-        is_retry = not state.is_healthy and state.refusal is not None and state.refusal.reason == "capacity"
-        return state.overload or (state.refusal if is_retry and overload.has_shed_recently(now_s) else None)
+        if state.active is not None and state.active.is_join_on_trial(now_s):
+            return trials.describe_trial(self.state)
+        return state.overload
 
     def get_loss_cause(self, channel: int) -> Refusal | None:
-        active, start_s = self.state.channels[channel].active, self.state.clock() - RECOVERY_BOUND_S
-        if active is None or max(active.link.lag.lag_time_s, active.link.source_lag_time_s) < start_s:
+        now_s, slow_path_time_s = self.state.clock(), self.state.channels[channel].slow_path_time_s
+        if now_s > slow_path_time_s + RECOVERY_BOUND_S and not self.state.overload.is_ingress_limited(now_s):
             return self.get_overload(channel)
-        return self._describe_lag(active.link)
-
-    def _describe_lag(self, link: IncomingLink) -> Refusal:
-        name = f"{self.state.get_node_name(link.source)}/{self.plan.name}"
-        return Refusal("capacity", f"the path through link {name} queues for over {1000 * MAX_ADMISSION_LAG_S:.0f} ms")
+        message = f"a node or link on the path to {self.plan.name} delays frames by over {1000 * MAX_LAG_S:.0f} ms"
+        return self.get_overload(channel) or Refusal("capacity", message)
 
     def set_publisher_state(self, channel: int, has_publisher: bool) -> None:
         self.observe_time()
@@ -243,6 +236,9 @@ class ForwardingCore:
                 self._change_origin(node.channels[index], former_origin=assignment.node)
         for channel in self._select_affected_channels(update):
             self._apply_route(channel)
+        for link in node.incoming_links.values() if have_envelopes_changed else ():
+            for index, upstream in link.upstreams.items():
+                upstream.rate_kbps = plan.get_descriptor(index).mean_kbps
         self.links.handle_epoch(bool(update.links), have_envelopes_changed)
         self._origin.handle_epoch(update)
         if update.links or update.descriptors:  # The planner revokes an envelope that an unreported join cannot carry.
@@ -315,7 +311,9 @@ class ForwardingCore:
             if deadline_s <= now_s:
                 node.mark_changed(channel)
         node.channel_table.expire_frames(now_s)
-        self._shedder.check_load(now_s)
+        # A process with a CPU quota runs once in each period of 100 ms, even if it keeps up.
+        self._shedder.check_load(max(0.0, self._poll_interval_s - HEARTBEAT_INTERVAL_S), now_s)
+        self._poll_interval_s = math.inf
         if not self._trim_order:
             self._trim_order.extend(node.channels.values())
         share = math.ceil(len(node.channels) * CHECK_INTERVAL_S / TRIM_INTERVAL_S) or len(self._trim_order)
@@ -356,15 +354,13 @@ class ForwardingCore:
             node.channel_table.set_steady_source(slot, active.link.source, channel.queues, channel.listener)
 
     def _is_end_due(self, channel: Channel, now_s: float) -> bool:
-        """An epoch may route a shed channel around a slow link, but not around this node."""
-        has_waited = now_s >= (channel.loss_time_s or 0.0) + REROUTING_TIMEOUT_S
-        return has_waited or self.state.overload.is_shedding(now_s)
+        """Running streams wait for another route, or for the capacity to return."""
+        return channel.loss_time_s is None or now_s >= channel.loss_time_s + REPAIR_DURATION_S
 
     def _end_receivers(self, channel: Channel) -> None:
         """No parent provides a channel that was shed. What requests it from now on is a join."""
         listener, refusal = channel.listener, channel.overload
         assert refusal is not None
-        self.state.overload.record_shedding(refusal, is_own_bottleneck=False, now_s=self.state.clock())
         if channel.candidate is not None:
             self._upstreams.close_upstream(channel.candidate)
             self.state.mark_changed(channel)

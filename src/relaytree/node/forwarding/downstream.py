@@ -12,6 +12,7 @@ from relaytree.node.links.wire import (
     ChildMessage,
     CycleProbe,
     Grant,
+    LagReport,
     LinkProtocolError,
     PathNotice,
     PathState,
@@ -26,7 +27,7 @@ from relaytree.node.links.wire import (
 )
 from relaytree.node.recovery import missing_frames, replays
 from relaytree.node.recovery.ranges import decode_range
-from relaytree.node.timing import MAX_ADMISSION_LAG_S, PARENT_TIMEOUT_S, RECOVERY_BOUND_S
+from relaytree.node.timing import AVOIDANCE_DURATION_S, CHECK_INTERVAL_S, PARENT_TIMEOUT_S, RECOVERY_BOUND_S
 
 # Smaller changes of the predicted delay are not passed on. A stale value that is too high could refuse a feasible join.
 DELAY_DECREASE_THRESHOLD_MS = 0.005
@@ -42,6 +43,11 @@ class DownstreamManager:
     def handle_message(self, link: OutgoingLink, message: ChildMessage) -> None:
         if isinstance(message, Ping):
             link.shaper.queue.insert(0, self._node.create_heartbeat(link, message.send_time_ms))
+            return
+        if isinstance(message, LagReport):
+            link.lag_report, link.lag_report_time_s = message, self._node.clock()
+            if message.is_short:
+                self._node.record_shortage(link.target)
             return
         downstream = link.downstreams.get(message.channel)
         if isinstance(message, Prepare | Subscribe):
@@ -112,7 +118,8 @@ class DownstreamManager:
             if is_forced or not -DELAY_DECREASE_THRESHOLD_MS < change_ms < DELAY_INCREASE_THRESHOLD_MS:
                 downstream.notified_delay_ms = delay_ms
                 fields = channel.watermark, channel.buffer.last_sequence, delay_ms, channel.buffer.keyframe_sequence
-                self._node.send_to_child(downstream.link, PathNotice(channel.index, state, *fields))
+                is_slow = self._node.clock() < channel.slow_path_time_s + CHECK_INTERVAL_S
+                self._node.send_to_child(downstream.link, PathNotice(channel.index, state, *fields, is_slow))
 
     def answer_requests(self, channel: Channel) -> None:
         for downstream in list(channel.waiting_downstreams.values()):
@@ -157,10 +164,10 @@ class DownstreamManager:
         if refusal is not None:
             self._send_refusal(link, request.channel, request.subscription_id, refusal)
             return None
-        if (refusal := self._check_overload(link, kind)) is not None:
+        load = compute_channel_load(node.plan.get_descriptor(request.channel))
+        if (refusal := self._check_overload(load[0], kind)) is not None:
             self._send_refusal(link, request.channel, request.subscription_id, refusal, is_overload=True)
             return None
-        load = compute_channel_load(node.plan.get_descriptor(request.channel))
         if isinstance(request, Subscribe) and kind is RequestKind.REPAIR:
             self._displace_repairs(link, load, request.viewer_count)
         total_load = admission.add_load(link.load, load)
@@ -173,22 +180,23 @@ class DownstreamManager:
         downstream = Downstream(channel, link, request.subscription_id, kind, Phase.PREPARING, request.hop_count, load)
         if kind is RequestKind.REPAIR:
             downstream.repair_time_s = node.clock()
+        elif kind is RequestKind.JOIN and node.overload.egress.is_valid(node.clock()):
+            downstream.trial_end_s = node.overload.egress.add_load(load[0], node.clock())
         link.load, link.downstreams[channel.index] = total_load, downstream
         link.shaper.set_load(total_load)
         channel.downstreams[link.target] = channel.waiting_downstreams[link.target] = downstream
         node.mark_changed(channel)
         return downstream
 
-    def _check_overload(self, link: OutgoingLink, kind: RequestKind) -> Refusal | None:
-        node, shaper, now_s = self._node, link.shaper, self._node.clock()
-        if shaper.is_socket_limited(now_s) and shaper.rate_kbps:
-            wait_s = shaper.backlog_bytes / shaper.bucket.rate - shaper.compute_token_wait_s(now_s)
-            if wait_s > MAX_ADMISSION_LAG_S and kind is not RequestKind.REPAIR:
-                values = f"{1000 * wait_s:.0f} ms queued, {1000 * MAX_ADMISSION_LAG_S:.0f} ms allowed"
-                return Refusal("capacity", f"link {node.plan.name}/{node.get_node_name(link.target)}: {values}")
-        # A request for a channel that the node receives needs no inbound bandwidth.
-        if kind is RequestKind.MOVE or (kind is RequestKind.JOIN and node.overload.is_cpu_limited(now_s)):
-            return node.overload.get_refusal(now_s)
+    def _check_overload(self, rate_kbps: float, kind: RequestKind) -> Refusal | None:
+        overload, now_s = self._node.overload, self._node.clock()
+        if kind is not RequestKind.REPAIR and overload.is_cpu_limited(now_s):
+            return overload.get_refusal(now_s)
+        if kind is RequestKind.MOVE and now_s < overload.ingress_limit_time_s + AVOIDANCE_DURATION_S:
+            return overload.describe_ingress_shortage()
+        egress = overload.egress
+        if kind is RequestKind.JOIN and egress.is_valid(now_s) and not egress.can_admit_load(rate_kbps, now_s):
+            return overload.describe_egress_shortage(rate_kbps)
         return None
 
     def _displace_repairs(self, link: OutgoingLink, load: Load, viewer_count: int) -> None:
@@ -278,8 +286,11 @@ class DownstreamManager:
         channel.queues.append(downstream.queue)
         state, buffer = frames.create_keepalive(channel), channel.buffer
         fields = downstream.subscription_id, state, buffer.keyframe_sequence, buffer.replay_limit, delay_ms
-        is_on_trial = channel.active is not None and node.clock() < channel.active.trial_end_s
-        node.send_to_child(link, Grant(channel.index, *fields, is_on_trial))
+        now_s, trial_end_s = node.clock(), downstream.trial_end_s
+        if channel.active is not None and channel.active.is_join_on_trial(now_s):
+            trial_end_s = max(trial_end_s, channel.active.trial_end_s)
+        trial_ms = int(1000 * min(max(0.0, trial_end_s - now_s), RECOVERY_BOUND_S))
+        node.send_to_child(link, Grant(channel.index, *fields, trial_ms))
         downstream.grant_sequence = state.last_sequence
         if downstream.requested_ranges:
             replays.serve_requests(node, downstream)

@@ -3,10 +3,8 @@
 from typing import NamedTuple
 
 from relaytree.model.node_plan import NO_NODE, Link
-from relaytree.model.refusal import Refusal
 from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Phase
 from relaytree.node.links.wire import PathState, RequestKind
-from relaytree.node.timing import MAX_ADMISSION_LAG_S
 
 
 class Demand(NamedTuple):
@@ -45,8 +43,6 @@ def get_usable_link(node: NodeState, channel: Channel, parent: int) -> IncomingL
     link = node.incoming_links.get(parent)
     if link is None or not link.row.limit_kbps or parent in channel.tried_parents or channel.index in link.upstreams:
         return None
-    if link.lag.is_lagging(node.clock()) and is_new_load(channel):
-        return None
     if not link.is_reachable:
         if not link.is_required:
             link.is_required = True
@@ -70,18 +66,10 @@ def select_parent(node: NodeState, channel: Channel, demand: Demand) -> Incoming
     avoided_link, now_s = None, node.clock()
     for parent in parents:
         if not _depends_on_node(channel, parent) and (link := get_usable_link(node, channel, parent)) is not None:
-            if not link.is_avoided(now_s):
+            if not (link.is_avoided(now_s) or (link.capacity.is_lagging and is_new_load(channel))):
                 return link
             avoided_link = avoided_link or link
-    return avoided_link if demand.requires_backup and not channel.is_shed else None
-
-
-def describe_lagging_parent(node: NodeState, channel: Channel, now_s: float) -> Refusal | None:
-    for parent in channel.parents:
-        if (link := node.incoming_links.get(parent)) is not None and link.lag.is_lagging(now_s):
-            values = f"{1000 * link.lag.get_lag_s(now_s):.0f} ms queued, {1000 * MAX_ADMISSION_LAG_S:.0f} ms allowed"
-            return Refusal("capacity", f"link {node.get_node_name(parent)}/{node.plan.name}: {values}")
-    return None
+    return avoided_link if demand.requires_backup else None
 
 
 def has_unimpaired_alternative(node: NodeState, channel: Channel, parent: int, now_s: float) -> bool:
@@ -89,7 +77,7 @@ def has_unimpaired_alternative(node: NodeState, channel: Channel, parent: int, n
     if not compute_demand(channel).requires_backup:
         return True
     links = (get_usable_link(node, channel, other) for other in channel.parents if other != parent)
-    return any(link is not None and not (link.is_avoided(now_s) or link.lag.is_lagging(now_s)) for link in links)
+    return any(link is not None and not (link.is_avoided(now_s) or link.capacity.is_lagging) for link in links)
 
 
 def is_replacing_failed_relay(node: NodeState, channel: Channel, parent: int) -> bool:

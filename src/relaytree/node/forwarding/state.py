@@ -18,13 +18,14 @@ from relaytree.node.forwarding.channel_table import ChannelTable
 from relaytree.node.interface import Buffer, ChannelListener, NodeCounters
 from relaytree.node.links.fragments import FragmentAssembler
 from relaytree.node.links.heartbeats import HeartbeatTimer
-from relaytree.node.links.lag import LagMonitor, TransitBaseline
+from relaytree.node.links.lag import CapacityEstimator, TransitBaseline
 from relaytree.node.links.parser import MessageParser
 from relaytree.node.links.shaper import Clock, Connection, Shaper
 from relaytree.node.links.wire import (
     MAX_VIEWER_COUNT,
     ChildMessage,
     Heartbeat,
+    LagReport,
     ParentMessage,
     PathState,
     Prepare,
@@ -36,7 +37,7 @@ from relaytree.node.recovery.overload import OverloadState
 from relaytree.node.recovery.ranges import FrameRange
 from relaytree.node.recovery.replay_buffer import ReplayBuffer
 from relaytree.node.recovery.replay_queue import QueuedFrame
-from relaytree.node.timing import AVOIDANCE_DURATION_S, CHILD_TIMEOUT_S, HEARTBEAT_INTERVAL_S
+from relaytree.node.timing import AVOIDANCE_DURATION_S, CHILD_TIMEOUT_S, HEARTBEAT_INTERVAL_S, OVERLAP_DURATION_S
 
 NO_RATE_REQUEST: RateRequest = (0, 0, 0)
 ROUND_TRIP_SAMPLE_COUNT = 3
@@ -85,11 +86,14 @@ class IncomingLink:
     round_trips_ms: deque[float] = field(default_factory=lambda: deque(maxlen=ROUND_TRIP_SAMPLE_COUNT))
     heartbeat_time_s: float = math.inf  # Of the latest one since the link was last idle or silent.
     baseline: TransitBaseline = field(default_factory=TransitBaseline)
-    lag: LagMonitor = field(default_factory=LagMonitor)
+    heartbeat_lag_s: float = 0.0
+    heartbeat_size: int = 0  # `received_size` at the latest heartbeat.
+    partial_read_share: float = 0.0  # A moving average of whether a check finds an incomplete message.
+    # The link or the node was stopped until then. The backlog waits for tokens, which the sender notices only later.
+    interruption_end_s: float = -math.inf
+    capacity: CapacityEstimator = field(default_factory=CapacityEstimator)
     is_source_slow: bool = False
-    source_lag_time_s: float = -math.inf  # Of the latest heartbeat with `has_inbound_lag`.
     avoidance_end_s: float = -math.inf  # Until this time, the link is the last resort of a request.
-    shed_time_s: float = -math.inf  # When the node last shed a channel that it received on this link.
     slow_time_s: float = -math.inf  # When the node last avoided it for its lag or for its source's stalls.
     upstreams: dict[int, "Upstream"] = field(default_factory=dict)  # By channel.
     received_size: int = 0  # Bytes since the handshake.
@@ -116,8 +120,9 @@ class IncomingLink:
         self.connection, self.is_silent, self.min_round_trip_ms = None, False, math.inf
         self.is_probed, self.received_size = False, 0
         self.outbox, self.parser, self.baseline = bytearray(), MessageParser(), TransitBaseline()
-        self.heartbeat_time_s, self.is_source_slow = math.inf, False
+        self.heartbeat_time_s, self.heartbeat_lag_s, self.is_source_slow = math.inf, 0.0, False
         self.round_trips_ms.clear()
+        self.capacity.clear_samples()
 
 
 @dataclass(slots=True, eq=False)
@@ -138,6 +143,8 @@ class OutgoingLink:
     deferred_frames: DeferredFrames = field(default_factory=DeferredFrames)
     backlog_state: list[float] = field(default_factory=lambda: [0.0] * BACKLOG_STATE_SIZE)
     late_check_count: int = 0  # Consecutive checks with a backlog above the planned queue delay.
+    lag_report: LagReport | None = None
+    lag_report_time_s: float = -math.inf
     rate_request: RateRequest = NO_RATE_REQUEST
     parser: MessageParser = field(default_factory=MessageParser)
 
@@ -160,6 +167,7 @@ class Upstream:
     kind: RequestKind
     phase: Phase
     deadline_s: float  # For the answer to a request; for the end of the overlap once it is the previous upstream.
+    rate_kbps: float = 0.0  # The mean of the channel's descriptor.
     probe_time_s: float = math.inf  # Of the next `CycleProbe`, while the request is pending.
     has_alternative: bool = True  # As last told to the parent.
     viewer_count: int = 0  # As last told to the parent.
@@ -186,6 +194,9 @@ class Upstream:
     def is_repair(self) -> bool:
         return self.kind is RequestKind.REPAIR
 
+    def is_join_on_trial(self, now_s: float) -> bool:
+        return self.kind is RequestKind.JOIN and now_s < self.trial_end_s
+
 
 @dataclass(slots=True, eq=False)
 class Downstream:
@@ -205,6 +216,7 @@ class Downstream:
     watermark: int = 0
     notified_delay_ms: float = 0.0
     repair_time_s: float = -math.inf  # When it was admitted, if it is a repair.
+    trial_end_s: float = -math.inf  # Of a join that may not fit the node's egress.
     requested_ranges: list[FrameRange] = field(default_factory=list)
     withheld_sequences: set[int] = field(default_factory=set)  # Frames after the grant that were not sent live.
     # Of the requested frames, by sequence number: those that are queued or sent, and those that the node lacks too.
@@ -255,6 +267,7 @@ class Channel:
     move_parent: int = NO_NODE  # The parent and the time of the latest attempt to move.
     move_time_s: float = 0.0
     leave_time_s: float = -math.inf  # When it last began to leave a slow parent.
+    slow_path_time_s: float = -math.inf  # When it last learned that its present path is slow.
     overload: Refusal | None = None  # An overload, here or upstream, has ended or refused it since it was last healthy.
     is_shed: bool = False  # An overload has removed its parent, and its viewers and children are not yet ended.
     is_held: bool = False  # The node's own overload keeps it from asking any parent.
@@ -356,8 +369,24 @@ class NodeState:
                 self.environment.record_event("link_avoided", parent=self.get_node_name(link.source))
                 self.report_callback()
             link.slow_time_s = now_s
+        if link.capacity.capacity_kbps == math.inf:  # A move back to the link is a trial, even without a measurement.
+            link.capacity.capacity_kbps = 0.0
         if link.avoidance_end_s < now_s + duration_s:
             link.avoidance_end_s = now_s + duration_s * self.generator.uniform(1.0, 1.5)
+
+    def record_shortage(self, peer: int) -> None:
+        """A link to or from `peer` delivers less than its load. All links of one trunk count as one path."""
+        nodes, now_s = self.plan.directory.nodes, self.clock()
+        site = nodes[peer].site
+        self.overload.record_shortage((site, peer if site == nodes[self.plan.index].site else NO_NODE), now_s)
+
+    def note_slow_path(self, channel: Channel) -> None:
+        """Tell all descendants. They end the streams that lose frames, because one gap would follow another."""
+        if (now_s := self.clock()) > channel.slow_path_time_s + OVERLAP_DURATION_S:
+            channel.slow_path_time_s = now_s
+            if channel.queues:
+                channel.is_notice_due = True
+                self.mark_changed(channel)
 
     def create_heartbeat(self, link: OutgoingLink, ping_time_ms: int | None = None) -> bytes:
         now_s = self.clock()
@@ -365,7 +394,7 @@ class NodeState:
         wait_ms = int(1000 * min(link.shaper.compute_token_wait_s(now_s), CHILD_TIMEOUT_S))
         # Every path to a channel starts at its origin, so leaving a slow origin gains nothing.
         is_slow = self.overload.is_slow(now_s) and self.plan.directory.nodes[self.plan.index].role == "edge"
-        fields = link.heartbeats.is_sparse, int(1000 * now_s), wait_ms, is_slow, self.overload.inbound_lag_s > 0
+        fields = link.heartbeats.is_sparse, int(1000 * now_s), wait_ms, is_slow
         return encode_message(Heartbeat(*fields, ping_time_ms))
 
     def send_to_parent(self, link: IncomingLink, message: ChildMessage) -> None:

@@ -15,7 +15,6 @@ from relaytree.node.forwarding import frames
 from relaytree.node.forwarding.parent_selection import (
     Demand,
     compute_demand,
-    describe_lagging_parent,
     find_fallback_parents,
     get_usable_link,
     has_alternative,
@@ -41,13 +40,11 @@ from relaytree.node.links.wire import (
     Unsubscribe,
     UpdateDemand,
 )
-from relaytree.node.recovery import missing_frames, replays
+from relaytree.node.recovery import missing_frames, replays, trials
 from relaytree.node.recovery.ranges import OPEN_END, FrameRange
 
 # Ends a request or a probe that circulates among nodes whose epochs disagree.
 MAX_HOP_COUNT = 64
-# At first, this share of a link's channels, or this many joins or one move, may be on trial at a time.
-TRIAL_WINDOW_SHARE, MIN_JOIN_TRIAL_COUNT = 0.1, 3
 
 ChannelMessage = Ready | Keepalive | Grant | Refuse | PathNotice | ReplayLimit
 
@@ -75,6 +72,8 @@ class UpstreamManager:
             upstream.notified_state, upstream.delay_ms = message.state, message.delay_ms
             upstream.watermark = max(upstream.watermark, message.watermark)
             channel.is_notice_due |= message.last_sequence > channel.buffer.last_sequence
+            if message.is_slow and upstream is channel.active:
+                self._node.note_slow_path(channel)
             channel.buffer.note_sequence(message.last_sequence)
             channel.buffer.note_keyframe(message.keyframe_sequence)
             self._node.mark_changed(channel)
@@ -121,11 +120,21 @@ class UpstreamManager:
         self.close_upstream(upstream, is_known_to_parent)
         self._node.mark_changed(channel)
 
-    def shed_channel(self, channel: Channel, refusal: Refusal) -> None:
-        for upstream in reversed(channel.get_upstreams()):
-            self.close_upstream(upstream)
-        channel.overload, channel.is_shed = refusal, True
-        self._node.mark_changed(channel)
+    def shed_channel(self, active: Upstream, refusal: Refusal) -> None:
+        self._record_shedding(active, refusal)
+        for upstream in reversed(active.channel.get_upstreams()):
+            if not (upstream.is_repair and upstream.phase is Phase.PENDING):
+                self.close_upstream(upstream)
+        self._node.mark_changed(active.channel)
+
+    def _record_shedding(self, upstream: Upstream, refusal: Refusal) -> None:
+        channel = upstream.channel
+        channel.overload = refusal
+        channel.is_shed |= upstream.phase is Phase.GRANTED
+        if channel.is_shed:
+            self._node.note_slow_path(channel)
+        if upstream.is_join_on_trial(self._node.clock()):  # No stream depends on it, so nothing is repaired.
+            channel.last_parent = NO_NODE
 
     def set_parents(self, channel: Channel, parents: tuple[int, int]) -> None:
         """Adopt the route of an epoch."""
@@ -165,7 +174,7 @@ class UpstreamManager:
         missing_frames.update_ranges(channel, now_s)
         self._close_obsolete_upstreams(channel, now_s)
         if channel.is_healthy:
-            self._record_recovery(channel)
+            self._record_recovery(channel, now_s)
             self._advance_move(channel, now_s)
             self._update_demand(channel, compute_demand(channel))
             state = PathState.HEALTHY
@@ -180,7 +189,7 @@ class UpstreamManager:
         ]
         if channel.candidate is not None and not channel.is_healthy:
             deadlines_s.append(channel.candidate.probe_time_s)
-        if channel.missing_ranges or channel.is_shed:
+        if channel.missing_ranges or channel.is_shed or channel.is_held:
             deadlines_s.append(now_s + timing.CHECK_INTERVAL_S)
         if channel.retry_time_s > now_s:
             deadlines_s.append(channel.retry_time_s)
@@ -189,15 +198,14 @@ class UpstreamManager:
     def _handle_answer(self, upstream: Upstream, answer: Ready | Grant | Refuse) -> None:
         if isinstance(answer, Refuse):
             if answer.is_overload:
-                upstream.channel.overload = answer.refusal
-                upstream.channel.is_shed |= upstream.phase is Phase.GRANTED
+                self._record_shedding(upstream, answer.refusal)
             self.fail_upstream(upstream, answer.refusal, is_known_to_parent=True)
         elif upstream.phase is not (Phase.PREPARING if isinstance(answer, Ready) else Phase.PENDING):
             raise LinkProtocolError(f"{type(answer).__name__} for channel {answer.channel} in {upstream.phase}")
         elif isinstance(answer, Ready):
             upstream.phase = Phase.READY
-        elif answer.is_on_trial and upstream.is_repair and upstream.channel.loss_time_s is not None:
-            refusal = upstream.channel.overload = upstream.channel.overload or self._node.overload.describe_trial()
+        elif answer.trial_ms and upstream.is_repair and upstream.channel.loss_time_s is not None:
+            refusal = upstream.channel.overload = upstream.channel.overload or trials.describe_trial(self._node)
             self.fail_upstream(upstream, refusal)
         else:
             self._handle_grant(upstream, answer)
@@ -207,8 +215,7 @@ class UpstreamManager:
         live_sequence = upstream.grant_sequence = grant.state.last_sequence
         upstream.phase, upstream.delay_ms, upstream.grant_time_s = Phase.GRANTED, grant.delay_ms, now_s
         upstream.last_sequence = live_sequence
-        if grant.is_on_trial or self._requires_trial(upstream.link, upstream.kind, now_s):
-            upstream.trial_end_s = now_s + timing.TRIAL_DURATION_S
+        trials.start_trial(upstream, grant.trial_ms / 1000, now_s)
         channel.active, channel.previous, channel.candidate = upstream, channel.active, None
         if (previous := channel.previous) is not None:
             overlap_s = timing.GAP_TIMEOUT_S if upstream.is_repair else timing.OVERLAP_DURATION_S
@@ -234,31 +241,10 @@ class UpstreamManager:
             channel.listener = channel.watcher
             channel.listener.handle_grant(live_sequence)
 
-    def _requires_trial(self, link: IncomingLink, kind: RequestKind, now_s: float) -> bool:
-        if kind is RequestKind.MOVE:  # An idle link does not show whether it is still slow.
-            return now_s < link.avoidance_end_s + timing.SLOW_LINK_RETENTION_S
-        is_nearly_full = link.is_slow(now_s) or now_s < link.lag.lag_time_s + timing.RECOVERY_BOUND_S
-        is_nearly_full |= self._node.overload.is_interface_lagging
-        return kind is RequestKind.JOIN and (is_nearly_full or self._node.overload.is_admitting_on_trial(now_s))
-
-    def _is_trial_window_full(self, link: IncomingLink, kind: RequestKind, now_s: float) -> bool:
-        """As in TCP's slow start, each trial that has passed since the last overload widens the window by one."""
-        if not self._requires_trial(link, kind, now_s):
-            return False
-        if now_s < link.shed_time_s + timing.MAX_RETRY_DELAY_S or link.lag.has_queue(now_s):
-            return True
-        upstreams, overload_time_s = link.upstreams.values(), max(link.shed_time_s, link.slow_time_s)
-        if now_s > overload_time_s + timing.AVOIDANCE_DURATION_S and kind is RequestKind.JOIN:
-            return False
-        trial_count = sum(each.phase is not Phase.GRANTED or now_s < each.trial_end_s for each in upstreams)
-        passed_count = sum(overload_time_s < each.trial_end_s <= now_s for each in upstreams)
-        min_count = MIN_JOIN_TRIAL_COUNT if kind is RequestKind.JOIN else 1
-        return trial_count >= max(min_count, TRIAL_WINDOW_SHARE * len(upstreams)) + passed_count
-
-    def _has_failed_trial(self, active: Upstream, previous: Upstream, now_s: float) -> bool:
+    def _has_failed_trial(self, active: Upstream, previous: Upstream) -> bool:
         fps = self._node.plan.directory.channels[active.channel.index].fps
         is_behind = previous.last_sequence - active.last_sequence > 1 + fps * timing.MAX_LAG_S
-        return is_behind or active.link.lag.is_lagging(now_s)
+        return is_behind or active.link.capacity.is_short or active.link.capacity.is_lagging
 
     def _close_obsolete_upstreams(self, channel: Channel, now_s: float) -> None:
         active, previous, candidate = channel.active, channel.previous, channel.candidate
@@ -273,7 +259,7 @@ class UpstreamManager:
         if previous.is_healthy and not active.is_healthy:
             self.close_upstream(active)
         elif previous.is_healthy and now_s < active.trial_end_s:
-            if self._has_failed_trial(active, previous, now_s):
+            if self._has_failed_trial(active, previous):
                 self._node.avoid_link(active.link, timing.AVOIDANCE_DURATION_S)
                 self.close_upstream(active)
         elif (
@@ -291,10 +277,13 @@ class UpstreamManager:
         downstream = candidate.channel.waiting_downstreams.get(candidate.link.source)
         return downstream is not None and downstream.kind is not RequestKind.MOVE and not candidate.channel.is_healthy
 
-    def _record_recovery(self, channel: Channel) -> None:
+    def _record_recovery(self, channel: Channel, now_s: float) -> None:
         assert channel.active is not None
         if channel.loss_time_s is not None and channel.candidate is not None:
-            channel.candidate.probe_time_s = self._node.clock() + timing.CYCLE_PROBE_INTERVAL_S
+            channel.candidate.probe_time_s = now_s + timing.CYCLE_PROBE_INTERVAL_S
+        is_path_slow = channel.active.link.is_slow(now_s) or self._node.overload.is_shortage_widespread(now_s)
+        if channel.loss_time_s is not None and not is_path_slow:
+            channel.slow_path_time_s = -math.inf
         channel.last_parent = channel.active.link.source
         channel.loss_time_s = channel.refusal = channel.notified_refusal = channel.overload = None
         channel.is_blocked = channel.is_shed = channel.is_held = False
@@ -345,9 +334,9 @@ class UpstreamManager:
             return 0.0
         if link.is_avoided(now_s) and not active.link.is_avoided(now_s):
             return min(link.avoidance_end_s - now_s, timing.RECOVERY_BOUND_S)
-        is_lagging = link.lag.is_lagging(now_s) or self._node.overload.get_refusal(now_s) is not None
-        if is_lagging or self._is_trial_window_full(link, RequestKind.MOVE, now_s):
-            return timing.TRIAL_DURATION_S / 2
+        refusal = trials.check_admission(self._node, channel, link, RequestKind.MOVE, now_s)
+        if refusal or self._node.overload.is_ingress_limited(now_s):
+            return timing.MAX_RETRY_DELAY_S
         is_replaying = missing_frames.is_frame_missing(channel, active.grant_sequence, Purpose.KEYFRAME)
         # The backup link has the rate for the replay.
         return timing.MIN_RETRY_DELAY_S if is_replaying and active.link.source == channel.parents[1] else 0.0
@@ -399,14 +388,8 @@ class UpstreamManager:
     def _request_channel(self, channel: Channel, demand: Demand, now_s: float) -> None:
         node, overload = self._node, None
         link = select_parent(node, channel, demand)
-        if link is None and not channel.tried_parents and is_new_load(channel):
-            overload = describe_lagging_parent(node, channel, now_s)
-        elif link is not None and is_new_load(channel):
-            if demand.kind is RequestKind.REPAIR:  # Running streams cannot wait for a trial.
-                overload = node.overload.get_refusal(now_s)
-            overload = overload or node.overload.check_admission(now_s)
-            if overload is None and self._is_trial_window_full(link, RequestKind.JOIN, now_s):
-                overload = node.overload.describe_trial()
+        if link is not None and (is_new_load(channel) or now_s < channel.slow_path_time_s + timing.RECOVERY_BOUND_S):
+            overload = trials.check_admission(node, channel, link, demand.kind, now_s)
         if link is not None and not (channel.is_shed or channel.tried_parents):  # A new round of requests starts.
             channel.refusal, channel.overload = channel.overload or channel.refusal, None
         channel.overload, channel.is_held = channel.overload or overload, overload is not None
@@ -458,6 +441,8 @@ class UpstreamManager:
         deadline_s = now_s + timing.PREPARE_TIMEOUT_S
         upstream = Upstream(channel, link, self._subscription_id, demand.kind, Phase.PREPARING, deadline_s)
         channel.candidate = link.upstreams[channel.index] = upstream
+        upstream.rate_kbps = node.plan.get_descriptor(channel.index).mean_kbps
+        trials.add_load(node, upstream, now_s)
         if demand.kind is RequestKind.MOVE:
             prepare = Prepare(channel.index, upstream.subscription_id, demand.hop_count, node.plan.epoch or 0)
             node.send_to_parent(link, prepare)

@@ -21,6 +21,7 @@ from relaytree.node.recovery import stale_frames
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
     CHECK_INTERVAL_S,
+    HEARTBEAT_INTERVAL_S,
     KEEPALIVE_INTERVAL_S,
     MAX_LAG_S,
     MAX_RETRY_DELAY_S,
@@ -94,13 +95,12 @@ class IncomingLinkManager:
             raise LinkProtocolError("; ".join(errors))
 
     def _end_silence(self, link: IncomingLink, silence_s: float) -> None:
-        link.heartbeat_time_s = math.inf
+        link.heartbeat_time_s, link.heartbeat_lag_s = math.inf, 0.0
         if silence_s > stale_frames.MIN_SILENCE_S + link.extra_silence_s:
             stale_frames.expect_stale_frames(self._node, link, silence_s)
         if link.is_silent:
             self._node.avoid_link(link, RECOVERY_BOUND_S, is_slow=False)  # A slow source stops again by then.
-            link.lag.record_interruption(self._node.clock())
-            link.is_silent = False
+            link.is_silent, link.interruption_end_s = False, self._node.clock()
             self._handle_reachable_source(link)
 
     def _parse_messages(self, read: frames.Read, now_s: float) -> None:
@@ -143,19 +143,18 @@ class IncomingLinkManager:
 
     def _handle_heartbeat(self, link: IncomingLink, heartbeat: Heartbeat, now_s: float) -> None:
         node = self._node
-        if link.is_source_slow and not heartbeat.is_slow and now_s > link.lag.lag_time_s + AVOIDANCE_DURATION_S:
+        if link.is_source_slow and not heartbeat.is_slow and not link.capacity.is_valid(now_s):
             link.avoidance_end_s = min(link.avoidance_end_s, now_s)  # The link itself has not lagged.
         link.is_probed, link.heartbeat_time_s, link.is_source_slow = False, now_s, heartbeat.is_slow
         link.extra_silence_s = KEEPALIVE_INTERVAL_S if heartbeat.is_sparse else 0.0
-        if now_s > node.overload.stall_end_s:  # Otherwise it has waited for this process, and not for the link.
-            excess_s = link.baseline.measure_excess_s(now_s - heartbeat.send_time_ms / 1000, now_s)
-            was_lagging = link.lag.is_lagging(now_s)
-            link.lag.record_lag(excess_s - heartbeat.token_wait_ms / 1000, now_s)
-            if link.lag.is_lagging(now_s) != was_lagging:
-                node.report_callback()
-        if heartbeat.has_inbound_lag:
-            link.source_lag_time_s = now_s
-        if heartbeat.is_slow and not node.overload.is_impaired(now_s):
+        link.heartbeat_size = link.received_size
+        excess_s = link.baseline.measure_excess_s(now_s - heartbeat.send_time_ms / 1000, now_s)
+        lag_s = max(0.0, excess_s - heartbeat.token_wait_ms / 1000)
+        if now_s - lag_s < link.interruption_end_s + SUSPICION_TIMEOUT_S + HEARTBEAT_INTERVAL_S:
+            lag_s = 0.0
+        # After a stall, the heartbeat may have waited for this process and not for the link.
+        link.heartbeat_lag_s = lag_s if now_s > node.overload.stall_end_s else min(lag_s, link.heartbeat_lag_s)
+        if heartbeat.is_slow and not node.overload.is_shortage_widespread(now_s):
             node.avoid_link(link, RECOVERY_BOUND_S)
         if heartbeat.ping_time_ms is not None:
             link.round_trips_ms.append(now_s * 1000 - heartbeat.ping_time_ms - heartbeat.token_wait_ms)
@@ -247,7 +246,7 @@ class IncomingLinkManager:
             link.receive_time_s = max(link.receive_time_s, min(now_s, link.receive_time_s + stall_s))
             link.heartbeat_time_s += stall_s
             if stall_s > MAX_LAG_S:
-                link.lag.record_interruption(now_s)
+                link.interruption_end_s = now_s
             if stall_s > PARENT_TIMEOUT_S and link.upstreams:  # What waits in the socket is stale.
                 for upstream in link.upstreams.values():
                     upstream.channel.loss_time_s = now_s - stall_s

@@ -119,6 +119,13 @@ class Ping(Message, tag=5):
     received_size: Counter = 0  # The child has read at least this many bytes since the handshake.
 
 
+class LagReport(Message, tag=13):
+    """Sent at each check while the link has a queue, whose cause may be the parent's egress."""
+
+    lag_ms: ShortDuration
+    is_short: bool  # The link delivers less than its load, although the child has nothing on trial.
+
+
 class Ready(Message, tag=6):
     channel: ChannelIndex
     subscription_id: Counter
@@ -141,7 +148,7 @@ class Grant(Message, tag=8):
     keyframe_sequence: Counter | None
     replay_limit: Counter  # As in `ReplayLimit`, so that the child asks for no replay that has expired.
     delay_ms: Delay  # Predicted, from the origin to the child.
-    is_on_trial: bool = False  # The parent's own subscription is.
+    trial_ms: ShortDuration = 0  # The rest of the trial of the parent's own subscription.
 
 
 class Refuse(Message, tag=9):
@@ -158,6 +165,7 @@ class PathNotice(Message, tag=10):
     last_sequence: Counter
     delay_ms: Delay
     keyframe_sequence: Counter | None = None  # The child has missed it if the path has just recovered.
+    is_slow: bool = False  # A node of the path keeps stalling, or a link lags.
 
 
 class ReplayLimit(Message, tag=11):
@@ -170,7 +178,6 @@ class Heartbeat(Message, tag=12):
     send_time_ms: Counter  # On the sender's monotonic clock, when it was queued behind the live frames.
     token_wait_ms: ShortDuration = 0  # The part of its delay that the link's reservation causes.
     is_slow: bool = False  # The sender itself receives or forwards frames late.
-    has_inbound_lag: bool = False  # A link from which the sender relays a channel lags.
     ping_time_ms: Counter | None = None  # Set in the answer to a `Ping`.
 
 
@@ -182,7 +189,9 @@ class CycleProbe(Message, tag=14):
     hop_count: Counter
 
 
-ChildMessage: TypeAlias = Prepare | Subscribe | UpdateDemand | RequestFrames | Unsubscribe | Ping | CycleProbe
+ChildMessage: TypeAlias = (
+    Prepare | Subscribe | UpdateDemand | RequestFrames | Unsubscribe | Ping | LagReport | CycleProbe
+)
 ParentMessage: TypeAlias = Ready | Keepalive | Grant | Refuse | PathNotice | ReplayLimit | Heartbeat
 
 _encoder = msgspec.msgpack.Encoder()

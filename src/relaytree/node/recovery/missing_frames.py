@@ -7,12 +7,11 @@ All descendants see the hole at the same time, so their requests, and those for 
 from relaytree.model.rate_requests import Purpose
 from relaytree.node.forwarding.state import Channel, NodeState, Phase, Upstream
 from relaytree.node.links.wire import MAX_RANGE_COUNT, RequestFrames
+from relaytree.node.recovery import trials
 from relaytree.node.recovery.ranges import FrameRange, encode_range
 from relaytree.node.timing import (
-    AVOIDANCE_DURATION_S,
     MIN_RETRY_DELAY_S,
     OVERLAP_DURATION_S,
-    PARENT_TIMEOUT_S,
     REPAIR_DURATION_S,
 )
 
@@ -96,19 +95,9 @@ def _is_request_useful(node: NodeState, upstream: Upstream, frame_range: FrameRa
     if now_s < upstream.trial_end_s:  # No stream depends on it yet.
         return False
     if frame_range.purpose is not Purpose.LIVE:  # Under overload, a viewer's replay would delay running streams.
-        link = upstream.link
-        if (
-            link.lag.is_overloaded(now_s)
-            or now_s < link.slow_time_s + PARENT_TIMEOUT_S
-            or node.overload.is_shedding(now_s)
-        ):
-            return False
-        is_path_full = node.overload.has_shed_recently(now_s) and now_s < upstream.trial_end_s + AVOIDANCE_DURATION_S
-        if frame_range in upstream.requested_ranges or not (is_path_full or node.overload.is_admitting_on_trial(now_s)):
-            return True
-        return upstream is upstream.channel.active and node.overload.admit_replay(now_s)
+        return trials.check_replay(node, upstream.channel, upstream.link, 0.0, now_s) is None
     previous = upstream.channel.previous
     if previous is not None and previous.is_healthy and _is_overlapped(upstream, frame_range):
-        return upstream.is_repair or previous.link.lag.is_overloaded(now_s)  # Otherwise the previous parent sends them.
+        return upstream.is_repair or previous.link.capacity.is_overloaded  # Otherwise the previous parent sends them.
     # A replay that starts too late to finish would only take rate from those that can.
     return frame_range in upstream.requested_ranges or frame_range.deadline_s - now_s >= OVERLAP_DURATION_S

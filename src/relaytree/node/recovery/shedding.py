@@ -1,226 +1,255 @@
-"""Removes load from lagging links, and from a lagging process. See journal/overload.md.
+"""Removes the load that exceeds the measured capacity of a link, or of the node. See journal/overload.md.
 
 The receiver decides, because it alone sees every queue between the sender's token bucket and itself. It removes the
 newest channels first and then the least watched ones. A channel moves to its other parent if it has one that works;
-otherwise it is *shed*: its children ask their other parents, and its viewers get `end` unless an epoch reroutes it.
+otherwise it is *shed*: its children ask their other parents, and its viewers get `end` unless an epoch reroutes it or
+the capacity returns in time.
 """
 
 import math
+from collections.abc import Iterable
 
 from relaytree.model.refusal import Refusal
+from relaytree.model.sizing import KBIT_PER_BYTE
+from relaytree.node.forwarding.downstream import DownstreamManager
 from relaytree.node.forwarding.parent_selection import has_unimpaired_alternative
 from relaytree.node.forwarding.state import IncomingLink, NodeState, Upstream
 from relaytree.node.forwarding.upstream import UpstreamManager
-from relaytree.node.links.wire import RequestKind
+from relaytree.node.links.lag import CapacityEstimator
+from relaytree.node.links.wire import LagReport, RequestKind
+from relaytree.node.recovery.trials import describe_shortage
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
+    HEARTBEAT_INTERVAL_S,
     MAX_ADMISSION_LAG_S,
+    MAX_LAG_S,
     MAX_RETRY_DELAY_S,
+    MIN_QUEUE_DURATION_S,
     OVERLAP_DURATION_S,
     RECOVERY_BOUND_S,
-    TRIAL_DURATION_S,
+    SUSPICION_TIMEOUT_S,
 )
 
-# If the node's own interface is full, the links that lag carry at least this share of its load.
-MIN_INTERFACE_SHARE = 1 / 3
+# A move costs no frame, so this multiple of the excess moves, and the queue drains quickly.
+_MOVED_EXCESS_FACTOR = 2
+_SMOOTHING_FACTOR = 0.25
 
 
 class LoadShedder:
-    def __init__(self, node: NodeState, upstreams: UpstreamManager) -> None:
-        self._node, self._upstreams = node, upstreams
+    def __init__(self, node: NodeState, upstreams: UpstreamManager, downstreams: DownstreamManager) -> None:
+        self._node, self._upstreams, self._downstreams = node, upstreams, downstreams
+        self._is_ingress_full = False  # The present queue is that of the node's interface or process.
 
-    def check_load(self, now_s: float) -> None:
-        node, lagging_links = self._node, []
-        blocked_links = [link for link in node.incoming_links.values() if _is_blocked(link)]
-        for link in blocked_links:
-            link.heartbeat_time_s = link.lag.lag_time_s = now_s
-        node.overload.has_several_slow_paths = self._have_paths_lagged(now_s, includes_sources=True)
-        is_own_bottleneck = node.overload.has_several_slow_paths and self._have_paths_lagged(
-            now_s, includes_sources=False
-        )
+    def check_load(self, poll_lag_s: float, now_s: float) -> None:
+        """`poll_lag_s` is the delay that the process itself has added to every frame since the previous call."""
+        node, overload = self._node, self._node.overload
+        queued_links = self._record_samples(poll_lag_s, now_s)
+        links = node.incoming_links.values()
+        self._locate_bottleneck(queued_links, poll_lag_s, now_s)
+        is_ingress_full = self._is_ingress_full
+        if queued_links or is_ingress_full:
+            self._end_failed_trials(now_s)
+        if is_ingress_full:
+            self._shed_excess(overload.ingress, links, now_s)
+        for link in () if is_ingress_full else queued_links:
+            self._move_excess(link, now_s)
+            self._shed_excess(link.capacity, [link], now_s)
+        for link in queued_links:
+            if link.capacity.is_short:
+                node.record_shortage(link.source)
+            is_short = link.capacity.is_short and not overload.is_impaired(now_s)
+            node.send_to_parent(link, LagReport(int(1000 * min(link.capacity.lag_s, RECOVERY_BOUND_S)), is_short))
+        self._check_egress(now_s)
+        for link in links:
+            if link.is_source_slow and not (link.is_silent or overload.is_shortage_widespread(now_s)):
+                for upstream in _sort_upstreams([link], now_s):
+                    self._leave_parent(upstream, now_s)
+            if link.capacity.is_overloaded:
+                for upstream in _sort_upstreams([link], now_s):
+                    node.note_slow_path(upstream.channel)
+        for channel in node.channels.values() if overload.is_stalling(now_s) else ():
+            node.note_slow_path(channel)
+
+    def _record_samples(self, poll_lag_s: float, now_s: float) -> list[IncomingLink]:
+        """Return the links that have a queue."""
+        node, queued_links, total_kbps, max_lag_s = self._node, [], 0.0, poll_lag_s
         for link in node.incoming_links.values():
-            if not link.upstreams or link.is_silent:
+            capacity, reported_state = link.capacity, (link.capacity.is_short, link.capacity.is_severely_short)
+            if not (link.upstreams or capacity.lag_s or capacity.load_kbps):
                 continue
-            if link in blocked_links:
-                self._relieve_blocked_link(link, is_own_bottleneck, now_s)
-            elif link.is_source_slow and not node.overload.is_impaired(now_s):
-                self._leave_link(link, now_s)
-            elif link.lag.has_long_queue(now_s) and not is_own_bottleneck:
-                self._leave_link(link, now_s)  # The channels that would fit are late until the queue has drained.
-            if link.lag.get_lag_s(now_s) > MAX_ADMISSION_LAG_S:
-                lagging_links.append(link)
-        relayed_links = [link for link in lagging_links if link.lag.is_lagging(now_s) and _has_relayed_channel(link)]
-        node.overload.inbound_lag_s = max((link.lag.get_lag_s(now_s) for link in relayed_links), default=0.0)
-        if node.overload.cpu_lag.is_lag_growing(now_s):
-            self._relieve_process(now_s)
-        elif lagging_links:
-            self._relieve_links(lagging_links, is_own_bottleneck, now_s)
-        node.overload.is_interface_lagging = is_own_bottleneck and any(
-            link.lag.is_lagging(now_s) for link in lagging_links
-        )
-        if node.overload.has_shed_recently(now_s) or node.overload.is_interface_lagging:
-            self._update_trials(now_s)
+            load_kbps = sum([each.rate_kbps for each in link.upstreams.values() if not _is_replaced(each, now_s)])
+            capacity.record_sample(link.received_size, _estimate_lag_s(link, now_s), load_kbps, now_s)
+            total_kbps += load_kbps
+            if capacity.has_queue:
+                queued_links.append(link)
+            if (capacity.is_short, capacity.is_severely_short) != reported_state:
+                node.report_callback()
+            if load_kbps:  # The queue of a link that the node has left must not keep joins from the other links.
+                max_lag_s = max(max_lag_s, capacity.lag_s)
+        node.overload.ingress.record_sample(node.counters.received_bytes, max_lag_s, total_kbps, now_s)
+        return queued_links
 
-    def _relieve_blocked_link(self, link: IncomingLink, is_own_bottleneck: bool, now_s: float) -> None:
-        """Without heartbeats, there is no estimate of the link's capacity."""
-        has_lasted = link.is_slow(now_s)
-        self._node.avoid_link(link, AVOIDANCE_DURATION_S)
-        if not is_own_bottleneck:
-            self._leave_link(link, now_s)
-        message = f"{self._describe_link(link)}: its queue is longer than {1000 * TRIAL_DURATION_S:.0f} ms"
-        for upstream in self._sort_upstreams([link], now_s):
-            if _is_on_trial(upstream, now_s) or (has_lasted and _is_new(upstream, now_s) and not upstream.is_leaving):
-                self._shed_channel(upstream, Refusal("capacity", message), is_own_bottleneck)
-
-    def _relieve_process(self, now_s: float) -> None:
-        overload = self._node.overload
-        upstreams = self._sort_upstreams(list(self._node.incoming_links.values()), now_s)
-        excess_kbps = overload.cpu_lag.compute_excess_share() * self._sum_rates_kbps(upstreams)
-        is_overloaded = overload.cpu_lag.is_overloaded(now_s) and overload.cpu_lag.has_lag_lasted(now_s)
-        for upstream in self._select_excess(upstreams, excess_kbps, is_overloaded, now_s):
-            overload.cpu_lag.record_relief(now_s)
-            self._shed_channel(upstream, overload.describe_cpu_shortage(), is_own_bottleneck=True)
-
-    def _relieve_links(self, lagging_links: list[IncomingLink], is_own_bottleneck: bool, now_s: float) -> None:
-        """Links that lag together probably share their bottleneck, so their channels are ranked together."""
-        links = [link for link in lagging_links if link.lag.is_lag_growing(now_s)]
-        if not links:
-            return
-        upstreams = self._sort_upstreams(links, now_s)
-        shares = {link: link.lag.compute_excess_share() for link in links}
-        load_kbps = self._sum_rates_kbps(upstreams)
-        excess_kbps = sum(shares[each.link] * self._sum_rates_kbps([each]) for each in upstreams)
-        values = f"{load_kbps / 1000:.2f} Mbit/s required, {(load_kbps - excess_kbps) / 1000:.2f} Mbit/s available"
-        is_overloaded = any(link.lag.is_overloaded(now_s) for link in links)
-        if is_own_bottleneck:  # A trial on any link loads the node's own interface.
-            other_links = [link for link in self._node.incoming_links.values() if link not in shares]
-            upstreams += [each for each in self._sort_upstreams(other_links, now_s) if _is_on_trial(each, now_s)]
-        selection = self._select_excess(upstreams, excess_kbps, is_overloaded, now_s)
-        # After a first shedding, the shortage is known to be real.
-        has_lasted = self._node.overload.has_shed_recently(now_s) or any(
-            link.lag.has_lag_lasted(now_s) for link in links
-        )
-        is_relieved = False
-        for upstream in selection:
-            is_trial = _is_on_trial(upstream, now_s)
-            if not (is_own_bottleneck or is_trial) and self._leave_parent(upstream, now_s):
-                is_relieved = True
-            elif has_lasted or is_trial:
-                refusal, is_relieved = Refusal("capacity", f"{self._describe_link(upstream.link)}: {values}"), True
-                self._shed_channel(upstream, refusal, is_own_bottleneck)
-        is_relieved &= is_overloaded or self._sum_rates_kbps(selection) >= excess_kbps
-        for link in lagging_links if is_relieved else ():
-            link.lag.record_relief(now_s)
-
-    def _select_excess(
-        self, upstreams: list[Upstream], excess_kbps: float, is_overloaded: bool, now_s: float
-    ) -> list[Upstream]:
-        """Return the `upstreams` that are on trial and, if `is_overloaded`, the first others up to `excess_kbps`."""
-        selection = [upstream for upstream in upstreams if _is_on_trial(upstream, now_s)]
-        excess_kbps -= self._sum_rates_kbps(selection)
-        for upstream in [each for each in upstreams if is_overloaded and not _is_on_trial(each, now_s)]:
-            if selection and excess_kbps <= self._sum_rates_kbps([upstream]) / 2:
-                break
-            selection.append(upstream)
-            excess_kbps -= self._sum_rates_kbps([upstream])
-        return selection
-
-    def _update_trials(self, now_s: float) -> None:
+    def _end_failed_trials(self, now_s: float) -> None:
+        """With fair queueing at the node's interface, a trial on a thin link makes only the widest link lag."""
         node = self._node
-        upstreams = [channel.active for channel in node.channels.values() if channel.active is not None]
-        queued_links = [link for link in node.incoming_links.values() if link.lag.has_queue(now_s)]
-        is_node_full = self._has_interface_share(queued_links) or node.overload.is_cpu_limited(now_s)
-        for upstream in upstreams:
-            if _is_on_trial(upstream, now_s) and (is_node_full or upstream.link in queued_links):
-                upstream.trial_end_s = max(upstream.trial_end_s, now_s + TRIAL_DURATION_S / 2)
-        node.overload.is_interface_full = is_node_full
-        for channel in node.off_primary_channels:
-            if channel.is_held:
-                self._upstreams.allow_retry(channel)
+        for upstream in _sort_upstreams(node.incoming_links.values(), now_s):
+            if upstream.is_join_on_trial(now_s):
+                for estimator in (upstream.link.capacity, node.overload.ingress):
+                    if estimator.has_queue and not estimator.can_carry_load():
+                        self._shed_channel(upstream, describe_shortage(node, upstream.link, estimator))
+                        break
 
-    def _leave_link(self, link: IncomingLink, now_s: float) -> None:
-        for upstream in self._sort_upstreams([link], now_s):
-            self._leave_parent(upstream, now_s)
+    def _check_egress(self, now_s: float) -> None:
+        """A trial for one child can make the link of another lag, so the sender ends it. The children shed."""
+        node, egress, links = self._node, self._node.overload.egress, self._node.active_outgoing_links
+        reports = {
+            link: link.lag_report
+            for link in links
+            if link.lag_report is not None and now_s < link.lag_report_time_s + MIN_QUEUE_DURATION_S
+        }
+        if not (reports or egress.is_valid(now_s) or egress.lag_s):
+            egress.clear_samples()
+            return
+        queued_size = sum(link.load[0] * report.lag_ms / 8 for link, report in reports.items())
+        delivered_size = sum(link.shaper.sent_bytes for link in node.outgoing_links.values()) - int(queued_size)
+        lag_ms = max((report.lag_ms for report in reports.values() if report.is_short or len(reports) > 1), default=0)
+        egress.record_sample(delivered_size, lag_ms / 1000, sum(link.load[0] for link in links), now_s)
+        if egress.has_queue:
+            trials = [each for link in links for each in link.downstreams.values() if now_s < each.trial_end_s]
+            for downstream in sorted(trials, key=lambda each: each.viewer_count):
+                if not egress.can_carry_load():
+                    self._downstreams.refuse_downstream(downstream, node.overload.describe_egress_shortage(), True)
+                    egress.load_kbps -= downstream.load[0]
+
+    def _move_excess(self, link: IncomingLink, now_s: float) -> None:
+        capacity = link.capacity
+        overload, is_late = self._node.overload, capacity.is_severely_short
+        is_local = capacity.has_collapsed or not overload.has_several_shortages(now_s)
+        if capacity.is_overloaded and is_local and self._has_lost_capacity(link, now_s):
+            excess_kbps = math.inf if is_late else _MOVED_EXCESS_FACTOR * capacity.compute_excess_kbps()
+            for upstream in _sort_upstreams([link], now_s):
+                has_failed = not is_late and now_s < upstream.channel.leave_time_s + RECOVERY_BOUND_S
+                if excess_kbps > 0 and (has_failed or self._leave_parent(upstream, now_s)):
+                    excess_kbps -= upstream.rate_kbps
+
+    def _has_lost_capacity(self, link: IncomingLink, now_s: float) -> bool:
+        """Return False if the link's queue is the node's own, or if new joins explain it. Then nothing moves."""
+        joined_kbps = sum(each.rate_kbps for each in _sort_upstreams([link], now_s) if _is_new_join(each, now_s))
+        is_explained = 0 < link.capacity.compute_excess_kbps() <= joined_kbps and not link.capacity.has_collapsed
+        return not (is_explained or self._node.overload.is_ingress_limited(now_s))
+
+    def _shed_excess(self, estimator: CapacityEstimator, links: Iterable[IncomingLink], now_s: float) -> None:
+        if not estimator.is_overloaded or estimator.queue_duration_s < OVERLAP_DURATION_S:
+            return
+        node, excess_kbps = self._node, estimator.compute_excess_kbps()
+        upstreams = _sort_upstreams(links, now_s)
+        if not estimator.is_severely_short:  # Older streams go only if the queue still grows without the new ones.
+            upstreams = [each for each in upstreams if _is_new_join(each, now_s)] or upstreams
+        selection = _select_upstreams(upstreams, excess_kbps)
+        for upstream, refusal in [(each, describe_shortage(node, each.link, estimator)) for each in selection]:
+            if not (_is_new_join(upstream, now_s) or node.overload.is_ingress_limited(now_s)):
+                node.avoid_link(upstream.link, AVOIDANCE_DURATION_S)
+            self._shed_channel(upstream, refusal)
+        for each in (node.overload.ingress, *(link.capacity for link in links)) if selection else ():
+            each.record_relief()
 
     def _leave_parent(self, upstream: Upstream, now_s: float) -> bool:
         """Start a repair, and keep `upstream` until it succeeds. Return False if that would only move the overload."""
         node, channel = self._node, upstream.channel
-        if now_s < channel.leave_time_s + OVERLAP_DURATION_S or node.overload.is_admitting_on_trial(now_s):
+        if upstream.is_leaving or now_s < channel.leave_time_s + OVERLAP_DURATION_S:
             return False
         if not has_unimpaired_alternative(node, channel, upstream.link.source, now_s):
             return False
         upstream.is_leaving, channel.leave_time_s = True, now_s
+        upstream.link.capacity.load_kbps -= upstream.rate_kbps
         node.avoid_link(upstream.link, AVOIDANCE_DURATION_S)
         node.mark_changed(channel)
         return True
 
-    def _shed_channel(self, upstream: Upstream, refusal: Refusal, is_own_bottleneck: bool) -> None:
+    def _shed_channel(self, upstream: Upstream, refusal: Refusal) -> None:
         node, name = self._node, self._node.plan.directory.channels[upstream.channel.index].name
-        node.overload.record_shedding(refusal, is_own_bottleneck, node.clock())
-        if not is_own_bottleneck:
-            node.avoid_link(upstream.link, AVOIDANCE_DURATION_S)
-        node.counters.shed_channel_count += 1
-        upstream.link.shed_time_s = node.clock()
-        node.environment.record_event("channel_shed", channel=name, message=refusal.message)
-        self._upstreams.shed_channel(upstream.channel, refusal)
+        upstream.link.capacity.load_kbps -= upstream.rate_kbps
+        node.overload.ingress.load_kbps -= upstream.rate_kbps
+        is_trial = upstream.is_join_on_trial(node.clock())
+        node.counters.shed_channel_count += not is_trial
+        event = "trial_failed" if is_trial else "channel_shed"
+        node.environment.record_event(event, channel=name, message=refusal.message)
+        self._upstreams.shed_channel(upstream, refusal)
 
-    def _sort_upstreams(self, links: list[IncomingLink], now_s: float) -> list[Upstream]:
-        """Return the active upstreams on `links`, in the order in which they are removed."""
-        upstreams = [each for link in links for each in link.upstreams.values() if each is each.channel.active]
-        return sorted(
-            upstreams,
-            key=lambda each: (
-                -(each.grant_time_s // MAX_RETRY_DELAY_S) if _is_new(each, now_s) else math.inf,
-                each.channel.total_viewer_count,
-                -self._sum_rates_kbps([each]),
-            ),
+    def _locate_bottleneck(self, queued_links: list[IncomingLink], poll_lag_s: float, now_s: float) -> None:
+        """Find out whether the bottleneck is the node's own, so that no other parent can help."""
+        plan, overload = self._node.plan, self._node.overload
+        self._is_ingress_full = overload.ingress.has_queue and (
+            self._is_ingress_full
+            or poll_lag_s > MAX_ADMISSION_LAG_S
+            or any(link.capacity.is_part_of(overload.ingress) for link in queued_links)
         )
-
-    def _sum_rates_kbps(self, upstreams: list[Upstream]) -> float:
-        return sum(self._node.plan.get_descriptor(each.channel.index).mean_kbps for each in upstreams)
-
-    def _have_paths_lagged(self, now_s: float, includes_sources: bool) -> bool:
-        """Return whether links that share neither a trunk nor a sender, or their sources, have recently lagged."""
-        nodes, start_s = self._node.plan.directory.nodes, now_s - RECOVERY_BOUND_S
-        sources = [
-            source
-            for source, link in self._node.incoming_links.items()
-            if link.lag.lag_time_s > start_s
-            or link.lag.get_lag_s(now_s) > MAX_ADMISSION_LAG_S
-            or (includes_sources and link.source_lag_time_s > start_s)
-        ]
-        if not self._has_interface_share([self._node.incoming_links[source] for source in sources]):
-            return False
-        own_site = nodes[self._node.plan.index].site
-        return len({(nodes[each].site, each if nodes[each].site == own_site else None) for each in sources}) > 1
-
-    def _has_interface_share(self, links: list[IncomingLink]) -> bool:
-        if not links:
-            return False
-        total_count = sum(len(link.upstreams) for link in self._node.incoming_links.values())
-        return sum(len(link.upstreams) for link in links) > MIN_INTERFACE_SHARE * total_count
-
-    def _describe_link(self, link: IncomingLink) -> str:
-        return f"link {self._node.get_node_name(link.source)}/{self._node.plan.name}"
+        nodes = plan.directory.nodes
+        paths = {  # Links share a path if they share a trunk.
+            (nodes[link.source].site, link.source if nodes[link.source].site == nodes[plan.index].site else None)
+            for link in queued_links
+            if link.capacity.is_lagging and link.capacity.load_kbps
+        }
+        if self._is_ingress_full or (len(paths) > 1 and overload.ingress.is_overloaded):
+            overload.ingress_limit_time_s = now_s
 
 
-def _is_blocked(link: IncomingLink) -> bool:
-    """Return whether bytes arrive, but so slowly that no heartbeat does."""
-    is_overdue = link.receive_time_s > link.heartbeat_time_s + TRIAL_DURATION_S + link.extra_silence_s
-    return is_overdue and bool(link.upstreams) and not link.is_silent
+def _estimate_lag_s(link: IncomingLink, now_s: float) -> float:
+    """A bottleneck delivers bytes continuously, and cuts messages anywhere. A busy machine only delays whole writes."""
+    if link.receive_time_s < now_s - (SUSPICION_TIMEOUT_S if link.parser.missing_size else HEARTBEAT_INTERVAL_S):
+        return 0.0
+    # Bytes that arrive without a heartbeat between them were all written within one heartbeat interval.
+    max_token_wait_s = (
+        (link.received_size - link.heartbeat_size)
+        * KBIT_PER_BYTE
+        / max(link.row.limit_kbps, link.capacity.load_kbps, 1)
+    )
+    overdue_s = link.receive_time_s - link.heartbeat_time_s - HEARTBEAT_INTERVAL_S - max_token_wait_s
+    lag_s = link.heartbeat_lag_s + max(0.0, overdue_s)
+    link.partial_read_share += _SMOOTHING_FACTOR * (bool(link.parser.missing_size) - link.partial_read_share)
+    max_noise_s = MAX_ADMISSION_LAG_S if link.capacity.has_queue else MAX_LAG_S
+    return lag_s if link.partial_read_share > _SMOOTHING_FACTOR or lag_s > max_noise_s else 0.0
 
 
-def _has_relayed_channel(link: IncomingLink) -> bool:
-    return any(each is each.channel.active and each.channel.queues for each in link.upstreams.values())
+def _is_replaced(upstream: Upstream, now_s: float) -> bool:
+    """Return whether another subscription is about to take the place of `upstream`."""
+    channel = upstream.channel
+    return upstream is channel.previous or (upstream.is_leaving and now_s < channel.leave_time_s + OVERLAP_DURATION_S)
+
+
+def _sort_upstreams(links: Iterable[IncomingLink], now_s: float) -> list[Upstream]:
+    """Return the active upstreams on `links`, in the order in which they are removed."""
+    upstreams = (each for link in links for each in link.upstreams.values())
+    return sorted(
+        (each for each in upstreams if each is each.channel.active and not _is_replaced(each, now_s)),
+        key=lambda each: (
+            -(each.grant_time_s // MAX_RETRY_DELAY_S) if _is_new(each, now_s) else math.inf,
+            each.channel.total_viewer_count,
+            -each.rate_kbps,
+        ),
+    )
+
+
+def _select_upstreams(upstreams: list[Upstream], excess_kbps: float) -> list[Upstream]:
+    """Return the first `upstreams` that add up to `excess_kbps`, without those that a later one makes unnecessary."""
+    selection = []
+    for upstream in upstreams:
+        if excess_kbps > 0:
+            selection.append(upstream)
+            excess_kbps -= upstream.rate_kbps
+    for upstream in selection[::-1]:
+        if excess_kbps + upstream.rate_kbps <= 0:
+            selection.remove(upstream)
+            excess_kbps += upstream.rate_kbps
+    return selection
+
+
+def _is_new_join(upstream: Upstream, now_s: float) -> bool:
+    return upstream.kind is RequestKind.JOIN and _is_new(upstream, now_s)
 
 
 def _is_new(upstream: Upstream, now_s: float) -> bool:
     """Return whether `upstream` has recently added load, which may be the cause of a lag."""
-    start_time_s = upstream.link.lag.start_time_s if upstream.link.lag.get_lag_s(now_s) else now_s
     # A trial cannot detect a small excess, so a subscription that has passed one stays new for longer.
     end_s = max(upstream.grant_time_s + RECOVERY_BOUND_S, upstream.trial_end_s + AVOIDANCE_DURATION_S)
-    return upstream.kind is not RequestKind.MOVE and start_time_s < end_s
-
-
-def _is_on_trial(upstream: Upstream, now_s: float) -> bool:
-    return upstream.kind is RequestKind.JOIN and now_s < upstream.trial_end_s
+    return upstream.kind is not RequestKind.MOVE and min(now_s, upstream.link.capacity.queue_start_s) < end_s

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.reports import NodeReport
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import NO_LINK
 
@@ -59,7 +60,8 @@ class SlowLinks:
         # A link that lags has the excess 0: its queue would grow to any delay that the plan allowed for.
         # A node that reports its own overload is the source and the target of a key.
         self._first_times_s: dict[tuple[int, int], float] = {}
-        self._short_sources: dict[int, list[int]] = {}  # By target, also after their confirmation.
+        self._lagging_sources: dict[int, set[int]] = {}  # By target, also after their confirmation.
+        self._short_sources: dict[int, set[int]] = {}  # Those, and the ones that are only nearly full.
         self._widespread_end_s = -math.inf
         self._trunks = {trunk.sites for trunk in network.topology.trunks}
         self._extra_delays_ms = {
@@ -79,7 +81,7 @@ class SlowLinks:
     def start_timers(self, now_s: float) -> None:
         """Start the confirmation time of each link that was first reported since the last call."""
         short_keys = {(source, target) for source, target in self._new_keys if not self._reports[target][source]}
-        if short_keys and self._is_shortage_widespread(self._attribute_shortages(), now_s):
+        if short_keys and self._is_shortage_widespread(now_s):
             self._new_keys -= short_keys
             for source, target in short_keys:
                 del self._reports[target][source]
@@ -94,25 +96,23 @@ class SlowLinks:
     def list_saved_rows(self) -> list[tuple[str, int, int, float]]:
         return [(*resource, delay_ms) for resource, delay_ms in self._extra_delays_ms.items()]
 
-    def record_report(
-        self, target: int, delays_ms: dict[int, float], lagging_sources: tuple[int, ...], is_overloaded: bool
-    ) -> None:
-        """Record these fields of a `NodeReport`. An overloaded node cannot measure its sources."""
-        state, excesses_ms = self._network.state, {}
-        for source, delay_ms in delays_ms.items():
+    def record_report(self, report: NodeReport) -> None:
+        """An overloaded node cannot measure its sources."""
+        state, target, excesses_ms = self._network.state, report.node, {}
+        for source, delay_ms in report.slow_sources_ms.items():
             index = state.link_indexes[source, target] if 0 <= source < len(state.nodes) else NO_LINK
             excess_ms = delay_ms - self._network.compute_hop_delays_ms(state.links[index : index + 1])[0]
             if index != NO_LINK and MIN_EXCESS_MS < excess_ms < math.inf:
                 excesses_ms[source] = float(excess_ms)
-        for source in lagging_sources:
-            if 0 <= source < len(state.nodes) and state.link_indexes[source, target] != NO_LINK:
-                excesses_ms[source] = 0.0
-        if is_overloaded:
+        excesses_ms |= dict.fromkeys(self._select_sources(report.lagging_sources, target), 0.0)
+        if report.is_overloaded:
             excesses_ms = {target: 0.0}
-        confirmed_sources = set(self._short_sources.get(target, ())) - self._reports.get(target, {}).keys()
-        self._short_sources[target] = [source for source, excess_ms in excesses_ms.items() if not excess_ms]
-        if not self._short_sources[target]:
-            del self._short_sources[target]
+        confirmed_sources = self._lagging_sources.pop(target, set()) - self._reports.get(target, {}).keys()
+        if lagging_sources := {source for source, excess_ms in excesses_ms.items() if not excess_ms}:
+            self._lagging_sources[target] = lagging_sources
+        self._short_sources.pop(target, None)
+        if short_sources := lagging_sources.union(self._select_sources(report.short_sources, target)):
+            self._short_sources[target] = short_sources
         excesses_ms = {
             source: value for source, value in excesses_ms.items() if value or source not in confirmed_sources
         }
@@ -142,15 +142,19 @@ class SlowLinks:
         self._expire_delays(now_s)
         return None if self._extra_delays_ms == self._written_delays_ms else self._write_delays()
 
+    def _select_sources(self, sources: tuple[int, ...], target: int) -> list[int]:
+        state = self._network.state
+        nodes = (source for source in sources if 0 <= source < len(state.nodes))
+        return [source for source in nodes if source == target or state.link_indexes[source, target] != NO_LINK]
+
     def _get_confirmation_time_s(self, key: tuple[int, int]) -> float:
         has_delay = self._reports[key[1]][key[0]] > 0
         return self._first_times_s[key] + (CONFIRMATION_TIME_S if has_delay else SHORTAGE_CONFIRMATION_TIME_S)
 
     def _select_short_resources(self, confirmed_keys: list[tuple[int, int]], now_s: float) -> list[SlowResource]:
-        causes = self._attribute_shortages()
-        if self._is_shortage_widespread(causes, now_s):  # A move would only overload another resource.
+        if self._is_shortage_widespread(now_s):  # A move would only overload another resource.
             return []
-        kinds = {ResourceKind.TRUNK}
+        causes, kinds = self._attribute_shortages(self._lagging_sources), {ResourceKind.TRUNK}
         # Each drained relay adds load to the others, which would then be drained one after another.
         if len(self.slowness.nodes) < max(_MAX_SHORT_FRACTION * len(self._network.state.nodes), _MIN_SHORT_COUNT - 1):
             kinds.add(ResourceKind.NODE)
@@ -162,16 +166,17 @@ class SlowLinks:
             if kind is ResourceKind.TRUNK and (target, source) in self._trunks
         ]
 
-    def _is_shortage_widespread(self, causes: dict[tuple[int, int], SlowResource], now_s: float) -> bool:
+    def _is_shortage_widespread(self, now_s: float) -> bool:
+        causes = self._attribute_shortages(self._short_sources)
         count = len({(kind, frozenset(ends)) for kind, *ends in causes.values()})  # A trunk has two directions.
         node_count = len(self._network.state.nodes)
         if count > max(_MAX_SHORT_FRACTION * node_count, min(_MIN_SHORT_COUNT, node_count / 2)):
             self._widespread_end_s = now_s + CONFIRMATION_TIME_S
         return now_s < self._widespread_end_s
 
-    def _attribute_shortages(self) -> dict[tuple[int, int], SlowResource]:
+    def _attribute_shortages(self, sources_by_target: dict[int, set[int]]) -> dict[tuple[int, int], SlowResource]:
         """A node that is short of capacity explains the lag of every link from it and to it."""
-        keys = [(source, target) for target, sources in self._short_sources.items() for source in sources]
+        keys = [(source, target) for target, sources in sources_by_target.items() for source in sorted(sources)]
         causes = self._attribute_lags([(source, target) for source, target in keys if source != target])
         nodes = {source for source, target in keys if source == target} | self.slowness.nodes
         nodes |= {cause.source for cause in causes.values() if cause.kind is ResourceKind.NODE}

@@ -1,0 +1,81 @@
+"""New load on a path whose real capacity has been measured. See journal/overload.md.
+
+A subscription that may not fit is *on trial*: no stream depends on it yet, and it is the first to be removed. Only a
+trial can show that a capacity has returned.
+"""
+
+import math
+
+from relaytree.model.refusal import Refusal
+from relaytree.model.sizing import REPLAY_DURATION_S
+from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Upstream
+from relaytree.node.links.lag import CapacityEstimator
+from relaytree.node.links.wire import RequestKind
+from relaytree.node.timing import MIN_TRIAL_DURATION_S, TRIAL_DURATION_S
+
+
+def check_admission(
+    node: NodeState, channel: Channel, link: IncomingLink, kind: RequestKind, now_s: float
+) -> Refusal | None:
+    """Return why `channel` may not be added to the load of `link` now, or None."""
+    rate_kbps = node.plan.get_descriptor(channel.index).mean_kbps
+    if kind is RequestKind.REPAIR:  # Running streams cannot wait for a trial.
+        is_detour = link.source != channel.parents[0] and not (channel.active and channel.active.is_leaving)
+        if is_detour and node.overload.has_several_shortages(now_s):
+            return channel.overload or Refusal("capacity", f"2 or more paths of {node.plan.name} are full")
+        return check_replay(node, channel, link, rate_kbps, now_s)
+    if node.overload.is_cpu_limited(now_s):
+        return node.overload.get_refusal(now_s)
+    for estimator in _list_estimators(node, link, kind, now_s):
+        if not estimator.can_admit_load(rate_kbps, now_s):
+            return describe_shortage(node, link, estimator, rate_kbps)
+    return None
+
+
+def check_replay(
+    node: NodeState, channel: Channel, link: IncomingLink, extra_kbps: float, now_s: float
+) -> Refusal | None:
+    """Return the shortage because of which a replay of `channel` on `link` would delay running streams, or None.
+
+    A short queue counts only against a channel that an overload has interrupted.
+    """
+    overload, was_shed = node.overload, now_s < channel.slow_path_time_s + REPLAY_DURATION_S
+    for estimator, is_confirmed in (
+        (link.capacity, link.is_slow(now_s) or link.capacity.is_overloaded),
+        (overload.ingress, overload.is_ingress_limited(now_s)),
+    ):
+        if (is_confirmed or (was_shed and channel.is_healthy)) and estimator.is_full(extra_kbps, now_s):
+            return describe_shortage(node, link, estimator, extra_kbps)
+    return None
+
+
+def add_load(node: NodeState, upstream: Upstream, now_s: float) -> None:
+    """Count a new request, and put it on trial if it may not fit."""
+    for estimator in _list_estimators(node, upstream.link, upstream.kind, now_s):
+        trial_end_s = estimator.add_load(upstream.rate_kbps, now_s)
+        if not upstream.is_repair:
+            upstream.trial_end_s = max(upstream.trial_end_s, trial_end_s)
+
+
+def start_trial(upstream: Upstream, parent_trial_s: float, now_s: float) -> None:
+    """Set the end of the trial of a granted `upstream`. It outlasts the parent's, whose failure arrives later."""
+    if parent_trial_s or upstream.trial_end_s > -math.inf:
+        duration_s = max(MIN_TRIAL_DURATION_S, parent_trial_s + upstream.link.answer_delay_s)
+        upstream.trial_end_s = max(upstream.trial_end_s, now_s + duration_s)
+
+
+def describe_shortage(
+    node: NodeState, link: IncomingLink, estimator: CapacityEstimator, extra_kbps: float = 0.0
+) -> Refusal:
+    prefix = f"link {node.get_node_name(link.source)}/" if estimator is link.capacity else "ingress of "
+    return estimator.describe_shortage(prefix + node.plan.name, extra_kbps)
+
+
+def describe_trial(node: NodeState) -> Refusal:
+    return Refusal("capacity", f"the path to {node.plan.name} was full, and is on trial for {TRIAL_DURATION_S:g} s")
+
+
+def _list_estimators(node: NodeState, link: IncomingLink, kind: RequestKind, now_s: float) -> list[CapacityEstimator]:
+    if kind is RequestKind.MOVE:  # It keeps its old parent, so a trial for an outdated estimate delays nobody.
+        return [link.capacity]
+    return [each for each in (link.capacity, node.overload.ingress) if each.is_valid(now_s)]
