@@ -1,14 +1,16 @@
 """The time from a request to the first frame, and until the viewer is live.
 
-    python benchmarks/first_keyframe.py [SCENARIO] [--joins 100] [--mode MODE ...]
+    python benchmarks/first_keyframe.py [SCENARIO] [--duration 300] [--mode MODE ...]
 
-Every channel is published at its declared rate and has no other viewer. A viewer is live from its first frame that is
-less than 400 ms old. The modes `live`, `keyframe` and `after` (a frame 2 s old) ask an edge directly. `watch-new` asks
-for a keyframe at /v1/watch of a random edge, and so does `watch-present`, in a metro where another viewer watches.
+The scenario's steered demand is the background. The measured channels, its least popular, have no other viewer. A
+viewer is live from its first frame that is less than 400 ms old. The modes `live`, `keyframe` and `after` (a frame 2 s
+old) ask an edge directly. `watch-new` asks for a keyframe at /v1/watch of a random edge, and so does `watch-present`,
+in a metro where another viewer watches.
 """
 
 import asyncio
 import contextlib
+import dataclasses
 import random
 import tempfile
 import time
@@ -19,17 +21,18 @@ from typing import Annotated
 import numpy as np
 import typer
 import uvloop
-from viewer_load import create_periodic_frames, publish_frames
 
 from relaytree.client import Client, RequestError
 from relaytree.model.records import RecordKind
 from relaytree.model.topology import Channel
 from relaytree.testbed.builtin_scenarios import load_scenario
 from relaytree.testbed.cluster.handle import LocalCluster
-from relaytree.testbed.cluster.launcher import start_cluster
+from relaytree.testbed.history.manifest import LoadSettings
+from relaytree.testbed.progress import Progress
+from relaytree.testbed.run import ActiveRun, RunSettings, record_run
 
 MODES = ("live", "keyframe", "after", "watch-new", "watch-present")
-CONCURRENT_CHANNEL_COUNT = 6
+CONCURRENT_CHANNEL_COUNT = 3
 RESUME_AGE_S = 2
 JOINS_PER_PRESENT_VIEWER = 5
 
@@ -78,57 +81,55 @@ async def watch_channel(client: Client, url: str, channel: Channel):
     task.cancel()
 
 
-async def run_benchmark(scenario_name: str, mode_names: list[str], join_count: int, directory: Path) -> Results:
-    topology, results, generator = load_scenario(scenario_name).topology, Results(), random.Random(1)
-    edges = [node for node in topology.nodes if node.role == "edge"]
-    channels, modes = topology.channels[:CONCURRENT_CHANNEL_COUNT], []
-    for mode in mode_names:
-        modes += [mode] * (join_count // JOINS_PER_PRESENT_VIEWER if mode == "watch-present" else join_count)
-    generator.shuffle(modes)
+async def join_repeatedly(run: ActiveRun, channel: Channel, modes: list[str], results: Results) -> None:
+    cluster, generator = run.cluster, random.Random(channel.name)
+    edges = [node for node in cluster.topology.nodes if node.role == "edge"]
 
-    async def join_in_site(site: int, channel: Channel, mode: str) -> None:
+    async def join_in_site(site: int, mode: str) -> None:
         edge = generator.choice([edge for edge in edges if edge.site == site])
-        await measure_join(cluster, client, edge.name, channel, mode, results)
         await asyncio.sleep(generator.uniform(0.2, 0.8))
+        await measure_join(cluster, client, edge.name, channel, mode, results)
 
-    async def join_repeatedly(channel: Channel) -> None:
-        while modes:
-            edge, mode = generator.choice(edges), modes.pop()
+    async with Client(cluster.tokens["view"]) as client:
+        while time.time() < run.end_time_s - 10:
+            edge, mode = generator.choice(edges), generator.choice(modes)
             if mode != "watch-present":
-                await join_in_site(edge.site, channel, mode)
+                await join_in_site(edge.site, mode)
                 continue
             async with watch_channel(client, cluster.urls[edge.name], channel):
                 for _ in range(JOINS_PER_PRESENT_VIEWER):
-                    await join_in_site(edge.site, channel, mode)
-            await asyncio.sleep(0.2)  # The branch closes.
+                    await join_in_site(edge.site, mode)
 
-    async with (
-        start_cluster(topology, directory) as cluster,
-        Client(cluster.tokens["view"]) as client,
-        asyncio.TaskGroup() as group,
-    ):
-        publishers = [
-            group.create_task(publish_frames(cluster, c, create_periodic_frames(c), generator.uniform(0, 2)))
-            for c in channels
-        ]
-        await asyncio.sleep(2 + RESUME_AGE_S + 1)
-        await asyncio.gather(*map(join_repeatedly, channels))
-        for publisher in publishers:
-            publisher.cancel()
+
+async def run_benchmark(scenario_name: str, modes: list[str], duration_s: float, directory: Path) -> Results:
+    scenario, results = load_scenario(scenario_name), Results()
+    channels = scenario.topology.channels
+    is_background = scenario.demand["channel"] < len(channels) - CONCURRENT_CHANNEL_COUNT
+    scenario = dataclasses.replace(scenario, demand=scenario.demand[is_background], faults=())
+
+    async def join_channels(run: ActiveRun) -> None:
+        await asyncio.gather(
+            *(join_repeatedly(run, each, modes, results) for each in channels[-CONCURRENT_CHANNEL_COUNT:])
+        )
+
+    with Progress() as progress:
+        await record_run(
+            scenario, directory, RunSettings(duration_s, LoadSettings(is_steered=True)), progress, join_channels
+        )
     return results
 
 
 def main(
     scenario: Annotated[str, typer.Argument()] = "curlew-24",
-    joins: Annotated[int, typer.Option(help="Per start mode.")] = 100,
+    duration: Annotated[float, typer.Option(help="In seconds.")] = 300,
     modes: Annotated[list[str] | None, typer.Option("--mode", help=", ".join(MODES), show_default="all")] = None,
 ) -> None:
-    modes = modes or list(MODES)
     with tempfile.TemporaryDirectory() as directory:
-        results = uvloop.run(run_benchmark(scenario, modes, joins, Path(directory)))
-    for mode in modes:
-        first_ms, live_ms = np.percentile(results.times_ms[mode], [50, 99, 100], axis=0).round().astype(int).T.tolist()
-        print(f"{mode:13} p50/p99/max ms: first frame {first_ms}, live {live_ms}; {dict(results.failure_counts[mode])}")
+        results = uvloop.run(run_benchmark(scenario, modes or list(MODES), duration, Path(directory)))
+    for mode, times_ms in sorted(results.times_ms.items()):
+        first_ms, live_ms = np.percentile(times_ms, [50, 90, 99], axis=0).round().astype(int).T.tolist()
+        print(f"{mode:13} {len(times_ms)} joins, p50/p90/p99 ms: first frame {first_ms}, live {live_ms}")
+    print("failures:", {mode: dict(counts) for mode, counts in results.failure_counts.items()})
 
 
 if __name__ == "__main__":

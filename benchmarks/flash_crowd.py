@@ -143,6 +143,7 @@ def run_variant(variant: Variant, directory: Path, arguments: argparse.Namespace
     parameters = SCENARIO_PARAMETERS[arguments.scenario]
     # The scenario's own flash crowd begins after the end.
     parameters = dataclasses.replace(parameters, duration_s=int(duration_s), flash_start_s=duration_s + 1)
+    parameters = dataclasses.replace(parameters, edge_count=arguments.edges or parameters.edge_count)
     scenario = generate_scenario(parameters, arguments.seed)
     topology = scenario.topology
     load = LoadSettings(
@@ -186,6 +187,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--scenario", choices=("curlew-300", "curlew"), default="curlew-300")
+    parser.add_argument("--edges", type=int, help="replaces the edge count of the scenario, for a small machine")
     parser.add_argument("--variant", choices=VARIANTS, action="append", help="default: all")
     parser.add_argument("--pair-share", type=float, default=1.0, help="share of the background pairs that is played")
     for name in ("--channel-share", "--frame-rate-scale", "--frame-size-scale"):

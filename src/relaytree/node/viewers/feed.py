@@ -51,9 +51,10 @@ class ChannelFeed:
         self._admission = Admission(channel, data_plane, self._liveness)
 
     @property
-    def is_blocked(self) -> bool:
-        """Whether every parent has refused the channel, and none has granted it since."""
-        return self._admission.upstream_refusal is not None and math.isinf(self._admission.grant_time_s)
+    def is_blocked_by_capacity(self) -> bool:
+        """Whether every parent has refused the channel, for capacity, and none has granted it since."""
+        refusal = self._admission.upstream_refusal
+        return refusal is not None and refusal.reason == "capacity" and math.isinf(self._admission.grant_time_s)
 
     def add_viewer(self, viewer: Viewer, request_time_s: float | None = None) -> None:
         now_s = self._clock.get_time_s()

@@ -11,6 +11,7 @@ import msgspec
 from aiohttp import web
 
 from relaytree.model.errors import InputError
+from relaytree.model.node_plan import BACKUP_TREE, PRIMARY_TREE
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import get_drain_reason, resolve_channel
@@ -149,7 +150,7 @@ class SubscriptionService:
             feed.add_viewer(viewer, request_time_s)
             if steering is not None:
                 self._invitations.start_checks()
-                if (location := await _redirect_if_blocked(steering, feed, sink)) is not None:
+                if (location := await self._redirect_if_blocked(steering, channel, sink)) is not None:
                     return location
             await sink.decision
             if sink.refusal is not None:
@@ -169,6 +170,19 @@ class SubscriptionService:
         finally:
             if protocol.handle_disconnect is None:
                 release_viewer()
+
+    async def _redirect_if_blocked(self, steering: SteeredRequest, channel: int, sink: RecordResponse) -> str | None:
+        """Another edge does better only if this one or its link is full. All share the rest of the path."""
+        if not sink.decision.done():
+            await asyncio.wait([sink.decision], timeout=BLOCKED_TIMEOUT_S)
+        if sink.decision.done() or not self._feeds[channel].is_blocked_by_capacity:
+            return None
+        plan = self._data_plane.plan
+        is_ingress = any(plan.index in plan.list_ingress_nodes(channel, tree) for tree in (PRIMARY_TREE, BACKUP_TREE))
+        if is_ingress and self._data_plane.get_overload() is None:
+            return None
+        location = await steering.find_redirect(can_serve_here=False)
+        return None if sink.decision.done() else location
 
     def _release_viewer(self, subscription_id: str, allocation: Allocation) -> None:
         self._feeds[allocation.channel].remove_viewer(allocation.viewer)
@@ -190,15 +204,6 @@ class SubscriptionService:
         if channel not in self._feeds:
             self._feeds[channel] = ChannelFeed(channel, self._data_plane, _LoopClock(), ResponseGroup)
         return self._feeds[channel]
-
-
-async def _redirect_if_blocked(steering: SteeredRequest, feed: ChannelFeed, sink: RecordResponse) -> str | None:
-    if not sink.decision.done():
-        await asyncio.wait([sink.decision], timeout=BLOCKED_TIMEOUT_S)
-    if sink.decision.done() or not feed.is_blocked:
-        return None
-    location = await steering.find_redirect(can_serve_here=False)
-    return None if sink.decision.done() else location
 
 
 def _end_stream(protocol: StreamProtocol, has_last_chunk: bool) -> None:
