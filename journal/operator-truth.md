@@ -32,5 +32,6 @@ audience for 5 minutes.
 ## Clocks
 
 The engine ran on a wall clock that could only advance, so a corrected step left it ahead of every event. It now runs on the
-monotonic clock, with the current offset for events. A new leader bills the failover from when it received the last entry. Only
-when it has read that entry from its disk, and has heard no leader since, does it compare wall clocks.
+monotonic clock, with the current offset for events. A new leader bills the failover from when it received the last entry. That
+time is also in a small file, with the boot's identifier, so an outage of all planners is measured on the monotonic clock too. After
+a reboot the machine's own wall clock is all that is left. Only a restore, or a lost file, compares two machines' wall clocks.

@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 import pytest
 
-from relaytree.consensus.replica import TICK_INTERVAL_S
+from relaytree.consensus.timing import TICK_INTERVAL_S
 from tests.support.epoch_log_simulation import Simulation
 
 ROUND_TRIP_S = 0.08

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from relaytree.consensus import arrival_time
 from relaytree.consensus.log import Log
 from relaytree.consensus.protocol import Message
 from relaytree.consensus.storage import DAMAGED_SUFFIX, DATABASE_FILE
@@ -68,6 +69,23 @@ async def test_new_leader_measures_the_age_of_the_last_epoch_with_its_own_clock(
     await asyncio.sleep(0.2)
     await group.stop_replicas(await group.wait_for_leader())
     assert 0.2 < group.services[await group.wait_for_leader()].get_last_entry_age_s() < time.monotonic() - start_time_s
+
+
+@pytest.mark.parametrize(("is_rebooted", "expected_offset_s"), [(False, 0), (True, 3600)])
+async def test_outage_of_all_replicas_is_measured_by_the_wall_clock_only_after_a_reboot(
+    group: ReplicaGroup, monkeypatch: pytest.MonkeyPatch, is_rebooted: bool, expected_offset_s: float
+) -> None:
+    start_time_s, get_time_s = time.monotonic(), time.time
+    await group.save_payload(b"second")
+    await group.wait_for_convergence(2)
+    await asyncio.sleep(0.2)
+    await group.stop_replicas(0, 1, 2)
+    monkeypatch.setattr(time, "time", lambda: get_time_s() + 3600)
+    if is_rebooted:
+        monkeypatch.setattr(arrival_time, "read_boot_id", lambda: "another boot")
+    group.start_replicas(0, 1, 2)
+    age_s = group.services[await group.wait_for_leader()].get_last_entry_age_s()
+    assert 0.2 < age_s - expected_offset_s < time.monotonic() - start_time_s + 0.1
 
 
 async def test_leader_without_a_majority_saves_and_confirms_nothing(group: ReplicaGroup) -> None:

@@ -29,8 +29,9 @@ from relaytree.consensus.protocol import (
     ProbeReply,
     Write,
 )
-from relaytree.consensus.replica import ELECTION_TIMEOUT_S, TICK_INTERVAL_S, Replica
+from relaytree.consensus.replica import Replica
 from relaytree.consensus.state import DurableState
+from relaytree.consensus.timing import ELECTION_TIMEOUT_S, TICK_INTERVAL_S
 
 STEP_COUNT = 25
 MAX_CONVERGENCE_TIME_S = 15.0

@@ -5,13 +5,11 @@ from dataclasses import dataclass, field
 
 from relaytree.consensus.log import EPOCH_LIMIT
 from relaytree.consensus.protocol import RESTORED_BALLOT, Ballot, Prepare, Vote
+from relaytree.consensus.timing import FIRST_RETRANSMISSION_TIMEOUT_S, MAX_BACKOFF_S
 
 # An upper bound on the sustained rate of epochs, and on the offset between the replicas' wall clocks.
 MAX_EPOCHS_PER_S = 100
 MAX_CLOCK_OFFSET_S = 60
-# A voter whose log is ahead normally wins within the first delay, so that an ordinary election copies no log.
-FIRST_FETCH_DELAY_S = 0.5
-MAX_FETCH_DELAY_S = 4.0
 
 
 @dataclass
@@ -20,7 +18,8 @@ class Probing:
 
     votes: dict[int, Vote] = field(default_factory=dict)  # Of the replicas that have no other leader.
     fetch_time_s: float | None = None
-    fetch_delay_s: float = FIRST_FETCH_DELAY_S
+    # A voter whose log is ahead normally wins within the first delay, so that an ordinary election copies no log.
+    fetch_delay_s: float = FIRST_RETRANSMISSION_TIMEOUT_S
 
     def select_fetch_source(self, now_s: float) -> int | None:
         """Return the voter with the greatest log position if a FetchLog is due. The first call starts the delay."""
@@ -28,7 +27,7 @@ class Probing:
             self.fetch_time_s = now_s + self.fetch_delay_s
         if now_s < self.fetch_time_s:
             return None
-        self.fetch_delay_s = min(2 * self.fetch_delay_s, MAX_FETCH_DELAY_S)
+        self.fetch_delay_s = min(2 * self.fetch_delay_s, MAX_BACKOFF_S)
         self.fetch_time_s = now_s + self.fetch_delay_s
         source = max(self.votes, key=lambda voter: self.votes[voter].position)
         del self.votes[source]  # It is selected again only if it still answers probes.

@@ -5,10 +5,9 @@ from dataclasses import dataclass
 
 from relaytree.consensus.log import Log
 from relaytree.consensus.protocol import Append, InstallSnapshot, Mismatch, Term
+from relaytree.consensus.timing import FIRST_RETRANSMISSION_TIMEOUT_S, MAX_BACKOFF_S
 
 MAX_BATCH_BYTES = 4 << 20
-FIRST_RETRANSMISSION_TIMEOUT_S = 0.5
-MAX_RETRANSMISSION_TIMEOUT_S = 8.0
 
 
 @dataclass
@@ -66,7 +65,7 @@ class Leader:
         if progress.acknowledged_epoch >= log.last.epoch or progress.contact_time_s < progress.retransmission_time_s:
             return None
         progress.retransmission_time_s = now_s + progress.retransmission_timeout_s
-        progress.retransmission_timeout_s = min(2 * progress.retransmission_timeout_s, MAX_RETRANSMISSION_TIMEOUT_S)
+        progress.retransmission_timeout_s = min(2 * progress.retransmission_timeout_s, MAX_BACKOFF_S)
         previous_hash = log.get_hash(progress.previous_epoch)
         if previous_hash is None:
             return InstallSnapshot(self.term, log.snapshot)

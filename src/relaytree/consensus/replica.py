@@ -46,15 +46,15 @@ from relaytree.consensus.protocol import (
     Vote,
 )
 from relaytree.consensus.state import DurableState
-
-TICK_INTERVAL_S = 0.05
-ELECTION_TIMEOUT_S = 0.4
-MAX_ELECTION_JITTER_S = 0.075
-UNREADY_ELECTION_DELAY_S = 0.3
-QUORUM_TIMEOUT_S = 1.0  # A leader that hears from no majority for this long resigns.
-MAX_RETRY_DELAY_S = 0.25
-FIRST_PREPARE_TIMEOUT_S = 0.6
-MAX_PREPARE_TIMEOUT_S = 10.0
+from relaytree.consensus.timing import (
+    ELECTION_TIMEOUT_S,
+    FIRST_PREPARE_TIMEOUT_S,
+    MAX_BACKOFF_S,
+    MAX_ELECTION_JITTER_S,
+    MAX_RETRY_DELAY_S,
+    QUORUM_TIMEOUT_S,
+    UNREADY_ELECTION_DELAY_S,
+)
 
 
 class Replica:
@@ -138,7 +138,7 @@ class Replica:
             if now_s < self._election.deadline_s:
                 self.outbox.extend(self._election.unanswered_prepares.items())
             else:
-                self._prepare_timeout_s = min(2 * self._prepare_timeout_s, MAX_PREPARE_TIMEOUT_S)
+                self._prepare_timeout_s = min(2 * self._prepare_timeout_s, MAX_BACKOFF_S)
                 self._abandon_ballot()
         elif self._election is not None or self._is_election_due():
             self.start_election(now_s)

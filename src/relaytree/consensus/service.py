@@ -12,11 +12,13 @@ from typing import Any, Literal, Protocol
 import msgspec
 import structlog
 
+from relaytree.consensus.arrival_time import load_arrival_time_s, store_arrival_time
 from relaytree.consensus.log import Entry, EpochRecord, Log, create_initial_snapshot
 from relaytree.consensus.protocol import EMPTY_BALLOT, Ballot, Message, Write
-from relaytree.consensus.replica import QUORUM_TIMEOUT_S, TICK_INTERVAL_S, Replica
+from relaytree.consensus.replica import Replica
 from relaytree.consensus.state import DurableState
 from relaytree.consensus.storage import DamagedStorageError, Storage
+from relaytree.consensus.timing import COMPACTION_DELAY_S, QUORUM_TIMEOUT_S, TICK_INTERVAL_S
 from relaytree.consensus.transport import PROTOCOL, Transport
 from relaytree.model.errors import InputError, unwrap_expected_errors
 from relaytree.runtime.config import ProcessOptions, load_config
@@ -27,8 +29,6 @@ STORAGE_RETRY_DELAY_S = 1.0
 # A snapshot is taken when the entries after the last one exceed its size and MIN_COMPACTED_BYTES, or MAX_ENTRY_COUNT.
 MIN_COMPACTED_BYTES = 1 << 20
 MAX_ENTRY_COUNT = 500
-# Entries outlive their snapshot by this long, so that a follower that is slightly behind needs no snapshot.
-COMPACTION_DELAY_S = 2.0
 
 _logger = structlog.get_logger()
 
@@ -79,7 +79,7 @@ class ReplicaService:
         self._names = [planner.name for planner in config.planners]
         self._index = self._names.index(options.name)
         self._is_first_start, self._application, self._event_log = is_first_start, application, event_log
-        self._storage = Storage(data_directory, config.cluster_id)
+        self._data_directory, self._storage = data_directory, Storage(data_directory, config.cluster_id)
         self._storage_thread = ThreadPoolExecutor(1, "epoch-log-storage")
         self._transport = Transport(
             options, config, self._handle_message, self._handle_disconnection, self._handle_reconnection
@@ -145,7 +145,7 @@ class ReplicaService:
         return math.inf if self._replica is None else time.monotonic() - self._replica.leader_contact_time_s
 
     def get_last_entry_age_s(self) -> float | None:
-        """Return the monotonic time since the log's last entry arrived, or None if it was only read from the disk."""
+        """Return the monotonic time since the log's last entry arrived, or None if that is unknown."""
         return None if self._last_entry_time_s is None else time.monotonic() - self._last_entry_time_s
 
     def list_unavailable_replicas(self) -> list[str]:
@@ -271,6 +271,8 @@ class ReplicaService:
             try:
                 state = await loop.run_in_executor(self._storage_thread, self._load_state)
                 generator, self._last_hash = random.SystemRandom(), state.log.last.epoch_hash
+                if self._last_entry_time_s is None:
+                    self._last_entry_time_s = load_arrival_time_s(self._data_directory, self._last_hash)
                 self._replica = Replica(
                     self._index, len(self._names), state, self._is_first_start, generator, time.time, time.monotonic()
                 )
@@ -305,7 +307,12 @@ class ReplicaService:
         while True:
             await self._wait_until(lambda: replica.state.pending_writes)
             writes = list(replica.state.pending_writes)
-            await asyncio.get_running_loop().run_in_executor(self._storage_thread, self._storage.store_writes, writes)
+            commit = self._storage_thread.submit(self._storage.store_writes, writes)
+            if self._last_entry_time_s is not None:
+                self._storage_thread.submit(
+                    store_arrival_time, self._data_directory, self._last_hash, self._last_entry_time_s
+                )
+            await asyncio.wrap_future(commit)
             self._record_stored_epochs([entry for write in writes for entry in write.entries])
             replica.complete_writes(len(writes), time.monotonic())
             self._flush_output()

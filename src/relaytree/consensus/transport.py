@@ -17,17 +17,21 @@ import msgspec
 import structlog
 
 from relaytree.consensus.protocol import Append, InstallSnapshot, LogCopy, Message
-from relaytree.consensus.tunnel import CONNECT_TIMEOUT_S, SILENCE_TIMEOUT_S, TUNNEL_PROTOCOL, select_tunnel_frontends
+from relaytree.consensus.timing import (
+    CONNECT_TIMEOUT_S,
+    FIRST_RETRANSMISSION_TIMEOUT_S,
+    KEEPALIVE_INTERVAL_S,
+    MAX_ROUTE_LAG_S,
+    RECONNECT_DELAY_S,
+    SILENCE_TIMEOUT_S,
+)
+from relaytree.consensus.tunnel import TUNNEL_PROTOCOL, select_tunnel_frontends
 from relaytree.runtime.config import ClusterConfig, Endpoint, ProcessOptions, load_planner_address
 from relaytree.runtime.messages import MessageConnection, MessageError, MessageProtocol, connect
 from relaytree.runtime.tls import Identity, load_credentials
 
 MAX_MESSAGE_BYTES = 1 << 30
 MAX_QUEUED_MESSAGE_COUNT = 64
-RECONNECT_DELAY_S, TUNNEL_RECONNECT_DELAY_S = 0.1, 0.5
-KEEPALIVE_INTERVAL_S = 0.075
-# A route is avoided once another one's last keepalive is this much newer. That precedes the election timeout.
-MAX_ROUTE_LAG_S = 2 * KEEPALIVE_INTERVAL_S
 
 PROTOCOL: MessageProtocol[Message, None] = MessageProtocol(
     "epoch-log/2",
@@ -129,7 +133,7 @@ class Transport:
                 _logger.debug("replica_unreachable", replica=replica.name, error=str(error))
             else:
                 await self._use_connection(peer, sender, connection)
-            await asyncio.sleep(RECONNECT_DELAY_S if sender.frontend is None else TUNNEL_RECONNECT_DELAY_S)
+            await asyncio.sleep(RECONNECT_DELAY_S if sender.frontend is None else FIRST_RETRANSMISSION_TIMEOUT_S)
 
     async def _open_connection(self, replica: Endpoint, frontend: Endpoint | None) -> MessageConnection[None]:
         identity, source_host = Identity("planner", replica.name), self._options.source_host

@@ -2,13 +2,11 @@
 
 import msgspec
 
+from relaytree.consensus.timing import CONNECT_TIMEOUT_S, SILENCE_TIMEOUT_S
 from relaytree.model.addresses import split_address
 from relaytree.runtime.config import ClusterConfig, Endpoint, ProcessOptions, load_planner_address
 from relaytree.runtime.messages import MessageConnection, MessageError, MessageProtocol
 
-CONNECT_TIMEOUT_S = 2.0
-# After a long partition TCP's retransmission backoff would delay the heal, so a silent peer gets a new connection.
-SILENCE_TIMEOUT_S = 3
 MAX_TUNNEL_COUNT = 2
 _MAX_NAME_BYTES = 4096
 

@@ -5,8 +5,8 @@ from collections import Counter
 import msgspec
 import numpy as np
 
-from relaytree.consensus.replica import QUORUM_TIMEOUT_S
 from relaytree.consensus.service import PeerStatus, ReplicaStatus
+from relaytree.consensus.timing import QUORUM_TIMEOUT_S
 from relaytree.controller.admin.health import Health, Problem, State
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.model.plan import Plan
