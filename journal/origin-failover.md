@@ -42,3 +42,19 @@ epoch lets the new origin continue from there. Draining the origin of those 48 p
 
 A paused origin that returned just before its children adopted the failover delivered one frame after a hole, which
 split the gap in two. A viewer now discards the former origin's frames that follow a hole.
+
+## Without a planner majority
+
+An independent check found 18 silent stalls: the main publisher left during an outage of all planners. The active origin was
+healthy, so it sent keepalives, and viewers waited although the backup origin had a publisher. A handover whose second epoch
+never came had the same effect. A dead origin did not: its streams time out.
+
+| option | decision |
+| --- | --- |
+| Reserve links from the backup origin, and let the origins agree between themselves | Not built. Those links would be billed like the active origin's, and a partition makes both origins active. |
+| The active origin fetches the backup's stream | Not built. That link has no reservation, and it does not help when the origin is dead. |
+| End every silent channel that has a backup origin | Not built. Without any publisher, open streams must get keepalives. |
+| **End it if the other origin has a publisher** | The origins tell each other, four times a second. After 1.6 s of silence the keepalives carry a flag, and edges answer `no_publisher`. |
+
+If the origins cannot reach each other either, viewers still get keepalives. With a majority, a leader that is killed or paused
+together with the origin adds nothing that matters: the stall was 0.85 to 0.88 s.

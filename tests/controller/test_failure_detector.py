@@ -6,8 +6,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from relaytree.controller.failure_detection.detector import FIRST_CONNECTION_TIMEOUT_S, FailureDetector
+from relaytree.controller.failure_detection.detector import FailureDetector
 from relaytree.controller.failure_detection.probe_router import ProbeRouter
+from relaytree.controller.timing import FIRST_CONNECTION_TIMEOUT_S
 from relaytree.model.control_messages import FrontendState, Probe, ProbeOutcome, ProbeResult
 from tests.support.plans import create_topology
 
@@ -303,3 +304,25 @@ def test_overlapping_faults_blame_only_what_failed_and_all_of_it_returns(seed, s
     for nodes, trunks in cluster.verdicts:
         assert nodes <= silent_nodes
         assert set(map(frozenset, trunks)) <= set(map(frozenset, cut_trunks))
+
+
+def test_trunks_that_a_tunnel_reports_as_cut_are_lost_at_once_and_return_for_good():
+    cluster, names = Cluster(), [TOPOLOGY.sites[site].name for site in (2, 3)]
+    cluster.cut_trunks = {frozenset((1, 2)), frozenset((1, 3))}
+    cluster.detector.record_cut_sites(SITE_1[0], names, cluster.now_s)
+    cluster.run_for(STEP_S)
+    cluster.assert_verdicts(([], [(1, 2), (2, 1), (1, 3), (3, 1)]))
+    cluster.cut_trunks.clear()
+    cluster.run_for(0.3)
+    cluster.detector.record_cut_sites(SITE_1[1], names, cluster.now_s)
+    cluster.run_for(2)
+    cluster.assert_verdicts(([], [(1, 2), (2, 1), (1, 3), (3, 1)]), ([], []))
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_site_behind_two_cuts_is_not_lost_although_it_answers_no_ping(seed):
+    cluster = Cluster(seed)
+    cluster.cut_trunks, cluster.unmanaged_nodes = {frozenset((1, 2)), frozenset((1, 3))}, set(SITE_1)
+    cluster.detector.set_suspicions(SITE_2[0], [SITE_1[0]])
+    cluster.run_for(0.6)
+    cluster.assert_verdicts(([], [(1, 2), (2, 1)]))

@@ -104,6 +104,16 @@ async def test_site_of_the_leader_and_then_a_trunk_in_use_are_lost(tmp_path):
         assert kill.start_time_s <= first_time_s <= last_time_s < kill.end_time_s
 
 
+async def test_site_that_cut_trunks_separate_from_the_planners_gets_epochs_through_a_neighbor(tmp_path):
+    """Houston keeps only its trunks from the origin sites. Later one of its edges restarts."""
+    cuts = tuple(Fault(3, "cut", f"trunk:{site}/houston", None) for site in ("chicago", "dallas"))
+    scenario = create_scenario(faults=(*cuts, Fault(6, "kill", "node:houston-001", 0.5)))
+    report = await run_scenario(scenario, tmp_path, duration_s=11)
+    assert_passed(report)
+    assert sum(effect.downstream_pair_count for effect in report.faults[:2]) > 0
+    assert [effect.ended_stream_count for effect in report.faults[:2]] == [0, 0]
+
+
 @pytest.mark.parametrize("action", ["kill", "pause"])
 async def test_relay_and_the_backup_of_its_child_fail_together(tmp_path, action):
     async def inject_faults(run: ActiveRun) -> None:

@@ -18,6 +18,7 @@ from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.model.scenario_files import write_scenario
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.testbed.cluster.handle import LocalCluster
+from relaytree.testbed.faults.targets import find_planner
 from tests.support.operator import Operator
 from tests.support.waiting import wait_until
 
@@ -105,6 +106,31 @@ async def test_origins_take_over_from_each_other_when_a_publisher_falls_silent(b
     for silent_origin, origin in (ORIGINS, ORIGINS[::-1]):
         broadcast.silent_origins = {silent_origin}
         await broadcast.assert_takeover(origin, expected_gap_count=1)
+
+
+async def test_without_planners_streams_end_if_only_the_backup_origin_has_a_publisher(cluster, broadcast) -> None:
+    planners = [process.name for process in cluster.file.select_processes("planner")]
+    for name in planners:
+        cluster.signal_process(name, signal.SIGSTOP)
+    broadcast.silent_origins, silence_time_s = {"main"}, time.monotonic()
+    await wait_until(lambda: all(records[-1][1].kind == RecordKind.END for records in broadcast.records.values()))
+    for records in broadcast.records.values():
+        time_s, record = records.pop()
+        assert time_s - silence_time_s < RECOVERY_LIMIT_S and b"no_publisher" in record.payload
+    with pytest.raises(RequestError, match="503 no_publisher"):
+        await broadcast.watch_channel("east")
+    for name in planners:
+        cluster.signal_process(name, signal.SIGCONT)
+    await asyncio.sleep(RECOVERY_LIMIT_S)
+    broadcast.tasks["retry"] = asyncio.create_task(broadcast.watch_channel("east"))
+    await wait_until(lambda: broadcast.records["east"][-1][1].payload.startswith(b"backup"), RECOVERY_LIMIT_S)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "pause"])
+async def test_backup_takes_over_when_the_leader_fails_with_the_origin(cluster, broadcast, signal_number) -> None:
+    for name in (await find_planner(cluster, "leader"), "main"):
+        cluster.signal_process(name, signal_number)
+    await broadcast.assert_takeover("backup", expected_gap_count=1)
 
 
 async def test_paused_origin_that_returns_is_not_heard(cluster, broadcast) -> None:

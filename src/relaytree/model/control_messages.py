@@ -22,8 +22,11 @@ DelayHistogram = Annotated[
 
 # A node sends a report or a heartbeat at this interval, and the frontend acknowledges each.
 REPORT_INTERVAL_S = 1.0
+# Either end closes a node's connection after this silence.
+NODE_SILENCE_TIMEOUT_S = 5 * REPORT_INTERVAL_S
 # A frontend and a planner send each other a message at least at this interval.
 PLANNER_HEARTBEAT_INTERVAL_S = 0.1
+MAX_PROBE_TIMEOUT_S = 60 * REPORT_INTERVAL_S
 
 
 class _Message(msgspec.Struct, tag=True, omit_defaults=True):
@@ -45,6 +48,7 @@ class SequencedReport(_Message, gc=False):
     sequence: Counter
     state: NodeReport  # With empty `viewer_counts`.
     viewer_counts: bytes = b""  # Little-endian uint32 pairs (channel, count); the last pair of a channel counts.
+    cut_sites: tuple[str, ...] = ()  # From a new tunnel: the sites where neither the frontend nor a node answers.
 
 
 class Heartbeat(_Message):
@@ -71,7 +75,7 @@ class Probe(_Message):
     probe_id: Counter
     node: NodeIndex
     peer: NodeIndex | None
-    timeout_s: Annotated[float, msgspec.Meta(gt=0, le=60)]
+    timeout_s: Annotated[float, msgspec.Meta(gt=0, le=MAX_PROBE_TIMEOUT_S)]
 
 
 class ProbeOutcome(IntEnum):

@@ -15,6 +15,7 @@ import msgspec
 import zstandard
 
 from relaytree.model.credentials import Credential
+from relaytree.model.neighbors import Neighbor
 from relaytree.model.origin_assignment import OriginAssignment
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Descriptor, Envelope, compute_declared_descriptor, compute_envelope
@@ -92,6 +93,7 @@ class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     is_topology_changing: bool = False  # Refusals also end the streams that were admitted earlier.
     credentials: tuple[Credential, ...] = ()
     viewer_edges: bytes | None = None  # The whole table of `Plan.viewer_edges` for the site; omitted if unchanged.
+    neighbors: tuple[Neighbor, ...] | None = None  # Accompanies `directory`.
 
 
 def decompress_update(update: NodeUpdate) -> NodeUpdate:

@@ -11,6 +11,8 @@ import structlog
 import uvloop
 
 from relaytree.node.control.client import run_control_connection
+from relaytree.node.control.peers import PeerService
+from relaytree.node.control.standby_publishers import StandbyPublishers
 from relaytree.node.io.transport import NetworkNode
 from relaytree.node.server import serve_api
 from relaytree.runtime.config import ProcessOptions, load_config, load_process_config
@@ -47,8 +49,13 @@ async def _serve_until_signal(options: ProcessOptions, event_log: EventLog) -> N
     event_log.record_event("process_started")
     node = NetworkNode(options, process_config.link_secret, credentials, event_log)
     node.schedule_processing()
+    peers = PeerService(process_config.link_secret, options.source_host)
+    node.serve_management_connection = peers.serve_connection
     async with node.serve_links(), serve_api(node, config, options) as api, asyncio.TaskGroup() as tasks:
-        control_task = tasks.create_task(run_control_connection(node, config, options, api.take_delay_histogram))
+        control = run_control_connection(node, config, options, api.take_delay_histogram, peers)
+        control_tasks = [tasks.create_task(control)]
+        if process_config.role == "origin":
+            control_tasks.append(tasks.create_task(StandbyPublishers(node, peers).run()))
         gc.set_threshold(GC_THRESHOLD)
         gc.freeze()  # Later collections skip the imported modules, which take 40 ms to traverse.
         _logger.info("node_started", listen_address=options.listen_address, http_address=options.http_address)
@@ -56,7 +63,8 @@ async def _serve_until_signal(options: ProcessOptions, event_log: EventLog) -> N
         signal_received.clear()
         if process_config.role == "edge":  # No other node can replace an origin.
             await _drain_node(node, signal_received)
-        control_task.cancel()
+        for task in control_tasks:
+            task.cancel()
 
 
 async def _drain_node(node: NetworkNode, signal_received: asyncio.Event) -> None:

@@ -17,6 +17,7 @@ from relaytree.model.credentials import TokenRole
 from relaytree.model.errors import InputError
 from relaytree.model.file_names import encode_file_name
 from relaytree.model.json_files import read_json_file
+from relaytree.model.neighbors import Neighbor
 from relaytree.model.topology import Topology
 
 FORMAT_VERSION = 1  # Of the whole directory; config.json holds it.
@@ -68,6 +69,7 @@ class ProcessConfig(msgspec.Struct, frozen=True):
     link_secret: bytes = b""  # Nodes only: the key that authenticates data links.
     site: str = ""  # Nodes only: it decides which frontends the node prefers.
     http_url: str | None = None  # Nodes only: the certificate also names its host.
+    neighbors: tuple[Neighbor, ...] = ()  # Nodes only: for a tunnel to a frontend before the first epoch.
 
 
 @dataclass(frozen=True)

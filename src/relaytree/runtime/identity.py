@@ -21,6 +21,7 @@ from relaytree.model.addresses import add_port_offset, split_address
 from relaytree.model.credentials import TokenRole
 from relaytree.model.errors import InputError
 from relaytree.model.json_files import format_json, read_json_file
+from relaytree.model.neighbors import NeighborTable
 from relaytree.model.topology import Node, Topology
 from relaytree.runtime import config
 from relaytree.runtime.config import LOOPBACK_HOST, ClusterConfig, Endpoint, ProcessConfig, Tokens
@@ -110,16 +111,16 @@ def create_node_directories(
     authority = _load_authority(directory)
     link_secret = HKDF(hashes.SHA256(), 32, None, b"relaytree link secret").derive(encode_key(authority.key))
     node_counts: collections.Counter[str] = collections.Counter()
-    processes = {}
-    for node in topology.nodes:
+    processes, neighbor_table = {}, NeighborTable(topology)
+    for index, node in enumerate(topology.nodes):
         assert node.address is not None, f"node {node.name!r} has no address"
         host = split_address(node.address)[0]
         if node.name in names:
             default_http_address = f"{LOOPBACK_HOST}:{FIRST_NODE_HTTP_PORT + node_counts[host]}"
             http_address = (http_addresses or {}).get(node.name, default_http_address)
-            site = topology.sites[node.site].name
+            site, neighbors = topology.sites[node.site].name, neighbor_table.select_neighbors(index)
             processes[node.name] = ProcessConfig(
-                node.role, node.address, http_address, link_secret, site, node.http_url
+                node.role, node.address, http_address, link_secret, site, node.http_url, neighbors
             )
         node_counts[host] += 1
     _write_process_directories(directory, authority, processes)

@@ -7,7 +7,7 @@ protocols. Every failure, a malformed or oversized message included, is raised a
 import asyncio
 import socket
 import struct
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
@@ -16,6 +16,7 @@ import structlog
 
 from relaytree.model.addresses import split_address
 from relaytree.model.errors import OperationError
+from relaytree.runtime.streams import Streams, forward_streams, open_streams
 from relaytree.runtime.tls import Credentials, Identity, get_peer_identity
 
 LENGTH_PREFIX = struct.Struct("!I")
@@ -115,18 +116,14 @@ class MessageConnection(Generic[Received]):
     async def forward_bytes(self, address: str, source_host: str | None, timeout_s: float) -> None:
         """Act as a TCP proxy between the peer and `address`, until either closes its connection."""
         async with asyncio.timeout(timeout_s):
-            local_address = (source_host, 0) if source_host else None
-            reader, writer = await asyncio.open_connection(*split_address(address), local_addr=local_address)
-        await asyncio.gather(_copy_stream(reader, self._writer), _copy_stream(self._reader, writer))
+            streams = await open_streams(address, source_host)
+        await forward_streams(streams, Streams(self._reader, self._writer))
 
     async def open_nested_connection(
         self, credentials: Credentials, protocol: MessageProtocol[Any, ServerMessage], expected_peer: Identity
     ) -> "MessageConnection[ServerMessage]":
         """Run a second TLS session through a peer that has called `forward_bytes`. It replaces this connection."""
-        await self._writer.start_tls(credentials.client_context)
-        if self._writer.transport is None or not self._writer.get_extra_info("peercert"):
-            raise ConnectionResetError("the connection was closed during the nested handshake")
-        return _start_protocol(self._reader, self._writer, protocol, expected_peer)
+        return await start_client_session(Streams(self._reader, self._writer), credentials, protocol, [expected_peer])
 
     def close(self) -> None:
         """Close at once and discard the backlog. A pending `receive` raises."""
@@ -217,31 +214,36 @@ async def connect(
             ssl=credentials.client_context,
             local_addr=(source_host, 0) if source_host else None,
         )
-    return _start_protocol(reader, writer, protocol, expected_peer)
+    return _start_protocol(reader, writer, protocol, [expected_peer])
 
 
-async def _copy_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    try:
-        while (data := await reader.read(SLICE_SIZE_BYTES)) and not writer.is_closing():
-            writer.write(data)
-            await writer.drain()
-    finally:
-        writer.transport.abort()
+async def start_client_session(
+    streams: Streams,
+    credentials: Credentials,
+    protocol: MessageProtocol[Any, ServerMessage],
+    expected_peers: Collection[Identity],
+) -> MessageConnection[ServerMessage]:
+    """Like `connect`, on streams that a proxy has connected to one of `expected_peers`."""
+    if not streams.writer.is_closing():
+        await streams.writer.start_tls(credentials.client_context)
+    if streams.writer.transport is None or streams.writer.is_closing() or not streams.writer.get_extra_info("peercert"):
+        raise ConnectionResetError("the connection was closed during the TLS handshake")
+    return _start_protocol(*streams, protocol, expected_peers)
 
 
 def _start_protocol(
     reader: asyncio.StreamReader,
     writer: asyncio.StreamWriter,
     protocol: MessageProtocol[Any, ServerMessage],
-    expected_peer: Identity,
+    expected_peers: Collection[Identity],
 ) -> MessageConnection[ServerMessage]:
     address = writer.get_extra_info("peername")
     connection = MessageConnection(
         reader, writer, protocol.server_decoder, protocol.max_server_message_bytes, protocol.max_client_message_bytes
     )
-    if connection.peer != expected_peer:
+    if connection.peer not in expected_peers:
         connection.close()
-        raise MessageError(f"{address} is {connection.peer}; expected {expected_peer}")
+        raise MessageError(f"{address} is {connection.peer}; expected {' or '.join(map(str, expected_peers))}")
     connection.send(protocol.name)
     return connection
 

@@ -20,6 +20,7 @@ from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.admin.names import format_name_list
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.planner.report_table import compute_current_demand
+from relaytree.model.control_messages import REPORT_INTERVAL_S
 from relaytree.model.delay_histogram import compute_percentile_ms
 from relaytree.model.plan import Plan, find_refused_pairs
 from relaytree.model.reports import NodeReport
@@ -27,7 +28,7 @@ from relaytree.planning.tables.saved_state import decode_state
 from relaytree.planning.topology_transition import compute_target_topology, list_exceeded_resources
 from relaytree.runtime.config import ClusterConfig
 
-SAMPLE_INTERVAL_S = 1.0
+SAMPLE_INTERVAL_S = REPORT_INTERVAL_S
 # Nodes report their delays every 5 s, so a shorter window is often empty or covers only some of them.
 _DELAY_WINDOW_SAMPLE_COUNT = 7
 # Viewers leave a channel without video, and retry too briefly for most reports. It counts as watched for this long.

@@ -15,34 +15,34 @@ came from an overloaded machine, and lengthens all timeouts for a while.
 
 import math
 import random
+from collections.abc import Collection
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from relaytree.controller.failure_detection.probe_router import ProbeRouter, ProbeState
+from relaytree.controller.timing import (
+    DATA_PROBE_TIMEOUT_S,
+    DISCONNECTION_TIMEOUT_S,
+    FIRST_CONNECTION_TIMEOUT_S,
+    INVESTIGATION_INTERVAL_S,
+    MAX_LEADER_SILENCE_S,
+    MIN_LEADER_SILENCE_S,
+    PING_TIMEOUT_S,
+    QUICK_RETURN_DURATION_S,
+    RETURN_HOLD_S,
+    SCAN_INTERVAL_S,
+    SITE_PING_DELAY_S,
+    TIMEOUT_SCALE_HALF_LIFE_S,
+)
 from relaytree.model.control_messages import ProbeOutcome
 from relaytree.model.topology import Topology
 
-PING_TIMEOUT_S = 0.3  # The frontend adds the connection's round-trip time.
-DATA_PROBE_TIMEOUT_S = 0.35
 DATA_PROBE_ROUND_TRIP_COUNT = 3  # TCP, TLS and the probe itself.
-INVESTIGATION_INTERVAL_S = 0.25  # Between the starts of two investigations of one site.
 MAX_SUSPECTS_PER_INVESTIGATION = 4
-SITE_PING_DELAY_S = 0.075  # The time for a suspect's answer before the rest of its site is pinged.
-LIKELY_VERDICT_DELAY_S = 0.1
-RETURN_PROBE_INTERVAL_S = 0.1
-RETURN_HOLD_S = 0.2  # Probes that start this soon after a trunk's return cannot make it lost again.
-# A node without a control connection for this long is investigated even if no child suspects it.
-DISCONNECTION_TIMEOUT_S = 1.5
-# The same for a node that never connected. It is long so that a starting cluster is planned as a whole.
-FIRST_CONNECTION_TIMEOUT_S = 60.0
-# A return within this time of the verdict multiplies the timeout scale; its excess over 1 then decays.
-QUICK_RETURN_DURATION_S = 0.75
+EXTRA_WITNESS_COUNT = 3
+# A quick return multiplies the timeout scale by this; its excess over 1 then decays.
 TIMEOUT_SCALE_FACTOR = 1.4
 MAX_TIMEOUT_SCALE = 8.0
-TIMEOUT_SCALE_HALF_LIFE_S = 10.0
-# A follower investigates while its leader has been silent for a time in this range, which covers one election.
-MIN_LEADER_SILENCE_S = 0.2
-MAX_LEADER_SILENCE_S = 1.0
 
 SitePair = tuple[int, int]
 _SUCCESS = ProbeOutcome.SUCCESS
@@ -62,6 +62,8 @@ class _Investigation:
     start_time_s: float
     pings: dict[int, ProbeState]
     cases: list[_Case]
+    prober_pings: list[ProbeState]  # They end the wait for a silent prober, and make no node lost.
+    extra_probes: list[ProbeState]  # From further sites. Nothing waits for them, but a success shows a live suspect.
     is_site_pinged: bool = False
 
     def is_site_ping_due(self, now_s: float) -> bool:
@@ -74,8 +76,9 @@ class _Investigation:
     def is_complete(self) -> bool:
         if not all(ping.is_complete for ping in self.pings.values()):
             return False
+        pings = (*self.pings.values(), *self.prober_pings)
         # A prober that answered no ping will not answer its probe either.
-        silent_nodes = {node for node, ping in self.pings.items() if ping.outcome not in _ANSWERED_OUTCOMES}
+        silent_nodes = {ping.node for ping in pings if ping.is_complete and ping.outcome not in _ANSWERED_OUTCOMES}
         return all(probe.is_complete or probe.node in silent_nodes for probe in self.get_data_probes())
 
     def get_data_probes(self) -> list[ProbeState]:
@@ -85,19 +88,22 @@ class _Investigation:
 class FailureDetector:
     """Feed `router` and `set_suspicions`, call `advance_probes` after each input and periodically, and send them."""
 
-    def __init__(self, router: ProbeRouter, random_generator: random.Random) -> None:
+    def __init__(
+        self, router: ProbeRouter, random_generator: random.Random, frontend_sites: Collection[str] = ()
+    ) -> None:
         self.lost_nodes: frozenset[int] = frozenset()
         self.lost_trunks: frozenset[SitePair] = frozenset()
         self.timeout_scale = 1.0
         self._scale_time_s = 0.0
         # Recent verdicts that rest on a timeout, each as its time and its nodes and trunks.
         self._recent_verdicts: list[tuple[float, set[int | SitePair]]] = []
-        self._router, self._random = router, random_generator
+        self._router, self._random, self._frontend_sites = router, random_generator, frontend_sites
         self._topology = Topology((), (), (), ())
         self._site_nodes: list[list[int]] = []
         self._trunk_delays_s: dict[SitePair, float] = {}
         self._neighbor_sites: list[list[int]] = []
         self._trunk_return_times_s: dict[SitePair, float] = {}
+        self._cut_report_times_s: dict[SitePair, float] = {}
         self._suspicions: dict[int, list[int]] = {}  # Sources by reporter.
         self._has_new_suspicion = False
         self._first_connection_deadlines_s: dict[int, float] = {}
@@ -126,6 +132,14 @@ class FailureDetector:
         self.lost_nodes = frozenset(node for node in nodes if not self._topology.nodes[node].is_removed)
         self.lost_trunks = frozenset(trunk for trunk in trunks if trunk in self._trunk_delays_s)
 
+    def record_cut_sites(self, reporter: int, site_names: Collection[str], now_s: float) -> None:
+        """These trunks become lost without an investigation, unless a probe has crossed them recently."""
+        if reporter < len(self._topology.nodes):
+            site = self._topology.nodes[reporter].site
+            for neighbor in self._neighbor_sites[site]:
+                if self._topology.sites[neighbor].name in site_names:
+                    self._cut_report_times_s[site, neighbor] = now_s
+
     def set_suspicions(self, reporter: int, sources: list[int]) -> None:
         if sources:
             self._has_new_suspicion |= sources != self._suspicions.get(reporter)
@@ -135,7 +149,7 @@ class FailureDetector:
 
     def is_verdict_likely(self, now_s: float) -> bool:
         """Return whether an investigation is waiting for probes that a healthy path would have answered."""
-        return any(now_s - running.start_time_s >= LIKELY_VERDICT_DELAY_S for running in self._investigations.values())
+        return any(now_s - running.start_time_s >= SCAN_INTERVAL_S for running in self._investigations.values())
 
     def advance_as_follower(
         self, lost_nodes: frozenset[int], lost_trunks: frozenset[SitePair], leader_silence_s: float, now_s: float
@@ -156,11 +170,13 @@ class FailureDetector:
         """Evaluate complete probes and start new ones."""
         self._router.abandon_silent_frontends(now_s)
         self._evaluate_return_probes(now_s)
+        self._apply_cut_reports(now_s)
         for node in filter(self._router.is_connected, self.lost_nodes - self._return_pings.keys()):
             self._return_pings[node] = self._start_ping(node, now_s)
         for site, investigation in list(self._investigations.items()):
             if investigation.is_site_ping_due(now_s):
                 investigation.is_site_pinged = True
+                investigation.extra_probes = self._start_extra_probes(site, list(investigation.pings), now_s)
                 nodes = [node for node in self._site_nodes[site] if node not in investigation.pings]
                 investigation.pings |= {
                     node: self._start_ping(node, now_s) for node in filter(self._is_in_service, nodes)
@@ -169,13 +185,22 @@ class FailureDetector:
                 self._evaluate_investigation(site, self._investigations.pop(site), now_s)
         is_scan_due = now_s >= self._next_scan_time_s
         if is_scan_due:
-            self._next_scan_time_s = now_s + RETURN_PROBE_INTERVAL_S * self.timeout_scale
+            self._next_scan_time_s = now_s + SCAN_INTERVAL_S * self.timeout_scale
             decay = 0.5 ** ((now_s - self._scale_time_s) / TIMEOUT_SCALE_HALF_LIFE_S)
             self.timeout_scale, self._scale_time_s = 1 + (self.timeout_scale - 1) * decay, now_s
             self._start_return_probes(now_s)
         if is_scan_due or self._has_new_suspicion:
             self._has_new_suspicion = False
             self._start_investigations(now_s)
+
+    def _apply_cut_reports(self, now_s: float) -> None:
+        """A report is kept for the duration of an election, which the same cuts may have caused."""
+        for trunk, time_s in list(self._cut_report_times_s.items()):
+            return_time_s = self._trunk_return_times_s.get(trunk, -math.inf)
+            if now_s > time_s + MAX_LEADER_SILENCE_S or time_s < return_time_s + QUICK_RETURN_DURATION_S:
+                del self._cut_report_times_s[trunk]
+            elif self.lost_trunks.isdisjoint({trunk, trunk[::-1]}):
+                self.set_lost(self.lost_nodes, self.lost_trunks | {trunk, trunk[::-1]})
 
     def _start_investigations(self, now_s: float) -> None:
         nodes = self._topology.nodes
@@ -219,7 +244,9 @@ class FailureDetector:
                 cases.append(self._start_case(prober, suspect, now_s))
                 pings[suspect] = self._start_ping(suspect, now_s)
         if cases:
-            self._investigations[site] = _Investigation(now_s, pings, cases)
+            probers = {probe.node for case in cases for probe in case[1:] if probe is not None} - pings.keys()
+            prober_pings = [self._start_ping(prober, now_s) for prober in sorted(probers)]
+            self._investigations[site] = _Investigation(now_s, pings, cases, prober_pings, [])
 
     def _start_case(self, prober: int, suspect: int, now_s: float) -> _Case:
         probe = self._start_data_probe(prober, suspect, now_s)
@@ -233,10 +260,19 @@ class FailureDetector:
         witness = self._choose_witness(site, excluded_site=prober_site)
         return _Case(probe, trunk_probe, None if witness is None else self._start_data_probe(witness, suspect, now_s))
 
+    def _start_extra_probes(self, site: int, suspects: list[int], now_s: float) -> list[ProbeState]:
+        """Several cuts can silence a suspect's pings and its witness together."""
+        sites = self._random.sample(
+            self._neighbor_sites[site], min(len(self._neighbor_sites[site]), EXTRA_WITNESS_COUNT)
+        )
+        witnesses = [node for node in map(self._choose_node, sites) if node is not None]
+        return [self._start_data_probe(witness, suspect, now_s) for witness in witnesses for suspect in suspects]
+
     def _evaluate_investigation(self, site: int, investigation: _Investigation, now_s: float) -> None:
         lost_nodes: set[int] = set()
         lost_trunks: set[SitePair] = set()
-        reached_nodes = {probe.peer for probe in investigation.get_data_probes() if probe.outcome == _SUCCESS}
+        probes = (*investigation.get_data_probes(), *investigation.extra_probes)
+        reached_nodes = {probe.peer for probe in probes if probe.outcome == _SUCCESS}
         for probe, trunk_probe, _ in investigation.cases:
             if probe.outcome != ProbeOutcome.FAILURE or probe.peer is None:
                 continue
@@ -296,7 +332,8 @@ class FailureDetector:
     def _choose_witness(self, site: int, excluded_site: int | None) -> int | None:
         """Return a node that can probe `site`, and is not in `excluded_site`.
 
-        A second opinion comes from a third site if possible, because the nodes of a lost site give none.
+        A second opinion comes from a third site if possible, because the nodes of a lost site give none. A site
+        without a frontend is preferred: if cut trunks silence the pings, they are those to the frontends' sites.
         """
         sites = [
             neighbor
@@ -304,12 +341,16 @@ class FailureDetector:
             if neighbor != excluded_site and self.lost_trunks.isdisjoint({(site, neighbor), (neighbor, site)})
         ]
         self._random.shuffle(sites)
+        sites.sort(key=self._has_frontend)
         sites.insert(0 if excluded_site is None else len(sites), site)
         return next((node for node in map(self._choose_node, sites) if node is not None), None)
 
     def _choose_node(self, site: int, excluded_node: int | None = None) -> int | None:
         nodes = [node for node in self._site_nodes[site] if node != excluded_node and self._is_available(node)]
         return self._random.choice(nodes) if nodes else None
+
+    def _has_frontend(self, site: int) -> bool:
+        return self._topology.sites[site].name in self._frontend_sites
 
     def _is_in_service(self, node: int) -> bool:
         nodes = self._topology.nodes

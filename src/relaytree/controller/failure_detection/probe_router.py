@@ -3,10 +3,8 @@
 import itertools
 from dataclasses import dataclass, field
 
+from relaytree.controller.timing import FRONTEND_SILENCE_TIMEOUT_S
 from relaytree.model.control_messages import FrontendState, Probe, ProbeOutcome
-
-# No probe waits for a frontend that has been silent for this long.
-FRONTEND_SILENCE_TIMEOUT_S = 0.4
 
 
 @dataclass(eq=False)

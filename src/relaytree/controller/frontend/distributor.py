@@ -5,16 +5,15 @@ import time
 from dataclasses import dataclass
 
 from relaytree.controller.frontend.update_builder import UpdateBuilder
+from relaytree.controller.timing import BATCH_DELAY_S, FULL_PASS_INTERVAL_S, TICK_INTERVAL_S
 from relaytree.model.control_messages import NodeMessage, ReportRequest, StartRequest
 from relaytree.model.plan_delta import PlanDelta, PlanDeltaError
 from relaytree.runtime.messages import MessageConnection
 
-# Nodes that an epoch does not affect learn its number in a pass over all nodes, which runs at most at this interval.
-FULL_PASS_INTERVAL_S = 0.4
 # How long sending holds the event loop. Urgent updates get as much time as the loop's other work took meanwhile: a
 # repair epoch is due just when the nodes of a lost frontend arrive with their TLS handshakes.
-_MIN_SEND_DURATION_S = 0.003
-_MAX_SEND_DURATION_S = 0.05
+_MIN_SEND_DURATION_S = BATCH_DELAY_S
+_MAX_SEND_DURATION_S = 2 * TICK_INTERVAL_S
 
 
 @dataclass(eq=False, slots=True)

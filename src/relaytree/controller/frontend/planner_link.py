@@ -7,6 +7,7 @@ from typing import Protocol
 import structlog
 
 from relaytree.controller.clock import StallAwareClock
+from relaytree.controller.timing import LEADER_SILENCE_TIMEOUT_S, PLANNER_CONNECT_TIMEOUT_S, PLANNER_SILENCE_TIMEOUT_S
 from relaytree.model.control_messages import (
     PLANNER_HEARTBEAT_INTERVAL_S,
     EntryChunk,
@@ -20,10 +21,6 @@ from relaytree.model.control_messages import (
 from relaytree.model.plan_delta import MAX_DECOMPRESSED_SIZE_BYTES, PlanDelta, PlanDeltaError, decode_delta
 from relaytree.runtime.messages import MessageConnection, MessageError
 
-CONNECT_TIMEOUT_S = 1.5
-RETRY_DELAY_S = 0.1
-LEADER_SILENCE_TIMEOUT_S = 0.5
-SILENCE_TIMEOUT_S = 2.0
 MAX_BATCH_SIZE_BYTES = 256 << 10
 _REPORT_OVERHEAD_BYTES = 128
 _MIN_THREAD_DECODE_BYTES = 1 << 20
@@ -70,10 +67,10 @@ class PlannerLink:
                 _logger.warning("planner_rejected", planner=self.name, error=str(error))
             except OSError as error:
                 _logger.debug("planner_unavailable", planner=self.name, error=str(error))
-            await asyncio.sleep(RETRY_DELAY_S)
+            await asyncio.sleep(PLANNER_HEARTBEAT_INTERVAL_S)
 
     def handle_tick(self, now_s: float) -> None:
-        if self.connection is not None and now_s - self._last_message_time_s > SILENCE_TIMEOUT_S:
+        if self.connection is not None and now_s - self._last_message_time_s > PLANNER_SILENCE_TIMEOUT_S:
             self.connection.close()
         if now_s >= self._next_heartbeat_time_s:
             self.flush_pending()
@@ -89,7 +86,7 @@ class PlannerLink:
                 self.connection.send(FrontendState(state.epoch, reports=reports))
 
     async def _run_connection(self) -> None:
-        connection = self.connection = await self._connect(CONNECT_TIMEOUT_S)
+        connection = self.connection = await self._connect(PLANNER_CONNECT_TIMEOUT_S)
         try:
             self._last_message_time_s = self._clock.get_time_s()
             self.pending = FrontendState(0)

@@ -8,11 +8,13 @@ from functools import partial
 
 import structlog
 
-from relaytree.controller.clock import TICK_INTERVAL_S, StallAwareClock
+from relaytree.controller.clock import StallAwareClock
 from relaytree.controller.frontend.distributor import Distributor, NodeSession
 from relaytree.controller.frontend.planner_link import PlannerLink
 from relaytree.controller.planner.report_table import ReportTable, find_report_error
+from relaytree.controller.timing import BATCH_DELAY_S, PING_TIMEOUT_S, TICK_INTERVAL_S
 from relaytree.model.control_messages import (
+    NODE_SILENCE_TIMEOUT_S,
     Acknowledgement,
     DelayReport,
     Heartbeat,
@@ -30,12 +32,6 @@ from relaytree.model.delay_histogram import add_histograms
 from relaytree.model.plan_delta import PlanDelta
 from relaytree.runtime.config import Endpoint
 from relaytree.runtime.messages import HANDSHAKE_TIMEOUT_S, MessageConnection, MessageError, encode_message
-
-NODE_SILENCE_TIMEOUT_S = 5.0
-URGENT_FLUSH_DELAY_S = 0.003
-# The time for a node's answer to a probe of a peer, in addition to the probe's timeout and the round trip.
-PEER_PROBE_MARGIN_S = 0.3
-MAX_ROUND_TRIP_S = 0.3
 
 ConnectPlanner = Callable[[Endpoint, float], Awaitable[MessageConnection[PlannerMessage]]]
 
@@ -220,7 +216,7 @@ class Frontend:
 
     def _schedule_flush(self) -> None:
         if self._flush_timer is None:
-            self._flush_timer = asyncio.get_running_loop().call_later(URGENT_FLUSH_DELAY_S, self._flush_links)
+            self._flush_timer = asyncio.get_running_loop().call_later(BATCH_DELAY_S, self._flush_links)
 
     def _flush_links(self) -> None:
         self._flush_timer = None
@@ -231,8 +227,8 @@ class Frontend:
 
     def _forward_probe(self, session: NodeSession, probe: Probe, link: PlannerLink | None) -> None:
         probe_id, now_s = next(self._probe_ids), self._clock.get_time_s()
-        timeout_s = probe.timeout_s + (MAX_ROUND_TRIP_S if session.round_trip_s is None else session.round_trip_s)
-        timeout_s += 0 if probe.peer is None else PEER_PROBE_MARGIN_S
+        timeout_s = probe.timeout_s + (PING_TIMEOUT_S if session.round_trip_s is None else session.round_trip_s)
+        timeout_s += 0 if probe.peer is None else PING_TIMEOUT_S
         requester = None if link is None else (link, link.connection, probe.probe_id)
         self._probes[probe_id] = _ForwardedProbe(session, now_s, now_s + timeout_s, requester)
         session.connection.send(Probe(probe_id, probe.node, probe.peer, probe.timeout_s))
@@ -241,7 +237,7 @@ class Frontend:
         probe = self._probes.get(result.probe_id)
         if probe is not None and probe.session is session:
             elapsed_s = self._clock.get_time_s() - probe.start_time_s
-            session.round_trip_s = min(elapsed_s, session.round_trip_s or MAX_ROUND_TRIP_S)
+            session.round_trip_s = min(elapsed_s, session.round_trip_s or PING_TIMEOUT_S)
             self._complete_probe(result.probe_id, result.outcome)
 
     def _complete_probe(self, probe_id: int, outcome: ProbeOutcome) -> None:

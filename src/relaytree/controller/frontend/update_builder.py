@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.neighbors import NeighborTable
 from relaytree.model.node_plan import Directory, NodeUpdate, SiteUpdate, compress_site_update, encode_directory
 from relaytree.model.plan import Plan, Table
 from relaytree.model.plan_delta import PlanDelta, apply_delta, get_changed_keys, select_rows, view_route_words
@@ -82,6 +83,7 @@ class UpdateBuilder:
             epoch_hash=self.epoch_hash,
             base_epoch=base_epoch,
             directory=None if has_directory else self._directory,
+            neighbors=None if has_directory else self._neighbor_table.select_neighbors(node),
             site=None if compressed_site else changes.get_site_update(site),
             compressed_site=compressed_site,
             links=changes.get_links(node),
@@ -99,6 +101,7 @@ class UpdateBuilder:
         topology = self.plan.topology
         self.node_indexes = {node.name: index for index, node in enumerate(topology.nodes) if not node.is_removed}
         self._site_nodes = topology.group_nodes_by_site()
+        self._neighbor_table = NeighborTable(topology)
         self._directory = encode_directory(Directory(topology.nodes, topology.channels))
         # Also for an equal directory: a node may hold another one, from an epoch that the snapshot skipped.
         self._directory_epoch = self.plan.epoch

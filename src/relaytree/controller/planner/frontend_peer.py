@@ -4,9 +4,9 @@ import asyncio
 from collections.abc import Callable
 
 from relaytree.controller.clock import StallAwareClock
-from relaytree.controller.frontend.planner_link import SILENCE_TIMEOUT_S
 from relaytree.controller.planner.planning_loop import PlanningLoop
 from relaytree.controller.planner.saved_epochs import SavedEntry, SavedEpochs
+from relaytree.controller.timing import PLANNER_SILENCE_TIMEOUT_S, START_GRANT_INTERVAL_S
 from relaytree.model.control_messages import (
     PLANNER_HEARTBEAT_INTERVAL_S,
     EntryChunk,
@@ -19,8 +19,6 @@ from relaytree.model.control_messages import (
 from relaytree.runtime.messages import MessageConnection
 
 CHUNK_SIZE_BYTES = 256 << 10
-# While many nodes start, this many seconds of one frontend's requests share an epoch.
-START_GRANT_INTERVAL_S = 0.15
 
 
 class FrontendPeer:
@@ -51,7 +49,7 @@ class FrontendPeer:
             raise errors.exceptions[0] from None
 
     def handle_tick(self, now_s: float) -> None:
-        if now_s - self._last_message_time_s > SILENCE_TIMEOUT_S:
+        if now_s - self._last_message_time_s > PLANNER_SILENCE_TIMEOUT_S:
             self.connection.close()
         elif now_s >= self._next_heartbeat_time_s:
             self._next_heartbeat_time_s = now_s + PLANNER_HEARTBEAT_INTERVAL_S

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from typing import Protocol, TypeVar
 
 import structlog
@@ -12,6 +12,7 @@ from relaytree.controller.planner.report_table import ReportList, ReportTable
 from relaytree.controller.planner.saved_epochs import SavedEpochs
 from relaytree.controller.planner.worker import PlanningInputs, WorkerState
 from relaytree.controller.planner.worker_process import WorkerError, WorkerProcess, start_worker
+from relaytree.controller.timing import BATCH_DELAY_S
 from relaytree.model.control_messages import SequencedReport
 from relaytree.model.errors import OperationError
 from relaytree.model.node_plan import OriginStart
@@ -24,7 +25,6 @@ from relaytree.runtime.logs import EventLog
 WORKER_RESTART_DELAY_S = 0.2
 # A follower builds a new engine this long after it has lost one, when the repair that caused that is over.
 FOLLOWER_REBUILD_DELAY_S = 3.0
-MIN_STEP_INTERVAL_S = 0.005  # Lets the reports of one event, which arrive through several frontends, share a step.
 
 Lost = tuple[frozenset[int], frozenset[tuple[int, int]]]
 _Result = TypeVar("_Result")
@@ -44,6 +44,7 @@ class PlanningLoop:
         self.reports = ReportTable()  # The whole state of every node that this replica has heard from.
         self.is_leader = False
         self.is_worker_ready = False
+        self.first_worker: WorkerProcess | None = None  # Started by the caller.
         self.worker_start_count = 0
         self.planning_time_s = 0.0
         self._saved, self._initial_topology, self._settings = saved, initial_topology, settings
@@ -132,7 +133,8 @@ class PlanningLoop:
             tasks.create_task(self._save_direct_epochs(log))
             while True:
                 self.worker_start_count += 1
-                async with start_worker() as self._worker:
+                worker, self.first_worker = self.first_worker, None
+                async with start_worker() if worker is None else nullcontext(worker) as self._worker:
                     # Without this, a follower would notice the end of its worker only with the next epoch.
                     exit_task = tasks.create_task(self._worker.process.wait())
                     exit_task.add_done_callback(lambda _: self._has_input.set())
@@ -252,7 +254,7 @@ class PlanningLoop:
             with suppress(TimeoutError):
                 async with asyncio.timeout(min(timeout_s, 1.0)):
                     await self._has_input.wait()
-                    await asyncio.sleep(MIN_STEP_INTERVAL_S)
+                    await asyncio.sleep(BATCH_DELAY_S)
 
 
 def _resolve_requests(requests: list[asyncio.Future[int | None]], epoch: int | None) -> None:

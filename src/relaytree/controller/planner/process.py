@@ -13,8 +13,8 @@ from relaytree.controller.admin.billed_log import BilledLog
 from relaytree.controller.admin.health import HealthMonitor, ProblemKind
 from relaytree.controller.admin.routes import AdminApi
 from relaytree.controller.dashboard.routes import Dashboard
-from relaytree.controller.lifecycle import run_until_terminated
 from relaytree.controller.planner.replica import RECOVERING_MESSAGE, PlannerReplica
+from relaytree.controller.planner.worker_process import WorkerProcess
 from relaytree.model.refusal import Refusal
 from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime import messages
@@ -22,21 +22,17 @@ from relaytree.runtime.authorization import Authorizer
 from relaytree.runtime.config import ProcessOptions, load_config, load_initial_topology
 from relaytree.runtime.control_protocols import FRONTEND_PROTOCOL
 from relaytree.runtime.http import HttpError, HttpServer, create_json_response, parse_integer
-from relaytree.runtime.logs import EventLog, configure_logging
+from relaytree.runtime.logs import EventLog
 from relaytree.runtime.metrics import Metrics
 from relaytree.runtime.tls import load_credentials
 
 
-def run_planner(
-    options: ProcessOptions, data_directory: Path, is_first_start: bool, settings: PlannerSettings | None = None
-) -> None:
-    """Run until SIGTERM."""
-    configure_logging(options.name)
-    run_until_terminated(serve_planner(options, data_directory, is_first_start, settings or PlannerSettings()))
-
-
 async def serve_planner(
-    options: ProcessOptions, data_directory: Path, is_first_start: bool, settings: PlannerSettings
+    options: ProcessOptions,
+    data_directory: Path,
+    is_first_start: bool,
+    settings: PlannerSettings,
+    first_worker: WorkerProcess | None = None,
 ) -> None:
     """Run until cancelled."""
     config = load_config(options.config_directory)
@@ -47,7 +43,8 @@ async def serve_planner(
         stack.callback(event_log.close)
         event_log.record_event("process_started")
         topology = load_initial_topology(options.config_directory)
-        replica = PlannerReplica(topology, settings, event_log)
+        replica = PlannerReplica(topology, settings, event_log, {frontend.site for frontend in config.frontends})
+        replica.planning.first_worker = first_worker
         billed_log = BilledLog(replica)
         service = ReplicaService(options, data_directory, is_first_start, billed_log, event_log)
         replica.handle_frontend_epoch = service.handle_witnessed_epoch

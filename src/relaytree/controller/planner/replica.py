@@ -6,18 +6,19 @@ Every replica receives all reports and connection changes, so a new leader has n
 import asyncio
 import math
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 import structlog
 
 from relaytree.consensus.log import Entry
-from relaytree.controller.clock import TICK_INTERVAL_S, StallAwareClock
+from relaytree.controller.clock import StallAwareClock
 from relaytree.controller.failure_detection.detector import FailureDetector
 from relaytree.controller.failure_detection.probe_router import ProbeRouter
 from relaytree.controller.planner.frontend_peer import FrontendPeer
 from relaytree.controller.planner.planning_loop import EpochLog, PlanningLoop
 from relaytree.controller.planner.report_table import DemandRows, compute_current_demand
 from relaytree.controller.planner.saved_epochs import SavedEntry, SavedEpochs
+from relaytree.controller.timing import TICK_INTERVAL_S
 from relaytree.model.control_messages import FrontendMessage, FrontendState, ProbeBatch
 from relaytree.model.delay_histogram import add_histograms
 from relaytree.model.plan import Plan
@@ -38,7 +39,13 @@ class PlannerReplica:
     They act through `planning.call_worker` and `planning.submit_change`.
     """
 
-    def __init__(self, initial_topology: Topology, settings: PlannerSettings, event_log: EventLog) -> None:
+    def __init__(
+        self,
+        initial_topology: Topology,
+        settings: PlannerSettings,
+        event_log: EventLog,
+        frontend_sites: Collection[str] = (),
+    ) -> None:
         self.saved = SavedEpochs(event_log)
         self.planning = PlanningLoop(self.saved, initial_topology, settings, event_log)
         self.router = ProbeRouter()
@@ -48,7 +55,7 @@ class PlannerReplica:
         self.handle_frontend_epoch: Callable[[int], None] = lambda _epoch: None
         self.get_leader_silence_s: Callable[[], float] = lambda: math.inf
         self._clock = StallAwareClock()
-        self._detector = FailureDetector(self.router, random.Random())
+        self._detector = FailureDetector(self.router, random.Random(), frontend_sites)
         self._published_lost = (self._detector.lost_nodes, self._detector.lost_trunks)
 
     async def run(self, log: EpochLog) -> None:
@@ -128,6 +135,8 @@ class PlannerReplica:
             if self.planning.add_report(report):
                 self.received_report_count += 1
                 self._detector.set_suspicions(report.state.node, report.state.suspected_sources)
+                if report.cut_sites:
+                    self._detector.record_cut_sites(report.state.node, report.cut_sites, self._clock.get_time_s())
         if state.delay_frame_counts:
             self.delay_frame_counts = add_histograms(self.delay_frame_counts, state.delay_frame_counts)
         if state.reports or state.probe_results or state.connections:

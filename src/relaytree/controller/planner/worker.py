@@ -5,6 +5,7 @@ machine, and a restarted replica must vote before that.
 """
 
 import gc
+import importlib
 import os
 import pickle
 import queue
@@ -154,4 +155,5 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     reduce_garbage_collection()  # Collections otherwise take a tenth of the time in which numba loads.
+    importlib.import_module("relaytree.planning.engine")  # The parent may still be starting.
     serve_calls(Connection(int(sys.argv[1])))

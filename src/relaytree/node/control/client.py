@@ -22,9 +22,13 @@ from relaytree.model.control_messages import (
     ReportRequest,
     SequencedReport,
 )
+from relaytree.model.neighbors import Neighbor
 from relaytree.model.node_plan import NodePlan, NodeUpdate, decompress_update
 from relaytree.model.reports import NodeReport
-from relaytree.node.control.sessions import Connect, Session, SessionPool
+from relaytree.node.control.peers import PeerService, TunnelRequest
+from relaytree.node.control.sessions import RESPONSE_CHECK_INTERVAL_S, Connect, Route, Session, SessionPool
+from relaytree.node.control.tunnels import Tunnels
+from relaytree.node.timing import PARENT_TIMEOUT_S
 from relaytree.runtime.config import ClusterConfig, Endpoint, ProcessOptions, load_process_config
 from relaytree.runtime.control_protocols import NODE_PROTOCOL
 from relaytree.runtime.messages import MessageConnection, MessageError, connect, encode_message
@@ -62,12 +66,19 @@ async def run_control_connection(
     config: ClusterConfig,
     options: ProcessOptions,
     take_delay_histogram: Callable[[], list[int]] = list,
+    peers: PeerService | None = None,
 ) -> None:
-    """Run until cancelled."""
+    """Run until cancelled. Without `peers`, the node neither uses nor offers tunnels."""
     credentials = load_credentials(options.config_directory, options.name)
     connect_frontend = partial(open_frontend_connection, credentials, options.source_host)
-    site = load_process_config(options.config_directory, options.name).site
-    await ControlClient(data_plane, site, config.frontends, connect_frontend, take_delay_histogram).run()
+    process, tunnels = load_process_config(options.config_directory, options.name), None
+    if peers is not None:
+        tunnels = Tunnels(peers, credentials, process.site, config.frontends)
+        tunnels.neighbors = process.neighbors
+    client = ControlClient(data_plane, process.site, config.frontends, connect_frontend, take_delay_histogram, tunnels)
+    if peers is not None and tunnels is not None:
+        peers.handlers[TunnelRequest] = partial(tunnels.serve_tunnel, client.find_route)
+    await client.run()
 
 
 async def open_frontend_connection(
@@ -85,9 +96,13 @@ class ControlClient:
         frontends: list[Endpoint],
         connect_frontend: Connect,
         take_delay_histogram: Callable[[], list[int]] = list,
+        tunnels: Tunnels | None = None,
     ) -> None:
-        self._node, self._take_delay_histogram = node, take_delay_histogram
-        self._pool = SessionPool(node.plan.name, site, frontends, connect_frontend, self)
+        self._node, self._take_delay_histogram, self._tunnels = node, take_delay_histogram, tunnels
+        open_tunnel = (
+            None if tunnels is None else partial(self._open_tunnel, tunnels, {each.site for each in frontends})
+        )
+        self._pool = SessionPool(node.plan.name, site, frontends, connect_frontend, self, open_tunnel)
         self._loop = asyncio.get_running_loop()
         self._tasks = asyncio.TaskGroup()
         self._start_epoch = self._sequence = 0
@@ -95,12 +110,25 @@ class ControlClient:
         self._urgent_report_timer: asyncio.TimerHandle | None = None
         self._next_urgent_report_time_s = 0.0
         self._peer_probes: dict[int, asyncio.Task[bool]] = {}
+        self._is_verification_due = asyncio.Event()
+        self._cut_sites: tuple[str, ...] = ()
+        self._cut_sites_expiry_s = 0.0
 
     async def run(self) -> None:
         self._node.set_report_callback(self._schedule_urgent_report)
         async with self._tasks:
             self._tasks.create_task(self._pool.run())
             self._tasks.create_task(self._send_periodic_reports())
+            self._tasks.create_task(self._verify_connections())
+
+    async def find_route(self, excluded_site: str) -> Route:
+        """Return the next hop toward a frontend outside `excluded_site` that reaches the leader now."""
+        with self._pool.request_route(excluded_site) as request:
+            end_time_s = self._loop.time() + PARENT_TIMEOUT_S  # It covers an election.
+            while not request.done() and self._loop.time() < end_time_s:
+                self._send_heartbeats()
+                await asyncio.wait([request], timeout=RESPONSE_CHECK_INTERVAL_S)
+            return await request
 
     def get_node_count(self) -> int:
         return len(self._node.plan.directory.nodes)
@@ -132,6 +160,8 @@ class ControlClient:
         if plan.origin_start is not None and update.origin_start is not None:
             # A delayed request of an earlier process of this origin must not renumber this process's frames.
             update = msgspec.structs.replace(update, origin_start=None)
+        if update.neighbors is not None and self._tunnels is not None:
+            self._tunnels.neighbors = update.neighbors
         self._start_epoch = self._start_epoch or update.epoch
         self._node.apply_update(decompress_update(update))
 
@@ -149,6 +179,33 @@ class ControlClient:
             if sessions and any(frame_counts):
                 sessions[0].connection.send(DelayReport(frame_counts))
 
+    async def _verify_connections(self) -> None:
+        """Notice a cut quickly where a repair waits for an epoch. An origin is never told that one does."""
+        while await self._is_verification_due.wait():
+            await asyncio.sleep(RESPONSE_CHECK_INTERVAL_S)
+            self._send_heartbeats()
+
+    async def _open_tunnel(
+        self, tunnels: Tunnels, frontend_sites: set[str], timeout_s: float
+    ) -> tuple[MessageConnection[MessageToNode], Neighbor]:
+        """Meanwhile find the cut trunks, because no time is left for the leader's own probes."""
+
+        async def report_cut_sites() -> None:
+            if sites := await search & self._pool.get_silent_sites():
+                self._cut_sites, self._cut_sites_expiry_s, self._previous_encoded_state = tuple(sites), expiry_s, b""
+                self._send_report(is_snapshot=False)
+
+        expiry_s = self._loop.time() + PARENT_TIMEOUT_S
+        search = self._tasks.create_task(tunnels.find_silent_sites(frontend_sites, self._pool.ping_timeout_s))
+        tunnel = await tunnels.open_tunnel(timeout_s)
+        self._tasks.create_task(report_cut_sites())
+        return tunnel
+
+    def _send_heartbeats(self) -> None:
+        for session in self._pool.get_sessions():
+            if not session.request_times_s:
+                self._pool.send_request(session, _ENCODED_HEARTBEAT)
+
     def _schedule_urgent_report(self) -> None:
         if self._urgent_report_timer is None:
             time_s = max(self._loop.time(), self._next_urgent_report_time_s)
@@ -164,7 +221,11 @@ class ControlClient:
         sessions = [session for session in self._pool.get_sessions() if session.is_reporting]
         if not sessions:
             return False
-        state = self._node.create_report(is_snapshot)
+        plan, state = self._node.plan, self._node.create_report(is_snapshot)
+        if state.suspected_sources or self._pool.has_tunnel or plan.directory.nodes[plan.index].role == "origin":
+            self._is_verification_due.set()
+        else:
+            self._is_verification_due.clear()
         viewer_counts, state.viewer_counts = state.viewer_counts, {}
         encoded_state = msgspec.msgpack.encode(state)
         if not is_snapshot and not viewer_counts and encoded_state == self._previous_encoded_state:
@@ -172,6 +233,8 @@ class ControlClient:
         self._sequence += 1
         pairs = ((channel, min(count, MAX_REPORTED_VIEWER_COUNT)) for channel, count in viewer_counts.items())
         report = SequencedReport(self._start_epoch, self._sequence, state, array("I", chain(*pairs)).tobytes())
+        if self._loop.time() < self._cut_sites_expiry_s:
+            report.cut_sites = self._cut_sites
         encoded_report = encode_message(report)
         self._previous_encoded_state = encoded_state
         for session in sessions:

@@ -3,6 +3,7 @@
 A node keeps two connections and uses both at once, so the loss of one delays nothing and needs no fast heartbeat.
 It prefers frontends in two different sites other than its own: its two paths to the leader then share no trunk.
 Timeouts are short only while neither connection reaches a leader. See journal/control-connections.md.
+If one of them is silent then, the node also asks its neighbors for a *tunnel*, which it uses until they work again.
 """
 
 import asyncio
@@ -10,18 +11,19 @@ import math
 import random
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from typing import Protocol
 
 import structlog
 
-from relaytree.model.control_messages import Acknowledgement, MessageToNode
+from relaytree.model.control_messages import NODE_SILENCE_TIMEOUT_S, Acknowledgement, MessageToNode
+from relaytree.model.neighbors import Neighbor
 from relaytree.runtime.config import Endpoint
 from relaytree.runtime.messages import MessageConnection, MessageError
 
 SHORT_RESPONSE_TIMEOUT_S = 0.5
 SHORT_CONNECT_TIMEOUT_S = 0.7
-LONG_TIMEOUT_S = 5.0
+LONG_TIMEOUT_S = NODE_SILENCE_TIMEOUT_S
 # Slow answers mean overload, which reconnections would worsen. Short timeouts therefore grow by this multiple of the
 # recent maximum of the response time, which decays with each answer.
 RESPONSE_TIME_MULTIPLE = 4
@@ -42,15 +44,18 @@ MAX_ROTATION_INTERVAL_S = 30.0
 FALLBACK_DURATION_S = 5.0
 # A starting node waits this long for its first epoch, because a second connection would fetch a second snapshot.
 SECOND_CONNECTION_DELAY_S = 0.4
+_TIMER_RESOLUTION_S = 0.002
 
 Connect = Callable[[Endpoint, float], Awaitable[MessageConnection[MessageToNode]]]
+OpenTunnel = Callable[[float], Awaitable[tuple[MessageConnection[MessageToNode], Neighbor]]]
+Route = Endpoint | Neighbor  # The next hop of a session.
 
 _logger = structlog.get_logger()
 
 
 class Session:
-    def __init__(self, connection: MessageConnection[MessageToNode]) -> None:
-        self.connection = connection
+    def __init__(self, connection: MessageConnection[MessageToNode], route: Route) -> None:
+        self.connection, self.route = connection, route
         self.has_leader = False
         self.is_reporting = False  # The frontend asked for reports.
         self.request_times_s: deque[float] = deque()  # Of the unacknowledged requests.
@@ -75,10 +80,16 @@ class SessionListener(Protocol):
 
 
 class SessionPool:
-    """Two *slots*, each of which holds a session or tries to open one."""
+    """Two *slots*, each of which holds a session or tries to open one, and the tunnel."""
 
     def __init__(
-        self, name: str, site: str, frontends: list[Endpoint], connect: Connect, listener: SessionListener
+        self,
+        name: str,
+        site: str,
+        frontends: list[Endpoint],
+        connect: Connect,
+        listener: SessionListener,
+        open_tunnel: OpenTunnel | None = None,
     ) -> None:
         self._avoided_site = site if len({frontend.site for frontend in frontends} - {site}) >= 2 else None
         self._random = random.Random(name)
@@ -92,24 +103,110 @@ class SessionPool:
         self._response_time_s = 0.0
         self._long_connect_timeouts_s = [LONG_TIMEOUT_S, LONG_TIMEOUT_S]
         self._has_epoch = asyncio.Event()
+        self._open_tunnel = open_tunnel
+        self._tunnels: list[Session] = []
+        self._opening_task: asyncio.Task[None] | None = None  # Of the next tunnel.
+        self._is_tunnel_required = asyncio.Event()
+        self._route_requests: dict[asyncio.Future[Route], str] = {}  # With the site that each excludes.
+        self._timed_out_frontends: set[Route] = set()
+
+    @property
+    def has_tunnel(self) -> bool:
+        return bool(self._tunnels)
+
+    @property
+    def ping_timeout_s(self) -> float:
+        return self._extend_timeout(RESPONSE_CHECK_INTERVAL_S)
+
+    def get_silent_sites(self) -> set[str]:
+        """Return the sites of the frontends that have stopped answering on direct connections."""
+        routes = [each.route for each in self._sessions if each is not None and not self._is_answering(each)]
+        return {route.site for route in (*routes, *self._timed_out_frontends)}
 
     def get_sessions(self) -> list[Session]:
-        return [session for session in self._sessions if session is not None]
+        return [session for session in (*self._sessions, *self._tunnels) if session is not None]
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._run_slot(0))
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._has_epoch.wait(), SECOND_CONNECTION_DELAY_S)
             if len(self._frontends) > 1:
-                with suppress(TimeoutError):
-                    await asyncio.wait_for(self._has_epoch.wait(), SECOND_CONNECTION_DELAY_S)
                 tasks.create_task(self._run_slot(1))
+            if self._open_tunnel is not None:
+                tasks.create_task(self._open_tunnels(self._open_tunnel, tasks))
 
     def send_request(self, session: Session, encoded_message: bytes) -> None:
         """Send a message that the frontend acknowledges."""
         session.connection.send_encoded(encoded_message)
         session.request_times_s.append(self._loop.time())
         if session.response_timer is None:
-            self._start_response_timer(session, SHORT_RESPONSE_TIMEOUT_S)
+            self._start_response_timer(session, self._get_answer_timeout_s() + _TIMER_RESOLUTION_S)
+
+    @contextmanager
+    def request_route(self, excluded_site: str) -> Iterator[asyncio.Future[Route]]:
+        """Yield the route of the next acknowledgement from a frontend that has a leader, outside `excluded_site`."""
+        request: asyncio.Future[Route] = self._loop.create_future()
+        self._route_requests[request] = excluded_site
+        try:
+            yield request
+        finally:
+            del self._route_requests[request]
+
+    async def _open_tunnels(self, open_tunnel: OpenTunnel, session_tasks: asyncio.TaskGroup) -> None:
+        async def open_next_tunnel() -> None:
+            timeout_s = self._extend_timeout(SHORT_CONNECT_TIMEOUT_S)
+            try:
+                session = Session(*await open_tunnel(timeout_s if self._has_epoch.is_set() else MAX_CONNECT_TIMEOUT_S))
+            except OSError as error:
+                _logger.debug("tunnel_unavailable", error=str(error))
+            else:
+                _logger.info("tunnel_opened", neighbor=session.route.name, frontend=session.connection.peer.name)
+                session.has_leader = True  # As the neighbor has just heard.
+                self._tunnels.append(session)
+                self._listener.handle_connection(session)
+                session_tasks.create_task(self._run_tunnel(session))
+
+        while True:
+            await asyncio.sleep(MIN_RETRY_DELAY_S)
+            self._update_tunnel_requirement()
+            while not self._is_tunnel_required.is_set():
+                await self._is_tunnel_required.wait()
+            async with asyncio.TaskGroup() as tasks:
+                self._opening_task = tasks.create_task(open_next_tunnel())
+
+    async def _run_tunnel(self, session: Session) -> None:
+        with suppress(OSError):
+            await self._receive_messages(session, lambda: False)
+        self._tunnels.remove(session)
+        self._update_tunnel_requirement()
+
+    def _update_tunnel_requirement(self) -> None:
+        """Frontends that all answer without a leader need no tunnel, because `_rotate_if_leaderless` tries the rest.
+
+        A frontend of the node's own site does not count: the cuts that silence the others affect it too.
+        """
+        sessions = self._sessions[: len(self._frontends)]
+        answering = [
+            each for each in sessions if each and self._is_answering(each) and each.route.site != self._avoided_site
+        ]
+        if has_direct_route := any(each.has_leader for each in answering):
+            for tunnel in self._tunnels:
+                tunnel.connection.close()
+        has_tunnel = any(each.has_leader and self._is_answering(each) for each in self._tunnels)
+        if has_direct_route or has_tunnel or len(answering) == len(sessions):
+            self._is_tunnel_required.clear()
+            if self._opening_task is not None:
+                self._opening_task.cancel()
+        else:
+            self._is_tunnel_required.set()
+
+    def _is_answering(self, session: Session) -> bool:
+        """A stricter `_is_responsive`. Asking for a tunnel can start early, because it closes no connection."""
+        return session.get_waiting_time_s(self._loop.time()) < self._get_answer_timeout_s()
+
+    def _get_answer_timeout_s(self) -> float:
+        return max(RESPONSE_CHECK_INTERVAL_S, self.ping_timeout_s / 2)
 
     async def _run_slot(self, slot: int) -> None:
         retry_delay_s = MIN_RETRY_DELAY_S
@@ -162,11 +259,20 @@ class SessionPool:
             raise
 
     async def _run_session(self, slot: int, endpoint: Endpoint) -> None:
-        session = self._sessions[slot] = Session(await self._open_connection(slot, endpoint))
+        session = self._sessions[slot] = Session(await self._open_connection(slot, endpoint), endpoint)
         end_time_s = self._loop.time() + FALLBACK_DURATION_S if endpoint.site == self._avoided_site else math.inf
         try:
             self._listener.handle_connection(session)
-            while self._loop.time() < end_time_s or not self._reaches_leader(1 - slot):
+            await self._receive_messages(
+                session, lambda: self._loop.time() >= end_time_s and self._reaches_leader(1 - slot)
+            )
+        finally:
+            self._sessions[slot] = None
+            self._update_tunnel_requirement()
+
+    async def _receive_messages(self, session: Session, is_obsolete: Callable[[], bool]) -> None:
+        try:
+            while not is_obsolete():
                 message = await session.connection.receive()
                 if isinstance(message, Acknowledgement):
                     self._handle_acknowledgement(session, message)
@@ -175,7 +281,6 @@ class SessionPool:
                     if self._listener.get_node_count():
                         self._has_epoch.set()
         finally:
-            self._sessions[slot] = None
             session.cancel_response_timer()
             session.connection.close()
 
@@ -187,20 +292,30 @@ class SessionPool:
         if not session.request_times_s:
             session.cancel_response_timer()
         session.has_leader = acknowledgement.has_leader
-        self._rotate_if_leaderless(session)
+        for request, excluded_site in self._route_requests.items():
+            is_excluded = isinstance(session.route, Endpoint) and session.route.site == excluded_site
+            if session.has_leader and not is_excluded and not request.done():
+                request.set_result(session.route)
+        if session not in self._tunnels:
+            self._timed_out_frontends.discard(session.route)
+            self._rotate_if_leaderless(session)
+        self._update_tunnel_requirement()
 
     def _start_response_timer(self, session: Session, delay_s: float) -> None:
         due_time_s = self._loop.time() + delay_s
         session.response_timer = self._loop.call_at(due_time_s, self._check_response, session, due_time_s)
 
     def _check_response(self, session: Session, due_time_s: float) -> None:
-        now_s, is_short = self._loop.time(), self._has_short_timeouts(self._sessions.index(session))
+        now_s = self._loop.time()
+        is_short = session in self._tunnels or self._has_short_timeouts(self._sessions.index(session))
         timeout_s = self._extend_timeout(SHORT_RESPONSE_TIMEOUT_S) if is_short else LONG_TIMEOUT_S
-        # After a stall of this process, the answer may be waiting to be read.
-        if session.get_waiting_time_s(now_s) >= timeout_s and now_s - due_time_s < RESPONSE_CHECK_INTERVAL_S:
-            session.connection.close()
-        else:
-            self._start_response_timer(session, RESPONSE_CHECK_INTERVAL_S)
+        self._start_response_timer(session, RESPONSE_CHECK_INTERVAL_S)
+        if now_s - due_time_s < RESPONSE_CHECK_INTERVAL_S:  # After a stall, the answer may be waiting to be read.
+            self._update_tunnel_requirement()
+            if session.get_waiting_time_s(now_s) >= timeout_s:
+                if session not in self._tunnels:
+                    self._timed_out_frontends.add(session.route)
+                session.connection.close()
 
     def _extend_timeout(self, timeout_s: float) -> float:
         return min(timeout_s + RESPONSE_TIME_MULTIPLE * self._response_time_s, LONG_TIMEOUT_S)

@@ -7,7 +7,7 @@ import math
 import random
 import socket
 import time
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine
 from typing import TYPE_CHECKING, Any
 
 import structlog
@@ -49,6 +49,7 @@ class NetworkNode(ForwardingCore):
         super().__init__(options.name, time.monotonic, self, random.Random())
         self._options, self._link_secret, self._credentials = options, link_secret, credentials
         self._event_log = event_log
+        self.serve_management_connection: Callable[[socket.socket, Handshake], Coroutine[Any, Any, None]] | None = None
         self._poller = Poller(self)
         self._offload = None
         if credentials is not None:
@@ -190,9 +191,13 @@ class NetworkNode(ForwardingCore):
                 self._pending_handshake_count -= 1
 
     async def _run_source_handshake(self, connection: PlainConnection) -> bool:
-        """Return whether the connection now belongs to a link."""
+        """Return whether the connection now belongs to a link or to `serve_management_connection`."""
         exchange = Handshake(self._link_secret, self.plan.name)
         hello = exchange.verify_hello(await connection.read_exactly(handshake.HELLO_SIZE))
+        if hello.is_management:
+            if self.serve_management_connection is not None:
+                self._start_task(self.serve_management_connection(connection.socket, exchange))
+            return self.serve_management_connection is not None
         if hello.is_probe:
             free_share = 0 if self._viewer_load is None else self._viewer_load.get_free_share()
             await connection.write_all(bytes([math.ceil(255 * free_share)]))

@@ -5,6 +5,7 @@ source -> target  a nonce and a proof; sent only when the source has that epoch 
 target -> source  a proof
 
 A probe ends after the hello, which the source answers with one byte: its free viewer capacity, from 0 to 255.
+A hello with `MANAGEMENT_MAGIC` starts no link, but a connection of `control.peers`.
 """
 
 import hmac
@@ -14,7 +15,7 @@ from typing import NamedTuple
 
 from relaytree.node.links.wire import LinkProtocolError
 
-MAGIC = b"RLYT"
+MAGIC, MANAGEMENT_MAGIC = b"RLYT", b"RLYM"
 PROTOCOL_VERSION = 2
 NONCE_SIZE = PROOF_SIZE = 16
 _HELLO_FIELDS = struct.Struct(f"!4sB?HQ{NONCE_SIZE}s")
@@ -26,6 +27,7 @@ class Hello(NamedTuple):
     is_probe: bool
     target: int
     epoch: int
+    is_management: bool = False
 
 
 class Handshake:
@@ -35,28 +37,29 @@ class Handshake:
         self._transcript = hmac.new(secret, source_name.encode() + b"\0", "sha256")
 
     def create_hello(self, hello: Hello) -> bytes:
-        return self._append_proof(_HELLO_FIELDS.pack(MAGIC, PROTOCOL_VERSION, *hello, secrets.token_bytes(NONCE_SIZE)))
+        magic, fields = MANAGEMENT_MAGIC if hello.is_management else MAGIC, (hello.is_probe, hello.target, hello.epoch)
+        return self.append_proof(_HELLO_FIELDS.pack(magic, PROTOCOL_VERSION, *fields, secrets.token_bytes(NONCE_SIZE)))
 
     def verify_hello(self, message: bytes) -> Hello:
         magic, version, is_probe, target, epoch, _ = _HELLO_FIELDS.unpack_from(message)
-        if magic != MAGIC:
+        if magic not in (MAGIC, MANAGEMENT_MAGIC):
             raise LinkProtocolError(f"the connection starts with {magic!r}; expected {MAGIC!r}")
         if version != PROTOCOL_VERSION:
             raise LinkProtocolError(f"the peer uses link protocol version {version}; expected {PROTOCOL_VERSION}")
         self.verify_proof(message)
-        return Hello(is_probe, target, epoch)
+        return Hello(is_probe, target, epoch, magic == MANAGEMENT_MAGIC)
 
     def create_challenge(self) -> bytes:
-        return self._append_proof(secrets.token_bytes(NONCE_SIZE))
+        return self.append_proof(secrets.token_bytes(NONCE_SIZE))
 
     def create_confirmation(self) -> bytes:
-        return self._append_proof(b"")
+        return self.append_proof(b"")
 
     def verify_proof(self, message: bytes) -> None:
-        if not hmac.compare_digest(self._append_proof(message[:-PROOF_SIZE]), message):
+        if not hmac.compare_digest(self.append_proof(message[:-PROOF_SIZE]), message):
             raise LinkProtocolError("the peer's proof does not match this cluster's link secret and the source's name")
 
-    def _append_proof(self, fields: bytes) -> bytes:
+    def append_proof(self, fields: bytes) -> bytes:
         self._transcript.update(fields)
         proof = self._transcript.digest()[:PROOF_SIZE]
         self._transcript.update(proof)

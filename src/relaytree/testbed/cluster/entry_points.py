@@ -23,7 +23,7 @@ def run_process(state: StateDirectory, process: ProcessLayout, is_first_start: b
 
         run_emulator(state, process)
     elif process.role == "planner":
-        from relaytree.controller.planner.process import run_planner
+        from relaytree.controller.planner.start import run_planner
         from relaytree.planning.settings import PlannerSettings
 
         settings = msgspec.convert(process.planner_settings, PlannerSettings)

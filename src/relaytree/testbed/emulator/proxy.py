@@ -19,6 +19,7 @@ import time
 from collections import Counter, deque
 from collections.abc import Callable
 
+from relaytree.node.links.handshake import MANAGEMENT_MAGIC
 from relaytree.testbed.cluster.layout import ADVERTISED_PORT, LISTEN_PORT, ProcessLayout
 from relaytree.testbed.emulator.network import EmulatedNetwork, NetworkFaults
 from relaytree.testbed.emulator.rate_limits import SharedBuckets
@@ -47,7 +48,7 @@ class _Side:
     __slots__ = (
         *("process", "socket", "other", "link", "event_mask", "delay_s", "open_time_s", "reset_time_s", "queue"),
         *("queued_bytes", "pause_time_s", "is_partitioned", "is_write_blocked", "is_at_end", "is_shut_down"),
-        *("is_closed", "buckets", "throttle_interval_s"),
+        *("is_closed", "buckets", "throttle_interval_s", "is_classified"),
     )
     other: "_Side"
 
@@ -68,6 +69,7 @@ class _Side:
         self.is_at_end = False  # The process has ended its stream.
         self.is_shut_down = False  # The other process's end of stream has been delivered.
         self.is_closed = False
+        self.is_classified = True  # False until the first bytes show whether the client opens an overlay link.
 
     def is_full(self) -> bool:
         is_stalled = self.is_partitioned or self.is_write_blocked
@@ -166,7 +168,7 @@ class DelayProxy:
         server_side.is_partitioned = client_side.is_partitioned = self._network.is_partitioned(client, server)
         # The target of an overlay link opens the connection.
         if server.node is not None and client.node is not None:
-            server_side.link = server.node, client.node
+            server_side.link, client_side.is_classified = (server.node, client.node), False
         self._open_sides.update((server_side, client_side))
         self._attach_socket(client_side, client_socket)
         self._update_events(client_side)
@@ -236,6 +238,10 @@ class DelayProxy:
                 # Whatever the source still writes never crosses that link, and draws a reset after the heal.
                 self._propagate_reset(side)
                 return
+            if not side.is_classified:
+                side.is_classified = True
+                if self._buffer[:byte_count][: len(MANAGEMENT_MAGIC)] == MANAGEMENT_MAGIC:
+                    receiver.link, receiver.buckets = None, ()
             due_time_s = max(time.monotonic() + receiver.delay_s, receiver.open_time_s)
             receiver.queue.append((due_time_s, self._buffer[:byte_count].tobytes()))
             receiver.queued_bytes += byte_count

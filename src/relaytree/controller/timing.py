@@ -1,0 +1,46 @@
+"""The timeouts of planners and frontends, derived from the intervals of their protocols, and their relations."""
+
+from relaytree.consensus.timing import ELECTION_TIMEOUT_S, MAX_ELECTION_JITTER_S, QUORUM_TIMEOUT_S
+from relaytree.model.control_messages import PLANNER_HEARTBEAT_INTERVAL_S, REPORT_INTERVAL_S
+
+TICK_INTERVAL_S = PLANNER_HEARTBEAT_INTERVAL_S / 4
+# A longer time between two readings of a `StallAwareClock` is a stall.
+MAX_CLOCK_STEP_S = 2.4 * TICK_INTERVAL_S
+# The messages of one event, which come from several nodes or frontends, share a batch or a planning step this long.
+BATCH_DELAY_S = TICK_INTERVAL_S / 6
+
+# Between a frontend and a planner.
+
+# No probe waits for a frontend that has been silent for this long.
+FRONTEND_SILENCE_TIMEOUT_S = 4 * PLANNER_HEARTBEAT_INTERVAL_S
+LEADER_SILENCE_TIMEOUT_S = ELECTION_TIMEOUT_S + PLANNER_HEARTBEAT_INTERVAL_S
+PLANNER_CONNECT_TIMEOUT_S = 3 * LEADER_SILENCE_TIMEOUT_S
+PLANNER_SILENCE_TIMEOUT_S = PLANNER_CONNECT_TIMEOUT_S + LEADER_SILENCE_TIMEOUT_S
+# While many nodes start, this many seconds of one frontend's requests share an epoch.
+START_GRANT_INTERVAL_S = 1.5 * PLANNER_HEARTBEAT_INTERVAL_S
+# Nodes that an epoch does not affect learn its number in a pass over all nodes, which runs at most at this interval.
+FULL_PASS_INTERVAL_S = 0.4 * REPORT_INTERVAL_S
+
+# Failure detection. See journal/failure-detection.md.
+
+# A busy node answers within this time, plus the round trips. It also bounds the round trip that a frontend adds.
+PING_TIMEOUT_S = 0.3
+DATA_PROBE_TIMEOUT_S = PING_TIMEOUT_S + 2 * TICK_INTERVAL_S
+SITE_PING_DELAY_S = PING_TIMEOUT_S / 4  # The time for a suspect's answer before the rest of its site is pinged.
+# The interval of return probes. An investigation that lasts longer will probably end in a verdict.
+SCAN_INTERVAL_S = 4 * TICK_INTERVAL_S
+INVESTIGATION_INTERVAL_S = 2.5 * SCAN_INTERVAL_S  # Between the starts of two investigations of one site.
+RETURN_HOLD_S = 2 * SCAN_INTERVAL_S  # Probes that start this soon after a trunk's return cannot make it lost again.
+QUICK_RETURN_DURATION_S = 3 * INVESTIGATION_INTERVAL_S  # A return within this time of its verdict means overload.
+TIMEOUT_SCALE_HALF_LIFE_S = 40 * INVESTIGATION_INTERVAL_S
+# A node without a control connection for this long is investigated even if no child suspects it.
+DISCONNECTION_TIMEOUT_S = 1.5 * REPORT_INTERVAL_S
+# The same for a node that never connected. It is long so that a starting cluster is planned as a whole.
+FIRST_CONNECTION_TIMEOUT_S = 60.0
+# A follower investigates while its leader has been silent for a time in this range.
+MIN_LEADER_SILENCE_S, MAX_LEADER_SILENCE_S = ELECTION_TIMEOUT_S / 2, QUORUM_TIMEOUT_S
+
+# An ordinary election ends before nodes are told that there is no leader, which would make them reconnect.
+assert ELECTION_TIMEOUT_S + MAX_ELECTION_JITTER_S < LEADER_SILENCE_TIMEOUT_S
+# A follower's investigation completes within its range.
+assert MIN_LEADER_SILENCE_S + SITE_PING_DELAY_S + 2 * PING_TIMEOUT_S < MAX_LEADER_SILENCE_S

@@ -1,0 +1,89 @@
+"""Management connections between two nodes. They use the data address, but are no overlay link and carry no frames.
+
+The client sends a hello and one request. Each message ends with a proof of the link secret over all earlier bytes.
+"""
+
+import asyncio
+import contextlib
+import secrets
+import socket
+from collections.abc import Awaitable, Callable
+from typing import Any, TypeVar
+
+import msgspec
+
+from relaytree.node.links.handshake import NONCE_SIZE, PROOF_SIZE, Handshake, Hello
+from relaytree.node.links.wire import LinkProtocolError
+from relaytree.node.timing import CHILD_TIMEOUT_S
+from relaytree.runtime.messages import MessageError, encode_message, read_message
+from relaytree.runtime.streams import Streams, open_streams
+
+_MAX_MESSAGE_BYTES = 256 << 10
+_bytes_decoder = msgspec.msgpack.Decoder(bytes)
+_Message = TypeVar("_Message")
+
+
+class TunnelRequest(msgspec.Struct, tag=True):
+    site: str  # Of the node that reaches no leader.
+    hop_count: int  # The nodes that the tunnel has passed.
+
+
+class PingRequest(msgspec.Struct, tag=True):
+    pass
+
+
+class StandbyRequest(msgspec.Struct, tag=True):
+    origin: int  # The requesting node.
+
+
+Request = TunnelRequest | PingRequest | StandbyRequest
+
+
+class PeerConnection:
+    def __init__(self, streams: Streams, exchange: Handshake) -> None:
+        self.streams, self._exchange = streams, exchange
+
+    def send_message(self, message: object) -> None:
+        data = secrets.token_bytes(NONCE_SIZE) + msgspec.msgpack.encode(message)
+        if self.streams.writer.is_closing():
+            raise ConnectionResetError("the connection was closed")
+        self.streams.writer.write(encode_message(self._exchange.append_proof(data)))
+
+    async def receive_message(self, decoder: "msgspec.msgpack.Decoder[_Message]") -> _Message:
+        data = await read_message(self.streams.reader, _bytes_decoder, _MAX_MESSAGE_BYTES)
+        try:
+            self._exchange.verify_proof(data)
+            return decoder.decode(data[NONCE_SIZE:-PROOF_SIZE])
+        except (LinkProtocolError, msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise MessageError(f"a message is invalid: {error}") from error
+
+    def close(self) -> None:
+        self.streams.writer.transport.abort()
+
+
+class PeerService:
+    _request_decoder: "msgspec.msgpack.Decoder[object]" = msgspec.msgpack.Decoder(Request)
+
+    def __init__(self, link_secret: bytes, source_host: str | None) -> None:
+        self.handlers: dict[type, Callable[[PeerConnection, Any], Awaitable[None]]] = {}  # By the request's type.
+        self._link_secret, self.source_host = link_secret, source_host
+
+    async def send_request(self, name: str, address: str, request: Request) -> PeerConnection:
+        streams, exchange = await open_streams(address, self.source_host), Handshake(self._link_secret, name)
+        if not streams.writer.is_closing():
+            streams.writer.write(exchange.create_hello(Hello(False, 0, 0, is_management=True)))
+        connection = PeerConnection(streams, exchange)
+        connection.send_message(request)
+        return connection
+
+    async def serve_connection(self, tcp_socket: socket.socket, exchange: Handshake) -> None:
+        """Answer the request that follows a verified hello, and close `tcp_socket`."""
+        with contextlib.suppress(OSError):
+            streams = Streams(*await asyncio.open_connection(sock=tcp_socket))
+            with contextlib.closing(PeerConnection(streams, exchange)) as connection:
+                async with asyncio.timeout(CHILD_TIMEOUT_S):
+                    request = await connection.receive_message(self._request_decoder)
+                if isinstance(request, PingRequest):
+                    connection.send_message(None)
+                elif (handler := self.handlers.get(type(request))) is not None:
+                    await handler(connection, request)

@@ -1,0 +1,80 @@
+"""Tells a channel's active origin whether a publisher stands by at its other origin. It needs no planner.
+
+A silent channel is idle if none does. Otherwise it waits for a failover, and its streams must end if that is late.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Set
+from typing import Protocol
+
+import msgspec
+
+from relaytree.model.node_plan import NodePlan
+from relaytree.node.control.peers import PeerConnection, PeerService, StandbyRequest
+from relaytree.node.timing import KEEPALIVE_INTERVAL_S, MAX_RETRY_DELAY_S, PARENT_TIMEOUT_S
+
+_channels_decoder = msgspec.msgpack.Decoder(frozenset[int])
+
+
+class OriginNode(Protocol):
+    @property
+    def plan(self) -> NodePlan: ...
+
+    def get_flowing_channels(self) -> Set[int]: ...
+
+    def set_standby_channels(self, origin: int, channels: Set[int]) -> None: ...
+
+
+class StandbyPublishers:
+    def __init__(self, node: OriginNode, peers: PeerService) -> None:
+        self._node, self._peers = node, peers
+        peers.handlers[StandbyRequest] = self._send_channels
+
+    async def run(self) -> None:
+        plan, directory, watchers = self._node.plan, None, dict[int, asyncio.Task[None]]()
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                if plan.directory is not directory:
+                    directory, origins = plan.directory, self._find_other_origins()
+                    for origin in watchers.keys() - origins:
+                        watchers.pop(origin).cancel()
+                    for origin in origins - watchers.keys():
+                        watchers[origin] = tasks.create_task(self._watch_origin(origin))
+                await asyncio.sleep(KEEPALIVE_INTERVAL_S)
+
+    def _find_other_origins(self) -> set[int]:
+        plan = self._node.plan
+        return {
+            channel.backup_origin if channel.origin == plan.index else channel.origin
+            for channel in plan.directory.channels
+            if channel.backup_origin is not None
+            and plan.index in (channel.origin, channel.backup_origin)
+            and not channel.is_removed
+        }
+
+    async def _watch_origin(self, origin: int) -> None:
+        while True:
+            node = self._node.plan.directory.nodes[origin]
+            if node.address is not None:
+                with contextlib.suppress(OSError):
+                    await self._receive_channels(origin, node.name, node.address)
+            await asyncio.sleep(MAX_RETRY_DELAY_S)
+
+    async def _receive_channels(self, origin: int, name: str, address: str) -> None:
+        async with asyncio.timeout(PARENT_TIMEOUT_S):
+            connection = await self._peers.send_request(name, address, StandbyRequest(self._node.plan.index))
+        try:
+            while True:
+                async with asyncio.timeout(PARENT_TIMEOUT_S):
+                    self._node.set_standby_channels(origin, await connection.receive_message(_channels_decoder))
+        finally:
+            connection.close()
+            self._node.set_standby_channels(origin, frozenset())
+
+    async def _send_channels(self, connection: PeerConnection, request: StandbyRequest) -> None:
+        plan = self._node.plan
+        while not connection.streams.writer.transport.get_write_buffer_size():
+            channels = self._node.get_flowing_channels()
+            connection.send_message([each for each in channels if plan.get_assignment(each).node == request.origin])
+            await asyncio.sleep(KEEPALIVE_INTERVAL_S)

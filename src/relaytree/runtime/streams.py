@@ -1,0 +1,36 @@
+"""Plain TCP streams, and a proxy between two of them."""
+
+import asyncio
+from typing import NamedTuple
+
+from relaytree.model.addresses import split_address
+
+_READ_SIZE_BYTES = 1 << 20
+
+
+class Streams(NamedTuple):
+    reader: asyncio.StreamReader
+    writer: asyncio.StreamWriter
+
+
+async def open_streams(address: str, source_host: str | None) -> Streams:
+    local_address = (source_host, 0) if source_host else None
+    return Streams(*await asyncio.open_connection(*split_address(address), local_addr=local_address))
+
+
+async def forward_streams(first: Streams, second: Streams, idle_timeout_s: float | None = None) -> None:
+    """Copy bytes both ways, until either connection closes or is silent for `idle_timeout_s`. Then close both."""
+
+    async def copy_bytes(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        try:
+            while True:
+                async with asyncio.timeout(idle_timeout_s):
+                    data = await reader.read(_READ_SIZE_BYTES)
+                if not data or writer.is_closing():
+                    return
+                writer.write(data)
+                await writer.drain()
+        finally:
+            writer.transport.abort()
+
+    await asyncio.gather(copy_bytes(first.reader, second.writer), copy_bytes(second.reader, first.writer))

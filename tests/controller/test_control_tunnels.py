@@ -1,0 +1,127 @@
+"""Control connections through neighbors, on loopback sockets, to a frontend that only acknowledges."""
+
+import asyncio
+from contextlib import AsyncExitStack
+from functools import partial
+
+import pytest
+
+from relaytree.model.control_messages import Acknowledgement
+from relaytree.model.neighbors import Neighbor, NeighborTable
+from relaytree.model.node_plan import NodePlan
+from relaytree.node.control.client import ControlClient, open_frontend_connection
+from relaytree.node.control.peers import PeerService, TunnelRequest
+from relaytree.node.control.tunnels import Tunnels
+from relaytree.runtime import messages
+from relaytree.runtime.config import Endpoint, assign_node_addresses
+from relaytree.runtime.control_protocols import NODE_PROTOCOL
+from relaytree.runtime.identity import create_cluster_directory
+from relaytree.runtime.tls import load_credentials
+from tests.support.addresses import allocate_addresses
+from tests.support.forwarding.sockets import LINK_SECRET, create_node
+from tests.support.plans import create_topology
+from tests.support.simulated_node import SimulatedNode
+from tests.support.waiting import wait_until
+
+TOPOLOGY = create_topology((1, 1, 1))
+NAMES = [node.name for node in TOPOLOGY.nodes]
+
+
+class Network:
+    """Each node's only neighbor is the previous one. At first only node 0 reaches the frontend."""
+
+    def __init__(self, directory, stack: AsyncExitStack) -> None:
+        *self.addresses, frontend_address, planner_address = allocate_addresses(len(NAMES) + 2)
+        self.frontend = Endpoint("frontend", "center", frontend_address, "127.0.0.1:1")
+        self.planner = Endpoint("planner", "center", planner_address, "127.0.0.1:2")
+        create_cluster_directory(directory, TOPOLOGY, [self.planner], [self.frontend])
+        self._directory, self._stack = directory, stack
+        self.has_leader, self.direct_nodes = True, {0}
+        self.connected_names: list[str] = []
+        self.connection_count = 0
+
+    async def start_server(self, endpoint: Endpoint) -> None:
+        credentials, handlers = load_credentials(self._directory, endpoint.name), {NODE_PROTOCOL: self._acknowledge}
+        self._stack.callback((await messages.serve(endpoint.address, credentials, handlers)).close)
+
+    async def create_tunnels(self, index: int, secret: bytes = LINK_SECRET) -> tuple[Tunnels, PeerService]:
+        peers, data_plane = PeerService(secret, None), create_node(index, self.addresses)
+        data_plane.serve_management_connection = peers.serve_connection
+        await self._stack.enter_async_context(data_plane.serve_links())
+        tunnels = Tunnels(peers, load_credentials(self._directory, NAMES[index]), f"site-{index}", [self.frontend])
+        tunnels.neighbors = (
+            (Neighbor(f"node-{index - 1}", f"site-{index - 1}", self.addresses[index - 1]),) if index else ()
+        )
+        return tunnels, peers
+
+    async def start_node(self, index: int) -> None:
+        async def connect_frontend(frontend: Endpoint, timeout_s: float):
+            if index not in self.direct_nodes:
+                raise TimeoutError
+            return await open_frontend_connection(credentials, None, frontend, timeout_s)
+
+        tunnels, peers = await self.create_tunnels(index)
+        node, credentials = SimulatedNode(NodePlan(NAMES[index])), load_credentials(self._directory, NAMES[index])
+        client = ControlClient(node, f"site-{index}", [self.frontend], connect_frontend, tunnels=tunnels)
+        peers.handlers[TunnelRequest] = partial(tunnels.serve_tunnel, client.find_route)
+        self._stack.callback(asyncio.create_task(client.run()).cancel)
+
+    async def _acknowledge(self, connection) -> None:
+        self.connected_names.append(connection.peer.name)
+        self.connection_count += 1
+        try:
+            while True:
+                await connection.receive()
+                connection.send(Acknowledgement(self.has_leader))
+        finally:
+            self.connected_names.remove(connection.peer.name)
+
+
+@pytest.fixture
+async def network(tmp_path):
+    async with AsyncExitStack() as stack:
+        network = Network(tmp_path, stack)
+        await network.start_server(network.frontend)
+        yield network
+
+
+async def test_frontend_authenticates_nodes_behind_one_and_two_neighbors_until_they_connect_directly(network):
+    for index in range(3):
+        await network.start_node(index)
+    await wait_until(lambda: network.connected_names == NAMES)
+    connection_count, network.direct_nodes = network.connection_count, {0, 1, 2}
+    await wait_until(lambda: network.connection_count >= connection_count + 2)
+    await wait_until(lambda: sorted(network.connected_names) == sorted(NAMES))
+
+
+@pytest.mark.parametrize(("has_leader", "secret"), [(False, LINK_SECRET), (True, b"another cluster's secret")])
+async def test_neighbor_offers_no_tunnel_without_a_leader_or_to_another_cluster(network, has_leader, secret):
+    network.has_leader = has_leader
+    await network.start_node(0)
+    await wait_until(lambda: network.connected_names)
+    tunnels, _ = await network.create_tunnels(1, secret)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(tunnels.open_tunnel(5), 1)
+    assert network.connection_count == 1
+
+
+async def test_tunnel_that_does_not_end_at_a_frontend_is_rejected(network):
+    async def find_route(_excluded_site: str) -> Endpoint:
+        return network.planner
+
+    await network.start_server(network.planner)
+    neighbor_tunnels, peers = await network.create_tunnels(0)
+    peers.handlers[TunnelRequest] = partial(neighbor_tunnels.serve_tunnel, find_route)
+    tunnels, _ = await network.create_tunnels(1)
+    with pytest.raises(messages.MessageError, match=r"role='planner'.*expected.*role='frontend'"):
+        await tunnels.open_tunnel(5)
+
+
+def test_nodes_of_a_site_have_different_neighbors_in_every_adjacent_site():
+    topology = assign_node_addresses(create_topology((1, 3, 3)))
+    table, sites = NeighborTable(topology), {node.name: node.site for node in topology.nodes}
+    selections = [[each.name for each in table.select_neighbors(node)] for node in (1, 2, 3)]
+    for node, names in enumerate(selections, 1):
+        assert {sites[name] for name in names} == {0, 1, 2} and sites[names[0]] == 1
+        assert topology.nodes[node].name not in names
+    assert len({names[-1] for names in selections}) == 3
