@@ -63,3 +63,26 @@ unchanged, and only the link to the viewer's previous request crosses edges.
 
 The publishers at a channel's two origins draw frame numbers from one counter. Identical frames at both would not show which
 origin was heard.
+
+## Second comparison with the promises
+
+| excuse | outcome |
+| --- | --- |
+| `end` in a site that reaches no frontend | Removed; see [control-tunnels.md](control-tunnels.md). |
+| Any refused replay without planners | Removed. A fault or heal upstream excuses refusals for 2 s, and later only a lack of reserved rate. |
+| A leader's fault, or that of any site with a planner, counted as no majority for up to 4 s | Removed. |
+| Planner faults that only followed each other within the window counted together | Removed. The majority is evaluated at each instant. |
+| `end` up to 4 s after a majority's return | Now 2 s. |
+| A cut between two replicas ended the majority if either had ever restarted | Removed. The replica's recovery covers the real case. |
+| With a backup origin, a fault of the idle origin, or a planner fault near the failover, excused everything until the origin's heal | Only the active origin counts, and only while the majority is absent. |
+| A failover's gap marker at any later time | Within 2 s, or as the start of a resume. |
+| Without a majority, any trunk or two edges excused `unreachable` for joins everywhere | Only upstream of the join. |
+| A restarted node's heal was not judged while replicas recovered | It has 2 s from their recovery. |
+| A `slow` edge has its 2 s in running time | Kept. It is paused in every period, and a paused edge can write nothing. |
+| Late frames during a slowdown that no path avoids | Kept. Promise 2 is for runs without failures, and the stall rule applies. |
+| Without a majority, any fault excuses a `capacity` refusal of a new viewer | Kept, and looser than the promise: the logs do not show which headroom a repair took. |
+| A restarted replica has up to 2 s before it must plan | Kept. |
+
+A restarted replica voted after about 0.5 s already; the rest of the 2.6 s was its worker, which started only then. The worker
+now starts before the planner's imports (0.45 s less), and `scripts/install` compiles bytecode (0.23 s less). The worker
+alone takes 1.7 s: 0.8 s of imports, and 0.9 s in which numba builds its registries and loads 37 kernels.

@@ -122,14 +122,10 @@ def test_without_planner_majority_headroom_covers_the_recent_rate_of_joins(histo
     assert check_refusal_of_second_join(history, 10) == {"feasible_refusal"}
 
 
-@pytest.mark.parametrize(
-    ("fault_time_s", "reason", "expected"),
-    [(9.5, "capacity", set()), (9.5, "unreachable", {"feasible_refusal"}), (4.5, "capacity", {"feasible_refusal"})],
-    ids=["beyond the headroom", "nodes still join", "the old leader's return is no failover"],
-)
-def test_nodes_keep_joining_during_failover(history, fault_time_s, reason, expected):
+@pytest.mark.parametrize(("fault_time_s", "reason"), [(9.5, "capacity"), (9.5, "unreachable"), (4.5, "capacity")])
+def test_change_of_leader_excuses_no_refusal(history, fault_time_s, reason):
     history.add_fault("pause", "planner:leader", fault_time_s, 5)
-    assert check_refusal_of_second_join(history, 10, reason) == expected
+    assert check_refusal_of_second_join(history, 10, reason) == {"feasible_refusal"}
 
 
 @pytest.mark.parametrize(
@@ -157,9 +153,13 @@ def test_fault_excuses_refusal_on_resource_that_its_repair_fills(history, fault_
 
 @pytest.mark.parametrize(
     ("action", "target", "expected"),
-    [("pause", "node:east-2", {"feasible_refusal"}), ("cut", "trunk:east/west", set())],
+    [
+        ("pause", "node:east-2", {"feasible_refusal"}),
+        ("cut", "trunk:east/west", {"feasible_refusal"}),
+        ("cut", "trunk:source/east", set()),
+    ],
 )
-def test_without_planner_majority_nodes_join_around_one_failed_edge(history, action, target, expected):
+def test_without_planner_majority_only_a_larger_loss_upstream_prevents_a_join(history, action, target, expected):
     history.add_fault("pause", "planner:all", 5, 10)
     history.add_fault(action, target, 6, 1)
     history.refuse("east-1", 10, "unreachable")
@@ -178,13 +178,13 @@ def test_rejected_viewer_count_change_is_rejected(history):
     assert history.check() == {"wrong_answer"}
 
 
-@pytest.mark.parametrize(("has_restarted", "expected"), [(True, set()), (False, {"feasible_refusal"})])
-def test_cut_between_last_two_replicas_ends_majority_only_after_a_restart(history, has_restarted, expected):
+@pytest.mark.parametrize("has_restarted", [True, False])
+def test_cut_between_last_two_replicas_leaves_a_majority(history, has_restarted):
     history.add_fault("cut", "trunk:east/west", 5, 10)
     history.add_fault("pause", "planner:leader", 5, 10)
     if has_restarted:
         history.add_fault("kill", "planner:all", 0.5, 0.5)
-    assert check_refusal_of_second_join(history, 10) == expected
+    assert check_refusal_of_second_join(history, 10) == {"feasible_refusal"}
 
 
 @pytest.mark.parametrize(

@@ -3,9 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from relaytree.testbed.checker.observations import Observations
 from relaytree.testbed.history.clients import GapRecord, PublisherConnection
-from relaytree.testbed.history.run import read_run_history
 from tests.support.history import DURATION_S, START_TIME_S
 
 
@@ -401,8 +399,10 @@ def test_slowed_edge_has_two_seconds_of_its_running_time(history, action, stall_
     assert history.check() == expected
 
 
-@pytest.mark.parametrize(("time_s", "expected"), [(7.5, set()), (8.5, {"feasible_refusal"})])
-def test_without_planner_majority_replay_may_be_refused_until_it_leaves_the_buffer(history, time_s, expected):
+@pytest.mark.parametrize(
+    ("time_s", "expected"), [(7.1, set()), (7.5, {"feasible_refusal"}), (8.5, {"feasible_refusal"})]
+)
+def test_without_planner_majority_replay_may_be_refused_only_within_two_seconds_of_the_heal(history, time_s, expected):
     history.add_fault("pause", "planner:all", 2, 15)
     history.add_fault("isolate", "site:east", 5, 0.2)
     history.east.end(5, 6.8)
@@ -412,32 +412,24 @@ def test_without_planner_majority_replay_may_be_refused_until_it_leaves_the_buff
     assert history.check() == expected
 
 
-@pytest.mark.parametrize(("planner_site", "expected"), [("source", set()), ("west", {"interruption"})])
-def test_edge_that_reaches_no_frontend_has_only_reserved_capacity(history, planner_site, expected):
-    planners = {"planner-1": "source", "planner-2": "source", "planner-3": planner_site}
-    history.manifest = replace(history.manifest, planners=planners)
+def end_stream_beside_unreserved_path(history):
     history.add_fault("cut", "trunk:source/east", 5, 6)
     history.east.end(5, 6.8)
     history.resume(history.east, 11.5)
-    assert history.check() == expected
 
 
-@pytest.mark.parametrize(("save_time_s", "expected"), [(3, {"interruption"}), (5.5, set())])
-def test_edge_that_reaches_no_frontend_must_use_only_the_links_of_its_epoch(history, save_time_s, expected):
+def test_end_is_rejected_in_a_site_that_cut_trunks_separate_from_every_frontend(history):
     history.manifest = replace(history.manifest, planners=dict.fromkeys(history.manifest.planners, "source"))
-    adopters = ("origin", "west-1", *(("east-1", "east-2") if save_time_s < 5 else ()))
-    history.save_epoch(2, save_time_s, {("west-1", "east-2"): 2000}, adopters=adopters)
-    history.add_fault("cut", "trunk:source/east", 5, 6)
-    history.east.end(5, 6.8)
-    history.resume(history.east, 11.5)
+    end_stream_beside_unreserved_path(history)
+    assert history.check() == {"interruption"}
+
+
+@pytest.mark.parametrize(
+    ("target", "time_s", "expected"),
+    [("planner:leader", 5.5, {"interruption"}), ("planner:all", 2.5, {"interruption"}), ("planner:all", 4, set())],
+    ids=["change of leader", "majority returned before the fault", "no majority"],
+)
+def test_only_the_lack_of_a_majority_limits_a_repair_to_reservations(history, target, time_s, expected):
+    history.add_fault("pause", target, time_s, 2)
+    end_stream_beside_unreserved_path(history)
     assert history.check() == expected
-
-
-@pytest.mark.parametrize(("duration_s", "expected"), [(0.9, False), (2, True)])
-def test_only_simultaneous_cuts_separate_an_edge_from_the_frontends(history, duration_s, expected):
-    planners = {"planner-1": "source", "planner-2": "source", "planner-3": "west"}
-    history.manifest = replace(history.manifest, planners=planners)
-    history.add_fault("cut", "trunk:west/east", 4, duration_s)
-    history.add_fault("cut", "trunk:source/east", 5, 6)
-    faults = Observations(read_run_history(history.write())).faults
-    assert (faults.find_site_partition_time_s(2, tuple(faults.outages)) is not None) == expected

@@ -42,10 +42,30 @@ def test_edges_that_number_the_backups_frames_differently_are_rejected(history):
     assert history.check() == {"numbering"}
 
 
-@pytest.mark.parametrize(("has_planners", "expected"), [(True, {"interruption"}), (False, set())])
-def test_end_instead_of_failover_is_rejected_while_planners_run(history, has_planners, expected):
-    if not has_planners:
-        history.add_fault("pause", "planner:all", 4, 100)
+def test_marker_of_a_failover_is_rejected_two_seconds_after_the_fault(history):
+    history.faults[0] = replace(history.faults[0], action="slow", start_time_s=history.faults[0].start_time_s - 3)
+    switch_to_backup(history.east)
+    switch_to_backup(history.west)
+    assert history.check() - {"missing_evidence"} == {"gap"}
+
+
+@pytest.mark.parametrize(("time_s", "expected"), [(11.5, set()), (12.5, {"feasible_refusal"})])
+def test_failover_is_due_two_seconds_after_the_return_of_a_majority(history, time_s, expected):
+    del history.events[-2:]  # The backup's grants.
+    history.add_fault("pause", "planner:all", 4, 6)
+    for viewing in (history.east, history.west):
+        viewing.end(5, 6.8)
+    history.refuse("east-2", time_s, "unreachable")
+    assert history.check() - {"missing_evidence"} == expected
+
+
+@pytest.mark.parametrize(
+    ("target", "expected"), [(None, {"interruption"}), ("planner:leader", {"interruption"}), ("planner:all", set())]
+)
+def test_end_instead_of_failover_is_rejected_while_a_majority_runs(history, target, expected):
+    del history.events[-2:]  # The backup's grants.
+    if target:
+        history.add_fault("pause", target, 4, 100)
     for viewing in (history.east, history.west):
         viewing.end(5, 6.8)
     assert history.check() - {"missing_evidence"} == expected

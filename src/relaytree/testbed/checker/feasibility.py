@@ -65,12 +65,8 @@ def find_feasible_path(
     time_s: float,
     outages: tuple[Outage, ...],
     capacity: Capacity,
-    adoption_time_s: float = math.inf,
 ) -> list[int] | None:
-    """Return nodes from the origin to `edge` that avoid `outages`, over existing subscriptions and new branches.
-
-    `Capacity.RESERVED` excludes what was reserved after `adoption_time_s`.
-    """
+    """Return nodes from the origin to `edge` that avoid `outages`, over existing subscriptions and new branches."""
     topology, usage = observations.topology, _measure_usage(observations, math.floor(time_s))
     required_kbps, taken_kbps = _compute_required_kbps(observations, [channel]), usage.taken_kbps[capacity]
     unavailable_nodes = {node for outage in outages for node in outage.unavailable_nodes}
@@ -94,12 +90,10 @@ def find_feasible_path(
 
     def list_new_children(node: int) -> list[int]:
         if capacity is Capacity.RESERVED:
-            known_time_s = min(time_s, adoption_time_s)
             return [
                 target
                 for target, reserved_kbps in usage.reserved_kbps[node].items()
-                if min(reserved_kbps, observations.epochs.get_reserved_kbps((node, target), known_time_s))
-                >= _compute_required_kbps(observations, {channel, *usage.link_channels[node, target]})
+                if reserved_kbps >= _compute_required_kbps(observations, {channel, *usage.link_channels[node, target]})
             ]
         if get_spare_egress_kbps(node) < required_kbps:
             return []

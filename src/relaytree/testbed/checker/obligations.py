@@ -23,35 +23,35 @@ def find_obligation(stream: Stream) -> str | None:
     changes = _select_changes(pair, first_time_s, last_time_s) if stream.is_refused else []
     if any(_is_join_downstream(pair, outage) for outage in changes):
         return None
-    # A stream ends up to 2 s after the fault that required a planner.
-    need_time_s = request.start_time_s - offset_s if stream.is_refused else first_time_s
-    absence_time_s = faults.find_planner_absence_time_s(need_time_s - RECOVERY_LIMIT_S, last_time_s)
-    if absence_time_s is None and not stream.is_refused:
-        absence_time_s = faults.find_site_partition_time_s(pair.edge, outages)
+    # A stream ends up to 2 s after the fault that required a planner. For a request, a majority's return is a heal.
+    need_time_s = request.start_time_s - offset_s - RECOVERY_LIMIT_S if stream.is_refused else first_time_s
+    absence_time_s = faults.find_planner_absence_time_s(need_time_s, last_time_s)
     if absence_time_s is not None:
         return _find_standing_obligation(stream, outages, absence_time_s - RECOVERY_LIMIT_S)
     return _describe_path(stream, outages, Capacity.UNRESERVED if changes else Capacity.UNUSED)
 
 
 def _find_standing_obligation(stream: Stream, outages: tuple[Outage, ...], plan_time_s: float) -> str | None:
-    """Without a planner, only reservations count. The last epoch covers everything until `plan_time_s`."""
-    pair, time_s = stream.pair, stream.request.end_time_s
+    """Without a planner majority, only reservations count. The last epoch covers everything until `plan_time_s`."""
+    pair, time_s, faults = stream.pair, stream.request.end_time_s, stream.pair.observations.faults
     changes = _select_changes(pair, plan_time_s, time_s + pair.observations.clock_offset_s)
     # A restarted node waits for a majority.
     outages += tuple(outage for outage in changes if outage.is_kill and outage not in outages)
-    if pair.observations.faults.is_cut_off(pair.channel, pair.edge, outages):
-        return None
-    # A replay needs more than the channel's rate. The viewer's retries need none once `after` has left the buffer.
-    if stream.is_refused and stream.request.reason == "capacity" and stream.is_after_buffered:
+    # Only an epoch activates another origin.
+    if faults.find_active_origin(pair.channel, time_s) not in faults.select_connected_origins(
+        pair.channel, pair.edge, outages
+    ):
         return None
     if stream.was_admitted and (evidence := _describe_path(stream, outages, Capacity.RESERVED)):
         return evidence
     is_one_edge = len({outage.nodes for outage in changes}) <= 1 and all(
         len(outage.nodes) == 1 and not outage.trunks for outage in changes
     )
-    if not is_one_edge or not (evidence := _describe_path(stream, outages, Capacity.UNUSED)):
+    if not is_one_edge and any(_is_join_downstream(pair, outage) for outage in changes):
         return None
-    if stream.was_admitted:
+    if not (evidence := _describe_path(stream, outages, Capacity.UNUSED)):
+        return None
+    if stream.was_admitted and is_one_edge:
         return f"an admitted viewer must survive the failure of one edge without a planner, and {evidence}"
     if stream.request.reason not in RESOURCE_REASONS:
         return f"running nodes must join without a planner, and {evidence}"
@@ -62,9 +62,7 @@ def _find_standing_obligation(stream: Stream, outages: tuple[Outage, ...], plan_
 
 def _describe_path(stream: Stream, outages: tuple[Outage, ...], capacity: Capacity) -> str | None:
     pair, observations = stream.pair, stream.pair.observations
-    time_s = stream.request.end_time_s
-    adoption_time_s = observations.faults.find_site_partition_time_s(pair.edge, outages) or time_s
-    path = find_feasible_path(observations, pair.channel, pair.edge, time_s, outages, capacity, adoption_time_s)
+    path = find_feasible_path(observations, pair.channel, pair.edge, stream.request.end_time_s, outages, capacity)
     if path is None:
         return None
     names = " -> ".join(observations.topology.nodes[node].name for node in path)

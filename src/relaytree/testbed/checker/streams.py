@@ -137,14 +137,6 @@ class Stream:
         return self.get_frame_before(len(self.sequences)) is not None
 
     @property
-    def is_after_buffered(self) -> bool:
-        """The request resumes with a frame that was younger than the replay buffer when it was sent."""
-        if self.request.after_sequence is None or self.resumed_frame is None:
-            return False
-        send_time_s = self.pair.publication.find_later_send_time_s(self.resumed_frame.frame_number, 1)
-        return send_time_s <= self.request.start_time_s < send_time_s + REPLAY_BUFFER_S
-
-    @property
     def redirect(self) -> "Stream | None":
         """The stream whose answer sent the viewer to this edge."""
         previous_stream = self.previous_stream

@@ -91,10 +91,10 @@ def check_heal(stream: Stream) -> Iterator[Violation]:
     times_s = [connection.start_time_s for connection in pair.publication.connections]
     # Running nodes join without planners, but a restarted node waits for a majority.
     is_restarted = faults.is_cut_off(pair.channel, pair.edge, tuple(each for each in outages if each.is_kill))
-    if is_restarted and faults.is_majority_recovering(
-        request.start_time_s - RECOVERY_LIMIT_S, stream.first_frame_time_s
-    ):
-        return
+    if is_restarted:
+        if faults.find_planner_absence_time_s(stream.first_frame_time_s, stream.first_frame_time_s) is not None:
+            return  # A majority starts nodes before it can plan.
+        times_s += [end_s for _, end_s in faults.majority_absences_s]
     for outage in outages:
         if is_restarted or not outage.is_planner_fault:
             times_s += [outage.start_time_s, *outage.heal_times_s]

@@ -25,11 +25,17 @@ def check_gaps(stream: Stream) -> Iterator[Violation]:
 
 
 def _spans_origin_change(stream: Stream, gap: GapRecord) -> bool:
-    """Return whether the gap covers the numbers that a restarted origin, or the successor of a failed one, skipped."""
+    """Return whether the gap covers the numbers that a restarted origin, or the successor of a failed one, skipped.
+
+    Only a restart is exempt from the 2 s. A viewer that resumes gets the marker of a failover whenever it does so.
+    """
     faults = stream.pair.observations.faults
     origins = faults.list_origins(stream.pair.channel)
+    may_fail_over = len(origins) > 1 and (
+        stream.pair.is_recovering(gap.time_s) or not stream.is_live[: gap.frame_count].any()
+    )
     has_changed = any(
-        each.start_time_s < gap.time_s and each.nodes.intersection(origins) and (each.is_kill or len(origins) > 1)
+        each.start_time_s < gap.time_s and each.nodes.intersection(origins) and (each.is_kill or may_fail_over)
         for each in faults.outages
     )
     return has_changed and (gap.first_sequence - 1) >> INCARNATION_SHIFT < (gap.last_sequence + 1) >> INCARNATION_SHIFT

@@ -22,7 +22,7 @@ def _check_origin(observations: Observations, channel: int, origin: int, is_back
         outages = faults.select_outages(time_s - RECOVERY_LIMIT_S, time_s + observations.clock_offset_s)
         # A restarted origin rejects publishers for as long as faults keep it from a planner majority.
         is_recovering = any(is_recovering or origin in outage.nodes for outage in outages) or (
-            is_recovering and faults.is_majority_recovering(time_s - RECOVERY_LIMIT_S, time_s)
+            is_recovering and faults.find_planner_absence_time_s(time_s - RECOVERY_LIMIT_S, time_s) is not None
         )
         if not is_recovering:
             message = f"{name}: the publisher was disconnected without a fault ({connection.error})"

@@ -1,8 +1,10 @@
 """Which parts of the cluster were out of service at each time."""
 
 import math
+from collections import defaultdict
 from dataclasses import dataclass
-from functools import cache
+from functools import cache, cached_property
+from itertools import pairwise
 
 from relaytree.model.scenario import SLOWDOWN_ACTIONS
 from relaytree.testbed.history.manifest import AppliedFault
@@ -50,12 +52,7 @@ class FaultTimeline:
     def __init__(self, history: RunHistory) -> None:
         self._history, self._topology = history, history.scenario.topology
         self.outages = [self._resolve_fault(fault) for fault in history.faults]
-        self._kills_by_recovery = {
-            self._find_replica_recovery(name, outage): outage
-            for outage in self.outages
-            for name in outage.fault.planners
-            if outage.is_kill
-        }
+        self.majority_absences_s = self._find_majority_absences_s()
         self.site_edges = [
             [node for node in nodes if self._topology.nodes[node].role == "edge"]
             for nodes in self._topology.group_nodes_by_site()
@@ -80,69 +77,19 @@ class FaultTimeline:
         return [outage for outage in self.outages if outage.is_kill and node in outage.nodes]
 
     def has_planner_majority(self, outages: tuple[Outage, ...]) -> bool:
-        return bool(self._select_majority_replicas(outages))
-
-    def find_site_partition_time_s(self, node: int, outages: tuple[Outage, ...]) -> float | None:
-        """Return since when cut trunks have kept `node` from every frontend that reaches a majority, if they have."""
-        for time_s in sorted(outage.start_time_s for outage in outages):
-            concurrent_outages = tuple(outage for outage in outages if outage.overlaps(time_s, time_s))
-            if self.has_planner_majority(concurrent_outages) and not self._can_reach_majority(node, concurrent_outages):
-                return time_s
-        return None
-
-    def _can_reach_majority(self, node: int, outages: tuple[Outage, ...]) -> bool:
-        planners, site = self._history.manifest.planners, self._topology.sites[self._topology.nodes[node].site].name
-        cuts = {frozenset(each.fault.trunk or ()) for each in outages if each.fault.action == "cut"}
-        targets = {outage.fault.target for outage in outages}
-        return any(
-            frozenset((site, frontend_site)) not in cuts and frozenset((frontend_site, planners[name])) not in cuts
-            for name in self._select_majority_replicas(outages)
-            for frontend_site in planners.values()
-            if f"site:{frontend_site}" not in targets
-        )
-
-    def _select_majority_replicas(self, outages: tuple[Outage, ...]) -> list[str]:
-        """Return the replicas that must reach a majority."""
         planners = self._history.manifest.planners
         names = set(planners).difference(*(outage.fault.planners for outage in outages))
-        return [
-            name
+        return any(
+            sum(self._are_replicas_connected(name, other, outages) for other in names) > len(planners) / 2
             for name in names
-            if sum(self._are_replicas_connected(name, other, outages) for other in names) > len(planners) / 2
-        ]
+        )
 
     def find_planner_absence_time_s(self, first_time_s: float, last_time_s: float) -> float | None:
-        """Return since when no leader may have been planning, or None if one had to throughout the interval."""
-        outages = self.select_outages(first_time_s, last_time_s)
-        if self.has_planner_majority(outages) and not self.is_majority_recovering(first_time_s, last_time_s):
-            causes = [
-                each
-                for each in outages
-                if each.start_time_s >= first_time_s and each.fault.target != "planner:follower"
-            ]
-        else:
-            recoveries = self._kills_by_recovery.items()
-            causes = [*outages, *(kill for each, kill in recoveries if each.overlaps(first_time_s, last_time_s))]
-        time_s = min((each.start_time_s for each in causes if each.fault.planners), default=None)
-        if time_s is None:
-            return None
-        # An absence that ended less than 2 s earlier continues.
-        return self.find_planner_absence_time_s(time_s - RECOVERY_LIMIT_S, math.nextafter(time_s, 0)) or time_s
-
-    def is_majority_recovering(self, first_time_s: float, last_time_s: float) -> bool:
-        """Return whether, at some time in the interval, a majority depended on a replica that was still starting."""
-        outages = (*self.select_outages(first_time_s, last_time_s), *self._kills_by_recovery)
-        change_times_s = (
-            time_s
-            for outage in outages
-            for time_s in (outage.start_time_s, math.nextafter(outage.end_time_s, math.inf))
+        """Return since when the planners lacked a majority, or None if they had one throughout the interval."""
+        absences_s = self.majority_absences_s
+        return next(
+            (start_s for start_s, end_s in absences_s if start_s <= last_time_s and first_time_s <= end_s), None
         )
-        for time_s in (first_time_s, *(each for each in change_times_s if first_time_s < each <= last_time_s)):
-            if self.has_planner_majority(self.select_outages(time_s, time_s)) and not self.has_planner_majority(
-                tuple(outage for outage in outages if outage.overlaps(time_s, time_s))
-            ):
-                return True
-        return False
 
     def list_origins(self, channel: int) -> list[int]:
         specification = self._topology.channels[channel]
@@ -164,26 +111,50 @@ class FaultTimeline:
         A planner must replace an origin that has failed, and may keep one that is only slow or behind cut trunks.
         """
         connected_origins = self.select_connected_origins(channel, edge, outages)
-        if not connected_origins:
-            return True
-        for origin in set(self.list_origins(channel)).difference(connected_origins):
-            times_s = [each.start_time_s for each in outages if origin in each.nodes and not each.is_slowdown]
-            if not times_s or self.find_planner_absence_time_s(
-                min(times_s) - RECOVERY_LIMIT_S, min(times_s) + RECOVERY_LIMIT_S
+        return not connected_origins or any(
+            any(self.find_active_origin(channel, each.start_time_s) == origin for each in outages)
+            and not any(origin in each.nodes and not each.is_slowdown for each in outages)
+            for origin in set(self.list_origins(channel)).difference(connected_origins)
+        )
+
+    def find_active_origin(self, channel: int, time_s: float) -> int:
+        """Return the origin that last granted a subscription to `channel`."""
+        grants = (origin for grant_time_s, origin in reversed(self._origin_grants[channel]) if grant_time_s <= time_s)
+        return next(grants, self._topology.channels[channel].origin)
+
+    @cached_property
+    def _origin_grants(self) -> defaultdict[int, list[tuple[float, int]]]:
+        channel_indexes = {channel.name: index for index, channel in enumerate(self._topology.channels)}
+        grants = defaultdict(list)
+        for event in self._history.select_events("subscription_granted"):
+            if self._topology.nodes[parent := self._history.node_indexes[event.parent]].role == "origin":
+                grants[channel_indexes[event.channel]].append((event.time_s, parent))
+        return grants
+
+    def _find_majority_absences_s(self) -> list[tuple[float, float]]:
+        """Return the intervals without a majority that can plan. One continues if the next begins within 2 s."""
+        kills = [outage for outage in self.outages if outage.is_kill]
+        outages = self.outages + [
+            self._find_replica_recovery(name, kill) for kill in kills for name in kill.fault.planners
+        ]
+        times_s = sorted({time_s for outage in outages for time_s in (outage.start_time_s, outage.end_time_s)})
+        absences_s: list[tuple[float, float]] = []
+        for start_s, end_s in pairwise(times_s):
+            if not self.has_planner_majority(
+                tuple(each for each in outages if each.start_time_s <= start_s < each.end_time_s)
             ):
-                return True
-        return False
+                is_continued = absences_s and start_s - absences_s[-1][1] < RECOVERY_LIMIT_S
+                absences_s.append((absences_s.pop()[0] if is_continued else start_s, end_s))
+        return absences_s
 
     def _are_replicas_connected(self, first: str, second: str, outages: tuple[Outage, ...]) -> bool:
-        """Across a cut trunk, replicas that have not restarted reach each other through a third site's frontend."""
+        """Across a cut trunk, replicas reach each other through a third site's frontend."""
         planners = self._history.manifest.planners
         cuts = {frozenset(outage.fault.trunk or ()) for outage in outages if outage.fault.action == "cut"}
         if (sites := {planners[first], planners[second]}) not in cuts:
             return True
-        end_time_s = min(outage.end_time_s for outage in outages if set(outage.fault.trunk or ()) == sites)
-        kills = (each for each in self.outages if each.is_kill and each.start_time_s < end_time_s)
         targets = {outage.fault.target for outage in outages}
-        return not any({first, second} & set(kill.fault.planners) for kill in kills) and any(
+        return any(
             f"site:{third_site}" not in targets and all({site, third_site} not in cuts for site in sites)
             for third_site in set(planners.values()) - sites
         )
