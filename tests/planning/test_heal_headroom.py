@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.model.topology import Topology
 from relaytree.planning.planner import Planner
 from relaytree.planning.tables.saved_state import SavedState, decode_state
@@ -60,6 +61,15 @@ def test_new_leader_keeps_the_headroom(has_last_reports: bool) -> None:
     for duration_s in (0, 35):
         driver.settle(duration_s)
         assert sum_join_limits_kbps(driver, 0, 2) > LOST_RATE_KBPS
+
+
+def test_rate_for_replay_admits_no_joins_and_ends_when_the_missed_frames_have_expired() -> None:
+    driver = lose_second_site(create_two_sites(), REPLAY_DURATION_S - 0.1)
+    assert sum_rates_kbps(driver, "limit_kbps", 0, 2) > 4 * LOST_RATE_KBPS
+    join_limit_kbps = sum_join_limits_kbps(driver, 0, 2)
+    driver.settle(1)
+    assert sum_rates_kbps(driver, "reserved_kbps", 0, 2) < 2 * LOST_RATE_KBPS
+    assert sum_join_limits_kbps(driver, 0, 2) == join_limit_kbps
 
 
 def test_state_that_was_saved_without_disconnected_channels_is_read() -> None:

@@ -226,21 +226,21 @@ def test_stream_below_its_declared_frame_rate_resumes_within_two_seconds(
     overlay.channels = [msgspec.structs.replace(each, fps=0.5 * each.fps) for each in overlay.channels]
     sinks = request_pairs(overlay, sorted(driver.pairs))
     play_partition(driver, overlay, lost_nodes, lost_trunks, duration_s=2.4, adoption_delay_s=2.4)
-    resumed_sinks = {pair: sink for pair, sink in sinks.items() if sink.refusal and sink.next_sequence is not None}
+    resumed_sinks = [
+        overlay.add_viewer(edge, channel, after_sequence=sink.next_sequence - 1)
+        for (channel, edge), sink in sinks.items()
+        if sink.refusal is not None and sink.next_sequence is not None
+    ]
     assert resumed_sinks
-    for index in range(10):
-        for (channel, edge), sink in resumed_sinks.items():
-            if sink.refusal is not None:
-                resumed_sinks[channel, edge] = overlay.add_viewer(edge, channel, after_sequence=sink.next_sequence - 1)
-        overlay.network.run_for(0.2)
-        # For 0.6 s, `after` is within the replay buffers.
-        assert index >= 3 or not any(sink.gaps for sink in resumed_sinks.values())
-    assert all(sink.refusal is None and sink.frame_count and len(sink.gaps) <= 1 for sink in resumed_sinks.values())
+    overlay.network.run_for(0.6)  # Until then, `after` is within the replay buffers.
+    assert not any(sink.gaps for sink in resumed_sinks)
+    overlay.network.run_for(1.4)
+    assert all(sink.refusal is None and sink.frame_count and len(sink.gaps) <= 1 for sink in resumed_sinks)
 
 
 @pytest.mark.parametrize("is_new_join", [False, True], ids=["repair", "join"])
 @SHORT_PARTITIONS
-def test_viewers_that_resume_after_a_short_partition_get_every_missed_frame_or_a_refusal(
+def test_viewers_that_resume_after_a_short_partition_get_every_missed_frame(
     lost_nodes: list[int], lost_trunks: list[tuple[int, int]], is_new_join: bool
 ) -> None:
     driver = create_random_demand(random.Random(0))
@@ -259,12 +259,4 @@ def test_viewers_that_resume_after_a_short_partition_get_every_missed_frame_or_a
     overlay.network.run_for(2.0)
     assert resumed_sinks
     for pair, sink in resumed_sinks.items():
-        assert sink.gaps == [], pair
-        assert (sink.refusal and sink.refusal.reason, sink.frame_count > 0) in ((None, True), ("capacity", False)), pair
-    retried_sinks = [
-        overlay.add_viewer(edge, channel, after_sequence=sink.next_sequence - 1)
-        for (channel, edge), sink in resumed_sinks.items()
-        if sink.refusal is not None
-    ]
-    overlay.network.run_for(0.5)
-    assert all(sink.refusal is None and sink.frame_count and len(sink.gaps) <= 1 for sink in retried_sinks)
+        assert (sink.refusal, sink.gaps) == (None, []) and sink.frame_count > 0, pair

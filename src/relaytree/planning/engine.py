@@ -18,6 +18,7 @@ from relaytree.model.refusal import Resource
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
+from relaytree.planning.capacity.heals import compute_resume_rates_kbps
 from relaytree.planning.capacity.reservations import Acknowledgements, issue_reservations, release_reservations
 from relaytree.planning.capacity.temporary_rates import TemporaryRates
 from relaytree.planning.capacity.unadmitted_pairs import UnadmittedPairs
@@ -312,6 +313,7 @@ class PlanningEngine:
         yield self._surge_s, Cause.DEMAND
         yield planner.demand.viewer_edges.get_deadline_s(), Cause.DEMAND
         yield planner.lost_origins.get_deadline_s(), Cause.RELEASE
+        yield planner.disconnected_pairs.get_deadline_s(), Cause.RELEASE
         yield self._relief.get_deadline_s(), Cause.BLOCKED
         yield self._unadmitted_pairs.get_deadline_s(), Cause.BLOCKED
         yield planner.slow_links.get_deadline_s(), Cause.AVAILABILITY
@@ -485,8 +487,9 @@ class PlanningEngine:
         is_renewing &= not self._find_unreported_nodes().any()
         is_loss_unprotected = self._is_repairing() and (len(self._lost_nodes) > 1 or bool(self._lost_trunks))
         temporary_kbps = self._temporary_rates.grant_limits(network, editor.now_s, is_loss_unprotected)
+        resume_kbps = compute_resume_rates_kbps(network, planner.disconnected_pairs, editor.now_s)
         links, components_kbps, self._is_raise_waiting = issue_reservations(
-            network, epoch, is_renewing, temporary_kbps, self._floor_kbps
+            network, epoch, is_renewing, temporary_kbps, resume_kbps, self._floor_kbps
         )
         self._has_unreleased_links = bool((links["reserved_kbps"] > links["limit_kbps"]).any())
         base = old_plan if epoch > self._topology_epoch else create_empty_plan(topology)

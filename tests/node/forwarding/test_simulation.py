@@ -12,7 +12,7 @@ from relaytree.node.links.outgoing import OutgoingLinkManager
 from relaytree.node.links.wire import LinkProtocolError
 from relaytree.node.recovery import missing_frames, replays
 from tests.support.forwarding.checks import ViolationError
-from tests.support.forwarding.outages import run_outages
+from tests.support.forwarding.outages import VARIABLE_SIZE_DEVIATION, run_outages
 from tests.support.forwarding.schedules import run_schedule, run_tight_moves
 
 SCHEDULE_COUNT = 500
@@ -24,9 +24,10 @@ def test_random_schedules_keep_every_promise():
         run_schedule(seed)
 
 
-def test_random_outages_meet_every_deadline():
+@pytest.mark.parametrize("size_deviation", [0.0, VARIABLE_SIZE_DEVIATION], ids=["periodic", "variable"])
+def test_random_outages_meet_every_deadline(size_deviation):
     for seed in range(OUTAGE_SCHEDULE_COUNT):
-        run_outages(seed)
+        run_outages(seed, size_deviation)
 
 
 @pytest.mark.parametrize(

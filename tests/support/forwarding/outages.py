@@ -10,6 +10,7 @@ import random
 from functools import partial
 from typing import NamedTuple
 
+from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.model.topology import Channel
 from relaytree.node.forwarding.origin import EPOCH_SHIFT
 from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S, RecordingSink, require
@@ -22,6 +23,7 @@ CHANNELS = [
 ]
 POLL_INTERVAL_S = 0.1  # Of the clients, and on average of the planner.
 DETECTION_DURATION_S = 0.4
+VARIABLE_SIZE_DEVIATION = 0.4
 
 
 class Fault(NamedTuple):
@@ -38,11 +40,10 @@ class Request(NamedTuple):
 
 
 class OutageSchedule:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, size_deviation: float = 0.0) -> None:
         self.generator = random.Random(seed)
         self.node_count = self.generator.randint(4, 7)
         self.channel = self.generator.choice(CHANNELS)
-        size_deviation = 0.4 * (seed % 3 == 2)
         self.overlay = Overlay(self.node_count, [self.channel], seed, max_delay_s=0.02, size_deviation=size_deviation)
         self.overlay.draw_adoption_delay_s = lambda _node: self.generator.uniform(0.005, 0.04)
         self.network = self.overlay.network
@@ -167,7 +168,18 @@ class OutageSchedule:
         frame_times_s = itertools.chain.from_iterable(request.sink.frame_times_s for request in requests)
         time_s = next((time_s for time_s, publish_time_s in frame_times_s if publish_time_s > heal_time_s), math.inf)
         message = f"node {node} serves {time_s - heal_time_s:.3f} s after the heal"
-        require(time_s < heal_time_s + RECOVERY_BOUND_S, "slow_heal", lambda: message)
+        deadline_s = heal_time_s + RECOVERY_BOUND_S
+        for request, retry in itertools.pairwise(requests):
+            if request.sink.close_time_s < deadline_s and self._is_replay_infeasible(request):
+                deadline_s = max(deadline_s, retry.start_time_s + RECOVERY_BOUND_S)
+        require(time_s < deadline_s, "slow_heal", lambda: message)
+
+    def _is_replay_infeasible(self, request: Request) -> bool:
+        """Return whether a live edge refused a buffered resume in a network that has no rate to grant."""
+        refusal, frame = request.sink.refusal, self.overlay.published[0].get(request.sink.next_sequence or 0)
+        if self.grants_rate or refusal is None or frame is None:
+            return False
+        return "for the replay" in refusal.message and request.start_time_s < frame[0] + REPLAY_DURATION_S
 
     def _is_after_fault(self, node: int, time_s: float) -> bool:
         """Return whether `time_s` is within 2 s of a fault's start, or within 0.5 s of the end of the node's pause."""
@@ -178,9 +190,9 @@ class OutageSchedule:
         )
 
 
-def run_outages(seed: int) -> None:
+def run_outages(seed: int, size_deviation: float = 0.0) -> None:
     """Raise `ViolationError`, with the seed and the faults in a note, if the schedule misses a deadline."""
-    schedule = OutageSchedule(seed)
+    schedule = OutageSchedule(seed, size_deviation)
     try:
         schedule.run_faults()
         schedule.check_deadlines()

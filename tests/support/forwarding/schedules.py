@@ -13,7 +13,7 @@ import msgspec
 
 from relaytree.model.node_plan import NO_NODE
 from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S, RecordingSink, require
-from tests.support.forwarding.outages import run_outages
+from tests.support.forwarding.outages import VARIABLE_SIZE_DEVIATION, run_outages
 from tests.support.forwarding.overlay import (
     DEFAULT_CHANNEL,
     Overlay,
@@ -284,6 +284,8 @@ def main() -> None:
     parser.add_argument("--count", type=int, default=10_000)
     parser.add_argument("--workers", type=int, default=None)
     parser.add_argument("--outages", dest="run_seed", action="store_const", const=run_outages, default=run_schedule)
+    run_variable_outages = partial(run_outages, size_deviation=VARIABLE_SIZE_DEVIATION)
+    parser.add_argument("--variable-outages", dest="run_seed", action="store_const", const=run_variable_outages)
     parser.add_argument("--slowdowns", dest="run_seed", action="store_const", const=run_slowdown)
     arguments, start_time_s, failure_count = parser.parse_args(), time.monotonic(), 0
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)

@@ -279,8 +279,10 @@ class UpstreamManager:
 
     def _record_recovery(self, channel: Channel, now_s: float) -> None:
         assert channel.active is not None
-        if channel.loss_time_s is not None and channel.candidate is not None:
-            channel.candidate.probe_time_s = now_s + timing.CYCLE_PROBE_INTERVAL_S
+        if channel.loss_time_s is not None:
+            channel.retry_count = 0  # The failed repairs must not lengthen the backoff of a move.
+            if channel.candidate is not None:
+                channel.candidate.probe_time_s = now_s + timing.CYCLE_PROBE_INTERVAL_S
         is_path_slow = channel.active.link.is_slow(now_s) or self._node.overload.is_shortage_widespread(now_s)
         if channel.loss_time_s is not None and not is_path_slow:
             channel.slow_path_time_s = -math.inf

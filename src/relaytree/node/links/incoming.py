@@ -63,7 +63,10 @@ class IncomingLinkManager:
         """Handle the failure of the link's connection, or of an attempt to connect."""
         node = self._node
         if link.upstreams:
-            node.counters.link_failure_count += 1
+            # The source refuses the connection of a move that its later epoch has cancelled.
+            node.counters.link_failure_count += any(
+                each.phase is not Phase.PREPARING for each in link.upstreams.values()
+            )
             link.is_required = True
             node.report_callback()
         self._disconnect_source(link)

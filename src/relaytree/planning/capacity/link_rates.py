@@ -25,11 +25,11 @@ from relaytree.planning.tables.state import (
     to_int,
 )
 
-# The stages up to `_HEAL` divide the capacities among the limits, and the others divide them again among the
+# The stages up to `_RESUME` divide the capacities among the limits, and the others divide them again among the
 # reservations. The requests of `REQUIRED` and `RESERVED` are granted already.
-STAGE_COUNT = 14
-REQUIRED, _FLOOR, _PROTECTION, _MIN_REPLAY, _JOIN, _DEPUTY, _LEASE, _REPLAY, _HEAL = range(9)
-RESERVED, _RAISE, _HEADROOM, _SHORTER_QUEUE, _HEAL_RESERVATION = range(_HEAL + 1, STAGE_COUNT)
+STAGE_COUNT = 16
+REQUIRED, _FLOOR, _PROTECTION, _MIN_REPLAY, _JOIN, _DEPUTY, _LEASE, _REPLAY, _HEAL, _RESUME = range(10)
+RESERVED, _RAISE, _HEADROOM, _SHORTER_QUEUE, _HEAL_RESERVATION, _RESUME_RESERVATION = range(_RESUME + 1, STAGE_COUNT)
 # A viewer waits for a replay, so up to this multiple of a link's traffic, it precedes the other links' join headroom.
 _MIN_REPLAY_FACTOR = 2.0
 # Headroom for a heal leaves the rest of a resource free, so that most raises need not wait for its release.
@@ -56,6 +56,7 @@ class RateInputs(NamedTuple):
     ledger: Records
     floor_kbps: Floats
     replay_kbps: Floats
+    resume_kbps: Floats
     overlap_kbps: Floats
     overlap_counts: NDArray[np.intp]
     # By resource: the nodes, then the hops.
@@ -131,6 +132,9 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
         max_heal_kbps = min(max_heal_kbps, max(share_kbps, ledger.reserved_kbps - target_kbps))
     full_heal_kbps = np.ceil(to_float(headroom.heal_kbps))
     heal_kbps = _grant_rate(inputs, link, requests_kbps, _HEAL, min(full_heal_kbps, max_heal_kbps))
+    # A replay has low priority, so it can use the link's other headroom too.
+    resume_kbps = (link.rate_kbps + inputs.resume_kbps[row] - target_kbps) * (inputs.resume_kbps[row] > 0)
+    resume_kbps = _grant_rate(inputs, link, requests_kbps, _RESUME, min(resume_kbps, max_heal_kbps) - heal_kbps)
 
     requests_kbps[RESERVED] = reserved_kbps = ledger.reserved_kbps
     reserved_kbps += _grant_rate(inputs, link, requests_kbps, _RAISE, admitted_kbps - reserved_kbps)
@@ -156,6 +160,9 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     if headroom.heal_rate_kbps > 0 and heal_kbps >= 0 and join_kbps == full_join_kbps:
         heal_rate_kbps = np.floor((heal_kbps + 1) / (full_heal_kbps + 1) * np.ceil(headroom.heal_rate_kbps))
         join_limit_kbps += heal_rate_kbps if has_spare else heal_kbps
+    target_kbps += resume_kbps
+    missing_kbps = min(target_kbps - reserved_kbps, resume_kbps)
+    reserved_kbps += _grant_rate(inputs, link, requests_kbps, _RESUME_RESERVATION, missing_kbps)
     return _LinkRates(
         required_kbps,
         floor_kbps,
@@ -204,7 +211,7 @@ def divide_capacities(
             for resource in (to_int(link.source), inputs.node_count + link.hop):
                 granted_kbps[resource] += previous_kbps
                 requested_kbps[resource] += requests_kbps[stage]
-        utilization = MAX_HEAL_UTILIZATION if stage == _HEAL else 1.0
+        utilization = MAX_HEAL_UTILIZATION if stage in (_HEAL, _RESUME) else 1.0
         for resource, capacity_kbps in enumerate(capacities_kbps):
             free_kbps = max(utilization * capacity_kbps - granted_kbps[resource], 0.0)
             if requested_kbps[resource] > free_kbps:

@@ -141,7 +141,7 @@ def tabulate_rates(network: Network, rates_kbps: ReportedRates) -> Floats:
 
 
 def _create_rate_inputs(
-    network: Network, is_renewing: bool, replay_kbps: ReportedRates, floor_kbps: ReportedRates
+    network: Network, is_renewing: bool, replay_kbps: ReportedRates, resume_kbps: Floats, floor_kbps: ReportedRates
 ) -> RateInputs:
     state, link_count, overlaps = network.state, network.link_count, network.overlaps
     resources = np.zeros(len(state.nodes) + len(state.hops), RESOURCE_DTYPE)
@@ -155,6 +155,7 @@ def _create_rate_inputs(
         ledger=state.ledger,
         floor_kbps=tabulate_rates(network, floor_kbps),
         replay_kbps=tabulate_rates(network, replay_kbps),
+        resume_kbps=resume_kbps,
         overlap_kbps=np.asarray(np.bincount(overlaps["link"], overlaps["rate_kbps"], link_count), np.float64),
         overlap_counts=np.bincount(overlaps["link"], minlength=link_count),
         resources=resources,
@@ -165,7 +166,12 @@ def _create_rate_inputs(
 
 
 def issue_reservations(
-    network: Network, epoch: int, is_renewing: bool, replay_kbps: ReportedRates, floor_kbps: ReportedRates
+    network: Network,
+    epoch: int,
+    is_renewing: bool,
+    replay_kbps: ReportedRates,
+    resume_kbps: Floats,
+    floor_kbps: ReportedRates,
 ) -> tuple[Table, NDArray[np.float32], bool]:
     """Set the limits of `epoch`. Returns its links, their components, and whether a raise waits for a release.
 
@@ -173,7 +179,8 @@ def issue_reservations(
     `replay_kbps` has `NodeReport.replay_kbps` by source. It is never leased, so it ends when the report does.
     `floor_kbps` has `NodeReport.floor_kbps` by source.
     """
-    inputs, all_rows = _create_rate_inputs(network, is_renewing, replay_kbps, floor_kbps), np.arange(network.link_count)
+    inputs = _create_rate_inputs(network, is_renewing, replay_kbps, resume_kbps, floor_kbps)
+    all_rows = np.arange(network.link_count)
     capacities_kbps = np.append(network.state.nodes["egress_kbps"], network.state.hops["capacity_kbps"])
     keys, positions = np.empty_like(all_rows), np.empty_like(all_rows)
 

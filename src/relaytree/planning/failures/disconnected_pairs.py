@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
+from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import UNUSABLE, WATCHED, Positions
@@ -26,6 +27,9 @@ class DisconnectedPairs:
         self.channel_bitmaps = saved_bitmaps  # `_keys` in the form of `SavedState.disconnected_channels`.
         self._is_disconnected = np.isin(np.arange(node_count), list(saved_bitmaps))
         self._expiry_times_s = np.where(self._is_disconnected, np.inf, -np.inf)
+        self.demand = HealDemand(np.empty(0, np.int64), np.empty(0, np.int64))  # The result of `update_pairs`.
+        # By node: until when the frames that its viewers have missed are buffered. A saved loss counts as a new one.
+        self._resume_deadlines_s = self._expiry_times_s.copy()
         keys = [
             np.flatnonzero(np.unpackbits(np.frombuffer(bitmap, np.uint8))) * node_count + edge
             for edge, bitmap in saved_bitmaps.items()
@@ -51,6 +55,7 @@ class DisconnectedPairs:
             (is_lost | is_cut_off[:, sites].any(axis=0)) & state.nodes["is_edge"] & ~network.is_node_removed
         )
         is_new = is_disconnected & ~self._is_disconnected
+        self._resume_deadlines_s[is_new | np.isposinf(self._resume_deadlines_s)] = now_s + REPLAY_DURATION_S
         is_retained = self._expiry_times_s[self._keys % node_count] > now_s
         self._expiry_times_s[self._is_disconnected] = now_s + RETURN_DURATION_S
         self._expiry_times_s[is_disconnected], self._is_disconnected = np.inf, is_disconnected
@@ -62,7 +67,17 @@ class DisconnectedPairs:
             self._set_keys(np.union1d(self._keys[is_retained], keys[has_no_path & is_new[edges]]))
         channels, edges = np.divmod(np.sort(np.append(self._keys, keys[has_no_path])), node_count)
         is_kept = has_origin[slots[channels]] & ~network.is_channel_removed[channels]
-        return HealDemand(channels[is_kept], edges[is_kept])
+        self.demand = HealDemand(channels[is_kept], edges[is_kept])
+        return self.demand
+
+    def find_resuming_nodes(self, now_s: float) -> NDArray[np.bool_]:
+        """Return whether each node's viewers can still get the frames that they have missed."""
+        self._resume_deadlines_s[self._resume_deadlines_s <= now_s] = -np.inf
+        return self._resume_deadlines_s > now_s
+
+    def get_deadline_s(self) -> float:
+        """Return when the result of `find_resuming_nodes` next changes."""
+        return float(self._resume_deadlines_s.min(initial=np.inf, where=np.isfinite(self._resume_deadlines_s)))
 
     def _set_keys(self, keys: Positions) -> None:
         channels, edges = np.divmod(keys, len(self._network.state.nodes))
