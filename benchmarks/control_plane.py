@@ -61,6 +61,8 @@ class ControlPlane:
         self.processes: dict[str, psutil.Popen] = {}
         for planner in self.planners:
             self._start_process("planner", planner, "--data-directory", str(directory / planner.name), "--first-start")
+
+    def start_frontends(self) -> None:
         for frontend in self.frontends:
             self._start_process("frontend", frontend)
 
@@ -223,6 +225,7 @@ def run_benchmark(
     demand, node_count = scenario.get_demand_at(0), len(scenario.topology.nodes)
     with tempfile.TemporaryDirectory(prefix="control-plane-") as directory, ExitStack() as stack:
         control_plane = ControlPlane(Path(directory), scenario, frontend_count, host, stack)
+        control_plane.start_frontends()
         control_plane.wait_for_leader(lambda status: status["saved_epoch"])
         print_progress(f"starting {node_count} nodes")
         start_time_s = time.time()
