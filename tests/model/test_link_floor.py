@@ -11,7 +11,9 @@ from relaytree.model.link_floor import (
     FLOOR_STATE_SIZE,
     compute_aggregate_kbps,
     compute_bin_variance,
+    compute_max_bin_kbit,
     estimate_aggregate_kbps,
+    estimate_copy_count,
     update_floor_kbps,
 )
 from relaytree.model.sizing import Descriptor, compute_channel_load, compute_required_kbps
@@ -51,14 +53,24 @@ def test_floor_forgets_an_old_peak_and_shrinks_with_the_load():
     assert update_floor_kbps(state, 251, 0, RULE_KBPS, MEAN_KBPS) == 22_000
 
 
+def measure_copy_count(channels_kbit) -> float:
+    parts = channels_kbit, channels_kbit.clip(max=compute_max_bin_kbit(channels_kbit.sum(axis=1))[:, None])
+    return estimate_copy_count(np.hstack(parts).sum(axis=0), [sum(map(compute_bin_variance, part)) for part in parts])
+
+
+def test_aligned_keyframes_count_as_few_copies():
+    channels_kbit = np.random.default_rng(1).lognormal(3, 0.7, (40, BIN_COUNT))
+    channels_kbit[:, 50] = 600
+    assert measure_copy_count(channels_kbit) < 12
+
+
 @pytest.mark.parametrize("copy_count", [1, 4])
 def test_copies_of_quiet_feeds_get_the_floor_of_as_many_large_channels(copy_count):
     feed_count = 20 // copy_count
     channels_kbit = np.random.default_rng(1).lognormal(3, 0.7, (feed_count, BIN_COUNT)).repeat(copy_count, axis=0)
     load = tuple(20 * np.array(compute_channel_load(Descriptor(2000, 1500, 600))))
     feed_load = compute_channel_load(Descriptor(2000 * copy_count, 1500 * copy_count, 600 * copy_count))
-    variance = sum(map(compute_bin_variance, channels_kbit))
-    aggregate_kbps = estimate_aggregate_kbps(channels_kbit.sum(axis=0), variance, load, 100)
+    aggregate_kbps = estimate_aggregate_kbps(channels_kbit.sum(axis=0), measure_copy_count(channels_kbit), load, 100)
     rule_kbps = compute_required_kbps(*load, 100)
     floor_kbps = update_floor_kbps([0.0] * FLOOR_STATE_SIZE, 0, aggregate_kbps, rule_kbps, load[0])
     expected_kbps = compute_required_kbps(*feed_count * np.array(feed_load), 100) if copy_count > 1 else 0

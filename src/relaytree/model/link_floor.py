@@ -20,6 +20,7 @@ _RULE_TOLERANCE = 1.03
 _FLOOR_MARGIN = 1.1
 # Independent channels rarely reach this ratio of the variance of their aggregate to the sum of their variances.
 _MIN_COPY_COUNT = 1.7
+_CLIPPED_DURATION_S = 0.08  # At a channel's mean rate.
 # A floor outlasts the latest excess by twice the time for which excesses have recurred, within these limits. So one
 # stall of many publishers is billed for seconds, and a lasting correlation keeps the floor of its rare peaks.
 _MIN_HOLD_S = 5 * WINDOW_S
@@ -63,20 +64,42 @@ def compute_bin_variance(sizes_kbit: Sequence[float]) -> float:
     return squares / count - (total_kbit / count) ** 2
 
 
-def estimate_aggregate_kbps(
-    sizes_kbit: Sequence[float], summed_variance: float, load: Load, queue_delay_ms: float
-) -> float:
-    """Return the rate that a link requires. `summed_variance` is the sum of its channels' `compute_bin_variance`.
+def compute_max_bin_kbit(window_kbit: float) -> float:
+    """Return the size to which bins that sum to `window_kbit` are clipped, so that aligned keyframes are no copies."""
+    return window_kbit * _CLIPPED_DURATION_S / WINDOW_S
+
+
+def estimate_copy_count(sizes_kbit: Sequence[float], summed_variances: Sequence[float]) -> float:
+    """Return the number of copies of each channel that explains the variance of their aggregate.
+
+    `sizes_kbit` has the sums of the channels' bins, followed by those of their clipped bins. `summed_variances` has the
+    sums of their `compute_bin_variance` for both parts.
+    """
+    copy_count = min(
+        compute_bin_variance(sizes_kbit[:BIN_COUNT]) / max(summed_variances[0], 1.0),
+        compute_bin_variance(sizes_kbit[BIN_COUNT:]) / max(summed_variances[1], 1.0),
+    )
+    return copy_count if copy_count >= _MIN_COPY_COUNT else 1.0
+
+
+def scale_copy_count(copy_count: float, channel_count: int, selected_count: int) -> float:
+    """Return the expected copy count among `selected_count` of `channel_count` channels that have `copy_count`."""
+    return 1 + (copy_count - 1) * (selected_count - 1) / max(channel_count - 1, 1)
+
+
+def estimate_aggregate_kbps(sizes_kbit: Sequence[float], copy_count: float, load: Load, queue_delay_ms: float) -> float:
+    """Return the rate that a link requires. `sizes_kbit` begins with the sums of its channels' bins.
 
     The peaks of variable video are rare, so the latest ones predict them badly. The rule predicts them, if each channel
-    counts as the number of copies that explains the variance of the aggregate.
+    counts as `copy_count` copies.
     """
-    rate_kbps = compute_aggregate_kbps(sizes_kbit, queue_delay_ms)
-    copy_count = compute_bin_variance(sizes_kbit) / max(summed_variance, 1.0)
-    if copy_count < _MIN_COPY_COUNT or load[2] <= 0:
+    rate_kbps = compute_aggregate_kbps(sizes_kbit[:BIN_COUNT], queue_delay_ms)
+    if copy_count <= 1 or load[2] <= 0:
         return rate_kbps
     copies_kbps = compute_required_kbps(load[0], load[1] * copy_count**3, load[2] * copy_count, queue_delay_ms)
-    return max(rate_kbps, copies_kbps / _FLOOR_MARGIN)  # The rule has its own margin.
+    # The rule has its own margin, which must not hide a small excess from `update_floor_kbps`.
+    threshold_kbps = _RULE_TOLERANCE * compute_required_kbps(load[0], load[1], load[2], queue_delay_ms) + 1
+    return max(rate_kbps, copies_kbps / _FLOOR_MARGIN, min(copies_kbps, threshold_kbps))
 
 
 def update_floor_kbps(

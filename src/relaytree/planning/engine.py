@@ -1,6 +1,7 @@
 """The planner as a sans-I/O state machine. The live worker, `plan` and `simulate` all drive this class."""
 
 import math
+from collections import deque
 from collections.abc import Iterator, Sequence
 from typing import Any
 
@@ -19,7 +20,12 @@ from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Channel, Node, Site, Topology, Trunk
 from relaytree.planning.capacity.heals import compute_resume_rates_kbps
-from relaytree.planning.capacity.reservations import Acknowledgements, issue_reservations, release_reservations
+from relaytree.planning.capacity.reservations import (
+    Acknowledgements,
+    issue_reservations,
+    release_earlier_limits,
+    release_reservations,
+)
 from relaytree.planning.capacity.temporary_rates import TemporaryRates
 from relaytree.planning.capacity.unadmitted_pairs import UnadmittedPairs
 from relaytree.planning.failures.origin_failover import OriginFailover, move_channels, set_active_origins
@@ -49,6 +55,7 @@ _RENEWAL_GROWTH_FRACTION = 0.25
 _RENEWAL_MOVED_FRACTION = 0.02  # Or if surges have moved this share of them.
 _REPAIR_DURATION_S = 2.0  # After a change of availability, running streams replay what they have missed.
 _MAX_CLOCK_DRIFT_S = 0.5
+_RECENT_EPOCH_COUNT = 8  # More than are saved until a node's acknowledgement arrives.
 
 
 class PlanningEngine:
@@ -70,6 +77,7 @@ class PlanningEngine:
         self._topology_epoch = saved_plan.epoch  # The first epoch of the planner's topology, or a later one.
         self._unix_time_offset_s = 0.0
         self._acknowledgements = Acknowledgements()
+        self._recent_links = deque[Table](maxlen=_RECENT_EPOCH_COUNT)  # `Plan.links`, the latest epoch's first.
         self._lost_nodes, self._lost_trunks = saved_plan.lost_nodes, saved_plan.lost_trunks
         self._directives = saved_plan.directives
         self._draining_nodes: set[int] = set()
@@ -370,6 +378,7 @@ class PlanningEngine:
         remove_overlaps(planner.network.state, 0, now_s)
         has_expired_overlaps = len(planner.network.overlaps) < overlap_count
         planner.pin_relays(self._find_unreported_nodes())
+        planner.floors.set_reported_floors(self._floor_kbps, self._temporary_rates.list_live_requests())
         if self.plan.epoch == 0:
             planner.descriptors.adopt_pending()
         self._update_availability(now_s)
@@ -378,6 +387,7 @@ class PlanningEngine:
         if has_expired_overlaps or (Cause.DEMAND in causes and Cause.BLOCKED not in causes):
             planner.resolver.retry_congested_channels()
         if Cause.INTERVAL not in causes:  # These moves have no limit, so they are no part of a full plan.
+            planner.floors.displace_channels()
             self._settle_surges(now_s)
         expired_pairs = self._unadmitted_pairs.pop_expired(now_s, len(planner.network.state.channels))
         for pairs, is_largest_added in ((self._new_blocked_pairs, False), (expired_pairs, True)):
@@ -403,9 +413,7 @@ class PlanningEngine:
             self._repair_end_s = now_s + _REPAIR_DURATION_S
 
     def _settle_surges(self, now_s: float) -> None:
-        router, requests_kbps = self._planner.router, self._temporary_rates.list_live_requests()
-        if self._planner.follow_measured_rates(self._floor_kbps, requests_kbps) and self._surge_s is None:
-            self._surge_s = now_s
+        router = self._planner.router
         if self._surge_s is not None and now_s >= self._surge_s:
             router.settle_surges()
             self._surge_s = now_s + OVERLAP_DURATION_S
@@ -483,13 +491,20 @@ class PlanningEngine:
         network, editor = planner.network, planner.editor
         state, topology = network.state, network.topology
         self._refill_s = release_reservations(network, self._acknowledgements, editor.now_s, self._is_raise_waiting)
+        if self._is_raise_waiting:
+            release_earlier_limits(network, self._acknowledgements, old_plan.epoch, self._recent_links)
         # The demand of a node that has not reported is unknown, so no limit may fall.
         is_renewing &= not self._find_unreported_nodes().any()
         is_loss_unprotected = self._is_repairing() and (len(self._lost_nodes) > 1 or bool(self._lost_trunks))
         temporary_kbps = self._temporary_rates.grant_limits(network, editor.now_s, is_loss_unprotected)
         resume_kbps = compute_resume_rates_kbps(network, planner.disconnected_pairs, editor.now_s)
         links, components_kbps, self._is_raise_waiting = issue_reservations(
-            network, epoch, is_renewing, temporary_kbps, resume_kbps, self._floor_kbps
+            network,
+            epoch,
+            is_renewing,
+            temporary_kbps,
+            resume_kbps,
+            planner.floors.compute_floors_kbps(self._floor_kbps),
         )
         self._has_unreleased_links = bool((links["reserved_kbps"] > links["limit_kbps"]).any())
         base = old_plan if epoch > self._topology_epoch else create_empty_plan(topology)
@@ -518,6 +533,7 @@ class PlanningEngine:
         if not is_full and Cause.REQUEST not in causes and _is_same_content(plan, old_plan):
             return None
         self.plan = plan
+        self._recent_links.appendleft(links)
         self._schedule.record_epoch()
         statistics = PlanStatistics(
             is_full=is_full,

@@ -11,9 +11,8 @@ from relaytree.model.topology import Topology
 from relaytree.planning.capacity.deputies import size_deputy_spare
 from relaytree.planning.capacity.heals import size_heal_headroom
 from relaytree.planning.capacity.joins import iterate_join_headroom
-from relaytree.planning.capacity.measured_loads import MeasuredLoads
 from relaytree.planning.capacity.protection import iterate_protection, set_standby_queue_delay
-from relaytree.planning.capacity.reservations import ReportedRates, find_short_links, restore_reservations
+from relaytree.planning.capacity.reservations import find_short_links, restore_reservations
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.failures.disconnected_pairs import DisconnectedPairs, HealDemand
 from relaytree.planning.failures.heal_routes import retain_routes
@@ -21,6 +20,7 @@ from relaytree.planning.failures.lost_origins import LostOrigins
 from relaytree.planning.failures.slow_links import SlowLinks
 from relaytree.planning.failures.standby import StandbyPlane
 from relaytree.planning.lanes.layout import LaneLayout
+from relaytree.planning.link_floors import LinkFloors
 from relaytree.planning.routing.branches import list_branches
 from relaytree.planning.routing.congestion import CongestionResolver
 from relaytree.planning.routing.descriptors import ChannelDescriptors
@@ -67,7 +67,7 @@ class Planner:
         self.standby_plane = StandbyPlane(self.network, self.graph, settings, self._saved_state)
         self.lanes = LaneLayout(self.network, self.graph, self.editor, settings, strategy, self._saved_state.lanes)
         self._lane_descriptors = self.descriptors.adopted  # Those that `update_lanes` has seen.
-        self._measured_loads = MeasuredLoads(self.network, self.graph)
+        self.floors = LinkFloors(self.network, self.editor, self.router, self.lanes)
         self.unprotected_pair_count = 0
         self._is_sizing_outdated = False
         self._all_channels = np.arange(len(topology.channels), dtype=np.int32)
@@ -200,15 +200,6 @@ class Planner:
             is_optimizing = self.standby_plane.set_primary_shares(self.lanes.trunk_shares) or is_full_plan
             if self.standby_plane.set_expected_spare(self.lanes.spare_kbps) or is_optimizing:
                 self._update_roles(self._rank_trunks(), is_optimizing)
-
-    def follow_measured_rates(self, floor_kbps: ReportedRates, request_kbps: ReportedRates) -> bool:
-        """Move channels off the trunks that these rates exceed. Return whether others must leave full relays."""
-        channels = self._measured_loads.update_loads(floor_kbps, request_kbps, self.editor.now_s)
-        is_moving = self.lanes.set_floor_factor(self._measured_loads.floor_factor)
-        if len(channels):
-            self.router.settle_surges(channels)
-        self.router.is_surging |= is_moving
-        return bool(is_moving.any())
 
     def serve_changed_demand(self) -> None:
         self.update_lanes()

@@ -6,6 +6,7 @@ burst, and a stall of a relay does not create one.
 
 import math
 from collections.abc import Iterator
+from functools import cache
 from itertools import islice
 from weakref import WeakKeyDictionary
 
@@ -63,23 +64,36 @@ class FloorMonitor:
         interrupted_indexes = set()
         for channel, time_us in newest_times_us.items():
             is_synchronized = time_us > end_time_us - _MAX_CLOCK_OFFSET_US
-            bins[channel.index] = _read_bins(channel, end_time_us if is_synchronized else time_us)
-            variances[channel.index] = link_floor.compute_bin_variance(bins[channel.index])
-            if _INTERRUPTION_PATTERN in bytes(map(bool, bins[channel.index])):
+            sizes_kbit = _read_bins(channel, end_time_us if is_synchronized else time_us)
+            max_kbit = link_floor.compute_max_bin_kbit(sum(sizes_kbit))
+            clipped_kbit = [min(size_kbit, max_kbit) for size_kbit in sizes_kbit]
+            bins[channel.index] = sizes_kbit + clipped_kbit
+            variances[channel.index] = list(map(link_floor.compute_bin_variance, (sizes_kbit, clipped_kbit)))
+            if _INTERRUPTION_PATTERN in bytes(map(bool, sizes_kbit)):
                 interrupted_indexes.add(channel.index)
             yield channel
+
+        @cache
+        def sum_channels(indexes: frozenset[int]) -> tuple[list[float], float]:
+            """Return the summed bins and their copy count."""
+            columns = zip([0.0] * 2 * BIN_COUNT, *map(bins.__getitem__, indexes), strict=True)
+            sums_kbit: list[float] = list(map(sum, columns))
+            # Channels that start or pause together are no copies, so their largest possible covariance is added.
+            interrupted = indexes & interrupted_indexes
+            weights = {index: len(interrupted) if index in interrupted else 1 for index in indexes}
+            sums = [sum(variances[index][part] * weight for index, weight in weights.items()) for part in range(2)]
+            return sums_kbit, link_floor.estimate_copy_count(sums_kbit, sums)
+
+        # Copies are easier to detect among all channels of the node than among the few that share one link.
+        _, node_copy_count = sum_channels(frozenset(bins))
         floors_kbps, aggregates_kbps = {}, dict[tuple[frozenset[int], float], float]()
         for link in node.active_outgoing_links:
             key = indexes, queue_delay_ms = frozenset(link.downstreams.keys() & bins.keys()), link.row.queue_delay_ms
             if key not in aggregates_kbps:
-                sizes_kbit = [sum(sizes) for sizes in zip(*map(bins.__getitem__, indexes), strict=True)]
-                # Channels that start or pause together are no copies, so their largest possible covariance is added.
-                interrupted = indexes & interrupted_indexes
-                variance = sum(
-                    variances[index] * (len(interrupted) if index in interrupted else 1) for index in indexes
-                )
+                sizes_kbit, copy_count = sum_channels(indexes)
+                copy_count = max(copy_count, link_floor.scale_copy_count(node_copy_count, len(bins), len(indexes)))
                 aggregates_kbps[key] = link_floor.estimate_aggregate_kbps(
-                    sizes_kbit, variance, link.load, queue_delay_ms
+                    sizes_kbit, copy_count, link.load, queue_delay_ms
                 )
             state = self._states.setdefault(link.shaper, [0.0] * link_floor.FLOOR_STATE_SIZE)
             rule_kbps = compute_required_kbps(*link.load, queue_delay_ms)

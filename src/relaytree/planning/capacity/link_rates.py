@@ -27,13 +27,17 @@ from relaytree.planning.tables.state import (
 
 # The stages up to `_RESUME` divide the capacities among the limits, and the others divide them again among the
 # reservations. The requests of `REQUIRED` and `RESERVED` are granted already.
-STAGE_COUNT = 16
-REQUIRED, _FLOOR, _PROTECTION, _MIN_REPLAY, _JOIN, _DEPUTY, _LEASE, _REPLAY, _HEAL, _RESUME = range(10)
+STAGE_COUNT = 17
+REQUIRED, _FLOOR, _PROTECTION, _MIN_REPLAY, _JOIN, _PEAK_FLOOR, _DEPUTY, _LEASE, _REPLAY, _HEAL, _RESUME = range(11)
 RESERVED, _RAISE, _HEADROOM, _SHORTER_QUEUE, _HEAL_RESERVATION, _RESUME_RESERVATION = range(_RESUME + 1, STAGE_COUNT)
+# Routing provides the capacity for floors that add up to this multiple of a link's mean rate, which covers aligned
+# keyframes. A higher floor is for the rare peaks of copies, and gets the capacity that remains after the headroom.
+MAX_ROUTED_FLOOR_SHARE = 1.25
 # A viewer waits for a replay, so up to this multiple of a link's traffic, it precedes the other links' join headroom.
 _MIN_REPLAY_FACTOR = 2.0
 # Headroom for a heal leaves the rest of a resource free, so that most raises need not wait for its release.
 MAX_HEAL_UTILIZATION = 0.95
+MAX_OPTIONAL_UTILIZATION = 0.99  # Floors, deputies and leases leave the rest to a descriptor that grows.
 # One end of a link must acknowledge a release, so a link between two lost nodes grows only to this share of its trunk.
 _MAX_UNRELEASABLE_SHARE = 0.25
 # A node's egress, or a hop.
@@ -101,8 +105,11 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     has_grown = is_usable and ledger.excess_kbps > ledger.reserved_kbps > 0
     requests_kbps[REQUIRED] = admitted_kbps = max(required_kbps, ledger.excess_kbps * has_grown)
     overlap_kbps = required_kbps if inputs.overlap_counts[row] == link.branch_count else inputs.overlap_kbps[row]
-    floor_kbps = inputs.floor_kbps[row] * (is_usable and ledger.limit_kbps > 0) - required_kbps
-    floor_kbps = _grant_rate(inputs, link, requests_kbps, _FLOOR, floor_kbps)
+    full_floor_kbps = inputs.floor_kbps[row] * (is_usable and ledger.limit_kbps + required_kbps > 0) - required_kbps
+    max_floor_kbps = np.floor(MAX_ROUTED_FLOOR_SHARE * max(link.rate_kbps - overlap_kbps, 0.0))
+    routed_floor_kbps = floor_kbps = _grant_rate(
+        inputs, link, requests_kbps, _FLOOR, min(full_floor_kbps, max_floor_kbps)
+    )
     protection_kbps = np.ceil(to_float(headroom.protection_kbps)) * is_usable
     protection_kbps = _grant_rate(inputs, link, requests_kbps, _PROTECTION, protection_kbps)
     full_join_kbps = np.ceil(to_float(headroom.join_kbps))
@@ -111,10 +118,12 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     min_replay_kbps -= required_kbps + floor_kbps + protection_kbps + full_join_kbps
     min_replay_kbps = _grant_rate(inputs, link, requests_kbps, _MIN_REPLAY, min_replay_kbps)
     join_kbps = _grant_rate(inputs, link, requests_kbps, _JOIN, full_join_kbps * is_joinable)
+    floor_kbps += _grant_rate(inputs, link, requests_kbps, _PEAK_FLOOR, full_floor_kbps - max_floor_kbps)
     deputy_kbps = _grant_rate(inputs, link, requests_kbps, _DEPUTY, np.ceil(to_float(headroom.deputy_kbps)) * is_usable)
     protection_kbps += deputy_kbps
     target_kbps = required_kbps + floor_kbps + protection_kbps + join_kbps
-    lease_kbps = max(np.floor(target_kbps - overlap_kbps), ledger.lease_kbps * (is_usable and not inputs.is_renewing))
+    lease_kbps = np.floor(target_kbps - overlap_kbps - floor_kbps * (max_floor_kbps == 0))
+    lease_kbps = max(lease_kbps, ledger.lease_kbps * (is_usable and not inputs.is_renewing))
     unused_kbps = _grant_rate(inputs, link, requests_kbps, _LEASE, lease_kbps - target_kbps)
     target_kbps += unused_kbps
     join_limit_kbps = target_kbps  # Without failure spare, joins may use all but the temporary rate for replay.
@@ -173,7 +182,7 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
         join_limit_kbps,
         reserved_kbps,
         queue_delay_ms,
-        is_waiting or (min_replay_kbps > 0 and reserved_kbps < required_kbps + min_replay_kbps),
+        is_waiting or reserved_kbps < required_kbps + routed_floor_kbps + min_replay_kbps,
     )
 
 
@@ -211,7 +220,8 @@ def divide_capacities(
             for resource in (to_int(link.source), inputs.node_count + link.hop):
                 granted_kbps[resource] += previous_kbps
                 requested_kbps[resource] += requests_kbps[stage]
-        utilization = MAX_HEAL_UTILIZATION if stage in (_HEAL, _RESUME) else 1.0
+        utilization = MAX_OPTIONAL_UTILIZATION if stage in (_FLOOR, _PEAK_FLOOR, _DEPUTY, _LEASE) else 1.0
+        utilization = MAX_HEAL_UTILIZATION if stage in (_HEAL, _RESUME) else utilization
         for resource, capacity_kbps in enumerate(capacities_kbps):
             free_kbps = max(utilization * capacity_kbps - granted_kbps[resource], 0.0)
             if requested_kbps[resource] > free_kbps:
@@ -238,7 +248,7 @@ def write_rates(
         # A new queue delay changes the sender's requirement, so its earlier promise no longer holds either.
         if limit_kbps < ledger.limit_kbps or rates.queue_delay_ms != ledger.queue_delay_ms:
             ledger.lowered_epoch, ledger.refill_time_s = epoch, 0.0
-        ledger.reserved_kbps, ledger.limit_kbps, ledger.floor_kbps = rates.reserved_kbps, limit_kbps, rates.floor_kbps
+        ledger.reserved_kbps, ledger.limit_kbps = rates.reserved_kbps, limit_kbps
         ledger.lease_kbps, ledger.queue_delay_ms = rates.lease_kbps, rates.queue_delay_ms
         if positions[row] < 0:
             continue

@@ -5,15 +5,18 @@ A raise waits until the trunk and the sender's egress have capacity beside all u
 """
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.plan import LINK_DTYPE, Table
+from relaytree.model.plan import LINK_DTYPE, Table, compute_pair_keys
+from relaytree.model.plan_delta import select_rows
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES
 from relaytree.planning.capacity.link_rates import (
     MAX_HEAL_UTILIZATION,
+    MAX_OPTIONAL_UTILIZATION,
     RESOURCE_DTYPE,
     ROW_BITS,
     STAGE_COUNT,
@@ -25,7 +28,6 @@ from relaytree.planning.capacity.link_rates import (
 from relaytree.planning.jit.parallel import map_blocks
 from relaytree.planning.result import RESERVATION_COMPONENTS
 from relaytree.planning.steiner.graph import Floats
-from relaytree.planning.tables.floors import hold_floors
 from relaytree.planning.tables.links import set_queue_delay
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import NO_LINK, UNUSABLE, Positions, State, entry_kernel, to_float
@@ -52,6 +54,11 @@ class Acknowledgements:
         if closed_sources:
             self.closed_sources[node] = closed_sources
         return old_values != (epoch, excess_kbps, closed_sources)
+
+    def tabulate_epochs(self, node_count: int) -> Positions:
+        epochs = np.zeros(node_count, np.int64)
+        epochs[list(self.epochs)] = list(self.epochs.values())
+        return epochs
 
 
 def find_short_links(network: Network) -> NDArray[np.bool_]:
@@ -101,8 +108,7 @@ def release_reservations(
     rows = np.flatnonzero(ledger["reserved_kbps"] > ledger["limit_kbps"])
     if len(rows) == 0:
         return math.inf
-    epochs = np.zeros(len(state.nodes), np.int64)
-    epochs[list(acknowledgements.epochs)] = list(acknowledgements.epochs.values())
+    epochs = acknowledgements.tabulate_epochs(len(state.nodes))
     is_closed = np.zeros(len(links), np.bool_)
     for target, closed_sources in acknowledgements.closed_sources.items():
         is_closed[state.link_indexes[closed_sources, target]] = True
@@ -123,6 +129,25 @@ def release_reservations(
     return float(refill_times_s[is_refilling].min(initial=math.inf))
 
 
+def release_earlier_limits(
+    network: Network, acknowledgements: Acknowledgements, latest_epoch: int, recent_links: Iterable[Table]
+) -> None:
+    """Lower each reservation to the highest limit since its sender's epoch. Follows `release_reservations`.
+
+    That function waits for the latest fall of a limit, and on a full resource some limits fall in every epoch.
+    `recent_links` has `Plan.links` of `latest_epoch` and of the epochs before it, in descending order.
+    """
+    links, ledger = network.links, network.state.ledger[: network.link_count]
+    rows = np.flatnonzero((ledger["reserved_kbps"] > ledger["limit_kbps"]) & (ledger["limit_kbps"] > 0))
+    keys, promised_kbps = compute_pair_keys(links["source"][rows], links["target"][rows]), ledger["excess_kbps"][rows]
+    ages = latest_epoch - acknowledgements.tabulate_epochs(len(network.state.nodes))[links["source"][rows]]
+    for age, table in enumerate(recent_links):
+        saved_links = select_rows(table, keys)[0]
+        promised_kbps = np.maximum(promised_kbps, saved_links["limit_kbps"])
+        promised_kbps[saved_links["queue_delay_ms"] != ledger["queue_delay_ms"][rows]] = np.inf
+        np.minimum.at(ledger["reserved_kbps"], rows[ages == age], promised_kbps[ages == age])
+
+
 def _select_join_resources(network: Network) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
     """Lost edges, sites and trunks keep their join headroom, because they may heal while no epoch can be saved."""
     nodes, is_present, hop_count = network.state.nodes, ~network.is_node_removed, len(network.state.hops)
@@ -141,7 +166,7 @@ def tabulate_rates(network: Network, rates_kbps: ReportedRates) -> Floats:
 
 
 def _create_rate_inputs(
-    network: Network, is_renewing: bool, replay_kbps: ReportedRates, resume_kbps: Floats, floor_kbps: ReportedRates
+    network: Network, is_renewing: bool, replay_kbps: ReportedRates, resume_kbps: Floats, floor_kbps: Floats
 ) -> RateInputs:
     state, link_count, overlaps = network.state, network.link_count, network.overlaps
     resources = np.zeros(len(state.nodes) + len(state.hops), RESOURCE_DTYPE)
@@ -153,7 +178,7 @@ def _create_rate_inputs(
         links=network.links,
         headrooms=state.headrooms,
         ledger=state.ledger,
-        floor_kbps=tabulate_rates(network, floor_kbps),
+        floor_kbps=floor_kbps,
         replay_kbps=tabulate_rates(network, replay_kbps),
         resume_kbps=resume_kbps,
         overlap_kbps=np.asarray(np.bincount(overlaps["link"], overlaps["rate_kbps"], link_count), np.float64),
@@ -171,13 +196,13 @@ def issue_reservations(
     is_renewing: bool,
     replay_kbps: ReportedRates,
     resume_kbps: Floats,
-    floor_kbps: ReportedRates,
+    floor_kbps: Floats,
 ) -> tuple[Table, NDArray[np.float32], bool]:
     """Set the limits of `epoch`. Returns its links, their components, and whether a raise waits for a release.
 
     A limit falls only if `is_renewing`, if the overlap of a move ends, or if other links require the capacity.
     `replay_kbps` has `NodeReport.replay_kbps` by source. It is never leased, so it ends when the report does.
-    `floor_kbps` has `NodeReport.floor_kbps` by source.
+    `floor_kbps` has each link's floor.
     """
     inputs = _create_rate_inputs(network, is_renewing, replay_kbps, resume_kbps, floor_kbps)
     all_rows = np.arange(network.link_count)
@@ -188,7 +213,9 @@ def issue_reservations(
         sum_rates(inputs, rows, np.empty(STAGE_COUNT), sums_kbps := np.zeros(len(capacities_kbps)), keys)
         return sums_kbps
 
-    thresholds_kbps = capacities_kbps * (MAX_HEAL_UTILIZATION if network.has_heal_headroom else 1)
+    thresholds_kbps = capacities_kbps * (
+        MAX_HEAL_UTILIZATION if network.has_heal_headroom else MAX_OPTIONAL_UTILIZATION
+    )
     inputs.resources["is_full"] = sum(map_blocks(sum_block, all_rows, _MIN_LINKS_PER_THREAD)) > thresholds_kbps
     count = divide_capacities(
         inputs, capacities_kbps, np.empty(STAGE_COUNT), np.empty((2, len(capacities_kbps))), positions
@@ -207,5 +234,4 @@ def issue_reservations(
         return write_rates(inputs, rows, np.empty(STAGE_COUNT), epoch, positions, table, components_kbps)
 
     is_waiting = any(map_blocks(write_block, all_rows, _MIN_LINKS_PER_THREAD))
-    hold_floors(network)
     return table, components_kbps, is_waiting

@@ -49,7 +49,7 @@ class LaneLayout:
         self._is_followed = self._is_demand_assumed = False
         self._pair_count = self._full_plan_pair_count = 0
         self._overhead, self._searched_scales = 0.0, np.full(2, np.inf)
-        self._floor_factor = 1.0
+        self.floor_share = 0.0  # `LinkFloors.common_share`
         self.saved_lanes = saved_lanes
         self._rates: LaneRates | None = None  # As of the last `update_layout`.
         self._unsearched_plan_count = _SEARCH_INTERVAL
@@ -104,13 +104,8 @@ class LaneLayout:
         is_urgent |= is_rearranged and (is_followed or not is_first)
         return np.asarray(is_urgent & (state.channels["branch_count"] > 0))
 
-    def set_floor_factor(self, factor: float) -> NDArray[np.bool_]:
-        """Give the lanes the relays for links with this multiple of their rate. Return the channels that must move."""
-        has_grown = factor > _GROWTH_FACTOR * self._floor_factor
-        if has_grown or factor < self._floor_factor / _GROWTH_FACTOR:
-            self._floor_factor = factor
-        if not (has_grown and self._is_followed):
-            return np.zeros(len(self._network.state.channels), np.bool_)
+    def relieve_relays(self) -> NDArray[np.bool_]:
+        """Add relays where the current rates require them, and return the channels that must move."""
         demand = sum_lane_demand(self._network, self._is_demand_assumed)
         costs = LaneCosts(self._network, demand, self._settings.protection != Protection.NONE)
         return self._adapt_relays(demand, costs.model, is_optimizing=False)
@@ -167,7 +162,7 @@ class LaneLayout:
         trunk_kbps = np.maximum(demand.trunk_kbps[:lane_count], self._backbone.traffic.trunk_kbps / lane_count)
         mean_kbps = demand.edge_kbps[:lane_count], weights_kbps @ demand.site_probabilities, trunk_kbps
         rates = LaneRates._make(
-            self._floor_factor * model.size_links(values * self._is_followed) for values in mean_kbps
+            self._is_followed * (model.size_links(values) + self.floor_share * values) for values in mean_kbps
         )
         rates.edge_kbps[DEPUTY_LANE] += model.estimate_joins(mean_kbps[0]) * self._is_followed
         edge_kbps, site_kbps = (model.size_standby_links(values * self._is_followed) for values in mean_kbps[:2])

@@ -35,6 +35,42 @@ def find_broken_relays(state: State, lane_count: int) -> NDArray[np.bool_]:
     return np.asarray(is_broken & state.nodes["is_edge"])
 
 
+def _assign_links(
+    link_kbps: Floats,
+    standby_count: int,
+    budgets_kbps: Floats,
+    is_old_source: NDArray[np.bool_],
+    is_added: NDArray[np.bool_],
+) -> NDArray[np.intp]:
+    """Return the index of each link's relay. `is_old_source` is by [relay, link], and relay 0 is the gateway.
+
+    The first `standby_count` links leave the gateway, and the next ones feed the other relays. A move requires capacity
+    beside the old link, so a link keeps its source if that fits, and the relays that join a tree feed each other.
+    """
+    positions, free_kbps = (
+        np.zeros(len(link_kbps), np.intp),
+        budgets_kbps * max(link_kbps.sum() / budgets_kbps.sum(), 1),
+    )
+    if len(free_kbps) == 1:
+        return positions
+    free_kbps[0] -= link_kbps[:standby_count].sum()
+    end = standby_count + len(free_kbps) - 1
+    for relay, link in enumerate(range(standby_count, end), 1):
+        keys = (
+            ~is_added[:relay],
+            ~is_old_source[:relay, link] | is_added[relay],
+            free_kbps[:relay] < link_kbps[link] / 2,
+        )
+        positions[link] = np.lexsort(keys)[0]
+        free_kbps[positions[link]] -= link_kbps[link]
+    link_kbps, is_old_source = link_kbps[end:], is_old_source[:, end:]
+    is_kept = is_old_source & (np.cumsum(is_old_source * link_kbps, axis=1) - link_kbps / 2 <= free_kbps[:, None])
+    moved_kbps, limits_kbps = link_kbps * ~is_kept.any(axis=0), np.cumsum((free_kbps - is_kept @ link_kbps).clip(0))
+    new_positions = np.searchsorted(limits_kbps, np.cumsum(moved_kbps) - moved_kbps / 2).clip(max=len(free_kbps) - 1)
+    positions[end:] = np.where(is_kept.any(axis=0), is_kept.argmax(axis=0), new_positions)
+    return positions
+
+
 class LaneRelays:
     """One update of `lane_gateways`, `lane_parents` and `lane_senders`. It keeps every local tree that still fits."""
 
@@ -145,6 +181,7 @@ class LaneRelays:
             self._parents[lane, edges] = self._senders[lane, trunks] = NO_NODE
             return
         relays, budgets_kbps = self._select_relays(lane, site)
+        is_added = ~self._is_relay[lane, relays] & (self._parents[lane, gateway] == INGRESS)
         self._is_relay[lane, edges] = False
         self._is_relay[lane, relays] = True
         # Joins reach a standby from its primary parent, which must have every channel that the site has.
@@ -154,10 +191,9 @@ class LaneRelays:
         first_kbps = np.where(self._is_relay[lane, first_nodes], rates.relay_kbps[lane, site], 0)
         first_kbps = np.maximum(first_kbps, rates.edge_kbps[lane, first_nodes])
         link_kbps = np.concatenate([first_kbps, rates.trunk_kbps[lane, trunks], rates.edge_kbps[lane, last_nodes]])
-        limits_kbps = np.cumsum(budgets_kbps) * max(link_kbps.sum() / budgets_kbps.sum(), 1)
-        positions = np.searchsorted(limits_kbps, np.cumsum(link_kbps) - link_kbps / 2).clip(max=len(relays) - 1)
-        max_positions = np.append(np.zeros(is_standby.sum(), np.intp), np.arange(len(relays) - 1))
-        positions[: len(first_nodes)] = np.minimum(positions[: len(first_nodes)], max_positions)
+        old_sources = self._parents[lane, first_nodes], self._senders[lane, trunks], self._parents[lane, last_nodes]
+        is_old_source = np.concatenate(old_sources) == relays[:, None]
+        positions = _assign_links(link_kbps, int(is_standby.sum()), budgets_kbps, is_old_source, is_added)
         sources = relays[positions]
         self._parents[lane, first_nodes], self._senders[lane, trunks], self._parents[lane, last_nodes] = np.split(
             sources, [len(first_nodes), len(first_nodes) + len(trunks)]

@@ -16,8 +16,9 @@ from relaytree.planning.steiner.graph import NO_ARC
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import REQUESTED, UNUSABLE, Record
 
-# Attempt 0 expects a single channel's burst headroom on each new branch, 1 expects none, and 2 rebuilds the whole tree.
-_CAUTIOUS, _OPTIMISTIC, _REBUILDING = range(3)
+# Attempt 0 expects a single channel's burst headroom on each new branch, 1 expects none, and 3 rebuilds the whole tree.
+# A live channel first rebuilds it with the margin per hop, because a deep tree shortens the queues of all its links.
+_CAUTIOUS, _OPTIMISTIC, _SHALLOW_REBUILDING, _REBUILDING = range(4)
 _MAX_RETRY_COUNT = 12
 _TYPICAL_QUEUE_DELAY_MS = 130.0
 # This many congested channels are first routed together, for as long as each round leaves at most this share of them.
@@ -60,6 +61,7 @@ class CongestionResolver:
                 served_count = record["served_count"]
                 self._reroute_channel(channel, attempt, is_gain_required=True)
                 attempt += record["served_count"] == served_count
+                attempt += attempt == _SHALLOW_REBUILDING and not record["is_live"]
                 if record["unserved_count"] == 0 or attempt > _REBUILDING:
                     break
         if len(channels):
@@ -230,9 +232,9 @@ class CongestionResolver:
             has_egress[graph.sources[own_trunks]] = True
         is_open = has_capacity & has_egress[graph.sources]
         is_open[own_trunks] = True
-        if attempt > _CAUTIOUS and not start_count:
+        if attempt in (_OPTIMISTIC, _REBUILDING) and not start_count:
             batch = self._relax_bound(batch)
-        if attempt == _REBUILDING:
+        if attempt >= _SHALLOW_REBUILDING:
             batch, start_count = batch._replace(trees=np.full_like(batch.trees, NO_ARC)), 1
         costs = np.where(is_open, graph.update_costs(), np.inf)
         return self._editor.apply_trees(

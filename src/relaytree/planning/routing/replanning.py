@@ -268,12 +268,14 @@ def describe_channels(
     """Write each channel's site tree, its sites with requested edges, and the latest arrival at one of its relays.
 
     The columns of `delays_ms` are that arrival without queueing, with `MARGIN_SHARES` of `hop_margin_ms` per trunk.
+    They omit the local hops, as the graph of sites does. Otherwise each new tree could be deeper than the last.
     """
     work = state.node_work
     for position in positions:
         channel_index = to_int(channels[position])
         flags = state.flags[channel_index]
-        work[state.channels[channel_index].origin].margin_ms = 0.0
+        root_item = work[state.channels[channel_index].origin]
+        root_item.margin_ms = root_item.old_delay_ms = 0.0
         for index in range(order_routes(state, channel_index, REQUESTED | ACTIVE)):
             node = work[index].order
             item, site = work[node], state.nodes[node].site
@@ -282,12 +284,14 @@ def describe_channels(
                 continue
             parent = state.parents[channel_index, node]
             hop, item.margin_ms = state.hop_indexes[state.nodes[parent].site, site], work[parent].margin_ms
+            item.old_delay_ms = work[parent].old_delay_ms
             if state.nodes[parent].site != site and state.hops[hop].is_usable:
                 site_trees[position, site] = hop
                 item.margin_ms += hop_margin_ms
                 if item.delay_ms < math.inf:
+                    item.old_delay_ms += item.delay_ms - work[parent].delay_ms
                     for level, share in enumerate(MARGIN_SHARES):
-                        arrival_ms = item.delay_ms + share * item.margin_ms
+                        arrival_ms = item.old_delay_ms + share * item.margin_ms
                         delays_ms[position, level] = max(delays_ms[position, level], arrival_ms)
 
 

@@ -82,28 +82,33 @@ class Router:
                 editor.apply_trees(rows.channels[~is_extended], trees[~is_extended])
             self._resolver.route_around_full_resources(batch.channels)
 
-    def refine_relays(self, channels: NDArray[Any]) -> None:
-        """Choose the relays of `channels`, which are not live yet, again in view of all other channels."""
+    def refine_relays(self, channels: NDArray[Any], **options: float) -> None:
+        """Choose the relays of `channels` again in view of all other channels. The move limit does not apply."""
         for batch in self._editor.iterate_batches(self._demand.sort_by_value(channels)):
             self._graph.update_costs()
-            self._editor.apply_trees(batch.channels, batch.trees, move_cost=0.0)
+            self._editor.apply_trees(batch.channels, batch.trees, move_cost=0.0, **options)
 
-    def settle_surges(self, channels: NDArray[np.intp] | None = None) -> None:
-        """Solve the trees that have grown branch by branch again, or the most valuable ones if there are too many.
-
-        The move limit does not apply. `channels` replaces the surging ones.
-        """
-        move_cost, graph = self._compute_move_cost(_SURGE_MOVE_THRESHOLD), self._graph
-        channels = self._demand.sort_by_value(np.flatnonzero(self.is_surging) if channels is None else channels)
-        start_count = max(graph.start_count, len(channels) <= graph.search_count // _SURGE_SEARCH_DIVISOR)
+    def settle_surges(self) -> None:
+        """Solve the trees that have grown branch by branch again, or the most valuable ones if there are too many."""
+        channels = self._demand.sort_by_value(np.flatnonzero(self.is_surging))
         branch_counts = self._network.state.channels["branch_count"][channels]
         max_count = np.clip(
             _MAX_SURGE_SHARE * self._network.state.channels["branch_count"].sum(), *_SURGE_BRANCH_COUNTS
         )
-        channels = channels[np.cumsum(branch_counts) - branch_counts < max_count]
+        self.solve_again(channels[np.cumsum(branch_counts) - branch_counts < max_count])
+
+    def solve_again(self, channels: NDArray[Any], is_shallow: bool = False, **options: float) -> None:
+        """Give `channels` new trees where those are cheaper at the current costs. The move limit does not apply.
+
+        With `is_shallow`, a tree does not keep a delay above that of a new channel's tree.
+        """
+        move_cost, graph = self._compute_move_cost(_SURGE_MOVE_THRESHOLD), self._graph
+        start_count = max(graph.start_count, len(channels) <= graph.search_count // _SURGE_SEARCH_DIVISOR)
         for batch in self._editor.iterate_batches(channels):
+            if is_shallow:
+                batch.bounds_ms[:] = graph.compute_tree_bounds_ms(batch.channels, batch.is_terminal)[1]
             trees = self._improve_trees(batch, move_cost, start_count)
-            self._editor.apply_trees(batch.channels, trees, move_cost=move_cost)
+            self._editor.apply_trees(batch.channels, trees, move_cost=move_cost, **options)
             self._solved_site_counts[batch.channels] = batch.is_terminal.sum(axis=1)
         self.is_surging[channels] = False
 
@@ -124,6 +129,10 @@ class Router:
             if min(limit, trunk_limit) > 0:
                 # A network that is too large to search every tree searches some, which differ from pass to pass.
                 is_searched = np.arange(len(batch.channels)) * len(channels) < len(batch.channels) * search_count
+                # A tree that congestion has made too deep for the margins gets the bound of a new one, if that fits.
+                is_deep = batch.bounds_ms > records["delay_bound_ms"][batch.channels]
+                rows = batch.select_rows(is_deep)
+                batch.bounds_ms[is_deep] = self._graph.compute_tree_bounds_ms(rows.channels, rows.is_terminal)[1]
                 trees = batch.trees.copy()
                 trees[is_searched] = self._improve_trees(batch.select_rows(is_searched), move_cost, start_count)
                 # These moves are reported with the full plan, even if an urgent epoch carries them.

@@ -45,7 +45,6 @@ class SiteGraph:
         self.start_count = min(self.search_count // max(len(network.state.channels), 1), _MAX_START_COUNT)
         self.is_trunk_drained = np.zeros(len(self.sources), np.bool_)
         self.trunk_spare_kbps = np.zeros(len(self.sources))  # The failure spare, which trees should leave free.
-        self.trunk_load_factors = np.ones(len(self.sources))  # The measured load, divided by `used_kbps`.
         self.trunk_factors = np.ones(len(self.sources))  # Of the prices: the burst headroom that lanes expect.
         self.standby_trunks: dict[int, list[int]] = {}  # By origin site: those that its primary trees should avoid.
         # Added to the costs of resources for which refused channels compete.
@@ -94,9 +93,11 @@ class SiteGraph:
         network, nodes, trunks = self._network, self._network.state.nodes, self._network.trunks
         is_sender = nodes["rank"] < (STANDBY if network.state.channels["follows_lane"].any() else DRAINED)
         egress_kbps = network.sum_by_site(nodes["egress_kbps"] * is_sender)
-        site_utilization = network.sum_by_site(nodes["used_kbps"] * is_sender) / egress_kbps.clip(1)
+        node_floor_kbps, trunk_floor_kbps, _ = np.split(network.floor_kbps, [len(nodes), len(nodes) + len(trunks)])
+        sent_kbps = nodes["used_kbps"] - nodes["floor_kbps"] + node_floor_kbps
+        site_utilization = network.sum_by_site(sent_kbps * is_sender) / egress_kbps.clip(1)
         site_utilization[egress_kbps == 0] = 1
-        used_kbps = trunks["used_kbps"] * self.trunk_load_factors
+        used_kbps = trunks["used_kbps"] - trunks["floor_kbps"] + trunk_floor_kbps
         utilization = (used_kbps + self.trunk_spare_kbps + 1) / (trunks["capacity_kbps"] + 1)
         costs = self.compute_costs(self.trunk_factors, np.maximum(utilization, site_utilization[self.sources]))
         trunks["cost"] = np.where(self.is_avoided | ~np.isfinite(costs), trunks["price"], costs)

@@ -13,10 +13,12 @@ def release_floors(network: Network) -> None:
 
 
 def hold_floors(network: Network) -> None:
-    """Add the floors of the last epoch to each resource's `used_kbps`, as far as it has free capacity."""
+    """If `are_floors_held`, add `Network.floor_kbps` to each resource's `used_kbps`, as far as it has free capacity."""
     release_floors(network)
-    state, rows = network.state, np.flatnonzero(network.state.ledger["floor_kbps"][: network.link_count])
-    for resources, column, field in ((state.nodes, "source", "egress_kbps"), (state.hops, "hop", "capacity_kbps")):
-        floors_kbps = np.bincount(state.links[column][rows], state.ledger["floor_kbps"][rows], len(resources))
+    state, sums_kbps = network.state, np.split(network.floor_kbps.round(), [len(network.state.nodes)])
+    for resources, field, sum_kbps in zip(
+        (state.nodes, state.hops), ("egress_kbps", "capacity_kbps"), sums_kbps, strict=True
+    ):
+        floors_kbps = sum_kbps * network.are_floors_held
         resources["floor_kbps"] = np.minimum(floors_kbps, (resources[field] - resources["used_kbps"]).clip(0))
         resources["used_kbps"] += resources["floor_kbps"]

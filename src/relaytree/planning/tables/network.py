@@ -79,6 +79,8 @@ class Network:
         nodes = _create_nodes(topology)
         nodes["preferred_kbps"] = compute_preferred_outputs_kbps(np.zeros(1), np.zeros(1), has_data_tls)
         hops = _create_hops(topology)
+        # By node and then by hop: what the floors of correlated channels add to its links, whether that fits or not.
+        self.floor_kbps, self.are_floors_held = np.zeros(node_count + len(hops)), True
         hop_indexes = np.full((site_count, site_count), len(hops) - 1, np.int32)
         hop_indexes[hops["source_site"][:-1], hops["target_site"][:-1]] = np.arange(len(hops) - 1)
         edges = np.flatnonzero(nodes["is_edge"]).astype(np.int32)

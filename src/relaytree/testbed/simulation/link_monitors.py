@@ -25,6 +25,9 @@ for _function in (
     link_floor.is_measurement_due,
     link_floor.compute_aggregate_kbps,
     link_floor.compute_bin_variance,
+    link_floor.compute_max_bin_kbit,
+    link_floor.estimate_copy_count,
+    link_floor.scale_copy_count,
     link_floor.estimate_aggregate_kbps,
     link_floor.update_floor_kbps,
 ):
@@ -137,6 +140,12 @@ def _check_backlogs(
     return raise_count
 
 
+@njit(cache=True, inline="always")
+def _add_values(sums: NDArray[np.float32], position: int, values: NDArray[np.float32]) -> None:
+    for index in range(len(values)):
+        sums[position, index] += values[index]
+
+
 @njit(cache=True)
 def _measure_links(
     state: _State,
@@ -149,33 +158,43 @@ def _measure_links(
     """Update the floors of the nodes whose measurement is due, and return the number of raised floors."""
     is_due, blocks, raise_count = state.nodes["measurement_s"] <= now_s, playback.blocks, 0
     rows = np.array([row for row in range(len(link_queues)) if is_due[overlay.links[row].source]])
-    sums_kbit, positions = np.zeros((len(rows), BIN_COUNT), np.float32), np.empty(len(playback.queues), np.int64)
+    positions, node_positions = np.empty(len(playback.queues), np.int64), len(rows) + np.cumsum(is_due) - 1
     positions[link_queues[rows]], state.nodes["channel_count"][:] = np.arange(len(rows)), 0
-    variances = np.zeros(len(rows))
+    # By link and then by node: the arguments of `estimate_copy_count`. `values` has those of one channel.
+    sums = np.zeros((len(rows) + is_due.sum(), 2 * BIN_COUNT + 2), np.float32)
+    values: Any = np.empty(sums.shape[1], np.float32)
     for channel in range(len(playback.tree_ranges)):
-        variance = link_floor.compute_bin_variance(window_kbit[channel])
+        max_kbit = link_floor.compute_max_bin_kbit(window_kbit[channel].sum())
+        for bin_index, size_kbit in enumerate(window_kbit[channel]):
+            values[bin_index], values[BIN_COUNT + bin_index] = size_kbit, min(size_kbit, max_kbit)
+        for part in range(2):
+            values[part - 2] = link_floor.compute_bin_variance(values[part * BIN_COUNT : (part + 1) * BIN_COUNT])
         block, end = playback.tree_ranges[channel, 0], playback.tree_ranges[channel, 1]
         while block < end:
             sender, start = blocks[block] >> 16, block + HEADER_SIZE
             leaf_start = start + RELAY_SIZE * blocks[block + 1]
             block = leaf_start + blocks[block + 2]
             state.nodes[sender].channel_count += start < block
+            if is_due[sender] and start < block:
+                _add_values(sums, node_positions[sender], values)
             while is_due[sender] and start < block:
-                position = positions[blocks[start]]
-                variances[position] += variance
-                for bin_index in range(BIN_COUNT):
-                    sums_kbit[position, bin_index] += window_kbit[channel, bin_index]
+                _add_values(sums, positions[blocks[start]], values)
                 start += RELAY_SIZE if start < leaf_start else 1
     for node_index in np.flatnonzero(is_due):
         node = state.nodes[node_index]
         node.measurement_s, node.min_measurement_s = np.inf, now_s + node.channel_count * MIN_INTERVAL_PER_CHANNEL_S
+    copy_counts = [link_floor.estimate_copy_count(each[:-2], each[-2:]) for each in sums]
     for position, row in enumerate(rows):
         index, link, load, floor_kbps = link_queues[row], overlay.links[row], overlay.loads[row], 0.0
         if load.channel_count > 0:
             queue_delay_ms, floor_state = np.float64(link.queue_delay_ms), state.floor_states[index]
-            sums = load.rate_kbps, load.burst_power, load.variance
+            counts = state.nodes[link.source].channel_count, load.channel_count
+            copy_count = link_floor.scale_copy_count(copy_counts[node_positions[link.source]], counts[0], min(counts))
             aggregate_kbps = link_floor.estimate_aggregate_kbps(
-                sums_kbit[position], variances[position], sums, queue_delay_ms
+                sums[position],
+                max(copy_count, copy_counts[position]),
+                (load.rate_kbps, load.burst_power, load.variance),
+                queue_delay_ms,
             )
             rule_kbps = size_link(load.rate_kbps, load.burst_power, load.variance, queue_delay_ms)
             floor_kbps = link_floor.update_floor_kbps(floor_state, now_s, aggregate_kbps, rule_kbps, load.rate_kbps)
