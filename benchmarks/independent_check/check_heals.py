@@ -66,9 +66,7 @@ def compute_keyframe_deadline(request: Request, heal_deadline_s: float, timeline
     """`start=keyframe` may wait, or get `no_keyframe`, until the publisher connection's first keyframe is due."""
     if not (request.is_keyframe_start and (len(request.rows) or request.error.get("reason") == "no_keyframe")):
         return heal_deadline_s
-    sent = timeline.publications[request.channel].rows
-    connection_index = sent["connection"][sent["time_s"] <= heal_deadline_s].max(initial=0)
-    send_time_s = sent["time_s"][(sent["connection"] >= connection_index) & (sent["flags"] == 1)].min(initial=INFINITY)
+    send_time_s = timeline.select_keyframe_times(request.channel, heal_deadline_s).min(initial=INFINITY)
     return max(heal_deadline_s, send_time_s + timeline.network.channels[request.channel].delay_bound_s)
 
 

@@ -205,7 +205,7 @@ def check_outcome(request: Request, timeline: Timeline) -> Iterator[Violation]:
         ):
             yield create_violation("interruption", time_s, request, f"broken connection: {request.error}")
     if request.outcome == "ended" and not (
-        (timeline.is_recovering(channel, request.edge, time_s) and needs_absent_planner(request, timeline))
+        (timeline.has_upstream_fault(channel, request.edge, time_s) and needs_absent_planner(request, timeline))
         or needs_absent_failover(request, timeline)
         or any(timeline.sample_cut_off(channel, request.edge, max(request.start_time_s, time_s - DEADLINE_S), time_s))
     ):
@@ -253,20 +253,16 @@ def classify_refusal(request: Request, timeline: Timeline) -> str | None:
     reason = request.error.get("reason")
     if timeline.is_cut_off(channel, request.edge, start_time_s) or timeline.is_cut_off(channel, request.edge, time_s):
         return "cut_off"
-    publication = timeline.publications[channel]
-    open_indexes = [
-        index for index, each in enumerate(publication.connections) if each.start_time_s <= time_s <= each.close_time_s
-    ]
+    is_open = any(
+        each.start_time_s <= time_s <= each.close_time_s for each in timeline.publications[channel].connections
+    )
     if reason == "no_publisher" and (
-        not open_indexes or timeline.get_longest_silence_s(channel, start_time_s - 0.4, time_s) > PUBLISHER_SILENCE_S
+        not is_open or timeline.get_longest_silence_s(channel, start_time_s - 0.4, time_s) > PUBLISHER_SILENCE_S
     ):
         return "no_publisher"
     if reason == "no_keyframe":
-        # Earlier connections may have been rejected, or have ended with the origin's buffer.
-        rows = publication.rows[
-            (publication.rows["flags"] == 1) & np.isin(publication.rows["connection"], open_indexes)
-        ]
-        if not ((time_s - REPLAY_BUFFER_S < rows["time_s"]) & (rows["time_s"] < time_s - 0.4)).any():
+        send_times_s = timeline.select_keyframe_times(channel, time_s)
+        if not ((time_s - REPLAY_BUFFER_S < send_times_s) & (send_times_s < time_s - 0.4)).any():
             return "no_keyframe"
     sites = timeline.network.node_sites
     site_edges = [edge for edge in timeline.network.edges if sites[edge] == sites[request.edge]]

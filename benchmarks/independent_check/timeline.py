@@ -232,8 +232,23 @@ class Timeline:
         faults = self.get_upstream_faults(channel, edge)
         return [(fault.start_time_s, fault.start_time_s + DEADLINE_S) for fault in faults]
 
-    def is_recovering(self, channel: str, edge: str, time_s: float) -> bool:
-        return any(start_s <= time_s <= end_s for start_s, end_s in self.list_recovery_windows(channel, edge))
+    def has_upstream_fault(self, channel: str, edge: str, time_s: float) -> bool:
+        faults = self.get_upstream_faults(channel, edge)
+        return any(
+            each.start_time_s <= time_s <= max(each.start_time_s + DEADLINE_S, each.end_time_s) for each in faults
+        )
+
+    def select_keyframe_times(self, channel: str, time_s: float) -> np.ndarray:
+        """Return the keyframes' send times, from the publisher connection that is active at `time_s` onward.
+
+        Earlier keyframes were rejected, were lost with the origin's buffer, or were sent while it stood by.
+        """
+        publication, origins = self.publications[channel], self.network.channels[channel].origins
+        start_s, origin = next(each for each in reversed(self.active_origins[channel]) if each[0] <= time_s)
+        indexes = [index for index, each in enumerate(publication.connections) if origins[each.is_backup] == origin]
+        rows = publication.rows[np.isin(publication.rows["connection"], indexes)]
+        rows = rows[rows["connection"] >= rows["connection"][rows["time_s"] <= time_s].max(initial=0)]
+        return rows["time_s"][(rows["flags"] == 1) & (rows["time_s"] >= start_s)]
 
     def list_planner_absences(self) -> list[tuple[float, float]]:
         """Return the periods without a majority, and the instants at which the leader failed."""
