@@ -24,7 +24,7 @@ A repair's request and its first frames each cross the tree, and a crash may sta
 **Joins first shared the failure spare**, with an eighth of the horizon on top. That broke a promise during planner
 outages; see [the join limit](join-limit.md).
 
-**A floor.** Every edge's standby link has room for two of the largest channels, and every other join path for one, so
+**A floor.** Every edge's standby link had room for two of the largest channels ([now one](join-headroom.md)), and every other join path for one, so
 that a join succeeds without a planner even where the forecast is zero. This is the price of small scenarios: 13 points
 on curlew-300, and with only 200 pairs on its 300 edges the bill is 9 times the bound. I kept it because a refused join
 breaks a promise. A site that has had no viewer for an hour loses the floor, and a snapshot's sites without viewers
@@ -188,6 +188,7 @@ It costs 3.5 points on curlew with the traces and 4 with periodic frames, 20 on 
 each of 16 origins gets one more thin link. The spare has its own stage after the join headroom: as part of the failure
 spare it took capacity from replays and joins on full trunks. My first node rule offered a deputy its local relays too,
 whose repairs then waited for each other. With all join headroom used up, one of 78 seeded cases lost a few frames.
+[The price of join headroom](join-headroom.md) removes most of this cost.
 
 ## Disjoint trunks
 
