@@ -10,8 +10,11 @@ from relaytree.node.io.connections import (
     PlainConnection,
     avoid_pacing,
     get_congestion_control,
+    restart_bbr,
     restore_pacing,
 )
+
+TCP_CC_INFO = 26  # From linux/tcp.h.
 
 
 def test_unsent_limit_is_set_on_a_python_without_the_constant(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -45,3 +48,24 @@ def test_only_a_near_peer_replaces_a_default_congestion_control_that_paces(
                 restore_pacing(tcp_socket, paced_default)
             expected = b"reno" if is_near and default.startswith(b"bbr") else default
             assert get_congestion_control(tcp_socket) == expected
+
+
+@pytest.mark.parametrize("name", [b"bbr", b"reno"])
+def test_restart_resets_the_state_of_bbr_and_keeps_the_congestion_control(name: bytes) -> None:
+    def has_bandwidth_estimate() -> bool:
+        return any(sender.getsockopt(socket.IPPROTO_TCP, TCP_CC_INFO, 8))
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as sender:
+        try:
+            sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
+        except OSError:
+            pytest.skip(f"the kernel does not offer {name.decode()}")
+        sender.connect(listener.getsockname())
+        with listener.accept()[0] as receiver:
+            sender.sendall(b"x")
+            receiver.sendall(receiver.recv(1))
+            assert sender.recv(1) == b"x"
+            assert has_bandwidth_estimate() == (name == b"bbr")
+            restart_bbr(sender)
+            assert get_congestion_control(sender) == name
+            assert not has_bandwidth_estimate()

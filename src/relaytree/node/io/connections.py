@@ -23,6 +23,7 @@ TCP_RTO_MIN_US = 45  # Since Linux 6.15. It also bounds the socket's own delayed
 # With the default of 200 ms, two lost packets on a thin link exceed the delay bound. See journal/many-machines.md.
 MIN_RETRANSMISSION_TIMEOUT_US = 20_000
 MAX_UNPACED_ROUND_TRIP_US = 200
+BBR_RESTART_INTERVAL_S = 5.0  # Half of the time from a start of BBR to its first PROBE_RTT phase.
 _TCP_INFO_ROUND_TRIP = struct.Struct("=148xI")  # tcpi_min_rtt
 
 
@@ -49,6 +50,17 @@ def restore_pacing(tcp_socket: socket.socket, congestion_control: bytes) -> None
     )
     if not 0 < round_trip_us <= MAX_UNPACED_ROUND_TRIP_US:
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, congestion_control)
+
+
+def restart_bbr(tcp_socket: socket.socket) -> None:
+    """If `tcp_socket` uses BBR, return it to the STARTUP phase. The congestion window stays.
+
+    Every 10 s, PROBE_RTT would limit a link that is never idle to four segments in flight for 200 ms, which is half of
+    the delay bound. See journal/many-machines.md.
+    """
+    if (congestion_control := get_congestion_control(tcp_socket)).startswith(b"bbr"):
+        for name in (b"reno", congestion_control):
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
 
 
 class PlainConnection:

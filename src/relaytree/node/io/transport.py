@@ -18,7 +18,13 @@ from relaytree.model.reports import NodeReport
 from relaytree.node.forwarding.core import ForwardingCore
 from relaytree.node.forwarding.state import IncomingLink, OutgoingLink
 from relaytree.node.interface import ViewerLoad
-from relaytree.node.io.connections import PlainConnection, avoid_pacing, restore_pacing
+from relaytree.node.io.connections import (
+    BBR_RESTART_INTERVAL_S,
+    PlainConnection,
+    avoid_pacing,
+    restart_bbr,
+    restore_pacing,
+)
 from relaytree.node.io.poller import Poller
 from relaytree.node.links import handshake
 from relaytree.node.links.handshake import Handshake, Hello
@@ -66,6 +72,8 @@ class NetworkNode(ForwardingCore):
         with _create_listener(self._options.listen_address) as listener:
             self._congestion_control = avoid_pacing(listener)
             self._start_task(self._accept_connections(listener))
+            if self._congestion_control is not None:
+                self._start_task(self._restart_bbr_periodically())
             if self._offload is not None:
                 self._start_task(self._offload.run_workers())
             try:
@@ -220,6 +228,13 @@ class NetworkNode(ForwardingCore):
             self._register_connection(connection, link)
             self.schedule_processing()
         return link is not None
+
+    async def _restart_bbr_periodically(self) -> None:
+        while True:
+            await asyncio.sleep(BBR_RESTART_INTERVAL_S)
+            for link in self.state.outgoing_links.values():
+                if isinstance(link.shaper.connection, PlainConnection):
+                    restart_bbr(link.shaper.connection.socket)
 
     def _register_connection(self, connection: PlainConnection, link: IncomingLink | OutgoingLink) -> None:
         self._poller.register_connection(connection, link)
