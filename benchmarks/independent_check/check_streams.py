@@ -251,7 +251,8 @@ def classify_refusal(request: Request, timeline: Timeline) -> str | None:
     """Return what excuses the refusal. Every request of the workload is assumed to be feasible."""
     channel, start_time_s, time_s = request.channel, request.start_time_s, request.close_time_s
     reason = request.error.get("reason")
-    if timeline.is_cut_off(channel, request.edge, start_time_s) or timeline.is_cut_off(channel, request.edge, time_s):
+    # `check_heals` has the deadline after a cut-off.
+    if any(timeline.sample_cut_off(channel, request.edge, min(start_time_s, time_s - DEADLINE_S), time_s)):
         return "cut_off"
     is_open = any(
         each.start_time_s <= time_s <= each.close_time_s for each in timeline.publications[channel].connections

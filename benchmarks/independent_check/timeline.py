@@ -173,7 +173,8 @@ class Timeline:
     def is_cut_off(self, channel: str, edge: str, time_s: float, is_certain: bool = False) -> bool:
         """Return whether the pair may, or if `is_certain` must, be without a path from its active origin.
 
-        A slowdown may or may not carry a stream. A backup must replace a failed origin only if a planner can act.
+        A slowdown may or may not carry a stream. A backup must replace a failed origin only if it has a publisher
+        and a planner can act.
         """
         faults = [fault for fault in self.data_faults if fault.start_time_s <= time_s <= fault.end_time_s]
         faults = [fault for fault in faults if not (is_certain and fault.action in SLOWDOWN_ACTIONS)]
@@ -187,7 +188,9 @@ class Timeline:
         if (origin := self.get_active_origin(channel, time_s)) not in lost_origins:
             return False
         has_failed = any(origin in fault.processes and fault.action not in SLOWDOWN_ACTIONS for fault in faults)
-        return not has_failed or self.has_outage(time_s - DEADLINE_S, time_s)
+        (other_origin,) = set(origins) - lost_origins
+        has_publisher = self.get_longest_silence_s(channel, time_s - DEADLINE_S, time_s, other_origin) < 1
+        return not (has_failed and has_publisher) or self.has_outage(time_s - DEADLINE_S, time_s)
 
     def sample_cut_off(
         self, channel: str, edge: str, start_time_s: float, end_time_s: float, is_certain: bool = False
