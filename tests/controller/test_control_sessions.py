@@ -42,7 +42,13 @@ class Network:
         self.leaderless_sites: set[str] = set()
         self.delay_s = 0.0
         self.attempt_counts: Counter[str] = Counter()
-        self.pool = SessionPool(name, "home", [Endpoint(site, site, "", "") for site in SITES], self.connect, self)
+        self.tunnel_request_count = 0
+        frontends = [Endpoint(site, site, "", "") for site in SITES]
+        self.pool = SessionPool(name, "home", frontends, self.connect, self, self.open_tunnel)
+
+    async def open_tunnel(self, _timeout_s: float, _is_cut_off: bool) -> None:
+        self.tunnel_request_count += 1
+        await asyncio.Future()
 
     async def connect(self, endpoint: Endpoint, timeout_s: float) -> ScriptedConnection:
         self.attempt_counts[endpoint.site] += 1
@@ -127,3 +133,14 @@ async def test_growing_response_times_cause_no_reconnection():
         for network.delay_s in (0.3, 0.9, 1.8):
             await asyncio.sleep(network.delay_s + 0.2)
         assert network.attempt_counts.total() == 2
+
+
+async def test_outage_of_all_planners_causes_no_tunnel_request_and_silent_frontends_do(monkeypatch):
+    monkeypatch.setattr(control_sessions, "MIN_ROTATION_INTERVAL_S", 0.05)
+    monkeypatch.setattr(control_sessions, "RESPONSE_CHECK_INTERVAL_S", 1.0)  # Above any stall of the test's process.
+    async with run_network() as network:
+        network.leaderless_sites.update(SITES)
+        await wait_until(lambda: network.attempt_counts.total() >= 5)
+        assert network.attempt_counts["home"] and network.tunnel_request_count == 0
+        network.silent_sites.update(("east", "west"))
+        await wait_until(lambda: network.tunnel_request_count)

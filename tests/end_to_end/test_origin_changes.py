@@ -141,8 +141,9 @@ async def test_paused_origin_that_returns_is_not_heard(cluster, broadcast) -> No
     assert not (await cluster.fetch_status("main"))["publishers"][CHANNEL.name]["is_active"]
 
 
-async def test_drained_origin_hands_over_without_a_gap(cluster, broadcast) -> None:
-    await Operator("--state-directory", cluster.state.path).run_command("drain", "node:main")
+@pytest.mark.parametrize("target", ["node:main", "site:main"])
+async def test_drained_origin_hands_over_without_a_gap(cluster, broadcast, target) -> None:
+    await Operator("--state-directory", cluster.state.path).run_command("drain", target)
     cluster.signal_process("main", signal.SIGKILL)
     await broadcast.assert_takeover("backup", expected_gap_count=0)
 

@@ -44,7 +44,13 @@ def parse_target(topology: Topology, text: str) -> DrainTarget:
     if kind == "node":
         return DrainTarget(nodes=frozenset({names.find_node(topology, name)}))
     if kind == "site":
-        return DrainTarget(frozenset(names.find_site_edges(topology, name)), site=names.find_site(topology, name))
+        site = names.find_site(topology, name)
+        roles = {
+            index: node.role for index, node in enumerate(topology.nodes) if node.site == site and not node.is_removed
+        }
+        if set(roles.values()) == {"origin"}:
+            return DrainTarget(frozenset(roles))
+        return DrainTarget(frozenset(names.find_site_edges(topology, name)), site=site)
     if kind == "trunk":
         return DrainTarget(trunks=frozenset(names.find_trunks(topology, name)))
     raise InputError(f"target {text!r} is invalid; expected node:NAME, site:NAME or trunk:SITE_A/SITE_B")
@@ -59,8 +65,10 @@ def list_active_channels(plan: Plan, target: DrainTarget) -> list[int]:
 def check_backup_origins(plan: Plan, target: DrainTarget) -> None:
     """Raise `InputError` if the target is the only origin of a channel."""
     channels = [plan.topology.channels[index] for index in list_active_channels(plan, target)]
-    if missing := [each.name for each in channels if each.backup_origin is None and each.origin in target.nodes]:
-        raise InputError(f"the origin cannot be drained: no backup_origin is set for {names.format_name_list(missing)}")
+    if missing := [each.name for each in channels if {each.origin, each.backup_origin} <= {None, *target.nodes}]:
+        raise InputError(
+            f"the origin cannot be drained: no backup_origin outside it is set for {names.format_name_list(missing)}"
+        )
 
 
 def describe_remaining_channels(plan: Plan, origin: int, reports: Mapping[int, NodeReport]) -> tuple[str | None, bool]:

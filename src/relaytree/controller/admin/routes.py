@@ -173,7 +173,8 @@ class AdminApi:
         """Return why the drained `target` is not safe to stop, and whether nothing can replace it."""
         reports = self._replica.get_reports()
         if origins := [node for node in target.nodes if plan.topology.nodes[node].role == "origin"]:
-            return drains.describe_remaining_channels(plan, origins[0], reports)
+            obstacles = (drains.describe_remaining_channels(plan, origin, reports) for origin in origins)
+            return max(obstacles, key=lambda obstacle: (obstacle[1], obstacle[0] is not None))
         if dependent_sites := await asyncio.to_thread(drains.find_dependent_sites, plan, target):
             self._rerouted_epochs.pop(target, None)
             site_names = ", ".join(plan.topology.sites[site].name for site in dependent_sites)

@@ -180,24 +180,29 @@ class ControlClient:
                 sessions[0].connection.send(DelayReport(frame_counts))
 
     async def _verify_connections(self) -> None:
-        """Notice a cut quickly where a repair waits for an epoch. An origin is never told that one does."""
+        """Notice a cut quickly behind a tunnel, and at an origin, to which no failed parent would reveal it."""
         while await self._is_verification_due.wait():
             await asyncio.sleep(RESPONSE_CHECK_INTERVAL_S)
             self._send_heartbeats()
 
     async def _open_tunnel(
-        self, tunnels: Tunnels, frontend_sites: set[str], timeout_s: float
+        self, tunnels: Tunnels, frontend_sites: set[str], timeout_s: float, is_cut_off: bool
     ) -> tuple[MessageConnection[MessageToNode], Neighbor]:
         """Meanwhile find the cut trunks, because no time is left for the leader's own probes."""
 
         async def report_cut_sites() -> None:
-            if sites := await search & self._pool.get_silent_sites():
-                self._cut_sites, self._cut_sites_expiry_s, self._previous_encoded_state = tuple(sites), expiry_s, b""
+            if cut_sites := await search & self._pool.get_silent_sites():
+                self._cut_sites, self._cut_sites_expiry_s, self._previous_encoded_state = (
+                    tuple(cut_sites),
+                    expiry_s,
+                    b"",
+                )
                 self._send_report(is_snapshot=False)
 
         expiry_s = self._loop.time() + PARENT_TIMEOUT_S
-        search = self._tasks.create_task(tunnels.find_silent_sites(frontend_sites, self._pool.ping_timeout_s))
-        tunnel = await tunnels.open_tunnel(timeout_s)
+        sites = frontend_sites if is_cut_off else set()
+        search = self._tasks.create_task(tunnels.find_silent_sites(sites, self._pool.ping_timeout_s))
+        tunnel = await tunnels.open_tunnel(timeout_s, is_cut_off)
         self._tasks.create_task(report_cut_sites())
         return tunnel
 
@@ -222,7 +227,7 @@ class ControlClient:
         if not sessions:
             return False
         plan, state = self._node.plan, self._node.create_report(is_snapshot)
-        if state.suspected_sources or self._pool.has_tunnel or plan.directory.nodes[plan.index].role == "origin":
+        if self._pool.has_tunnel or plan.directory.nodes[plan.index].role == "origin":
             self._is_verification_due.set()
         else:
             self._is_verification_due.clear()

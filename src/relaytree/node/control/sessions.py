@@ -47,7 +47,7 @@ SECOND_CONNECTION_DELAY_S = 0.4
 _TIMER_RESOLUTION_S = 0.002
 
 Connect = Callable[[Endpoint, float], Awaitable[MessageConnection[MessageToNode]]]
-OpenTunnel = Callable[[float], Awaitable[tuple[MessageConnection[MessageToNode], Neighbor]]]
+OpenTunnel = Callable[[float, bool], Awaitable[tuple[MessageConnection[MessageToNode], Neighbor]]]
 Route = Endpoint | Neighbor  # The next hop of a session.
 
 _logger = structlog.get_logger()
@@ -57,6 +57,7 @@ class Session:
     def __init__(self, connection: MessageConnection[MessageToNode], route: Route) -> None:
         self.connection, self.route = connection, route
         self.has_leader = False
+        self.is_rotated = False  # It works, and ends so that another frontend is tried.
         self.is_reporting = False  # The frontend asked for reports.
         self.request_times_s: deque[float] = deque()  # Of the unacknowledged requests.
         self.response_timer: asyncio.TimerHandle | None = None
@@ -107,7 +108,10 @@ class SessionPool:
         self._tunnels: list[Session] = []
         self._opening_task: asyncio.Task[None] | None = None  # Of the next tunnel.
         self._is_tunnel_required = asyncio.Event()
+        self._is_cut_off = True  # No frontend of a preferred site answers directly.
         self._route_requests: dict[asyncio.Future[Route], str] = {}  # With the site that each excludes.
+        # Those that no frontend of a preferred site has answered since their last failure.
+        self._failed_slots = set(range(min(len(frontends), len(self._sessions))))
         self._timed_out_frontends: set[Route] = set()
 
     @property
@@ -157,7 +161,8 @@ class SessionPool:
         async def open_next_tunnel() -> None:
             timeout_s = self._extend_timeout(SHORT_CONNECT_TIMEOUT_S)
             try:
-                session = Session(*await open_tunnel(timeout_s if self._has_epoch.is_set() else MAX_CONNECT_TIMEOUT_S))
+                timeout_s = timeout_s if self._has_epoch.is_set() else MAX_CONNECT_TIMEOUT_S
+                session = Session(*await open_tunnel(timeout_s, self._is_cut_off))
             except OSError as error:
                 _logger.debug("tunnel_unavailable", error=str(error))
             else:
@@ -182,24 +187,22 @@ class SessionPool:
         self._update_tunnel_requirement()
 
     def _update_tunnel_requirement(self) -> None:
-        """Frontends that all answer without a leader need no tunnel, because `_rotate_if_leaderless` tries the rest.
+        """A tunnel helps only against a failed path. Without a leader, every node would otherwise ask for one.
 
-        A frontend of the node's own site does not count: the cuts that silence the others affect it too.
+        A frontend of the node's own site is no route: the cuts that silence the others affect it too.
         """
-        sessions = self._sessions[: len(self._frontends)]
-        answering = [
-            each for each in sessions if each and self._is_answering(each) and each.route.site != self._avoided_site
-        ]
-        if has_direct_route := any(each.has_leader for each in answering):
+        sessions = self.get_sessions()
+        answering = list(filter(self._is_answering, sessions))
+        direct = [each for each in answering if each not in self._tunnels and each.route.site != self._avoided_site]
+        if any(each.has_leader for each in direct):
             for tunnel in self._tunnels:
                 tunnel.connection.close()
-        has_tunnel = any(each.has_leader and self._is_answering(each) for each in self._tunnels)
-        if has_direct_route or has_tunnel or len(answering) == len(sessions):
-            self._is_tunnel_required.clear()
-            if self._opening_task is not None:
-                self._opening_task.cancel()
-        else:
-            self._is_tunnel_required.set()
+        has_route = any(each.has_leader for each in answering if each in (*direct, *self._tunnels))
+        is_required = not has_route and (bool(self._failed_slots) or answering != sessions)
+        was_cut_off, self._is_cut_off = self._is_cut_off, not direct
+        (self._is_tunnel_required.set if is_required else self._is_tunnel_required.clear)()
+        if self._opening_task is not None and (not is_required or (self._is_cut_off and not was_cut_off)):
+            self._opening_task.cancel()
 
     def _is_answering(self, session: Session) -> bool:
         """A stricter `_is_responsive`. Asking for a tunnel can start early, because it closes no connection."""
@@ -215,6 +218,8 @@ class SessionPool:
             try:
                 await self._run_session(slot, endpoint)
             except OSError as error:
+                self._failed_slots.add(slot)
+                self._update_tunnel_requirement()
                 _logger.debug("frontend_unavailable", frontend=endpoint.name, error=str(error))
             self._endpoints[slot] = None
             if self._loop.time() - start_time_s > MAX_RETRY_DELAY_S:
@@ -264,11 +269,11 @@ class SessionPool:
         try:
             self._listener.handle_connection(session)
             await self._receive_messages(
-                session, lambda: self._loop.time() >= end_time_s and self._reaches_leader(1 - slot)
+                session,
+                lambda: session.is_rotated or (self._loop.time() >= end_time_s and self._reaches_leader(1 - slot)),
             )
         finally:
             self._sessions[slot] = None
-            self._update_tunnel_requirement()
 
     async def _receive_messages(self, session: Session, is_obsolete: Callable[[], bool]) -> None:
         try:
@@ -298,6 +303,8 @@ class SessionPool:
                 request.set_result(session.route)
         if session not in self._tunnels:
             self._timed_out_frontends.discard(session.route)
+            if session.route.site != self._avoided_site:
+                self._failed_slots.discard(self._sessions.index(session))
             self._rotate_if_leaderless(session)
         self._update_tunnel_requirement()
 
@@ -343,4 +350,4 @@ class SessionPool:
         elif now_s >= self._rotation_time_s and len(self._frontends) > len(self.get_sessions()):
             self._rotation_time_s = None
             self._rotation_interval_s = min(2 * self._rotation_interval_s, MAX_ROTATION_INTERVAL_S)
-            session.connection.close()
+            session.is_rotated = True

@@ -9,7 +9,7 @@ The request names no address, so a neighbor connects only to a frontend that it 
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Set
+from collections.abc import Awaitable, Callable, Sequence, Set
 
 import msgspec
 
@@ -37,9 +37,15 @@ class Tunnels:
         self._frontend_identities = {Identity("frontend", frontend.name) for frontend in frontends}
         self._served_count = 0
 
-    async def open_tunnel(self, timeout_s: float) -> tuple[MessageConnection[MessageToNode], Neighbor]:
-        """Connect through the neighbor that offers first. `timeout_s` limits the TLS handshake."""
-        connection, neighbor = await self._wait_for_first_offer()
+    async def open_tunnel(
+        self, timeout_s: float, is_cut_off: bool = True
+    ) -> tuple[MessageConnection[MessageToNode], Neighbor]:
+        """Connect through the neighbor that offers first. `timeout_s` limits the TLS handshake.
+
+        A node that is not cut off asks one neighbor only. Probably no planner leads, and all nodes are asking.
+        """
+        remote_neighbors = [neighbor for neighbor in self.neighbors if neighbor.site != self._site]
+        connection, neighbor = await self._wait_for_first_offer(self.neighbors if is_cut_off else remote_neighbors[:1])
         with contextlib.ExitStack() as stack:
             stack.callback(connection.close)
             connection.send_message(None)
@@ -96,7 +102,7 @@ class Tunnels:
             stack.pop_all()
         return connection
 
-    async def _wait_for_first_offer(self) -> tuple[PeerConnection, Neighbor]:
+    async def _wait_for_first_offer(self, neighbors: Sequence[Neighbor]) -> tuple[PeerConnection, Neighbor]:
         offers: list[tuple[PeerConnection, Neighbor]] = []
         loop = asyncio.get_running_loop()
 
@@ -115,7 +121,7 @@ class Tunnels:
 
         try:
             async with asyncio.TaskGroup() as group:
-                tasks = [group.create_task(ask_neighbor(*each)) for each in enumerate(self.neighbors)]
+                tasks = [group.create_task(ask_neighbor(*each)) for each in enumerate(neighbors)]
             if not offers:
                 raise ConnectionError("the node has no neighbor")
             return offers.pop()
