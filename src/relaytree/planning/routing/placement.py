@@ -404,8 +404,37 @@ def propose_relays(state: State, channel_index: int, site_tree: Indexes, relays:
 
 
 @kernel
+def mark_fixed_sites(state: State, channel_index: int, site_tree: Indexes, options: Record) -> bool:
+    """Set `is_fixed` of the sites whose local trees `place_channel` would keep, and return whether there is one.
+
+    Such a site keeps its relay, has all requested edges, and sends to its child sites. Follows `find_ingresses`.
+    """
+    sites, nodes, has_fixed_site = state.site_work, state.nodes, False
+    is_keeping = options.move_cost == math.inf and not (options.is_rebuilding or options.has_node_routes)
+    for site, item in enumerate(sites):
+        is_fed = is_keeping and item.relay != NO_NODE and site_tree[site] != NO_INDEX
+        item.is_fixed = is_fed and nodes[item.relay].rank <= RESERVE_RELAY
+        has_fixed_site |= item.is_fixed
+    if not has_fixed_site:
+        return False
+    for site, item in enumerate(sites):
+        if site_tree[site] != NO_INDEX:
+            source_site, sender = state.hops[site_tree[site]].source_site, item.sender
+            if sender == NO_NODE or nodes[sender].site != source_site or nodes[sender].rank >= DRAINED:
+                sites[source_site].is_fixed = False
+    for node in state.flagged_nodes[: list_flagged_nodes(state, channel_index, REQUESTED | ACTIVE)]:
+        item = sites[nodes[node].site]
+        if not state.flags[channel_index, node] & ACTIVE:
+            item.is_fixed &= nodes[node].rank == UNUSABLE
+        elif node != item.relay:
+            parent = nodes[state.parents[channel_index, node]]
+            item.is_fixed &= parent.site == nodes[node].site and parent.rank < DRAINED
+    return True
+
+
+@kernel
 def place_channel(state: State, channel_index: int, site_tree: Indexes, relays: Indexes, options: Record) -> None:
-    """Write the routes of an inactive channel along `site_tree`, which has each site's incoming hop.
+    """Write a channel's routes along `site_tree`, which has each site's incoming hop. Only fixed sites are active.
 
     `was_active` of the nodes, and `sender` and `relay` of the sites, describe the channel's previous tree. `relays`
     has NO_NODE or a proposal for each site, which is used if that edge is still below the utilization threshold.
@@ -417,14 +446,18 @@ def place_channel(state: State, channel_index: int, site_tree: Indexes, relays: 
         site = to_int(sites[position].order)
         item, relay = sites[site], to_int(relays[site])
         child_count = item.edge_count + item.child_count
-        if relay == NO_NODE or _get_tier(nodes[relay], nodes[relay].rank, branch_kbps, child_count) > RESERVE_RELAY:
+        if item.is_fixed:
+            relay = to_int(item.relay)
+        elif relay == NO_NODE or _get_tier(nodes[relay], nodes[relay].rank, branch_kbps, child_count) > RESERVE_RELAY:
             relay = _select_relay(state, channel_index, site, to_int(item.sender), branch_kbps, options)
         relay = channel.origin if relay == NO_NODE else relay
-        is_kept = relay == item.relay and not options.is_rebuilding and _can_keep_local_tree(state, site)
         if relay != channel.origin:
             state.parents[channel_index, relay] = item.sender
         arrival_ms = sites[item.parent].arrival_ms + state.hops[site_tree[site]].delay_ms if position else 0.0
         item.arrival_ms = arrival_ms + nodes[relay].scheduling_ms
+        if item.is_fixed:
+            continue
+        is_kept = relay == item.relay and not options.is_rebuilding and _can_keep_local_tree(state, site)
         is_late = item.arrival_ms + state.hops[state.hop_indexes[site, site]].delay_ms > channel.delay_bound_ms
         if is_gateway(state, channel, site, relay) and not (is_late or options.is_rebuilding):
             is_fixed = is_kept and options.move_cost == math.inf

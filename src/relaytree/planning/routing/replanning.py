@@ -8,7 +8,13 @@ from numpy.typing import NDArray
 from relaytree.model.node_plan import NO_NODE
 from relaytree.planning.failures.backup_routes import write_backup_sources
 from relaytree.planning.routing.admission import admit_channel, deactivate_channel, order_routes
-from relaytree.planning.routing.placement import find_ingresses, place_channel, propose_relays, write_default_routes
+from relaytree.planning.routing.placement import (
+    find_ingresses,
+    mark_fixed_sites,
+    place_channel,
+    propose_relays,
+    write_default_routes,
+)
 from relaytree.planning.routing.site_graph import MARGIN_SHARES
 from relaytree.planning.tables.links import (
     add_overlap,
@@ -134,10 +140,13 @@ def _update_channel(
         item = work[work[position].old_node]
         item.old_delay_ms = item.delay_ms
     find_ingresses(state, channel_index)
-    deactivate_channel(state, channel_index)
+    if mark_fixed_sites(state, channel_index, site_tree, options):
+        _clear_unfixed_sites(state, channel_index, site_tree, old_count)
+    else:
+        deactivate_channel(state, channel_index)
+        _clear_routes(state, channel_index)
     first_overlap = state.counters[OVERLAP_COUNT]
     moved_count, moved_trunk_count = options.moved_count, options.moved_trunk_count
-    _clear_routes(state, channel_index)
     if options.has_node_routes:
         for node, parent in enumerate(relays):
             state.parents[channel_index, node] = parent
@@ -182,6 +191,23 @@ def _update_channel(
 def _clear_routes(state: State, channel_index: int) -> None:
     state.parents[channel_index, :] = NO_NODE
     state.route_states[channel_index, :] = STALE
+
+
+@kernel
+def _clear_unfixed_sites(state: State, channel_index: int, site_tree: Indexes, old_count: int) -> None:
+    """Deactivate the saved tree's branches that a site without `is_fixed` will place, and clear those sites."""
+    sites, nodes, parents = state.site_work, state.nodes, state.parents[channel_index]
+    for position in range(old_count):
+        node = to_int(state.node_work[position].old_node)
+        item, source_site = sites[nodes[node].site], state.hops[site_tree[nodes[node].site]].source_site
+        if not item.is_fixed or (node == item.relay and not sites[source_site].is_fixed):
+            state.flags[channel_index, node] ^= ACTIVE
+            change_branch(state, channel_index, to_int(parents[node]), node, -1)
+    for site in range(len(sites)):
+        if not sites[site].is_fixed:
+            state.route_states[channel_index, site] = STALE
+            for offset in range(state.site_offsets[site], state.site_offsets[site + 1]):
+                parents[state.site_edges[offset]] = NO_NODE
 
 
 @entry_kernel

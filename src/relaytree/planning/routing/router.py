@@ -66,7 +66,7 @@ class Router:
             editor.admit_channels(channels[is_local], is_incremental=True)
             self._resolver.route_around_full_resources(channels[is_local])
             channels = channels[~is_local]
-        for batch in editor.iterate_batches(channels):
+        for batch in editor.iterate_batches(channels, is_urgent=is_damaged):
             missing_counts = (batch.is_terminal & (batch.trees == NO_ARC)).sum(axis=1)
             is_replanned = (missing_counts > 0) | is_damaged
             is_toggled = np.zeros_like(is_replanned) if is_incremental is None else is_incremental[batch.channels]

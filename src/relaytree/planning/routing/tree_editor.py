@@ -20,7 +20,7 @@ from relaytree.planning.routing.replanning import (
 )
 from relaytree.planning.routing.site_graph import MARGIN_SHARES, SiteGraph
 from relaytree.planning.settings import PlannerSettings, Protection
-from relaytree.planning.steiner.graph import NO_ARC, NO_SITE, Floats, Tree
+from relaytree.planning.steiner.graph import NO_ARC, NO_SITE, Floats, Tree, raise_arc_costs
 from relaytree.planning.strategy import Strategy
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import (
@@ -39,6 +39,7 @@ OVERLAP_DURATION_S = 1.5
 _MAX_WIDENED_UTILIZATION = 0.9
 # Trees of one batch see the same utilization, so a batch is a small share of the channels.
 _MIN_BATCH_SIZE, _MAX_BATCH_SIZE, _MIN_BATCH_COUNT = 8, 512, 12
+_URGENT_TRUNK_SHARE = 0.3  # Viewers wait for a repair, so its batches may have this share of a trunk's capacity.
 # Threads propose the relays of a group of channels, all of which see the same loads. A group is
 # this share of the channels, so that its errors are small; see journal/planning-speed.md.
 _GROUP_COUNT = 400
@@ -69,8 +70,11 @@ class TreeEditor:
         self.now_s, self.session_duration_s = 0.0, 600.0
         self.moved_count = self.moved_trunk_count = 0  # Since the last epoch.
 
-    def iterate_batches(self, channels: NDArray[Any]) -> Iterator[Batch]:
+    def iterate_batches(self, channels: NDArray[Any], is_urgent: bool = False) -> Iterator[Batch]:
         size = min(max(len(self._network.state.channels) // _MIN_BATCH_COUNT, _MIN_BATCH_SIZE), _MAX_BATCH_SIZE)
+        if is_urgent and len(self._network.trunks):
+            rate_kbps = self._network.state.channels["rate_kbps"].max(initial=1)
+            size = max(size, int(_URGENT_TRUNK_SHARE * np.median(self._network.trunks["capacity_kbps"]) / rate_kbps))
         for start in range(0, len(channels), size):
             yield self.describe_channels(channels[start : start + size])
 
@@ -103,16 +107,15 @@ class TreeEditor:
         standby_trunks = self._graph.standby_trunks if is_standby_avoided else {}
         roots = np.where(np.isin(batch.roots, list(standby_trunks)), batch.roots, NO_SITE)
         keys = sorted(set(zip(batch.hop_margins_ms.tolist(), roots.tolist(), strict=True)))
+        graphs = {margin_ms: self._graph.create_graph(costs, margin_ms) for margin_ms in dict(keys)}
 
         def solve_groups(positions: NDArray[np.int64]) -> None:
             for margin_ms, root in (keys[position] for position in positions):
-                rows, root_costs = (batch.hop_margins_ms == margin_ms) & (roots == root), costs.copy()
-                root_costs[standby_trunks.get(root, [])] *= _STANDBY_TRUNK_FACTOR
+                rows = (batch.hop_margins_ms == margin_ms) & (roots == root)
+                graph = raise_arc_costs(graphs[margin_ms], standby_trunks.get(root, []), _STANDBY_TRUNK_FACTOR)
                 group, counts = batch.select_rows(rows), np.broadcast_to(start_counts, rows.shape)[rows]
                 arguments = (group.roots, group.is_terminal, group.bounds_ms, group.trees, counts, minimum_gain)
-                trees[rows], tree_costs[rows] = self._strategy.solve_trees(
-                    self._graph.create_graph(root_costs, margin_ms), *arguments
-                )
+                trees[rows], tree_costs[rows] = self._strategy.solve_trees(graph, *arguments)
 
         map_batches(solve_groups, len(keys), 1 if len(trees) >= _MIN_PARALLEL_TREE_COUNT else len(keys) + 1)
         return trees, tree_costs

@@ -115,6 +115,30 @@ def _link_arcs(
         item["index"], item.target, item.cost, item.delay_ms = index, arc.target, arc.cost, arc.delay_ms
 
 
+def raise_arc_costs(graph: Graph, arc_indexes: list[int], factor: float) -> Graph:
+    """Return a copy of `graph` in which these arcs cost `factor` times as much. It is much faster than a new graph."""
+    # numpy copies bytes several times faster than records.
+    arcs, outgoing_arcs = (table.view(np.uint8).copy().view(table.dtype) for table in (graph.arcs, graph.outgoing_arcs))
+    graph = graph._replace(arcs=arcs, outgoing_arcs=outgoing_arcs, incoming_arcs=graph.incoming_arcs.copy())
+    _raise_arc_costs(graph, np.array(arc_indexes, np.int64), factor)
+    return graph
+
+
+@njit(cache=True)
+def _raise_arc_costs(graph: Graph, arc_indexes: NDArray[np.int64], factor: float) -> None:
+    """Only the incoming lists stay in order, because no search reads only the start of an outgoing list."""
+    arcs, incoming_arcs = graph.arcs, graph.incoming_arcs
+    for index in arc_indexes:
+        arc = arcs[index]
+        arc.cost *= factor
+        for item in graph.outgoing_arcs[graph.outgoing_offsets[arc.source] : graph.outgoing_offsets[arc.source + 1]]:
+            if item["index"] == index:
+                item.cost = arc.cost
+        for offset in range(graph.incoming_offsets[arc.target], graph.incoming_offsets[arc.target + 1] - 1):
+            if incoming_arcs[offset] == index and arcs[incoming_arcs[offset + 1]].cost < arc.cost:
+                incoming_arcs[offset], incoming_arcs[offset + 1] = incoming_arcs[offset + 1], index
+
+
 @compile_without_allocation
 def _traverse_tree(arcs: NDArray[Any], tree: Tree, root: int, states: SiteStates, order: NDArray[np.int32]) -> int:
     """Write the preorder and arrival times, remove late and disconnected sites, and return the number of sites."""
