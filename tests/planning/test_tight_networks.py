@@ -1,9 +1,11 @@
 """Networks whose capacities leave little more than a planted solution requires."""
 
+import msgspec
 import numpy as np
 import pytest
 
 from benchmarks.tight_networks import count_running_refusals, create_network
+from relaytree.model.topology import Node, Site
 from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
 
 
@@ -12,6 +14,24 @@ def test_first_plan_serves_every_pair_with_five_percent_of_slack(seed: int) -> N
     topology, pairs = create_network(seed, 1.05)
     inspector = EngineDriver(topology, map(tuple, pairs.tolist())).settle(0)
     assert len(inspector.served_pairs) == len(pairs)
+
+
+@pytest.mark.parametrize("seed", [1002, 1005, 1007])
+def test_tight_part_of_a_large_network_is_packed(seed: int) -> None:
+    """A site with 1,000 edges and its own origin adds 8,000 branches, and 3,000 channels without viewers."""
+    topology, pairs = create_network(seed, 1.05)
+    site, origin, first_channel = len(topology.sites), len(topology.nodes), len(topology.channels)
+    nodes = [Node(f"large-{index}", site, "edge" if index else "origin", 10_000) for index in range(1001)]
+    channels = [msgspec.structs.replace(create_channel(first_channel + index), origin=origin) for index in range(3008)]
+    topology = msgspec.structs.replace(
+        topology,
+        sites=(*topology.sites, Site("large", 0.5, 0.01)),
+        nodes=(*topology.nodes, *nodes),
+        channels=(*topology.channels, *channels),
+    )
+    large_pairs = [(first_channel + index, origin + edge) for index in range(8) for edge in range(1, 1001)]
+    driver = EngineDriver(topology, [*map(tuple, pairs.tolist()), *large_pairs])
+    assert driver.settle(0).served_pairs == driver.pairs
 
 
 def compute_refused_fraction(seed: int) -> float:

@@ -121,8 +121,8 @@ class CongestionResolver:
             self._reroute_channel(channel, _OPTIMISTIC, start_count=2)
         self.route_around_full_resources(np.array(sorted(touched_channels), np.intp))
         self._packer.extend_trees(self._demand.sort_by_value(self.find_congested_channels()))
-        if len(self.find_congested_channels()):
-            self._packer.pack_channels()
+        if len(channels := self._demand.sort_by_value(self.find_congested_channels())):
+            self._packer.pack_channels(channels)
 
     def relieve_congestion(self) -> bool:
         """Move live channels off the resources that unserved edges require, and return whether any branch moved.
@@ -133,7 +133,7 @@ class CongestionResolver:
         if len(channels) == 0:
             return False
         expiry_s = self._editor.now_s + _RELIEF_OVERLAP_DURATION_S
-        self._packer.start_migration(expiry_s)
+        self._packer.start_migration(channels, expiry_s)
         if self._editor.moved_count > moved_count:
             return True
         rerouted = self._select_rerouted_channels(

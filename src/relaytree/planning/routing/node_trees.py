@@ -33,6 +33,7 @@ RESOURCE_DTYPE = create_dtype(capacity_kbps="f8", free_kbps="f8", initial_free_k
 # One attempt to improve a channel's tree.
 MOVE_DTYPE = create_dtype(
     channel="i8",
+    row="i8",  # Of `live_routes`.
     cut_probability="f8",  # That a branch is removed with its subtree. It is higher on an overloaded resource.
     delay_price="f8",  # Per ms of a path.
     moved_branch_cost="f8",  # Of a node whose parent is not its `live_parent`.
@@ -47,6 +48,8 @@ LABEL_DTYPE = create_dtype(
     parent="i4",
     old_parent="i4",
     live_parent="i4",  # The parent that the node is subscribed to, or NO_NODE.
+    candidate="i4",  # By position: the nodes that a search visits, in the order of their sites.
+    is_candidate="?",
     is_member="?",
     is_expanded="?",
 )
@@ -54,6 +57,8 @@ LABEL_DTYPE = create_dtype(
 _ESTIMATED_QUEUE_FRACTION = 0.33  # Of the delay bound.
 _MAX_COST_PERTURBATION = 0.5
 _OVERLOADED_CUT_PROBABILITY = 0.5
+# A search visits a site's missing edges, and this many each of its members and of its other edges.
+_RELAYS_PER_SITE = 8
 _STEPS_PER_LINK = 8  # A step is the time to read one label.
 
 
@@ -97,7 +102,8 @@ def _expand_node(state: State, move: Record, sender: int, labels: Records, resou
             continue
         max_queue_ms = min(_ESTIMATED_QUEUE_FRACTION * channel.delay_bound_ms, slack_ms)
         cost_factor = 1 + _MAX_COST_PERTURBATION * np.random.random()
-        for edge in state.site_edges[state.site_offsets[site] : state.site_offsets[site + 1]]:
+        for position in range(sites[site - 1].edge_count if site else 1, sites[site].edge_count):
+            edge = labels[position].candidate
             target = labels[edge]
             if target.is_member or target.is_expanded or nodes[edge].rank == UNUSABLE:
                 continue
@@ -117,6 +123,30 @@ def _expand_node(state: State, move: Record, sender: int, labels: Records, resou
 
 
 @kernel
+def _list_candidates(state: State, move: Record, labels: Records, resources: Records) -> int:
+    """Write `candidate`, and each site's end in that list to its `edge_count`. Returns the length of the list."""
+    labels[0].candidate, count = state.channels[move.channel].origin, 1
+    for site in range(len(state.site_work)):
+        edges = state.site_edges[state.site_offsets[site] : state.site_offsets[site + 1]]
+        for edge in edges:
+            is_missing = state.flags[move.channel, edge] & REQUESTED != 0 and not labels[edge].is_member
+            labels[edge].is_candidate = is_missing or len(edges) <= _RELAYS_PER_SITE
+        for index in range(2 * _RELAYS_PER_SITE * (len(edges) > _RELAYS_PER_SITE)):
+            best_edge, max_kbps = NO_NODE, -math.inf
+            for edge in edges:
+                is_open = labels[edge].is_member == index % 2 and not labels[edge].is_candidate
+                if is_open and resources[edge].free_kbps > max_kbps and state.nodes[edge].rank != UNUSABLE:
+                    best_edge, max_kbps = edge, resources[edge].free_kbps
+            if best_edge != NO_NODE:
+                labels[best_edge].is_candidate = True
+        for edge in edges:
+            if labels[edge].is_candidate:
+                labels[count].candidate, count = edge, count + 1
+        state.site_work[site].edge_count = count
+    return count
+
+
+@kernel
 def _grow_tree(state: State, move: Record, labels: Records, resources: Records, max_step_count: int) -> int:
     """Route the inactive requested edges, each time the one with the cheapest path, and return the number of steps."""
     nodes, sites, origin = state.nodes, state.site_work, state.channels[move.channel].origin
@@ -129,20 +159,23 @@ def _grow_tree(state: State, move: Record, labels: Records, resources: Records, 
         label.is_member, label.delay_ms = node == origin or flags[node] & ACTIVE != 0, state.node_work[node].delay_ms
         if flags[node] & ACTIVE and nodes[parents[node]].site != nodes[node].site:
             sites[nodes[node].site].sender = parents[node]
+    candidate_count = _list_candidates(state, move, labels, resources)
     for _ in range(state.channels[move.channel].unserved_count):
-        for label in labels:
+        for position in range(candidate_count):
+            label = labels[labels[position].candidate]
             label.cost, label.is_expanded = move.delay_price * label.delay_ms if label.is_member else math.inf, False
         while True:
             node, min_cost = NO_NODE, math.inf
-            for index, label in enumerate(labels):
+            for position in range(candidate_count):
+                label = labels[labels[position].candidate]
                 if label.cost < min_cost and not label.is_expanded:
-                    node, min_cost = index, label.cost
+                    node, min_cost = to_int(labels[position].candidate), label.cost
             if node == NO_NODE or step_count > max_step_count:
                 return step_count
             if flags[node] & REQUESTED and not labels[node].is_member:
                 break
             labels[node].is_expanded = True
-            step_count += len(nodes) + _STEPS_PER_LINK * _expand_node(state, move, node, labels, resources)
+            step_count += candidate_count + _STEPS_PER_LINK * _expand_node(state, move, node, labels, resources)
         while not labels[node].is_member:
             label, site = labels[node], nodes[node].site
             label.is_member, parents[node], node = True, label.parent, to_int(label.parent)
@@ -200,7 +233,7 @@ def apply_moves(
         if not move.is_extension:
             deactivate_channel(state, move.channel)
         for node, label in enumerate(labels):
-            parents[node], label.live_parent = label.parent, live_routes[move.channel, node]
+            parents[node], label.live_parent = label.parent, live_routes[move.row, node]
         admit_channel(state, move.channel, mask, options[0])
         step_count += _STEPS_PER_LINK * len(resources)
         step_count += _grow_tree(state, move, labels, resources, max_step_count - step_count)

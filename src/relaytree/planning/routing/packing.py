@@ -20,8 +20,8 @@ from relaytree.planning.tables.state import DRAINED, REQUESTED, ROWS_PER_NODE, R
 _MAX_FIRST_PLAN_STEP_COUNT, _MAX_MIGRATION_STEP_COUNT, _MAX_EXTENSION_STEP_COUNT = 2_000_000_000, 20_000_000, 500_000
 _STEPS_PER_ROUND = 30_000
 _MAX_SEARCHES_PER_MIGRATION = 4
-# Branches times nodes. In a larger network, the steps allow too few rounds.
-_MAX_NETWORK_SIZE = 2_000_000
+# The steps suffice for channels with this many branches. Those that use resources above this utilization come first.
+_SEARCHED_BRANCH_COUNT, _FULL_UTILIZATION = 6000, 0.7
 # Each round multiplies the penalties of overloaded resources, and raises all penalties to this power.
 _PENALTY_GROWTH, _PENALTY_EXPONENT = 1.2, 0.995
 # A penalty this high means a local minimum or an infeasible demand, so the penalties are reset.
@@ -53,6 +53,7 @@ class Packer:
     ) -> None:
         self._network, self._graph, self._demand, self._editor, self._rng = network, graph, demand, editor, rng
         self._pending_routes: dict[int, _Routes] = {}  # By channel: the rest of the current migration.
+        self._searched_channels: NDArray[np.intp] = np.empty(0, np.intp)  # Those that it may move.
         self._was_drained = self._find_drained_resources()  # When that migration was planned.
         self._remaining_search_count, self._overlap_expiry_s = 0, -np.inf  # The time is that of its latest moves.
 
@@ -60,28 +61,30 @@ class Packer:
         """Serve more edges of `channels` over any nodes and links that have capacity, without moving a branch."""
         resources = self._create_resources()
         resources["penalty"] = _MAX_PENALTY
-        moves = self._draw_moves(channels, resources)
+        moves = self._draw_moves(channels, np.arange(len(channels)), resources)
         moves["is_extension"], moves["moved_branch_cost"] = True, 0
         # The call without moves lets `compile_kernels` compile this kernel too.
-        self._apply_moves(moves, self._network.state.parents, resources, _MAX_EXTENSION_STEP_COUNT * len(channels))
+        self._apply_moves(
+            moves, self._network.state.parents[channels], resources, _MAX_EXTENSION_STEP_COUNT * len(channels)
+        )
         self._editor.complete_routes(channels)
 
-    def pack_channels(self) -> None:
-        """Reroute all channels, none of which is live yet, if that serves more viewers."""
-        if not self._is_searchable():
-            return
-        network, channels = self._network, self._demand.sort_by_value(np.arange(len(self._network.state.channels)))
-        snapshot, old_count = network.create_snapshot(), count_unserved_viewers(network, channels)
-        routes, is_packed = self._search_routes(_MAX_FIRST_PLAN_STEP_COUNT)
+    def pack_channels(self, congested_channels: NDArray[Any]) -> None:
+        """Reroute these channels and their competitors, none of which is live yet, if that serves more viewers."""
+        network, channels = self._network, self._select_channels(congested_channels)
+        snapshot, old_count = network.create_snapshot(channels), count_unserved_viewers(network, channels)
+        routes, is_packed = self._search_routes(channels, _MAX_FIRST_PLAN_STEP_COUNT)
         if not is_packed:
-            self._replace_routes(channels, routes)
-            self.extend_trees(channels[network.state.channels["unserved_count"][channels] > 0])
+            ordered_channels = self._demand.sort_by_value(channels)
+            self._replace_routes(ordered_channels, routes[np.searchsorted(channels, ordered_channels)])
+            self.extend_trees(ordered_channels[network.state.channels["unserved_count"][ordered_channels] > 0])
         if count_unserved_viewers(network, channels) >= old_count:
             network.restore_snapshot(snapshot)
 
-    def start_migration(self, overlap_expiry_s: float) -> None:
+    def start_migration(self, congested_channels: NDArray[Any], overlap_expiry_s: float) -> None:
         """Search for routes that also serve the unserved edges, and move the first live channels to them."""
-        self._pending_routes, self._remaining_search_count = {}, _MAX_SEARCHES_PER_MIGRATION * self._is_searchable()
+        self._pending_routes, self._remaining_search_count = {}, _MAX_SEARCHES_PER_MIGRATION
+        self._searched_channels = self._select_channels(congested_channels)
         self.advance_migration(overlap_expiry_s)
 
     def advance_migration(self, overlap_expiry_s: float) -> None:
@@ -98,13 +101,14 @@ class Packer:
 
     def _search_pending_routes(self) -> None:
         network, self._pending_routes, self._was_drained = self._network, {}, self._find_drained_resources()
-        if network.state.channels["unserved_count"].any():
-            snapshot, old_routes = network.create_snapshot(), network.copy_active_routes()
-            routes, is_packed = self._search_routes(_MAX_MIGRATION_STEP_COUNT)
-            is_better = network.state.channels["served_count"].sum() > snapshot.channels["served_count"].sum()
+        channels, records = self._searched_channels, network.state.channels[self._searched_channels]
+        if records["unserved_count"].any():
+            snapshot, old_routes = network.create_snapshot(channels), network.copy_active_routes(channels)
+            routes, is_packed = self._search_routes(channels, _MAX_MIGRATION_STEP_COUNT)
+            is_better = network.state.channels["served_count"][channels].sum() > records["served_count"].sum()
             network.restore_snapshot(snapshot)
-            channels = np.flatnonzero(is_packed & is_better & (routes != old_routes).any(axis=1))
-            self._pending_routes = dict(zip(channels.tolist(), routes[channels], strict=True))
+            is_moved = is_packed & is_better & (routes != old_routes).any(axis=1)
+            self._pending_routes = dict(zip(channels[is_moved].tolist(), routes[is_moved], strict=True))
 
     def _move_channels(self, overlap_expiry_s: float) -> None:
         moved_count = self._editor.moved_count
@@ -141,27 +145,27 @@ class Packer:
         self._editor.moved_count += int(options["moved_count"][0])
         self._editor.moved_trunk_count += int(options["moved_trunk_count"][0])
 
-    def _search_routes(self, max_step_count: int) -> tuple[_Routes, bool]:
+    def _search_routes(self, channels: NDArray[Any], max_step_count: int) -> tuple[_Routes, bool]:
         """Return the routes with the least overload, and whether they have none. If not, the state is overloaded."""
         network, resources = self._network, self._create_resources()
         nodes, hops, served_counts = network.state.nodes, network.state.hops, network.state.channels["served_count"]
-        old_routes, old_counts = network.copy_active_routes(), served_counts.copy()
+        old_routes, old_counts = network.copy_active_routes(channels), served_counts[channels]
         nodes["egress_kbps"] = hops["capacity_kbps"] = np.inf
-        routes, overload_kbps = self._minimize_overload(old_routes, resources, max_step_count)
+        routes, overload_kbps = self._minimize_overload(channels, old_routes, resources, max_step_count)
         nodes["egress_kbps"], hops["capacity_kbps"] = np.split(resources["capacity_kbps"], [len(nodes)])
         if overload_kbps > 0:
             return routes, False
         # The search ignores prices, protection and the margin per hop, so each old tree returns if it fits.
-        for channels in np.argwhere((served_counts == old_counts) & (routes != old_routes).any(axis=1)):
-            snapshot = network.create_snapshot()
-            self._replace_routes(channels, old_routes[channels])
-            if served_counts[channels] < old_counts[channels]:
+        for rows in np.argwhere((served_counts[channels] == old_counts) & (routes != old_routes).any(axis=1)):
+            snapshot = network.create_snapshot(channels[rows])
+            self._replace_routes(channels[rows], old_routes[rows])
+            if served_counts[channels[rows]] < old_counts[rows]:
                 network.restore_snapshot(snapshot)
-        self._editor.complete_routes(np.arange(len(routes)))
-        return network.copy_active_routes(), True
+        self._editor.complete_routes(channels)
+        return network.copy_active_routes(channels), True
 
     def _minimize_overload(
-        self, live_routes: _Routes, resources: Records, max_step_count: int
+        self, channels: NDArray[Any], live_routes: _Routes, resources: Records, max_step_count: int
     ) -> tuple[_Routes, float]:
         """Serve requests regardless of the capacities, reroute, and return the best routes and their summed overload.
 
@@ -170,17 +174,27 @@ class Packer:
         network, penalties, prices_per_penalty = self._network, resources["penalty"], resources["price"].copy()
         best_routes, best_overload_kbps = live_routes, np.inf
         step_count = round_count = reset_count = 0
+        rows, nodes = np.nonzero(live_routes != NO_NODE)
+        own_counts = np.bincount(
+            network.state.link_indexes[live_routes[rows, nodes], nodes], minlength=network.link_count
+        )
+        shared_links = np.flatnonzero(network.links["branch_count"] > own_counts)
+        shared_allowances_ms = network.links["allowance_ms"][shared_links]
         while best_overload_kbps > 0 and step_count < max_step_count and reset_count <= _MAX_RESET_COUNT:
-            moves, round_count = self._draw_moves(self._rng.permutation(len(best_routes)), resources), round_count + 1
+            moves, round_count = (
+                self._draw_moves(channels, self._rng.permutation(len(channels)), resources),
+                round_count + 1,
+            )
             if round_count % _ROUNDS_PER_RELAXATION == 0:
                 # A link keeps the short queue of a deep tree that has left it.
                 network.links["allowed_queue_ms"] = np.inf
+                network.links["allowed_queue_ms"][shared_links] = shared_allowances_ms
                 self._editor.admit_channels(moves["channel"])
                 relax_queue_delays(network.state)
             step_count += self._apply_moves(moves, live_routes, resources, max_step_count - step_count)
-            step_count += _STEPS_PER_ROUND
+            step_count += max(_STEPS_PER_ROUND, live_routes.size + network.link_count)
             if (overload_kbps := -resources["free_kbps"].clip(max=0).sum()) < best_overload_kbps:
-                best_routes, best_overload_kbps = network.copy_active_routes(), overload_kbps
+                best_routes, best_overload_kbps = network.copy_active_routes(channels), overload_kbps
             penalties[resources["free_kbps"] < 0] *= _PENALTY_GROWTH
             penalties **= _PENALTY_EXPONENT
             if penalties.max() > _MAX_PENALTY:
@@ -188,9 +202,19 @@ class Packer:
             resources["price"] = prices_per_penalty * penalties
         return best_routes, best_overload_kbps
 
-    def _is_searchable(self) -> bool:
-        state = self._network.state
-        return bool(state.channels["branch_count"].clip(1).sum() * len(state.nodes) <= _MAX_NETWORK_SIZE)
+    def _select_channels(self, congested_channels: NDArray[Any]) -> NDArray[np.intp]:
+        """Return the sorted channels of a search: the first `congested_channels`, and then their competitors."""
+        state, resources = self._network.state, self._create_resources()
+        is_full = resources["initial_free_kbps"] < (1 - _FULL_UTILIZATION) * resources["capacity_kbps"]
+        competitors = self._network.find_channels_on(*map(np.flatnonzero, np.split(is_full, [len(state.nodes)])))
+        counts = state.channels["branch_count"] + state.channels["unserved_count"]
+        priorities = np.where(state.channels["unserved_count"] > 0, 3, 2)
+        priorities[competitors[priorities[competitors] == 2]] = 1
+        first_count = np.searchsorted(np.cumsum(counts[congested_channels]), _SEARCHED_BRANCH_COUNT / 4) + 1
+        priorities[congested_channels[:first_count]] = 0
+        channels = np.lexsort((counts, priorities))
+        channels = channels[np.cumsum(counts[channels]) - counts[channels] < _SEARCHED_BRANCH_COUNT]
+        return np.sort(channels[counts[channels] > 0])
 
     def _find_drained_resources(self) -> NDArray[np.bool_]:
         state, is_avoided = self._network.state, self._graph.is_avoided
@@ -208,9 +232,11 @@ class Packer:
             resources["price"] *= _IDLE_PRICE_FACTOR + _UTILIZATION_PRICE_FACTOR * utilizations**2
         return resources
 
-    def _draw_moves(self, channels: NDArray[Any], resources: Records) -> Records:
+    def _draw_moves(self, channels: NDArray[Any], order: NDArray[Any], resources: Records) -> Records:
+        channels = channels[order]
         moves, records, rng = np.zeros(len(channels), MOVE_DTYPE), self._network.state.channels[channels], self._rng
         moves["channel"], moves["cut_probability"] = channels, rng.random(len(moves)) ** _CUT_EXPONENT
+        moves["row"] = order
         moves["is_forced"] = (rng.random(len(moves)) < _FORCED_MOVE_PROBABILITY) | (records["unserved_count"] > 0)
         # In the median, the whole delay bound costs as much as a branch on one average resource.
         branch_costs = _PRICE_PER_PENALTY * resources["penalty"].mean() * records["rate_kbps"]

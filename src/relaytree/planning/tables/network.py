@@ -35,6 +35,10 @@ _ORIGIN_COPY_UTILIZATION = 0.7
 _INITIAL_LINKS_PER_NODE = 160  # Unused rows take no physical memory, but growing the tables delays an epoch.
 _MIN_ROUTES_PER_THREAD = 30_000  # Channels times nodes.
 _LINK_TABLES = ("links", "headrooms", "ledger")
+_LOAD_TABLES = ("nodes", "hops", "counters", "node_work", "exposures_kbps", "exposure_norms", "local_rates_kbps")
+_CHANNEL_TABLES = ("channels", "parents", "flags", "backup_sources", "route_states")
+
+Snapshot = dict[str, tuple[Any, NDArray[Any]]]  # By field of `State`: the index of some rows, and their values.
 
 
 def _create_nodes(topology: Topology) -> Records:
@@ -179,17 +183,19 @@ class Network:
         is_active = self.state.flags[channels, : len(self.state.nodes)] & ACTIVE
         return np.where(is_active, self.state.parents[channels], NO_NODE)
 
-    def create_snapshot(self) -> State:
-        """Return a copy of `state` without the unused rows of the link tables."""
-        tables = {name: getattr(self.state, name)[: self.link_count] for name in _LINK_TABLES}
-        return State._make(array.copy() for array in self.state._replace(**tables))
+    def create_snapshot(self, channels: NDArray[Any]) -> Snapshot:
+        """Return copies of the rows of `state` that a change of the routes of `channels` can modify."""
+        rows = dict.fromkeys(_LOAD_TABLES, slice(None)) | dict.fromkeys(_CHANNEL_TABLES, channels)
+        rows["links"] = slice(self.link_count)
+        return {name: (each, getattr(self.state, name)[each].copy()) for name, each in rows.items()}
 
-    def restore_snapshot(self, snapshot: State) -> None:
+    def restore_snapshot(self, snapshot: Snapshot) -> None:
         """Undo the changes of routes since `create_snapshot`. The standby plane must be the same."""
-        for name in _LINK_TABLES:
-            getattr(self.state, name)[: self.link_count] = 0
-        for name, saved_array in snapshot._asdict().items():
-            getattr(self.state, name)[: len(saved_array)] = saved_array
+        new_links = self.links[len(snapshot["links"][1]) :]
+        self.state.link_indexes[new_links["source"], new_links["target"]] = NO_LINK
+        new_links[:] = 0
+        for name, (rows, values) in snapshot.items():
+            getattr(self.state, name)[rows] = values
 
     def set_descriptors(self, descriptors: Mapping[int, Descriptor]) -> None:
         """Set the loads of channels that have no active branch."""
