@@ -25,6 +25,8 @@ PUBLISHER_JITTER_S = 0.1
 MAX_PUBLISHER_JITTER_S = 0.2
 # The frames that a publisher sends at once after a stall of up to this long conform too.
 MAX_PUBLISHER_STALL_S = 0.7
+# The planner sizes a stream only after its first large keyframe. Once in this time, that gets the credit of a stall.
+KEYFRAME_CREDIT_INTERVAL_S = 30.0
 # After a stall of the origin or a publisher: how long the queued frames may take to be read.
 CREDIT_DURATION_S = 0.5
 BACKDATING_DURATION_S = 0.25
@@ -53,6 +55,7 @@ class _Stream:
     required_tokens: float = 0.0  # Positive during an excess, which ends at this balance.
     credit_bytes: float = 0.0  # May be sent in addition until `credit_end_s`.
     credit_end_s: float = 0.0
+    keyframe_credit_s: float = 0.0  # From when a keyframe may exceed the declared envelope again.
     frame_time_s: float = -math.inf  # When the latest frame reached the machine.
     frame_interval_s: float = 0.0  # A moving average.
     backdating_end_s: float = 0.0
@@ -71,6 +74,17 @@ def _consume_committed_tokens(stream: _Stream, size: int, now_s: float) -> bool:
     stream.credit_bytes -= credit_bytes
     stream.required_tokens = 0.0
     return True
+
+
+def _credit_large_keyframe(stream: _Stream, size: int, now_s: float) -> None:
+    """Let a keyframe of `size` bytes conform that exceeds the whole bucket, and leave the tokens to the next frames."""
+    bucket = stream.committed_bucket
+    if size > bucket.capacity and now_s >= max(stream.keyframe_credit_s, stream.credit_end_s):
+        stream.credit_bytes = min(size, bucket.rate * MAX_PUBLISHER_STALL_S)
+        stream.credit_end_s, stream.keyframe_credit_s = (
+            math.nextafter(now_s, math.inf),
+            now_s + KEYFRAME_CREDIT_INTERVAL_S,
+        )
 
 
 def _estimate_socket_wait_s(stream: _Stream, now_s: float) -> float:
@@ -204,6 +218,8 @@ class Origin:
         is_stale = wait_s > MAX_LIVE_LATENESS_S and now_s < stream.stale_end_s
         if not is_stale:  # Streams may start on this frame, so no later frame may be stale.
             stream.stale_end_s = 0.0
+        if flags & KEYFRAME_FLAG and not self._node.plan.get_descriptor(index).deviation_kbps:
+            _credit_large_keyframe(stream, size, now_s)
         is_conforming = not is_stale and _consume_committed_tokens(stream, size, now_s)
         frame = encode_frame(
             index, channel.watermark if is_conforming else EXCESS_WATERMARK, flags, sequence, origin_time_us, payload
