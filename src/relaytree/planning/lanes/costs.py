@@ -29,8 +29,11 @@ _MAX_HUB_SHARE = 0.7
 _TRUNK_HEADROOM, _RELAY_HEADROOM = 1.2, 1.5
 # Join headroom is about this share of the traffic, and this many channels.
 _JOIN_SHARE, _JOIN_CHANNEL_COUNT = 0.01, 6
+# The repair of each interrupted pair takes CPU time. A layout costs this many times more for each share of all
+# pairs by which one relay's failure exceeds the following share, unless that is fewer than this many pairs.
+_INTERRUPTION_WEIGHT, _MAX_INTERRUPTED_SHARE, _TOLERATED_PAIR_COUNT = 5.0, 0.16, 300
 # An origin uses at least this multiple of its share of the lanes, so that the lanes can have equal loads.
-_MIN_ORIGIN_COVERAGE = 2.0
+_MIN_ORIGIN_COVERAGE = 4.0
 
 
 class SiteTraffic(NamedTuple):
@@ -145,11 +148,18 @@ class LaneCosts:
         divisors = 1 / (traffic.transit_shares * self.compute_failure_shares(lane_count)).max(axis=1)
         origin_cost = self._network.trunks["price"] @ (traffic.trunk_kbps * self.is_origin_trunk)
         spare_kbps, excess_kbps = self._size_origin_links(lane_count, is_assigned)
-        return float(
+        return (1 + _INTERRUPTION_WEIGHT * self._compute_excess_interruption(lane_count, traffic)) * float(
             self._compute_local_cost(lane_count, divisors)
             + self._compute_trunk_cost(lane_count, traffic.trunk_kbps, divisors)
             + origin_cost * (spare_kbps + excess_kbps) / max(self._origin_kbps.sum(), 1)
         )
+
+    def _compute_excess_interruption(self, lane_count: int, traffic: SiteTraffic) -> float:
+        """Return the share of all pairs by which the worst failure of one relay exceeds its limit."""
+        pair_counts = self._network.sum_by_site(self._edge_kbps) / self.model.channel_kbps
+        worst_count = (pair_counts @ traffic.transit_shares * self.compute_failure_shares(lane_count)).max(initial=0)
+        max_count = max(_MAX_INTERRUPTED_SHARE * pair_counts.sum(), _TOLERATED_PAIR_COUNT)
+        return float(max(worst_count - max_count, 0) / max(pair_counts.sum(), 1))
 
     def _size_origin_links(self, lane_count: int, is_assigned: bool) -> tuple[float, float]:
         """Return the origins' summed spare, and what their links require above those of `count_origin_lanes`."""
