@@ -24,6 +24,7 @@ from relaytree.planning.tables.state import DRAINED, NO_INDEX, PREFERRED_RELAY, 
 
 _MAX_GROUP_SIZE = 48
 _MIN_GROUP_COUNT_WITHOUT_MAIN = 3
+_MIN_MAIN_SHARE = 0.1  # The other standbys have the egress for a smaller share of the edges.
 # A repair's request and its first frames each cross the tree once, which limits the tree's delay.
 _MAX_TREE_DELAY_MS = 90.0
 # Every hop counts with its margin. The limit grows by this many margins, up to this value.
@@ -35,7 +36,7 @@ _SHARED_COST_FACTOR, _WARM_SHARED_COST_FACTOR = 0.3, 0.55
 _START_COUNT, _FIRST_START_COUNT = 8, 32
 _MAX_TREE_GROUP_COUNT = 8
 _MINIMUM_GAIN = 0.03
-_SHORT_TRUNK_COST_FACTOR = 4.0
+_SHORT_TRUNK_COST_FACTOR, _MAX_COST_FACTOR = 4.0, 100.0
 # A trunk costs this many times its price more if all primary trees of the origin use it, or if it has been opposed to
 # them. Each round finds further opposed trunks.
 _PRIMARY_COST_WEIGHT, _MAX_OPPOSITION_ROUND_COUNT = 10.0, 3
@@ -45,6 +46,7 @@ _MAX_AVOIDED_SHARE = 0.25
 _AMPLE_CHANNEL_COUNT = 25
 # The expected spare of lanes may fill this share of a standby's egress. It is replaced when it has changed this much.
 _MAX_UTILIZATION, _SPARE_TOLERANCE = 0.85, 0.1
+_SHORTAGE_MARGIN = 0.1  # A further share, for spare that fits nowhere else.
 # The trunks that a main standby has no egress for cost this much more.
 _CLOSED_COST_FACTOR, _MAX_HUB_UTILIZATION = 8.0, 0.9
 
@@ -67,6 +69,7 @@ class StandbyPlane:
         self._min_standby_counts = [len(standbys) for standbys in self._standbys]
         # By site: the expected spare of all links into its edges, and of one link that carries a whole lane.
         self._expected_kbps = np.zeros((site_count, 2))
+        self._error_kbps = np.zeros(site_count)  # What each main standby sent above that at the last shortage.
         self._expected_kbps[: len(saved_state.expected_spare_kbps)] = np.reshape(
             saved_state.expected_spare_kbps, (-1, 2)
         )
@@ -127,23 +130,27 @@ class StandbyPlane:
         has_children = np.bincount(graph.sources, tree_counts, len(lane_kbps)) > 0
         return np.asarray(shares * np.where(has_children, lane_kbps.max(initial=0), lane_kbps)[graph.targets])
 
-    def _limit_expected_fan_out(self) -> None:
+    def _estimate_trunk_budgets_kbps(self) -> Floats:
         budgets_kbps = _MAX_HUB_UTILIZATION * self._get_main_egress_kbps()
         (local_kbps, lane_kbps), can_divide = self._expected_kbps.T, self._count_max_standbys() > 1
         feed_kbps = lane_kbps * np.ceil(local_kbps / budgets_kbps.clip(1))
-        budgets_kbps -= np.where(can_divide, np.minimum(feed_kbps, local_kbps), local_kbps)
-        self._limit_fan_out(self._estimate_trunk_spare(), budgets_kbps)
+        return np.asarray(budgets_kbps - np.where(can_divide, np.minimum(feed_kbps, local_kbps), local_kbps))
+
+    def _limit_expected_fan_out(self) -> None:
+        self._limit_fan_out(self._estimate_trunk_spare(), self._estimate_trunk_budgets_kbps() - self._error_kbps)
 
     def _limit_fan_out(self, trunk_spare_kbps: Floats, budgets_kbps: Floats) -> Floats:
-        """Move trunks off the sites whose spare exceeds their budget, and return the excess that remains."""
-        tree_counts = np.bincount(self._trees[self._trees != NO_ARC], minlength=len(trunk_spare_kbps))
-        spare_kbps = np.append(trunk_spare_kbps / tree_counts.clip(1), 0)[self._trees]
+        """Move trunks off the sites whose spare exceeds their budget, and return the rest of each budget."""
+        tree_counts = np.bincount(self._trees[self._trees != NO_ARC], minlength=len(trunk_spare_kbps)).clip(1)
+        spare_kbps, moved_kbps = (
+            np.append(trunk_spare_kbps / divisors, 0)[self._trees] for divisors in (tree_counts, np.sqrt(tree_counts))
+        )
         # An origin sends for its own site.
         spare_kbps[np.append(self._graph.sources, NO_INDEX)[self._trees] == self._roots[:, None]] = 0
-        is_hub, excess_kbps = self._limiter.limit_fan_out(self._trees, spare_kbps, budgets_kbps)
+        is_hub, free_kbps = self._limiter.limit_fan_out(self._trees, spare_kbps, moved_kbps, budgets_kbps)
         self._closing_factors[is_hub[self._graph.sources]] = _CLOSED_COST_FACTOR
         self._closing_factors[self._trees[self._trees != NO_ARC]] = 1
-        return excess_kbps
+        return free_kbps
 
     def _get_main_egress_kbps(self) -> Floats:
         state = self._network.state
@@ -204,6 +211,9 @@ class StandbyPlane:
             if standbys:
                 # After a shortage, the main standby's egress is left to its trunks and to the other standbys.
                 is_short = len(standbys) > max(min_count, _MIN_GROUP_COUNT_WITHOUT_MAIN)
+                can_delegate = 0 < self._expected_kbps[site, 0] <= (len(standbys) - 1) * _MAX_UTILIZATION * typical_kbps
+                is_short |= can_delegate and len(standbys) > min_count
+                is_short |= main_share < _MIN_MAIN_SHARE and len(standbys) > 1
                 main_count = 0 if is_short else round(min(main_share, 1 / len(standbys)) * len(edges))
                 local_backups[edges] = np.resize(standbys[1:] or standbys, len(edges))
                 # Gateways, whose spare can be the largest, are neighbours.
@@ -339,7 +349,9 @@ class StandbyPlane:
         trunks, hop_spare_kbps = self._network.trunks, np.bincount(links["hop"], spare_kbps - links["required_kbps"])
         free_kbps = trunks["capacity_kbps"] - trunks["used_kbps"]
         is_avoided = free_kbps < hop_spare_kbps[short_trunks].max(initial=-np.inf)
-        self._cost_factors[is_avoided] = (self._cost_factors[is_avoided] * _SHORT_TRUNK_COST_FACTOR).clip(max=100)
+        self._cost_factors[is_avoided] = (self._cost_factors[is_avoided] * _SHORT_TRUNK_COST_FACTOR).clip(
+            max=_MAX_COST_FACTOR
+        )
         senders = np.unique(links["source"][is_short & ~is_hop_full[links["hop"]]])
         short_sites = set(state.nodes["site"][senders[state.nodes["rank"][senders] == STANDBY]].tolist())
         # Each further standby is one relay less, and does not help a main standby that its trunks fill.
@@ -349,16 +361,23 @@ class StandbyPlane:
         trunk_kbps = np.bincount(links["hop"], main_spare_kbps, len(state.hops)).astype(np.float64)[: len(trunks)]
         site_kbps = np.bincount(self._graph.sources, trunk_kbps, len(self._standbys))
         local_kbps = node_kbps.take(state.main_standbys, mode="clip") - site_kbps
-        if any(site_kbps[site] > local_kbps[site] for site in short_sites):
-            budgets_kbps = _MAX_UTILIZATION * self._get_main_egress_kbps() - local_kbps
-            excess_kbps = self._limit_fan_out(
-                trunk_kbps, np.maximum(budgets_kbps, site_kbps * (site_kbps <= local_kbps))
-            )
-            short_sites = {site for site in short_sites if excess_kbps[site] > 0 or site_kbps[site] <= local_kbps[site]}
-        sites = [site for site in short_sites if 4 * len(self._standbys[site]) < np.diff(state.site_offsets)[site]]
-        # A main standby without a group of edges would only have one more standby to feed.
+        # A standby that has lost trunks would otherwise take back the group of a further standby.
+        self._min_standby_counts = [len(standbys) for standbys in self._standbys]
         is_local = is_main & (links["hop"] >= len(trunks)) & (state.nodes["rank"][links["target"]] != STANDBY)
         group_kbps = self._network.sum_by_site(np.bincount(links["source"], spare_kbps * is_local, len(state.nodes)))
+        if len(short_trunks) or any(site_kbps[site] > group_kbps[site] for site in short_sites):
+            self._limiter.set_shortage(short_trunks, is_avoided, _SHORTAGE_MARGIN * self._get_main_egress_kbps())
+            budgets_kbps = _MAX_UTILIZATION * self._get_main_egress_kbps() - local_kbps
+            free_kbps = self._limit_fan_out(trunk_kbps, np.maximum(budgets_kbps, site_kbps * (site_kbps <= group_kbps)))
+            expected_kbps = np.bincount(self._graph.sources, self._estimate_trunk_spare(), len(free_kbps))
+            self._error_kbps[:] = 0
+            expected_free_kbps = self._estimate_trunk_budgets_kbps() - expected_kbps
+            np.subtract(expected_free_kbps, free_kbps, self._error_kbps, where=free_kbps < np.inf)
+            self._error_kbps *= expected_kbps.any()
+            self._detach_subtrees(free_kbps < (_MAX_UTILIZATION - 1) * self._get_main_egress_kbps(), trunk_kbps)
+            short_sites = {site for site in short_sites if free_kbps[site] < 0 or site_kbps[site] <= group_kbps[site]}
+        sites = [site for site in short_sites if 4 * len(self._standbys[site]) < np.diff(state.site_offsets)[site]]
+        # A main standby without a group of edges would only have one more standby to feed.
         sites = [site for site in sites if group_kbps[site] > 0 or np.isin(self._standbys[site][1:], senders).any()]
         utilizations = node_kbps / state.nodes["egress_kbps"].clip(1)
         for site in sites:
@@ -366,7 +385,15 @@ class StandbyPlane:
             count, edge_count = len(self._standbys[site]), np.diff(state.site_offsets)[site]
             min_count = min(count * utilizations[self._standbys[site]].max(), edge_count / 4)
             self._min_standby_counts[site] = max(count + 1, math.ceil(min_count))
-        return bool(sites) or not np.array_equal(old_trees, self._trees), bool(len(short_trunks))
+        return bool(sites) or not np.array_equal(old_trees, self._trees), bool(np.isin(short_trunks, self._trees).any())
+
+    def _detach_subtrees(self, is_overloaded: NDArray[np.bool_], trunk_kbps: Floats) -> None:
+        """Remove one trunk of each overloaded site from the trees, once. `update_trees` builds other subtrees."""
+        is_open = (self._cost_factors < _MAX_COST_FACTOR) & np.isin(np.arange(len(trunk_kbps)), self._trees)
+        for site in np.flatnonzero(is_overloaded):
+            if (rates_kbps := trunk_kbps * (is_open & (self._graph.sources == site))).any():
+                self._cost_factors[rates_kbps.argmax()] = _MAX_COST_FACTOR
+                self._trees[self._trees == rates_kbps.argmax()] = NO_ARC
 
     def _index_exposures(self) -> None:
         state = self._network.state
