@@ -50,7 +50,7 @@ PARAMETERS = ScenarioParameters(
 
 class Case(NamedTuple):
     action: FaultAction
-    target: str  # "relay", "trunk" (the busiest ones) or "edges" (all of them)
+    target: str  # "relay", "trunk" (the busiest ones), "origin" (that of the first channel) or "edges" (all of them)
     level: float  # For "edges": relative to each one's own load.
     period_s: float | None = None
     has_growing_demand: bool = False  # Half of the pairs join after the fault has begun.
@@ -63,6 +63,8 @@ CASES = {
     "relay-throttle-90": Case("throttle", "relay", 0.9),
     "trunk-throttle-50": Case("throttle", "trunk", 0.5),
     "trunk-throttle-90": Case("throttle", "trunk", 0.9),
+    "origin-slow-17": Case("slow", "origin", 1 / 6, 0.6),
+    "origin-throttle-50": Case("throttle", "origin", 0.5),
     "edges-throttle": Case("throttle", "edges", 0.9),
     "edges-slow": Case("slow", "edges", 0.9),
     "excess-demand": Case("throttle", "edges", 1.5, has_growing_demand=True),
@@ -82,6 +84,7 @@ class PairService:
     def __init__(self, pair: Pair, viewer_count: int) -> None:
         start_time_s, streams = pair.observations.manifest.start_time_s, pair.streams
         self.edge, self.viewer_count = pair.edge, viewer_count
+        self.origin = pair.observations.topology.channels[pair.channel].origin
         self.request_time_s = streams[0].request.start_time_s - start_time_s
         self.is_refused = any(stream.is_refused for stream in streams)
         self.is_ended = any(stream.request.outcome == "ended" and not stream.is_refused for stream in streams)
@@ -103,7 +106,10 @@ class PairService:
 
 def create_scenario(case: Case, arguments: argparse.Namespace) -> Scenario:
     parameters = dataclasses.replace(
-        PARAMETERS, channel_count=arguments.channel_count, viewer_count=25 * arguments.channel_count
+        PARAMETERS,
+        channel_count=arguments.channel_count,
+        viewer_count=25 * arguments.channel_count,
+        bitrate_scale=PARAMETERS.bitrate_scale * PARAMETERS.channel_count / arguments.channel_count,
     )
     scenario, rng = generate_scenario(parameters, arguments.seed), np.random.default_rng(arguments.seed)
     demand = rng.permutation(scenario.get_demand_at(0))
@@ -126,6 +132,8 @@ async def measure_levels(case: Case, run: ActiveRun) -> dict[str, float]:
     await sleep_until(run.start_time_s + FAULT_TIME_S)
     if case.target == "relay":
         return {"relay:busiest": case.level}
+    if case.target == "origin":
+        return {f"node:{topology.nodes[topology.channels[0].origin].name}": case.level}
     if case.target == "trunk":
         trunk_rates: Counter[str] = Counter()
         for link, rate in (await cluster.fetch_link_rates()).items():
@@ -166,6 +174,8 @@ def measure_service(case: Case, observations: Observations) -> Iterator[Figure]:
     settled_time_s = FAULT_TIME_S + RECOVERY_LIMIT_S
     if case.has_growing_demand:
         yield Figure("admitted pairs that were ended", sum(each.is_ended for each in services), maximum=0)
+        older_count = sum(each.is_ended for each in services if each.request_time_s <= 0)
+        yield Figure("among those from before the growth", older_count, maximum=0)
         late_count = sum(max(each.late_times_s, default=0) > FAULT_TIME_S for each in services)
         yield Figure("admitted pairs with a late frame", late_count, maximum=0)
         refused_count = sum(each.is_refused for each in services if each.request_time_s > 0)
@@ -184,7 +194,8 @@ def measure_service(case: Case, observations: Observations) -> Iterator[Figure]:
         yield Figure("full service after the heal, s", heal_time_s, maximum=RECOVERY_LIMIT_S + RETRY_INTERVAL_S)
     else:
         (outage,) = observations.faults.outages
-        others = [each for each in services if each.edge not in outage.nodes]
+        # The checker judges the channels of a slow origin: they may end, but have no gap after 2 s.
+        others = [each for each in services if outage.nodes.isdisjoint((each.edge, each.origin))]
         time_s = outage.start_time_s - observations.manifest.start_time_s
         recovery_time_s = measure_recovery_time_s(others, time_s, HEAL_TIME_S)
         yield Figure("other edges are live after, s", recovery_time_s, maximum=RECOVERY_LIMIT_S)
@@ -224,7 +235,7 @@ def main() -> None:
     parser.add_argument("--video", type=VideoKind, choices=VideoKind, default=VideoKind.PERIODIC)
     parser.add_argument("--frame-traces", metavar="DIR", help="as in `relaytree run`")
     parser.add_argument("--recovery", type=int, default=60, help="seconds to play after the heal")
-    parser.add_argument("--channel-count", type=int, default=PARAMETERS.channel_count, help="24 need about 3 cores")
+    parser.add_argument("--channel-count", type=int, default=PARAMETERS.channel_count, help="of the same total bitrate")
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     results = []
