@@ -118,6 +118,15 @@ def test_lagging_trunk_is_avoided_at_once_unless_the_shortage_is_widespread(
     assert get_parents(driver, 2) == ({1} if is_widespread else {ORIGIN})
 
 
+def test_short_stalls_move_nothing_and_show_that_a_shortage_is_widespread(driver: EngineDriver) -> None:
+    for node in (ORIGIN, 3):
+        driver.engine.handle_report(NodeReport(node, 1, driver.plan.epoch, short_sources=(node,)))
+    driver.run_for(1)
+    driver.engine.handle_report(NodeReport(2, 1, driver.plan.epoch, lagging_sources=(1,)))
+    driver.run_for(1)
+    assert [get_parents(driver, node) for node in (1, 2, 3)] == [{ORIGIN}, {1}, {ORIGIN}]
+
+
 def test_tree_is_not_reversed_onto_the_other_direction_of_a_lagging_trunk() -> None:
     trunks = [create_trunk(0, 1, 0.5), create_trunk(0, 2, 0.6), create_trunk(1, 2), create_trunk(2, 1)]
     topology = create_topology([1, 1], trunks, map(create_channel, range(CHANNEL_COUNT)))

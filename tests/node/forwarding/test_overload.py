@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from relaytree.node.timing import AVOIDANCE_DURATION_S
-from tests.support.forwarding.checks import RECOVERY_BOUND_S
+from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, compute_limit_kbps
 from tests.support.forwarding.overloads import Metros
 
@@ -72,6 +72,77 @@ def test_demand_beyond_the_real_capacity_is_refused_although_it_has_more_viewers
     assert admitted_pairs.isdisjoint(defects)
     assert len(metros.find_defects(network.now_s - 1.0, network.now_s)) >= 6 * len(metros.edges)
     assert metros.get_refusal_reasons() == {"capacity"}
+
+
+def test_joins_that_exceed_a_known_egress_are_refused_on_links_that_have_never_lagged():
+    overlay = start_overlay(dict.fromkeys((1, 2), (0, 0)), 20, compute_limit_kbps(DEFAULT_CHANNEL, 20))
+    network, sinks = overlay.network, [overlay.add_viewer(1, channel) for channel in range(20)]
+    network.run_for(4.0)
+    network.throttle_path((0, None), level=1.08, duration_s=20.0, is_fair=True)
+    network.run_for(2.0)
+    new_sinks = [overlay.add_viewer(2, channel) for channel in range(5)]
+    network.run_for(6.0)
+    assert [(sink.refusal, sink.max_delay_s < DELAY_BOUND_S) for sink in sinks] == [(None, True)] * 20
+    assert [sink.refusal.reason for sink in new_sinks if not sink.frame_count] in (["capacity"] * 4, ["capacity"] * 5)
+
+
+@pytest.mark.parametrize("duration_s", [0.2, 0.3, 0.5, 0.7, 0.9])
+def test_short_loss_of_capacity_ends_no_stream_although_there_is_no_other_path(duration_s):
+    overlay = start_overlay({1: (0, 0), 2: (1, 1)}, 8, 3 * compute_limit_kbps(DEFAULT_CHANNEL, 8))
+    overlay.network.socket_buffer_bytes = 1 << 20
+    sinks = [overlay.add_viewer(2, channel) for channel in range(8)]
+    overlay.network.run_for(4.0)
+    overlay.network.throttle_path((0, 1), level=0.2, duration_s=duration_s)
+    overlay.network.run_for(4.0)
+    assert [(sink.refusal, sink.gaps) for sink in sinks] == [(None, [])] * 8
+
+
+@pytest.mark.parametrize("stall_s", [0.13, 0.3])
+def test_one_stall_of_a_relay_ends_nothing_and_asks_for_no_drain(stall_s):
+    metros = start_metros(size_deviation=0.4, grants_rate=True)
+    network, start_s = metros.network, metros.network.now_s
+    network.pause_process(metros.sites[0][0], stall_s)
+    network.run_for(stall_s)
+    for _ in range(40):
+        network.run_for(0.05)
+        reports = [process.core.create_report(is_snapshot=True) for process in network.processes]
+        assert not any(report.is_overloaded or report.lagging_sources for report in reports)
+    assert metros.get_refusal_reasons() == set()
+    assert metros.find_defects(start_s + 1.0, network.now_s) == {}
+
+
+@pytest.mark.parametrize("level", [0.17, 0.5])
+@pytest.mark.parametrize("action", ["slow", "throttle"])
+def test_slowdown_of_the_origin_causes_no_gap_after_two_seconds(action, level):
+    metros = start_metros(channel_count=8, size_deviation=0.4)
+    network, start_s = metros.network, metros.network.now_s
+    if action == "slow":
+        network.slow_process(0, level, period_s=1.0, duration_s=8.0)
+    else:
+        network.throttle_path((0, None), level, duration_s=8.0, is_fair=True)
+    network.run_for(8.0)
+    sinks = [sink for sinks in metros.sinks.values() for sink in sinks if sink.frame_count]
+    gap_times_s = [time_s for sink in sinks for time_s, reason in sink.gap_records if reason != "not_buffered"]
+    assert max(gap_times_s, default=0.0) < start_s + RECOVERY_BOUND_S
+    # No stream consists only of the frames that a failed trial has left in the buffer.
+    min_delays_s = [min(time_s - send_s for time_s, send_s in sink.frame_times_s) for sink in sinks]
+    assert max(min_delays_s) < 1.25 * DELAY_BOUND_S
+
+
+def test_slow_link_without_an_alternative_does_not_keep_joins_from_other_links():
+    overlay = start_overlay({1: (0, 0), 2: (1, 1), 3: (0, 0)}, 6, 20_000)
+    overlay.set_plan([*overlay.routes[:4], *[{2: (0, 0), 3: (1, 1), 1: (0, 0)}] * 2], 20_000)
+    network, sinks = overlay.network, [overlay.add_viewer(2, channel) for channel in range(4)]
+    network.run_for(4.0)
+    network.throttle_path((1, 2), level=0.6, duration_s=20.0)
+    new_sinks = []
+    for index in range(50):
+        network.run_for(0.2)
+        sinks = [overlay.add_viewer(2, channel) if sink.refusal else sink for channel, sink in enumerate(sinks)]
+        if index in (15, 30):
+            new_sinks += [overlay.add_viewer(edge, 3 + index // 15) for edge in (2, 3)]
+    assert not all(sink.frame_count for sink in sinks)
+    assert [(sink.refusal, sink.frame_count > 20) for sink in new_sinks] == [(None, True)] * 4
 
 
 def test_sender_that_waits_for_its_socket_asks_for_no_rate():

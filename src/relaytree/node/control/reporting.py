@@ -22,12 +22,12 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
     if is_snapshot:
         report.viewer_counts = {index: each.viewer_count for index, each in node.channels.items() if each.viewer_count}
     now_s, overload = node.clock(), node.overload
-    report.is_overloaded = overload.is_impaired(now_s)
+    report.is_overloaded = overload.is_slow(now_s) or now_s < overload.capacity_loss_time_s + RECOVERY_BOUND_S
     # The planner answers these two lists with more rate, which cannot help against an overload.
     for channel in node.off_primary_channels:
         primary_link = node.incoming_links.get(channel.parents[0])
         if channel.is_blocked and channel.watcher is not None:
-            if channel.overload is None:
+            if channel.overload is None and not channel.is_path_slow(now_s):
                 report.blocked_channels.append(channel.index)
         elif channel.is_detoured and channel.active and not (primary_link and primary_link.is_avoided(now_s)):
             report.detoured_channels.append(channel.index)
@@ -59,7 +59,7 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
 
 
 def _has_lagged(link: IncomingLink, now_s: float) -> bool:
-    return link.capacity.is_severely_short or (
+    return link.capacity.has_collapsed or (
         link.is_slow(now_s) and now_s < link.capacity.queue_time_s + RECOVERY_BOUND_S
     )
 

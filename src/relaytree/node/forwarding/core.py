@@ -41,7 +41,6 @@ from relaytree.node.timing import (
     CHECK_INTERVAL_S,
     HEARTBEAT_INTERVAL_S,
     MAX_LAG_S,
-    RECOVERY_BOUND_S,
     REPAIR_DURATION_S,
 )
 
@@ -160,7 +159,7 @@ class ForwardingCore:
 
     def is_newest_sequence(self, channel: int, sequence: int) -> bool:
         state = self.state.channels[channel]
-        return state.loss_time_s is None and sequence >= state.buffer.last_sequence
+        return state.is_healthy and state.loss_time_s is None and sequence >= state.buffer.last_sequence
 
     def is_frame_demoted(self, channel: int, sequence: int) -> bool:
         return self.state.channels[channel].buffer.is_frame_demoted(sequence)
@@ -192,8 +191,8 @@ class ForwardingCore:
         return state.overload
 
     def get_loss_cause(self, channel: int) -> Refusal | None:
-        now_s, slow_path_time_s = self.state.clock(), self.state.channels[channel].slow_path_time_s
-        if now_s > slow_path_time_s + RECOVERY_BOUND_S and not self.state.overload.is_ingress_limited(now_s):
+        node, now_s = self.state, self.state.clock()
+        if not (node.channels[channel].is_path_slow(now_s) or node.overload.is_ingress_limited(now_s)):
             return self.get_overload(channel)
         message = f"a node or link on the path to {self.plan.name} delays frames by over {1000 * MAX_LAG_S:.0f} ms"
         return self.get_overload(channel) or Refusal("capacity", message)
@@ -355,6 +354,9 @@ class ForwardingCore:
 
     def _is_end_due(self, channel: Channel, now_s: float) -> bool:
         """Running streams wait for another route, or for the capacity to return."""
+        overload = self.state.overload
+        if overload.is_ingress_limited(now_s) and overload.ingress.queue_duration_s > REPAIR_DURATION_S:
+            return True  # The shortage has lasted, and no route avoids this node.
         return channel.loss_time_s is None or now_s >= channel.loss_time_s + REPAIR_DURATION_S
 
     def _end_receivers(self, channel: Channel) -> None:

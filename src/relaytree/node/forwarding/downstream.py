@@ -27,7 +27,7 @@ from relaytree.node.links.wire import (
 )
 from relaytree.node.recovery import missing_frames, replays
 from relaytree.node.recovery.ranges import decode_range
-from relaytree.node.timing import AVOIDANCE_DURATION_S, CHECK_INTERVAL_S, PARENT_TIMEOUT_S, RECOVERY_BOUND_S
+from relaytree.node.timing import AVOIDANCE_DURATION_S, PARENT_TIMEOUT_S, RECOVERY_BOUND_S
 
 # Smaller changes of the predicted delay are not passed on. A stale value that is too high could refuse a feasible join.
 DELAY_DECREASE_THRESHOLD_MS = 0.005
@@ -47,7 +47,7 @@ class DownstreamManager:
         if isinstance(message, LagReport):
             link.lag_report, link.lag_report_time_s = message, self._node.clock()
             if message.is_short:
-                self._node.record_shortage(link.target)
+                self._node.overload.record_shortage(self._node.get_path(link.target), link.lag_report_time_s)
             return
         downstream = link.downstreams.get(message.channel)
         if isinstance(message, Prepare | Subscribe):
@@ -118,7 +118,7 @@ class DownstreamManager:
             if is_forced or not -DELAY_DECREASE_THRESHOLD_MS < change_ms < DELAY_INCREASE_THRESHOLD_MS:
                 downstream.notified_delay_ms = delay_ms
                 fields = channel.watermark, channel.buffer.last_sequence, delay_ms, channel.buffer.keyframe_sequence
-                is_slow = self._node.clock() < channel.slow_path_time_s + CHECK_INTERVAL_S
+                is_slow = channel.is_path_slow(self._node.clock())
                 self._node.send_to_child(downstream.link, PathNotice(channel.index, state, *fields, is_slow))
 
     def answer_requests(self, channel: Channel) -> None:
@@ -290,7 +290,7 @@ class DownstreamManager:
         if channel.active is not None and channel.active.is_join_on_trial(now_s):
             trial_end_s = max(trial_end_s, channel.active.trial_end_s)
         trial_ms = int(1000 * min(max(0.0, trial_end_s - now_s), RECOVERY_BOUND_S))
-        node.send_to_child(link, Grant(channel.index, *fields, trial_ms))
+        node.send_to_child(link, Grant(channel.index, *fields, trial_ms, channel.is_path_slow(now_s)))
         downstream.grant_sequence = state.last_sequence
         if downstream.requested_ranges:
             replays.serve_requests(node, downstream)

@@ -16,9 +16,10 @@ from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Load
 from relaytree.node.forwarding.channel_table import ChannelTable
 from relaytree.node.interface import Buffer, ChannelListener, NodeCounters
+from relaytree.node.links.capacity import CapacityEstimator
 from relaytree.node.links.fragments import FragmentAssembler
 from relaytree.node.links.heartbeats import HeartbeatTimer
-from relaytree.node.links.lag import CapacityEstimator, TransitBaseline
+from relaytree.node.links.lag import LagMeter
 from relaytree.node.links.parser import MessageParser
 from relaytree.node.links.shaper import Clock, Connection, Shaper
 from relaytree.node.links.wire import (
@@ -37,7 +38,13 @@ from relaytree.node.recovery.overload import OverloadState
 from relaytree.node.recovery.ranges import FrameRange
 from relaytree.node.recovery.replay_buffer import ReplayBuffer
 from relaytree.node.recovery.replay_queue import QueuedFrame
-from relaytree.node.timing import AVOIDANCE_DURATION_S, CHILD_TIMEOUT_S, HEARTBEAT_INTERVAL_S, OVERLAP_DURATION_S
+from relaytree.node.timing import (
+    AVOIDANCE_DURATION_S,
+    CHILD_TIMEOUT_S,
+    HEARTBEAT_INTERVAL_S,
+    OVERLAP_DURATION_S,
+    RECOVERY_BOUND_S,
+)
 
 NO_RATE_REQUEST: RateRequest = (0, 0, 0)
 ROUND_TRIP_SAMPLE_COUNT = 3
@@ -84,13 +91,7 @@ class IncomingLink:
     ping_time_s: float = 0.0
     min_round_trip_ms: float = math.inf
     round_trips_ms: deque[float] = field(default_factory=lambda: deque(maxlen=ROUND_TRIP_SAMPLE_COUNT))
-    heartbeat_time_s: float = math.inf  # Of the latest one since the link was last idle or silent.
-    baseline: TransitBaseline = field(default_factory=TransitBaseline)
-    heartbeat_lag_s: float = 0.0
-    heartbeat_size: int = 0  # `received_size` at the latest heartbeat.
-    partial_read_share: float = 0.0  # A moving average of whether a check finds an incomplete message.
-    # The link or the node was stopped until then. The backlog waits for tokens, which the sender notices only later.
-    interruption_end_s: float = -math.inf
+    lag: LagMeter = field(default_factory=LagMeter)
     capacity: CapacityEstimator = field(default_factory=CapacityEstimator)
     is_source_slow: bool = False
     avoidance_end_s: float = -math.inf  # Until this time, the link is the last resort of a request.
@@ -119,8 +120,8 @@ class IncomingLink:
     def reset_connection(self) -> None:
         self.connection, self.is_silent, self.min_round_trip_ms = None, False, math.inf
         self.is_probed, self.received_size = False, 0
-        self.outbox, self.parser, self.baseline = bytearray(), MessageParser(), TransitBaseline()
-        self.heartbeat_time_s, self.heartbeat_lag_s, self.is_source_slow = math.inf, 0.0, False
+        self.outbox, self.parser, self.is_source_slow = bytearray(), MessageParser(), False
+        self.lag.reset_connection()
         self.round_trips_ms.clear()
         self.capacity.clear_samples()
 
@@ -307,6 +308,9 @@ class Channel:
     def delay_ms(self) -> float:
         return 0.0 if self.active is None else self.active.delay_ms
 
+    def is_path_slow(self, now_s: float) -> bool:
+        return now_s < self.slow_path_time_s + RECOVERY_BOUND_S
+
     def leave_hot_path(self) -> None:
         self.buffer.table.steady_sources[self.buffer.slot] = NO_NODE
 
@@ -374,11 +378,11 @@ class NodeState:
         if link.avoidance_end_s < now_s + duration_s:
             link.avoidance_end_s = now_s + duration_s * self.generator.uniform(1.0, 1.5)
 
-    def record_shortage(self, peer: int) -> None:
-        """A link to or from `peer` delivers less than its load. All links of one trunk count as one path."""
-        nodes, now_s = self.plan.directory.nodes, self.clock()
+    def get_path(self, peer: int) -> tuple[int, int]:
+        """Return a key for the links to and from `peer`. All links of one trunk have the same."""
+        nodes = self.plan.directory.nodes
         site = nodes[peer].site
-        self.overload.record_shortage((site, peer if site == nodes[self.plan.index].site else NO_NODE), now_s)
+        return site, peer if site == nodes[self.plan.index].site else NO_NODE
 
     def note_slow_path(self, channel: Channel) -> None:
         """Tell all descendants. They end the streams that lose frames, because one gap would follow another."""

@@ -72,8 +72,8 @@ class UpstreamManager:
             upstream.notified_state, upstream.delay_ms = message.state, message.delay_ms
             upstream.watermark = max(upstream.watermark, message.watermark)
             channel.is_notice_due |= message.last_sequence > channel.buffer.last_sequence
-            if message.is_slow and upstream is channel.active:
-                self._node.note_slow_path(channel)
+            if upstream is channel.active:
+                self._adopt_slowness(upstream, message.is_slow)
             channel.buffer.note_sequence(message.last_sequence)
             channel.buffer.note_keyframe(message.keyframe_sequence)
             self._node.mark_changed(channel)
@@ -215,6 +215,7 @@ class UpstreamManager:
         live_sequence = upstream.grant_sequence = grant.state.last_sequence
         upstream.phase, upstream.delay_ms, upstream.grant_time_s = Phase.GRANTED, grant.delay_ms, now_s
         upstream.last_sequence = live_sequence
+        self._adopt_slowness(upstream, grant.is_slow)
         trials.start_trial(upstream, grant.trial_ms / 1000, now_s)
         channel.active, channel.previous, channel.candidate = upstream, channel.active, None
         if (previous := channel.previous) is not None:
@@ -241,6 +242,13 @@ class UpstreamManager:
             channel.listener = channel.watcher
             channel.listener.handle_grant(live_sequence)
 
+    def _adopt_slowness(self, upstream: Upstream, is_parent_path_slow: bool) -> None:
+        node, link, now_s = self._node, upstream.link, self._node.clock()
+        if is_parent_path_slow:
+            node.note_slow_path(upstream.channel)
+        elif not (link.is_slow(now_s) or link.capacity.is_lagging or node.overload.is_shortage_widespread(now_s)):
+            upstream.channel.slow_path_time_s = -math.inf
+
     def _has_failed_trial(self, active: Upstream, previous: Upstream) -> bool:
         fps = self._node.plan.directory.channels[active.channel.index].fps
         is_behind = previous.last_sequence - active.last_sequence > 1 + fps * timing.MAX_LAG_S
@@ -248,7 +256,10 @@ class UpstreamManager:
 
     def _close_obsolete_upstreams(self, channel: Channel, now_s: float) -> None:
         active, previous, candidate = channel.active, channel.previous, channel.candidate
-        if candidate is not None and (candidate.link.is_silent or now_s >= candidate.deadline_s):
+        if candidate is not None and now_s >= candidate.deadline_s and candidate.link.capacity.is_lagging:
+            channel.overload = trials.describe_shortage(self._node, candidate.link, candidate.link.capacity)
+            self.fail_upstream(candidate, channel.overload)
+        elif candidate is not None and (candidate.link.is_silent or now_s >= candidate.deadline_s):
             name = self._node.get_node_name(candidate.link.source)
             self.fail_upstream(candidate, Refusal("unreachable", f"{name} did not answer {self._node.plan.name}"))
         elif candidate is not None and self._has_crossed_request(candidate):
@@ -283,9 +294,6 @@ class UpstreamManager:
             channel.retry_count = 0  # The failed repairs must not lengthen the backoff of a move.
             if channel.candidate is not None:
                 channel.candidate.probe_time_s = now_s + timing.CYCLE_PROBE_INTERVAL_S
-        is_path_slow = channel.active.link.is_slow(now_s) or self._node.overload.is_shortage_widespread(now_s)
-        if channel.loss_time_s is not None and not is_path_slow:
-            channel.slow_path_time_s = -math.inf
         channel.last_parent = channel.active.link.source
         channel.loss_time_s = channel.refusal = channel.notified_refusal = channel.overload = None
         channel.is_blocked = channel.is_shed = channel.is_held = False
@@ -390,7 +398,7 @@ class UpstreamManager:
     def _request_channel(self, channel: Channel, demand: Demand, now_s: float) -> None:
         node, overload = self._node, None
         link = select_parent(node, channel, demand)
-        if link is not None and (is_new_load(channel) or now_s < channel.slow_path_time_s + timing.RECOVERY_BOUND_S):
+        if link is not None and (is_new_load(channel) or channel.is_path_slow(now_s)):
             overload = trials.check_admission(node, channel, link, demand.kind, now_s)
         if link is not None and not (channel.is_shed or channel.tried_parents):  # A new round of requests starts.
             channel.refusal, channel.overload = channel.overload or channel.refusal, None
@@ -408,7 +416,7 @@ class UpstreamManager:
             and not (link.upstreams or link.is_probed or link.is_silent)
         ):
             link.is_probed, link.receive_time_s, link.extra_silence_s = True, now_s + link.answer_delay_s, 0.0
-            link.heartbeat_time_s = math.inf
+            link.lag.discard_heartbeat()
             self._node.send_to_parent(link, Ping(int(now_s * 1000)))
 
     def _is_candidate_obsolete(self, candidate: Upstream, demand: Demand) -> bool:
@@ -438,7 +446,7 @@ class UpstreamManager:
         # An idle link carries no heartbeats, so its silence counts from the expected answer.
         if not link.upstreams and not link.is_probed:
             link.receive_time_s, link.extra_silence_s = now_s + link.answer_delay_s, 0.0
-            link.heartbeat_time_s = math.inf
+            link.lag.discard_heartbeat()
         self._subscription_id += 1
         deadline_s = now_s + timing.PREPARE_TIMEOUT_S
         upstream = Upstream(channel, link, self._subscription_id, demand.kind, Phase.PREPARING, deadline_s)

@@ -1,6 +1,5 @@
 """The links from parents: following the plan, connecting, receiving, pings and failure detection."""
 
-import math
 from collections.abc import Sequence
 
 from relaytree.model.refusal import Refusal
@@ -21,9 +20,7 @@ from relaytree.node.recovery import stale_frames
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
     CHECK_INTERVAL_S,
-    HEARTBEAT_INTERVAL_S,
     KEEPALIVE_INTERVAL_S,
-    MAX_LAG_S,
     MAX_RETRY_DELAY_S,
     MAX_SUSPICION_EXTENSION_S,
     PARENT_TIMEOUT_S,
@@ -98,12 +95,13 @@ class IncomingLinkManager:
             raise LinkProtocolError("; ".join(errors))
 
     def _end_silence(self, link: IncomingLink, silence_s: float) -> None:
-        link.heartbeat_time_s, link.heartbeat_lag_s = math.inf, 0.0
+        link.lag.discard_heartbeat()
         if silence_s > stale_frames.MIN_SILENCE_S + link.extra_silence_s:
             stale_frames.expect_stale_frames(self._node, link, silence_s)
         if link.is_silent:
             self._node.avoid_link(link, RECOVERY_BOUND_S, is_slow=False)  # A slow source stops again by then.
-            link.is_silent, link.interruption_end_s = False, self._node.clock()
+            link.lag.record_interruption(self._node.clock())
+            link.is_silent = False
             self._handle_reachable_source(link)
 
     def _parse_messages(self, read: frames.Read, now_s: float) -> None:
@@ -148,15 +146,9 @@ class IncomingLinkManager:
         node = self._node
         if link.is_source_slow and not heartbeat.is_slow and not link.capacity.is_valid(now_s):
             link.avoidance_end_s = min(link.avoidance_end_s, now_s)  # The link itself has not lagged.
-        link.is_probed, link.heartbeat_time_s, link.is_source_slow = False, now_s, heartbeat.is_slow
+        link.is_probed, link.is_source_slow = False, heartbeat.is_slow
         link.extra_silence_s = KEEPALIVE_INTERVAL_S if heartbeat.is_sparse else 0.0
-        link.heartbeat_size = link.received_size
-        excess_s = link.baseline.measure_excess_s(now_s - heartbeat.send_time_ms / 1000, now_s)
-        lag_s = max(0.0, excess_s - heartbeat.token_wait_ms / 1000)
-        if now_s - lag_s < link.interruption_end_s + SUSPICION_TIMEOUT_S + HEARTBEAT_INTERVAL_S:
-            lag_s = 0.0
-        # After a stall, the heartbeat may have waited for this process and not for the link.
-        link.heartbeat_lag_s = lag_s if now_s > node.overload.stall_end_s else min(lag_s, link.heartbeat_lag_s)
+        link.lag.record_heartbeat(heartbeat, link.received_size, now_s <= node.overload.stall_end_s, now_s)
         if heartbeat.is_slow and not node.overload.is_shortage_widespread(now_s):
             node.avoid_link(link, RECOVERY_BOUND_S)
         if heartbeat.ping_time_ms is not None:
@@ -247,9 +239,7 @@ class IncomingLinkManager:
             if stale_frames.MIN_SILENCE_S < stall_s <= PARENT_TIMEOUT_S:
                 stale_frames.expect_stale_frames(node, link, now_s - link.receive_time_s)
             link.receive_time_s = max(link.receive_time_s, min(now_s, link.receive_time_s + stall_s))
-            link.heartbeat_time_s += stall_s
-            if stall_s > MAX_LAG_S:
-                link.interruption_end_s = now_s
+            link.lag.record_own_stall(stall_s, now_s)
             if stall_s > PARENT_TIMEOUT_S and link.upstreams:  # What waits in the socket is stale.
                 for upstream in link.upstreams.values():
                     upstream.channel.loss_time_s = now_s - stall_s

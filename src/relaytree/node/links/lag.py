@@ -1,183 +1,88 @@
-"""The queueing delay of a link outside its token bucket, and the capacity that it shows. See journal/overload.md."""
+"""The *lag* of a link: its queueing delay outside the sender's token bucket. See journal/overload.md."""
 
 import math
-from collections import deque
-from itertools import islice, pairwise
-from typing import NamedTuple
 
-from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import KBIT_PER_BYTE
+from relaytree.node.links.wire import Heartbeat
 from relaytree.node.timing import (
-    AVOIDANCE_DURATION_S,
-    CHECK_INTERVAL_S,
+    HEARTBEAT_INTERVAL_S,
     MAX_ADMISSION_LAG_S,
     MAX_LAG_S,
-    MIN_QUEUE_DURATION_S,
-    MIN_TRIAL_DURATION_S,
-    OVERLAP_DURATION_S,
     PING_INTERVAL_S,
-    RECOVERY_BOUND_S,
-    TRIAL_DURATION_S,
+    SUSPICION_TIMEOUT_S,
 )
 
-_SAMPLE_COUNT = round(RECOVERY_BOUND_S / CHECK_INTERVAL_S)  # A common keyframe interval.
-MIN_QUEUE_LAG_S = 0.3 * MAX_ADMISSION_LAG_S
 # Smaller changes of the lag are noise.
 _MIN_LAG_CHANGE_S = 0.004
 _MAX_CLOCK_DRIFT = 0.0005
-# These shares of a capacity stay free, so that a queue drains, and so that a replay causes none.
-_DRAIN_SHARE, _REPLAY_SHARE = 0.025, 0.25
-# Trials may exceed a capacity by this share at first. It doubles with each `MIN_QUEUE_DURATION_S` without a queue.
-_TRIAL_SHARE = 0.1
-# A rate is that of a bottleneck if this many samples deviate from their mean by less than this share of it.
-_MIN_STEADY_SAMPLE_COUNT, _MAX_STEADY_DEVIATION = 6, 0.08
+_SMOOTHING_FACTOR = 0.25
+# A lag below `MAX_ADMISSION_LAG_S` counts only above this multiple of the mean of this many samples without a queue.
+_JITTER_FACTOR, _JITTER_SAMPLE_COUNT = 5, 200
 
 
-class _Sample(NamedTuple):
-    time_s: float
-    received_kbit: float
-    lag_s: float
-    load_kbps: float
-
-
-class CapacityEstimator:
-    """While a path has a queue, its delivery rate is its capacity. Without one, that rate is a lower bound."""
-
+class LagMeter:
     def __init__(self) -> None:
-        self._samples: deque[_Sample] = deque(maxlen=_SAMPLE_COUNT + 1)  # The latest first.
-        self._relieved_lag_s = 0.0  # The lag at which load was last shed from the present queue.
-        self.capacity_kbps = math.inf
-        self._queued_kbps = self._peak_kbps = 0.0  # The rate of the latest queue, and the highest since then.
-        self.load_kbps = self.lag_s = self.queue_duration_s = 0.0  # The load is the sum of the channels' mean rates.
-        self.has_queue = False
-        self.queue_start_s = math.inf  # Since then, every sample has had a lag.
-        self.queue_time_s = -math.inf  # The latest time at which `has_queue` held.
-        self._trial_start_s = math.inf  # Of the first trial since then.
+        self._interruption_end_s = -math.inf
+        self._previous_lag_s = self._jitter_s = 0.0
+        self._jitter_sample_count = 0
+        self._partial_read_share = 0.0  # A moving average of whether a check finds an incomplete message.
+        self.reset_connection()
 
-    @property
-    def is_lagging(self) -> bool:
-        return self.has_queue and self.lag_s > MAX_ADMISSION_LAG_S
+    def reset_connection(self) -> None:
+        self._baseline = _TransitBaseline()
+        self.discard_heartbeat()
 
-    @property
-    def is_overloaded(self) -> bool:
-        """Whether load must be removed. A burst or a stall causes a queue too, but one that soon drains."""
-        # A relieved queue drains slowly, and must grow again before it counts.
-        max_lag_s = min(max(MAX_LAG_S, self._relieved_lag_s + MAX_ADMISSION_LAG_S), 2 * MAX_LAG_S)
-        if not self.has_queue or self.lag_s <= max_lag_s:
-            return False
-        is_draining = any(each.lag_s > self.lag_s + MAX_ADMISSION_LAG_S / 2 for each in islice(self._samples, 5))
-        return not is_draining and self.lag_s * self.queue_duration_s > MAX_LAG_S * OVERLAP_DURATION_S
+    def discard_heartbeat(self) -> None:
+        """The link was idle or silent, so the time since its latest heartbeat is no lag."""
+        self._heartbeat_time_s, self._heartbeat_lag_s, self._heartbeat_size = math.inf, 0.0, 0
 
-    @property
-    def is_short(self) -> bool:
-        return self.has_queue and self.load_kbps > self.capacity_kbps
+    def record_interruption(self, now_s: float) -> None:
+        """The link or its receiver was stopped. The backlog waits for tokens, which the sender notices only later."""
+        self.discard_heartbeat()
+        self._interruption_end_s = now_s + SUSPICION_TIMEOUT_S + HEARTBEAT_INTERVAL_S
 
-    @property
-    def is_severely_short(self) -> bool:
-        """Whether the frames of all channels are late, or will be before a relief takes effect."""
-        return self.has_collapsed or (self.is_overloaded and self.lag_s > 2 * MAX_LAG_S)
+    def record_own_stall(self, stall_s: float, now_s: float) -> None:
+        self._heartbeat_time_s += stall_s
+        if stall_s > MAX_LAG_S:
+            self.record_interruption(now_s)
 
-    @property
-    def has_collapsed(self) -> bool:
-        return self.is_overloaded and self.capacity_kbps < self.load_kbps / 2
+    def record_heartbeat(self, heartbeat: Heartbeat, received_size: int, is_after_stall: bool, now_s: float) -> None:
+        """With `is_after_stall`, the heartbeat may have waited for this process and not for the link."""
+        excess_s = self._baseline.measure_excess_s(now_s - heartbeat.send_time_ms / 1000, now_s)
+        lag_s = max(0.0, excess_s - heartbeat.token_wait_ms / 1000)
+        if now_s - lag_s < self._interruption_end_s:
+            lag_s = 0.0
+        self._heartbeat_lag_s = min(lag_s, self._heartbeat_lag_s) if is_after_stall else lag_s
+        self._heartbeat_time_s, self._heartbeat_size = now_s, received_size
 
-    def record_sample(self, received_size: int, lag_s: float, load_kbps: float, now_s: float) -> None:
-        samples, sample = self._samples, _Sample(now_s, received_size * KBIT_PER_BYTE, lag_s, load_kbps)
-        if samples and not (samples[0].load_kbps or self.lag_s):
-            samples.clear()
-        samples.appendleft(sample)
-        self.lag_s, self.load_kbps = lag_s, load_kbps
-        self.queue_start_s = min(self.queue_start_s, now_s) if lag_s > MIN_QUEUE_LAG_S else math.inf
-        self.queue_duration_s = max(0.0, now_s - self.queue_start_s)
-        self.has_queue = self.queue_duration_s > MIN_QUEUE_DURATION_S and len(samples) > 1
-        if self.has_queue:
-            self.queue_time_s, self._trial_start_s = now_s, math.inf
-            self.capacity_kbps = _compute_rate_kbps(sample, self._list_queued_samples()[-1])
-            self._queued_kbps = self._peak_kbps = self.capacity_kbps
-        elif self.capacity_kbps < math.inf:
-            self._relieved_lag_s = 0.0
-            self.capacity_kbps = max(self.capacity_kbps, _compute_rate_kbps(sample, samples[-1], MAX_LAG_S))
-            burst_kbps = _compute_rate_kbps(sample, samples[min(2, len(samples) - 1)], MAX_LAG_S)
-            self._peak_kbps = max(self._peak_kbps, self.capacity_kbps, burst_kbps)
+    def record_jitter(self) -> None:
+        """Count the latest lag as normal for the path and the machines."""
+        self._jitter_sample_count = min(self._jitter_sample_count + 1, _JITTER_SAMPLE_COUNT)
+        self._jitter_s += (min(self._heartbeat_lag_s, MAX_ADMISSION_LAG_S) - self._jitter_s) / self._jitter_sample_count
 
-    def clear_samples(self) -> None:
-        self._samples.clear()
+    def sample_lag_s(
+        self, received_size: int, receive_time_s: float, is_inside_message: bool, rate_kbps: float, now_s: float
+    ) -> float:
+        """Call this once per check, with the rate of the sender's token bucket.
 
-    def record_relief(self) -> None:
-        self._relieved_lag_s = self.lag_s
-
-    def is_valid(self, now_s: float) -> bool:
-        return now_s < self.queue_time_s + AVOIDANCE_DURATION_S
-
-    def is_full(self, extra_kbps: float, now_s: float) -> bool:
-        """Return whether `extra_kbps` would leave no room for a replay. A burst shows that a limit has ended."""
-        has_room = min(self.load_kbps + extra_kbps, self._queued_kbps) < (1 - _REPLAY_SHARE) * self._peak_kbps
-        return now_s < self.queue_time_s + RECOVERY_BOUND_S and (self.is_lagging or not has_room)
-
-    def can_carry_load(self, extra_kbps: float = 0.0) -> bool:
-        return self.load_kbps + extra_kbps <= (1 - _DRAIN_SHARE) * self.capacity_kbps and not self.is_lagging
-
-    def can_admit_load(self, extra_kbps: float, now_s: float) -> bool:
-        """The load above the capacity grows exponentially, so a real limit shows before the first trial has passed."""
-        if self.has_queue:
-            return self.can_carry_load(extra_kbps)
-        if not 0 <= (age_s := now_s - self._trial_start_s) < RECOVERY_BOUND_S:
-            return True
-        share = _TRIAL_SHARE * math.pow(2, age_s / MIN_QUEUE_DURATION_S) if self.queue_start_s > now_s else 0.0
-        return self.load_kbps + extra_kbps <= (1 + share) * max(self.capacity_kbps, extra_kbps)
-
-    def add_load(self, extra_kbps: float, now_s: float) -> float:
-        """Count `extra_kbps` until the next sample does. Return the end of its trial, or -inf if it needs none."""
-        is_within_capacity = self.can_carry_load(extra_kbps)
-        self.load_kbps += extra_kbps
-        if is_within_capacity:
-            return -math.inf
-        if not 0 <= now_s - self._trial_start_s < RECOVERY_BOUND_S:
-            self._trial_start_s = now_s
-        return max(self._trial_start_s + TRIAL_DURATION_S, now_s + MIN_TRIAL_DURATION_S)
-
-    def compute_excess_kbps(self) -> float:
-        """Return the part of `load_kbps` that must go. Requires `has_queue`. A long queue must drain quickly."""
-        drain_share = min(_DRAIN_SHARE + max(0.0, self.lag_s - 2 * MAX_LAG_S) / TRIAL_DURATION_S, 0.5)
-        return self.load_kbps - (1 - drain_share) * self.capacity_kbps / self._compute_activity()
-
-    def is_part_of(self, total: "CapacityEstimator") -> bool:
-        """Return whether this path gets what others leave of the constant rate of `total`, which includes it."""
-        count = len(self._list_queued_samples())
-        if not _MIN_STEADY_SAMPLE_COUNT < count <= len(total._samples):
-            return False
-        max_deviation_kbps = min(self._compute_deviation_kbps(count) / 2, _MAX_STEADY_DEVIATION * total.capacity_kbps)
-        return total._compute_deviation_kbps(count) < max_deviation_kbps
-
-    def describe_shortage(self, resource: str, extra_kbps: float = 0.0) -> Refusal:
-        required_mbps, available_mbps = (self.load_kbps + extra_kbps) / 1000, self.capacity_kbps / 1000
-        values = f"{required_mbps:.2f} Mbit/s required, {available_mbps:.2f} Mbit/s measured"
-        return Refusal("capacity", f"{resource}: {values}, {1000 * self.lag_s:.0f} ms queued")
-
-    def _list_queued_samples(self) -> list[_Sample]:
-        start_s = max(self.queue_start_s, self._samples[0].time_s - TRIAL_DURATION_S)
-        return [each for index, each in enumerate(self._samples) if each.time_s >= start_s or index < 2]
-
-    def _compute_deviation_kbps(self, sample_count: int) -> float:
-        rates_kbps = [_compute_rate_kbps(*pair) for pair in pairwise(list(self._samples)[:sample_count])]
-        return math.dist(rates_kbps, [sum(rates_kbps) / len(rates_kbps)] * len(rates_kbps)) / math.sqrt(len(rates_kbps))
-
-    def _compute_activity(self) -> float:
-        """Return the rate at which the channels were recently sent, as a share of their mean rates."""
-        last, first = self._samples[0], self._samples[-1]
-        duration_s = max(0.0, (last.time_s - last.lag_s) - (first.time_s - first.lag_s))
-        load_kbps = max(1.0, sum(each.load_kbps for each in self._samples) / len(self._samples))
-        # The part of a keyframe interval that has no samples counts at the mean rate.
-        missing_s = max(CHECK_INTERVAL_S, RECOVERY_BOUND_S - duration_s)
-        return ((last.received_kbit - first.received_kbit) / load_kbps + missing_s) / (duration_s + missing_s)
+        A bottleneck delivers bytes continuously, and cuts messages anywhere. A busy machine only delays whole writes.
+        """
+        self._partial_read_share += _SMOOTHING_FACTOR * (is_inside_message - self._partial_read_share)
+        if receive_time_s < now_s - (SUSPICION_TIMEOUT_S if is_inside_message else HEARTBEAT_INTERVAL_S):
+            return 0.0
+        # Bytes that arrive without a heartbeat between them were all queued within one heartbeat interval.
+        max_token_wait_s = (received_size - self._heartbeat_size) * KBIT_PER_BYTE / max(rate_kbps, 1)
+        overdue_s = receive_time_s - self._heartbeat_time_s - HEARTBEAT_INTERVAL_S - max_token_wait_s
+        lag_s = self._heartbeat_lag_s + max(0.0, overdue_s)
+        if self._partial_read_share > _SMOOTHING_FACTOR:
+            max_noise_s = min(_JITTER_FACTOR * self._jitter_s, MAX_ADMISSION_LAG_S)
+        else:
+            max_noise_s = MAX_ADMISSION_LAG_S if self._previous_lag_s > MAX_ADMISSION_LAG_S else MAX_LAG_S
+        self._previous_lag_s = lag_s if lag_s > max_noise_s else 0.0
+        return self._previous_lag_s
 
 
-def _compute_rate_kbps(last: _Sample, first: _Sample, burst_s: float = 0.0) -> float:
-    """`burst_s` allows for a burst that a rate limiter passes at once."""
-    return max(0.0, last.received_kbit - first.received_kbit) / (last.time_s - first.time_s + burst_s)
-
-
-class TransitBaseline:
+class _TransitBaseline:
     """The transit time of a connection without a queue. It includes the offset between the two monotonic clocks."""
 
     __slots__ = ("_baseline_s", "_min_transit_s", "_previous_min_transit_s", "_update_time_s", "_window_end_s")

@@ -149,6 +149,7 @@ class Grant(Message, tag=8):
     replay_limit: Counter  # As in `ReplayLimit`, so that the child asks for no replay that has expired.
     delay_ms: Delay  # Predicted, from the origin to the child.
     trial_ms: ShortDuration = 0  # The rest of the trial of the parent's own subscription.
+    is_slow: bool = False  # As in `PathNotice`.
 
 
 class Refuse(Message, tag=9):

@@ -5,7 +5,7 @@ from collections import deque
 from collections.abc import Hashable
 
 from relaytree.model.refusal import Refusal
-from relaytree.node.links.lag import CapacityEstimator
+from relaytree.node.links.capacity import CapacityEstimator
 from relaytree.node.timing import MAX_LAG_S, PARENT_TIMEOUT_S, RECOVERY_BOUND_S, SUSPICION_TIMEOUT_S
 
 MAX_CPU_UTILIZATION = 0.9
@@ -16,6 +16,7 @@ class OverloadState:
         self._name = name
         self.ingress = CapacityEstimator()  # Of all incoming links together, and of the process that reads them.
         self.ingress_limit_time_s = -math.inf  # When `ingress`, and not one link, was last found to be the bottleneck.
+        self.capacity_loss_time_s = -math.inf  # When that last removed a channel that had not just joined.
         self.egress = CapacityEstimator()  # Of all outgoing links together.
         self.stall_end_s = -math.inf
         self._stalls: deque[tuple[float, float]] = deque(maxlen=4)  # The end and the duration.
@@ -64,7 +65,7 @@ class OverloadState:
 
     def is_slow(self, now_s: float) -> bool:
         """Return whether the node forwards frames so late that its children should leave."""
-        return self.is_stalling(now_s) or (self.is_ingress_limited(now_s) and self.ingress.is_severely_short)
+        return self.is_stalling(now_s) or (self.is_ingress_limited(now_s) and self.ingress.has_collapsed)
 
     def describe_ingress_shortage(self, extra_kbps: float = 0.0) -> Refusal:
         return self.ingress.describe_shortage(f"ingress of {self._name}", extra_kbps)

@@ -10,29 +10,24 @@ import math
 from collections.abc import Iterable
 
 from relaytree.model.refusal import Refusal
-from relaytree.model.sizing import KBIT_PER_BYTE
 from relaytree.node.forwarding.downstream import DownstreamManager
 from relaytree.node.forwarding.parent_selection import has_unimpaired_alternative
 from relaytree.node.forwarding.state import IncomingLink, NodeState, Upstream
 from relaytree.node.forwarding.upstream import UpstreamManager
-from relaytree.node.links.lag import CapacityEstimator
+from relaytree.node.links.capacity import CapacityEstimator
 from relaytree.node.links.wire import LagReport, RequestKind
-from relaytree.node.recovery.trials import describe_shortage
+from relaytree.node.recovery.trials import describe_shortage, list_estimators
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
-    HEARTBEAT_INTERVAL_S,
     MAX_ADMISSION_LAG_S,
-    MAX_LAG_S,
     MAX_RETRY_DELAY_S,
     MIN_QUEUE_DURATION_S,
     OVERLAP_DURATION_S,
     RECOVERY_BOUND_S,
-    SUSPICION_TIMEOUT_S,
 )
 
 # A move costs no frame, so this multiple of the excess moves, and the queue drains quickly.
 _MOVED_EXCESS_FACTOR = 2
-_SMOOTHING_FACTOR = 0.25
 
 
 class LoadShedder:
@@ -44,45 +39,51 @@ class LoadShedder:
         """`poll_lag_s` is the delay that the process itself has added to every frame since the previous call."""
         node, overload = self._node, self._node.overload
         queued_links = self._record_samples(poll_lag_s, now_s)
-        links = node.incoming_links.values()
         self._locate_bottleneck(queued_links, poll_lag_s, now_s)
-        is_ingress_full = self._is_ingress_full
-        if queued_links or is_ingress_full:
+        if queued_links or self._is_ingress_full:
             self._end_failed_trials(now_s)
-        if is_ingress_full:
-            self._shed_excess(overload.ingress, links, now_s)
-        for link in () if is_ingress_full else queued_links:
-            self._move_excess(link, now_s)
-            self._shed_excess(link.capacity, [link], now_s)
+        if self._is_ingress_full:
+            self._shed_excess(overload.ingress, node.incoming_links.values(), now_s)
         for link in queued_links:
-            if link.capacity.is_short:
-                node.record_shortage(link.source)
-            is_short = link.capacity.is_short and not overload.is_impaired(now_s)
-            node.send_to_parent(link, LagReport(int(1000 * min(link.capacity.lag_s, RECOVERY_BOUND_S)), is_short))
-        self._check_egress(now_s)
-        for link in links:
-            if link.is_source_slow and not (link.is_silent or overload.is_shortage_widespread(now_s)):
-                for upstream in _sort_upstreams([link], now_s):
-                    self._leave_parent(upstream, now_s)
             if link.capacity.is_overloaded:
                 for upstream in _sort_upstreams([link], now_s):
                     node.note_slow_path(upstream.channel)
+                if not self._is_ingress_full:
+                    self._move_excess(link, now_s)
+                    self._shed_excess(link.capacity, [link], now_s)
+            self._report_queue(link, now_s)
+        self._check_egress(now_s)
+        for link in node.incoming_links.values():
+            if link.is_source_slow and not (link.is_silent or overload.is_shortage_widespread(now_s)):
+                for upstream in _sort_upstreams([link], now_s):
+                    self._leave_parent(upstream, now_s)
         for channel in node.channels.values() if overload.is_stalling(now_s) else ():
             node.note_slow_path(channel)
+
+    def _report_queue(self, link: IncomingLink, now_s: float) -> None:
+        node, capacity = self._node, link.capacity
+        if capacity.is_short:
+            node.overload.record_shortage(node.get_path(link.source), now_s)
+        is_short = capacity.is_short and not node.overload.is_impaired(now_s)
+        node.send_to_parent(link, LagReport(int(1000 * min(capacity.lag_s, RECOVERY_BOUND_S)), is_short))
 
     def _record_samples(self, poll_lag_s: float, now_s: float) -> list[IncomingLink]:
         """Return the links that have a queue."""
         node, queued_links, total_kbps, max_lag_s = self._node, [], 0.0, poll_lag_s
         for link in node.incoming_links.values():
-            capacity, reported_state = link.capacity, (link.capacity.is_short, link.capacity.is_severely_short)
+            capacity, reported_state = link.capacity, (link.capacity.is_short, link.capacity.has_collapsed)
             if not (link.upstreams or capacity.lag_s or capacity.load_kbps):
                 continue
             load_kbps = sum([each.rate_kbps for each in link.upstreams.values() if not _is_replaced(each, now_s)])
-            capacity.record_sample(link.received_size, _estimate_lag_s(link, now_s), load_kbps, now_s)
+            read_state = link.received_size, link.receive_time_s, link.parser.missing_size > 0
+            lag_s = link.lag.sample_lag_s(*read_state, max(link.row.limit_kbps, load_kbps), now_s)
+            capacity.record_sample(link.received_size, lag_s, load_kbps, now_s)
             total_kbps += load_kbps
             if capacity.has_queue:
                 queued_links.append(link)
-            if (capacity.is_short, capacity.is_severely_short) != reported_state:
+            elif not (lag_s or capacity.is_valid(now_s)):
+                link.lag.record_jitter()
+            if (capacity.is_short, capacity.has_collapsed) != reported_state:
                 node.report_callback()
             if load_kbps:  # The queue of a link that the node has left must not keep joins from the other links.
                 max_lag_s = max(max_lag_s, capacity.lag_s)
@@ -94,7 +95,7 @@ class LoadShedder:
         node = self._node
         for upstream in _sort_upstreams(node.incoming_links.values(), now_s):
             if upstream.is_join_on_trial(now_s):
-                for estimator in (upstream.link.capacity, node.overload.ingress):
+                for estimator in list_estimators(node, upstream.link, upstream.kind, now_s):
                     if estimator.has_queue and not estimator.can_carry_load():
                         self._shed_channel(upstream, describe_shortage(node, upstream.link, estimator))
                         break
@@ -112,20 +113,22 @@ class LoadShedder:
             return
         queued_size = sum(link.load[0] * report.lag_ms / 8 for link, report in reports.items())
         delivered_size = sum(link.shaper.sent_bytes for link in node.outgoing_links.values()) - int(queued_size)
-        lag_ms = max((report.lag_ms for report in reports.values() if report.is_short or len(reports) > 1), default=0)
+        is_shared = len({node.get_path(link.target) for link in reports}) > 1
+        lag_ms = max((report.lag_ms for report in reports.values() if report.is_short or is_shared), default=0)
         egress.record_sample(delivered_size, lag_ms / 1000, sum(link.load[0] for link in links), now_s)
         if egress.has_queue:
             trials = [each for link in links for each in link.downstreams.values() if now_s < each.trial_end_s]
             for downstream in sorted(trials, key=lambda each: each.viewer_count):
                 if not egress.can_carry_load():
-                    self._downstreams.refuse_downstream(downstream, node.overload.describe_egress_shortage(), True)
+                    self._downstreams.refuse_downstream(
+                        downstream, node.overload.describe_egress_shortage(), is_overload=True
+                    )
                     egress.load_kbps -= downstream.load[0]
 
     def _move_excess(self, link: IncomingLink, now_s: float) -> None:
-        capacity = link.capacity
-        overload, is_late = self._node.overload, capacity.is_severely_short
+        capacity, overload, is_late = link.capacity, self._node.overload, link.capacity.is_severely_short
         is_local = capacity.has_collapsed or not overload.has_several_shortages(now_s)
-        if capacity.is_overloaded and is_local and self._has_lost_capacity(link, now_s):
+        if is_local and self._has_lost_capacity(link, now_s):
             excess_kbps = math.inf if is_late else _MOVED_EXCESS_FACTOR * capacity.compute_excess_kbps()
             for upstream in _sort_upstreams([link], now_s):
                 has_failed = not is_late and now_s < upstream.channel.leave_time_s + RECOVERY_BOUND_S
@@ -141,17 +144,24 @@ class LoadShedder:
     def _shed_excess(self, estimator: CapacityEstimator, links: Iterable[IncomingLink], now_s: float) -> None:
         if not estimator.is_overloaded or estimator.queue_duration_s < OVERLAP_DURATION_S:
             return
-        node, excess_kbps = self._node, estimator.compute_excess_kbps()
-        upstreams = _sort_upstreams(links, now_s)
-        if not estimator.is_severely_short:  # Older streams go only if the queue still grows without the new ones.
+        node, upstreams, excess_kbps = self._node, _sort_upstreams(links, now_s), estimator.compute_excess_kbps()
+        if not estimator.has_collapsed:  # Older streams go only if the queue still grows without the new ones.
             upstreams = [each for each in upstreams if _is_new_join(each, now_s)] or upstreams
         selection = _select_upstreams(upstreams, excess_kbps)
         for upstream, refusal in [(each, describe_shortage(node, each.link, estimator)) for each in selection]:
-            if not (_is_new_join(upstream, now_s) or node.overload.is_ingress_limited(now_s)):
-                node.avoid_link(upstream.link, AVOIDANCE_DURATION_S)
+            if not _is_new_join(upstream, now_s):
+                self._record_capacity_loss(upstream.link, now_s)
             self._shed_channel(upstream, refusal)
         for each in (node.overload.ingress, *(link.capacity for link in links)) if selection else ():
             each.record_relief()
+
+    def _record_capacity_loss(self, link: IncomingLink, now_s: float) -> None:
+        """Ask the planner to route around `link`, or around this node. Growing demand alone must move nothing."""
+        if self._node.overload.is_ingress_limited(now_s):
+            self._node.overload.capacity_loss_time_s = now_s
+            self._node.report_callback()
+        else:
+            self._node.avoid_link(link, AVOIDANCE_DURATION_S)
 
     def _leave_parent(self, upstream: Upstream, now_s: float) -> bool:
         """Start a repair, and keep `upstream` until it succeeds. Return False if that would only move the overload."""
@@ -178,37 +188,16 @@ class LoadShedder:
 
     def _locate_bottleneck(self, queued_links: list[IncomingLink], poll_lag_s: float, now_s: float) -> None:
         """Find out whether the bottleneck is the node's own, so that no other parent can help."""
-        plan, overload = self._node.plan, self._node.overload
+        overload = self._node.overload
         self._is_ingress_full = overload.ingress.has_queue and (
             self._is_ingress_full
             or poll_lag_s > MAX_ADMISSION_LAG_S
             or any(link.capacity.is_part_of(overload.ingress) for link in queued_links)
         )
-        nodes = plan.directory.nodes
-        paths = {  # Links share a path if they share a trunk.
-            (nodes[link.source].site, link.source if nodes[link.source].site == nodes[plan.index].site else None)
-            for link in queued_links
-            if link.capacity.is_lagging and link.capacity.load_kbps
-        }
+        links = (link for link in queued_links if link.capacity.is_lagging and link.capacity.load_kbps)
+        paths = {self._node.get_path(link.source) for link in links}
         if self._is_ingress_full or (len(paths) > 1 and overload.ingress.is_overloaded):
             overload.ingress_limit_time_s = now_s
-
-
-def _estimate_lag_s(link: IncomingLink, now_s: float) -> float:
-    """A bottleneck delivers bytes continuously, and cuts messages anywhere. A busy machine only delays whole writes."""
-    if link.receive_time_s < now_s - (SUSPICION_TIMEOUT_S if link.parser.missing_size else HEARTBEAT_INTERVAL_S):
-        return 0.0
-    # Bytes that arrive without a heartbeat between them were all written within one heartbeat interval.
-    max_token_wait_s = (
-        (link.received_size - link.heartbeat_size)
-        * KBIT_PER_BYTE
-        / max(link.row.limit_kbps, link.capacity.load_kbps, 1)
-    )
-    overdue_s = link.receive_time_s - link.heartbeat_time_s - HEARTBEAT_INTERVAL_S - max_token_wait_s
-    lag_s = link.heartbeat_lag_s + max(0.0, overdue_s)
-    link.partial_read_share += _SMOOTHING_FACTOR * (bool(link.parser.missing_size) - link.partial_read_share)
-    max_noise_s = MAX_ADMISSION_LAG_S if link.capacity.has_queue else MAX_LAG_S
-    return lag_s if link.partial_read_share > _SMOOTHING_FACTOR or lag_s > max_noise_s else 0.0
 
 
 def _is_replaced(upstream: Upstream, now_s: float) -> bool:

@@ -9,7 +9,7 @@ import math
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Upstream
-from relaytree.node.links.lag import CapacityEstimator
+from relaytree.node.links.capacity import CapacityEstimator
 from relaytree.node.links.wire import RequestKind
 from relaytree.node.timing import MIN_TRIAL_DURATION_S, TRIAL_DURATION_S
 
@@ -26,7 +26,7 @@ def check_admission(
         return check_replay(node, channel, link, rate_kbps, now_s)
     if node.overload.is_cpu_limited(now_s):
         return node.overload.get_refusal(now_s)
-    for estimator in _list_estimators(node, link, kind, now_s):
+    for estimator in list_estimators(node, link, kind, now_s):
         if not estimator.can_admit_load(rate_kbps, now_s):
             return describe_shortage(node, link, estimator, rate_kbps)
     return None
@@ -41,8 +41,8 @@ def check_replay(
     """
     overload, was_shed = node.overload, now_s < channel.slow_path_time_s + REPLAY_DURATION_S
     for estimator, is_confirmed in (
-        (link.capacity, link.is_slow(now_s) or link.capacity.is_overloaded),
-        (overload.ingress, overload.is_ingress_limited(now_s)),
+        (link.capacity, link.is_slow(now_s) or link.capacity.is_overloaded or channel.is_shed),
+        (overload.ingress, overload.is_ingress_limited(now_s) or (was_shed and overload.has_several_shortages(now_s))),
     ):
         if (is_confirmed or (was_shed and channel.is_healthy)) and estimator.is_full(extra_kbps, now_s):
             return describe_shortage(node, link, estimator, extra_kbps)
@@ -51,7 +51,7 @@ def check_replay(
 
 def add_load(node: NodeState, upstream: Upstream, now_s: float) -> None:
     """Count a new request, and put it on trial if it may not fit."""
-    for estimator in _list_estimators(node, upstream.link, upstream.kind, now_s):
+    for estimator in list_estimators(node, upstream.link, upstream.kind, now_s):
         trial_end_s = estimator.add_load(upstream.rate_kbps, now_s)
         if not upstream.is_repair:
             upstream.trial_end_s = max(upstream.trial_end_s, trial_end_s)
@@ -75,7 +75,14 @@ def describe_trial(node: NodeState) -> Refusal:
     return Refusal("capacity", f"the path to {node.plan.name} was full, and is on trial for {TRIAL_DURATION_S:g} s")
 
 
-def _list_estimators(node: NodeState, link: IncomingLink, kind: RequestKind, now_s: float) -> list[CapacityEstimator]:
+def list_estimators(node: NodeState, link: IncomingLink, kind: RequestKind, now_s: float) -> list[CapacityEstimator]:
     if kind is RequestKind.MOVE:  # It keeps its old parent, so a trial for an outdated estimate delays nobody.
         return [link.capacity]
-    return [each for each in (link.capacity, node.overload.ingress) if each.is_valid(now_s)]
+    overload, links = node.overload, node.incoming_links.values()
+    estimators = [link.capacity] if link.capacity.is_valid(now_s) else []
+    # One link that is known to be slow explains the queue of the ingress, and must not keep joins from the others.
+    if overload.ingress.is_valid(now_s) and (
+        overload.is_shortage_widespread(now_s) or not any(each.is_slow(now_s) for each in links)
+    ):
+        estimators.append(overload.ingress)
+    return estimators

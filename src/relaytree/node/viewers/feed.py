@@ -159,7 +159,8 @@ class ChannelFeed:
     def _handle_timer(self) -> None:
         self._timer_deadline_s, self._cancel_timer = math.inf, None
         now_s, liveness = self._clock.get_time_s(), self._liveness
-        if now_s >= liveness.silence_deadline_s:
+        is_over_bound = bool(self._streaming) and liveness.silence_deadline_s < math.inf
+        if now_s >= liveness.silence_deadline_s or (is_over_bound and self._data_plane.get_loss_cause(self._channel)):
             liveness.record_fault(now_s)
         send_time_s = liveness.live_time_s
         if now_s >= send_time_s + STALL_TIMEOUT_S:
@@ -238,11 +239,12 @@ class ChannelFeed:
             cohort.stall_deadline_s = live_send_time_s + STALL_TIMEOUT_S
         last_sequence = self._admission.last_sequence
         is_overdue = now_s >= cohort.gap_deadline_s
-        if is_overdue and cohort.buffer.has_hole(last_sequence) and self._data_plane.get_loss_cause(self._channel):
+        replay_limit = last_sequence + 1 if is_overdue else self._data_plane.get_replay_limit(self._channel)
+        is_gap_due = cohort.buffer.next_sequence < replay_limit and cohort.buffer.has_hole(last_sequence)
+        if is_gap_due and self._data_plane.get_loss_cause(self._channel):
             cohort.stall_deadline_s = now_s  # An overloaded path would cause one gap after another.
             self._set_timer(now_s)
             return
-        replay_limit = last_sequence + 1 if is_overdue else self._data_plane.get_replay_limit(self._channel)
         last_frame = None
         for item in cohort.buffer.pop_output(last_sequence, replay_limit):
             if isinstance(item, Gap):

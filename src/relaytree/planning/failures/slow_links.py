@@ -1,6 +1,7 @@
 """Turns the nodes' measurements of slow links into delays that the plan allows for, and resources that it avoids."""
 
 import math
+from collections import Counter
 from enum import StrEnum
 from typing import NamedTuple
 
@@ -189,7 +190,8 @@ class SlowLinks:
     def _attribute_lags(self, keys: list[tuple[int, int]]) -> dict[tuple[int, int], SlowResource]:
         """Attribute each lagging link to its sender or its trunk, whichever has the larger share of lagging traffic.
 
-        Connections share a bottleneck equally, so its thin links do not lag.
+        Connections share a bottleneck equally, so its thin links do not lag. One sender is a likelier cause than
+        several trunks.
         """
         state, links = self._network.state, self._network.links
         rows = np.array([state.link_indexes[key] for key in keys], np.intp)
@@ -198,11 +200,13 @@ class SlowLinks:
             np.bincount(groups[rows], rates_kbps[rows])[groups[rows]] / np.bincount(groups, rates_kbps)[groups[rows]]
             for groups in (links["source"], links["hop"])
         )
+        hop_counts = Counter(source for source, _ in set(links[["source", "hop"]][rows].tolist()))
         causes = {}
         for (source, target), sender_share, hop_share in zip(keys, sender_shares, hop_shares, strict=True):
             sites = int(state.nodes["site"][source]), int(state.nodes["site"][target])
             trunk, sender = SlowResource(ResourceKind.TRUNK, *sites), SlowResource(ResourceKind.NODE, source, source)
             is_trunk_short = sites[0] != sites[1] and hop_share >= max(sender_share, _MAJORITY / 2)
+            is_trunk_short &= hop_counts[source] == 1 or sender_share < _MAJORITY
             if trunk in self._extra_delays_ms or (is_trunk_short and sender not in self._extra_delays_ms):
                 causes[source, target] = trunk
             elif sender in self._extra_delays_ms or sender_share >= _MAJORITY / 2:
