@@ -147,3 +147,10 @@ both. Relaying messages on the frontends' existing connections would let a front
 bytes, and the replicas run their own TLS session inside. Opening a tunnel on demand takes two handshakes, which is longer than
 the election timeout across a backbone, so tunnels are standing, and keepalives every 75 ms select the route. Routes are compared
 with each other and not with the clock, so a stall of the sender changes nothing.
+
+## A slow leader
+
+A leader that ran for 30 of every 300 ms kept its leadership, because no silence reached the election timeout. Its failover of an
+isolated origin took 1.8 s instead of 0.7, and 16 streams ended. A shorter election timeout was not tried, because slow disks and
+long round trips need the present one. The leader now resigns when its ticks are late for 45% of the last second, without counting
+its own CPU time, and a majority reports a quarter of that at most. A slowdown with a period of 50 ms is not detected.

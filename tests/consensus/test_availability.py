@@ -165,3 +165,18 @@ def test_leader_keeps_its_ballot_through_minor_faults(disturbance: str) -> None:
         timed.run_for(1)
         assert simulation.replicas[leader].leader.term == term
         assert simulation.replicas[follower].saved_epoch >= simulation.replicas[leader].saved_epoch - 3
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_leader_that_lacks_cpu_time_yields_unless_the_followers_lack_it_too(replica_count: int) -> None:
+    for seed in range(20):
+        timed = TimedSimulation(seed, replica_count)
+        leader, replicas = timed.leader, timed.simulation.replicas
+        for stall_share in (0.2, 0.9):
+            for replica in replicas:
+                replica.stall_share = stall_share
+            timed.run_for(1)
+        assert timed.leader == leader and replicas[leader].resignation_count == 0
+        for replica in replicas:
+            replica.stall_share *= replica.index == leader
+        assert timed.measure_failover_s(leader) < 1

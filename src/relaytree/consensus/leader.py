@@ -19,6 +19,7 @@ class Progress:
     acknowledged_epoch: int = -1
     heartbeat_number: int = 0
     is_recovering: bool = False
+    can_lead: bool = False
     retransmission_time_s: float = -math.inf
     retransmission_timeout_s: float = FIRST_RETRANSMISSION_TIMEOUT_S
 
@@ -43,6 +44,11 @@ class Leader:
 
     def get_majority_contact_time_s(self) -> float:
         return sorted(progress.contact_time_s for progress in self.progress)[-self._majority_count]
+
+    def has_successors(self, earliest_contact_time_s: float) -> bool:
+        """Return whether the followers that can lead are a majority without this replica."""
+        followers = (each for each in self.progress if each.contact_time_s >= earliest_contact_time_s)
+        return sum(each.can_lead and not each.is_recovering for each in followers) >= self._majority_count
 
     def handle_acknowledgement(self, replica: int, epoch: int) -> None:
         progress = self.progress[replica]

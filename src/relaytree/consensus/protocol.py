@@ -93,6 +93,13 @@ class HeartbeatReply(_Message, frozen=True):
     ballot: Ballot
     number: int
     vote: Vote
+    can_lead: bool = False  # The application is ready, and the process runs without stalls.
+
+
+class Resignation(_Message, frozen=True):
+    """It starts an election at once, like the close of the leader's connection."""
+
+    ballot: Ballot
 
 
 class Append(_Message, frozen=True):
@@ -132,6 +139,7 @@ Message = (
     | PrepareReply
     | Heartbeat
     | HeartbeatReply
+    | Resignation
     | Append
     | InstallSnapshot
     | Acknowledgement

@@ -42,6 +42,7 @@ from relaytree.consensus.protocol import (
     PrepareReply,
     Probe,
     ProbeReply,
+    Resignation,
     Term,
     Vote,
 )
@@ -55,6 +56,9 @@ from relaytree.consensus.timing import (
     QUORUM_TIMEOUT_S,
     UNREADY_ELECTION_DELAY_S,
 )
+
+# A leader that is kept from running for this share of the time yields to followers that are not.
+MAX_STALL_SHARE = 0.45
 
 
 class Replica:
@@ -72,6 +76,7 @@ class Replica:
         self.incarnation = generator.getrandbits(63)
         self.is_recovering = True  # Rule 1.
         self.is_ready_to_lead = True  # Set by the caller.
+        self.stall_share = 0.0  # Likewise: the share of the recent time in which the process could not run.
         self.saved_epoch = state.log.snapshot.last.epoch
         self.outbox: list[tuple[int, Message]] = []
         self.leader: Leader | None = None
@@ -131,6 +136,10 @@ class Replica:
             self.leader.progress[self.index].contact_time_s = now_s
             if now_s - self.leader.get_majority_contact_time_s() > QUORUM_TIMEOUT_S:
                 self._abandon_ballot()
+            elif self.stall_share > MAX_STALL_SHARE and self.leader.has_successors(now_s - ELECTION_TIMEOUT_S):
+                self.outbox.extend((peer, Resignation(self.leader.term.ballot)) for peer in self._peers)
+                self._resign_leadership()
+                self._election_time_s = now_s + QUORUM_TIMEOUT_S
             else:
                 self._send_heartbeats(self.leader)
                 self._send_transfers()
@@ -178,6 +187,8 @@ class Replica:
                 self._handle_heartbeat(sender, message)
             case HeartbeatReply():
                 self._handle_heartbeat_reply(sender, message)
+            case Resignation() if message.ballot == self.state.promised_ballot:
+                self.handle_disconnection(sender, now_s)
             case Append():
                 self._handle_append(sender, message)
             case Acknowledgement():
@@ -230,7 +241,7 @@ class Replica:
     # Election.
 
     def _is_election_due(self) -> bool:
-        delay_s = 0.0 if self.is_ready_to_lead else UNREADY_ELECTION_DELAY_S
+        delay_s = 0.0 if self.is_ready_to_lead and self.stall_share <= MAX_STALL_SHARE else UNREADY_ELECTION_DELAY_S
         return self.leader is None and self._now_s >= self._election_time_s + delay_s
 
     def _handle_probe(self, sender: int, probe: Probe) -> None:
@@ -365,7 +376,8 @@ class Replica:
     def _handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
         if self._follow_ballot(sender, heartbeat.ballot) and self.state.accepted_ballot == heartbeat.ballot:
             self.saved_epoch = max(self.saved_epoch, min(heartbeat.saved_epoch, self.state.log.last.epoch))
-        self._send_message(sender, HeartbeatReply(heartbeat.ballot, heartbeat.number, self._create_vote()))
+        can_lead = self.is_ready_to_lead and self.stall_share < MAX_STALL_SHARE / 4
+        self._send_message(sender, HeartbeatReply(heartbeat.ballot, heartbeat.number, self._create_vote(), can_lead))
 
     def _handle_append(self, sender: int, append: Append) -> None:
         if not self._follow_ballot(sender, append.term.ballot) or not self.may_acknowledge(append.term):
@@ -441,7 +453,7 @@ class Replica:
         if self.leader is None or reply.ballot != self.leader.term.ballot:
             return
         progress = self.leader.progress[sender]
-        progress.is_recovering = vote.is_recovering
+        progress.is_recovering, progress.can_lead = vote.is_recovering, reply.can_lead
         is_excluded = vote.is_recovering and vote.incarnation not in self.leader.term.admitted_incarnations
         if is_excluded or vote.promised_ballot > reply.ballot:
             # Only a new ballot lets this replica acknowledge again.

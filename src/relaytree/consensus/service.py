@@ -240,9 +240,17 @@ class ReplicaService:
             self._replica.handle_reconnection(peer)
 
     async def _run_ticks(self) -> None:
+        stall_share = (
+            0.0  # A moving average. The process's own work is no stall, because a successor would have it too.
+        )
         while True:
+            start_time_s, start_cpu_time_s = time.monotonic(), time.process_time()
             await asyncio.sleep(TICK_INTERVAL_S)
+            elapsed_s = time.monotonic() - start_time_s
+            stall_s = max(0.0, elapsed_s - TICK_INTERVAL_S - (time.process_time() - start_cpu_time_s))
+            stall_share += (stall_s - stall_share * elapsed_s) / max(elapsed_s, QUORUM_TIMEOUT_S)
             if self._replica is not None:
+                self._replica.stall_share = stall_share
                 self._replica.is_ready_to_lead = self._application.is_ready_to_lead()
                 self._replica.handle_tick(time.monotonic())
                 self._flush_output()
