@@ -29,7 +29,21 @@ it if it can, whatever its own epoch says, so differing epochs cost no second re
 
 Without `waited_ms`, three blocked edges would each take their own 1.65 s to refuse.
 
-## Not built
+## A blocked join
 
-Inviting viewers to move. The prototype gained 2.2 points of the metro bound from moves, and 5.3 after half an hour, but only
-clients of the frames API can resume without a visible cut.
+At first every join that was blocked for 0.5 s redirected. While an origin is down that is every retry, and the next edge asks the same
+gateway. Now only a full link into an edge that is no ingress, or the edge's own overload, does. With two paused origins on curlew-24, 0 of
+228 redirected requests are redirected again; four earlier runs with origin faults had 33 to 64%.
+
+## The first keyframe
+
+`benchmarks/first_keyframe.py` on two metros of curlew-300, with three joins at a time: a metro that has the channel answers in 19 ms
+(median). One that lacks it takes 552 ms, and 1,273 ms at p99, against 119 ms for a start at the next live frame. The difference is the
+replay of up to 2 s of video: a request for rate, an epoch, and 0.3 s of sending. I did not trace the tail; the planner limits
+such rate to 4% of the bill. Without any background demand the figures were about the same: 468 and 1,295 ms.
+
+I did not build either way to reach 500 ms. A standing reservation for replays raises the bill. Sending the keyframe before the rest has
+arrived shows a still picture sooner, but turns a starved replay from a refusal into a gap without a fault.
+
+In a flash crowd on 70 edges, 26 of 27 new edges had their grant within 107 ms, before any epoch. The first frame follows after the
+path's delay and one frame interval, so propagation limits it there.

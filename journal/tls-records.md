@@ -24,11 +24,25 @@ because each connection has its own. The kernel had no TLS module.
 
 pyOpenSSL does the handshake, and `records.py` then seals TLS 1.3 records with `cryptography`'s AEAD, as kernel TLS would. The risk is a
 repeated nonce, so OpenSSL's output is discarded after the takeover, and a viewer's key is taken over only if it opens the last record
-that OpenSSL sent. TLS 1.2 stays in OpenSSL. The sealer updates its key every 2^23 records. It cannot see a viewer's *request* for a key
-update, and does not answer one. The tests run both directions against the standard library.
+that OpenSSL sent. TLS 1.2 stays in OpenSSL. The sealer updates its key every 2^23 records. The tests run both directions against the
+standard library.
 
 Data links use the same layer. Before, `ssl` took 34% of a relay process that used 0.34 core for 0.4 Gbit/s in and 0.24 out. After, it took
 47% of 0.22 core for 0.4 in and 0.64 out: 0.10 instead of 0.18 core per Gbit/s. These are single profiles.
+
+## Review
+
+A second reading against RFC 8446, with `openssl s_client` and the standard library as clients, found no way to repeat a nonce. OpenSSL
+sends no ticket with these options, and the record count would include one. It found four defects; the first three have a test that failed before.
+
+| defect | correction |
+| --- | --- |
+| A client that negotiated `max_fragment_length`, as embedded players do, got 16 KiB records and failed. | pyOpenSSL cannot report that limit, so the takeover waits until OpenSSL has written one full record. |
+| A client's request for a key update was ignored. | An info callback sees the message, and the sealer's `KeyUpdate` precedes its next record. |
+| A failed handshake closed the connection without an alert. | The alert is sent. |
+| A link worker charged its bucket before the write, so a pause between the two allowed a second burst. | It charges afterwards, like the shaper. |
+
+`run curlew-24 --data-tls --video vbr` passed with its three faults and 20 link workers; their thresholds were lowered to 6 and 0.1 Mbit/s for it.
 
 ## Link workers
 

@@ -10,7 +10,7 @@ One process served at most 91 of a full TLS edge's 2,100 viewers at their rate, 
 | --- | --- |
 | Each worker is a whole HTTP server on `SO_REUSEPORT`, with its own feeds. | It needs a copy of the plan, the tokens and the replay buffers, and `PATCH` reaches the wrong worker. |
 | The relay process does the handshake, and passes on the socket and the key. | 2,100 handshakes take 3 s of the core that forwards. |
-| **Workers own sockets and TLS, and pass request bytes to the relay process.** | Chosen. A request costs the relay process 0.25 to 0.4 ms. |
+| **Workers own sockets and TLS, and pass request bytes to the relay process.** | Chosen. See viewer-requests.md for its cost. |
 
 The first two were rejected on those estimates, and not built. The same `Worker` class runs inside the relay process for the first 100
 viewers, so a small node is one process and there is one code path. Frames travel through shared memory: one copy for all workers, and
@@ -27,8 +27,16 @@ no dependence on `wmem_max`.
 | Workers have nice 5, and a busy loop takes 2 requests per iteration instead of 16. | Before, the storm made the relay lag, and it shed 29 to 248 channels. |
 
 The last two were measured only together with finishing begun handshakes first. With 6.4 Gbit/s of relay duty, 0 to 407 of 2,100 resuming
-viewers had started within 2 s, and then 285 to 1,030. The relay still shed channels in the two runs on a contended host. Its one core remains
-the limit, so the next step would be to parse and answer requests in the workers.
+viewers had started within 2 s, and then 285 to 1,030. The relay still shed channels in the two runs on a contended host. viewer-requests.md
+continues from there.
+
+## A small node
+
+On 22 edges of curlew-300, with one viewer per channel, the worker inside the relay process took 38% of the CPU time, and only 11 points
+of that were `writev`. With cold caches every Python call costs, and a frame passed a command, a loop iteration, the scheduler and two
+copies. A frame for one idle stream is now written at once, and a node with under 34 connections reports twice a second instead of ten
+times. That left 28%, of which 17 points are `writev`: about 14% less in all, 4 of them from the reports. These are shares of sampled
+profiles, because CPU times on the shared machine varied by more than the gain.
 
 ## Batching
 

@@ -130,16 +130,22 @@ static Message parse_rtmp_message(Subscriber *subscriber, const uint8_t *data, s
     return (Message){header_size + length, header_size + 1, subscriber->rtmp_types[stream] == RTMP_VIDEO ? length - 1 : 0};
 }
 
-/* An HTTP/1.1 chunk, which must hold one record. */
-static Message parse_http_chunk(const char *data, size_t size) {
+/* An HTTP/1.1 chunk, which must hold whole records. It verifies their payloads itself. */
+static Message parse_http_chunk(Sink *sink, Subscriber *subscriber, const char *data, size_t size, uint64_t now_ns) {
     const char *newline = memchr(data, '\n', size);
     if (!newline) return (Message){0};
     size_t line_size = newline + 1 - data, length = strtoul(data, NULL, 16);
     if (size < line_size + length + 2) return (Message){0};
-    const RecordHeader *header = (const RecordHeader *)(newline + 1);
-    if (!length || (header->kind != RECORD_FRAME && header->kind != RECORD_KEEPALIVE))
-        errx(1, "a viewer received a gap or the end of its stream");
-    return (Message){line_size + length + 2, line_size + sizeof *header, length - sizeof *header};
+    if (!length) errx(1, "a viewer's response has ended");
+    for (const char *record = newline + 1; record < newline + 1 + length;) {
+        const RecordHeader *header = (const RecordHeader *)record;
+        if (header->kind == RECORD_FRAME)
+            verify_payload(sink, subscriber, record + sizeof *header, be32toh(header->length), now_ns);
+        else if (header->kind != RECORD_KEEPALIVE)
+            errx(1, "a viewer received a gap or the end of its stream");
+        record += sizeof *header + be32toh(header->length);
+    }
+    return (Message){line_size + length + 2, 0, 0};
 }
 
 static void add_fragment(Sink *sink, Subscriber *subscriber, const FragmentHeader *fragment, uint64_t now_ns) {
@@ -162,7 +168,7 @@ static void read_subscriber(Sink *sink, Subscriber *subscriber) {
         Message message = subscriber->protocol == LINK   ? parse_link_message(data, size)
                           : subscriber->protocol == NATS ? parse_nats_message(data, size)
                           : subscriber->protocol == RTMP ? parse_rtmp_message(subscriber, (uint8_t *)data, size)
-                                                         : parse_http_chunk(data, size);
+                                                         : parse_http_chunk(sink, subscriber, data, size, now_ns);
         if (!message.size || message.size > size) break;
         if (message.payload_size)
             verify_payload(sink, subscriber, data + message.payload_offset, message.payload_size, now_ns);

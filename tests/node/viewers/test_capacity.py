@@ -14,6 +14,7 @@ from relaytree.model.records import RecordKind
 from relaytree.node.viewers import capacity
 from relaytree.node.workers import load
 from relaytree.node.workers.connection import Connection
+from relaytree.node.workers.messages import Report
 from relaytree.runtime import limits
 from tests.support.edges import LiveEdge, read_frames, serve_live_edge
 from tests.support.waiting import wait_until
@@ -103,6 +104,31 @@ async def test_loss_of_cpu_ends_the_newest_viewers_and_shows_in_the_delay_metric
         edge.node.api.close_streams()
         reasons = await asyncio.gather(*end_tasks)
         assert reasons == sorted(reasons, reverse=True)
+
+
+def record_reports(worker_load: load.WorkerLoad, busy_share: float, lags_s: list[float]) -> None:
+    for lag_s in lags_s:
+        fields = dict.fromkeys(Report.__struct_fields__, 0) | {"delay_frame_counts": [], "live_share": 1}
+        worker_load.record_report(Report(**fields | {"busy_share": busy_share, "min_lag_s": lag_s}))
+
+
+@pytest.mark.parametrize(
+    ("busy_share", "lags_s", "expected"),
+    [(0.9, [0.3, 0.35, 0.4], True), (0.9, [0.6, 0.5, 0.4, 0.3], False), (0.1, [0.3, 0.35, 0.4], False)],
+    ids=["growing_lag", "one_stall", "idle_worker"],
+)
+def test_only_a_lag_that_the_viewers_cause_ends_streams(busy_share, lags_s, expected) -> None:
+    worker_load = load.WorkerLoad()
+    worker_load.admitted_load = worker_load.streaming_load = 1000
+    record_reports(worker_load, busy_share, lags_s)
+    assert worker_load.take_overload() == expected
+
+
+def test_burst_does_not_saturate_a_worker_whose_viewers_cost_more_than_estimated() -> None:
+    worker_load, cost = load.WorkerLoad(), 1 / 900
+    while not worker_load.is_awaiting_measurement():
+        worker_load.admitted_load += 1
+    assert 0.5 < worker_load.admitted_load * cost < 1 < worker_load.estimate_capacity() * cost
 
 
 async def test_congested_network_ends_only_new_viewers(monkeypatch) -> None:

@@ -1,12 +1,18 @@
 import time
 from array import array
+from types import SimpleNamespace
 
 import pytest
 from yarl import URL
 
 from relaytree.model.node_plan import INGRESS, Directory, NodePlan, NodeUpdate, SiteUpdate, encode_directory
+from relaytree.model.records import RecordKind, encode_record
 from relaytree.model.topology import Node
+from relaytree.node.viewers.invitations import Invitations
+from relaytree.node.viewers.responses import RecordResponse, StreamCounters
 from relaytree.node.viewers.steering import MAX_REDIRECT_COUNT, Router, SteeredRequest
+from relaytree.node.viewers.viewer import Viewer
+from relaytree.node.workers.messages import StreamFormat, WriteToStream
 from tests.support.fake_data_plane import CHANNEL
 
 EDGES, HOME, STANDBY = range(1, 21), 2, 3
@@ -61,6 +67,20 @@ async def test_redirects_end_although_each_edge_takes_the_other_for_the_home(can
         edges.append(int(url.host.removeprefix("edge-")))
         assert target.startswith(first_target)
     assert len(set(edges)) == len(edges) == 1 + expected_count
+
+
+async def test_viewer_is_invited_only_after_its_stream_has_started() -> None:
+    commands, feed = [], object()
+    transport = SimpleNamespace(
+        connection_id=7, worker=SimpleNamespace(queue=SimpleNamespace(add_command=commands.append))
+    )
+    sink = RecordResponse(transport, StreamCounters())
+    invitations = Invitations(create_router(4, {}), {0: feed}, {"id": (feed, Viewer(sink, is_steered=True))})
+    await invitations.invite_viewers(time.monotonic())
+    assert not sink.decision.done()
+    sink.start_body(StreamFormat(True, 0, 0.4, 1 / 30, 4000), lambda: None)
+    await invitations.invite_viewers(time.monotonic())
+    assert commands[-1] == WriteToStream(7, encode_record(RecordKind.MOVE))
 
 
 async def test_time_to_an_answer_includes_earlier_edges_and_the_redirects() -> None:

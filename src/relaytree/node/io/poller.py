@@ -118,6 +118,7 @@ class Poller:
         tick_s = self._ticks.compute_tick_s(max(time.monotonic() - now_s, self._cpu_time_s - previous_cpu_time_s))
         if tick_s > MIN_TICK_S and (self._core.is_awaiting_answer() or self._core.is_awaiting_tokens()):
             tick_s = MIN_TICK_S
+        tick_s = self._ticks.extend_busy_tick_s(tick_s, self._cpu_time_s - previous_cpu_time_s)
         is_ticking, request_count, self._request_count = False, self._request_count, 0
         if has_events or request_count:
             self._next_poll_time_s = max(self._next_poll_time_s, now_s - POLL_BURST_COUNT * tick_s) + tick_s

@@ -10,6 +10,9 @@ MAX_TICK_S = 0.025
 # these durations, as far as the sum stays within the second.
 EXTENDED_TICK_S = 0.006
 TICK_AND_WORK_DURATION_S = 0.0082
+# Work above this share of a tick extends the next, up to this duration, so that each write has more frames.
+MAX_WORK_SHARE = 0.72
+MAX_BUSY_TICK_S = 0.015
 ADJUSTMENT_INTERVAL_S = 0.5
 # Thresholds of the time in the run queue, divided by the time on a CPU.
 HIGH_WAIT_RATIO = 0.5
@@ -31,11 +34,18 @@ def read_scheduler_times_ns() -> tuple[int, int]:
 class TickController:
     def __init__(self) -> None:
         self.tick_s = MIN_TICK_S
-        self.adjustment_time_s = 0.0
+        self.adjustment_time_s = self._previous_cpu_duration_s = 0.0
         self._run_time_ns = self._wait_time_ns = 0
 
     def compute_tick_s(self, work_duration_s: float) -> float:
         return max(self.tick_s, min(EXTENDED_TICK_S, TICK_AND_WORK_DURATION_S - work_duration_s))
+
+    def extend_busy_tick_s(self, tick_s: float, cpu_duration_s: float) -> float:
+        """`cpu_duration_s` is the CPU time since the previous poll. One long poll, as for a keyframe, has no effect."""
+        previous_duration_s, self._previous_cpu_duration_s = self._previous_cpu_duration_s, cpu_duration_s
+        if cpu_duration_s < MAX_WORK_SHARE * tick_s:
+            return tick_s
+        return max(tick_s, min(cpu_duration_s, previous_duration_s, MAX_WORK_SHARE * MAX_BUSY_TICK_S) / MAX_WORK_SHARE)
 
     def adjust_tick(self, now_s: float, run_time_ns: int, wait_time_ns: int) -> None:
         run_duration_ns = max(0, run_time_ns - self._run_time_ns)

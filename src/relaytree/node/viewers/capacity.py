@@ -21,7 +21,9 @@ from relaytree.runtime.limits import read_available_memory_bytes
 
 # A request waits this long at a full edge, which also bounds the rate at which refused clients retry.
 _CAPACITY_TIMEOUT_S = RECOVERY_BOUND_S / 5
-_MEASUREMENT_TIMEOUT_S = 0.7 * RECOVERY_BOUND_S  # For the cost of the viewers that were admitted just before it.
+# It waits longer for a measurement of the latest viewers' cost, and among more than this many requests of a worker.
+_LONG_CAPACITY_TIMEOUT_S = 0.7 * RECOVERY_BOUND_S
+_MAX_SHORT_QUEUE_LENGTH = 16
 MIN_AVAILABLE_MEMORY_BYTES = 64 << 20
 _MEMORY_CHECK_INTERVAL_S = 0.25
 # A viewer's own network congests only its socket. Above these shares of the streams, the cause is the edge's network.
@@ -121,13 +123,13 @@ class ViewerCapacity:
         requests, now_s = self._waiting_requests[worker_load], time.monotonic()
         while requests:
             if not (request := requests[0]).refusal.cancelled():
-                refusal, timeout_s = self._find_refusal(request.allocation), _CAPACITY_TIMEOUT_S
+                refusal, is_long_wait = self._find_refusal(request.allocation), len(requests) > _MAX_SHORT_QUEUE_LENGTH
                 if refusal is None and worker_load.is_awaiting_measurement():
-                    load, timeout_s = worker_load.admitted_load, _MEASUREMENT_TIMEOUT_S
+                    load, is_long_wait = worker_load.admitted_load, True
                     refusal = self._describe_full_cpu(load + request.allocation.load, load)
                 if refusal is None:
                     self._add_allocation(request.allocation)
-                elif now_s < request.time_s + timeout_s:
+                elif now_s < request.time_s + (_LONG_CAPACITY_TIMEOUT_S if is_long_wait else _CAPACITY_TIMEOUT_S):
                     asyncio.get_running_loop().call_later(CHECK_INTERVAL_S, self._answer_waiting_requests, worker_load)
                     return
                 request.refusal.set_result(refusal)

@@ -54,6 +54,10 @@ class Invitations:
             await asyncio.sleep(CHECK_INTERVAL_S)
             await self.invite_viewers(time.monotonic())
 
+    def _may_invite(self, sink: RecordResponse) -> bool:
+        """A record would accept a request that still waits for its first frame."""
+        return sink.destination is not None and sink not in self._invited_sinks
+
     def _list_movable_audiences(self) -> list[tuple[int, list[RecordResponse]]]:
         """Only a frames request can resume, and a viewer that has ignored an invitation keeps the branch open."""
         plan = self._router.plan
@@ -64,7 +68,7 @@ class Invitations:
                 audiences[feed] = channel, []
         for feed, viewer in self._subscriptions.values() if audiences else ():
             sink = viewer.sink
-            if not viewer.is_steered or type(sink) is not RecordResponse or sink in self._invited_sinks:
+            if not viewer.is_steered or type(sink) is not RecordResponse or not self._may_invite(sink):
                 audiences.pop(feed, None)
             elif feed in audiences:
                 audiences[feed][1].append(sink)

@@ -112,6 +112,7 @@ class Report(_Message):
 
     number: int
     busy_share: float  # Of the time, spent on live output. It includes waiting for a CPU, and is smoothed.
+    background_duration_s: float  # Spent on handshakes, answers and cached frames.
     batching_s: float
     min_lag_s: float  # The shortest time for which due output waited.
     start_lag_s: float  # For how long the next stream's cached frames have waited for their turn.

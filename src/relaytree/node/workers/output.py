@@ -44,6 +44,7 @@ class OutputScheduler:
         self, read_connection: Callable[[Connection], None], fail_stream: Callable[[Connection, Refusal], None]
     ) -> None:
         self._busy_duration_s = 0.0  # Of live output, since the previous report.
+        self._background_duration_s = 0.0
         self._read_connection, self._fail_stream = read_connection, fail_stream
         self._loop = asyncio.get_running_loop()
         # Groups of streams, with the time at which their output is due.
@@ -87,6 +88,7 @@ class OutputScheduler:
     def record_work(self, live_duration_s: float, background_duration_s: float) -> None:
         """Account for the time that commands took."""
         self._busy_duration_s += live_duration_s
+        self._background_duration_s += background_duration_s
         self._background_time_s += _LIVE_TO_BACKGROUND_RATIO * min(background_duration_s, _SLICE_DURATION_S)
 
     def add_writable(self, connection: Connection) -> None:
@@ -118,6 +120,7 @@ class OutputScheduler:
         self._busy_duration_s += now_s - start_time_s
         if now_s >= self._background_time_s or not due_groups:
             self._run_background_steps(now_s, end_time_s)
+            self._background_duration_s += time.monotonic() - now_s
         if due_groups or self._starting_streams or self._readable_connections:
             self._set_timer(0)
         elif held_groups:
@@ -135,6 +138,7 @@ class OutputScheduler:
         report = Report(
             number=number,
             busy_share=self._busy_share,
+            background_duration_s=self._background_duration_s,
             batching_s=self._batching_s,
             min_lag_s=0.0 if math.isinf(self._min_lag_s) else self._min_lag_s,
             start_lag_s=now_s - self._starting_streams[0][0] if self._starting_streams else 0.0,
@@ -147,6 +151,7 @@ class OutputScheduler:
         )
         self._report_time_s, self._busy_duration_s, self._min_lag_s = now_s, 0.0, math.inf
         self._sent_bytes, self._delay_sum_s, self._delay_frame_counts = 0, 0.0, [0] * DELAY_BUCKET_COUNT
+        self._background_duration_s = 0.0
         return report
 
     def _run_background_steps(self, start_time_s: float, end_time_s: float) -> None:

@@ -19,7 +19,7 @@ from relaytree.node.workers.frame_store import FrameStore
 from relaytree.node.workers.handle import LocalWorker, ProcessQueue, WorkerHandle, WorkerProcess, WorkerTransport
 from relaytree.node.workers.load import MAX_BUSY_SHARE, MIN_CAPACITY
 from relaytree.node.workers.output import LOAD_SMOOTHING_WEIGHT
-from relaytree.node.workers.request_queue import RequestQueue
+from relaytree.node.workers.request_queue import EVENT_DURATION_S, RequestQueue
 from relaytree.node.workers.worker import MAX_UNSENT_KERNEL_BYTES
 from relaytree.runtime.http import ListenerSettings
 
@@ -34,11 +34,9 @@ MAX_LOCAL_LOAD = MIN_CAPACITY
 _TLS_COST_FACTOR = 2.5
 _BUSY_RELAY_SHARE = 0.3
 _BUSY_RELAY_LOCAL_LOAD = 16
-_MAX_LOCAL_BUSY_SHARE = 0.5
 _MAX_HANDSHAKE_COUNT = 48  # Of one worker at a time, while another CPU is unused. A burst is limited by its handshakes.
 # Per loop iteration, so that overlay links are served in between.
 _ACCEPT_BATCH_SIZE = 64
-_MAX_NEGLIGIBLE_EVENT_COUNT = 2  # Per round of reports.
 
 _logger = structlog.get_logger()
 
@@ -67,7 +65,7 @@ class WorkerPool:
         self._stop_tasks: set[asyncio.Task[None]] = set()
         self._report_timer: asyncio.TimerHandle | None = None
         self._report_number = 0
-        self._event_count = 0  # Of connections, since the previous round of reports.
+        self._request_duration_s = 0.0  # In this process, since the previous round of reports.
         self._restart_time_s = self._relay_share = 0.0
         self._report_time_s, self._cpu_time_s = time.monotonic(), time.thread_time()
         self._is_listening = self._is_accepting = False
@@ -227,12 +225,14 @@ class WorkerPool:
                 worker.new_transports.pop(transport, None)
                 if isinstance(event, messages.Closed):
                     del worker.transports[event.connection_id]
-                self._event_count += 1
+                self._request_duration_s += EVENT_DURATION_S
                 self._requests.add_event(transport, event.data if isinstance(event, messages.Received) else None, now_s)
 
     def _record_report(self, worker: WorkerHandle, report: messages.Report) -> None:
         worker.report_number, worker.has_reported = report.number, True
         worker.load.record_report(report)
+        if worker is self.local_worker:
+            self._request_duration_s += report.background_duration_s
         self.sent_bytes += report.sent_bytes
         self.delay_frame_counts = add_histograms(self.delay_frame_counts, report.delay_frame_counts)
         self.delay_sum_s += report.delay_sum_s
@@ -274,12 +274,12 @@ class WorkerPool:
 
     def _update_shares(self, now_s: float) -> None:
         cpu_time_s, local_load = time.thread_time(), self.local_worker.load
-        relay_share = (cpu_time_s - self._cpu_time_s) / (now_s - self._report_time_s) - local_load.busy_share
-        if self._event_count <= _MAX_NEGLIGIBLE_EVENT_COUNT:  # Otherwise retries would keep the edge full.
-            self._relay_share += LOAD_SMOOTHING_WEIGHT * (relay_share - self._relay_share)
-        self._event_count = 0
+        # Requests are left out, because refused clients' retries would otherwise keep the edge full.
+        duration_s, self._request_duration_s = cpu_time_s - self._cpu_time_s - self._request_duration_s, 0.0
+        relay_share = max(duration_s / (now_s - self._report_time_s) - local_load.busy_share, 0)
+        self._relay_share += LOAD_SMOOTHING_WEIGHT * (relay_share - self._relay_share)
         self._report_time_s, self._cpu_time_s = now_s, cpu_time_s
-        local_load.max_busy_share = min(_MAX_LOCAL_BUSY_SHARE, MAX_BUSY_SHARE - self._relay_share)
+        local_load.max_busy_share = MAX_BUSY_SHARE - self._relay_share
         congested_share = self._congested_count / max(self._sampled_count, 1)
         self.congested_share = (self.congested_share + congested_share) / 2
         self._sampled_count = self._congested_count = 0

@@ -9,14 +9,15 @@ from collections import deque
 
 import structlog
 
+from relaytree.node.io.tick import read_scheduler_times_ns
 from relaytree.node.timing import MAX_ADMISSION_LAG_S
 from relaytree.node.workers.handle import WorkerTransport
 
-# Requests raise the process's CPU use only up to this share, which is below that at which it refuses joins.
+# Requests raise the share of the time that the process runs or waits for a CPU up to this. Above 0.9 it refuses joins.
 MAX_CPU_SHARE = 0.85
 _MAX_SAVED_CPU_TIME_S = MAX_ADMISSION_LAG_S / 2
 _MAX_BATCH_SIZE = 24  # Per loop iteration, so that overlay links are served in between.
-_EVENT_DURATION_S = 0.0002  # An estimate, which only sizes the batches.
+EVENT_DURATION_S = 0.0002  # An estimate.
 # Without spare time, this many events per interval keep health checks and refusals going.
 _MIN_BATCH_SIZE = 1
 _BUSY_INTERVAL_S = 0.005
@@ -24,11 +25,15 @@ _BUSY_INTERVAL_S = 0.005
 _logger = structlog.get_logger()
 
 
+def _read_runnable_time_s() -> float:
+    return time.thread_time() + read_scheduler_times_ns()[1] / 1e9
+
+
 class RequestQueue:
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
         self._events: deque[tuple[WorkerTransport, bytes | None, float]] = deque()
-        self._spare_time_s, self._time_s, self._cpu_time_s = 0.0, time.monotonic(), time.thread_time()
+        self._spare_time_s, self._time_s, self._cpu_time_s = 0.0, time.monotonic(), _read_runnable_time_s()
 
     def add_event(self, transport: WorkerTransport, data: bytes | None, now_s: float) -> None:
         """`data` is None if the connection has closed."""
@@ -37,11 +42,11 @@ class RequestQueue:
         self._events.append((transport, data, now_s))
 
     def _dispatch_events(self) -> None:
-        now_s, cpu_time_s = time.monotonic(), time.thread_time()
+        now_s, cpu_time_s = time.monotonic(), _read_runnable_time_s()
         spare_time_s = self._spare_time_s + MAX_CPU_SHARE * (now_s - self._time_s) - (cpu_time_s - self._cpu_time_s)
         self._spare_time_s = min(max(spare_time_s, -_BUSY_INTERVAL_S), _MAX_SAVED_CPU_TIME_S)
         self._time_s, self._cpu_time_s = now_s, cpu_time_s
-        batch_size = min(int(self._spare_time_s / _EVENT_DURATION_S), _MAX_BATCH_SIZE)
+        batch_size = min(int(self._spare_time_s / EVENT_DURATION_S), _MAX_BATCH_SIZE)
         for _ in range(min(len(self._events), max(batch_size, _MIN_BATCH_SIZE))):
             transport, data, time_s = self._events.popleft()
             if data is None:
