@@ -38,6 +38,9 @@ copies. A frame for one idle stream is now written at once, and a node with unde
 times. That left 28%, of which 17 points are `writev`: about 14% less in all, 4 of them from the reports. These are shares of sampled
 profiles, because CPU times on the shared machine varied by more than the gain.
 
+But writing inside the poll put a relay's viewers before its children, and on a shared machine each write let a client preempt the relay.
+So the frame is a command again, and only skips the scheduler and the copies.
+
 ## Batching
 
 A stream that waits for its turn accumulates frames, so a saturated worker batches by itself. But its CPU use is then always 100% and

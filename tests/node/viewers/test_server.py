@@ -17,7 +17,6 @@ from relaytree.node.ingest import channel_input
 from relaytree.node.ingest.mpegts import NULL_PACKET
 from relaytree.node.viewers.feed import STALL_TIMEOUT_S
 from relaytree.node.workers import pool
-from relaytree.node.workers.output import OutputScheduler
 from tests.support.fake_data_plane import FIRST_SEQUENCE, FakeDataPlane, ServedNode, serve_fake_node
 from tests.support.waiting import wait_until
 
@@ -107,8 +106,7 @@ async def test_each_format_gets_its_own_encoding_of_frames_and_gaps(origin, edge
     assert {body.replace(NULL_PACKET, b"") for body in bodies[3:]} == {b"K1aK2cfinal"}
 
 
-async def test_frame_that_was_queued_before_a_pause_is_not_written(origin, edge, viewer, monkeypatch) -> None:
-    monkeypatch.setattr(OutputScheduler, "write_if_idle", lambda *_: False)  # As in a busy worker.
+async def test_frame_that_was_queued_before_a_pause_is_not_written(origin, edge, viewer) -> None:
     async with open_publisher(origin), viewer.subscribe(edge.url, "channel-1") as subscription:
         origin.data_plane.publish_frame(0, b"stale", 0, time.time_ns() // 1000)
         time.sleep(STALL_TIMEOUT_S + 0.1)  # Blocks the event loop, as SIGSTOP does.

@@ -65,7 +65,6 @@ class ProcessQueue(CommandQueue):
 class _LocalQueue(CommandQueue):
     def __init__(self, worker: Worker) -> None:
         super().__init__(worker.apply_commands)
-        self._worker = worker
         self._cached_records: dict[bytes, RecordReference] = {}
 
     def flush_commands(self) -> None:
@@ -73,10 +72,7 @@ class _LocalQueue(CommandQueue):
         super().flush_commands()
 
     def write_frame(self, connection_ids: list[int], frame: Buffer) -> None:
-        """A frame for one stream has nothing to share, so it skips the queues if they are empty."""
-        is_direct = self._batch is None and len(connection_ids) == 1
-        if not (is_direct and self._worker.write_frame_directly(connection_ids[0], frame)):
-            self.add_command(messages.WriteFrame(connection_ids, memoryview(frame)[RECORD_OFFSET:]))
+        self.add_command(messages.WriteFrame(connection_ids, memoryview(frame)[RECORD_OFFSET:]))
 
     def share_cached_frame(self, frame: Buffer) -> RecordReference:
         return self._cached_records.setdefault(identify_frame(frame), memoryview(frame)[RECORD_OFFSET:])

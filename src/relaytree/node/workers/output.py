@@ -12,8 +12,8 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
+from relaytree.model.records import RECORD_HEADER
 from relaytree.model.refusal import Refusal
-from relaytree.node.interface import Buffer
 from relaytree.node.timing import GAP_TIMEOUT_S, HEARTBEAT_INTERVAL_S
 from relaytree.node.workers.connection import MAX_SEGMENT_BYTES, Chunk, Connection, Segment, split_segments
 from relaytree.node.workers.messages import Report, StreamFormat
@@ -29,6 +29,7 @@ _MAX_UNBATCHED_REQUEST_COUNT = 32  # If more wait, batching frees time for them.
 _BATCHING_MARGIN_S = 0.08
 _FRAME_JITTER_S = 0.004
 _SLICE_DURATION_S = 0.002
+_MAX_DIRECT_DELAY_S = 3 * _SLICE_DURATION_S
 _MAX_WAITING_START_COUNT = 2  # With more, no request is read: the live frames of admitted viewers wait behind them.
 _LIVE_TO_BACKGROUND_RATIO = 7  # Of the time, while live output is due.
 _MAX_PAUSE_S = GAP_TIMEOUT_S
@@ -74,15 +75,17 @@ class OutputScheduler:
         else:
             self._due_groups.append((time_s, iter(streams)))
 
-    def write_if_idle(self, stream: Connection, data: Buffer, is_chunked: bool, origin_time_s: float) -> bool:
-        """Write a live frame to a stream without queued output and return True, unless the worker is busy."""
-        if self._batching_s or self._due_groups:
+    def write_if_idle(self, stream: Connection, record: memoryview, arrival_time_s: float) -> bool:
+        """Write a live frame that no other stream shares, without a copy. Return False if it must be queued."""
+        stream_format = stream.format
+        if stream_format is None or stream.is_blocked or stream.chunks or self._batching_s or self._due_groups:
             return False
-        start_time_s, size_bytes = time.monotonic(), len(data)
-        stream.send_buffers((b"%x\r\n" % size_bytes, data, b"\r\n") if is_chunked else (data,))
-        self._sent_bytes += size_bytes
-        self._record_delay(time.time() - origin_time_s, 1)
-        self._busy_duration_s += time.monotonic() - start_time_s
+        if time.monotonic() > arrival_time_s + _MAX_DIRECT_DELAY_S:  # Slices yield to the loop, and detect a pause.
+            return False
+        if data := record[stream_format.record_offset :]:
+            stream.send_buffers((b"%x\r\n" % len(data), data, b"\r\n") if stream_format.is_chunked else (data,))
+            self._sent_bytes += len(data)
+            self._record_delay(time.time() - RECORD_HEADER.unpack_from(record)[4] / 1e6, 1)
         return True
 
     def record_work(self, live_duration_s: float, background_duration_s: float) -> None:
@@ -110,6 +113,8 @@ class OutputScheduler:
     def run_slice(self) -> None:
         start_time_s = now_s = self._observe_time()
         end_time_s, held_groups, due_groups = now_s + _SLICE_DURATION_S, self._held_groups, self._due_groups
+        if not (due_groups or held_groups or self._starting_streams or self._readable_connections):
+            return
         while held_groups and held_groups[0][0] <= now_s:
             due_groups.append(held_groups.popleft())
         if due_groups and due_groups[0][0] <= now_s:

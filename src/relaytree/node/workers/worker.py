@@ -12,7 +12,6 @@ from typing import TYPE_CHECKING
 
 from relaytree.model.records import RECORD_HEADER
 from relaytree.model.refusal import Refusal
-from relaytree.node.interface import ORIGIN_TIME, ORIGIN_TIME_OFFSET, RECORD_OFFSET, Buffer
 from relaytree.node.timing import MAX_LAG_S
 from relaytree.node.workers import messages
 from relaytree.node.workers.connection import Chunk, Connection, split_segments
@@ -52,9 +51,13 @@ class Worker:
         get_stream, scheduler = self._streams.get, self._scheduler
         for command in batch.commands:
             if type(command) is messages.WriteFrame:
-                streams = list(filter(None, map(get_stream, command.connection_ids)))
+                connection_ids, record = command.connection_ids, command.record
+                stream = get_stream(connection_ids[0]) if len(connection_ids) == 1 else None
+                if stream and type(record) is memoryview and scheduler.write_if_idle(stream, record, batch.time_s):
+                    continue
+                streams = list(filter(None, map(get_stream, connection_ids)))
                 if streams and (stream_format := streams[0].format) is not None:
-                    chunk = self._copy_record(command.record, stream_format.record_offset, batch.time_s)
+                    chunk = self._copy_record(record, stream_format.record_offset, batch.time_s)
                     if chunk.data:  # An empty HTTP chunk would end the response.
                         scheduler.add_chunk(streams, stream_format, chunk, batch.send_time_s)
             else:
@@ -63,15 +66,6 @@ class Worker:
                 other_duration_s += time.monotonic()
         scheduler.record_work(time.monotonic() - start_time_s - other_duration_s, other_duration_s)
         scheduler.run_slice()
-
-    def write_frame_directly(self, connection_id: int, frame: Buffer) -> bool:
-        """Write `frame` without a copy and return True, unless other output must precede it."""
-        stream = self._streams.get(connection_id)
-        if stream is None or stream.is_blocked or stream.chunks or (stream_format := stream.format) is None:
-            return False
-        data = frame[RECORD_OFFSET + stream_format.record_offset :]
-        origin_time_s = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)[0] / 1e6
-        return not data or self._scheduler.write_if_idle(stream, data, stream_format.is_chunked, origin_time_s)
 
     def close(self) -> None:
         for connection in list(self._connections.values()):
