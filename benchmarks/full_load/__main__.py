@@ -160,10 +160,11 @@ def run_machine(
     streams = create_streams(create_video_settings(video, frame_traces, seed), scenario.topology.channels)
     factors, recorder = tuple(connection_factor or ()), Recorder(start_time, host)
     job = Job(scenario, streams, urls, tokens, nodes, start_time, duration + 1, warm_up, steering, factors, host)
-    other_hosts = [row["host"] for row in read_machines(directory / MACHINES_FILE_NAME) if row["host"] != host]
+    roles = {row["host"]: row["role"] for row in read_machines(directory / MACHINES_FILE_NAME)}
+    role, pids = roles.pop(host), [process.pid for process in processes]
     try:
         players = start_players(job, process_count if nodes else 0, output_directory)
-        uvloop.run(monitor_machine(recorder, other_hosts, [each.pid for each in processes], range(-warm_up, duration)))
+        uvloop.run(monitor_machine(recorder, role, list(roles), pids, range(-warm_up, duration)))
         recorder.write_record(output_directory, "machine")
         join_players(players)
         time.sleep(max(start_time + duration + 2 - time.time(), 0))

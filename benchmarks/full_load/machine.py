@@ -42,7 +42,9 @@ class EchoProtocol(asyncio.DatagramProtocol):
             await asyncio.sleep(_ECHO_INTERVAL_S)
 
 
-async def monitor_machine(recorder: Recorder, other_hosts: list[str], product_pids: list[int], seconds: range) -> None:
+async def monitor_machine(
+    recorder: Recorder, role: str, other_hosts: list[str], product_pids: list[int], seconds: range
+) -> None:
     # Only the hypervisor and the kernel can then delay this process.
     with contextlib.suppress(PermissionError):
         os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
@@ -51,17 +53,17 @@ async def monitor_machine(recorder: Recorder, other_hosts: list[str], product_pi
         lambda: EchoProtocol(recorder, other_hosts), (recorder.host, ECHO_PORT)
     )
     tasks = [asyncio.create_task(each) for each in (echo.send_requests(), recorder.measure_lag("machine_stall"))]
-    previous_totals = _read_totals(product_pids)
+    previous_totals = _read_totals(role, product_pids)
     for second in seconds:
         await recorder.sleep_until(second + 1)
-        totals = _read_totals(product_pids)
+        totals = _read_totals(role, product_pids)
         recorder.counts[second].update(totals - previous_totals)
         previous_totals = totals
     for task in tasks:
         task.cancel()
 
 
-def _read_totals(product_pids: list[int]) -> Counter:
+def _read_totals(role: str, product_pids: list[int]) -> Counter:
     times = psutil.cpu_times()
     totals = Counter(stolen_cores=times.steal, machine_cores=sum(times) - times.idle - times.iowait - times.steal)
     names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
@@ -71,4 +73,5 @@ def _read_totals(product_pids: list[int]) -> Counter:
             process = psutil.Process(pid)
             totals["relay_cores"] += sum(process.cpu_times()[:2])
             totals["worker_cores"] += sum(sum(child.cpu_times()[:2]) for child in process.children())
+    totals[f"{role}_cores"] = totals["relay_cores"] + totals["worker_cores"]
     return totals

@@ -151,7 +151,10 @@ async def _sample_node(job: Job, recorder: Recorder, node: int) -> None:
                 sent_bytes = sum(link["sent_bytes"] for link in status["links"])
                 totals = {
                     "cores": float(metrics["process_cpu_seconds_total"]),
-                    "output_gbps": (sent_bytes + float(metrics["relaytree_viewer_bytes_total"])) * 8e-9,
+                    f"{topology.nodes[node].role}_output_gbps": (
+                        sent_bytes + float(metrics["relaytree_viewer_bytes_total"])
+                    )
+                    * 8e-9,
                     "epochs_per_s": (status["epoch"] or 0) / len(topology.nodes),
                 }
                 for name, total in previous_totals.items():

@@ -30,6 +30,8 @@ def summarize_period(records: list[dict], seconds: range) -> dict:
             summary[name] = np.percentile(values, [50, 99, 99.9, 100], weights=weights, method="inverted_cdf").tolist()
     for name, count in sorted(counts.items()):
         summary[name] = round(count / len(seconds), 2) if name.endswith(_RATE_SUFFIXES) else count
+    if counts["edge_cores"] and counts["edge_output_gbps"]:
+        summary["edge_cores_per_gbps"] = round(counts["edge_cores"] / counts["edge_output_gbps"], 3)
     return summary
 
 
