@@ -32,13 +32,14 @@ RequestSender = Callable[[str, Position], Awaitable[str | None]]
 
 
 async def follow_channel(send_request: RequestSender, edge_urls: list[str], path: str, position: Position) -> None:
-    """Ask `edge_urls[0]` first, and retry at any of them."""
-    url = edge_urls[0] + path
+    """Ask `edge_urls[0]` first, and retry at the edge whose last failure is oldest."""
+    url, edge_urls = edge_urls[0] + path, random.sample(edge_urls, len(edge_urls))
     while True:
-        if (url := await send_request(url, position)) is None:
+        if (location := await send_request(url, position)) is None:
+            edge_urls.sort(key=lambda edge_url: url.startswith(f"{edge_url}/"))
             await asyncio.sleep(RETRY_INTERVAL_S)
-            after = f"&after={position.last_sequence}" if position.last_sequence else ""
-            url = random.choice(edge_urls) + path + after
+        after = f"&after={position.last_sequence}" if position.last_sequence else ""
+        url = location or edge_urls[0] + path + after
 
 
 async def send_request(recorder: Recorder, url: str, position: Position) -> str | None:
