@@ -8,6 +8,7 @@ from relaytree.model.reports import NodeReport
 from relaytree.planning.bill import compute_bill
 from relaytree.planning.failures.slow_links import CONFIRMATION_TIME_S, MIN_RETENTION_S
 from relaytree.planning.settings import PlannerSettings
+from relaytree.planning.tables.saved_state import decode_state
 from tests.support.plan_validation import PlanInspector
 from tests.support.planning import ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
 
@@ -125,6 +126,20 @@ def test_short_stalls_move_nothing_and_show_that_a_shortage_is_widespread(driver
     driver.engine.handle_report(NodeReport(2, 1, driver.plan.epoch, lagging_sources=(1,)))
     driver.run_for(1)
     assert [get_parents(driver, node) for node in (1, 2, 3)] == [{ORIGIN}, {1}, {ORIGIN}]
+
+    for node in (ORIGIN, 3):
+        driver.engine.handle_report(NodeReport(node, 1, driver.plan.epoch))
+    driver.run_for(CONFIRMATION_TIME_S)
+    assert get_parents(driver, 2) == {ORIGIN}
+
+
+@pytest.mark.parametrize(("duration_s", "expected_count"), [(2.2, 0), (3.5, 1)])
+def test_only_a_lasting_overload_drains_a_node(driver: EngineDriver, duration_s: float, expected_count: int) -> None:
+    driver.engine.handle_report(NodeReport(1, 1, driver.plan.epoch, is_overloaded=True))
+    driver.run_for(duration_s)
+    driver.engine.handle_report(NodeReport(1, 1, driver.plan.epoch))
+    driver.run_for(5)
+    assert len(decode_state(driver.plan.planner_state).slow_resources) == expected_count
 
 
 def test_tree_is_not_reversed_onto_the_other_direction_of_a_lagging_trunk() -> None:

@@ -81,11 +81,8 @@ class SlowLinks:
 
     def start_timers(self, now_s: float) -> None:
         """Start the confirmation time of each link that was first reported since the last call."""
-        short_keys = {(source, target) for source, target in self._new_keys if not self._reports[target][source]}
-        if short_keys and self._is_shortage_widespread(now_s):
-            self._new_keys -= short_keys
-            for source, target in short_keys:
-                del self._reports[target][source]
+        if any(not self._reports[target][source] for source, target in self._new_keys):
+            self._check_spread(now_s)
         self._first_times_s |= dict.fromkeys(self._new_keys, now_s)
         self._new_keys.clear()
 
@@ -128,13 +125,15 @@ class SlowLinks:
     def update_delays(self, now_s: float) -> NDArray[np.intp] | None:
         """Return the channels whose links became slower or faster, or None if no delay changed."""
         keys = list(self._first_times_s)
+        if any(self._get_confirmation_time_s(key) <= now_s for key in keys):
+            self._check_spread(now_s)
         confirmed_keys = [key for key in keys if self._get_confirmation_time_s(key) <= now_s]
         excesses_ms = {(source, target): self._reports[target].pop(source) for source, target in confirmed_keys}
         for key in confirmed_keys:
             del self._first_times_s[key]
         short_keys = [key for key, excess_ms in excesses_ms.items() if not excess_ms]
         excesses_ms = {key: excess_ms for key, excess_ms in excesses_ms.items() if excess_ms}
-        resources = dict.fromkeys(self._select_short_resources(short_keys, now_s) if short_keys else (), 0.0)
+        resources = dict.fromkeys(self._select_short_resources(short_keys) if short_keys else (), 0.0)
         if excesses_ms and not self._are_hosts_overloaded(len(keys)):
             resources |= self._attribute_delays(excesses_ms)
         for resource, excess_ms in resources.items():
@@ -149,12 +148,14 @@ class SlowLinks:
         return [source for source in nodes if source == target or state.link_indexes[source, target] != NO_LINK]
 
     def _get_confirmation_time_s(self, key: tuple[int, int]) -> float:
-        has_delay = self._reports[key[1]][key[0]] > 0
-        return self._first_times_s[key] + (CONFIRMATION_TIME_S if has_delay else SHORTAGE_CONFIRMATION_TIME_S)
+        source, target = key
+        if self._reports[target][source] > 0:
+            return self._first_times_s[key] + CONFIRMATION_TIME_S
+        # A node reports its own overload for some time after one short event, and its children leave it by themselves.
+        duration_s = CONFIRMATION_TIME_S if source == target else SHORTAGE_CONFIRMATION_TIME_S
+        return max(self._first_times_s[key] + duration_s, self._widespread_end_s)
 
-    def _select_short_resources(self, confirmed_keys: list[tuple[int, int]], now_s: float) -> list[SlowResource]:
-        if self._is_shortage_widespread(now_s):  # A move would only overload another resource.
-            return []
+    def _select_short_resources(self, confirmed_keys: list[tuple[int, int]]) -> list[SlowResource]:
         causes, kinds = self._attribute_shortages(self._lagging_sources), {ResourceKind.TRUNK}
         # Each drained relay adds load to the others, which would then be drained one after another.
         if len(self.slowness.nodes) < max(_MAX_SHORT_FRACTION * len(self._network.state.nodes), _MIN_SHORT_COUNT - 1):
@@ -167,13 +168,13 @@ class SlowLinks:
             if kind is ResourceKind.TRUNK and (target, source) in self._trunks
         ]
 
-    def _is_shortage_widespread(self, now_s: float) -> bool:
+    def _check_spread(self, now_s: float) -> None:
+        """Postpone the confirmation of all shortages if they are widespread. A move would only cause another."""
         causes = self._attribute_shortages(self._short_sources)
         count = len({(kind, frozenset(ends)) for kind, *ends in causes.values()})  # A trunk has two directions.
         node_count = len(self._network.state.nodes)
         if count > max(_MAX_SHORT_FRACTION * node_count, min(_MIN_SHORT_COUNT, node_count / 2)):
             self._widespread_end_s = now_s + CONFIRMATION_TIME_S
-        return now_s < self._widespread_end_s
 
     def _attribute_shortages(self, sources_by_target: dict[int, set[int]]) -> dict[tuple[int, int], SlowResource]:
         """A node that is short of capacity explains the lag of every link from it and to it."""
