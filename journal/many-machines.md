@@ -101,26 +101,69 @@ On the cluster, the p99.99 delay during the loss fell from 285 to 157 ms, and th
 ## Whole metros at full bitrate
 
 `benchmarks/full_load` has its own client, because `relaytree load` stores every frame and cannot play 2,000 connections per edge. The layout
-is 25 edges with 8 vCPUs each; `docs/performance.md` has the table.
+is 25 edges with 8 vCPUs each. Every figure below is from one run, and each round had other machines.
 
-**The control.** Plain paced TCP at 1.8 Gbit/s per edge delivered 650 to 1,800 Mbit/s, and 12 of 25 machines had a p99 above 400 ms. Eight
-vCPUs are therefore still too few for all 3,000 channels, and a run with 100 edges at full load would only have measured that again.
+### The first runs
 
-**Before and after the overload rewrite,** 1,000 channels, no injected fault, 100 s each, on different machines: 544 streams ended and
-22,088 frames were late before; 13 and 4,074 after. The join phase still ended 236.
+With 1,000 channels, 13 to 50 streams ended without any fault. Three faults ended 1,040, load steps ended 9,913, and the bill was 12% above
+that of `simulate`. We blamed the machines, and were mostly wrong. The benchmark had three errors of its own:
 
-**The live bill is 2.6 times the bound, where `simulate` gives about 2.2.** The first guess was that demand which arrives gradually leaves
-poor lanes. `simulate --warm-up 30` refuted it: 4,365 against 4,299. The live planner's log instead had 107 to 117 origin links against
-about 70, and about 25 drains of slow nodes, each of which keeps its old reservations for 30 s. Slow machines are the probable cause;
-the local comparisons agree within 3%.
+- A stride of 3 dropped the kick-off's channel, so those runs had no kick-off.
+- Redirected viewers crossed the tunnels between the machines, whose capacity the overlay needs. A request is now played on the machine of
+  the edge that it asks. The steered bill that was 10% above the unsteered one has not recurred.
+- Nothing measured the machines during a run. Each now records its steal, the lag of a real-time timer, and UDP round trips to the others.
 
-**Steering did not lower the live bill** (5,900 to 6,400 against 5,300 to 5,800). Local links are only 5% of the bill of three small metros,
-so there is little to gain, and the run had no `viewer_egress_mbps`.
+### What the machines cause
 
-**Three faults at the kick-off's peak** broke promise 1: four edges in the destroyed relay's metro stalled for 2.4 to 4.1 s, and every edge ended
-some streams for `capacity`, also in the metro without a fault. The likely chain is that repairs add lag on machines with no CPU to spare,
-and lag causes shedding; it was not traced.
+| measure | result |
+| --- | --- |
+| plain TCP within a metro, 1.0 / 1.8 / 2.6 Gbit/s per edge | 0 / 8 / 24 of 25 machines have a p99 above 400 ms |
+| steal | 0.3 vCPU on average, and up to 2.5 on one machine |
+| stalls of a real-time process; p99.9 of the UDP round trip | at most 25 ms; 25 to 70 ms |
+| a Python loop, hot; after a sleep of 5 ms | 110 to 240 µs; 330 to 650 µs. One machine of 44 took 66 and 84 µs. |
+| the first touch of memory | 4 to 6 ms per MiB; huge pages and `MAP_POPULATE` gain at most 20% |
 
-**Load steps** of 2, 4, 7 and 10 times the viewers followed. Timely frames rose at every step, from 0.45 to 2.9 million a second, but 9,913
-admitted streams ended at 4 times. From 7 times on the clients lagged by seconds, so those steps are invalid, and 6 of the 72
-client processes never wrote their records. `cores` in the summary counts only relay processes, so CPU per Gbit was not obtained.
+So the machines never stall for long, but the interpreter is 3 to 5 times as slow as on a quiet host. An origin with 188 channels used 0.21
+core on the quiet machine, and 0.8 on the others. With all 3,000 channels, steered, origins and relay processes are saturated although the network
+is not, and 130 to 500 streams end each second. That is why the steered runs play 1,500.
+
+### What the product caused
+
+| cause | evidence | change |
+| --- | --- | --- |
+| The leader compiled the steering kernels at the first steered viewer. | No epoch for 6 s, and 8,590 viewers waited over 2 s. Local runs have a warm cache. | A test requires `compile_kernels` to reach every kernel. |
+| One inbound link lagged, and the relay called itself slow. | 40 ms later all 8 children left all its channels. The standby went from 0.3 to 0.95 core, and was left in turn. | [Measured capacities](overload.md) |
+| Those first lags were BBR's PROBE_RTT phases. | See below. | Links restart BBR every 5 s. |
+| A standby takes page faults for 3 s of new traffic. | At 5 ms per MiB, that is 0.6 core per Gbit/s. | A thread populates the next block. Alone, on the development machine at 1 Gbit/s: 0.12 to 0.03 of the event loop's time, in three alternating runs. |
+| Refusals starved forwarding. | At 1,500 refusals a second per edge, requests got no answer and links lagged. | [A CPU budget for requests](viewer-requests.md) |
+
+| source | load, without a fault | late frames | streams ended |
+| --- | --- | ---: | ---: |
+| before | 1,000 channels, 90 s | 30,369 | 175 |
+| all changes but the restart of BBR | 1,500 channels, steered, 50 s | 8,802 | 14 |
+| all changes | 1,000 channels, 100 s | 0 | 0 |
+| | 1,500 channels, steered, 100 s | 0 | 0 |
+
+### BBR
+
+Only wide links between metros lagged, and nodes kept measuring their capacity as 130 to 139 Mbit/s. That is four segments of 60,000 bytes per
+round trip of 14 ms: the window of PROBE_RTT, which lasts 200 ms and comes every 10 s. A thin link is often idle, and so skips it. With an MTU of
+1,500 the link practically stops.
+
+Plain paced TCP between two machines for 40 s, with a round trip of 14 ms. The added delay in ms, as p99 / maximum:
+
+| congestion control | 60 Mbit/s, MSS 1,448 | with 0.1% loss | 300 Mbit/s, MSS 60,000 | with 0.1% loss |
+| --- | --- | --- | --- | --- |
+| BBR | 40 / 210 | 157 / 222 | 121 / 188 | 83 / 158 |
+| CUBIC | 2 / 8 | 20,546 / 20,726 | 130 / 210 | 57 / 133 |
+| **BBR, restarted every 5 s** | 2 / 12 | 19 / 34 | 6 / 10 | 16 / 123 |
+
+CUBIC's stalls without loss also came about every 10 s, so the tunnel probably has such phases too. A restart keeps the window and returns to
+STARTUP, whose larger gain may lengthen the queue of a full path; that was not measured alone.
+
+### What did not help
+
+- I suspected that `TCP_NOTSENT_LOWAT`, with one write per poll, capped a paced link near 230 Mbit/s. But most wide links had unsent bytes in
+  only about 10% of the samples.
+- `malloc` is 17% of an origin's profile. Encoding its frames into an arena gave 102 and 96 µs per frame against 102 and 107, and a task
+  of its own for each body then 91 and 99. Neither would let an origin carry 188 channels on these machines, so neither was kept.
