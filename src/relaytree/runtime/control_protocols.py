@@ -18,6 +18,7 @@ FRONTEND_PROTOCOL: MessageProtocol[FrontendMessage, PlannerMessage] = MessagePro
     client_roles=frozenset({"frontend"}),
     client_decoder=msgspec.msgpack.Decoder(FrontendMessage),
     server_decoder=msgspec.msgpack.Decoder(PlannerMessage),
-    max_client_message_bytes=16 << 20,
+    # It also bounds the backlog, which at a new connection is every node's report: 51 MB for 12,000 nodes.
+    max_client_message_bytes=256 << 20,
     max_server_message_bytes=16 << 20,
 )
