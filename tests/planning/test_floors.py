@@ -32,7 +32,7 @@ def count_link_channels(driver: EngineDriver) -> Counter[tuple[int, int]]:
 
 
 @pytest.mark.parametrize(
-    ("floor_kbps", "request_kbps", "duration_s"), [(90_000, 95_000, 0), (130_000, 0, 0), (180_000, 300_000, 7)]
+    ("floor_kbps", "request_kbps", "duration_s"), [(90_000, 95_000, 0), (130_000, 0, 0), (180_000, 300_000, 3)]
 )
 def test_channels_leave_a_trunk_until_their_floor_fits(floor_kbps, request_kbps, duration_s) -> None:
     trunks = create_trunk(0, 1, 0.5, capacity_mbps=100), create_trunk(0, 2, 0.5), create_trunk(2, 1, 0.3)

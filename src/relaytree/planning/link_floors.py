@@ -26,7 +26,7 @@ _ORIGIN_SHARE_FACTOR = 0.5
 # Other trunks make a tree deeper, so channels leave a trunk only if it holds less than this share of its floors.
 _MIN_TRUNK_FLOOR_SHARE, _TARGET_UTILIZATION = 0.75, 0.95
 # Moves that do not fit beside their old branches take several rounds, which must end before the third late keyframe.
-_ROUND_DURATION_S, _RETRY_INTERVAL_S = 0.5, 5.0
+_ROUND_DURATION_S, _RETRY_INTERVAL_S = 0.5, 2.5
 
 
 def _select_common_share(shares: Floats, weights: Floats) -> float:
