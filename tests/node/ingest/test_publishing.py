@@ -122,6 +122,15 @@ def test_backup_takes_over_a_silent_publisher_from_its_latest_keyframe_and_stays
     assert simulated.send_frames(1, "main") == list_frames("main", 120, 156)
 
 
+def test_inactive_origin_has_the_measured_descriptor_before_its_takeover():
+    simulated = SimulatedInput("backup")
+    simulated.set_assignment(OriginAssignment(simulated.data_plane.plan.index + 1, 2))
+    for index in range(FPS):
+        frame = bytes(10_000 * (1 + index % 3)), index == 0
+        simulated.input.receive_frame(simulated.input.publishers["backup"], *frame, True, index / FPS, 0)
+    assert not get_payloads(simulated.data_plane) and simulated.data_plane.descriptor.deviation_kbps > 0
+
+
 def test_new_main_publisher_takes_over_from_the_backup_with_its_first_frame():
     simulated = SimulatedInput("backup")
     simulated.send_frames(1, "backup")

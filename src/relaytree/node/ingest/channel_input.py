@@ -84,7 +84,7 @@ class ChannelInput:
         is_keyframe = flags & KEYFRAME_FLAG != 0
         publisher.meter.record_frame(len(payload), is_keyframe, is_picture_start, now_s)
         is_published = self.is_published(publisher)
-        if is_published and publisher.meter.descriptor is not self._descriptor:
+        if publisher is self._selected and publisher.meter.descriptor is not self._descriptor:
             self._descriptor = publisher.meter.descriptor
             self.update_state(now_s)
         elif not self._is_flowing:
