@@ -35,6 +35,9 @@ _PERIODIC_BURST_FACTOR = 1.5
 _STRICT_QUEUE_DELAY_MS, _PEAK_MARGIN = 130.0, 0.6
 # In the long window, the rate is this many deviations above the mean.
 _LONG_WINDOW_S, _LONG_DEVIATION_COUNT = 16.0, 3.3
+# The waits on the first and the last link of a path do add up, so both windows get the smaller of these shares of the
+# deviation and of the mean. That halves the longest waits, for about 1.5% of the bill.
+_TAIL_DEVIATION_SHARE, _TAIL_MEAN_SHARE = 0.4, 0.02
 # Every link of a path may queue for this share of the path's slack. Relays forward fragments at once, so a burst waits
 # only on the slowest link, and the links of a path rarely have long queues at the same time.
 _QUEUE_SLACK_FRACTION, _MAX_QUEUE_DELAY_MS, _QUEUE_DELAY_STEP_MS = 0.46, 150.0, 10.0
@@ -114,10 +117,12 @@ def compute_required_kbps(rate_kbps: float, burst_power: float, variance: float,
     )
     strictness = max(1 - queue_delay_ms / _STRICT_QUEUE_DELAY_MS, 0.0)
     peak_margin_kbit = strictness * min(_PEAK_MARGIN * burst_kbit, _SHORT_DEVIATION_S * deviation_kbps)
+    tail_kbps = min(_TAIL_DEVIATION_SHARE * deviation_kbps, _TAIL_MEAN_SHARE * rate_kbps)
     excess_kbps = max(
         (burst_kbit + peak_margin_kbit - buffer_kbit) / buffer_s,
-        (short_kbit - buffer_kbit) / (_SHORT_WINDOW_S + buffer_s),
-        (_LONG_DEVIATION_COUNT * deviation_kbps * _LONG_WINDOW_S - buffer_kbit) / (_LONG_WINDOW_S + buffer_s),
+        (short_kbit - buffer_kbit) / (_SHORT_WINDOW_S + buffer_s) + tail_kbps,
+        (_LONG_DEVIATION_COUNT * deviation_kbps * _LONG_WINDOW_S - buffer_kbit) / (_LONG_WINDOW_S + buffer_s)
+        + tail_kbps,
         rate_kbps * (RATE_MARGIN - 1) + _THIN_LINK_MARGIN * math.sqrt(1000 * rate_kbps),
     )
     return rate_kbps + excess_kbps + HEARTBEAT_KBPS
