@@ -9,12 +9,21 @@ import pytest
 
 from relaytree.model.node_plan import Directory, NodeUpdate, SiteUpdate, encode_directory
 from relaytree.model.plan import Plan
+from relaytree.node.timing import ADMISSION_TIMEOUT_S
+from relaytree.node.viewers.viewer import Viewer
 from relaytree.planning.settings import PlannerSettings, Protection
 from tests.support.forwarding.checks import RecordingSink
 from tests.support.forwarding.network import Process
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay
 from tests.support.plan_validation import Pair, PlanInspector
-from tests.support.planning import ORIGIN, EngineDriver, create_topology, create_trunk, create_video_descriptors
+from tests.support.planning import (
+    ORIGIN,
+    EngineDriver,
+    create_channel,
+    create_topology,
+    create_trunk,
+    create_video_descriptors,
+)
 
 EDGES, CHANNEL_COUNT = range(1, 13), 12
 ALL_PAIRS = list(product(range(CHANNEL_COUNT), EDGES))
@@ -208,6 +217,22 @@ def test_every_watched_pair_joins_after_the_heal(
 ) -> None:
     driver = create_random_demand(random.Random(seed))
     assert_pairs_join_after_heal(driver, sorted(driver.pairs), lost_nodes, lost_trunks, is_epoch_delivered=True)
+
+
+@pytest.mark.parametrize("lost_nodes", [[5], [5, 6, 7, 8]], ids=["edge", "site"])
+def test_viewers_start_at_a_keyframe_after_the_heal(lost_nodes: list[int]) -> None:
+    channels = [create_channel(index, bitrate_kbps=4000) for index in range(8)]
+    pairs = list(product(range(8), (1, 5)))
+    driver = EngineDriver(create_topology([4, 4], [create_trunk(0, 1), create_trunk(1, 2)], channels), pairs)
+    overlay = start_overlay(driver.settle(0))
+    driver.engine.set_lost(frozenset(lost_nodes), frozenset())
+    driver.run_for(5.0)
+    play_partition(driver, overlay, lost_nodes, [], duration_s=2.0, adoption_delay_s=2.0)
+    sinks = [RecordingSink(overlay.network.get_time_s, published) for published in overlay.published]
+    for channel, sink in enumerate(sinks):
+        overlay.get_process(5).get_feed(channel).add_viewer(Viewer(sink, keyframe_timeout_s=ADMISSION_TIMEOUT_S))
+    overlay.network.run_for(2.0)
+    assert [(sink.refusal, sink.frame_count > 0) for sink in sinks] == [(None, True)] * 8
 
 
 SHORT_PARTITIONS = pytest.mark.parametrize(

@@ -5,7 +5,7 @@ import pytest
 from relaytree.model.rate_requests import Purpose, RateRequest
 from relaytree.model.reports import NodeReport
 from relaytree.planning.bill import compute_bill
-from relaytree.planning.capacity.temporary_rates import MAX_TOTAL_SHARE
+from relaytree.planning.capacity.temporary_rates import MAX_TOTAL_SHARE, MAX_UNPROTECTED_SHARE
 from tests.support.planning import ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
 
 CHANNEL_COUNT = 30
@@ -13,7 +13,7 @@ EXCESSIVE_KBPS = 1_000_000
 
 
 def create_driver() -> EngineDriver:
-    topology = create_topology([1], [create_trunk(0, 1)], map(create_channel, range(CHANNEL_COUNT)))
+    topology = create_topology([1], [create_trunk(0, 1), create_trunk(1, 0)], map(create_channel, range(CHANNEL_COUNT)))
     driver = EngineDriver(topology, [(channel, 1) for channel in range(CHANNEL_COUNT)])
     driver.settle(35.0)
     return driver
@@ -33,6 +33,13 @@ def measure_bills(driver: EngineDriver, requests: list[RateRequest]) -> list[flo
 def test_all_purposes_together_get_a_bounded_share_of_the_bill() -> None:
     bills = measure_bills(create_driver(), [(EXCESSIVE_KBPS, 2 * EXCESSIVE_KBPS, 3 * EXCESSIVE_KBPS)] * 20)
     assert max(bills) == pytest.approx(1 + MAX_TOTAL_SHARE, abs=0.01) == bills[-1]
+
+
+def test_share_is_larger_only_while_streams_catch_up_after_the_loss_of_a_trunk() -> None:
+    driver = create_driver()
+    driver.engine.set_lost(frozenset(), frozenset([(1, 0)]))
+    bills = measure_bills(driver, [(EXCESSIVE_KBPS, 0, 0)] * 8)
+    assert [bills[0], bills[-1]] == pytest.approx([1 + MAX_UNPROTECTED_SHARE, 1 + MAX_TOTAL_SHARE], abs=0.01)
 
 
 @pytest.mark.parametrize(("purpose", "duration_s"), [(Purpose.KEYFRAME, 30), (Purpose.RESUME, 300)])

@@ -198,7 +198,7 @@ class PlanningEngine:
         """Replace `NodeReport.rate_requests` of the node `source`."""
         is_changed, risen_purposes = self._temporary_rates.record_requests(source, requests)
         if risen_purposes:
-            is_replay = self._is_repairing() or risen_purposes - {Purpose.LIVE}
+            is_replay = self._repair_end_s is not None or risen_purposes - {Purpose.LIVE}
             self._schedule.add_cause(Cause.REPLAY if is_replay else Cause.RATE)
         elif is_changed:
             self._schedule.add_cause(Cause.RELEASE)
@@ -309,14 +309,12 @@ class PlanningEngine:
         self._is_availability_stale, self._waiting_epoch = True, self.plan.epoch + 1
         self._schedule.add_cause(Cause.AVAILABILITY)
 
-    def _is_repairing(self) -> bool:
-        return self._repair_end_s is not None and self._planner.editor.now_s < self._repair_end_s
-
     def _list_timers(self) -> Timers:
         planner, overlaps = self._planner, self._planner.network.overlaps
         if len(overlaps):
             yield overlaps["expiry_s"].min(), Cause.BLOCKED if self._count_unserved_pairs() else Cause.RELEASE
         yield self._refill_s, self._get_release_cause()
+        yield self._repair_end_s, Cause.RELEASE
         yield self._event_s, Cause.DEMAND
         yield self._surge_s, Cause.DEMAND
         yield planner.demand.viewer_edges.get_deadline_s(), Cause.DEMAND
@@ -411,6 +409,8 @@ class PlanningEngine:
             planner.update_availability(self._lost_nodes, drained_nodes, self._lost_trunks, drained_trunks)
             self._is_availability_stale, self._is_headroom_stale = False, True
             self._repair_end_s = now_s + _REPAIR_DURATION_S
+        elif self._repair_end_s is not None and now_s >= self._repair_end_s:
+            self._repair_end_s = None
 
     def _settle_surges(self, now_s: float) -> None:
         router = self._planner.router
@@ -495,7 +495,7 @@ class PlanningEngine:
             release_earlier_limits(network, self._acknowledgements, old_plan.epoch, self._recent_links)
         # The demand of a node that has not reported is unknown, so no limit may fall.
         is_renewing &= not self._find_unreported_nodes().any()
-        is_loss_unprotected = self._is_repairing() and (len(self._lost_nodes) > 1 or bool(self._lost_trunks))
+        is_loss_unprotected = self._repair_end_s is not None and (len(self._lost_nodes) > 1 or bool(self._lost_trunks))
         temporary_kbps = self._temporary_rates.grant_limits(network, editor.now_s, is_loss_unprotected)
         resume_kbps = compute_resume_rates_kbps(network, planner.disconnected_pairs, editor.now_s)
         links, components_kbps, self._is_raise_waiting = issue_reservations(

@@ -17,6 +17,7 @@ import psutil
 
 # An emulator or a load worker handles the frames of many nodes. If it waits for a CPU, every link seems to be too slow.
 _NODES_PER_DATA_PATH_WEIGHT, _NODES_PER_CONTROL_WEIGHT = 3, 32
+_LINKS_PER_WEIGHT = 2
 _WEIGHT_FACTOR_PER_NICE_STEP = 1.25
 _MAX_NICE_STEP_COUNT = 10  # Nine times the default weight.
 _BALANCING_INTERVAL_S = 1.0
@@ -29,7 +30,10 @@ def raise_session_priority(node_count: int, is_control_plane: bool = False) -> N
 
 
 class NodeWeightBalancer:
-    """Makes the weight of each node's session proportional to the CPU time that it uses."""
+    """Makes the weight of each node's session proportional to the CPU time that it uses, or to its links.
+
+    A standby is idle until a relay fails, and then needs a relay's CPU time at once.
+    """
 
     def __init__(self) -> None:
         self._due_time_s = 0.0
@@ -45,8 +49,11 @@ class NodeWeightBalancer:
             pid: self._cpu_times_s[pid] - time_s for pid, time_s in previous_times_s.items() if pid in self._cpu_times_s
         }
         if median_s := statistics.median(durations_s.values() or [0.0]):
+            descriptor_counts = {pid: psutil.Process(pid).num_fds() for pid in durations_s}
+            median_count = statistics.median(descriptor_counts.values())
             for pid, duration_s in durations_s.items():
-                _set_session_weight(pid, duration_s / median_s)
+                link_weight = 1 + (descriptor_counts[pid] - median_count) / _LINKS_PER_WEIGHT
+                _set_session_weight(pid, max(duration_s / median_s, link_weight))
 
 
 def _set_session_weight(pid: int | str, weight: float) -> None:

@@ -1,10 +1,11 @@
-"""Frames that no stream waits for delay neither a move nor a new viewer. No link has spare, and no planner adds any."""
+"""Missing frames in scripted repairs and moves. No planner adds rate."""
 
 import itertools
 
 import msgspec
 import pytest
 
+from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Channel
 from tests.support.forwarding.checks import DELAY_BOUND_S, RecordingSink
 from tests.support.forwarding.overlay import Overlay, Parents, compute_limit_kbps
@@ -14,6 +15,7 @@ CHANNEL = Channel("video", 0, bitrate_kbps=4000, fps=60, keyframe_interval_s=1, 
 LONG_PATH = {1: (0, 0), 2: (0, 0), 3: (1, 1), 4: (3, 3)}
 SHORT_PATH = LONG_PATH | {3: (2, 2)}
 EDGE = 4
+AMPLE_KBPS = 20_000
 
 
 def create_overlay(channel: Channel = CHANNEL) -> Overlay:
@@ -104,3 +106,93 @@ def test_edge_whose_wall_clock_steps_during_an_outage_serves_afterwards(outage_s
     sink = overlay.add_viewer(EDGE)
     overlay.network.run_for(1.7)
     assert_live(overlay, sink)
+
+
+def start_overlay(routes: list[Parents], channels: list[Channel], limit_kbps: int) -> Overlay:
+    overlay = Overlay(max(routes[0]) + 1, channels, max_delay_s=0.002)
+    overlay.set_plan(routes, dict.fromkeys(itertools.permutations(range(max(routes[0]) + 1), 2), limit_kbps))
+    overlay.network.run_for(0.5)
+    overlay.start_publishers()
+    return overlay
+
+
+def test_repair_gets_the_frames_that_its_parent_learns_of_after_the_request():
+    """Standby 2 grants before it suspects relay 1. Standby 3 reads that grant together with the notice of the loss."""
+    overlay = start_overlay([{1: (0, 0), 2: (1, 0), 3: (2, 2), EDGE: (1, 3)}], [CHANNEL], AMPLE_KBPS)
+    network = overlay.network
+    network.tick_s, network.delays_s[1, 2], network.delays_s[0, 2] = 0.005, 0.06, 0.1
+    sink, _ = overlay.add_viewer(EDGE), overlay.add_viewer(2)
+    network.run_for(2.0)
+    network.pause_process(1, 9.0)
+    while not overlay.get_process(3).core.get_status().channels:
+        network.run_for(0.001)
+    network.cut_path(2, 3, 0.15)
+    network.run_for(2.0)
+    assert (sink.gaps, sink.refusal) == ([], None)
+
+
+@pytest.mark.parametrize("move_delay_s", [0.0, 0.05])
+def test_move_gets_the_overlap_that_its_previous_parent_receives_by_a_replay(move_delay_s):
+    parents = {1: (0, 0), 2: (0, 0), 3: (1, 2), EDGE: (3, 3)}
+    overlay = start_overlay([parents], [CHANNEL], AMPLE_KBPS)
+    overlay.network.delays_s[0, 1] = 0.12
+    sink, _ = overlay.add_viewer(EDGE), overlay.add_viewer(2)
+    overlay.network.run_for(2.0)
+    limits_kbps = dict.fromkeys(overlay.links, AMPLE_KBPS)
+    overlay.set_plan([parents | {3: (2, 2)}], limits_kbps)
+    overlay.network.run_for(move_delay_s)
+    overlay.set_plan([parents | {3: (2, 2), EDGE: (2, 2)}], limits_kbps)
+    overlay.network.run_for(0.05)
+    overlay.network.kill_process(1)
+    overlay.network.run_for(1.0)
+    assert_live(overlay, sink)
+
+
+def test_probe_of_a_backup_link_that_was_last_used_long_ago_reports_no_lag():
+    parents = {1: (0, 0), 2: (0, 0), 3: (1, 2), EDGE: (3, 2)}
+    overlay = start_overlay([parents | {3: (2, 1)}], [CHANNEL], AMPLE_KBPS)
+    overlay.network.delays_s[2, 3] = 0.06
+    sink = overlay.add_viewer(EDGE)
+    overlay.network.run_for(1.0)
+    overlay.set_plan([parents], AMPLE_KBPS)
+    overlay.network.run_for(3.0)
+    overlay.network.kill_process(1)
+    overlay.network.run_for(0.5)
+    assert_live(overlay, sink)
+    assert not overlay.get_process(3).core.create_report(is_snapshot=True).lagging_sources
+
+
+def test_repair_on_a_full_link_does_not_delay_its_other_channel():
+    channels = [msgspec.structs.replace(CHANNEL, name=f"video-{index}", fps=30) for index in range(6)]
+    routes = [{1: (0, 0), 2: (0, 0)}, *[{1: (0, 0), 2: (1, 0)}] * 5]
+    overlay = start_overlay(routes, channels, int(1.2 * compute_limit_kbps(channels[0], 6)))
+    other_sink, *sinks = (overlay.add_viewer(2, channel) for channel in range(6))
+    overlay.network.run_for(2.0)
+    overlay.network.pause_process(1, 9.0)
+    overlay.network.run_for(2.0)
+    assert [(sink.gaps, sink.refusal) for sink in sinks] == [([], None)] * 5
+    assert other_sink.max_delay_s < 0.05
+
+
+def test_keyframe_behind_the_empty_buckets_of_a_long_path_meets_the_bound():
+    """A move to a shorter path sends the difference of the delays as one burst over every link below."""
+    channel = Channel("video", 0, bitrate_kbps=3000, fps=30, keyframe_interval_s=2, keyframe_ratio=5)
+    parents = {node: (node - 1, node - 1) for node in range(1, 10)}
+    overlay = start_overlay([parents], [channel], compute_limit_kbps(channel))
+    overlay.network.delays_s[0, 1] = 0.2
+    sink = overlay.add_viewer(9)
+    overlay.network.run_for(2.0)
+    overlay.set_plan([parents | {2: (0, 0)}], compute_limit_kbps(channel))
+    overlay.network.run_for(6.0)
+    assert_live(overlay, sink)
+
+
+def test_replay_requests_rate_while_a_busy_scene_takes_the_surplus():
+    channel = Channel("video", 0, bitrate_kbps=4000, fps=30, keyframe_interval_s=1, keyframe_ratio=1)
+    overlay = start_overlay([{1: (0, 0)}], [channel], AMPLE_KBPS)
+    overlay.descriptors[0] = Descriptor(mean_kbps=1500, burst_kbit=100, deviation_kbps=400)
+    overlay.set_plan(overlay.routes, 4050)
+    overlay.network.run_for(1.0)
+    overlay.add_viewer(1, after_sequence=max(overlay.published[0]) - 4)
+    overlay.network.run_for(0.4)
+    assert max(overlay.get_process(0).core.create_report(is_snapshot=True).rate_requests[1]) > 4050

@@ -3,10 +3,12 @@
 import itertools
 from collections.abc import Callable, Iterable
 
+import msgspec
 import pytest
 from hypothesis import example, given
 from hypothesis import strategies as st
 
+from relaytree.model.node_plan import Directory
 from relaytree.model.records import RECORD_HEADER
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import RECORD_OFFSET
@@ -664,6 +666,37 @@ def test_refusal_names_the_cause_of_the_wait_until_data_is_due(grant_delay_s: fl
     edge.grant()
     edge.clock.advance(2)
     assert sink.refusal.reason == expected_reason
+
+
+@pytest.mark.parametrize("replayed_count", [0, 60])
+def test_incomplete_replay_older_than_the_buffer_is_one_gap_within_a_second(replayed_count: int) -> None:
+    edge = Edge()
+    cached = edge.create_frames(80, is_delivered=False)
+    sink, request_time_s = edge.add_viewer(after=cached[0] - 1), edge.clock.now_s
+    edge.grant()
+    edge.deliver_frames(cached[:replayed_count])
+    live = edge.create_frames(20)
+    if sink.refusal is not None:  # The edge could not tell that `after` had expired 0.2 s before the request.
+        sink = edge.add_viewer(after=cached[0] - 1)
+    assert sink.items == [Gap(cached[0], cached[-1]), *live]
+    assert sink.times_s[-len(live)] - request_time_s < 1
+
+
+@pytest.mark.parametrize("declared_fps", [5, 25, 100])
+def test_resumption_expires_by_the_measured_frame_rate(declared_fps: int) -> None:
+    edge = Edge()
+    plan = edge.data_plane.plan
+    channel = msgspec.structs.replace(plan.directory.channels[0], fps=declared_fps)
+    plan.directory = Directory(plan.directory.nodes, (channel,))
+    missed = edge.create_frames(round(1.8 / FRAME_INTERVAL_S), is_delivered=False)
+    sink, request_time_s, live = edge.add_viewer(after=BASE - 1), edge.clock.now_s, []
+    edge.grant()
+    while sink.refusal is None:
+        live += edge.create_frames(1)
+    assert (sink.items, sink.refusal.reason) == ([], "capacity")
+    sink = edge.add_viewer(after=BASE - 1)
+    assert sink.items == [Gap(missed[0], missed[-1]), *live]
+    assert 1.2 < sink.times_s[0] - request_time_s < 1.45
 
 
 @pytest.mark.parametrize(("expired_count", "was_buffered"), [(1, True), (8, True), (60, False)])

@@ -97,7 +97,7 @@ class Overlay:
         self.generator = random.Random(seed)
         self.network = Network(node_count, self.generator, max_delay_s)
         self.channels, self._size_deviation = channels, size_deviation
-        self._descriptors = {index: compute_descriptor(each, size_deviation) for index, each in enumerate(channels)}
+        self.descriptors = {index: compute_descriptor(each, size_deviation) for index, each in enumerate(channels)}
         self.routes: list[Parents] = [{} for _ in channels]
         self.links: dict[LinkKey, Link] = {}
         self.epoch = first_epoch - 1
@@ -213,7 +213,7 @@ class Overlay:
     def _adopt_epoch(self, process: Process, epoch: int, create: Callable[[bytes | None], NodeUpdate]) -> None:
         if epoch > (process.core.plan.epoch or 0):
             update = create(None if process.core.plan.epoch else self._directory)
-            process.core.apply_update(msgspec.structs.replace(update, descriptors=self._descriptors))
+            process.core.apply_update(msgspec.structs.replace(update, descriptors=self.descriptors))
 
     def _publish_frame(self, channel: int, frame_index: int, connected_process: Process | None) -> None:
         network, definition, process = self.network, self.channels[channel], self.network.processes[0]

@@ -102,7 +102,8 @@ class ForwardingCore:
         return min(now_s + flush_delay_s, self._check_time_s, *self.links.incoming.reconnect_times_s.values())
 
     def is_awaiting_answer(self) -> bool:
-        return any(channel.candidate is not None for channel in self.state.channel_deadlines_s)
+        """Return whether a child waits for the answer to a request. A long tick would delay it on every hop."""
+        return any(channel.waiting_downstreams for channel in self.state.channel_deadlines_s)
 
     def is_awaiting_tokens(self) -> bool:
         """Return whether a frame waits for a token bucket, here or at a parent. A long tick would delay it twice."""

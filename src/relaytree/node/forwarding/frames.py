@@ -132,7 +132,9 @@ def receive_background_frame(node: NodeState, channel: Channel, frame: Buffer) -
 
 
 def _store_frame(node: NodeState, channel: Channel, sequence: int, frame: Buffer, flags: int) -> bool:
-    if not channel.is_steady or sequence != channel.buffer.last_sequence + 1:
+    last_sequence = channel.buffer.last_sequence
+    is_hole_changed = sequence > last_sequence + 1 or sequence == last_sequence or sequence + 1 in channel.buffer
+    if is_hole_changed or not channel.is_steady:  # Only the frames that open or close a hole matter.
         node.mark_changed(channel)
     is_new = channel.buffer.add_frame(sequence, frame, bool(flags & KEYFRAME_FLAG))
     node.counters.duplicate_frame_count += not is_new

@@ -143,8 +143,11 @@ class UpstreamManager:
         is_overdue = loss_time_s is not None and self._node.clock() >= loss_time_s + timing.MAX_RETRY_DELAY_S
         if is_overdue and candidate is not None and parents[0] not in (channel.parents[0], candidate.link.source):
             self.close_upstream(candidate)
+        # A repair causes an epoch every 0.15 s. Each permits one retry, and only a new route restarts the backoff.
+        retry_count = channel.retry_count if parents == channel.parents and not channel.is_healthy else 0
         channel.parents = parents
         self.allow_retry(channel)
+        channel.retry_count = retry_count
 
     def leave_former_origin(self, channel: Channel, former_origin: int) -> None:
         """Adopt a new active origin. Only a node that receives from it can exceed the new watermark, and so grant."""
@@ -189,8 +192,10 @@ class UpstreamManager:
         ]
         if channel.candidate is not None and not channel.is_healthy:
             deadlines_s.append(channel.candidate.probe_time_s)
-        if channel.missing_ranges or channel.is_shed or channel.is_held:
+        if channel.is_shed or channel.is_held:
             deadlines_s.append(now_s + timing.CHECK_INTERVAL_S)
+        elif channel.missing_ranges:
+            deadlines_s += [now_s + timing.SUSPICION_TIMEOUT_S, *(each.deadline_s for each in channel.missing_ranges)]
         if channel.retry_time_s > now_s:
             deadlines_s.append(channel.retry_time_s)
         return min(deadlines_s, default=math.inf)

@@ -116,7 +116,7 @@ class IncomingLinkManager:
                 message[0] or frames.forward_steady_frames(table, [(link, message, 0, len(message))])
             ):
                 self._handle_parent_message(link, message, now_s)
-            if offset < end:
+            if offset < end and data[offset] == MessageKind.FRAME:
                 rest = frames.forward_steady_frames(table, [(link, data, offset, end)])
                 offset = end if rest is None else rest[2]
         if parser.missing_size:

@@ -79,6 +79,8 @@ class Shaper:
         self._max_capacity = 0.0 if is_new_link else math.inf
         self.rate_kbps = 0
         self.sent_bytes = 0
+        self.live_bytes = 0  # Counts what `queue` has received, but only while `has_backlog` holds.
+        self.replay_start: tuple[float, int] | None = None  # While requested frames wait: the time and `live_bytes`.
         self.connection: Connection | None = None
         # Live messages since the last flush. The hot path appends to this list, also several frames as one buffer.
         self.queue: list[Buffer] = []
@@ -198,6 +200,7 @@ class Shaper:
         for buffer in self.queue:
             self._backlog.extend(split_frames(buffer))
         self.backlog_bytes += size
+        self.live_bytes += size
         self._unblocked_bucket.consume_tokens(self._clock(), size)
         self.queue.clear()
         self.has_backlog = True

@@ -11,7 +11,7 @@ from relaytree.model.sizing import KBIT_PER_BYTE, compute_burst_kbit
 from relaytree.node.forwarding.state import NO_RATE_REQUEST, NodeState, OutgoingLink, Phase
 from relaytree.node.links.wire import FRAME_ROUTING_HEADER
 from relaytree.node.recovery import replays
-from relaytree.node.timing import CHECK_INTERVAL_S, PARENT_TIMEOUT_S, SUSPICION_TIMEOUT_S
+from relaytree.node.timing import CHECK_INTERVAL_S, PARENT_TIMEOUT_S, RECOVERY_BOUND_S, SUSPICION_TIMEOUT_S
 
 # A request exceeds the need by this factor, so that a need that grows slowly does not cause an epoch at each check.
 REQUEST_MARGIN = 1.25
@@ -30,6 +30,8 @@ def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:
         rates_kbps = _compute_replay_rates_kbps(node, link, now_s)
         rates_kbps[Purpose.LIVE] += extra_kbps
         _update_request(node, link, rates_kbps, may_rise=waits_for_tokens)
+    else:
+        shaper.replay_start = None
     if shaper.backlog_bytes or link.late_check_count:
         _drop_stale_frames(node, link, waits_for_tokens)
 
@@ -45,18 +47,41 @@ def _compute_replay_rates_kbps(node: NodeState, link: OutgoingLink, now_s: float
     return [size_kbit / duration_s for size_kbit, duration_s in zip(sizes_kbit, TARGET_DURATIONS_S, strict=True)]
 
 
+def _measure_live_rate_kbps(link: OutgoingLink, now_s: float) -> float:
+    """Return the rate that live frames take from requested ones. In a busy scene it exceeds the channels' mean."""
+    shaper = link.shaper
+    if shaper.replay_queue.get_next_frame(now_s) is None:
+        shaper.replay_start = None
+        return link.load[0]
+    start_s, start_bytes = shaper.replay_start = shaper.replay_start or (now_s, shaper.live_bytes)
+    if now_s < start_s + SUSPICION_TIMEOUT_S:
+        return link.load[0]
+    return max(link.load[0], (shaper.live_bytes - start_bytes) * KBIT_PER_BYTE / (now_s - start_s))
+
+
 def _update_request(node: NodeState, link: OutgoingLink, rates_kbps: list[float], may_rise: bool) -> None:
     """A purpose's request starts when the link's own surplus is too small, and does not fall until nothing waits."""
     limits_kbps, extra_kbps = list(link.rate_request), 0.0
+    live_kbps = _measure_live_rate_kbps(link, node.clock())
     for purpose, rate_kbps in enumerate(rates_kbps):
         extra_kbps += rate_kbps
         if not rate_kbps:
             limits_kbps[purpose] = 0
-        elif may_rise and link.load[0] + extra_kbps > max(limits_kbps[purpose], link.row.limit_kbps):
-            limits_kbps[purpose] = math.ceil(link.load[0] + REQUEST_MARGIN * extra_kbps)
+        elif may_rise and live_kbps + extra_kbps > max(limits_kbps[purpose], link.row.limit_kbps):
+            limits_kbps[purpose] = math.ceil(live_kbps + REQUEST_MARGIN * extra_kbps)
     if (request := (limits_kbps[0], limits_kbps[1], limits_kbps[2])) != link.rate_request:
         link.rate_request = request
         node.report_callback()
+
+
+def _compute_max_excess_s(link: OutgoingLink) -> float:
+    """The longer a backlog has stood above the planned queue delay, the less likely a grant is to remove it."""
+    shaper, age_s = link.shaper, link.late_check_count * CHECK_INTERVAL_S
+    burst_s = compute_burst_kbit(link.load) / shaper.rate_kbps
+    stale_s = max(SUSPICION_TIMEOUT_S, REQUEST_MARGIN * burst_s)
+    # Behind an empty bucket a keyframe is a backlog too, but one that drains before the next keyframe.
+    draining_s = shaper.compute_spare_share() * PARENT_TIMEOUT_S + burst_s * max(0.0, 1 - age_s / RECOVERY_BOUND_S)
+    return max(min(draining_s, stale_s), 2 * stale_s * (1 - age_s / PARENT_TIMEOUT_S))
 
 
 def _drop_stale_frames(node: NodeState, link: OutgoingLink, waits_for_tokens: bool) -> None:
@@ -67,12 +92,8 @@ def _drop_stale_frames(node: NodeState, link: OutgoingLink, waits_for_tokens: bo
         link.late_check_count = 0
         return
     excess_s = shaper.backlog_bytes / shaper.bucket.rate - link.row.queue_delay_ms / 1000
-    # Behind an empty bucket a keyframe is a backlog too, but one that drains before the next keyframe.
-    stale_s = max(SUSPICION_TIMEOUT_S, REQUEST_MARGIN * compute_burst_kbit(link.load) / shaper.rate_kbps)
-    # The longer a backlog has stood, the less likely it is to drain by itself or by a grant.
     link.late_check_count = link.late_check_count + 1 if excess_s > 0 else 0
-    drained_s = min(stale_s, shaper.compute_spare_share() * PARENT_TIMEOUT_S)
-    if excess_s > max(drained_s, 2 * stale_s * (1 - link.late_check_count * CHECK_INTERVAL_S / PARENT_TIMEOUT_S)):
+    if excess_s > _compute_max_excess_s(link):
         for message in shaper.remove_backlog_frames():
             _, index, _, _, _, sequence = FRAME_ROUTING_HEADER.unpack_from(message)
             downstream = link.downstreams.get(index)
