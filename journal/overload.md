@@ -63,20 +63,50 @@ The first row has the fewest late frames. It was rejected because lags of half a
 | Lag counts right after a pause of the receiver. | The sender's backlog waited for tokens, looked like lag, and all channels were shed. |
 | Streams end as soon as they are shed. | On a real cluster, a throttled trunk that both planes shared ended 61 streams that an epoch could have rerouted. |
 
+## Second design: measured capacities
+
+The slope of the lag gave the excess only roughly. It told nothing about what could be admitted again, so trials ran in a window of
+counts. While a path has a queue, its delivery rate is its capacity. One estimator now holds that number for each link, for the
+ingress and for the egress. It replaced the slope, the separate monitor of the event loop, the path for links without heartbeats, the
+trial windows, the pacing of replays, the sender's refusal by socket backlog and two heartbeat rules. It added the child's `LagReport`
+and the test for an ingress bottleneck.
+
+Steps, in order. "Metros" is 8 edges with 24 equal channels on the virtual clock, in 8 variants (fair or FIFO queues, constant or variable
+frame sizes, throttled standbys or not). "Cluster" is the benchmark's scenario with the real planner on that clock. One run each.
+
+| change | measurement | before | after |
+| --- | --- | ---: | ---: |
+| Estimators for links and the ingress only | Metros, doubled demand: older pairs ended, sum | 230 | 219 |
+| An egress estimator from the children's reports, and no resume replay on a full path | the same | 219 | 31 |
+| The same code on the local cluster | edges at 90%: pairs served throughout | 63% | 43% |
+| No move or detour if two paths are short; nearly full links count toward "widespread" | Cluster, the same | | 50% |
+| Only a rate sustained for 2 s raises a capacity; resumes of shed channels wait | Cluster, the same | 50% | 66% |
+| New joins that explain a queue cause no move, and a draining queue causes nothing | local cluster, the same | 43% | 70% |
+| A node asks for its drain only after it has shed an older channel | Cluster, 48 channels, doubled demand: older pairs ended | 25 | 15 |
+
+- **Moves did most of the damage.** In a general shortage, the first link to lag looks like one slow relay. The planner drained it after
+  0.8 s, and 18 branches landed on relays that were full too. Under growing demand, one drain started a cascade in the same way.
+- **Fair queueing hides a trial.** A trial on a thin link never lags; the widest link of the same interface does. So trials are judged at the
+  ingress and at the sender's egress too.
+- **Ingress or link?** At a full ingress, the sum of all links is steadier than the link that lags, because that link gets what the others
+  leave. The test needs 0.35 s of queue and no move.
+- **A busy machine is no bottleneck.** It delays whole writes, while a bottleneck cuts messages anywhere. With that distinction, edges at 90%
+  of their CPU time shed nothing. On real networks most reads end inside a message, and lags of 18 to 30 ms failed trials, so the threshold
+  also follows each link's jitter.
+- **Shedding is reversible.** The burst that ends a short stall proves a higher capacity, and a shed channel returns as a repair.
+- **Both directions of a trunk.** The planner had reversed a tree onto the other direction of a throttled trunk, which failed a CI test
+  in two of four runs. The last late frame of that test now comes 0.9 to 1.35 s after the throttle, where it came after 2.5 s.
+
+| attempt | result |
+| --- | --- |
+| A burst of 25% above the estimate discards it. | Fair shares vary by more, so joins skipped their trial and overloaded the path again. It now only permits replays. |
+| Children leave a relay whose ingress lags by 240 ms. | One growing relay sent all its children to a full standby. |
+| Any refusal for overload marks a channel's path as slow. | An origin's pause then ended streams that should have had one gap. |
+| Joins are shed as soon as a queue follows them. | Not measured: TCP's slow start looks the same, and had ended 216 streams in the first design. |
+
 ## What remains
 
-- A node has no estimate of a capacity before it reaches it, and the 2 s after a heal require constant trials. Far beyond the
-  capacity, marginal streams are therefore admitted and ended again and again, and each overshoot makes other frames late.
-- Receivers decide alone. If a relay's egress is the bottleneck, all of its children shed and try again at the same time.
-- With fair queueing at the receiver's interface, only its widest link lags. That looks like a slow trunk, so the node first moves
-  channels, which makes it worse. With unthrottled standbys, up to 75% of the simulated pairs then had a late frame or an end.
-- With the same cluster's edges at 90% of their CPU time, 41% of the pairs were served throughout. With demand doubled against 1.5
-  times the bandwidth, 49 admitted pairs were ended. An edge there has about 12 channels, so one keyframe is a large part of the
-  permitted lag.
-
-## Unsolved: a move onto the other direction of a throttled trunk
-
-`test_random_overlapping_faults[1-3-with slowdowns]` failed two of four runs of the whole suite, after the trunk dallas/chicago was throttled at
-8.64 s. In one, chicago left the trunk at 9.30 s. The next epoch reversed the tree, so dallas moved onto chicago/dallas at 9.59 s. It had never
-avoided that link, so the move had no trial, and its frames were up to 276 ms late until it left at 11.16 s. In the other, one stream was shed
-at 10.19 s although the origin's trunk had capacity. Treating both directions of a slow trunk as slow is the next thing to try.
+- A rate limiter shows no queue below its rate, so the joins that first exceed it are admitted. A trial for every join would prevent that, but
+  add 0.8 s to each first frame. An excess below about 4% also passes a trial.
+- With 12 channels an edge, the smallest set that covers a 10% shortage is often 20% of the pairs.
+- Under a CPU quota, each hop adds up to one period of 100 ms. Deep pairs are late although no node lacks throughput.

@@ -114,7 +114,10 @@ class CapacityEstimator:
         self._relieved_lag_s = self.lag_s
 
     def is_valid(self, now_s: float) -> bool:
-        return now_s < max(self.queue_time_s + RECOVERY_BOUND_S, self._shortage_time_s + AVOIDANCE_DURATION_S)
+        return now_s < self.queue_time_s + RECOVERY_BOUND_S or self.has_recent_shortage(now_s)
+
+    def has_recent_shortage(self, now_s: float) -> bool:
+        return now_s < self._shortage_time_s + AVOIDANCE_DURATION_S
 
     def is_full(self, extra_kbps: float, now_s: float) -> bool:
         """Return whether `extra_kbps` would leave no room for a replay. A burst shows that a limit has ended."""

@@ -16,8 +16,9 @@ from relaytree.node.timing import (
 _MIN_LAG_CHANGE_S = 0.004
 _MAX_CLOCK_DRIFT = 0.0005
 _SMOOTHING_FACTOR = 0.25
-# A lag below `MAX_ADMISSION_LAG_S` counts only above this multiple of the mean of this many samples without a queue.
-_JITTER_FACTOR, _JITTER_SAMPLE_COUNT = 5, 200
+# A lag below `MAX_ADMISSION_LAG_S` counts only above a multiple of the mean of this many samples without a queue.
+_JITTER_SAMPLE_COUNT = 200
+_JITTER_FACTOR, _SENSITIVE_JITTER_FACTOR = 5, 1.5
 
 
 class LagMeter:
@@ -25,6 +26,7 @@ class LagMeter:
         self._interruption_end_s = -math.inf
         self._previous_lag_s = self._jitter_s = 0.0
         self._jitter_sample_count = 0
+        self.is_sensitive = False  # Set it after a real shortage, so that a small excess fails its trial.
         self._partial_read_share = 0.0  # A moving average of whether a check finds an incomplete message.
         self.reset_connection()
 
@@ -75,7 +77,8 @@ class LagMeter:
         overdue_s = receive_time_s - self._heartbeat_time_s - HEARTBEAT_INTERVAL_S - max_token_wait_s
         lag_s = self._heartbeat_lag_s + max(0.0, overdue_s)
         if self._partial_read_share > _SMOOTHING_FACTOR:
-            max_noise_s = min(_JITTER_FACTOR * self._jitter_s, MAX_ADMISSION_LAG_S)
+            factor = _SENSITIVE_JITTER_FACTOR if self.is_sensitive else _JITTER_FACTOR
+            max_noise_s = min(factor * self._jitter_s, MAX_ADMISSION_LAG_S)
         else:
             max_noise_s = MAX_ADMISSION_LAG_S if self._previous_lag_s > MAX_ADMISSION_LAG_S else MAX_LAG_S
         self._previous_lag_s = lag_s if lag_s > max_noise_s else 0.0

@@ -75,6 +75,7 @@ class LoadShedder:
             if not (link.upstreams or capacity.lag_s or capacity.load_kbps):
                 continue
             load_kbps = sum([each.rate_kbps for each in link.upstreams.values() if not _is_replaced(each, now_s)])
+            link.lag.is_sensitive = node.overload.ingress.has_recent_shortage(now_s)
             read_state = link.received_size, link.receive_time_s, link.parser.missing_size > 0
             lag_s = link.lag.sample_lag_s(*read_state, max(link.row.limit_kbps, load_kbps), now_s)
             capacity.record_sample(link.received_size, lag_s, load_kbps, now_s)
