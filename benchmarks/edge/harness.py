@@ -168,12 +168,13 @@ class Audience:
     def format_answers(self) -> str:
         outcomes = self.outcomes
         statuses = dict(Counter(status for each in outcomes for status in each.statuses))
+        refusals = Counter(message for each in outcomes for message in each.refusals)
         times_s = [time_s for each in outcomes for time_s in each.answer_times_s or [np.inf]] or [np.nan]
         return (
             f"{self.count_served()} of {len(outcomes)} at full rate, {sum(each.has_ended for each in outcomes)} ended, "
             f"statuses {statuses}, answers p50 {np.median(times_s):.2f}, max {max(times_s):.2f} s, "
             f"{sum(each.statuses[:1] == [200] and each.answer_times_s[0] < 2 for each in outcomes)} started within 2 s"
-        )
+        ) + "".join(f'\n    {count} times "{message}"' for message, count in refusals.most_common(3))
 
 
 @contextlib.asynccontextmanager

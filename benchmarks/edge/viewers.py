@@ -32,6 +32,7 @@ class Request:
 class Outcome:
     answer_times_s: list[float] = field(default_factory=list)  # From the start of each attempt.
     statuses: list[int] = field(default_factory=list)  # 0 for a connection error.
+    refusals: list[str] = field(default_factory=list)  # Their messages, without the numbers.
     is_streaming: bool = False
     has_ended: bool = False  # The server closed a stream.
     size_bytes: int = 0  # Within the measured interval.
@@ -89,7 +90,10 @@ class _Viewers:
                     session = SSL.Connection(self._context, connection)
                     session.set_connect_state()
                     while True:
-                        outcome.statuses.append(await self._send_request(connection, session, request))
+                        answer = await self._send_request(connection, session, request)
+                        outcome.statuses.append(int(answer[9:12]) if answer.startswith(b"HTTP/") else 200)
+                        if outcome.statuses[-1] != 200:
+                            outcome.refusals.append(re.sub(r"\d[\d.]*", "N", answer.decode().rpartition('":"')[2][:-2]))
                         outcome.answer_times_s.append(time.monotonic() - start_time_s)
                         if outcome.statuses[-1] == 200 or not self._job.should_retry:
                             break
@@ -109,7 +113,7 @@ class _Viewers:
                 return
             start_time_s = time.monotonic() + RETRY_INTERVAL_S
 
-    async def _send_request(self, connection: socket.socket, session: SSL.Connection, request: Request) -> int:
+    async def _send_request(self, connection: socket.socket, session: SSL.Connection, request: Request) -> bytes:
         for data, pattern in request.exchanges:
             while True:
                 with contextlib.suppress(SSL.WantReadError):
@@ -119,7 +123,7 @@ class _Viewers:
             answer = b""
             while not re.search(pattern, answer, re.DOTALL):
                 answer += await self._read_data(connection, session)
-        return int(answer[9:12]) if answer.startswith(b"HTTP/") else 200
+        return answer
 
     async def _discard_stream(self, connection: socket.socket, outcome: Outcome) -> None:
         self._streams[connection.fileno()] = connection, outcome, (closed := asyncio.Event())
