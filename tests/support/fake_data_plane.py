@@ -79,6 +79,9 @@ class FakeDataPlane:
     def set_viewer_load(self, load) -> None:
         self.viewer_load = load
 
+    def record_deferrable_work(self, duration_s: float) -> None:
+        """The test sets `overload`."""
+
     async def probe_free_share(self, node: int, timeout_s: float) -> None:
         """The site has no other edge."""
 

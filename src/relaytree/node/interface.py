@@ -135,6 +135,9 @@ class DataPlane(Protocol):
     def set_viewer_load(self, load: ViewerLoad) -> None:
         """Set the source of the figures that other edges and the planner receive."""
 
+    def record_deferrable_work(self, duration_s: float) -> None:
+        """Leave `duration_s` out of the CPU time by which the node judges its load, because it yields to forwarding."""
+
     async def probe_free_share(self, node: int, timeout_s: float) -> float | None:
         """Return `ViewerLoad.get_free_share` of `node`, or None if it does not answer on its data address."""
 

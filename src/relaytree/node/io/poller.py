@@ -48,6 +48,7 @@ class _Registration:
 
 class Poller:
     def __init__(self, core: ForwardingCore) -> None:
+        self.deferrable_cpu_time_s = 0.0
         self._core = core
         self._loop = asyncio.get_running_loop()
         self._epoll = select.epoll()
@@ -107,7 +108,7 @@ class Poller:
         now_s = self._core.observe_time()
         if now_s >= self._ticks.adjustment_time_s:
             self._ticks.adjust_tick(now_s, *read_scheduler_times_ns())
-            self._core.state.overload.record_cpu_time(time.thread_time(), now_s)
+            self._core.state.overload.record_cpu_time(time.thread_time() - self.deferrable_cpu_time_s, now_s)
             self._arena.release_idle_blocks(now_s)
         has_events = self._handle_events(now_s)
         if time.monotonic() > now_s + SUSPICION_TIMEOUT_S:  # The process was paused, and children may have left.

@@ -87,6 +87,9 @@ class NetworkNode(ForwardingCore):
     async def probe_peer(self, node: int, timeout_s: float) -> bool:
         return await self.probe_free_share(node, timeout_s) is not None
 
+    def record_deferrable_work(self, duration_s: float) -> None:
+        self._poller.deferrable_cpu_time_s += duration_s
+
     def set_viewer_load(self, load: ViewerLoad) -> None:
         self._viewer_load = load
 

@@ -1,7 +1,7 @@
-"""The HTTP exchange of a request for a stream, outside aiohttp. See journal/viewer-requests.md.
+"""The HTTP exchange of a request for a stream, outside aiohttp's server. See journal/viewer-requests.md.
 
-An edge's connection begins with a `StreamProtocol`. If its input is anything but one plain request for a stream, it
-goes to aiohttp, whose stream routes hand it back. So aiohttp parses unusual input, and this module writes each answer.
+An edge's connection begins with a `StreamProtocol`. If its input is anything but one complete request for a stream, it
+goes to aiohttp's server, whose stream route hands it back. So this module writes each answer to such a request.
 """
 
 import asyncio
@@ -15,7 +15,9 @@ from http.client import responses
 from urllib.parse import unquote
 
 import structlog
-from aiohttp import HttpVersion11, hdrs, web
+from aiohttp import EMPTY_PAYLOAD, HttpVersion11, hdrs, web
+from aiohttp.base_protocol import BaseProtocol
+from aiohttp.http import HttpProcessingError, HttpRequestParser
 from yarl import URL
 
 from relaytree.node.timing import RESPONSE_MARGIN_S
@@ -25,12 +27,7 @@ from relaytree.runtime.http import CORS_HEADERS, HANDLER_ERRORS, PERMISSION_KEY,
 
 STREAM_ROUTE = r"/v1/{collection:channels|watch}/{channel:[^/]+}/{resource:frames|stream\.ts}"
 _MAX_PLAIN_REQUEST_BYTES = 8000
-_PLAIN_REQUEST = re.compile(
-    r"GET (/v1/(channels|watch)/([\w.~%-]+)/(frames|stream\.ts))(?:\?([!$-~]*))? HTTP/1\.([01])\r\n"
-    r"((?:[\w-]+:[ -~]*\r\n){0,64})\r\n",
-    re.ASCII,
-)
-_UNUSUAL_HEADERS = frozenset(("content-length", "transfer-encoding", "expect", "upgrade"))
+_PLAIN_PATH = re.compile(r"/v1/(channels|watch)/([\w.~%-]+)/(frames|stream\.ts)", re.ASCII)
 _LAST_CHUNK = b"0\r\n\r\n"
 
 _logger = structlog.get_logger()
@@ -53,18 +50,21 @@ OpenStream = Callable[[StreamRequest, Permission, "StreamProtocol"], Awaitable[s
 
 
 def parse_plain_request(data: bytes) -> StreamRequest | None:
-    """Return None unless `data` is exactly one GET request for a stream, without a body or a repeated header."""
-    if len(data) > _MAX_PLAIN_REQUEST_BYTES or (match := _PLAIN_REQUEST.fullmatch(data.decode("latin-1"))) is None:
+    """Return None unless `data` is exactly one valid GET request for a stream, without a body."""
+    if not data.startswith(b"GET /v1/") or not 0 < data.find(b"\r\n\r\n") == len(data) - 4 < _MAX_PLAIN_REQUEST_BYTES:
         return None
-    path, collection, channel_name, resource, query, minor_version, header_text = match.groups("")
-    fields = [line.partition(":") for line in header_text.splitlines()]
-    headers, is_chunked = {name.lower(): value.strip() for name, _, value in fields}, minor_version == "1"
-    if len(headers) < len(fields) or not _UNUSUAL_HEADERS.isdisjoint(headers) or (is_chunked and "host" not in headers):
+    loop = asyncio.get_running_loop()
+    try:
+        ((message, body),), _, _ = HttpRequestParser(BaseProtocol(loop), loop, len(data)).feed_data(data)
+    except (HttpProcessingError, ValueError):
         return None
-    url = URL.build(path=path, query_string=query, encoded=True)
-    is_persistent = is_chunked and "close" not in headers.get("connection", "").lower()
-    authorization = headers.get("authorization", "")
-    return StreamRequest(url, collection, unquote(channel_name), resource, authorization, is_chunked, is_persistent)
+    if body is not EMPTY_PAYLOAD or (match := _PLAIN_PATH.fullmatch(message.url.raw_path)) is None:
+        return None
+    (collection, channel_name, resource), is_chunked = match.groups(), message.version >= HttpVersion11
+    authorization, is_persistent = message.headers.get(hdrs.AUTHORIZATION, ""), is_chunked and not message.should_close
+    return StreamRequest(
+        message.url, collection, unquote(channel_name), resource, authorization, is_chunked, is_persistent
+    )
 
 
 class StreamProtocol(asyncio.Protocol):
@@ -158,7 +158,7 @@ class StreamProtocol(asyncio.Protocol):
         head = (
             status_line + common_lines + _format_headers(headers) + ("" if is_persistent else "Connection: close\r\n")
         )
-        self.transport.write(head.encode() + b"\r\n" + body)
+        self.transport.write(head.encode(errors="surrogateescape") + b"\r\n" + body)
 
     def _cancel_idle_timer(self) -> None:
         if self._idle_timer is not None:

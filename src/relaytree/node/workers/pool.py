@@ -31,7 +31,7 @@ _SMALL_NODE_REPORT_INTERVAL_S = 5 * REPORT_INTERVAL_S  # Each round wakes the pr
 _RETAINED_REPORT_COUNT = 24  # Shared memory keeps 2 s of frames, which covers most resumes and keyframe starts.
 # The relay process serves this much load itself before it starts a worker process; less if forwarding keeps it busy.
 MAX_LOCAL_LOAD = MIN_CAPACITY
-_TLS_COST_FACTOR = 2.5
+_TLS_COST_FACTOR = 4
 _BUSY_RELAY_SHARE = 0.3
 _BUSY_RELAY_LOCAL_LOAD = 16
 _MAX_HANDSHAKE_COUNT = 48  # Of one worker at a time, while another CPU is unused. A burst is limited by its handshakes.
@@ -61,7 +61,7 @@ class WorkerPool:
         self._certificate_pem: bytes | None = None
         self._connection_ids = itertools.count()
         self._unsent_sockets: defaultdict[WorkerHandle, dict[int, socket.socket]] = defaultdict(dict)
-        self._requests = RequestQueue()
+        self.requests = RequestQueue()
         self._stop_tasks: set[asyncio.Task[None]] = set()
         self._report_timer: asyncio.TimerHandle | None = None
         self._report_number = 0
@@ -138,8 +138,8 @@ class WorkerPool:
         max_local_load, max_new_count = MAX_LOCAL_LOAD, math.inf
         if self._certificate_pem is not None:
             max_local_load, max_new_count = MAX_LOCAL_LOAD / _TLS_COST_FACTOR, _MAX_HANDSHAKE_COUNT
-        if self._relay_share > _BUSY_RELAY_SHARE or self.processes:
-            max_local_load = min(max_local_load, _BUSY_RELAY_LOCAL_LOAD)
+        if (is_relay_busy := self._relay_share > _BUSY_RELAY_SHARE) or self.processes:
+            max_local_load = 0 if is_relay_busy and self.processes else min(max_local_load, _BUSY_RELAY_LOCAL_LOAD)
         if local_worker.load.project_load(len(local_worker.transports)) < max_local_load:
             return local_worker
         for process in self.processes:
@@ -226,7 +226,7 @@ class WorkerPool:
                 if isinstance(event, messages.Closed):
                     del worker.transports[event.connection_id]
                 self._request_duration_s += EVENT_DURATION_S
-                self._requests.add_event(transport, event.data if isinstance(event, messages.Received) else None, now_s)
+                self.requests.add_event(transport, event.data if isinstance(event, messages.Received) else None, now_s)
 
     def _record_report(self, worker: WorkerHandle, report: messages.Report) -> None:
         worker.report_number, worker.has_reported = report.number, True

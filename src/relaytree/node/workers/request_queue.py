@@ -6,17 +6,19 @@ See journal/viewer-requests.md.
 import asyncio
 import time
 from collections import deque
+from collections.abc import Callable
 
 import structlog
 
 from relaytree.node.io.tick import read_scheduler_times_ns
-from relaytree.node.timing import MAX_ADMISSION_LAG_S
+from relaytree.node.timing import MAX_ADMISSION_LAG_S, RECOVERY_BOUND_S
 from relaytree.node.workers.handle import WorkerTransport
 
-# Requests raise the share of the time that the process runs or waits for a CPU up to this. Above 0.9 it refuses joins.
-MAX_CPU_SHARE = 0.85
-_MAX_SAVED_CPU_TIME_S = MAX_ADMISSION_LAG_S / 2
-_MAX_BATCH_SIZE = 24  # Per loop iteration, so that overlay links are served in between.
+# In the long run, requests raise the share of the time that the process runs or waits for a CPU up to this.
+MAX_CPU_SHARE = 0.8
+_MAX_SAVED_CPU_TIME_S = 1.5 * (1 - MAX_CPU_SHARE) * RECOVERY_BOUND_S  # The viewers of a failed edge get all idle time.
+_MAX_BATCH_SIZE = 32  # Per loop iteration, so that overlay links are served in between.
+_MAX_ITERATION_DURATION_S = 0.7 * MAX_ADMISSION_LAG_S  # After a longer one, forwarding is behind.
 EVENT_DURATION_S = 0.0002  # An estimate.
 # Without spare time, this many events per interval keep health checks and refusals going.
 _MIN_BATCH_SIZE = 1
@@ -31,6 +33,7 @@ def _read_runnable_time_s() -> float:
 
 class RequestQueue:
     def __init__(self) -> None:
+        self.record_work: Callable[[float], None] = lambda _duration_s: None
         self._loop = asyncio.get_running_loop()
         self._events: deque[tuple[WorkerTransport, bytes | None, float]] = deque()
         self._spare_time_s, self._time_s, self._cpu_time_s = 0.0, time.monotonic(), _read_runnable_time_s()
@@ -43,11 +46,14 @@ class RequestQueue:
 
     def _dispatch_events(self) -> None:
         now_s, cpu_time_s = time.monotonic(), _read_runnable_time_s()
-        spare_time_s = self._spare_time_s + MAX_CPU_SHARE * (now_s - self._time_s) - (cpu_time_s - self._cpu_time_s)
+        busy_duration_s = cpu_time_s - self._cpu_time_s
+        spare_time_s = self._spare_time_s + MAX_CPU_SHARE * (now_s - self._time_s) - busy_duration_s
         self._spare_time_s = min(max(spare_time_s, -_BUSY_INTERVAL_S), _MAX_SAVED_CPU_TIME_S)
         self._time_s, self._cpu_time_s = now_s, cpu_time_s
         batch_size = min(int(self._spare_time_s / EVENT_DURATION_S), _MAX_BATCH_SIZE)
-        for _ in range(min(len(self._events), max(batch_size, _MIN_BATCH_SIZE))):
+        max_count = _MIN_BATCH_SIZE if busy_duration_s > _MAX_ITERATION_DURATION_S else max(batch_size, _MIN_BATCH_SIZE)
+        self.record_work((event_count := min(len(self._events), max_count)) * EVENT_DURATION_S)
+        for _ in range(event_count):
             transport, data, time_s = self._events.popleft()
             if data is None:
                 transport.handle_closed()
