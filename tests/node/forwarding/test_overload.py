@@ -145,6 +145,19 @@ def test_slow_link_without_an_alternative_does_not_keep_joins_from_other_links()
     assert [(sink.refusal, sink.frame_count > 20) for sink in new_sinks] == [(None, True)] * 4
 
 
+def test_relay_without_viewers_serves_again_after_a_heal_although_it_avoids_its_link():
+    parents = {1: (0, 0), 2: (0, 0), 3: (1, 2)}
+    overlay = start_overlay(parents, 6, {(0, 1): 20_000, (1, 3): 20_000, (0, 2): 100, (2, 3): 20_000})
+    network, sinks = overlay.network, [overlay.add_viewer(3, channel) for channel in range(6)]
+    network.run_for(4.0)
+    network.throttle_path((0, 1), level=0.5, duration_s=5.0)
+    network.run_for(5.0)
+    new_sinks = [overlay.add_viewer(3, channel) for channel, sink in enumerate(sinks) if sink.refusal]
+    network.run_for(RECOVERY_BOUND_S)
+    assert len(new_sinks) >= 3
+    assert all(sink.frame_count and sink.refusal is None for sink in new_sinks)
+
+
 def test_sender_that_waits_for_its_socket_asks_for_no_rate():
     overlay = start_overlay({1: (0, 0)}, 8, compute_limit_kbps(DEFAULT_CHANNEL, 8))
     for channel in range(8):

@@ -69,7 +69,11 @@ def select_parent(node: NodeState, channel: Channel, demand: Demand) -> Incoming
             if not (link.is_avoided(now_s) or (link.capacity.is_lagging and is_new_load(channel))):
                 return link
             avoided_link = avoided_link or link
-    return avoided_link if demand.requires_backup else None
+    if avoided_link is None or demand.requires_backup:
+        return avoided_link
+    # A child's alternative may have no room for joins, and only a trial shows that the link's capacity has returned.
+    is_trial = demand.kind is RequestKind.JOIN and avoided_link.capacity.is_valid(now_s)
+    return avoided_link if is_trial and not avoided_link.is_source_slow else None
 
 
 def has_unimpaired_alternative(node: NodeState, channel: Channel, parent: int, now_s: float) -> bool:
