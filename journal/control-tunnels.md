@@ -45,3 +45,10 @@ the time, ended 6 streams.
 
 A node that restarts behind the cuts uses the neighbors that `init` or `apply` wrote to its `process.json`. Its tunnel opened
 0.6 s after its start.
+
+## A request storm
+
+The first version asked for a tunnel whenever no frontend had a leader and one of the two connections was not open. In an outage
+of all planners every node tries its third frontend, and so asked 18 neighbors again and again. On 300 nodes their CPU rose from 8.5
+to 22 cores, which made three runs invalid. No test on 21 processes had shown it. A request now needs a failed or silent
+connection, and a node that one frontend still answers asks one neighbor only.

@@ -58,3 +58,16 @@ never came had the same effect. A dead origin did not: its streams time out.
 
 If the origins cannot reach each other either, viewers still get keepalives. With a majority, a leader that is killed or paused
 together with the origin adds nothing that matters: the stall was 0.85 to 0.88 s.
+
+## A whole origin site, live
+
+`benchmarks.origin_changes`: 12 edges, two sites of two origins, VBR, 3 vCPUs, one run each.
+
+| change | channels that move | longest stall | result |
+| --- | ---: | ---: | --- |
+| kill | 32 | 0.57 s | passed |
+| isolation | 24 | 1.04 s | passed |
+| isolation | 32 | | Failed: 36 streams ended. The verdict came after 0.77 s, but the epoch took 0.6 s more, while nodes that retried their dead paths waited for a CPU for 43% of the time. |
+| drain | 24 | 0.97 s | passed, with no gap |
+
+`drain site:` had rejected a site without edges, and now drains its origins.
