@@ -67,6 +67,8 @@ def test_steady_demand_saves_at_most_two_epochs_a_second_and_delays_no_join(rate
     schedule, rng, epoch_count = Schedule(), np.random.default_rng(1), 0
     for now_s in np.arange(0, 300, 0.01):
         causes = [Cause.RELEASE, Cause.DEMAND] + [Cause.RATE] * int(rng.random() < rate_request_probability)
+        if not schedule.has_job and rng.random() < 0.005:
+            schedule.start_job(iter([None]), Cause.HEADROOM)
         epoch_count += bool(try_epoch(schedule, now_s, *causes))
     assert 300 < epoch_count <= 2 * 300
     assert try_epoch(schedule, 300 + PACINGS[Cause.BLOCKED].delay_s, Cause.BLOCKED)

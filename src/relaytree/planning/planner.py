@@ -16,6 +16,7 @@ from relaytree.planning.capacity.reservations import find_short_links, restore_r
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.failures.disconnected_pairs import DisconnectedPairs, HealDemand
 from relaytree.planning.failures.heal_routes import retain_routes
+from relaytree.planning.failures.join_sources import add_idle_branches, update_join_relays
 from relaytree.planning.failures.lost_origins import LostOrigins
 from relaytree.planning.failures.slow_links import SlowLinks
 from relaytree.planning.failures.standby import StandbyPlane
@@ -151,6 +152,7 @@ class Planner:
             self._admit_saved_routes(self._saved_plan)
             self._saved_plan, is_plane_changed = None, False
         self.lanes.replace_relays()
+        self.editor.complete_routes(update_join_relays(network, graph))
         demoted_nodes = np.flatnonzero((ranks > old_ranks) & (ranks >= STANDBY))
         closed_trunks = np.flatnonzero(self._rank_trunks() > old_trunk_ranks)
         damaged_channels = network.find_channels_on(demoted_nodes, closed_trunks)
@@ -200,6 +202,7 @@ class Planner:
             is_optimizing = self.standby_plane.set_primary_shares(self.lanes.trunk_shares) or is_full_plan
             if self.standby_plane.set_expected_spare(self.lanes.spare_kbps) or is_optimizing:
                 self._update_roles(self._rank_trunks(), is_optimizing)
+            self.editor.complete_routes(update_join_relays(self.network, self.graph))
 
     def serve_changed_demand(self) -> None:
         self.update_lanes()
@@ -256,7 +259,7 @@ class Planner:
         self.compute_headroom(is_full)
 
     def _iterate_sizing_attempt(self, is_full: bool, step_count: int) -> Iterator[None]:
-        branches, self.demand.changed_pair_count = list_branches(self.network), 0
+        branches, self.demand.changed_pair_count = add_idle_branches(self.network, list_branches(self.network)), 0
         is_short = yield from self._iterate_protection(branches, None, step_count)
         for _ in range(_MAX_SHORTAGE_ROUND_COUNT * is_full):
             if not is_short.any():
@@ -266,7 +269,7 @@ class Planner:
                 break
             self._update_roles(self._rank_trunks(), is_optimizing=has_new_costs)
             yield
-            branches = list_branches(self.network)
+            branches = add_idle_branches(self.network, list_branches(self.network))
             is_short = yield from self._iterate_protection(branches, None, step_count)
         if is_short.any():
             yield from self._iterate_protection(branches, is_short, step_count)

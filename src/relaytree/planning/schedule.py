@@ -28,7 +28,7 @@ class Pacing(NamedTuple):
     burst_count: int
 
 
-# With steady demand, the causes RATE, RELEASE and DEMAND together save at most one epoch in this time.
+# With steady demand, the causes RATE, RELEASE, DEMAND and HEADROOM together save at most one epoch in this time.
 STEADY_INTERVAL_S = 0.6
 PACINGS = {
     Cause.AVAILABILITY: Pacing(0.0, 0.05, 8),
@@ -38,8 +38,9 @@ PACINGS = {
     Cause.RATE: Pacing(0.05, STEADY_INTERVAL_S, 12),
     Cause.RELEASE: Pacing(0.5, STEADY_INTERVAL_S, 12),
     Cause.DEMAND: Pacing(1.0, STEADY_INTERVAL_S, 12),
+    Cause.HEADROOM: Pacing(0.0, STEADY_INTERVAL_S, 12),
 }
-_DEFERRABLE_CAUSES = frozenset({Cause.RELEASE, Cause.DEMAND})  # Every epoch counts against these.
+_DEFERRABLE_CAUSES = frozenset({Cause.RELEASE, Cause.DEMAND, Cause.HEADROOM})  # Every epoch counts against these.
 _MAX_DEBT_COUNT = 3  # A cause waits for at most this many of its mean intervals.
 # A step cannot be interrupted and takes up to 0.3 s, so none starts shortly before a likely repair. The wait outlasts
 # a data probe that times out across a trunk with a round trip of 60 ms.
@@ -100,7 +101,8 @@ class Schedule:
             self._is_step_next = False
             for _ in self._job.steps:
                 return set()
-            self._due_causes.add(self._job.cause)
+            is_allowed = self._allowed_times_s.get(self._job.cause, now_s) <= now_s
+            (self._due_causes if is_allowed else self._pending_causes).add(self._job.cause)
             self._job = None
         if not self._due_causes:
             return set()
@@ -115,6 +117,8 @@ class Schedule:
             # A full bucket has half a token more, so that a rounding error cannot shorten the burst.
             time_s = max(self._allowed_times_s[cause] + interval_s, self._last_run_s - (burst_count - 1.5) * interval_s)
             self._allowed_times_s[cause] = min(time_s, self._last_run_s + _MAX_DEBT_COUNT * interval_s)
+        if Cause.AVAILABILITY in self._due_causes:  # The repaired routes get their failure spare without waiting.
+            self._allowed_times_s[Cause.HEADROOM] = -math.inf
 
     def _compute_due_times_s(self, timers: Timers) -> dict[Cause, float]:
         times_s = dict.fromkeys(self._pending_causes, self._last_run_s)

@@ -85,13 +85,14 @@ def has_unimpaired_alternative(node: NodeState, channel: Channel, parent: int, n
 
 
 def is_replacing_failed_relay(node: NodeState, channel: Channel, parent: int) -> bool:
-    """Return whether `parent` is the backup in another site, and the link from the primary parent has failed.
+    """Return whether `parent` is the backup in another site, and the primary parent has failed or is cut off.
 
     The failure spare of that trunk covers every channel of the failed relay, so a join may use it as a repair does.
     """
     nodes, primary_link = node.plan.directory.nodes, node.incoming_links.get(channel.parents[0])
     is_remote_backup = parent == channel.parents[1] and nodes[parent].site != nodes[node.plan.index].site
-    return is_remote_backup and primary_link is not None and not primary_link.is_reachable
+    is_cut_off = channel.cut_off_parent == channel.parents[0] and channel.parents[0] in channel.tried_parents
+    return is_remote_backup and primary_link is not None and (is_cut_off or not primary_link.is_reachable)
 
 
 def has_alternative(node: NodeState, channel: Channel, parent: int, demand: Demand) -> bool:

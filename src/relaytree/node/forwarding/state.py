@@ -263,6 +263,7 @@ class Channel:
     stale_end_s: float = 0.0
     request_kind: RequestKind = RequestKind.MOVE  # That of the requests which filled `tried_parents`.
     tried_parents: set[int] = field(default_factory=set)
+    cut_off_parent: int = NO_NODE  # The last of them, if it answered that it has no path to the origin.
     retry_time_s: float = 0.0
     retry_count: int = 0
     move_parent: int = NO_NODE  # The parent and the time of the latest attempt to move.

@@ -117,6 +117,8 @@ class UpstreamManager:
             channel.refusal = refusal
         if upstream is channel.candidate:
             channel.tried_parents.add(upstream.link.source)
+            is_cut_off = is_known_to_parent and refusal.reason == "unreachable"
+            channel.cut_off_parent = upstream.link.source if is_cut_off else NO_NODE
         self.close_upstream(upstream, is_known_to_parent)
         self._node.mark_changed(channel)
 

@@ -169,6 +169,12 @@ def _size_joins(
                     _add_join(
                         headrooms[index], rate_kbps, burst_density, variance_density, arrivals[channel_index, site]
                     )
+    for channel_index, channel in enumerate(state.channels):
+        relay = to_int(nodes[channel.origin].join_relay)
+        if relay != NO_NODE and channel.branch_count == 0 and sources[channel_index, nodes[relay].site] == relay:
+            rate_kbps, burst_density, variance_density = _get_load(channel)
+            headroom = headrooms[prepare_link(state, to_int(channel.origin), relay)]
+            _add_join(headroom, rate_kbps, burst_density, variance_density, arrivals[channel_index, nodes[relay].site])
     for index in range(1, state.counters[LINK_COUNT]):
         if headrooms[index].join_total_kbps > 0:
             link = state.links[index]

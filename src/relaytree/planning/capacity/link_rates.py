@@ -127,7 +127,8 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     unused_kbps = _grant_rate(inputs, link, requests_kbps, _LEASE, lease_kbps - target_kbps)
     target_kbps += unused_kbps
     join_limit_kbps = target_kbps  # Without failure spare, joins may use all but the temporary rate for replay.
-    has_spare = protection_kbps + floor_kbps > 0
+    # The failure spare for a join relay covers only the planned joins, which must not also fill its burst headroom.
+    has_spare = protection_kbps + floor_kbps > 0 or inputs.nodes[link.source].join_relay == link.target
     planned_rate_kbps = np.ceil(link.rate_kbps + (join_kbps + 1) / (full_join_kbps + 1) * headroom.join_rate_kbps)
     if has_spare:
         # On a deputy's link, joins may use what departed channels have left.

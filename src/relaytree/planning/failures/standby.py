@@ -174,7 +174,11 @@ class StandbyPlane:
         tree_sites = np.append(self._graph.sources, NO_INDEX)[trunks]
         is_entry_route = np.isin(state.parents[:, node], [standbys[0] for standbys in self._standbys if standbys])
         is_entry_route &= tree_sites == state.nodes["site"][state.channels["origin"]]
-        return np.asarray(is_standby & (is_entry_route | (tree_sites == parent_sites)))
+        # A join relay is the parent of the standby, and the standby is that of other edges.
+        edges = state.site_edges[state.site_offsets[site] : state.site_offsets[site + 1]]
+        is_idle = (state.parents[:, node] == state.channels["origin"]) & (state.parents[:, standby] == node)
+        is_idle[is_idle] = (state.parents[np.ix_(is_idle, edges)] == standby).any(axis=1)
+        return np.asarray(is_idle | (is_standby & (is_entry_route | (tree_sites == parent_sites))))
 
     def assign_roles(self, is_lost: NDArray[np.bool_], is_drained: NDArray[np.bool_]) -> None:
         """Write each node's `rank` and `local_backup`. A standby keeps its role while it is available."""

@@ -7,7 +7,7 @@ from relaytree.planning.routing.admission import order_routes
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import ACTIVE, REQUESTED, Positions, Records, State, entry_kernel
 
-_BRANCH_DTYPE = np.dtype(
+BRANCH_DTYPE = np.dtype(
     [
         ("link", "i4"),
         ("node", "u2"),
@@ -24,7 +24,7 @@ _BRANCH_DTYPE = np.dtype(
 def list_branches(network: Network) -> Records:
     """Return the branches by channel, each tree in preorder."""
     offsets = np.append(0, np.cumsum(network.state.channels["branch_count"], dtype=np.int64))
-    branches = np.zeros(offsets[-1], _BRANCH_DTYPE)
+    branches = np.zeros(offsets[-1], BRANCH_DTYPE)
     network.run_kernel(_write_branches, len(offsets) - 1, offsets, branches)
     return branches
 

@@ -11,7 +11,7 @@ import numpy as np
 from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
 from relaytree.planning.failures.heal_routes import write_retained_routes
-from relaytree.planning.failures.join_sources import write_join_sources
+from relaytree.planning.failures.join_sources import write_join_routes, write_join_sources
 from relaytree.planning.routing.lane_trees import follow_lane, is_gateway
 from relaytree.planning.tables.links import (
     NORM_POWER,
@@ -488,7 +488,6 @@ def write_default_routes(state: State, channel_index: int) -> None:
     """Route each inactive edge of a `STALE` site to its relay, or along the standby plane if it has none."""
     find_ingresses(state, channel_index)
     write_join_sources(state, channel_index)
-    channel, parents = state.channels[channel_index], state.parents[channel_index]
     for site in range(len(state.site_work)):
         if state.route_states[channel_index, site] != STALE:
             continue
@@ -497,14 +496,8 @@ def write_default_routes(state: State, channel_index: int) -> None:
         if item.sender == NO_NODE and write_retained_routes(state, channel_index, site):
             continue
         local_source = item.sender if item.sender == NO_NODE or state.nodes[item.relay].rank >= DRAINED else item.relay
-        edges = state.site_edges[state.site_offsets[site] : state.site_offsets[site + 1]]
         if local_source != NO_NODE or source == NO_NODE:
             _write_local_defaults(state, channel_index, site, to_int(local_source))
         else:
-            for edge in edges:
-                local_backup = state.nodes[edge].local_backup
-                parents[edge] = source if local_backup == INGRESS else local_backup
-            # This names the channel's home edge. If the link does not exist, the gateway joins through its backup.
-            if state.lane_gateways[channel.lane, site] != NO_NODE:
-                parents[state.lane_gateways[channel.lane, site]] = source
-    channel.is_changed = True
+            write_join_routes(state, channel_index, site)
+    state.channels[channel_index].is_changed = True

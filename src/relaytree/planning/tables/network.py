@@ -47,6 +47,7 @@ def _create_nodes(topology: Topology) -> Records:
     nodes["site"] = [node.site for node in topology.nodes]
     nodes["is_edge"] = [node.role == "edge" for node in topology.nodes]
     nodes["scheduling_ms"], nodes["local_backup"] = IDLE_SCHEDULING_DELAY_MS, NO_NODE
+    nodes["join_relay"] = NO_NODE
     return nodes
 
 

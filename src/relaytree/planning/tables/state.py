@@ -86,6 +86,7 @@ NODE_DTYPE = create_dtype(
     edge_offset="i4",  # The edge's index in State.site_edges.
     site="i4",
     local_backup="i4",  # The backup parent, INGRESS for a site's main standby, or NO_NODE.
+    join_relay="i4",  # Origins: the gateway through which idle channels join, or NO_NODE; see `join_sources`.
     rank="i1",
     is_edge="?",
     has_slow_link="?",
