@@ -7,9 +7,8 @@ import pytest
 
 from relaytree.controller.failure_detection.detector import (
     DATA_PROBE_ROUND_TRIP_COUNT,
-    DATA_PROBE_TIMEOUT_S,
-    LIKELY_VERDICT_DELAY_S,
 )
+from relaytree.controller.timing import DATA_PROBE_TIMEOUT_S, SCAN_INTERVAL_S
 from relaytree.model.rate_requests import Purpose
 from relaytree.planning.schedule import MAX_VERDICT_WAIT_S, MIN_VERDICT_WAIT_INTERVAL_S, PACINGS, Cause, Schedule
 from tests.support.planning import ORIGIN, EngineDriver, create_topology, create_trunk
@@ -85,7 +84,7 @@ def test_steps_alternate_with_joins_and_yield_to_a_repair():
 
 def test_step_waits_for_a_verdict_across_a_long_trunk():
     schedule = Schedule()
-    schedule.set_verdict_likely(True, LIKELY_VERDICT_DELAY_S)
+    schedule.set_verdict_likely(True, SCAN_INTERVAL_S)
     # One more round trip carries the probe from the leader to the prober, and its result back.
     investigation_duration_s = DATA_PROBE_TIMEOUT_S + (DATA_PROBE_ROUND_TRIP_COUNT + 1) * 0.06
     assert not try_epoch(schedule, investigation_duration_s, Cause.BLOCKED)

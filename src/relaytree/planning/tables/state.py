@@ -140,7 +140,6 @@ LEDGER_DTYPE = create_dtype(
     reserved_kbps="f8",
     limit_kbps="f8",
     lease_kbps="f8",  # The highest limit, without overlap, since the last full plan.
-    floor_kbps="f8",  # What the floor has above `required_kbps`. New pairs cannot take it.
     excess_kbps="f8",  # The sender's `NodeReport.excess_kbps`.
     refill_time_s="f8",  # When the token bucket of a link that has ended is full again; 0 until it has ended.
     lowered_epoch="i8",  # The latest epoch that the source must adopt before a release.
