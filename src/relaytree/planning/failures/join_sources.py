@@ -2,8 +2,8 @@
 
 A trunk from an origin is the most expensive link, and join headroom is reserved twice, for a standby and its deputy.
 So an *entry site*, at which a standby tree leaves the origin, joins a watched channel at the site that receives it from
-the origin already. An *idle* channel, which no edge receives, comes over the wide link to its origin's *join relay*, one
-of the gateways of that site. It is then the home edge there. Without such a link, the entry site asks the origin.
+the origin already. An *idle* channel, which no edge receives, comes over the wide link to its origin's *join relay*,
+one of the gateways of that site. It is then the home edge there. Without such a link, the entry site asks the origin.
 See journal/join-headroom.md.
 """
 

@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from relaytree.model.node_plan import INGRESS, NO_NODE
+from relaytree.model.node_plan import NO_NODE
 from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
 from relaytree.planning.failures.heal_routes import write_retained_routes
 from relaytree.planning.failures.join_sources import write_join_routes, write_join_sources
