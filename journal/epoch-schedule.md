@@ -28,6 +28,9 @@ blocked joins and 100 are `rate` epochs at their limit. Late pairs did not incre
 An interval of 0.55 s failed the test with random rate requests (605 epochs in 300 s), because the debt of the deferrable
 causes is bounded. It is 0.6 s.
 
+The epoch after each background sizing had no bucket, which added 0.25 a second on curlew. It is now charged like releases, except
+after a change of availability.
+
 ## Flash crowds
 
 `benchmarks/flash_crowd.py --pair-share 0.2` on 32 vCPUs of a starved host. Ten of the 15 runs were invalid, for the

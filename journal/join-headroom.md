@@ -46,6 +46,8 @@ They use up all join headroom on the nodes' own code, and then kill an edge.
   a join relay therefore has a join limit.
 - After a join relay's failure, the entry site must ask the origin as a repair. My first rule did so after any `unreachable`, including
   crossed requests, and joins then took the failure spare. It now requires the parent's own answer.
+- A join relay is the home edge of its idle channels in its site. In a cluster without demand that sent all of an origin's first
+  viewers to one edge, so an origin has a join relay only while that link carries traffic.
 
 **Open:** the remaining case of the 120. A standby whose local link is full joins over its backup trunk, but its deputy asks the
 local relay first, and can take the spare that another join requires.

@@ -80,9 +80,25 @@ A gateway watches its channel only by chance, which costs 5 points, and fewer tr
 Not built: choosing a channel's lane so that its gateways watch it (estimated 0.5 points, and it decays with churn), and
 spare on the other lanes' links instead of a standby's (no gain under the same admission rule).
 
+## The pairs below one relay
+
+The cheapest layout of curlew-300 has two lanes, and a live kill of its busiest relay stalled viewers for 1.5 s: each interrupted pair
+takes about 15 ms of CPU time. A layout therefore costs more if one relay interrupts over 16% of the pairs, and more than 300.
+Seed 1 with the traces, 70 s from a cold start, about 3,200 pairs:
+
+| change | lanes | pairs below the busiest relay; site | bill / bound |
+| --- | ---: | --- | ---: |
+| none | 2 | 807; 1,266 | 3.43 |
+| that price | 3 | 726; 1,268 | 3.46 |
+| **and each origin uses four times its share of the lanes, not twice** | 3 | 517; 1,268 | 3.45 |
+| and a surcharge on transit through a site with over 35% of the pairs | 3 | 517; 1,267 | 3.45 |
+
+Three other seeds fell from 768 to 855 pairs to 558 to 703, for 1 to 6% of the bill. The pairs below a site did not fall, because each of the
+four origins has a quarter or more of them behind its first site.
+
 ## Whole runs, and what is missed
 
-With deputies, disjoint trunks and link floors, curlew averages 1.59 with the traces, 1.49 with capped VBR and 1.39 with
+These figures precede [the cheaper join headroom](join-headroom.md). With deputies, disjoint trunks and link floors, curlew averages 1.59 with the traces, 1.49 with capped VBR and 1.39 with
 CBR, and curlew-300 averages 3.37. Periodic curlew averages 1.232 against a target of 1.22: its first plan costs 1.156, the
 deputies add 3.9 points, disjoint trunks 1.3, and drift 2.4. Lifting the limit on moved trunk branches gained about 0.5
 points, and another relay lifetime or number of relays gained nothing.
