@@ -182,8 +182,9 @@ class PlanningEngine:
     def set_descriptors(self, descriptors: dict[int, Descriptor]) -> None:
         """Record what the origins' meters have published, by channel."""
         if self._planner.descriptors.record_descriptors(descriptors):
-            # A channel's first descriptor must reach its links before its second keyframe does.
-            self._schedule.add_cause(Cause.DEMAND if descriptors.keys() <= self.plan.descriptors.keys() else Cause.RATE)
+            # A stream's first descriptor must reach its links before its second keyframe does.
+            is_measured = all(self.plan.get_descriptor(channel).deviation_kbps for channel in descriptors)
+            self._schedule.add_cause(Cause.DEMAND if is_measured else Cause.RATE)
 
     def set_floors(self, source: int, floor_kbps: dict[int, int]) -> None:
         """Replace `NodeReport.floor_kbps` of the node `source`."""
