@@ -15,9 +15,10 @@ from relaytree.planning.capacity.reservations import ReportedRates, tabulate_rat
 from relaytree.planning.lanes.layout import LaneLayout
 from relaytree.planning.routing.router import Router
 from relaytree.planning.routing.tree_editor import TreeEditor
-from relaytree.planning.steiner.graph import Floats
+from relaytree.planning.steiner.graph import Floats, Tree
 from relaytree.planning.tables.floors import hold_floors
 from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import Indexes
 
 # Of the links' floor shares, weighted by mean rate. Independent channels have floors on a few percent of the traffic.
 _COMMON_QUANTILE = 0.7
@@ -27,6 +28,8 @@ _ORIGIN_SHARE_FACTOR = 0.5
 _MIN_TRUNK_FLOOR_SHARE, _TARGET_UTILIZATION = 0.75, 0.95
 # Moves that do not fit beside their old branches take several rounds, which must end before the third late keyframe.
 _ROUND_DURATION_S, _RETRY_INTERVAL_S = 0.5, 2.5
+_RELAY_FLOOR_SHARE = 0.85  # The rest fits the egress that a lane's relay leaves free, and saves hops.
+_BATCH_SIZE = 100  # Trees that see the same loads.
 
 
 def _select_common_share(shares: Floats, weights: Floats) -> float:
@@ -64,7 +67,7 @@ class LinkFloors:
                 is_late = tabulate_rates(network, request_kbps) > limits_kbps
                 shares = np.where(is_routed & is_late, full_shares, shares)
             network.floor_kbps[:] = self._sum_by_resource(shares.clip(self.common_share) * mean_kbps)
-        self._lanes.floor_share = self.common_share
+        self._lanes.floor_share = _RELAY_FLOOR_SHARE * self.common_share
         hold_floors(network)
 
     def compute_floors_kbps(self, floor_kbps: ReportedRates) -> Floats:
@@ -88,18 +91,39 @@ class LinkFloors:
         is_rerouted, is_moving = np.zeros((2, len(network.state.channels)), np.bool_)
         for trunk in trunks[:, None]:
             is_rerouted[self._select_rest(network.find_channels_on(edges[:0], trunk), trunk_shares[trunk[0]])] = True
-        if len(edges) and network.state.channels["follows_lane"].any():
+        proposals, added_kbps = self._propose_trees(np.flatnonzero(is_rerouted))
+        if network.state.channels["follows_lane"].any():
             # A full gateway must also feed the further relays of its lane.
-            network.are_floors_held, is_moving = False, self._lanes.relieve_relays()
+            network.are_floors_held, is_moving = False, self._lanes.relieve_relays(added_kbps)
             is_moving[network.find_channels_on(edges, trunks[:0])] = True
         else:
             for edge in edges[:, None]:
                 is_moving[self._select_rest(network.find_channels_on(edge, trunks[:0]), node_shares[edge[0]])] = True
         hold_floors(network)
         self._router.refine_relays(np.flatnonzero(is_moving & ~is_rerouted), overlap_expiry_s=self._round_end_s)
-        self._router.solve_again(np.flatnonzero(is_rerouted), is_shallow=True, overlap_expiry_s=self._round_end_s)
+        for channels, trees in proposals:
+            editor.apply_trees(channels, trees, move_cost=0.0, overlap_expiry_s=self._round_end_s)
         self._is_unrelieved = (kept_shares < 1) & (editor.moved_count == moved_count)
         network.are_floors_held |= editor.moved_count == moved_count
+
+    def _propose_trees(self, channels: NDArray[np.intp]) -> tuple[list[tuple[Indexes, Tree]], Floats]:
+        """Return batches of `channels` with their new site trees, and the change of the mean rates by [lane, trunk]."""
+        state, proposals = self._network.state, []
+        added_kbps, floor_kbps = np.zeros(state.lane_senders.shape), self._network.floor_kbps.copy()
+        for start in range(0, len(channels), _BATCH_SIZE):
+            batch = self._editor.describe_channels(channels[start : start + _BATCH_SIZE])
+            trees, records = self._router.propose_shallow_trees(batch), state.channels[batch.channels, None]
+            old_kbps = added_kbps.sum(axis=0)
+            np.add.at(added_kbps, (records["lane"], trees), records["rate_kbps"])
+            np.subtract.at(added_kbps, (records["lane"], batch.trees), records["rate_kbps"])
+            # The next batch sees this one's load on the trunks, and on the sites that send it.
+            hop_kbps = (1 + self.common_share) * (added_kbps.sum(axis=0) - old_kbps)
+            self._network.floor_kbps[len(state.nodes) :] += hop_kbps
+            senders = state.lane_senders[0].clip(max=len(state.nodes))
+            self._network.floor_kbps[: len(state.nodes)] += np.bincount(senders, hop_kbps, len(state.nodes) + 1)[:-1]
+            proposals.append((batch.channels, trees))
+        self._network.floor_kbps = floor_kbps
+        return proposals, added_kbps[:, : len(self._network.trunks)]
 
     def _compute_kept_shares(self) -> Floats:
         """Return the share of its channels that each resource should keep; 1 unless it is overfull."""

@@ -49,7 +49,7 @@ class LaneLayout:
         self._is_followed = self._is_demand_assumed = False
         self._pair_count = self._full_plan_pair_count = 0
         self._overhead, self._searched_scales = 0.0, np.full(2, np.inf)
-        self.floor_share = 0.0  # `LinkFloors.common_share`
+        self.floor_share = 0.0  # Of a link's mean rate: what relays hold for `LinkFloors.common_share`.
         self.saved_lanes = saved_lanes
         self._rates: LaneRates | None = None  # As of the last `update_layout`.
         self._unsearched_plan_count = _SEARCH_INTERVAL
@@ -104,9 +104,10 @@ class LaneLayout:
         is_urgent |= is_rearranged and (is_followed or not is_first)
         return np.asarray(is_urgent & (state.channels["branch_count"] > 0))
 
-    def relieve_relays(self) -> NDArray[np.bool_]:
-        """Add relays where the current rates require them, and return the channels that must move."""
+    def relieve_relays(self, added_kbps: Floats) -> NDArray[np.bool_]:
+        """Add the relays for the current rates plus `added_kbps[lane, trunk]`. Return the channels that must move."""
         demand = sum_lane_demand(self._network, self._is_demand_assumed)
+        demand.trunk_kbps[:] += added_kbps
         costs = LaneCosts(self._network, demand, self._settings.protection != Protection.NONE)
         return self._adapt_relays(demand, costs.model, is_optimizing=False)
 
@@ -172,7 +173,7 @@ class LaneLayout:
     def _update_relays(self, rates: LaneRates, is_optimizing: bool) -> NDArray[np.bool_]:
         """Return whether each [lane, site] has new relays because one was overloaded or shared."""
         state, lanes = self._network.state, self._network.state.channels["lane"]
-        is_changed, is_relieved = LaneRelays(self._network, rates).update_relays(is_optimizing)
+        is_changed, is_relieved = LaneRelays(self._network, rates, self.floor_share).update_relays(is_optimizing)
         if is_changed.any():
             state.route_states[is_changed[lanes]] = STALE
             self._editor.complete_routes(np.flatnonzero(is_changed[lanes].any(axis=1)))

@@ -74,12 +74,15 @@ def _assign_links(
 class LaneRelays:
     """One update of `lane_gateways`, `lane_parents` and `lane_senders`. It keeps every local tree that still fits."""
 
-    def __init__(self, network: Network, rates: LaneRates) -> None:
+    def __init__(self, network: Network, rates: LaneRates, floor_share: float = 0.0) -> None:
+        """`rates` include `floor_share` times the mean rates, which takes egress but no CPU time."""
         state, lane_count = network.state, len(rates.edge_kbps)
         self._rates, self._nodes, self._sites = rates, state.nodes, state.nodes["site"].copy()
         self._gateways, self._parents = state.lane_gateways[:lane_count], state.lane_parents[:lane_count]
         self._senders = state.lane_senders[:lane_count, : len(network.trunks)]
-        self._egress_kbps = state.nodes["egress_kbps"].clip(max=state.nodes["preferred_kbps"] / TARGET_UTILIZATION)
+        self._egress_kbps = state.nodes["egress_kbps"].clip(
+            max=(1 + floor_share) * state.nodes["preferred_kbps"] / TARGET_UTILIZATION
+        )
         self._can_relay = state.nodes["is_edge"] & (state.nodes["rank"] <= RESERVE_RELAY)
         self._is_broken = find_broken_relays(state, lane_count)
         self._site_edges = np.split(state.site_edges, state.site_offsets[1:-1])

@@ -97,20 +97,22 @@ class Router:
         )
         self.solve_again(channels[np.cumsum(branch_counts) - branch_counts < max_count])
 
-    def solve_again(self, channels: NDArray[Any], is_shallow: bool = False, **options: float) -> None:
-        """Give `channels` new trees where those are cheaper at the current costs. The move limit does not apply.
-
-        With `is_shallow`, a tree does not keep a delay above that of a new channel's tree.
-        """
+    def solve_again(self, channels: NDArray[Any]) -> None:
+        """Give `channels` new trees where those are cheaper at the current costs. The move limit does not apply."""
         move_cost, graph = self._compute_move_cost(_SURGE_MOVE_THRESHOLD), self._graph
         start_count = max(graph.start_count, len(channels) <= graph.search_count // _SURGE_SEARCH_DIVISOR)
         for batch in self._editor.iterate_batches(channels):
-            if is_shallow:
-                batch.bounds_ms[:] = graph.compute_tree_bounds_ms(batch.channels, batch.is_terminal)[1]
             trees = self._improve_trees(batch, move_cost, start_count)
-            self._editor.apply_trees(batch.channels, trees, move_cost=move_cost, **options)
+            self._editor.apply_trees(batch.channels, trees, move_cost=move_cost)
             self._solved_site_counts[batch.channels] = batch.is_terminal.sum(axis=1)
         self.is_surging[channels] = False
+
+    def propose_shallow_trees(self, batch: Batch) -> Tree:
+        """Return trees for the current costs that do not keep a delay above that of a new channel's tree."""
+        batch = batch._replace(bounds_ms=self._graph.compute_tree_bounds_ms(batch.channels, batch.is_terminal)[1])
+        return self._improve_trees(
+            batch, self._compute_move_cost(_SURGE_MOVE_THRESHOLD), min(self._graph.start_count, 1)
+        )
 
     def optimize_trees(self, channels: NDArray[Any], max_moved_fraction: float) -> Iterator[None]:
         """Move branches to lower the bill, within the move limit. Yields after each step; admits every channel."""

@@ -264,9 +264,12 @@ class Network:
         nodes, links = self.state.nodes, self.links
         child_counts = np.bincount(links["source"], links["branch_count"] > 0, len(nodes))
         input_kbps = np.bincount(links["target"], links["rate_kbps"], len(nodes))
-        input_cores = self._estimate_input_cores(np.bincount(links["target"], links["branch_count"], len(nodes)))
-        tls_kbps = self._has_data_tls * (input_kbps + nodes["used_kbps"])
-        delays_ms = compute_scheduling_delays_ms(input_cores, nodes["used_kbps"], tls_kbps, child_counts)
+        # The result lasts until the next full plan, so it omits the old branches of moves. A floor adds no frames.
+        overlap_counts = np.bincount(links["target"][self.overlaps["link"]], minlength=len(nodes))
+        branch_counts = np.bincount(links["target"], links["branch_count"], len(nodes)) - overlap_counts
+        input_cores, output_kbps = self._estimate_input_cores(branch_counts), nodes["used_kbps"] - nodes["floor_kbps"]
+        tls_kbps = self._has_data_tls * (input_kbps + output_kbps)
+        delays_ms = compute_scheduling_delays_ms(input_cores, output_kbps, tls_kbps, child_counts)
         nodes["preferred_kbps"] = compute_preferred_outputs_kbps(input_cores, input_kbps, self._has_data_tls)
         nodes["scheduling_ms"] = self.find_max_by_site(delays_ms)[nodes["site"]]
 
