@@ -13,7 +13,7 @@ from relaytree.model.topology import Topology
 from relaytree.planning.bill import compute_bill
 from relaytree.planning.engine import PlanningEngine
 from relaytree.planning.strategy import Strategy
-from relaytree.testbed.builtin_scenarios import ScenarioParameters, generate_scenario
+from relaytree.testbed.builtin_scenarios import ScenarioParameters, generate_scenario, load_scenario
 from tests.support.plan_validation import Pair, PlanInspector
 from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk, create_video_descriptors
 
@@ -175,3 +175,10 @@ def test_lost_edge_has_headroom_on_its_lanes() -> None:
     parents = inspector.primary_parents[channels, lost_edge]
     for parent in np.unique(parents).tolist():
         assert inspector.can_admit((parent, lost_edge), channels[parents == parent].tolist())
+
+
+def test_no_relay_has_a_fifth_of_the_pairs_below_it() -> None:
+    scenario = load_scenario("curlew-300")
+    pairs = scenario.get_demand_at(0)[["channel", "edge"]].tolist()
+    paths = EngineDriver(create_video_plan(scenario.topology), pairs).settle(0).paths.values()
+    assert np.bincount([node for path in paths for node in path[1:-1]]).max() < 0.2 * len(pairs)
