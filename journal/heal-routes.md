@@ -28,3 +28,9 @@ curlew's largest site, the bill was 56% higher with them, and is 4% higher witho
 
 The extra rate on the path of a blocked or detoured pair stays. It covers subscriptions that race with an epoch, and a node cannot
 request it: it does not know whether the plan contains the pair that it refuses, and growing demand must not raise a reservation.
+
+## The resume headroom is back
+
+A node cannot request rate without a planner. Without the headroom, 77 of 80 resumes after a partition of 2 s were refused; with it,
+all get every frame. It covers a whole replay buffer for 3 s after the loss, and then a start at a keyframe. On curlew-24 the bill of
+those 3 s peaks at a median of 1.2 times for a lost relay, and 1.7 to 2.4 times for one of its four sites (worst 5.1).
