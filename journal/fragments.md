@@ -13,7 +13,7 @@ again on every link of its path. The sizing prototype had 6.0% late pairs withou
 | A receiver forwards the part of a frame that a read contains. | Reads also end at tick and arena boundaries, so most splits would gain nothing. | Not built. |
 | A sender splits a live frame only when its bucket cannot cover it. | Nothing on the hot path. A frame that waited for tokens was already copied by its receiver's parser. | Chosen. |
 
-A fragment was 32 KiB, or 5 ms of the link's rate if that is more. It is now 10 ms: see [repair-order.md](repair-order.md).
+A fragment is 32 KiB, or 5 ms of the link's rate if that is more: a receiver polls once per tick.
 
 ## Details that mattered
 

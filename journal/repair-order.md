@@ -41,9 +41,18 @@ the last row mixes that correction with the changes above.
 
 ## An emptied bucket
 
-A replay or a move to a shorter path empties the buckets of all links below. The next keyframe then waited for one fragment of 32 KiB
-on each hop, which is 65 ms at 4 Mbit/s. A fragment is now 10 ms of the link's rate. The sender also dropped that keyframe's backlog
-after 1 s, when it had nearly drained, and so caused a gap without a fault. It now keeps a backlog that drains.
+A replay or a move to a shorter path empties the buckets of all links below. The next keyframe is then a backlog. The
+sender dropped it after 1 s, when it had nearly drained, and so caused a gap without a fault. It now keeps a backlog that drains.
+Without a grant, a keyframe that lands on an older backlog can still be dropped.
+
+I first blamed the fragment size, because 32 KiB take 65 ms at 4 Mbit/s, and made fragments 10 ms long. That gained nothing and is
+reverted: the next hop's bucket refills while it waits for the first fragment.
+
+## A displaced repair
+
+A more watched repair could displace a granted one for 1 s after each grant. The stream's timeouts then restarted, and one live run
+had a gap 2.27 s after the fault. Only the first 0.2 s of a link's repairs may now displace a granted one, and a stream whose repair
+lasted so briefly ends by the deadline of the fault.
 
 ## CPU time
 
@@ -55,8 +64,9 @@ more than the same time without. Links were half idle while standbys adopted epo
 | Before | 559; 608 | 469 ms | 12 |
 | The changes above, and fewer lanes. Other work ran on the machine. | 971; 1,076 | 1,535 ms | 508 |
 | More lanes, fewer channel updates and retries, a relay's CPU weight for standbys (55 s run) | 507; 768 | 317 ms | 0 |
+| The same, whole run. It passed, with 4,045 frames lost below the site. | 516; 802 | 278 ms | 0 |
 
-I did not separate the changes of the last row. The profile is flat: no function has over a third of the extra time. The remaining
+I did not separate the changes of the third row. The profile is flat: no function has over a third of the extra time. The remaining
 stall is the round trip of the request over up to six standbys, at about 25 ms of scheduling per hop. The simulation stalls for 150 ms
 with a tick of 6 ms, and for 195 to 270 ms with one of 15 ms. Standby trees of at most three trunks would cost 5% of the bill.
 

@@ -37,6 +37,8 @@ REPAIR_DURATION_S = GAP_TIMEOUT_S - SUSPICION_TIMEOUT_S
 OVERLAP_DURATION_S = RECOVERY_BOUND_S / 4
 # A channel stays watched this long after a refusal or an end, so that a retry continues the join or the repair.
 RETRY_GRACE_S = RECOVERY_BOUND_S / 4
+# The requests that one failure causes reach a link within this time. Only then may one displace a granted repair.
+DISPLACEMENT_DURATION_S = SUSPICION_TIMEOUT_S
 CYCLE_PROBE_INTERVAL_S = 3 * CHECK_INTERVAL_S
 MIN_RETRY_DELAY_S = 2 * CHECK_INTERVAL_S
 MAX_RETRY_DELAY_S = RECOVERY_BOUND_S / 5

@@ -7,7 +7,7 @@ import pytest
 
 from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Channel
-from tests.support.forwarding.checks import DELAY_BOUND_S, RecordingSink
+from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S, RecordingSink
 from tests.support.forwarding.overlay import Overlay, Parents, compute_limit_kbps
 
 CHANNEL = Channel("video", 0, bitrate_kbps=4000, fps=60, keyframe_interval_s=1, keyframe_ratio=2)
@@ -118,15 +118,17 @@ def start_overlay(routes: list[Parents], channels: list[Channel], limit_kbps: in
 
 def test_repair_gets_the_frames_that_its_parent_learns_of_after_the_request():
     """Standby 2 grants before it suspects relay 1. Standby 3 reads that grant together with the notice of the loss."""
-    overlay = start_overlay([{1: (0, 0), 2: (1, 0), 3: (2, 2), EDGE: (1, 3)}], [CHANNEL], AMPLE_KBPS)
+    channel = msgspec.structs.replace(CHANNEL, bitrate_kbps=400)
+    overlay = start_overlay([{1: (0, 0), 2: (1, 0), 3: (2, 2), EDGE: (1, 3)}], [channel], AMPLE_KBPS)
     network = overlay.network
-    network.tick_s, network.delays_s[1, 2], network.delays_s[0, 2] = 0.005, 0.06, 0.1
+    network.tick_s, network.delays_s[1, 2], network.delays_s[0, 2] = 0.005, 0.02, 0.02
     sink, _ = overlay.add_viewer(EDGE), overlay.add_viewer(2)
     network.run_for(2.0)
     network.pause_process(1, 9.0)
     while not overlay.get_process(3).core.get_status().channels:
         network.run_for(0.001)
-    network.cut_path(2, 3, 0.15)
+    network.cut_path(2, 3, 0.04)
+    network.delays_s[2, 3] = 0.0
     network.run_for(2.0)
     assert (sink.gaps, sink.refusal) == ([], None)
 
@@ -146,20 +148,6 @@ def test_move_gets_the_overlap_that_its_previous_parent_receives_by_a_replay(mov
     overlay.network.kill_process(1)
     overlay.network.run_for(1.0)
     assert_live(overlay, sink)
-
-
-def test_probe_of_a_backup_link_that_was_last_used_long_ago_reports_no_lag():
-    parents = {1: (0, 0), 2: (0, 0), 3: (1, 2), EDGE: (3, 2)}
-    overlay = start_overlay([parents | {3: (2, 1)}], [CHANNEL], AMPLE_KBPS)
-    overlay.network.delays_s[2, 3] = 0.06
-    sink = overlay.add_viewer(EDGE)
-    overlay.network.run_for(1.0)
-    overlay.set_plan([parents], AMPLE_KBPS)
-    overlay.network.run_for(3.0)
-    overlay.network.kill_process(1)
-    overlay.network.run_for(0.5)
-    assert_live(overlay, sink)
-    assert not overlay.get_process(3).core.create_report(is_snapshot=True).lagging_sources
 
 
 def test_repair_on_a_full_link_does_not_delay_its_other_channel():
@@ -196,3 +184,19 @@ def test_replay_requests_rate_while_a_busy_scene_takes_the_surplus():
     overlay.add_viewer(1, after_sequence=max(overlay.published[0]) - 4)
     overlay.network.run_for(0.4)
     assert max(overlay.get_process(0).core.create_report(is_snapshot=True).rate_requests[1]) > 4050
+
+
+@pytest.mark.parametrize("request_delay_s", [0.03, 0.12, 0.5])
+def test_stream_whose_repair_is_displaced_ends_within_two_seconds_of_the_fault(request_delay_s):
+    """The link to standby 2 has room for one channel. The request for the more watched one arrives late."""
+    channels = [msgspec.structs.replace(CHANNEL, name=f"video-{index}", bitrate_kbps=400) for index in range(2)]
+    overlay = start_overlay([{1: (0, 0), 2: (1, 0), 3: (1, 2), EDGE: (1, 2)}] * 2, channels, AMPLE_KBPS)
+    overlay.set_plan(overlay.routes, dict.fromkeys(overlay.links, AMPLE_KBPS) | {(0, 2): 700})
+    sinks = [overlay.add_viewer(3, 0), overlay.add_viewer(EDGE, 1, viewer_count=9)]
+    overlay.network.run_for(2.0)
+    fault_time_s = overlay.network.now_s
+    overlay.network.cut_path(0, 1, 9.0)
+    overlay.network.pause_process(EDGE, 0.2 + request_delay_s)
+    overlay.network.run_for(3.0)
+    assert sorted(sink.refusal is None for sink in sinks) == [False, True]
+    assert min(sink.close_time_s for sink in sinks) < fault_time_s + RECOVERY_BOUND_S

@@ -125,7 +125,7 @@ def test_frames_that_were_queued_as_one_buffer_are_demoted_one_by_one():
     shaper = create_shaper(connection, 4000)
     shaper.queue.append(memoryview(b"".join(frames)))
     shaper.flush(connection.now_s)
-    assert shaper.remove_backlog_frames()[1:] == frames[4:]  # The first is the rest of the frame that was split.
+    assert shaper.remove_backlog_frames() == frames[4:]
 
 
 def test_large_replayed_frame_does_not_delay_a_live_frame():

@@ -27,7 +27,7 @@ from relaytree.node.links.wire import (
 )
 from relaytree.node.recovery import missing_frames, replays
 from relaytree.node.recovery.ranges import decode_range
-from relaytree.node.timing import AVOIDANCE_DURATION_S, PARENT_TIMEOUT_S, RECOVERY_BOUND_S
+from relaytree.node.timing import AVOIDANCE_DURATION_S, DISPLACEMENT_DURATION_S, RECOVERY_BOUND_S
 
 # Smaller changes of the predicted delay are not passed on. A stale value that is too high could refuse a feasible join.
 DELAY_DECREASE_THRESHOLD_MS = 0.005
@@ -201,14 +201,13 @@ class DownstreamManager:
 
     def _displace_repairs(self, link: OutgoingLink, load: Load, viewer_count: int) -> None:
         """If a failure needs more than the link's spare, make room by ending its less watched repairs."""
-        total_load, start_time_s = admission.add_load(link.load, load), self._node.clock() - PARENT_TIMEOUT_S
+        total_load, now_s = admission.add_load(link.load, load), self._node.clock()
         if (refusal := self._check_capacity(link, total_load, RequestKind.REPAIR)) is None:
             return
-        repairs = [
-            each
-            for each in link.downstreams.values()
-            if each.repair_time_s > start_time_s and DISPLACEMENT_FACTOR * each.viewer_count < viewer_count
-        ]
+        repairs = [each for each in link.downstreams.values() if each.repair_time_s > now_s - RECOVERY_BOUND_S]
+        if any(each.repair_time_s < now_s - DISPLACEMENT_DURATION_S for each in repairs):
+            repairs = [each for each in repairs if each.phase is not Phase.GRANTED]
+        repairs = [each for each in repairs if DISPLACEMENT_FACTOR * each.viewer_count < viewer_count]
         repairs.sort(key=lambda each: each.viewer_count)
         for count, downstream in enumerate(repairs, 1):
             total_load = admission.add_load(total_load, downstream.load, -1)

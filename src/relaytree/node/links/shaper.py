@@ -42,8 +42,9 @@ SPARE_DURATION_S = 0.015
 SPARE_BYTES = 8192
 JITTER_DURATION_S = 0.1
 MIN_FRAGMENT_BYTES = 1024
-# A frame that waits for tokens on every link of its path is delayed by one fragment on each further link.
-LIVE_FRAGMENT_DURATION_S = MAX_TOKEN_WAIT_S / 2
+# A live fragment has the larger of these sizes. A receiver polls once per tick, so shorter ones would save no delay.
+LIVE_FRAGMENT_DURATION_S = 0.005
+MIN_LIVE_FRAGMENT_BYTES = 32768
 
 _LIVE_KINDS = MessageKind.FRAME, MessageKind.LIVE_FRAGMENT
 
@@ -223,7 +224,7 @@ class Shaper:
     def _split_live_frame(self, index: int) -> bool:
         """Replace the message at `index` of the backlog by fragments, and return True, if it is large and unsent."""
         message = self._backlog[index]
-        max_size = max(MIN_FRAGMENT_BYTES, int(self.bucket.rate * LIVE_FRAGMENT_DURATION_S))
+        max_size = max(MIN_LIVE_FRAGMENT_BYTES, int(self.bucket.rate * LIVE_FRAGMENT_DURATION_S))
         is_partly_sent = index == 0 and self._is_inside_message
         if is_partly_sent or len(message) <= FRAGMENT_HEADER_SIZE + max_size or message[0] not in _LIVE_KINDS:
             return False

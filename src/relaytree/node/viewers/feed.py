@@ -17,17 +17,21 @@ from relaytree.node.interface import (
 )
 from relaytree.node.timing import (
     CHECK_INTERVAL_S,
+    DISPLACEMENT_DURATION_S,
     GAP_TIMEOUT_S,
     KEEPALIVE_INTERVAL_S,
     OUTAGE_TIMEOUT_S,
     RETRY_GRACE_S,
     STALL_TIMEOUT_S,
+    SUSPICION_TIMEOUT_S,
 )
 from relaytree.node.viewers.admission import Admission, compute_next_deadline_s
 from relaytree.node.viewers.liveness import MAX_PATH_DELAY_S, LivenessEstimator
 from relaytree.node.viewers.ordering import Gap, ReorderBuffer
 from relaytree.node.viewers.viewer import Clock, Cohort, SinkGroup, Viewer
 
+# From the last frame before a failure: its detection, the path of the requests, and their displacement.
+_MAX_DISPLACEMENT_S = 2 * SUSPICION_TIMEOUT_S + DISPLACEMENT_DURATION_S
 # Each timer visits every waiting viewer, so many of them share one.
 _TIMER_INTERVAL_PER_VIEWER_S = CHECK_INTERVAL_S / 50
 
@@ -162,8 +166,9 @@ class ChannelFeed:
         is_over_bound = bool(self._streaming) and liveness.silence_deadline_s < math.inf
         if now_s >= liveness.silence_deadline_s or (is_over_bound and self._data_plane.get_loss_cause(self._channel)):
             liveness.record_fault(now_s)
-        send_time_s = liveness.live_time_s
-        if now_s >= send_time_s + STALL_TIMEOUT_S:
+        send_time_s, repair_deadline_s = liveness.live_time_s, self._find_repair_deadline()
+        is_blocked = math.isinf(self._admission.grant_time_s)
+        if now_s >= send_time_s + STALL_TIMEOUT_S or (is_blocked and now_s >= repair_deadline_s):
             self._end_stalled_viewers()
         if self._waiting:
             self._admit_viewers(self._waiting, now_s)
@@ -183,8 +188,15 @@ class ChannelFeed:
         if self._streaming:
             silence_deadline_s = max(liveness.silence_deadline_s, liveness.timely_time_s + STALL_TIMEOUT_S)
             self._set_timer(min(send_time_s + STALL_TIMEOUT_S, silence_deadline_s))
+            if repair_deadline_s > now_s:
+                self._set_timer(repair_deadline_s)
         elif not self._waiting:
             self._release_channel()
+
+    def _find_repair_deadline(self) -> float:
+        """A repair that was displaced at once does not restart the stall timeout. Otherwise return infinity."""
+        start_s = self._liveness.find_outage_start(self._liveness.live_time_s)
+        return start_s + STALL_TIMEOUT_S if self._liveness.live_time_s < start_s + _MAX_DISPLACEMENT_S else math.inf
 
     def _set_timer(self, deadline_s: float) -> None:
         """Make `_handle_timer` run at `deadline_s` or earlier."""
