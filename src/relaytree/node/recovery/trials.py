@@ -40,11 +40,11 @@ def check_replay(
     A short queue counts only against a channel that an overload has interrupted.
     """
     overload, was_shed = node.overload, now_s < channel.slow_path_time_s + REPLAY_DURATION_S
-    for estimator, is_confirmed in (
-        (link.capacity, link.is_slow(now_s) or link.capacity.is_overloaded or channel.is_shed),
-        (overload.ingress, overload.is_ingress_limited(now_s) or (was_shed and overload.has_several_shortages(now_s))),
-    ):
-        if (is_confirmed or (was_shed and channel.is_healthy)) and estimator.is_full(extra_kbps, now_s):
+    is_resume = was_shed and channel.is_healthy
+    is_link_short = link.is_slow(now_s) or link.capacity.is_overloaded or channel.is_shed
+    is_ingress_short = overload.is_ingress_limited(now_s) or (was_shed and overload.has_several_shortages(now_s))
+    for estimator, is_short in ((link.capacity, is_link_short), (overload.ingress, is_ingress_short)):
+        if (is_short or is_resume) and estimator.is_full(extra_kbps, now_s):
             return describe_shortage(node, link, estimator, extra_kbps)
     return None
 
@@ -67,8 +67,9 @@ def start_trial(upstream: Upstream, parent_trial_s: float, now_s: float) -> None
 def describe_shortage(
     node: NodeState, link: IncomingLink, estimator: CapacityEstimator, extra_kbps: float = 0.0
 ) -> Refusal:
-    prefix = f"link {node.get_node_name(link.source)}/" if estimator is link.capacity else "ingress of "
-    return estimator.describe_shortage(prefix + node.plan.name, extra_kbps)
+    if estimator is node.overload.ingress:
+        return node.overload.describe_ingress_shortage(extra_kbps)
+    return estimator.describe_shortage(f"link {node.get_node_name(link.source)}/{node.plan.name}", extra_kbps)
 
 
 def describe_trial(node: NodeState) -> Refusal:
