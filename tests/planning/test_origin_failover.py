@@ -65,14 +65,6 @@ def test_new_leader_keeps_the_backup_after_the_silent_publisher_returns(driver: 
     assert get_roots(successor, 0) == {BACKUP}
 
 
-def test_origin_with_a_lasting_overload_offers_its_channel_to_the_backup(driver: EngineDriver) -> None:
-    report_publishers(driver, ORIGIN, [0, 1], is_overloaded=True)
-    driver.run_for(1)
-    assert driver.plan.origin_assignments == {}
-    driver.run_for(3)
-    assert driver.plan.origin_assignments == {0: OriginAssignment(ORIGIN, is_offered=True)}
-
-
 @pytest.mark.parametrize("channel", [0, 1], ids=["drain", "apply"])
 def test_planned_change_waits_for_the_last_sequence_number(driver: EngineDriver, channel: int) -> None:
     topology = driver.plan.topology

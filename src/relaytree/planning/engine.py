@@ -328,11 +328,8 @@ class PlanningEngine:
     def _count_unserved_pairs(self) -> int:
         return int(self._planner.network.state.channels["unserved_count"].sum())
 
-    def _list_drained_nodes(self) -> frozenset[int]:
-        return self._directives.drained_nodes | self._draining_nodes | self._planner.slow_links.slowness.nodes
-
     def _find_origin_changes(self) -> dict[int, OriginAssignment]:
-        drained_nodes = self._list_drained_nodes()
+        drained_nodes = self._directives.drained_nodes | self._draining_nodes
         return self._failover.find_changes(self._planner.network.topology, self.plan, self._lost_nodes, drained_nodes)
 
     def _iterate_full_plan(self) -> Iterator[None]:
@@ -408,7 +405,7 @@ class PlanningEngine:
             self._failover.assignments = self._failover.assignments | assignments
             move_channels(planner.network, planner.editor, planner.demand, assignments)
         if planner.lost_origins.update_origins(self._lost_nodes, now_s) or is_stale:
-            drained_nodes = self._list_drained_nodes()
+            drained_nodes = directives.drained_nodes | self._draining_nodes | planner.slow_links.slowness.nodes
             drained_trunks = directives.drained_trunks | planner.slow_links.slowness.trunks
             planner.update_availability(self._lost_nodes, drained_nodes, self._lost_trunks, drained_trunks)
             self._is_availability_stale, self._is_headroom_stale = False, True
