@@ -5,11 +5,14 @@ import contextlib
 import os
 import socket
 import time
+from types import SimpleNamespace
 
 import pytest
 
-from relaytree.node.tls import link_worker, records
+from relaytree.model.token_bucket import TokenBucket
+from relaytree.node.tls import link_worker, offload, records
 from relaytree.node.tls.link import LinkCredentials
+from relaytree.node.workers.frame_store import FrameStore
 from relaytree.runtime.tls import load_credentials
 from tests.support.replicas import create_replica_config
 
@@ -79,6 +82,15 @@ def test_changed_repeated_and_omitted_records_are_rejected() -> None:
     for data in (*changed, first + first, second):
         with pytest.raises(ConnectionError):
             open_records(data)
+
+
+async def test_links_share_the_copy_of_a_frame_of_which_each_has_its_own_view() -> None:
+    links, block = offload.LinkOffload(4), memoryview(bytearray(1000))
+    link, worker, links._store = SimpleNamespace(id=1, is_blocked=False), SimpleNamespace(commands=[]), FrameStore(0)
+    for start, end in ((100, 300), (100, 300), (100, 200), (300, 500)):
+        links._send_buffers(link, worker, TokenBucket(0), [block[start:end]])
+    links._store.close()
+    assert [command.ranges for command in worker.commands] == [[(0, 200)], [(0, 200)], [(200, 300)], [(300, 500)]]
 
 
 async def test_link_worker_keeps_the_reservation_after_a_stall_and_reports_a_full_socket() -> None:

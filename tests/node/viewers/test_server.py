@@ -16,6 +16,7 @@ from relaytree.model.records import MAX_FRAME_SIZE_BYTES, RECORD_HEADER, RecordK
 from relaytree.node.ingest import channel_input
 from relaytree.node.ingest.mpegts import NULL_PACKET
 from relaytree.node.viewers.feed import STALL_TIMEOUT_S
+from relaytree.node.viewers.responses import ResponseGroup
 from relaytree.node.workers import pool
 from tests.support.fake_data_plane import FIRST_SEQUENCE, FakeDataPlane, ServedNode, serve_fake_node
 from tests.support.waiting import wait_until
@@ -110,6 +111,22 @@ async def test_frame_that_was_queued_before_a_pause_is_not_written(origin, edge,
     async with open_publisher(origin), viewer.subscribe(edge.url, "channel-1") as subscription:
         origin.data_plane.publish_frame(0, b"stale", 0, time.time_ns() // 1000)
         time.sleep(STALL_TIMEOUT_S + 0.1)  # Blocks the event loop, as SIGSTOP does.
+        kinds = [record.kind async for record in subscription if record.kind != RecordKind.KEEPALIVE]
+    assert kinds == [RecordKind.END]
+
+
+async def test_frame_that_a_pause_interrupts_in_the_feed_is_not_written(origin, edge, monkeypatch) -> None:
+    write_frame = ResponseGroup.write_frame
+
+    def write_after_pause(group: ResponseGroup, frame: bytes) -> None:
+        time.sleep(STALL_TIMEOUT_S + 1)
+        write_frame(group, frame)
+
+    monkeypatch.setattr(ResponseGroup, "write_frame", write_after_pause)
+    viewer = Client("view-token", silence_timeout_s=30)
+    async with viewer, open_publisher(origin), viewer.subscribe(edge.url, "channel-1") as subscription:
+        await subscription.read_records()
+        origin.data_plane.publish_frame(0, b"stale", 0, time.time_ns() // 1000)
         kinds = [record.kind async for record in subscription if record.kind != RecordKind.KEEPALIVE]
     assert kinds == [RecordKind.END]
 

@@ -4,12 +4,13 @@ import os
 import signal
 import sys
 import time
+from types import SimpleNamespace
 
 import aiohttp
 import pytest
 
 from relaytree.node.interface import RECORD_OFFSET
-from relaytree.node.workers import pool
+from relaytree.node.workers import pool, request_queue
 from relaytree.node.workers.frame_store import BLOCK_SIZE_BYTES, FrameStore
 from relaytree.node.workers.load import WorkerLoad
 from relaytree.node.workers.request_queue import RequestQueue
@@ -116,6 +117,25 @@ async def test_flood_of_requests_leaves_cpu_time_to_forwarding() -> None:
         queue.add_event(transport, b"", start_time_s)
     await wait_until(lambda: transport.request_count == 2000)
     assert time.thread_time() - start_cpu_time_s < 0.9 * (time.monotonic() - start_time_s)
+
+
+async def test_burst_of_requests_gets_the_idle_time_of_a_busy_relay(monkeypatch) -> None:
+    clock = SimpleNamespace(time_s=0.0, cpu_time_s=0.0, request_count=0)
+    monkeypatch.setattr(request_queue, "time", SimpleNamespace(monotonic=lambda: clock.time_s))
+    monkeypatch.setattr(request_queue, "_read_runnable_time_s", lambda: clock.cpu_time_s)
+
+    def handle_request(data: bytes, time_s: float) -> None:
+        """The process is never idle, and forwarding takes three quarters of its time."""
+        clock.time_s += 4 * request_queue.EVENT_DURATION_S
+        clock.cpu_time_s += 4 * request_queue.EVENT_DURATION_S
+        clock.request_count += 1
+
+    queue, batch_durations_s = RequestQueue(), []
+    queue.record_work, clock.time_s, clock.cpu_time_s = batch_durations_s.append, 20.0, 15.0
+    for _ in range(2100):
+        queue.add_event(SimpleNamespace(receive_data=handle_request), b"", clock.time_s)
+    await wait_until(lambda: clock.request_count == 2100)
+    assert min(batch_durations_s[1:]) > request_queue.EVENT_DURATION_S  # No request has waited for the next interval.
 
 
 def test_store_overwrites_only_frames_that_every_worker_has_copied() -> None:

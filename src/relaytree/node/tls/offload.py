@@ -5,6 +5,7 @@ Only the direction that carries frames moves. A worker's failure closes its link
 
 import asyncio
 import contextlib
+import ctypes
 import itertools
 import socket
 import time
@@ -57,8 +58,8 @@ class LinkOffload:
         self._link_ids = itertools.count()
         self._workers: list[_Worker] = []
         self._store: FrameStore | None = None
-        # The buffers of the current batch, which the links of several children share. By identity.
-        self._stored_buffers: dict[int, tuple[tuple[int, int], Buffer]] = {}
+        # The buffers of the current batch, which the links of several children share. By identity and by memory.
+        self._stored_buffers: dict[int | tuple[int, int], tuple[tuple[int, int], Buffer]] = {}
         self._report_number = 0
         self._has_commands = False
 
@@ -136,8 +137,10 @@ class LinkOffload:
         stored_buffers, ranges = self._stored_buffers, []
         for buffer in buffers:
             if (entry := stored_buffers.get(id(buffer))) is None:
-                offset = self._store.store_data(buffer)
-                entry = stored_buffers[id(buffer)] = (offset, offset + len(buffer)), buffer
+                if (entry := stored_buffers.get(key := _identify_memory(buffer))) is None:
+                    offset = self._store.store_data(buffer)
+                    entry = stored_buffers[key] = (offset, offset + len(buffer)), buffer
+                stored_buffers[id(buffer)] = entry[0], buffer
             ranges.append(entry[0])
         self._add_command(worker, link_worker.Send(link.id, ranges, bucket.rate, bucket.capacity))
         return sum(map(len, buffers))
@@ -189,6 +192,13 @@ class LinkOffload:
         worker.child = ChildProcess(link_worker.__name__, self._store.descriptor, event_type, handle_event, handle_exit)
         self._workers.append(worker)
         _logger.info("link_worker_started", pid=worker.child.process.pid)
+
+
+def _identify_memory(buffer: Buffer) -> int | tuple[int, int]:
+    """Each link with a backlog has its own view of a frame. A copy for each would make a late relay later still."""
+    if isinstance(buffer, memoryview) and buffer and not buffer.readonly:
+        return ctypes.addressof(ctypes.c_char.from_buffer(buffer)), len(buffer)
+    return id(buffer)
 
 
 def _shut_down_socket(link: _Link) -> None:

@@ -142,14 +142,17 @@ class ResponseGroup(SinkGroup):
         self._connection_ids: dict[_Destination, list[int]] = {}  # Queued commands refer to the lists, so none changes.
         self._separate_responses: dict[RecordResponse, None] = {}  # They are new, or wait for a keyframe.
         self._history: FrameHistory | None = None  # It ends with the group's latest frame.
+        # Set while one command to the worker processes covers the group. A full edge has a cache miss for each object.
+        self._only_command: tuple[CommandQueue, list[int], FrameHistory] | None = None
 
     def add_sink(self, sink: Sink) -> None:
         assert isinstance(sink, RecordResponse)
-        self.sinks[sink] = self._separate_responses[sink] = None
+        self.sinks[sink] = self._separate_responses[sink] = self._only_command = None
 
     def remove_sink(self, sink: Sink) -> None:
         assert isinstance(sink, RecordResponse)
         super().remove_sink(sink)
+        self._only_command = None
         if sink in self._separate_responses:
             del self._separate_responses[sink]
             return
@@ -160,6 +163,10 @@ class ResponseGroup(SinkGroup):
             self._connection_ids[sink.destination] = connection_ids
 
     def write_frame(self, frame: Buffer) -> None:
+        if self._only_command is not None:
+            queue, connection_ids, only_history = self._only_command
+            queue.add_command(messages.WriteFrame(connection_ids, only_history.store_frame(frame)))
+            return
         if self._separate_responses:
             self._write_to_separate_responses(frame)
         history, self._history, offset = self._history, None, 0
@@ -171,6 +178,8 @@ class ResponseGroup(SinkGroup):
                 self._history = history if history and history.store is queue.store else FrameHistory(queue.store)
                 offset = self._history.store_frame(frame)
             queue.add_command(messages.WriteFrame(connection_ids, offset))
+            if len(connection_ids) == len(self.sinks):
+                self._only_command = queue, connection_ids, self._history
 
     def write_cached_frames(self, sink: Sink, frames: Mapping[int, Buffer], sequences: range) -> None:
         assert isinstance(sink, RecordResponse)

@@ -85,7 +85,7 @@ class WorkerHandle:
         self.transports: dict[int, WorkerTransport] = {}
         self.new_transports: dict[WorkerTransport, None] = {}  # Without any data so far, oldest first.
         self.report_number = report_number  # Of the latest report.
-        self.has_reported = False
+        self.has_reported = self.has_sent_events = False
         self.idle_report_count = 0
         self.certificate_pem: bytes | None = None
 

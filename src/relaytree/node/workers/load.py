@@ -22,6 +22,8 @@ _BATCHED_COST_RATIO = 0.65  # With `MAX_BATCHING_S`, to the cost without batchin
 # Per report, near the capacity. Otherwise waiting clients would be admitted at each low point of the cost's noise.
 _MAX_COST_DECREASE = 0.003
 _OVERLOAD_REPORT_COUNT = 3
+_START_COST_RATIO = 4  # Of the first second of a connection, with its handshake and cached frames, to a later one.
+_NEARLY_FULL_SHARE = 0.7
 
 
 def compute_load(rate_kbps: float, fps: float) -> float:
@@ -72,6 +74,12 @@ class WorkerLoad:
     def project_load(self, connection_count: int) -> float:
         """Return the load if each connection without a stream requested one."""
         return self.admitted_load + connection_count - self.admitted_count
+
+    def rank_for_connection(self, connection_count: int) -> tuple[float, float]:
+        """Return a sort key. Until a worker is nearly full, its new connections count most in it."""
+        share = self.project_load(connection_count) / self.estimate_capacity()
+        start_load = _START_COST_RATIO * (connection_count - self.admitted_count)
+        return max(share, _NEARLY_FULL_SHARE), self.admitted_load + start_load
 
     def is_below_target(self, connection_count: int) -> bool:
         return self.project_load(connection_count) < min(_TARGET_BUSY_SHARE / self._cost, self.estimate_capacity())

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterator, Sequence
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
 from relaytree.model.records import RECORD_HEADER
 from relaytree.model.refusal import Refusal
-from relaytree.node.timing import GAP_TIMEOUT_S, HEARTBEAT_INTERVAL_S
+from relaytree.node.timing import GAP_TIMEOUT_S, HEARTBEAT_INTERVAL_S, RECOVERY_BOUND_S
 from relaytree.node.workers.connection import MAX_SEGMENT_BYTES, Chunk, Connection, Segment, split_segments
 from relaytree.node.workers.messages import Report, StreamFormat
 
@@ -80,7 +80,7 @@ class OutputScheduler:
         stream_format = stream.format
         if stream_format is None or stream.is_blocked or stream.chunks or self._batching_s or self._due_groups:
             return False
-        if time.monotonic() > arrival_time_s + _MAX_DIRECT_DELAY_S:  # Slices yield to the loop, and detect a pause.
+        if self._observe_time() > arrival_time_s + _MAX_DIRECT_DELAY_S or arrival_time_s < self._stale_time_s:
             return False
         if data := record[stream_format.record_offset :]:
             stream.send_buffers((b"%x\r\n" % len(data), data, b"\r\n") if stream_format.is_chunked else (data,))
@@ -224,8 +224,9 @@ class OutputScheduler:
     def _observe_time(self) -> float:
         """Return the time, and detect a pause. While the worker has connections, it gets a command every 0.5 s."""
         now_s = time.monotonic()
-        if now_s - self._observed_time_s > _MAX_PAUSE_S:
-            self._stale_time_s = now_s - _MAX_PAUSE_S
+        if (pause_s := now_s - self._observed_time_s) > _MAX_PAUSE_S:
+            # A frame that the feed had just accepted gets its time only after the pause. A long one ends every stream.
+            self._stale_time_s = now_s if pause_s > RECOVERY_BOUND_S else now_s - _MAX_PAUSE_S
         self._observed_time_s = now_s
         return now_s
 

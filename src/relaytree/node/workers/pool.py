@@ -152,9 +152,7 @@ class WorkerPool:
                 _logger.error("viewer_worker_not_started", error=str(error))
                 self._restart_time_s = time.monotonic() + RESTART_DELAY_S
         workers: list[WorkerHandle] = [*self.processes] or [local_worker]
-        return min(
-            workers, key=lambda each: each.load.project_load(len(each.transports)) / each.load.estimate_capacity()
-        )
+        return min(workers, key=lambda each: each.load.rank_for_connection(len(each.transports)))
 
     def _start_process(self) -> WorkerProcess:
         if self._store is None:
@@ -212,7 +210,7 @@ class WorkerPool:
             worker.queue.add_command(messages.SetCertificate(self._certificate_pem))
 
     def _handle_events(self, worker: WorkerHandle, events: list[messages.Event]) -> None:
-        now_s = time.monotonic()
+        now_s, worker.has_sent_events = time.monotonic(), True
         for event in events:
             if isinstance(event, messages.Report):
                 self._record_report(worker, event)
@@ -254,7 +252,8 @@ class WorkerPool:
         self.handle_reports()
         self._report_number += 1
         if self._store is not None:
-            answered_number = min((each.report_number for each in self.processes), default=0)
+            # A process that is still starting has no stream. Waiting for it would take new memory during a burst.
+            answered_number = min((each.report_number for each in self.processes if each.has_sent_events), default=0)
             self._store.record_reports(self._report_number, answered_number)
         for queue in {worker.queue for worker in self.list_workers()}:
             queue.add_command(messages.RequestReport(self._report_number))

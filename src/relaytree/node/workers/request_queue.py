@@ -46,12 +46,12 @@ class RequestQueue:
 
     def _dispatch_events(self) -> None:
         now_s, cpu_time_s = time.monotonic(), _read_runnable_time_s()
-        busy_duration_s = cpu_time_s - self._cpu_time_s
-        spare_time_s = self._spare_time_s + MAX_CPU_SHARE * (now_s - self._time_s) - busy_duration_s
+        interval_s = now_s - self._time_s
+        spare_time_s = self._spare_time_s + MAX_CPU_SHARE * interval_s - (cpu_time_s - self._cpu_time_s)
         self._spare_time_s = min(max(spare_time_s, -_BUSY_INTERVAL_S), _MAX_SAVED_CPU_TIME_S)
         self._time_s, self._cpu_time_s = now_s, cpu_time_s
         batch_size = min(int(self._spare_time_s / EVENT_DURATION_S), _MAX_BATCH_SIZE)
-        max_count = _MIN_BATCH_SIZE if busy_duration_s > _MAX_ITERATION_DURATION_S else max(batch_size, _MIN_BATCH_SIZE)
+        max_count = _MIN_BATCH_SIZE if interval_s > _MAX_ITERATION_DURATION_S else max(batch_size, _MIN_BATCH_SIZE)
         self.record_work((event_count := min(len(self._events), max_count)) * EVENT_DURATION_S)
         for _ in range(event_count):
             transport, data, time_s = self._events.popleft()
