@@ -43,7 +43,7 @@ async def test_only_the_viewer_behind_the_trunk_is_ended(cluster) -> None:
         viewer.subscribe(cluster.urls[other_edge], channel.name) as subscription,
     ):
         await read_frames(subscription, 2 * channel.fps)
-        async with run_publisher(cluster, channel, scale=1.5) as publisher, asyncio.timeout(15):
+        async with run_publisher(cluster, channel, scale=3) as publisher, asyncio.timeout(15):
             reason, _ = await asyncio.gather(
                 read_end_reason(limited_subscription), read_frames(subscription, 5 * channel.fps)
             )

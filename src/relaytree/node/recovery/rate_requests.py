@@ -40,6 +40,9 @@ def _compute_replay_rates_kbps(node: NodeState, link: OutgoingLink, now_s: float
     """Count the frames that are still on their way to this node too, so that one epoch raises the whole path."""
     sizes_kbit = [size * KBIT_PER_BYTE for size in link.shaper.replay_queue.count_bytes(now_s)]
     sizes_kbit[Purpose.LIVE] += link.deferred_frames.size_bytes * KBIT_PER_BYTE
+    if (entry := link.shaper.replay_queue.get_next_frame(now_s)) is not None and entry.priority is not entry.purpose:
+        # An excess frame of a running stream is sent only from a nearly full bucket.
+        sizes_kbit[entry.purpose] += link.shaper.compute_deficit_bytes(now_s) * KBIT_PER_BYTE
     for downstream in link.replaying_downstreams:
         frame_kbit = downstream.load[0] / node.plan.directory.channels[downstream.channel.index].fps
         for frame_range in downstream.awaited_frames.values():
