@@ -152,4 +152,18 @@ hung below the last member of a deep local tree. The last site's paths then exce
 A relay now keeps slots for its child sites, and a local tree spreads once a node passes its preferred output. Together
 they serve every pair, and lower the bill from 1.27 to 1.23 times the bound; I did not measure them apart. A channel that
 still has a late edge gets a nearly fastest site tree. Grouped placement (0.1 points on curlew) and node-level extension
-now run at every size. Only the packing of whole networks still has a size limit, because it copies the planner's state.
+now run at every size.
+
+## Packing at every size
+
+The search on the graph of nodes was skipped above 2 million branches times nodes, and a channel without viewers counted as a
+branch. Three things grew with the network, and each now has a bound:
+
+| cost | bound |
+| --- | --- |
+| channels in a round | 6,000 branches: the most valuable unserved channels, then the smallest users of resources above 70% |
+| nodes in a path search | a site's missing edges, and its 8 members and 8 other edges with the most free egress |
+| the snapshot | the rows of those channels, and the loads; no longer the tables of channels or nodes by nodes |
+
+A link that other channels share keeps their queue allowance. On curlew, the steps of one migration still allow only about
+ten path searches (my estimate), so rip-up by surcharges does most of the work there.

@@ -33,6 +33,8 @@ correlated streams, and for aligned keyframes it gains little: all of their late
 What remains: with feeds of 4 and seed 1, 24 pairs are late at p99, and the last late frame is at 238 s. Independent
 streams have their last late frames at that moment too, so one trace's surge is the likely cause.
 
+[measured-loads.md](measured-loads.md) extends these floors to all links, and makes them fit.
+
 ## What failed
 
 - Starting a floor when the aggregate *with its margin* exceeded the rule. The rule is exact for a few periodic channels,

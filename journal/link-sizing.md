@@ -135,3 +135,31 @@ requirement raises the reservation.
 A new pair must not take the capacity of a floor. I first checked that only in admission. Placement and congestion control still saw free
 capacity, proposed the same relay again, and curlew refused 10 pairs. Granted floors now count in each resource's usage, and it refuses none.
 Repairs and grown streams may still take that capacity, because their viewers would otherwise end.
+
+### The single late pair
+
+About every second run of curlew had one late pair. It is no fault of one link. Once in 60 to 100 s, a scene change makes frames
+wait 60 to 120 ms on the origin's link and 100 to 250 ms on the last one, at the end of 8 to 10 hops. Both links have about 35
+channels. If such a frame is a keyframe of a pair that is watched for under 200 s, that pair's p99 is late.
+
+Seed 8 with all nine traces, deliveries above 340 ms:
+
+| change | seconds | before | after | bill |
+| --- | ---: | ---: | ---: | ---: |
+| trees that leave 40 ms more for queues | 125 | 1,593 | 6,837 | +1.0% |
+| 3.7 deviations in the long window and 2.3 s in the short one | 360 | 1,743 | 281 | +1.5% |
+
+Shallower trees use more and thinner trunk links, so they are worse. Waits above 200 ms in 600 s of 4,000 links with 22 to 47 channels:
+
+| rule | rate / mean | waits |
+| --- | ---: | ---: |
+| as before, descriptors adopted after 0.8 s | 1.179 | 44 |
+| adopted after 0.2 s, which needs more than two epochs a second | 1.179 | 28 |
+| the second change above | 1.198 | 21 |
+| 1.5% of the mean more | 1.194 | 23 |
+| a surge's deviation expires after 10 s | 1.177 | 47 |
+
+An earlier and larger rise of the deviation in a surge gave 2.5 times fewer waits for 0.9%, but 70% more descriptors; I did not run it on curlew.
+I added the smaller of 0.4 deviations and 2% of the mean, which costs thin links little and periodic ones nothing. Each further
+halving costs about 1.5%, so no constant excludes a late pair. Serving a link's queue by origin time would stop the waits from
+adding up at no cost in rate. It changes the relay's hot path, and was not built.

@@ -44,6 +44,10 @@ congestion control had rebuilt its tree with the whole delay bound. That also cu
 | feeds of 4: late deliveries from 4 s after the onset | 37,442 in 28 s | 42,900 in 56 s | 0 in 86 s |
 | their bill over that of independent streams | 1.03 | 1.03 | 1.09 |
 
+The first version passed with an onset at 4 s and failed for good at 60 s, with 300,000 late deliveries per keyframe. A full plan
+during the moves took their overlaps and the held floors for CPU load, so the lanes found no further relays. Displaced trees
+are now also solved first, so that the relays are sized for their trunks; that change alone did not help.
+
 ## Releases
 
 A reservation fell only when the sender had acknowledged the latest fall of its limit. On a full relay some limit falls in every

@@ -150,3 +150,27 @@ relays instead of channels. About 200 groups raised the bill by 0.13% and about 
 
 On curlew with 4 idle cores, 1 s of demand now takes 14 to 23 ms, a headroom epoch 65 to 70 ms, and the busiest relay's
 repair 80 to 86 ms. The largest site's repair takes 0.28 to 0.30 s, for the reason under "Not done".
+
+## Repairs that keep unchanged sites
+
+A repair now leaves a site's branches active if its relay, its requested edges and its child sites stay the same. The graph
+for each origin site is a patched copy instead of a new one, and a repair's batch may have 30% of a trunk's rate.
+
+The loss of curlew's largest site with the traces took 0.51 s on 4 cores before, and 0.35 s afterwards, when the same machine ran
+first plans 1.3 times slower. Admission went from 0.20 to 0.14 s and the tree search from 0.17 to 0.09 s. What remains is
+three traversals of every damaged tree. On curlew-300 that repair takes 23 to 33 ms.
+
+**The first plan of curlew-10x still misses 15 s on 4 cores.** With periodic frames it takes 28 s and 66 CPU-seconds, so
+even perfect parallelism would give 16.5 s.
+
+| stage | seconds | parallel |
+| --- | ---: | --- |
+| page faults of 2.4 GB of tables | 3.2 | yes |
+| lanes and standby trees | 3.1 | no |
+| site trees | 3.4 | yes |
+| relays and default routes | 4.0 | yes |
+| admission, twice | 6.6 | no |
+| headroom, with one round of relief | 5.8 | mostly |
+| demand, encoding and the rest | 2.3 | partly |
+
+On curlew, 60% of the first plan is the tree search with six starts on all cores. Fewer starts would raise the bill, so I kept them.

@@ -19,3 +19,12 @@ This replaces the peak envelopes of [envelopes.md](envelopes.md). [link-sizing.m
 - Recognizing a multiplex only by its paced arrival. `ffmpeg -muxrate 43M` writes each picture with its padding at once,
   got the prior of variable video, and required 199 Mbit/s. Null packets now mark a stream as constant-rate too.
 - Backpressure for floods was considered and not built: the flooded channel's edges would still handle every frame.
+
+## Keyframes before a measurement
+
+A stream's first real keyframe, of 0.6 s at the declared rate, exceeded the declared bucket of 0.33 s and reached a waiting viewer
+as a repair, after 476 ms. One keyframe of an unmeasured stream in 30 s now gets the credit of a stall, so the worst burst
+on a link is unchanged.
+
+After an origin failover, the backup origin reported the declared descriptor, because it took its meter's only with a published frame.
+The planner adopted that, and the correction waited a second for a routine epoch. Keyframes in between were up to 785 ms late.

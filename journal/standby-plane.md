@@ -210,3 +210,18 @@ Spare for the cut of any whole trunk is far above the 5% that would make it the 
 
 On curlew that spare does not fit: a main standby would have to pass all of a site's traffic, and nearly every pair is
 reported as unprotected.
+
+## Overloaded main standbys at ten times the size
+
+With the traces, the spare of 8 or 9 of curlew-10x's 400 main standbys exceeded their egress by up to 75%. Three rounds of relief
+did not converge. Unprotected pairs of 6.4 million, each change added to the previous one:
+
+| change | overloaded after each round | unprotected |
+| --- | --- | ---: |
+| none | 5, 2, 3 | 865,649 |
+| A moved subtree counts with its own spare, not its share. The limiter for expected spare knows the measured error. A main standby takes no group below 10% of the edges. | 5, 6, 1 | 306,415 |
+| A site keeps its standbys when its trunks leave. A short trunk moves only its own subtrees, instead of solving all trees again. | 1, 1, 1 | 301,881 |
+| A subtree that fits nowhere may take 1.45 times the delay bound, and 95% of an egress. | 1, 1, 1 | 280,401 |
+| Otherwise it is removed and grown again. The last one had 71 sites and was too deep for any other parent. | 1, 0 | 0 |
+
+The first plan's bill fell from 1,029,833 to 997,189; other changes of the bill landed in between.
