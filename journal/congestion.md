@@ -165,5 +165,8 @@ branch. Three things grew with the network, and each now has a bound:
 | nodes in a path search | a site's missing edges, and its 8 members and 8 other edges with the most free egress |
 | the snapshot | the rows of those channels, and the loads; no longer the tables of channels or nodes by nodes |
 
+My first test passed without any packing. With seeds that need it, the search failed beside eight unrelated channels of 1,000
+branches, whose moves took all steps. Competitors above 500 branches are now left out.
+
 A link that other channels share keeps their queue allowance. On curlew, the steps of one migration still allow only about
 ten path searches (my estimate), so rip-up by surcharges does most of the work there.

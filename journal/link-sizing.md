@@ -160,6 +160,6 @@ Shallower trees use more and thinner trunk links, so they are worse. Waits above
 | a surge's deviation expires after 10 s | 1.177 | 47 |
 
 An earlier and larger rise of the deviation in a surge gave 2.5 times fewer waits for 0.9%, but 70% more descriptors; I did not run it on curlew.
-I added the smaller of 0.4 deviations and 2% of the mean, which costs thin links little and periodic ones nothing. Each further
-halving costs about 1.5%, so no constant excludes a late pair. Serving a link's queue by origin time would stop the waits from
+I added the smaller of 0.4 deviations and 2% of the mean, which costs thin links little and periodic ones nothing. Seeds 1 and 8 then have no late
+pair in 600 s, and 11 and 12 pairs with a late frame. Each further halving costs about 1.5%, so no constant excludes a late pair. Serving a link's queue by origin time would stop the waits from
 adding up at no cost in rate. It changes the relay's hot path, and was not built.

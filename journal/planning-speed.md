@@ -157,7 +157,7 @@ A repair now leaves a site's branches active if its relay, its requested edges a
 for each origin site is a patched copy instead of a new one, and a repair's batch may have 30% of a trunk's rate.
 
 The loss of curlew's largest site with the traces took 0.51 s on 4 cores before, and 0.35 s afterwards, when the same machine ran
-first plans 1.3 times slower. Admission went from 0.20 to 0.14 s and the tree search from 0.17 to 0.09 s. What remains is
+first plans 1.3 times slower. Admission went from 0.20 to 0.14 s and the tree search from 0.17 to 0.09 s. A later run took 0.27 to 0.29 s. What remains is
 three traversals of every damaged tree. On curlew-300 that repair takes 23 to 33 ms.
 
 **The first plan of curlew-10x still misses 15 s on 4 cores.** With periodic frames it takes 28 s and 66 CPU-seconds, so

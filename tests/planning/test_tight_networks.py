@@ -16,7 +16,7 @@ def test_first_plan_serves_every_pair_with_five_percent_of_slack(seed: int) -> N
     assert len(inspector.served_pairs) == len(pairs)
 
 
-@pytest.mark.parametrize("seed", [1002, 1005, 1007])
+@pytest.mark.parametrize("seed", [1011, 1019])  # These have refusals without the packing.
 def test_tight_part_of_a_large_network_is_packed(seed: int) -> None:
     """A site with 1,000 edges and its own origin adds 8,000 branches, and 3,000 channels without viewers."""
     topology, pairs = create_network(seed, 1.05)

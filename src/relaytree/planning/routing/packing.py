@@ -22,6 +22,7 @@ _STEPS_PER_ROUND = 30_000
 _MAX_SEARCHES_PER_MIGRATION = 4
 # The steps suffice for channels with this many branches. Those that use resources above this utilization come first.
 _SEARCHED_BRANCH_COUNT, _FULL_UTILIZATION = 6000, 0.7
+_MAX_COMPETITOR_BRANCH_COUNT = 500  # One move of a larger tree can take all steps.
 # Each round multiplies the penalties of overloaded resources, and raises all penalties to this power.
 _PENALTY_GROWTH, _PENALTY_EXPONENT = 1.2, 0.995
 # A penalty this high means a local minimum or an infeasible demand, so the penalties are reset.
@@ -212,6 +213,7 @@ class Packer:
         priorities[competitors[priorities[competitors] == 2]] = 1
         first_count = np.searchsorted(np.cumsum(counts[congested_channels]), _SEARCHED_BRANCH_COUNT / 4) + 1
         priorities[congested_channels[:first_count]] = 0
+        counts[(counts > _MAX_COMPETITOR_BRANCH_COUNT) & (priorities > 0)] = 0
         channels = np.lexsort((counts, priorities))
         channels = channels[np.cumsum(counts[channels]) - counts[channels] < _SEARCHED_BRANCH_COUNT]
         return np.sort(channels[counts[channels] > 0])
