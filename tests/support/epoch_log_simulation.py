@@ -266,6 +266,12 @@ class Simulation:
             replica.compact_log(generator.randint(0, replica.saved_epoch), b"")
         elif sample < 0.25:
             self.disconnect_peer(index, generator.choice([peer for peer in self.indexes if peer != index]))
+        elif sample > 0.96 and leaders:
+            index = generator.choice(leaders)
+            self.propose_entry(index)
+            self.replicas[index].stall_share = 1.0  # It resigns with that entry unsaved, if it has successors.
+            self.tick_replica(index)
+            self.replicas[index].stall_share = 0.0
         elif sample < 0.50 or not leaders:
             self.start_election(index)
         elif sample < 0.60:
