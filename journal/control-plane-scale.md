@@ -157,3 +157,20 @@ as before. The one full plan that I replayed caused such a rebuild.
 **Epoch size, not fixed.** Over 65 s of demand the mean epoch is 12.9 KiB on curlew and 267 KiB on curlew-10x: 21 times, for
 12.8 times the pairs. About 80% of it is link rows, and the links grow 22 times. A denser encoding would shrink both sizes and
 leave the ratio.
+
+## A new leader, live
+
+`benchmarks.leader_failover` runs three real planners and replaces frontends and nodes by one process. From the leader's pause to the
+next planned epoch:
+
+| scenario | vCPUs | times |
+| --- | ---: | --- |
+| curlew | 3 | 0.51, 0.51 and 0.53 s |
+| curlew-10x, demand at a quarter of its speed | 3 | 15 and 22 s, with two elections that no fault caused |
+| the same | 8 | 2.1, 3.6, 1.8 and 11.4 s. The last came 15 s after such an election, and the deposed leader won. |
+
+The target of 2 s is missed. A deposed leader discards its engine, and an election does not prefer a replica that has one; that
+probably explains the 11.4 s. The other times were not traced.
+
+The timeouts of `controller/` and `consensus/` now derive from their heartbeat intervals, in one `timing.py` each. Definitions
+with a literal value fell from 62 to 18. Only the maximum backoffs (4, 8 and 10 s, now 8 s) and the batch delays (3 and 5 ms, now 4) changed.
