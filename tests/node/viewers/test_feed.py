@@ -605,6 +605,7 @@ _ACTIONS = st.tuples(
 
 @given(st.lists(_ACTIONS, max_size=40))
 @example([("after", 1), ("deliver", 1), ("restart", 1), ("limit", 1)])
+@example([("restart", 32), ("after", 25), ("live", 23), ("limit", 36), ("keepalive", 59)])
 def test_every_schedule_gives_each_sequence_number_once_and_a_timely_answer(actions: list[tuple[str, int]]) -> None:
     edge = Edge()
     lost: list[int] = []

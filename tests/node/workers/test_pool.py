@@ -138,6 +138,17 @@ async def test_burst_of_requests_gets_the_idle_time_of_a_busy_relay(monkeypatch)
     assert min(batch_durations_s[1:]) > request_queue.EVENT_DURATION_S  # No request has waited for the next interval.
 
 
+async def test_overdue_requests_get_larger_batches_without_spare_time(monkeypatch) -> None:
+    monkeypatch.setattr(request_queue, "time", SimpleNamespace(monotonic=lambda: 10.0))
+    monkeypatch.setattr(request_queue, "_read_runnable_time_s", lambda: 0.0)
+    queue, durations_s = RequestQueue(), []
+    queue.record_work = durations_s.append
+    for time_s in [9.0] * 8 + [10.0] * 2:
+        queue.add_event(SimpleNamespace(handle_closed=lambda: None), None, time_s)
+    await wait_until(lambda: len(durations_s) >= 3)
+    assert [round(duration_s / request_queue.EVENT_DURATION_S) for duration_s in durations_s] == [8, 1, 1]
+
+
 def test_store_overwrites_only_frames_that_every_worker_has_copied() -> None:
     store, unread_frames, offsets = FrameStore(0), [], set()
     memory = mmap.mmap(store.descriptor, 0, prot=mmap.PROT_READ)

@@ -233,7 +233,8 @@ class ChannelFeed:
                 gap = Gap(first_sequence, first_frame - 1)
                 viewer.sink.write_gap(gap, _get_gap_reason(gap, "not_buffered"))
             cohort.group.write_cached_frames(viewer.sink, frames, range(first_frame, end_sequence))
-        if any(viewer.was_expired_at_request is False and viewer in self._waiting for viewer in viewers):
+        has_expired = any(viewer.was_expired_at_request is False and viewer in self._waiting for viewer in viewers)
+        if has_expired and self._admission.has_publisher is not False:  # `no_publisher` has its own deadline.
             self._set_timer(now_s)
 
     def _find_cohort(self, next_sequence: int) -> Cohort:

@@ -22,6 +22,9 @@ _MAX_ITERATION_DURATION_S = 0.7 * MAX_ADMISSION_LAG_S  # After a longer one, for
 EVENT_DURATION_S = 0.0002  # An estimate.
 # Without spare time, this many events per interval keep health checks and refusals going.
 _MIN_BATCH_SIZE = 1
+# This many, after a longer wait. Clients that time out would otherwise add connections faster than they are handled.
+_OVERDUE_BATCH_SIZE = 8
+_MAX_WAIT_S = RECOVERY_BOUND_S / 4
 _BUSY_INTERVAL_S = 0.005
 
 _logger = structlog.get_logger()
@@ -51,7 +54,8 @@ class RequestQueue:
         self._spare_time_s = min(max(spare_time_s, -_BUSY_INTERVAL_S), _MAX_SAVED_CPU_TIME_S)
         self._time_s, self._cpu_time_s = now_s, cpu_time_s
         batch_size = min(int(self._spare_time_s / EVENT_DURATION_S), _MAX_BATCH_SIZE)
-        max_count = _MIN_BATCH_SIZE if interval_s > _MAX_ITERATION_DURATION_S else max(batch_size, _MIN_BATCH_SIZE)
+        min_count = _OVERDUE_BATCH_SIZE if now_s > self._events[0][2] + _MAX_WAIT_S else _MIN_BATCH_SIZE
+        max_count = _MIN_BATCH_SIZE if interval_s > _MAX_ITERATION_DURATION_S else max(batch_size, min_count)
         self.record_work((event_count := min(len(self._events), max_count)) * EVENT_DURATION_S)
         for _ in range(event_count):
             transport, data, time_s = self._events.popleft()
