@@ -477,3 +477,81 @@ One run each on curlew-300 (324 processes) with recorded frame traces, on 28 vCP
 | `run` with its `faults.csv` | 132 `interruption`, 17 `keyframe_delay` | All came 1.4 to 2.1 s after a transit site was isolated, with 1,303 pairs below it. The other eight faults had none. |
 | independent check, seed 911, 27 faults, `--load-share 0.16` | 18 `stall` | A main publisher left during the outage of all planners. Its backup cannot become active without a majority, so viewers got keepalives for 3 s. |
 | the same run | 1 `stall` | A throttled edge had no live frame or `end` until 2.2 s after the fault began. |
+
+## Eighth check: an audit, and several machines
+
+A model that wrote no product code, and never edited the project's checker, compared this check with the promises again.
+
+| the check accepted | now |
+| --- | --- |
+| `end` for 4 s, and `capacity` for 2 s, after a leader's failure | A majority remains, so only a restarted node's `not_ready` is excused. |
+| Any `capacity` refusal without planners | None for a channel that the edge has, and at most 5% of the joins (`join_headroom`) |
+| 2 s for each redirect, and 2 s more from a cached frame to a live one | 2 s in all |
+| Up to 20 s at a `slow` edge | 2 s and one period of its duty cycle |
+| A fault of a channel's inactive origin as an excuse | Only the active origin is upstream. |
+
+These corrections accept more. Each followed a report of something that the promises allow. No other model reviewed them.
+
+| report | seed | correction |
+| --- | --- | --- |
+| `end` 30 ms after a site's pause of 1.6 s, without planners | 8101 | The first frame after a heal has the delay bound. |
+| `end` while three restarted planners shared less than one core | 8101 | Time without an idle core does not count toward a replica's start. |
+| `end` over 2 s into a trunk's throttle, without planners | 8110 | It is no `interruption`. `stall` still reports its lateness. |
+| `no_keyframe` after a failover | 8111 | Only the active origin's keyframes count. |
+| A refusal 0.85 s after one of two paused origins resumed | 771 | The heal deadline applies. |
+| `end` when one origin was paused and the other had no publisher | 9302 | No failover was possible. |
+| `end` with `no_publisher` when only the inactive origin has a publisher, without planners | | No capacity is reserved from it. Keepalives there are still a `stall`. |
+
+The workload gained slow and throttled origins, slow leaders, frontend kills, publisher jitter, and a heal during the planner outage.
+The command `host` plays it on several machines.
+
+### Findings
+
+| finding | seeds | outcome |
+| --- | --- | --- |
+| A new stream's first large keyframe reached waiting viewers after 406 to 476 ms, without a fault. | 8103, 8105, 8106, 9301 | It was policed. Fixed in c718756. |
+| The first keyframe after an origin failover took up to 790 ms. | 8107, 771, 9303 | The backup origin reported the declared descriptor. Fixed in 2d6e682. |
+| 2.4 s into a planner outage, the nodes' CPU use rose from 8.5 to 22 cores. | 9301 to 9303 | Every node asked its neighbors for a tunnel. Fixed in e5ad043. |
+| A waiting request at a cut-off edge got status 200 with a `move` record. | 8107 | Fixed. |
+| A slow origin's frames stayed late without `end`. | 8111 | Fixed in 9c7d136. |
+| Behind a throttled node or trunk, `end` came 2.00 to 2.42 s after the fault. | 8101, 8113, 9302, 9401 | Open. The timer starts at the last live frame, and a queue can take 0.7 s to grow. |
+| Moving a slow origin's channels to their backups gave late gap markers, and frames up to 1.7 s late 44 s after the heal. | 9401, 9402 | Reverted in aaddfa6. A drain uses the same handover, and this check plays none. |
+| A resumed edge wrote one stale frame. | 9403 | Fixed, except for a pause just before `writev`. |
+| A first keyframe of 600 KB took 1.1 s to viewers that waited five hops away. | 9402 | Open. The links had the declared rate, and got more one hop at a time. |
+
+### Runs
+
+curlew-300 with recorded frame traces, each generated with its own seed. Every run of this size is listed, as first judged.
+
+| commit | seed | machines | frames/s | faults | result |
+| --- | --- | ---: | ---: | ---: | --- |
+| before b3df32a | 771 | 28 | 43,000 | 13 | **failed**: 9 `keyframe_delay`; 9 wrong reports of refusals |
+| b3df32a | 9301, 9302, 9303 | 1 | 30,000 to 36,000 | 30, 23, 25 | invalid, through the tunnel requests; 19 `keyframe_delay`, 1 `delay`, 1 `stall`, 28 relay stalls of 0.31 s; 9 wrong reports of `end` |
+| a0b3f66 | 9401 | 1 | 38,000 | 29 | **failed**: 80 `stall` and 280 `gap`, all behind one throttled origin |
+| a0b3f66 | 9402 | 1 | 38,000 | 29 | **failed**: 152 `keyframe_delay`, 70 `delay` |
+| a0b3f66 | 9403 | 1 | 34,000 | 25 | **failed**: 1 `stale_backlog` |
+| after a0b3f66 | 772 | 28 | 44,000 | 13 | every promise held; 3 streams stalled 0.33 s after a relay's kill (target 0.3) |
+
+Of 24 runs of curlew-24 on three cores, five passed and two failed. The other 17 were invalid or discarded, nine of them because
+other work ran on the same cores. No valid run violated order, payload, numbering, epochs, capacity, byte limits or loop freedom.
+
+### Changes to tests
+
+The same model read this round's changes to existing tests and to the project's checker.
+
+| change | assessment |
+| --- | --- |
+| The project's checker | Stricter: it no longer excuses refused replays, sites without a frontend or leader changes. |
+| First-plan limits, resumes after a short partition, periodic outage seeds, `simulate`'s overload count, the pacer tests | Restored to the released strictness. |
+| The outage simulation restarts a heal's 2 s after a refused replay, in networks that grant no rate | Looser than promise 1, in 8 of 2,000 seeds. The release checked no heal there. guarantees.md lists the case. |
+| A resume's expiry may take 1.45 s instead of 1.35 s | Slightly looser, and within the 2 s. |
+| The test overlay's hop delay of 70 ms instead of 20 | Right: that field includes the queue delay. |
+| 21 pinned seeds became scripted cases | All 21 still passed after their deletion. |
+| The stream growth test has a step of 1.5 instead of 3 | Not restored. |
+
+### The released manual
+
+Its commands and both Python examples ran with 0.1.0, and then with this code on the configuration, epoch logs, backup and run history
+that 0.1.0 had written. All worked, apart from systemd, ssh and the benchmarks, which were not tried. The epoch's hash, a drain, an event
+and the backup's bill were unchanged. The changelog has a step for each removed option and JSON field; no metric was removed. Nodes of
+0.1.0 kept serving and joining while their planners and frontends were upgraded.

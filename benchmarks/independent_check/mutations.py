@@ -108,7 +108,8 @@ def mutate_keyframe_wait(variant: str, record: Record, request: Request, refusal
     sent, rows = Timeline(record).publications[request.channel].rows, request.rows
     rows = rows[rows["kind"] == FRAME][-1:].copy()
     if variant != "no_keyframe":
-        keyframe_number = np.searchsorted(sent["time_s"], refusal_time_s)
+        is_active = sent["connection"] == sent["connection"][request.rows["number"][0]]
+        keyframe_number = np.argmax((sent["time_s"] >= refusal_time_s) & is_active)
         sent["flags"][:keyframe_number], sent["flags"][keyframe_number] = 0, 1
         rows["number"], rows["time_s"] = keyframe_number, sent["time_s"][keyframe_number] + 0.45
     request.is_keyframe_start, request.outcome = True, "left"
