@@ -73,3 +73,20 @@ local relay first, and can take the spare that another join requires.
 Renewing the limits every 5 s instead of every 30 s gains 0.4 points on curlew with the traces, for 30% more reservation changes.
 A local search that prices each moved branch did not slow the drift of periodic curlew, which gains 1 point of local traffic
 and 0.8 of trunk traffic in 300 s. Lifting the limit on moved trunk branches gains 0.3 points over 600 s.
+
+## Whole runs
+
+The last column also has a larger margin in the sizing rule, about 1.4% for variable streams, and
+[more lanes](lanes.md#the-pairs-below-one-relay) on curlew-300.
+
+| bill / bound | first release | before | after |
+| --- | ---: | ---: | ---: |
+| curlew, periodic | 1.216 | 1.232 | 1.229 |
+| curlew-300, periodic | 1.53 | about 1.7 | 1.57 |
+| curlew-24, periodic | 1.67 | about 2.3 | 1.75 |
+| curlew, traces | | 1.587 | 1.578 |
+| curlew, steered, traces; periodic | | 1.81; 1.32 | 1.67; 1.27 |
+| three metros, traces, from a cold start | | 2.31 | 2.10 |
+
+Periodic frames still cost more than in the first release. What remains is the deputy's copy inside each site: 3 points on curlew and 10 on
+curlew-300. On a local curlew-24 with VBR, steering lowered the live bill by 4.0% and the simulated one by 3.9%.
