@@ -102,6 +102,9 @@ frame sizes, throttled standbys or not). "Cluster" is the benchmark's scenario w
 | A burst of 25% above the estimate discards it. | Fair shares vary by more, so joins skipped their trial and overloaded the path again. It now only permits replays. |
 | Children leave a relay whose ingress lags by 240 ms. | One growing relay sent all its children to a full standby. |
 | Any refusal for overload marks a channel's path as slow. | An origin's pause then ended streams that should have had one gap. |
+| A threshold of 5 times the jitter, also after a shortage | On a shared machine, trials passed and were shed again: 27% of the pairs were served, and 71% with 1.5 times. |
+| A slow origin hands its channels over to their backups. | Service returned 3.1 s after a throttle. On 300 nodes the channels flapped, and the handovers caused 186 late pairs and 279 gaps. Reverted. |
+| The timeout for `end` counts from the start of the queue. | It kept the 2 s in simulation, where the present rule needs up to 2.4 s live. It also ended a stream that would have recovered, and left 0.2 s of margin in a fault test. |
 | Joins are shed as soon as a queue follows them. | Not measured: TCP's slow start looks the same, and had ended 216 streams in the first design. |
 
 ## What remains
@@ -109,4 +112,7 @@ frame sizes, throttled standbys or not). "Cluster" is the benchmark's scenario w
 - A rate limiter shows no queue below its rate, so the joins that first exceed it are admitted. A trial for every join would prevent that, but
   add 0.8 s to each first frame. An excess below about 4% also passes a trial.
 - With 12 channels an edge, the smallest set that covers a 10% shortage is often 20% of the pairs.
+- With 12 VBR channels, only 27% of the pairs are served throughout. The probable cause is that their sum varies by more than the shortage.
+- A second cluster on the same 4 CPUs lowers the 83% of 96 periodic channels to 17%, and the 82% under a CPU quota to 0%.
+- One network stall of 0.2 s on a wide link can still drain its sender.
 - Under a CPU quota, each hop adds up to one period of 100 ms. Deep pairs are late although no node lacks throughput.
