@@ -23,7 +23,7 @@ from relaytree.node.forwarding.state import IncomingLink, OutgoingLink
 from relaytree.node.io.connections import READ_EVENTS, PlainConnection
 from relaytree.node.io.receive_arena import ReceiveArena
 from relaytree.node.io.splicer import Splicer
-from relaytree.node.io.tick import MIN_TICK_S, TickController, read_scheduler_times_ns
+from relaytree.node.io.tick import EXTENDED_TICK_S, MIN_TICK_S, TickController, read_scheduler_times_ns
 from relaytree.node.links.wire import LinkProtocolError
 from relaytree.node.timing import SUSPICION_TIMEOUT_S
 
@@ -120,6 +120,10 @@ class Poller:
         if tick_s > MIN_TICK_S and (self._core.is_awaiting_answer() or self._core.is_awaiting_tokens()):
             tick_s = MIN_TICK_S
         tick_s = self._ticks.extend_busy_tick_s(tick_s, self._cpu_time_s - previous_cpu_time_s)
+        # A full socket holds only `UNSENT_DURATION_S` of its link's rate, so a long tick would cap that rate.
+        links = self._core.state.active_outgoing_links
+        if tick_s > EXTENDED_TICK_S and any(link.shaper.is_socket_limited(now_s) for link in links):
+            tick_s = MIN_TICK_S
         is_ticking, request_count, self._request_count = False, self._request_count, 0
         if has_events or request_count:
             self._next_poll_time_s = max(self._next_poll_time_s, now_s - POLL_BURST_COUNT * tick_s) + tick_s
