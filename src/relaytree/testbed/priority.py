@@ -41,9 +41,13 @@ class NodeWeightBalancer:
 
     def update_weights(self, pids: Iterable[int]) -> None:
         """`pids` are unreaped children of the caller."""
-        if time.monotonic() < self._due_time_s:
-            return
-        self._due_time_s, previous_times_s = time.monotonic() + _BALANCING_INTERVAL_S, self._cpu_times_s
+        if time.monotonic() >= self._due_time_s:
+            self._due_time_s = time.monotonic() + _BALANCING_INTERVAL_S
+            with contextlib.suppress(psutil.Error):  # Only root can list the descriptors of a process that is exiting.
+                self._set_weights(pids)
+
+    def _set_weights(self, pids: Iterable[int]) -> None:
+        previous_times_s = self._cpu_times_s
         self._cpu_times_s = {pid: sum(psutil.Process(pid).cpu_times()[:2]) for pid in pids}
         durations_s = {  # A process that has just started may still be in its parent's session.
             pid: self._cpu_times_s[pid] - time_s for pid, time_s in previous_times_s.items() if pid in self._cpu_times_s
