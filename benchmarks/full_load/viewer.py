@@ -3,6 +3,7 @@
 import asyncio
 import json
 import random
+import socket
 import struct
 import time
 from collections.abc import Awaitable, Callable
@@ -16,6 +17,8 @@ from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
 HEADER, SEND_TIME = struct.Struct("!BBIQQ"), struct.Struct("!d")
 RETRY_INTERVAL_S, SILENCE_TIMEOUT_S, MIN_STALL_S, RECOVERY_BOUND_S = 0.2, 2.5, 0.1, 2.0
 _DELAY_BOUND_S = DEFAULT_DELAY_BOUND_MS / 1000
+# Viewers share one address here. A reset frees its port even if the edge has not closed the connection.
+_NO_LINGERING = struct.pack("ii", 1, 0)
 _RECEIVE_BUFFER = memoryview(bytearray(1 << 20))
 
 
@@ -78,6 +81,9 @@ class Response(asyncio.BufferedProtocol):
         self._recorder, self._position, self._edge_address = recorder, position, edge_address
         self._missing_bytes = self._sequence = self._flags = 0  # Of the current frame.
         self._send_time_s = self._cached_until_s = self._second_end_s = -float("inf")
+
+    def connection_made(self, transport: asyncio.Transport) -> None:
+        transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_LINGERING)
 
     def connection_lost(self, error: Exception | None) -> None:
         self.closed.set_result(None)
