@@ -161,9 +161,50 @@ Plain paced TCP between two machines for 40 s, with a round trip of 14 ms. The a
 CUBIC's stalls without loss also came about every 10 s, so the tunnel probably has such phases too. A restart keeps the window and returns to
 STARTUP, whose larger gain may lengthen the queue of a full path; that was not measured alone.
 
+### A long tick capped the links
+
+I first suspected that `TCP_NOTSENT_LOWAT`, with one write per poll, capped paced links, and wrongly dropped the idea because few samples had unsent
+bytes. The last round showed it. An origin at 0.5 core had megabytes in its shapers, and repeatedly just five segments in a socket. Its
+run-queue wait had probably lengthened its tick to 25 ms, while a socket holds 10 ms of the link's rate. The receivers took the backlog for a
+full path. Loopback does not pace, so no local run shows this. A node now keeps the shortest tick while a socket is full.
+
+| 1,500 channels, steered, no fault, the same machines | late frames | streams ended |
+| --- | ---: | ---: |
+| before, 80 s; 50 s | 114,891; 55,179 | 1,586; 1,013 |
+| with only this change, 50 s; 90 s | 337; 22,732 | 1; 10 |
+
+In `docs/performance.md`, only the rows with 1,500 channels have this change.
+
+### The later runs
+
+Round B had every change of the table above. Round C had about 50 minutes of later commits, among them cheaper join headroom, and other machines.
+Fault rows omit the two faulted edges. Unsteered, the busiest relay was partitioned from all others for good; steered, it was destroyed.
+
+| 25 edges | round B | round C |
+| --- | --- | --- |
+| 1,000 channels, kick-off: late frames; ends; bill (`simulate`) | 0; 0; 5,038 (4,961) | 32,058; 55; 5,233 (4,514) |
+| its three faults: ends; longest stall | 32; 19 s or more | 1,978; 16 s |
+| 1,500 channels, steered: late frames; ends; bill (`simulate`) | 0; 0; about 6,500 (6,339) | 22,732; 10; 6,504 (5,836) |
+| its three faults: ends; longest stall | 0; 1.1 s | 9; 3.8 s |
+| 2 to 5 times the viewers: ends; unanswered requests | 749; 358 | 9,594; 69,198, with lagging clients. Once overdue requests were drained: 0; 41,468. |
+
+The last of those runs ended 488 streams before its first step. What remains:
+
+- **One stall drains a relay.** A lag is reported for 2 s and confirmed after 0.3 s. Round C's kick-off had five drains, the first of a
+  machine that lost 3 vCPUs to other tenants. Drains and one rearrangement of the lanes coincide with its excess over `simulate`. The
+  run with one connection per pair cost 4,688 against 4,547.
+- **The standby's core limits a repair.** It went from 0.4 to over 1 core in the second after the faults, and its children shed.
+- **Detours count against a link's join limit,** and the planner does not know them. One shed channel was refused for 19 s.
+- **A resume with an `after` of nearly 3 s** can lack replay rate. It is then refused, and its retry gets a gap.
+
+With 102 edges, 1,000 unsteered channels put 2 Gbit/s on a large metro's gateways, and ended over 30,000 streams in 80 s; a run of 1,500 steered ones
+was stopped with a p99 of 500 ms. With 1,000 steered ones, the UDP round trips above 100 ms were nearly all between the ends of wide
+links, which suggests stalls of the tunnel. The planner then drained up to six nodes at once, and so concentrated the load.
+
+The independent check ran twice on 28 machines, with curlew-300. The first run had 9 feasible refusals and 9 late keyframes. The second kept
+every promise, but three streams stalled for 306 to 326 ms after a kill.
+
 ### What did not help
 
-- I suspected that `TCP_NOTSENT_LOWAT`, with one write per poll, capped a paced link near 230 Mbit/s. But most wide links had unsent bytes in
-  only about 10% of the samples.
-- `malloc` is 17% of an origin's profile. Encoding its frames into an arena gave 102 and 96 µs per frame against 102 and 107, and a task
-  of its own for each body then 91 and 99. Neither would let an origin carry 188 channels on these machines, so neither was kept.
+`malloc` is 17% of an origin's profile. Encoding its frames into an arena gave 102 and 96 µs per frame against 102 and 107, and a task
+of its own for each body then 91 and 99. Neither would let an origin carry 188 channels on these machines, so neither was kept.
