@@ -518,10 +518,11 @@ The command `host` plays it on several machines.
 | Moving a slow origin's channels to their backups gave late gap markers, and frames up to 1.7 s late 44 s after the heal. | 9401, 9402 | Reverted in aaddfa6. A drain uses the same handover, and this check plays none. |
 | A resumed edge wrote one stale frame. | 9403 | Fixed, except for a pause just before `writev`. |
 | A first keyframe of 600 KB took 1.1 s to viewers that waited five hops away. | 9402 | Open. The links had the declared rate, and got more one hop at a time. |
+| 240 streams ended 1.5 to 1.8 s after the busiest relay was throttled to 47%, although other paths remained. | 9502 | Open. The largest channel stayed on that relay for 1.6 s, and one node even subscribed there. The leader was killed at 1 s, and another relay had just been slow. |
 
 ### Runs
 
-curlew-300 with recorded frame traces, each generated with its own seed. Every run of this size is listed, as first judged.
+curlew-300 with recorded frame traces, each local one generated with its own seed. Every run of this size is listed, as first judged.
 
 | commit | seed | machines | frames/s | faults | result |
 | --- | --- | ---: | ---: | ---: | --- |
@@ -531,8 +532,11 @@ curlew-300 with recorded frame traces, each generated with its own seed. Every r
 | a0b3f66 | 9402 | 1 | 38,000 | 29 | **failed**: 152 `keyframe_delay`, 70 `delay` |
 | a0b3f66 | 9403 | 1 | 34,000 | 25 | **failed**: 1 `stale_backlog` |
 | after a0b3f66 | 772 | 28 | 44,000 | 13 | every promise held; 3 streams stalled 0.33 s after a relay's kill (target 0.3) |
+| 5f98cd8 | 9501, 9503 | 1 | 35,000, 39,000 | 25, 34 | passed |
+| 5f98cd8 | 9502 | 1 | 40,000 | 24 | **failed**: 240 `interruption`, all behind one throttled relay |
+| 551e4bb, the final source | 9504 | 1 | 40,000 | 25 | passed |
 
-Of 24 runs of curlew-24 on three cores, five passed and two failed. The other 17 were invalid or discarded, nine of them because
+Of 24 runs of curlew-24 on three cores, five passed and two failed. The other 17 were invalid or discarded, at least nine because
 other work ran on the same cores. No valid run violated order, payload, numbering, epochs, capacity, byte limits or loop freedom.
 
 ### Changes to tests
@@ -542,12 +546,11 @@ The same model read this round's changes to existing tests and to the project's 
 | change | assessment |
 | --- | --- |
 | The project's checker | Stricter: it no longer excuses refused replays, sites without a frontend or leader changes. |
-| First-plan limits, resumes after a short partition, periodic outage seeds, `simulate`'s overload count, the pacer tests | Restored to the released strictness. |
+| First-plan limits, resumes after a short partition, periodic outage seeds, `simulate`'s overload count, the pacer tests, the stream growth test | Restored to their earlier strictness. |
 | The outage simulation restarts a heal's 2 s after a refused replay, in networks that grant no rate | Looser than promise 1, in 8 of 2,000 seeds. The release checked no heal there. guarantees.md lists the case. |
 | A resume's expiry may take 1.45 s instead of 1.35 s | Slightly looser, and within the 2 s. |
 | The test overlay's hop delay of 70 ms instead of 20 | Right: that field includes the queue delay. |
 | 21 pinned seeds became scripted cases | All 21 still passed after their deletion. |
-| The stream growth test has a step of 1.5 instead of 3 | Not restored. |
 
 ### The released manual
 
