@@ -29,6 +29,7 @@ from relaytree.model.plan import Plan, create_empty_plan
 from relaytree.model.plan_delta import apply_delta, compute_delta, decode_delta, encode_delta
 from relaytree.model.topology import Topology
 from relaytree.planning.settings import PlannerSettings
+from relaytree.runtime.process_control import set_parent_death_signal
 
 if TYPE_CHECKING:
     from relaytree.planning.engine import PlanningEngine
@@ -154,6 +155,7 @@ def main() -> None:
     # A terminal or a service manager signals the whole process group; the worker ends with its parent instead.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    set_parent_death_signal()
     reduce_garbage_collection()  # Collections otherwise take a tenth of the time in which numba loads.
     importlib.import_module("relaytree.planning.engine")  # The parent may still be starting.
     serve_calls(Connection(int(sys.argv[1])))

@@ -10,7 +10,6 @@ The supervisor has no thread and no event loop, so that forking is safe. It rest
 """
 
 import contextlib
-import ctypes
 import gc
 import hmac
 import os
@@ -27,6 +26,7 @@ from typing import NoReturn
 import msgspec
 
 from relaytree.runtime.config import load_tokens
+from relaytree.runtime.process_control import call_prctl, set_parent_death_signal
 from relaytree.testbed.cluster.entry_points import run_process
 from relaytree.testbed.cluster.layout import ProcessLayout, StateDirectory
 from relaytree.testbed.cluster.supervisor_protocol import ProcessExit, Reply, Request
@@ -38,8 +38,7 @@ REQUEST_TIMEOUT_S = 2
 EMULATOR_STOP_TIMEOUT_S = 5
 MAX_REQUEST_SIZE_BYTES = 4096
 MAX_RECORDED_EXIT_COUNT = 100_000
-_PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_SET_CHILD_SUBREAPER = 1, 15, 36
-_prctl = ctypes.CDLL(None).prctl
+_PR_SET_NAME, _PR_SET_CHILD_SUBREAPER = 15, 36
 
 
 class Supervisor:
@@ -57,7 +56,7 @@ class Supervisor:
 
     def run(self) -> None:
         """Start every process, and serve requests until the cluster is stopped or none of its processes is left."""
-        _prctl(_PR_SET_CHILD_SUBREAPER, 1)
+        call_prctl(_PR_SET_CHILD_SUBREAPER, 1)
         # Otherwise the first collection in each child would copy every page that holds an object.
         gc.freeze()
         try:
@@ -124,7 +123,7 @@ class Supervisor:
         try:
             # Linux shares the CPU equally between sessions (autogroup). In one session, all nodes together would weigh
             # as much as one load generator. A planner stays in this session, so that the supervisor's death orphans
-            # its group, and the kernel then ends even a stopped worker with SIGHUP and SIGCONT.
+            # its group, and the kernel then ends a worker that was stopped during its start with SIGHUP and SIGCONT.
             if process.role == "planner":
                 os.setpgid(0, 0)
             else:
@@ -132,8 +131,8 @@ class Supervisor:
             if process.node is None:
                 node_count = sum(each.node is not None for each in self._processes.values())
                 raise_session_priority(node_count, is_control_plane=process.role != "emulator")
-            _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-            _prctl(_PR_SET_NAME, process.name.encode())
+            set_parent_death_signal()
+            call_prctl(_PR_SET_NAME, process.name.encode())
             signal.signal(signal.SIGTERM, signal.SIG_DFL)
             self._listener.close()
             if self._connection is not None:
