@@ -146,3 +146,25 @@ The same comparison with the baseline, at a later commit:
 
 The bold run collapsed before the crash, with 2,767 gaps and 202 ended streams. Its clients lagged by up to 3 s, which makes it invalid. I do not
 know whether the host or the nodes' higher CPU use started that; the baseline's first run lost more time to the host and did not collapse.
+
+The same method after the direct viewer write, the cheaper join headroom and the proportional CPU weights. Each pair of columns ran alternately.
+
+| video | | `aaf0b90` | `a39b6e0` | `37c27de` | `5f98cd8` |
+| --- | --- | --- | --- | --- | --- |
+| VBR | bill / lower bound | 10.38, 10.35, 10.65 | 3.90, 3.85, 3.93 | 11.39, 11.76, 11.52 | 3.80, 3.79, 3.76 |
+| | p99 delay, ms | 202, 209, 203 | 138, 129, 128 | 151, 147, 147 | 131, 131, 126 |
+| | slowest first frame, ms | 238, 206, 205 | 226, 229, 233 | 316, 406, 346 | 248, 241, 240 |
+| | stall after the crash, ms | 234, 393, 545 | 270, 212, 295 | 224, 195, 249 | 225, 261, 214 |
+| | late frames | 1, 10, 58 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| | node CPU per frame, µs | 94, 83, 85 | 91, 88, 92 | 96, 88, 81 | 93, 92, 89 |
+| periodic | bill / lower bound | 1.43, 1.41, 1.41 | 1.62, 1.65, 1.70 | 1.49, 1.49, 1.48 | 1.63, 1.61, 1.60 |
+| | p99 delay, ms | 237, 230, 224 | 152, 146, 148 | 146, 143, 145 | 150, 152, 145 |
+| | slowest first frame, ms | 156, 167, 181 | 207, 225, 259 | 177, 167, 194 | 300, 237, 206 |
+| | stall after the crash, ms | 231, 1,335, 255 | 427, 368, 225 | 215, 184, 177 | 208, 196, 249 |
+| | late frames | 0, 2,820, 0 | 39, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| | node CPU per frame, µs | 97, 85, 89 | 114, 110, 115 | 95, 87, 88 | 116, 116, 109 |
+| | planning time of curlew, s | 2.33, 2.20, 2.09 | 1.31, 1.26, 1.28 | 0.85, 0.74, 0.79 | 1.40, 1.28, 1.25 |
+
+No run collapsed. The CPU time per VBR frame is back within the earlier range, but that per periodic frame is not, so the viewer worker was not
+its main cause. Periodic links have little spare rate, and a node that waits for tokens uses the short tick; that is the next thing to measure.
+`SCHED_BATCH` for the load workers halved the nodes' time slices on a small cluster, but did not lower their CPU time.
