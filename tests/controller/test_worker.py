@@ -1,3 +1,4 @@
+import asyncio
 import subprocess
 import sys
 import time
@@ -15,7 +16,7 @@ from relaytree.model.plan_delta import decode_delta
 from relaytree.model.reports import NodeReport
 from tests.support.plans import create_topology
 from tests.support.waiting import wait_until
-from tests.support.worker_calls import raise_error
+from tests.support.worker_calls import block_worker, raise_error, use_cpu
 
 BUSY_PARENT_SCRIPT = """
 import asyncio
@@ -89,3 +90,11 @@ async def test_worker_imports_nothing_from_the_working_directory(tmp_path, monke
     monkeypatch.setattr(sys, "path", [directory for directory in sys.path if directory])
     async with start_worker() as worker:
         assert await worker.call(WorkerState.stop_engine) is None
+
+
+async def test_blocked_worker_is_killed_but_a_busy_or_idle_one_is_not():
+    async with start_worker() as blocked_worker, start_worker() as busy_worker, start_worker() as idle_worker:
+        busy_call = asyncio.create_task(busy_worker.call(use_cpu, 6))
+        with pytest.raises(WorkerError, match="without progress"):
+            await blocked_worker.call(block_worker, 30)
+        assert await busy_call == await idle_worker.call(use_cpu, 0) == "finished"

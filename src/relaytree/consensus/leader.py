@@ -45,10 +45,10 @@ class Leader:
     def get_majority_contact_time_s(self) -> float:
         return sorted(progress.contact_time_s for progress in self.progress)[-self._majority_count]
 
-    def has_successors(self, earliest_contact_time_s: float) -> bool:
-        """Return whether the followers that can lead are a majority without this replica."""
+    def count_successors(self, earliest_contact_time_s: float) -> int:
+        """Return the number of followers that can lead."""
         followers = (each for each in self.progress if each.contact_time_s >= earliest_contact_time_s)
-        return sum(each.can_lead and not each.is_recovering for each in followers) >= self._majority_count
+        return sum(each.can_lead and not each.is_recovering for each in followers)
 
     def handle_acknowledgement(self, replica: int, epoch: int) -> None:
         progress = self.progress[replica]

@@ -136,7 +136,7 @@ class Replica:
             self.leader.progress[self.index].contact_time_s = now_s
             if now_s - self.leader.get_majority_contact_time_s() > QUORUM_TIMEOUT_S:
                 self._abandon_ballot()
-            elif self.stall_share > MAX_STALL_SHARE and self.leader.has_successors(now_s - ELECTION_TIMEOUT_S):
+            elif self._should_resign(self.leader):
                 self.outbox.extend((peer, Resignation(self.leader.term.ballot)) for peer in self._peers)
                 self._resign_leadership()
                 self._election_time_s = now_s + QUORUM_TIMEOUT_S
@@ -430,6 +430,13 @@ class Replica:
         self._send_message(receiver, Mismatch(term.ballot, last.epoch, last.epoch_hash, self.saved_epoch))
 
     # Leader.
+
+    def _should_resign(self, leader: Leader) -> bool:
+        """A stalled leader needs a majority without it. An unready one still votes, so one successor suffices."""
+        successor_count = leader.count_successors(self._now_s - ELECTION_TIMEOUT_S)
+        if not self.is_ready_to_lead:
+            return successor_count > 0
+        return self.stall_share > MAX_STALL_SHARE and successor_count > self.replica_count // 2
 
     def _store_own_entries(self, term: Term, entries: list[Entry]) -> None:
         self._accept_entries(self.index, term, self.state.log.last.epoch, entries)

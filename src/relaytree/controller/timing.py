@@ -9,6 +9,10 @@ MAX_CLOCK_STEP_S = 2.4 * TICK_INTERVAL_S
 # The messages of one event, which come from several nodes or frontends, share a batch or a planning step this long.
 BATCH_DELAY_S = TICK_INTERVAL_S / 6
 
+# A replica whose planning worker has made no progress for the first time cannot lead. After the second it replaces it.
+WORKER_STALL_TIMEOUT_S = ELECTION_TIMEOUT_S
+WORKER_KILL_TIMEOUT_S = 10 * WORKER_STALL_TIMEOUT_S
+
 # Between a frontend and a planner.
 
 # No probe waits for a frontend that has been silent for this long.

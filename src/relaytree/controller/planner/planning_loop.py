@@ -43,7 +43,7 @@ class PlanningLoop:
         self._event_log = event_log
         self.reports = ReportTable()  # The whole state of every node that this replica has heard from.
         self.is_leader = False
-        self.is_worker_ready = False
+        self._is_worker_initialized = False
         self.first_worker: WorkerProcess | None = None  # Started by the caller.
         self.worker_start_count = 0
         self.planning_time_s = 0.0
@@ -61,6 +61,10 @@ class PlanningLoop:
         self._is_direct_epoch_due = asyncio.Event()
         self._is_saving_direct_epoch = False
         self._may_start_engine = False  # The current leadership has saved its first epoch and has lost no proposal.
+
+    @property
+    def is_worker_ready(self) -> bool:
+        return self._is_worker_initialized and self._worker is not None and not self._worker.is_stalled
 
     def add_report(self, report: SequencedReport) -> bool:
         """Take `report` unless it is a duplicate or outdated; return whether it was taken."""
@@ -143,7 +147,7 @@ class PlanningLoop:
                     except WorkerError as error:
                         _logger.error("worker_failed", error=str(error))
                     finally:
-                        self._worker, self.is_worker_ready = None, False
+                        self._worker, self._is_worker_initialized = None, False
                         self._is_direct_epoch_due.set()
                 await asyncio.sleep(WORKER_RESTART_DELAY_S)
 
@@ -177,7 +181,7 @@ class PlanningLoop:
 
     async def _drive_worker(self, worker: WorkerProcess, log: EpochLog) -> None:
         await worker.call(WorkerState.initialize, self._settings)
-        self.is_worker_ready = True
+        self._is_worker_initialized = True
         self._event_log.record_event("worker_ready")
         worker_epoch, has_engine, rebuild_time_s = 0, False, time.monotonic() + FOLLOWER_REBUILD_DELAY_S
         while worker.process.returncode is None:
@@ -198,7 +202,7 @@ class PlanningLoop:
                 rebuild_time_s = time.monotonic() + FOLLOWER_REBUILD_DELAY_S
             else:
                 await self._wait_for_input(FOLLOWER_REBUILD_DELAY_S)
-        raise WorkerError(f"the planning worker exited with status {worker.process.returncode}")
+        raise worker.create_error(f"with status {worker.process.returncode}")
 
     def _has_all_reports(self) -> bool:
         plan = self._saved.plan

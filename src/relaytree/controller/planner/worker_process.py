@@ -3,13 +3,18 @@
 import asyncio
 import multiprocessing
 import os
+import pickle
 import sys
 from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from multiprocessing.connection import Connection
 from typing import Any, TypeVar
 
+import psutil
+
+from relaytree.controller.clock import StallAwareClock
+from relaytree.controller.timing import TICK_INTERVAL_S, WORKER_KILL_TIMEOUT_S, WORKER_STALL_TIMEOUT_S
 from relaytree.model.errors import OperationError
 
 _Result = TypeVar("_Result")
@@ -23,6 +28,33 @@ class WorkerProcess:
     def __init__(self, process: asyncio.subprocess.Process, connection: Connection, thread: ThreadPoolExecutor) -> None:
         self.process = process
         self._connection, self._thread = connection, thread
+        self._is_answer_pending = False
+        self._stall_duration_s = 0.0
+
+    @property
+    def is_stalled(self) -> bool:
+        return self._stall_duration_s > WORKER_STALL_TIMEOUT_S
+
+    async def monitor_progress(self) -> None:
+        """Kill the worker if it stays stopped, or neither runs nor waits for a CPU during a call."""
+        clock, progress_time_s, cpu_time_s = StallAwareClock(), 0.0, 0.0
+        with suppress(psutil.NoSuchProcess):
+            process = psutil.Process(self.process.pid)
+            while self._stall_duration_s < WORKER_KILL_TIMEOUT_S:
+                await asyncio.sleep(2 * TICK_INTERVAL_S)
+                with process.oneshot():
+                    status, cpu_times = process.status(), process.cpu_times()
+                previous_cpu_time_s, cpu_time_s = cpu_time_s, cpu_times.user + cpu_times.system
+                is_idle = not self._is_answer_pending and status == psutil.STATUS_SLEEPING
+                now_s = clock.get_time_s()
+                if is_idle or status == psutil.STATUS_RUNNING or cpu_time_s > previous_cpu_time_s:
+                    progress_time_s = now_s
+                self._stall_duration_s = now_s - progress_time_s
+            process.kill()
+
+    def create_error(self, context: str) -> WorkerError:
+        stall = f", after {self._stall_duration_s:.1f} s without progress" if self.is_stalled else ""
+        return WorkerError(f"the planning worker ended {context}{stall}")
 
     async def call(self, function: Callable[..., _Result], *arguments: object) -> _Result:
         """Return `function(worker_state, *arguments)`. Calls run one at a time, and all values must be picklable."""
@@ -31,11 +63,15 @@ class WorkerProcess:
         return result
 
     def _exchange(self, function: Callable[..., Any], arguments: tuple[object, ...]) -> Any:
+        request = pickle.dumps((function, arguments))
+        self._is_answer_pending = True
         try:
-            self._connection.send((function, arguments))
-            result, input_error = self._connection.recv()
+            self._connection.send_bytes(request)
+            answer = self._connection.recv_bytes()
         except (EOFError, OSError) as error:
-            raise WorkerError(f"the planning worker ended during {function.__name__}") from error
+            raise self.create_error(f"during {function.__name__}") from error
+        self._is_answer_pending = False
+        result, input_error = pickle.loads(answer)
         if input_error is not None:
             raise input_error
         return result
@@ -53,9 +89,12 @@ async def start_worker() -> AsyncIterator[WorkerProcess]:
                 pass_fds=[child_connection.fileno()],
                 env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
             )
+        worker = WorkerProcess(process, connection, thread)
+        monitor = asyncio.create_task(worker.monitor_progress())
         try:
-            yield WorkerProcess(process, connection, thread)
+            yield worker
         finally:
+            monitor.cancel()
             if process.returncode is None:
                 process.kill()
             await process.wait()
