@@ -47,6 +47,9 @@ class SimulatedNode:
             suspected_sources=self.suspected_sources,
         )
 
+    def set_leader_contact(self, has_leader: bool) -> None:
+        self.has_leader = has_leader
+
     def set_report_callback(self, callback: Callable[[], None]) -> None:
         self.request_report = callback
 

@@ -22,6 +22,10 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     blocked_channels: list[int] = []
     # Channels that the node receives from a node other than its primary parent.
     detoured_channels: list[int] = []
+    # By channel: the parent, where it is not the primary one. Unlike the list above, this omits no overloaded path.
+    detour_parents: dict[int, int] = {}
+    # Channels that have viewers but no working parent, for any reason. Every other watched channel is served.
+    unserved_channels: tuple[int, ...] = ()
     # By target: the rate of each outgoing link whose admitted load requires more than its limit_kbps. The node
     # promises that, until a later epoch raises a limit, no link exceeds the larger of its limit and this value.
     excess_kbps: dict[int, int] = {}

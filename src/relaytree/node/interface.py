@@ -220,5 +220,8 @@ class DataPlane(Protocol):
         It may be called many times in a row and inside any method, so it should only schedule the report.
         """
 
+    def set_leader_contact(self, has_leader: bool) -> None:
+        """Record whether a leading planner receives the reports. Only then do the plan's refusals bind the node."""
+
     async def probe_peer(self, node: int, timeout_s: float) -> bool:
         """Return whether `node` answers on a new connection to its data address. No link is affected."""

@@ -39,6 +39,8 @@ OVERLAP_DURATION_S = RECOVERY_BOUND_S / 4
 RETRY_GRACE_S = RECOVERY_BOUND_S / 4
 # The requests that one failure causes reach a link within this time. Only then may one displace a granted repair.
 DISPLACEMENT_DURATION_S = SUSPICION_TIMEOUT_S
+# A stream outlasts a refusal by the plan or a late path for this long, in which every node reports and a move ends.
+REVOCATION_TIMEOUT_S = RECOVERY_BOUND_S
 CYCLE_PROBE_INTERVAL_S = 3 * CHECK_INTERVAL_S
 MIN_RETRY_DELAY_S = 2 * CHECK_INTERVAL_S
 MAX_RETRY_DELAY_S = RECOVERY_BOUND_S / 5

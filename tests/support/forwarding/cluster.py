@@ -6,7 +6,7 @@ The control plane is reduced to its delays. The failure detector is replaced by 
 import itertools
 import math
 import random
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import partial
 
 import numpy as np
@@ -41,7 +41,7 @@ Trunks = Collection[tuple[int, int]]
 
 
 class SimulatedCluster:
-    """The engine alone plays the demand until `start_time_s`. Then the nodes start, and the demand stays as it is."""
+    """The engine alone plays the demand until `start_time_s`. Then the nodes start, with the viewers of that time."""
 
     def __init__(self, scenario: Scenario, video: VideoSettings, start_time_s: float) -> None:
         self.topology = topology = scenario.topology
@@ -50,6 +50,7 @@ class SimulatedCluster:
         self.is_planner_running = True
         self.epochs: list[tuple[float, PlanResult]] = []  # With the time at which each was planned.
         self.sinks: dict[Pair, list[RecordingSink]] = {}  # One for each request.
+        self._viewers: dict[Pair, Viewer] = {}  # The latest request.
         self._streams = create_streams(video, topology.channels)
         self._origins = Origins(topology.channels, video, MIN_STREAM_AGE_S)
         self._published: list[dict[int, tuple[float, bytes]]] = [{} for _ in topology.channels]
@@ -66,9 +67,24 @@ class SimulatedCluster:
             self._schedule_frame(channel, stream.get_next_index(network.now_s))
         self._report_descriptors()
         for _, channel, edge, viewer_count in scenario.get_demand_at(start_time_s).tolist():
-            self.sinks[channel, edge] = []
-            poll_viewer = partial(self._poll_viewer, channel, edge, viewer_count)
-            network.call_later(network.generator.random() * RETRY_INTERVAL_S, poll_viewer)
+            self.add_viewers(channel, edge, viewer_count, network.generator.random() * RETRY_INTERVAL_S)
+
+    def add_viewers(self, channel: int, edge: int, viewer_count: int = 1, delay_s: float = 0.0) -> list[RecordingSink]:
+        """Start one retrying subscription for a pair that has none, and return its entry of `sinks`."""
+        sinks = self.sinks[channel, edge] = []
+        self.network.call_later(delay_s, partial(self._poll_viewer, channel, edge, viewer_count, sinks))
+        return sinks
+
+    def remove_viewers(self, channel: int, edge: int) -> None:
+        del self.sinks[channel, edge]
+        process, viewer = self.network.processes[edge], self._viewers.pop((channel, edge), None)
+        if process is not None and viewer is not None:
+            process.get_feed(channel).remove_viewer(viewer)
+
+    def change_engine(self, method: Callable[..., None], *arguments: object) -> None:
+        """Call an input method of `PlanningEngine`, as an operator's request does."""
+        method(self.engine, *arguments)
+        self._schedule_planning()
 
     def kill_nodes(self, nodes: Collection[int]) -> None:
         for node in nodes:
@@ -216,14 +232,16 @@ class SimulatedCluster:
         self._published[channel][sequence] = self.network.now_s, payload
         self._schedule_frame(channel, index + 1)
 
-    def _poll_viewer(self, channel: int, edge: int, viewer_count: int) -> None:
-        network, process, sinks = self.network, self.network.processes[edge], self.sinks[channel, edge]
-        assert process is not None
+    def _poll_viewer(self, channel: int, edge: int, viewer_count: int, sinks: list[RecordingSink]) -> None:
+        network, process = self.network, self.network.processes[edge]
+        if process is None or self.sinks.get((channel, edge)) is not sinks:
+            return
         if not sinks or sinks[-1].refusal is not None:
             sink = RecordingSink(network.get_time_s, self._published[channel])
             sink.next_sequence = sinks[-1].next_sequence if sinks else None
             sinks.append(sink)
             after_sequence = sink.next_sequence and sink.next_sequence - 1
-            process.get_feed(channel).add_viewer(Viewer(sink, viewer_count, after_sequence))
-        poll_viewer = partial(self._poll_viewer, channel, edge, viewer_count)
+            viewer = self._viewers[channel, edge] = Viewer(sink, viewer_count, after_sequence)
+            process.get_feed(channel).add_viewer(viewer)
+        poll_viewer = partial(self._poll_viewer, channel, edge, viewer_count, sinks)
         network.schedule(network.now_s + RETRY_INTERVAL_S, process, poll_viewer)

@@ -127,5 +127,6 @@ def _split_reports(reports: list[SequencedReport]) -> list[list[SequencedReport]
             size_bytes = 0
         batches[-1].append(report)
         channel_count = len(report.state.blocked_channels) + len(report.state.detoured_channels)
+        channel_count += len(report.state.unserved_channels) + 2 * len(report.state.detour_parents)
         size_bytes += _REPORT_OVERHEAD_BYTES + len(report.viewer_counts) + 3 * channel_count
     return batches

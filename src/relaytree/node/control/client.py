@@ -58,6 +58,8 @@ class ControlledNode(Protocol):
 
     def set_report_callback(self, callback: Callable[[], None]) -> None: ...
 
+    def set_leader_contact(self, has_leader: bool) -> None: ...
+
     async def probe_peer(self, node: int, timeout_s: float) -> bool: ...
 
 
@@ -169,6 +171,7 @@ class ControlClient:
         await asyncio.sleep(random.uniform(0, REPORT_INTERVAL_S))
         while True:
             for _ in range(round(DELAY_REPORT_INTERVAL_S / REPORT_INTERVAL_S)):
+                self._node.set_leader_contact(any(each.has_leader for each in self._pool.get_sessions()))
                 has_sent_report = self._send_report(is_snapshot=False)
                 for session in self._pool.get_sessions():
                     if not (has_sent_report and session.is_reporting):

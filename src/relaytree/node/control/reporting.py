@@ -31,6 +31,7 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
                 report.blocked_channels.append(channel.index)
         elif channel.is_detoured and channel.active and not (primary_link and primary_link.is_avoided(now_s)):
             report.detoured_channels.append(channel.index)
+    _report_routes(node, report)
     for target, outgoing_link in node.outgoing_links.items():
         if outgoing_link.rate_request != NO_RATE_REQUEST:
             report.rate_requests[target] = outgoing_link.rate_request
@@ -56,6 +57,15 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
     if now_s < overload.stall_end_s + HEARTBEAT_INTERVAL_S:
         report.short_sources += (node.plan.index,)
     return report
+
+
+def _report_routes(node: NodeState, report: NodeReport) -> None:
+    """Write every difference between the node's subscriptions and the primary routes of its epoch."""
+    channels = node.off_primary_channels | node.changed_channels
+    report.unserved_channels = tuple(each.index for each in channels if each.watcher and not each.is_healthy)
+    for channel in channels:
+        if channel.active is not None and channel.is_healthy and channel.active.link.source != channel.parents[0]:
+            report.detour_parents[channel.index] = channel.active.link.source
 
 
 def _has_lagged(link: IncomingLink, now_s: float) -> bool:

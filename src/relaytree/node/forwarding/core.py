@@ -4,6 +4,7 @@ state       the data structures
 links       connections, heartbeats and failure detection
 upstream    subscriptions to parents; `parent_selection` has the order in which they are asked
 downstream  subscriptions of children: admission and grants
+revocation  the end of subscriptions that are late, or that the plan refuses
 frames      the hot path
 recovery    missing frames, temporary rate and overload
 origin      sequence numbers, keepalives and policing
@@ -24,6 +25,7 @@ from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import Descriptor
 from relaytree.node.control import reporting
+from relaytree.node.forwarding import revocation
 from relaytree.node.forwarding.downstream import DownstreamManager
 from relaytree.node.forwarding.origin import Origin
 from relaytree.node.forwarding.state import Channel, Environment, NodeState
@@ -189,7 +191,7 @@ class ForwardingCore:
         state = self.state.channels[channel]
         if state.active is not None and state.active.is_join_on_trial(now_s):
             return trials.describe_trial(self.state)
-        return state.overload
+        return state.overload or revocation.check_path_delay(self.state, state)
 
     def get_loss_cause(self, channel: int) -> Refusal | None:
         node, now_s = self.state, self.state.clock()
@@ -241,7 +243,8 @@ class ForwardingCore:
                 upstream.rate_kbps = plan.get_descriptor(index).mean_kbps
         self.links.handle_epoch(bool(update.links), have_envelopes_changed)
         self._origin.handle_epoch(update)
-        if update.links or update.descriptors:  # The planner revokes an envelope that an unreported join cannot carry.
+        # The planner revokes an envelope that an unreported join cannot carry, and withdraws its refusal of one.
+        if update.links or update.descriptors or update.refusals:
             node.report_callback()
         node.environment.schedule_processing()
 
@@ -257,6 +260,12 @@ class ForwardingCore:
 
     def set_report_callback(self, callback: Callable[[], None]) -> None:
         self.state.report_callback = callback
+
+    def set_leader_contact(self, has_leader: bool) -> None:
+        if has_leader != self.state.has_leader:
+            self.state.has_leader = has_leader
+            for index in sorted(self.plan.refusals.keys() & self.state.channels.keys()):
+                self._schedule_update(self.state.channels[index])
 
     # Channel updates.
 
@@ -281,12 +290,15 @@ class ForwardingCore:
                 self._downstreams.refuse_downstream(
                     downstream, Refusal("unreachable", f"{definition.name} was removed")
                 )
-        if self.plan.is_channel_revoked(channel.index):
+        is_late = revocation.check_path_delay(self.state, channel) is not None
+        if self.plan.is_channel_revoked(channel.index) and self.plan.refusals[channel.index].reason != "delay":
             for upstream in channel.get_upstreams():
                 self._upstreams.fail_upstream(upstream, self.plan.refusals[channel.index])
         parents = self.plan.get_parents(channel.index)
         if parents != channel.parents or channel.is_detoured or not channel.is_healthy:
             self._upstreams.set_parents(channel, parents)
+        elif is_late or channel.index in self.plan.refusals or channel.revocation_time_s < math.inf:
+            self.state.mark_changed(channel)
 
     def _change_origin(self, channel: Channel, former_origin: int) -> None:
         if not channel.is_origin:
@@ -331,12 +343,18 @@ class ForwardingCore:
         elif channel.watcher is None and not channel.downstreams:
             self._release_channel(channel)
             return
+        elif (refusal := revocation.update_revocation(node, channel, now_s)) is not None:
+            channel.refusal = refusal
+            self._end_receivers(channel, refusal, is_overload=False)
+            return
         else:
             path_state = self._upstreams.update_upstreams(channel, now_s)
             if channel.is_shed and channel.active is None and self._is_end_due(channel, now_s):
-                self._end_receivers(channel)
+                assert channel.overload is not None
+                self._end_receivers(channel, channel.overload, is_overload=True)
             self._downstreams.notify_children(channel, path_state, is_forced=self._catch_up_watermark(channel))
-            if (deadline_s := self._upstreams.get_deadline_s(channel, now_s)) < math.inf:
+            deadline_s = min(self._upstreams.get_deadline_s(channel, now_s), channel.revocation_time_s)
+            if deadline_s < math.inf:
                 node.channel_deadlines_s[channel] = deadline_s
         self._downstreams.answer_requests(channel)
         active = channel.active
@@ -360,17 +378,16 @@ class ForwardingCore:
             return True  # The shortage has lasted, and no route avoids this node.
         return channel.loss_time_s is None or now_s >= channel.loss_time_s + REPAIR_DURATION_S
 
-    def _end_receivers(self, channel: Channel) -> None:
-        """No parent provides a channel that was shed. What requests it from now on is a join."""
-        listener, refusal = channel.listener, channel.overload
-        assert refusal is not None
-        if channel.candidate is not None:
-            self._upstreams.close_upstream(channel.candidate)
+    def _end_receivers(self, channel: Channel, refusal: Refusal, is_overload: bool) -> None:
+        """No parent provides a channel that was shed or revoked. What requests it from now on is a join."""
+        listener = channel.listener
+        for upstream in reversed(channel.get_upstreams()):
+            self._upstreams.close_upstream(upstream)
             self.state.mark_changed(channel)
         channel.listener = channel.loss_time_s = None
         channel.is_shed, channel.last_parent, channel.missing_ranges = False, NO_NODE, []
         for downstream in list(channel.downstreams.values()):
-            self._downstreams.refuse_downstream(downstream, refusal, is_overload=True)
+            self._downstreams.refuse_downstream(downstream, refusal, is_overload)
         if listener is not None:
             listener.handle_end(refusal)
 

@@ -273,8 +273,9 @@ class DownstreamManager:
         delay_ms = downstream.notified_delay_ms = channel.delay_ms + link.row.fixed_delay_ms
         bound_ms = node.plan.directory.channels[channel.index].delay_bound_ms
         is_join = downstream.kind is RequestKind.JOIN
-        if is_join and not admission.is_within_delay_bound(link.row, link.load, delay_ms, bound_ms):
-            delay_ms += link.row.queue_delay_ms
+        is_late = is_join and not admission.is_within_delay_bound(link.row, link.load, delay_ms, bound_ms)
+        if is_late or delay_ms > bound_ms + admission.DELAY_TOLERANCE_MS:
+            delay_ms += link.row.queue_delay_ms * is_join
             message = f"the path through {node.plan.name} takes {delay_ms:.1f} ms; delay_bound_ms is {bound_ms:g}"
             self.refuse_downstream(downstream, Refusal("delay", message))
             return

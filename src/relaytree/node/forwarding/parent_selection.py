@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from relaytree.model.node_plan import NO_NODE, Link
+from relaytree.node.forwarding.revocation import check_planned_capacity
 from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Phase
 from relaytree.node.links.wire import PathState, RequestKind
 
@@ -53,6 +54,8 @@ def get_usable_link(node: NodeState, channel: Channel, parent: int) -> IncomingL
 
 def select_parent(node: NodeState, channel: Channel, demand: Demand) -> IncomingLink | None:
     """Return the link of the next parent to ask, for a channel with no healthy upstream."""
+    if check_planned_capacity(node, channel) is not None:
+        return None
     primary, backup = channel.parents
     if not demand.requires_backup:
         parents = [primary]

@@ -276,6 +276,7 @@ class Channel:
     refusal: Refusal | None = None  # Why the last request failed.
     is_blocked: bool = False  # Every parent was tried since the channel was last healthy.
     is_detoured: bool = False
+    revocation_time_s: float = math.inf  # When its subscriptions end, unless the plan or its path changes first.
     notified_refusal: Refusal | None = None  # As last told to `watcher`.
 
     @property
@@ -330,6 +331,7 @@ class NodeState:
         self.epoch_time_s = -math.inf  # When the latest epoch was adopted.
         self.counters = NodeCounters()
         self.is_draining = False
+        self.has_leader = True  # A planner that can save epochs receives the node's reports.
         self.overload = OverloadState(name)
         self.report_callback: Callable[[], None] = lambda: None
         self.channels: dict[int, Channel] = {}
