@@ -31,7 +31,7 @@ from relaytree.planning.capacity.unadmitted_pairs import UnadmittedPairs
 from relaytree.planning.failures.origin_failover import OriginFailover, move_channels, set_active_origins
 from relaytree.planning.follower import PlanFollower
 from relaytree.planning.planner import Planner
-from relaytree.planning.result import PlanResult, PlanStatistics
+from relaytree.planning.result import DrainProgress, PlanResult, PlanStatistics
 from relaytree.planning.routing.refusals import create_refusals, find_unserved_pairs
 from relaytree.planning.routing.relief import Relief
 from relaytree.planning.routing.tree_editor import OVERLAP_DURATION_S
@@ -209,6 +209,11 @@ class PlanningEngine:
         if directives != self._directives:
             self._directives = directives
             self._invalidate_availability()
+        self._planner.evacuation.restart_passes()  # An operator repeats a drain to try it again.
+
+    def get_drain_progress(self) -> DrainProgress:
+        is_moving = self._is_availability_stale or self._planner.evacuation.deadline_s is not None
+        return DrainProgress(self._planner.drains.evacuated_epoch, None if is_moving else self.plan.epoch)
 
     def set_unix_time_offset(self, offset_s: float) -> None:
         """Set the Unix time at `now_s` = 0. It changes when the wall clock is stepped, in either direction."""
@@ -271,6 +276,7 @@ class PlanningEngine:
         planner = self._planner
         planner.editor.now_s = now_s = float(now_s)
         if self._follower is not None:
+            self._close_evacuated_resources()
             self._follower.finish_following()
             self._follower = None
         planner.slow_links.start_timers(now_s)
@@ -298,7 +304,13 @@ class PlanningEngine:
         if is_renewing:
             self._renewed_pair_count, self._is_renewal_due = planner.demand.pair_count, False
             self._surge_moved_count = 0
-        return self._create_result(causes, is_full, is_renewing)
+        result = self._create_result(causes, is_full, is_renewing)
+        self._close_evacuated_resources()
+        return result
+
+    def _close_evacuated_resources(self) -> None:
+        if self._planner.drains.close_evacuated(self.plan):
+            self._invalidate_availability()
 
     def _create_planner(self, topology: Topology) -> Planner:
         planner = Planner(topology, self.plan, self._settings, self._strategy)
@@ -321,6 +333,7 @@ class PlanningEngine:
         yield planner.demand.viewer_edges.get_deadline_s(), Cause.DEMAND
         yield planner.lost_origins.get_deadline_s(), Cause.RELEASE
         yield planner.disconnected_pairs.get_deadline_s(), Cause.RELEASE
+        yield planner.evacuation.deadline_s, Cause.BLOCKED
         yield self._relief.get_deadline_s(), Cause.BLOCKED
         yield self._unadmitted_pairs.get_deadline_s(), Cause.BLOCKED
         yield planner.slow_links.get_deadline_s(), Cause.AVAILABILITY
@@ -386,6 +399,7 @@ class PlanningEngine:
         if has_expired_overlaps or (Cause.DEMAND in causes and Cause.BLOCKED not in causes):
             planner.resolver.retry_congested_channels()
         if Cause.INTERVAL not in causes:  # These moves have no limit, so they are no part of a full plan.
+            self._is_headroom_stale |= planner.evacuation.move_channels()
             planner.floors.displace_channels()
             self._settle_surges(now_s)
         expired_pairs = self._unadmitted_pairs.pop_expired(now_s, len(planner.network.state.channels))
@@ -405,9 +419,11 @@ class PlanningEngine:
             self._failover.assignments = self._failover.assignments | assignments
             move_channels(planner.network, planner.editor, planner.demand, assignments)
         if planner.lost_origins.update_origins(self._lost_nodes, now_s) or is_stale:
-            drained_nodes = directives.drained_nodes | self._draining_nodes | planner.slow_links.slowness.nodes
-            drained_trunks = directives.drained_trunks | planner.slow_links.slowness.trunks
-            planner.update_availability(self._lost_nodes, drained_nodes, self._lost_trunks, drained_trunks)
+            slowness = planner.slow_links.slowness
+            impaired_nodes, impaired_trunks = frozenset(slowness.nodes | self._draining_nodes), slowness.trunks
+            planner.update_availability(
+                self._lost_nodes, impaired_nodes, self._lost_trunks, impaired_trunks, directives
+            )
             self._is_availability_stale, self._is_headroom_stale = False, True
             self._repair_end_s = now_s + _REPAIR_DURATION_S
         elif self._repair_end_s is not None and now_s >= self._repair_end_s:

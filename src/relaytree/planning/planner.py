@@ -5,6 +5,7 @@ from collections.abc import Generator, Iterator
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.directives import Directives
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Plan
 from relaytree.model.topology import Topology
@@ -14,6 +15,7 @@ from relaytree.planning.capacity.joins import iterate_join_headroom
 from relaytree.planning.capacity.protection import iterate_protection, set_standby_queue_delay
 from relaytree.planning.capacity.reservations import find_short_links, restore_reservations
 from relaytree.planning.demand.demand import Demand
+from relaytree.planning.drained_resources import DrainedResources
 from relaytree.planning.failures.disconnected_pairs import DisconnectedPairs, HealDemand
 from relaytree.planning.failures.heal_routes import retain_routes
 from relaytree.planning.failures.join_sources import add_idle_branches, update_join_relays
@@ -25,6 +27,7 @@ from relaytree.planning.link_floors import LinkFloors
 from relaytree.planning.routing.branches import list_branches
 from relaytree.planning.routing.congestion import CongestionResolver
 from relaytree.planning.routing.descriptors import ChannelDescriptors
+from relaytree.planning.routing.evacuation import Evacuation
 from relaytree.planning.routing.router import Router
 from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.routing.tree_editor import TreeEditor
@@ -57,6 +60,9 @@ class Planner:
         self.editor = TreeEditor(self.network, self.graph, settings, strategy)
         self.resolver = CongestionResolver(self.network, self.graph, self.demand, self.editor)
         self.router = Router(self.network, self.graph, self.demand, self.editor, self.resolver)
+        self.drains = DrainedResources(self.network, self.graph, saved_plan)
+        self._evacuated = self.drains.evacuated  # Those that the backup routes avoid.
+        self.evacuation = Evacuation(self.network, self.graph, self.demand, self.editor)
         self.descriptors = ChannelDescriptors(
             self.network, self.demand, self.editor, self.router, saved_plan.descriptors
         )
@@ -112,20 +118,25 @@ class Planner:
     def update_availability(
         self,
         lost_nodes: frozenset[int],
-        drained_nodes: frozenset[int],
+        impaired_nodes: frozenset[int],
         lost_trunks: frozenset[tuple[int, int]],
-        drained_trunks: frozenset[tuple[int, int]],
+        impaired_trunks: frozenset[tuple[int, int]],
+        directives: Directives,
     ) -> None:
-        """Move every channel off what is newly lost or drained, and serve what has become possible."""
-        network, graph = self.network, self.graph
+        """Move every channel off what is newly lost, slow, stopping or drained, and serve what has become possible."""
+        network = self.network
         nodes, self._is_sizing_outdated = np.arange(len(network.state.nodes)), True
         self._is_lost = np.isin(nodes, list(lost_nodes - self.lost_origins.retained_origins)) | network.is_node_removed
-        self._is_drained = np.isin(nodes, list(drained_nodes))
+        self._is_drained = np.isin(nodes, list(directives.drained_nodes | impaired_nodes))
         release_floors(network)
         old_trunk_ranks = self._rank_trunks()
         network.trunks["is_usable"] = ~self._select_trunks(lost_trunks)
-        graph.is_trunk_drained = self._select_trunks(drained_trunks)
+        self.drains.update_levels(directives, impaired_nodes | impaired_trunks, lost_nodes | lost_trunks)
         self._update_roles(old_trunk_ranks, is_optimizing=False)
+        if self.drains.evacuated != self._evacuated:  # A join can take a backup route too.
+            self._evacuated = self.drains.evacuated
+            self.editor.complete_routes(self._all_channels)
+        self.evacuation.restart_passes()
 
     def _select_trunks(self, site_pairs: frozenset[tuple[int, int]]) -> NDArray[np.bool_]:
         state = self.network.state
@@ -230,6 +241,7 @@ class Planner:
         yield from self.router.optimize_trees(
             self._rng.permutation(self._all_channels), self._settings.max_moved_fraction
         )
+        self.evacuation.restart_passes()
         relax_queue_delays(self.network.state)
 
     def _prepare_full_pass(self) -> None:

@@ -24,6 +24,11 @@ class PlanStatistics(msgspec.Struct, frozen=True):
     moved_trunk_branch_count: int
 
 
+class DrainProgress(msgspec.Struct, frozen=True):
+    evacuated_epoch: int  # No plan since this one has a route through a resource that is evacuated now.
+    settled_epoch: int | None  # It has every move off the drained resources that is possible. None: moves continue.
+
+
 @dataclass(frozen=True, eq=False)
 class PlanResult:
     plan: Plan

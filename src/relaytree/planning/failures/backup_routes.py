@@ -8,7 +8,7 @@ Their backup paths therefore avoid it. See journal/standby-plane.md.
 import math
 
 from relaytree.model.node_plan import NO_NODE
-from relaytree.planning.tables.state import NO_INDEX, UNUSABLE, State, inline_kernel, kernel, to_int
+from relaytree.planning.tables.state import EVACUATED, NO_INDEX, UNUSABLE, Record, State, inline_kernel, kernel, to_int
 
 # Spare on the standby plane's trunks is shared with other channels, so the second tree prefers them.
 _SHARED_PRICE_FACTOR = 0.3
@@ -22,6 +22,11 @@ _DOUBLING_DELAY_MS = 150.0
 @inline_kernel
 def _is_standby_relay(state: State, site: int) -> bool:
     return bool(state.site_work[site].relay == state.main_standbys[site] and state.main_standbys[site] != NO_NODE)
+
+
+@inline_kernel
+def _is_evacuated(resource: Record) -> bool:
+    return bool(resource.is_closed or resource.drain_level == EVACUATED)
 
 
 @inline_kernel
@@ -52,7 +57,7 @@ def _relax_trunks(state: State, channel_index: int, source_site: int, source: in
     sites, channel = state.site_work, state.channels[channel_index]
     for site, item in enumerate(sites):
         hop = state.hops[state.hop_indexes[source_site, site]]
-        if item.is_settled or not hop.is_usable:
+        if item.is_settled or not hop.is_usable or _is_evacuated(hop) or _is_evacuated(state.nodes[source]):
             continue
         # Two relays that no failure interrupts together are healthy copies for each other, in any order.
         is_independent = _is_standby_relay(state, site) and item.parent != sites[source_site].parent

@@ -13,9 +13,9 @@ _USED_TRUNK_FACTOR = 0.7
 
 
 class FanOutLimiter:
-    def __init__(self, graph: Graph, roots: NDArray[np.int32], bounds_ms: Floats, cost_factors: Floats) -> None:
-        """`bounds_ms` and the rows of `cost_factors`, which multiply the costs of `graph`, are by root."""
-        self._graph, self._roots, self._bounds_ms, self._cost_factors = graph, roots, bounds_ms, cost_factors
+    def __init__(self, graph: Graph, roots: NDArray[np.int32], bounds_ms: Floats, costs: Floats) -> None:
+        """`bounds_ms` and the rows of `costs`, which replace the costs of `graph`, are by root."""
+        self._graph, self._roots, self._bounds_ms, self._costs = graph, roots, bounds_ms, costs
         self._sources = np.append(graph.arcs["source"], graph.site_count)  # NO_ARC has a site of its own.
         self._short_trunks, self._is_closed = np.zeros(0, np.int32), np.zeros(len(graph.arcs), np.bool_)
         self._margins_kbps = np.full(graph.site_count, np.inf)
@@ -65,12 +65,13 @@ class FanOutLimiter:
             np.nan_to_num(arrivals_ms[is_below], posinf=0).max() - arrivals_ms[site],
         )
         latest_ms = arrivals_ms[sources] + graph.arcs["delay_ms"][trunks] + height_ms
-        costs = graph.arcs["cost"][trunks] * self._cost_factors[row, trunks]
+        costs = self._costs[row, trunks]
         costs *= np.where(latest_ms > bound_ms, _LATE_COST_FACTOR, 1)
         is_used = (trunks == trees[:, site, None]).any(axis=0)
         costs *= np.where(is_used, _USED_TRUNK_FACTOR, 1)
         added_kbps = np.where(is_used, spare_kbps[row, site], moved_kbps[row, site])
         is_open, rest_kbps = ~is_below[sources] & ~self._is_closed[trunks], free_kbps[sources] - added_kbps
+        is_open &= np.isfinite(costs)
         is_allowed = is_open & (rest_kbps >= 0) & (latest_ms < _BOUND_FACTOR * bound_ms)
         if not is_allowed.any() and free_kbps[parents[site]] < -self._margins_kbps[parents[site]]:
             is_allowed = (

@@ -185,12 +185,13 @@ class StandbyPlane:
         state = self._network.state
         ranks = np.where(is_lost, UNUSABLE, np.where(is_drained & state.nodes["is_edge"], DRAINED, PREFERRED_RELAY))
         egress_kbps, used_kbps = state.nodes["egress_kbps"].tolist(), state.nodes["used_kbps"].tolist()
-        min_egress_kbps = state.channels["rate_kbps"].max(initial=0)
+        min_egress_kbps, drain_levels = state.channels["rate_kbps"].max(initial=0), state.nodes["drain_level"].tolist()
         local_backups, max_counts = np.full(len(ranks), NO_NODE), self._count_max_standbys().tolist()
         trunk_kbps = np.bincount(self._graph.sources, self._estimate_trunk_spare(), len(self._standbys)).tolist()
         for site, edges in enumerate(np.split(state.site_edges, state.site_offsets[1:-1])):
             usable_edges = sorted(
-                edges[ranks[edges] < UNUSABLE].tolist(), key=lambda edge: (ranks[edge], -egress_kbps[edge])
+                edges[ranks[edges] < UNUSABLE].tolist(),
+                key=lambda edge: (ranks[edge], drain_levels[edge], -egress_kbps[edge]),
             )
             relays = [edge for edge in usable_edges if ranks[edge] < DRAINED]
             capable_edges = [edge for edge in relays if egress_kbps[edge] >= min_egress_kbps]
@@ -252,7 +253,11 @@ class StandbyPlane:
             graph.create_graph(costs, margin_ms),
             1 + _PRIMARY_COST_WEIGHT * np.maximum(self._primary_shares, self._is_opposed),
         )
-        self._limiter = FanOutLimiter(plain_graph, self._roots, bounds_ms, avoidance_factors)
+        root_costs = np.reshape(
+            [graph.add_drain_costs(costs, root, is_standby=True) for root in self._roots.tolist()],
+            avoidance_factors.shape,
+        )
+        limiter_bounds_ms = bounds_ms
         # A tree keeps the paths that the load or the limiter has made somewhat slower.
         latest_ms = np.array(
             [
@@ -267,11 +272,12 @@ class StandbyPlane:
             np.maximum(bounds_ms, self._bounds_ms),
         )
         self._bounds_ms = np.nan_to_num(bounds_ms, posinf=0)
-        start_count = _START_COUNT * (is_optimizing or graph.is_avoided[self._trees[self._trees != NO_ARC]].any())
+        is_avoided = np.pad(graph.is_avoided | (root_costs > costs), ((0, 0), (0, 1)))
+        start_count = _START_COUNT * bool(is_optimizing or np.take_along_axis(is_avoided, self._trees, 1).any())
         if is_optimizing and graph.start_count and (self._trees == NO_ARC).all():
             start_count = _FIRST_START_COUNT
         # Trees that are solved in turn converge on the same trunks.
-        group_count = min(len(self._roots), _MAX_TREE_GROUP_COUNT)
+        group_count = len(self._roots) if graph.avoidances else min(len(self._roots), _MAX_TREE_GROUP_COUNT)
         shared_factor = _SHARED_COST_FACTOR if (old_trees == NO_ARC).all() else _WARM_SHARED_COST_FACTOR
         groups = np.array_split(np.arange(len(self._roots)), max(group_count, 1))
 
@@ -283,7 +289,9 @@ class StandbyPlane:
             factors *= avoidance_factors[rows].max(axis=0, initial=1)
             arguments = self._roots[rows], is_terminal[rows], bounds_ms[rows], self._trees[rows]
             self._trees[rows] = solve_trees(
-                graph.create_graph(costs * factors * self._closing_factors, margin_ms),
+                graph.create_graph(
+                    root_costs[rows].max(axis=0, initial=0) * factors * self._closing_factors, margin_ms
+                ),
                 *arguments,
                 start_count,
                 _MINIMUM_GAIN,
@@ -298,11 +306,13 @@ class StandbyPlane:
                 self._is_opposed[row, trunks], avoidance_factors[row, trunks] = True, 1 + _PRIMARY_COST_WEIGHT
             if self._is_opposed.sum() > old_count:
                 solve_group(rows, start_count)
+        root_costs *= avoidance_factors
+        self._limiter = FanOutLimiter(plain_graph, self._roots, limiter_bounds_ms, root_costs)
         self._limit_expected_fan_out()
         # After that limit, the optimized trees can cost more than the old ones.
         if are_trees_valid and self._closing_factors.max(initial=1) > 1:
             old_cost, cost = (
-                np.take_along_axis(np.pad(costs * avoidance_factors, ((0, 0), (0, 1))), trees, 1)[is_terminal].sum()
+                np.take_along_axis(np.pad(root_costs, ((0, 0), (0, 1))), trees, 1)[is_terminal].sum()
                 for trees in (old_trees, self._trees)
             )
             if cost > (1 - _MINIMUM_GAIN) * old_cost:

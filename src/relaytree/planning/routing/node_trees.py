@@ -13,6 +13,7 @@ from relaytree.planning.routing.admission import admit_channel, deactivate_chann
 from relaytree.planning.tables.links import size_link_with, undo_queue_changes
 from relaytree.planning.tables.state import (
     ACTIVE,
+    DRAINED,
     QUEUE_CHANGE_COUNT,
     REQUESTED,
     STALE,
@@ -100,12 +101,16 @@ def _expand_node(state: State, move: Record, sender: int, labels: Records, resou
         slack_ms = channel.delay_bound_ms - label.delay_ms - hop_delay_ms
         if sites[site].is_settled or not state.hops[hop_index].is_usable or slack_ms < 0:
             continue
+        if state.hops[hop_index].is_closed or (nodes[sender].is_closed and site != nodes[sender].site):
+            continue
         max_queue_ms = min(_ESTIMATED_QUEUE_FRACTION * channel.delay_bound_ms, slack_ms)
         cost_factor = 1 + _MAX_COST_PERTURBATION * np.random.random()
         for position in range(sites[site - 1].edge_count if site else 1, sites[site].edge_count):
             edge = labels[position].candidate
             target = labels[edge]
             if target.is_member or target.is_expanded or nodes[edge].rank == UNUSABLE:
+                continue
+            if nodes[sender].is_closed and nodes[edge].rank != DRAINED:
                 continue
             link, link_count = state.links[state.link_indexes[sender, edge]], link_count + 1
             queue_ms = min(to_float(link.queue_delay_ms), max_queue_ms) if link.branch_count > 0 else max_queue_ms

@@ -70,6 +70,22 @@ class Packer:
         )
         self._editor.complete_routes(channels)
 
+    def search_detours(self, channel: int, nodes: NDArray[Any]) -> _Routes:
+        """Return the routes of `channel` with new paths in place of the branches into `nodes`. No state changes.
+
+        If those would serve fewer edges, the result is the current routes.
+        """
+        network, channels = self._network, np.array([channel])
+        snapshot, old_routes = network.create_snapshot(channels), network.copy_active_routes(channel)
+        is_served = (old_routes != NO_NODE) & (network.state.flags[channel, : len(old_routes)] & REQUESTED != 0)
+        kept_routes = old_routes.copy()
+        kept_routes[nodes] = NO_NODE
+        self._replace_routes(channels, kept_routes[None])
+        self.extend_trees(channels)
+        routes = network.copy_active_routes(channel)
+        network.restore_snapshot(snapshot)
+        return routes if (routes[is_served] != NO_NODE).all() else old_routes
+
     def pack_channels(self, congested_channels: NDArray[Any]) -> None:
         """Reroute these channels and their competitors, none of which is live yet, if that serves more viewers."""
         network, channels = self._network, self._select_channels(congested_channels)
@@ -114,12 +130,12 @@ class Packer:
     def _move_channels(self, overlap_expiry_s: float) -> None:
         moved_count = self._editor.moved_count
         for channel, routes in list(self._pending_routes.items()):
-            if self._move_channel(channel, routes, overlap_expiry_s):
+            if self.move_channel(channel, routes, overlap_expiry_s):
                 del self._pending_routes[channel]
         if self._editor.moved_count > moved_count:
             self._overlap_expiry_s = overlap_expiry_s
 
-    def _move_channel(self, channel: int, routes: _Routes, overlap_expiry_s: float) -> bool:
+    def move_channel(self, channel: int, routes: _Routes, overlap_expiry_s: float) -> bool:
         """Move a live channel at once, or else path by path, and return whether all of `routes` are now active."""
         network, sites = self._network, self._network.state.nodes["site"]
         self._apply_routes(channel, routes, overlap_expiry_s)

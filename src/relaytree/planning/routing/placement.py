@@ -23,6 +23,7 @@ from relaytree.planning.tables.links import (
 from relaytree.planning.tables.state import (
     ACTIVE,
     DRAINED,
+    IMPAIRED,
     NO_INDEX,
     NO_LINK,
     PREFERRED_RELAY,
@@ -43,7 +44,8 @@ from relaytree.planning.tables.state import (
 )
 
 # A relay is chosen from the best tier that has a node; see _get_tier.
-_FULL_TIER, _PARTIAL_TIER, _STANDBY_TIER, _EXHAUSTED_TIER, _DRAINED_TIER, _NO_TIER = range(2, 8)
+_FULL_TIER, _PARTIAL_TIER, _STANDBY_TIER, _EXHAUSTED_TIER, _DRAINED_TIER = range(2, 7)
+_NO_TIER = _DRAINED_TIER + IMPAIRED + 1
 # The rest of an egress is for joins and moves.
 _MAX_PREFERRED_UTILIZATION = 0.85
 _ESTIMATED_QUEUE_DELAY_MS = 130.0
@@ -69,7 +71,7 @@ def _get_tier(node: Record, rank: int, branch_kbps: float, child_count: int) -> 
     """Return how well `node` can relay to `child_count` children; lower is better."""
     available_kbps = node.egress_kbps - node.used_kbps
     if rank >= DRAINED:
-        return _DRAINED_TIER if rank == DRAINED else _NO_TIER
+        return _DRAINED_TIER + to_int(node.drain_level) if rank == DRAINED else _NO_TIER
     if available_kbps < branch_kbps * min(child_count, 1):
         return _EXHAUSTED_TIER
     if rank == STANDBY:
@@ -163,6 +165,10 @@ def _select_relay(state: State, channel_index: int, site: int, sender: int, bran
         if tier == best_tier and tier != _NO_TIER:
             work[candidate_count].member = edge
             candidate_count += 1
+    if nodes[sender].site == site and _DRAINED_TIER <= best_tier < _NO_TIER:
+        has_egress = nodes[sender].egress_kbps - nodes[sender].used_kbps >= branch_kbps * child_count
+        if has_egress or nodes[work[0].member].is_closed:
+            return sender
     if candidate_count <= 1:
         return to_int(work[0].member) if candidate_count else NO_NODE
     if options.is_relay_hashed and best_tier <= _FULL_TIER:

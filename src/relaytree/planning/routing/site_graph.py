@@ -5,14 +5,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.planning.routing.avoidance import LEVEL_COST_FACTORS, compute_avoidance
 from relaytree.planning.settings import DEDICATED_HOST_HOP_MARGIN_MS, PlannerSettings, Protection
 from relaytree.planning.steiner.graph import Floats, Graph, create_graph
 from relaytree.planning.steiner.solver import compute_fastest_arrivals_ms
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import DRAINED, PREFERRED_RELAY, STANDBY, UNUSABLE, Indexes
+from relaytree.planning.tables.state import DRAINED, DRAINING, PREFERRED_RELAY, STANDBY, UNUSABLE, Indexes
 
-# A drained trunk or site costs this many times the highest trunk price, so only a site with no other path uses it.
-_DRAINED_COST_FACTOR = 1000.0
 # Above this utilization a trunk or a site's egress costs more, up to the factor at which it is full.
 _CONGESTION_THRESHOLD = 0.75
 _FULL_COST_FACTOR = 3.0
@@ -43,7 +42,6 @@ class SiteGraph:
         self.roots = network.state.nodes["site"][network.origins]
         self.search_count = int(_START_BUDGET / max(len(self.sources), 1))  # The tree searches of one pass.
         self.start_count = min(self.search_count // max(len(network.state.channels), 1), _MAX_START_COUNT)
-        self.is_trunk_drained = np.zeros(len(self.sources), np.bool_)
         self.trunk_spare_kbps = np.zeros(len(self.sources))  # The failure spare, which trees should leave free.
         self.trunk_factors = np.ones(len(self.sources))  # Of the prices: the burst headroom that lanes expect.
         self.standby_trunks: dict[int, list[int]] = {}  # By origin site: those that its primary trees should avoid.
@@ -61,23 +59,56 @@ class SiteGraph:
             has_edge & ~has_origin & (network.sum_by_site(nodes["is_edge"] & (nodes["rank"] < DRAINED)) == 0)
         )
         self.price_scale = float(trunks["price"].max(initial=0)) or 1.0
-        self.is_avoided = self.is_trunk_drained | is_site_drained[self.sources]
-        prices = trunks["price"] + self.is_avoided * _DRAINED_COST_FACTOR * self.price_scale
+        # By the trees of every root. `add_drain_costs` adds what depends on the root and on the `drain_level`.
+        self.is_avoided = (trunks["drain_level"] > 0) | is_site_drained[self.sources]
+        prices = trunks["price"] + self.is_avoided * LEVEL_COST_FACTORS[DRAINING] * self.price_scale
         self.prices = np.where(trunks["is_usable"] & has_edge[self.targets], prices, np.inf)
         self.scheduling_ms = network.find_max_by_site(nodes["scheduling_ms"])
         self.delays_ms = trunks["delay_ms"] + self.scheduling_ms[self.sources]
         local_delays_ms = self.scheduling_ms + network.state.hops["delay_ms"][len(trunks) : -1]
         self._local_delay_ms = float(local_delays_ms.max(initial=0))
         self.relay_counts = network.sum_by_site(nodes["is_edge"] & (nodes["rank"] == PREFERRED_RELAY))
-        self._fastest_by_level_ms = [
-            self._compute_fastest_ms(share * self.hop_margin_ms, local_delays_ms) for share in MARGIN_SHARES
-        ]
-        self.fastest_ms, _, self.fastest_with_margin_ms = self._fastest_by_level_ms
+        # By root site. It is empty while every edge and trunk is in service.
+        self.avoidances = {
+            root: compute_avoidance(network, root, np.isfinite(self.prices), self.delays_ms)
+            for root in set(self.roots.tolist())
+            if nodes["drain_level"].any() or trunks["drain_level"].any()
+        }
+        self._update_arrivals(local_delays_ms)
 
-    def _compute_fastest_ms(self, hop_margin_ms: float, local_delays_ms: Floats) -> Floats:
-        """Return the earliest arrival at an edge, without queueing, by [origin slot, site]."""
+    def _update_arrivals(self, local_delays_ms: Floats) -> None:
+        def compute_by_level_ms(is_allowed: dict[int, NDArray[np.bool_]]) -> list[Floats]:
+            margins_ms = (share * self.hop_margin_ms for share in MARGIN_SHARES)
+            return [self._compute_fastest_ms(margin_ms, local_delays_ms, is_allowed) for margin_ms in margins_ms]
+
+        is_usable = np.isfinite(self.prices) & np.isin(self.sources, self.targets[np.isfinite(self.prices)])
+        avoidances = {
+            root: each
+            for root, each in self.avoidances.items()
+            if each.levels[is_usable | (self.sources == root)].any()
+        }
+        self._fastest_by_level_ms = compute_by_level_ms({root: ~each.is_closed for root, each in avoidances.items()})
+        self.fastest_ms, _, self.fastest_with_margin_ms = self._detours_by_level_ms = self._fastest_by_level_ms
+        if avoidances:
+            self._detours_by_level_ms = compute_by_level_ms(
+                {root: each.is_preferred & ~each.is_closed for root, each in avoidances.items()}
+            )
+            is_allowed = {root: each.is_standby_allowed for root, each in avoidances.items()}
+            self.fastest_with_margin_ms = self._compute_fastest_ms(self.hop_margin_ms, local_delays_ms, is_allowed)
+
+    def _compute_fastest_ms(
+        self, hop_margin_ms: float, local_delays_ms: Floats, is_allowed: dict[int, NDArray[np.bool_]]
+    ) -> Floats:
+        """Return the earliest arrival at an edge, without queueing, by [origin slot, site].
+
+        `is_allowed` restricts the trunks of the root sites that it has.
+        """
         graph, network = self.create_graph(self.prices, hop_margin_ms), self._network
-        arrivals_ms = {root: compute_fastest_arrivals_ms(graph, root) for root in set(self.roots.tolist())}
+        graphs = dict.fromkeys(self.roots.tolist(), graph) | {
+            root: self.create_graph(np.where(each, self.prices, np.inf), hop_margin_ms)
+            for root, each in is_allowed.items()
+        }
+        arrivals_ms = {root: compute_fastest_arrivals_ms(each, root) for root, each in graphs.items()}
         fastest_ms = np.array([arrivals_ms[root] for root in self.roots]).reshape(len(self.roots), len(local_delays_ms))
         fastest_ms[np.arange(len(self.roots)), self.roots] = local_delays_ms[self.roots]
         fastest_ms[network.state.nodes["rank"][network.origins] == UNUSABLE] = np.inf
@@ -87,6 +118,14 @@ class SiteGraph:
         return create_graph(
             len(self.site_surcharges), self.sources, self.targets, costs, self.delays_ms + hop_margin_ms
         )
+
+    def add_drain_costs(self, costs: Floats, root: int, is_standby: bool = False) -> Floats:
+        """Return `costs`, which derive from `prices`, as they apply to a primary or standby tree of the site `root`."""
+        if (avoidance := self.avoidances.get(root)) is None:
+            return costs
+        factors = (LEVEL_COST_FACTORS[avoidance.levels] - self.is_avoided * LEVEL_COST_FACTORS[DRAINING]).clip(0)
+        is_allowed = avoidance.is_standby_allowed if is_standby else ~avoidance.is_closed
+        return np.where(is_allowed, costs + factors * self.price_scale, np.inf)
 
     def update_costs(self) -> Floats:
         """Return the cost of each trunk to a primary tree, at the current utilization, and give it to placement too."""
@@ -122,9 +161,11 @@ class SiteGraph:
         records = self._network.state.channels[channels]
         bounds_ms, slots = records["delay_bound_ms"], records["origin_slot"]
         is_feasible = is_terminal & (self.fastest_ms[slots] <= bounds_ms[:, None])
+        # The bound must admit the path around the avoided trunks, wherever the channel's own bound does.
+        has_detour = self._detours_by_level_ms[0][slots] + self._local_delay_ms <= bounds_ms[:, None]
         required_ms, half_ms, margin_ms = (
-            np.where(is_feasible, fastest_ms[slots], 0).max(axis=1, initial=0)
-            for fastest_ms in self._fastest_by_level_ms
+            np.where(is_feasible, np.where(has_detour, detours_ms[slots], fastest_ms[slots]), 0).max(axis=1, initial=0)
+            for fastest_ms, detours_ms in zip(self._fastest_by_level_ms, self._detours_by_level_ms, strict=True)
         )
         slack_ms = (bounds_ms - self._local_delay_ms - required_ms).clip(0)
         queueing_ms = np.minimum(_QUEUEING_BOUND_FRACTION * bounds_ms, _QUEUEING_SLACK_FRACTION * slack_ms)

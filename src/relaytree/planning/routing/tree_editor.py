@@ -105,14 +105,17 @@ class TreeEditor:
         """Return the trees of `batch` for these trunk costs, and the trees' costs."""
         trees, tree_costs = np.empty_like(batch.trees), np.empty(len(batch.trees))
         standby_trunks = self._graph.standby_trunks if is_standby_avoided else {}
-        roots = np.where(np.isin(batch.roots, list(standby_trunks)), batch.roots, NO_SITE)
+        roots = np.where(np.isin(batch.roots, [*standby_trunks, *self._graph.avoidances]), batch.roots, NO_SITE)
         keys = sorted(set(zip(batch.hop_margins_ms.tolist(), roots.tolist(), strict=True)))
         graphs = {margin_ms: self._graph.create_graph(costs, margin_ms) for margin_ms in dict(keys)}
 
         def solve_groups(positions: NDArray[np.int64]) -> None:
             for margin_ms, root in (keys[position] for position in positions):
                 rows = (batch.hop_margins_ms == margin_ms) & (roots == root)
-                graph = raise_arc_costs(graphs[margin_ms], standby_trunks.get(root, []), _STANDBY_TRUNK_FACTOR)
+                graph = graphs[margin_ms]
+                if root in self._graph.avoidances:
+                    graph = self._graph.create_graph(self._graph.add_drain_costs(costs, root), margin_ms)
+                graph = raise_arc_costs(graph, standby_trunks.get(root, []), _STANDBY_TRUNK_FACTOR)
                 group, counts = batch.select_rows(rows), np.broadcast_to(start_counts, rows.shape)[rows]
                 arguments = (group.roots, group.is_terminal, group.bounds_ms, group.trees, counts, minimum_gain)
                 trees[rows], tree_costs[rows] = self._strategy.solve_trees(graph, *arguments)

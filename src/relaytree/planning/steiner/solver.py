@@ -91,7 +91,7 @@ def _grow_tree(
     return last_arcs
 
 
-def _find_fastest_paths(graph: Graph, root: int) -> tuple[Tree, Floats]:
+def find_fastest_paths(graph: Graph, root: int) -> tuple[Tree, Floats]:
     """Return the tree that reaches every site as early as possible, and its arrival times."""
     site_count = graph.site_count
     tree, arrivals_ms = np.full(site_count, NO_ARC, np.int32), np.where(np.arange(site_count) == root, 0, np.inf)
@@ -101,7 +101,7 @@ def _find_fastest_paths(graph: Graph, root: int) -> tuple[Tree, Floats]:
 
 def compute_fastest_arrivals_ms(graph: Graph, root: int) -> Floats:
     """Return each site's smallest delay from `root`; infinite if it is unreachable."""
-    return _find_fastest_paths(graph, root)[1]
+    return find_fastest_paths(graph, root)[1]
 
 
 @njit(cache=True, nogil=True)
@@ -248,7 +248,7 @@ def solve_trees(
     costs, shape = np.empty(len(roots)), (roots.max(initial=0) + 1, graph.site_count)
     fastest_trees, arrivals_ms = np.empty(shape, np.int32), np.empty(shape)  # By root.
     for root in set(roots.tolist()):
-        fastest_trees[root], arrivals_ms[root] = _find_fastest_paths(graph, root)
+        fastest_trees[root], arrivals_ms[root] = find_fastest_paths(graph, root)
     arguments = (
         *(graph, trees, roots.astype(np.int64), fastest_trees, arrivals_ms, np.array(is_terminal, np.bool_, order="C")),
         *(np.full(len(roots), delay_bounds_ms, np.float64), np.full(len(roots), start_counts, np.int64)),

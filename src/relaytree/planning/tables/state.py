@@ -56,6 +56,9 @@ ADMITTED = 8  # The pair was served when its channel was last planned, so it pre
 
 # The values of NODE_DTYPE's `rank`, in descending order of preference as a relay.
 PREFERRED_RELAY, RESERVE_RELAY, STANDBY, DRAINED, UNUSABLE = range(5)
+# The values of `drain_level` of an avoided edge or trunk, in descending order of preference; 0 is in service.
+# DRAINING still has routes, EVACUATED has none, and IMPAIRED is slow or stopping. See `drained_resources`.
+DRAINING, EVACUATED, IMPAIRED = range(1, 4)
 
 # The values of State.route_states. STALE: the default routes are outdated. UNENCODED: the last epoch's routes are.
 STALE, UNENCODED, ENCODED = range(3)
@@ -88,6 +91,8 @@ NODE_DTYPE = create_dtype(
     local_backup="i4",  # The backup parent, INGRESS for a site's main standby, or NO_NODE.
     join_relay="i4",  # Origins: the gateway through which idle channels join, or NO_NODE; see `join_sources`.
     rank="i1",
+    drain_level="i1",
+    is_closed="?",  # It is safe to stop, so it gets no child.
     is_edge="?",
     has_slow_link="?",
 )
@@ -102,6 +107,8 @@ HOP_DTYPE = create_dtype(
     source_site="i4",
     target_site="i4",
     is_usable="?",
+    drain_level="i1",
+    is_closed="?",  # It is safe to stop, so it gets no branch.
 )
 LINK_DTYPE = create_dtype(
     **_LOAD_COLUMNS,

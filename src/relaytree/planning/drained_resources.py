@@ -1,0 +1,84 @@
+"""Ranks the nodes and trunks that the planner avoids, and keeps new traffic off those that are safe to stop.
+
+A drained resource is *evacuated* once a plan has no route through it. That follows from the saved plan, so a new leader
+finds the same ones. They are closed to every tree, except in an epoch that reacts to a fault of something in service.
+"""
+
+import numpy as np
+
+from relaytree.model.directives import Directives
+from relaytree.model.plan import Plan
+from relaytree.model.route_senders import find_route_senders
+from relaytree.model.topology import Topology
+from relaytree.planning.routing.site_graph import SiteGraph
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import DRAINING, EVACUATED, IMPAIRED
+
+_Resources = frozenset[int | tuple[int, int]]  # Nodes, and (source_site, target_site) trunks.
+
+
+class DrainedResources:
+    def __init__(self, network: Network, graph: SiteGraph, saved_plan: Plan) -> None:
+        self._network, self._graph, self._plan = network, graph, saved_plan
+        self._drained, self.evacuated = _list_drained(saved_plan.directives), _find_evacuated(saved_plan)
+        self._impaired: _Resources = frozenset()
+        self._faults: _Resources = saved_plan.lost_nodes | saved_plan.lost_trunks
+        self._is_reopened = bool(_list_present(saved_plan.topology) - _list_present(network.topology) - self.evacuated)
+        self.evacuated_epoch = saved_plan.epoch
+
+    def update_levels(self, directives: Directives, impaired: _Resources, lost: _Resources) -> None:
+        """Write `drain_level` and `is_closed`. `impaired` has the slow resources and the nodes that are stopping."""
+        self._drained = _list_drained(directives)
+        self.evacuated &= self._drained
+        self._is_reopened |= self._has_resource_in_use(((impaired | lost) ^ self._faults) | (self._impaired & lost))
+        self._impaired, self._faults = impaired - lost, impaired | lost
+        self._write_levels()
+
+    def close_evacuated(self, plan: Plan) -> bool:
+        """Close what the latest plan does not use. Returns whether `evacuated` has changed."""
+        old_plan, old_evacuated, self._plan = self._plan, self.evacuated, plan
+        is_same = plan.routes is old_plan.routes and plan.lost_nodes == old_plan.lost_nodes
+        if not (is_same and plan.directives == old_plan.directives):
+            self.evacuated = _find_evacuated(plan)
+        if self.evacuated - old_evacuated:
+            self.evacuated_epoch = plan.epoch
+        is_changed = self.evacuated != old_evacuated or (self._is_reopened and self.evacuated)
+        self._is_reopened = False
+        if is_changed:
+            self._write_levels()
+            self._graph.update_arcs()
+        return self.evacuated != old_evacuated
+
+    def _has_resource_in_use(self, resources: _Resources) -> bool:
+        """Stopping an evacuated resource is no fault, nor is the loss of the trunks of a site that was stopped."""
+        if not (resources := resources - self.evacuated):
+            return False
+        nodes = enumerate(self._network.topology.nodes)
+        used_sites = {node.site for index, node in nodes if not node.is_removed and index not in self.evacuated}
+        return any(not isinstance(each, tuple) or used_sites.issuperset(each) for each in resources)
+
+    def _write_levels(self) -> None:
+        state = self._network.state
+        state.nodes["drain_level"] = state.hops["drain_level"] = state.nodes["is_closed"] = state.hops["is_closed"] = 0
+        for resources, level in ((self._drained, DRAINING), (self.evacuated, EVACUATED), (self._impaired, IMPAIRED)):
+            nodes = [each for each in resources if not isinstance(each, tuple) and state.nodes["is_edge"][each]]
+            hops = [state.hop_indexes[each] for each in resources if isinstance(each, tuple)]
+            for table, rows in ((state.nodes, nodes), (state.hops, hops)):
+                table["drain_level"][rows] = level
+                table["is_closed"][rows] |= level == EVACUATED and not self._is_reopened
+
+
+def _list_drained(directives: Directives) -> _Resources:
+    return directives.drained_nodes | directives.drained_trunks
+
+
+def _list_present(topology: Topology) -> _Resources:
+    nodes = [index for index, node in enumerate(topology.nodes) if not node.is_removed]
+    return frozenset([*nodes, *(trunk.sites for trunk in topology.trunks)])
+
+
+def _find_evacuated(plan: Plan) -> _Resources:
+    if not (drained := _list_drained(plan.directives)):
+        return drained
+    rows, nodes = np.argwhere(find_route_senders(plan)).tolist(), plan.topology.nodes
+    return drained - {node for _, node in rows} - {(nodes[node].site, site) for site, node in rows}

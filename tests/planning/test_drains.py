@@ -1,0 +1,126 @@
+"""A drain moves traffic wherever a path has capacity within the bound, and nothing returns to a target without any."""
+
+import pytest
+from msgspec.structs import replace
+
+from relaytree.model.directives import Directives
+from relaytree.model.reports import NodeReport
+from relaytree.model.topology import Node, Topology
+from tests.support.plan_validation import PlanInspector
+from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
+
+
+def create_ring(site_count: int, edge_count: int = 1, delay_bound_ms: float = 400.0) -> Topology:
+    trunks = [create_trunk(0, 1, 0.5)]
+    for site in range(1, site_count + 1):
+        next_site = site % site_count + 1
+        trunks += [create_trunk(site, next_site, delay_ms=10), create_trunk(next_site, site, delay_ms=10)]
+    return create_topology([edge_count] * site_count, trunks, [create_channel(delay_bound_ms=delay_bound_ms)])
+
+
+def create_diamond(edge_count: int = 1, channel_count: int = 1, second_path_mbps: float = 1000.0) -> Topology:
+    """Site 3 is reached through site 1, or at a higher price through site 2."""
+    trunks = [create_trunk(0, 1, 0.3), create_trunk(0, 2, 0.6), create_trunk(1, 3)]
+    trunks.append(create_trunk(2, 3, 0.2, capacity_mbps=second_path_mbps))
+    return create_topology([edge_count] * 3, trunks, map(create_channel, range(channel_count)))
+
+
+def set_drains(driver: EngineDriver, nodes=(), trunks=(), duration_s: float = 10.0) -> PlanInspector:
+    driver.engine.set_directives(Directives(frozenset(nodes), frozenset(trunks)))
+    return driver.settle(duration_s)
+
+
+def list_senders(inspector: PlanInspector) -> set[int]:
+    return {source for source, _ in inspector.link_channels}
+
+
+def list_used_trunks(inspector: PlanInspector) -> set[tuple[int, int]]:
+    """Include the routes of edges without viewers."""
+    nodes = inspector.topology.nodes
+    branches = [each for parents in inspector.primary_parents.tolist() for each in enumerate(parents)]
+    return {(nodes[parent].site, nodes[node].site) for node, parent in branches if parent < len(nodes)}
+
+
+@pytest.mark.parametrize("site_count", [3, 8, 14, 20])
+@pytest.mark.parametrize("edge_count", [1, 2])
+def test_drained_trunk_of_a_ring_is_replaced_by_the_other_direction(site_count: int, edge_count: int) -> None:
+    driver = EngineDriver(create_ring(site_count, edge_count), [(0, 1 + edge_count)])
+    driver.settle()
+    inspector = set_drains(driver, trunks=[(1, 2), (2, 1)], duration_s=0)
+    assert not list_used_trunks(inspector) & {(1, 2), (2, 1)} and not inspector.refused_pairs
+
+
+def test_drained_trunk_stays_in_use_if_the_detour_exceeds_the_delay_bound() -> None:
+    driver = EngineDriver(create_ring(12, delay_bound_ms=150), [(0, 2)])
+    driver.settle()
+    assert set_drains(driver, trunks=[(1, 2), (2, 1)]).paths[0, 2] == [2, 1, 0]
+
+
+def test_drain_takes_the_expensive_path_if_the_cheap_one_is_full() -> None:
+    trunks = [create_trunk(0, 1), create_trunk(0, 2), create_trunk(0, 3), create_trunk(3, 1, 5.0)]
+    trunks.append(create_trunk(2, 1, capacity_mbps=2))
+    topology = create_topology([1, 1, 1], trunks, map(create_channel, range(4)))
+    driver = EngineDriver(topology, [(channel, 1) for channel in range(4)])
+    driver.settle()
+    inspector = set_drains(driver, trunks=[(0, 1)])
+    assert (0, 1) not in list_used_trunks(inspector) and not inspector.refused_pairs
+
+
+def test_site_drain_moves_transit_although_its_edges_share_one_trunk_branch() -> None:
+    topology = create_diamond(edge_count=4)
+    topology = replace(topology, trunks=(create_trunk(0, 1, 0.3, capacity_mbps=2), *topology.trunks[1:]))
+    driver = EngineDriver(topology, [(0, edge) for edge in (1, 2, 3, 4, 9)])
+    assert (1, 3) in list_used_trunks(driver.settle())
+    inspector = set_drains(driver, nodes=[1, 2, 3, 4])
+    assert (1, 3) not in list_used_trunks(inspector) and not inspector.refused_pairs
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+@pytest.mark.parametrize(
+    ("first", "both"),
+    [
+        ({"nodes": [1]}, {"nodes": [1, 2]}),
+        ({"trunks": [(1, 3)]}, {"trunks": [(1, 3), (2, 3)]}),
+        ({"nodes": [1]}, {"nodes": [1], "trunks": [(0, 2), (2, 3)]}),
+    ],
+)
+def test_second_drain_moves_nothing_back_to_the_first_target(first, both, has_new_leader: bool) -> None:
+    driver = EngineDriver(create_diamond(), [(0, 3)])
+    driver.settle()
+    assert set_drains(driver, **first).paths[0, 3] == [3, 2, 0]
+    if has_new_leader:
+        driver = EngineDriver(driver.plan, driver.pairs)
+    assert set_drains(driver, **both, duration_s=70).paths[0, 3] == [3, 2, 0]
+
+
+def test_evacuated_site_takes_no_new_viewer_until_undrain() -> None:
+    driver = EngineDriver(create_diamond(channel_count=2, second_path_mbps=2), [(0, 3)])
+    driver.settle()
+    set_drains(driver, nodes=[1])
+    driver.set_viewers([(1, 3)], 1, is_blocked=True)
+    inspector = driver.settle(40)
+    assert 1 not in list_senders(inspector) and inspector.served_pairs == {(0, 3)}
+    assert not set_drains(driver).refused_pairs
+
+
+@pytest.mark.parametrize("fault", ["lost", "stopping"])
+def test_fault_of_the_alternative_puts_an_evacuated_site_back_into_use(fault: str) -> None:
+    driver = EngineDriver(create_diamond(), [(0, 3)])
+    driver.settle()
+    set_drains(driver, nodes=[1])
+    if fault == "lost":
+        driver.engine.set_lost(frozenset([2]), frozenset())
+    else:
+        driver.engine.handle_report(NodeReport(2, 0, driver.plan.epoch, is_draining=True))
+    assert driver.settle(0).paths[0, 3] == [3, 1, 0]
+
+
+@pytest.mark.parametrize("direct_price", [0.55, 5.0])
+def test_drained_site_with_an_origin_carries_no_transit(direct_price: float) -> None:
+    trunks = [create_trunk(0, 1, 0.55), create_trunk(0, 2, direct_price), create_trunk(1, 2, 0.05)]
+    topology = create_topology([2, 1], trunks, [create_channel(0), replace(create_channel(1), origin=4)])
+    topology = replace(topology, nodes=(*topology.nodes, Node("regional-origin", 1, "origin", 1000.0)))
+    driver = EngineDriver(topology, [(0, 1), (0, 3), (1, 1), (1, 3)])
+    driver.settle()
+    inspector = set_drains(driver, nodes=[1, 2], duration_s=70)
+    assert list_senders(inspector) == {0, 4} and not inspector.refused_pairs
