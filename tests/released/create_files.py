@@ -2,7 +2,8 @@
 
     PYTHONPATH=. python PATH/create_files.py ARCHIVE.tar.xz
 
-version-1.tar.xz is from commit 37c27de. Its keys and tokens belong to a loopback cluster that exists only in tests.
+version-1.tar.xz is from commit 37c27de, and version-2.tar.xz from 679ea37. Their keys and tokens belong to a loopback
+cluster that exists only in tests.
 """
 
 import asyncio
@@ -14,12 +15,13 @@ import tempfile
 from pathlib import Path
 
 from relaytree.client import Client, Frame
+from relaytree.model.plan_delta import ENTRY_VERSION
 from relaytree.model.scenario_files import write_scenario
 from tests.end_to_end.test_deployment import NODES, write_scenario_files
 from tests.support.cluster import create_scenario, run_command
 from tests.support.operator import Deployment
 
-HOST = "127.0.37.1"
+HOST = f"127.0.37.{ENTRY_VERSION}"  # The archives' clusters can run at the same time.
 
 
 async def publish_variable_stream(deployment: Deployment) -> None:
@@ -46,6 +48,12 @@ async def record_cluster(directory: Path) -> None:
         period = "--viewers", 1000, "--start", "2099-01-01T00:00Z", "--duration-s", 600
         await operator.run_command("event", "add", "final", "--channel", "news", *period)
         await operator.run_command("drain", "node:hub-1")
+        expected = {"host": HOST}
+        if ENTRY_VERSION >= 2:  # Version 1 stores no credentials.
+            for kind in ("admin", "view", "key"):
+                await operator.run_command("token", "rotate", kind, "--overlap-s", 0)
+            deployment.load_configuration()
+            expected["credentials"] = (await operator.fetch_json("token", "list"))["credentials"]
         publisher = asyncio.create_task(publish_variable_stream(deployment))
         await asyncio.sleep(0.5)
         async with (
@@ -62,7 +70,7 @@ async def record_cluster(directory: Path) -> None:
             grouping: await operator.fetch_json("bill", "--by", grouping, "--backup", directory / "backup")
             for grouping in ("link", "trunk", "channel", "interval")
         }
-        (directory / "expected.json").write_text(json.dumps({"host": HOST, "backup": backup, "bills": bills}))
+        (directory / "expected.json").write_text(json.dumps(expected | {"backup": backup, "bills": bills}))
 
 
 def record_run(directory: Path) -> None:

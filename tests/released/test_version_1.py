@@ -1,4 +1,4 @@
-"""What the first release stored opens whole. `create_files.py` wrote the archive."""
+"""What each release stored opens whole. `create_files.py` wrote the archives."""
 
 import contextlib
 import json
@@ -14,10 +14,10 @@ from tests.support.operator import Deployment
 NODES = ("origin", "hub-1", "hub-2", "far-1")
 
 
-@pytest.fixture
-def expected(tmp_path: Path) -> dict:
+@pytest.fixture(params=["version-1", "version-2"])
+def expected(request: pytest.FixtureRequest, tmp_path: Path) -> dict:
     """Extract the files into `tmp_path`, and return what the release read from them."""
-    with tarfile.open(Path(__file__).with_name("version-1.tar.xz")) as archive:
+    with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as archive:
         archive.extractall(tmp_path)
     return json.loads((tmp_path / "expected.json").read_text())
 
@@ -52,6 +52,8 @@ async def test_cluster_continues_from_its_epoch_logs_and_from_its_backup(expecte
         assert status["drained_nodes"] == ["hub-1"]
         (event,) = (await deployment.operator.fetch_json("event", "list"))["events"]
         assert event["name"] == "final"
+        if "credentials" in expected:
+            assert (await deployment.operator.fetch_json("token", "list"))["credentials"] == expected["credentials"]
         record = await deployment.fetch_document(status["leader"], f"/v1/epochs/{expected['backup']['epoch']}")
         assert record["epoch_hash"] == expected["backup"]["epoch_hash"]
         async with deployment.publish_frames("origin", "news"), deployment.watch_without_gaps("far-1", "news"):
