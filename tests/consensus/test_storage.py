@@ -2,7 +2,7 @@ import os
 import random
 import shutil
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
@@ -93,6 +93,23 @@ def test_damage_is_detected_or_changes_nothing(tmp_path: Path) -> None:
         except DamagedStorageError:
             detected_count += 1
     assert detected_count > 150
+
+
+def test_flipped_bit_in_the_file_header_is_damage_or_leaves_the_log_writable(tmp_path: Path) -> None:
+    write_example_log(tmp_path / "intact")
+    content = (tmp_path / "intact" / DATABASE_FILE).read_bytes()
+    for bit_index in range(8 * 16, 8 * 100):
+        damaged, directory = bytearray(content), tmp_path / "damaged"
+        damaged[bit_index // 8] ^= 1 << bit_index % 8
+        directory.mkdir()
+        (directory / DATABASE_FILE).write_bytes(damaged)
+        with closing(Storage(directory, CLUSTER_ID)) as storage, suppress(DamagedStorageError):
+            state = storage.open()
+            append_entry(state, bytes(40_000))
+            sync_state(storage, state)
+            storage.close()
+            assert describe_state(storage.open()) == describe_state(state), f"bit {bit_index}"
+        shutil.rmtree(directory)
 
 
 @pytest.mark.parametrize("offset_fraction", [0, 0.01, 0.3, 0.9999])

@@ -33,6 +33,7 @@ DAMAGED_SUFFIX = ".damaged"
 FORMAT_VERSION = 1  # Of the file and of a backup, with the payloads in them.
 CHECKSUM_SIZE_BYTES = hashlib.sha256().digest_size
 COMMIT_COUNT_FORMAT = struct.Struct("<QQ")  # The count twice; the lower one is valid if the other is damaged.
+WRITE_VERSION_OFFSET, MAX_WRITE_VERSION = 18, 2  # In the header of an SQLite file.
 SCHEMA = """
 PRAGMA page_size = 16384;
 PRAGMA locking_mode = EXCLUSIVE;
@@ -82,6 +83,7 @@ class Storage:
         """Lock the file, which is created if necessary, and return its content."""
         create_private_directory(self._path.parent)
         sync_directory(self._path.parent.parent)  # Another program may have created the directory just now.
+        self._check_write_version()
         try:
             self._connection = sqlite3.connect(self._path, timeout=1.0, check_same_thread=False)
             self._connection.executescript(SCHEMA)
@@ -124,6 +126,13 @@ class Storage:
         self._path.with_name(DATABASE_FILE + "-wal").unlink(missing_ok=True)
         self._path.replace(self._path.with_name(DATABASE_FILE + DAMAGED_SUFFIX))
         self._path.with_name(COMMIT_COUNT_FILE).unlink(missing_ok=True)
+
+    def _check_write_version(self) -> None:
+        """SQLite opens a file with an unknown write version as read-only, and reports it like a read-only disk."""
+        with contextlib.suppress(FileNotFoundError), self._path.open("rb") as file:
+            version = int.from_bytes(os.pread(file.fileno(), 1, WRITE_VERSION_OFFSET))
+            if version > MAX_WRITE_VERSION:
+                raise DamagedStorageError(f"{self._path} has write version {version}; expected {MAX_WRITE_VERSION}")
 
     def _check_commit_count(self) -> None:
         with contextlib.suppress(FileNotFoundError, struct.error):
