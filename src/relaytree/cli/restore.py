@@ -1,5 +1,6 @@
 """`relaytree restore`."""
 
+import os
 from pathlib import Path
 from typing import Annotated
 
@@ -20,7 +21,13 @@ def command(
 ) -> None:
     """Write a backup to one planner's disk, after every planner has lost its own."""
     backup = read_backup(path)
-    restore_backup(backup, data_directory, load_config(config_directory).cluster_id)
+    cluster_id = load_config(config_directory).cluster_id
+    owner = (data_directory if data_directory.exists() else config_directory).stat()
+    data_directory.parent.mkdir(parents=True, exist_ok=True)  # Not private: the planner's user must traverse it.
+    restore_backup(backup, data_directory, cluster_id)
+    if os.geteuid() == 0 and owner.st_uid != 0:
+        for restored_path in (*data_directory.iterdir(), data_directory):
+            os.chown(restored_path, owner.st_uid, owner.st_gid, follow_symlinks=False)
     last = backup.log.last
     if is_json:
         print_json({"data_directory": str(data_directory), "epoch": last.epoch, "epoch_hash": last.epoch_hash})
