@@ -9,6 +9,7 @@ import math
 import struct
 import zlib
 from array import array
+from collections.abc import Callable
 from typing import NamedTuple
 
 import msgspec
@@ -75,6 +76,25 @@ def encode_directory(directory: Directory) -> bytes:
     return zlib.compress(msgspec.msgpack.encode(directory))
 
 
+class StaleIndexes(NamedTuple):
+    """The indexes of a node's directory that the next one lacks or gives another name, because epochs were lost."""
+
+    nodes: set[int]
+    channels: dict[int, Refusal]  # With the error for the channel's viewers and publishers.
+
+
+def find_stale_indexes(old: Directory, new: Directory, epoch: int) -> StaleIndexes:
+    nodes = {
+        index for index, node in enumerate(old.nodes) if index >= len(new.nodes) or new.nodes[index].name != node.name
+    }
+    channels, new_indexes = {}, {channel.name: index for index, channel in enumerate(new.channels)}
+    for index, channel in enumerate(old.channels):
+        if new_indexes.get(channel.name) != index:
+            reason = "unreachable" if channel.name in new_indexes else "unknown_channel"
+            channels[index] = Refusal(reason, f"epoch {epoch} replaces the lost epoch that added {channel.name!r}")
+    return StaleIndexes(nodes, channels)
+
+
 class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     """A saved epoch as one node receives it: changes since `base_epoch`, or a snapshot if that is None."""
 
@@ -85,7 +105,7 @@ class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     site: SiteUpdate | None = None
     links: bytes = b""  # LINK_FORMAT rows whose source or target is the node.
     descriptors: dict[int, Descriptor] = {}
-    origin_assignments: dict[int, OriginAssignment] = {}  # By channel. An entry is never deleted.
+    origin_assignments: dict[int, OriginAssignment] = {}  # By channel. Only a snapshot deletes an entry.
     refusals: dict[int, Refusal | None] = {}  # By channel; None withdraws a refusal.
     origin_start: OriginStart | None = None  # Origins only; omitted if unchanged.
     compressed_site: bytes | None = None  # Replaces a large `site`, if the node's hello allows that.
@@ -123,6 +143,11 @@ class NodePlan:
         self._outgrown_channels: set[int] = set()  # Refused because of a new descriptor.
         self._descriptor_epochs: dict[int, int] = {}  # By channel: when its descriptor last changed.
         self._assignments: dict[int, OriginAssignment] = {}
+        # By channel: a lost epoch in which it had another assignment. It is not published until it has a later one.
+        self.assignment_conflicts: dict[int, int] = {}
+        self.channel_epochs: dict[int, int] = {}  # By channel that was added while this process ran: its first epoch.
+        # Called in reverse order while the previous directory is still valid. Each discards its state of the indexes.
+        self.stale_index_callbacks: list[Callable[[StaleIndexes], None]] = []
         self.credentials: tuple[Credential, ...] = ()
         self.site_edges: list[int] = []
         self._site_nodes: list[int] = []
@@ -132,8 +157,13 @@ class NodePlan:
 
     def apply_update(self, update: NodeUpdate) -> None:
         """Adopt `update`: a snapshot of a later epoch, or a delta whose `base_epoch` is the current epoch."""
+        directory = self.directory
         if update.directory is not None:
-            self._load_directory(update.directory)
+            directory = msgspec.msgpack.decode(zlib.decompress(update.directory), type=Directory)
+        if self.epoch is not None and update.base_epoch is None:
+            self._discard_lost_state(update, directory, self.epoch)
+        if update.directory is not None:
+            self._load_directory(directory)
         self._find_outgrown_channels(update)
         if update.base_epoch is None:
             self.outgoing_links, self.incoming_links, self.refusals, self._descriptors = {}, {}, {}, {}
@@ -158,6 +188,7 @@ class NodePlan:
         self._outgrown_channels &= self.refusals.keys()
         self._descriptors.update(update.descriptors)
         self._assignments.update(update.origin_assignments)
+        self._update_assignment_conflicts(update.epoch)
         self.origin_start = update.origin_start or self.origin_start
         self.is_drained, self.is_topology_changing = update.is_drained, update.is_topology_changing
         self.credentials = update.credentials
@@ -227,8 +258,36 @@ class NodePlan:
             ):
                 self._outgrown_channels.add(channel)
 
-    def _load_directory(self, encoded_directory: bytes) -> None:
-        self.directory = msgspec.msgpack.decode(zlib.decompress(encoded_directory), type=Directory)
+    def _discard_lost_state(self, snapshot: NodeUpdate, directory: Directory, epoch: int) -> None:
+        """Prepare for `snapshot`, which does not descend from the adopted `epoch` if the planners have lost that."""
+        stale = find_stale_indexes(self.directory, directory, snapshot.epoch)
+        if stale.nodes or stale.channels:
+            for callback in reversed(self.stale_index_callbacks):
+                callback(stale)
+        old_channels = self.directory.channels
+        for channel in (*stale.channels, *range(len(old_channels), len(directory.channels))):
+            self.channel_epochs[channel] = snapshot.epoch
+            self.assignment_conflicts.pop(channel, None)
+        pairs = enumerate(zip(old_channels, directory.channels, strict=False))
+        channels = {index for index, (old, new) in pairs if old.origin != new.origin or old.origin in stale.nodes}
+        for channel in channels.union(self._assignments, snapshot.origin_assignments) - stale.channels.keys():
+            old = self.get_assignment(channel)
+            new = snapshot.origin_assignments.get(channel) or OriginAssignment(directory.channels[channel].origin)
+            is_same = (new.node, new.epoch) == (old.node, old.epoch) and old.node not in stale.nodes
+            if new.epoch <= epoch and not (is_same and old.handover_epoch in (0, new.handover_epoch)):
+                self.assignment_conflicts[channel] = epoch
+        self._assignments = {}
+
+    def _update_assignment_conflicts(self, epoch: int) -> None:
+        """The plan's origin may be behind the lost one's sequence numbers, so it pauses as in a handover."""
+        for channel, lost_epoch in list(self.assignment_conflicts.items()):
+            if (assignment := self.get_assignment(channel)).epoch > lost_epoch:
+                del self.assignment_conflicts[channel]
+            else:
+                self._assignments[channel] = msgspec.structs.replace(assignment, handover_epoch=epoch)
+
+    def _load_directory(self, directory: Directory) -> None:
+        self.directory = directory
         nodes = self.directory.nodes
         self.index = {node.name: index for index, node in enumerate(nodes)}[self.name]
         site_nodes = [index for index, node in enumerate(nodes) if node.site == nodes[self.index].site]

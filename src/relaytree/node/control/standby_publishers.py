@@ -55,8 +55,8 @@ class StandbyPublishers:
 
     async def _watch_origin(self, origin: int) -> None:
         while True:
-            node = self._node.plan.directory.nodes[origin]
-            if node.address is not None:
+            nodes = self._node.plan.directory.nodes  # It shrinks after a loss of epochs.
+            if origin < len(nodes) and (node := nodes[origin]).address is not None:
                 with contextlib.suppress(OSError):
                     await self._receive_channels(origin, node.name, node.address)
             await asyncio.sleep(MAX_RETRY_DELAY_S)

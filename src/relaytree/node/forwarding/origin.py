@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from relaytree.model.node_plan import NodeUpdate
+from relaytree.model.node_plan import NodeUpdate, StaleIndexes
 from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.refusal import Refusal
@@ -127,7 +127,7 @@ class Origin:
         self._standby_times_s: dict[int, dict[int, float]] = {}
         self._accepted_handovers: set[int] = set()
         self._final_sequences: dict[int, int] = {}
-        self._streams: dict[int, _Stream] = {}  # Never removed, so that counters continue.
+        self._streams: dict[int, _Stream] = {}  # Kept without a publisher, so that counters continue.
         self._long_stall: tuple[float, float] | None = None  # The duration and the end of the latest one.
 
     def is_started(self) -> bool:
@@ -155,6 +155,14 @@ class Origin:
             if (stream := self._streams.get(index)) is not None:
                 self._apply_assignment(stream)
                 self._apply_envelope(stream)
+
+    def discard_indexes(self, stale: StaleIndexes) -> None:
+        for index in stale.channels:
+            self._streams.pop(index, None)
+            self._descriptors.pop(index, None)
+            self._final_sequences.pop(index, None)
+            self.flowing_channels.discard(index)
+            self._accepted_handovers.discard(index)
 
     def report_input(self, index: int, descriptor: Descriptor, is_flowing: bool) -> None:
         if (descriptor, is_flowing) != (self._descriptors.get(index), index in self.flowing_channels):
@@ -293,7 +301,9 @@ class Origin:
             if assignment.node != plan.index:
                 return
             stream.assignment_epoch = assignment.epoch
-            channel.watermark = channel.keepalive_watermark = max(start.epoch, assignment.epoch) << EPOCH_SHIFT
+            # A channel that is added again after a loss of epochs must not repeat its earlier numbers.
+            first_epoch = max(start.epoch, assignment.epoch, plan.channel_epochs.get(channel.index, 0))
+            channel.watermark = channel.keepalive_watermark = first_epoch << EPOCH_SHIFT
             is_continued = assignment.last_sequence and start.epoch < assignment.epoch
             channel.buffer.abandon_frames_before(assignment.last_sequence + 1 if is_continued else channel.watermark)
             channel.ended_sequence = channel.buffer.last_sequence

@@ -474,7 +474,8 @@ class UpstreamManager:
         is_backup = upstream.link.source == channel.parents[1]
         fields = upstream.subscription_id, hop_count, upstream.kind, is_backup, upstream.has_alternative
         upstream.viewer_count = channel.total_viewer_count
-        subscribe = Subscribe(channel.index, *fields, channel.watermark, upstream.viewer_count)
+        name = self._node.plan.directory.channels[channel.index].name
+        subscribe = Subscribe(channel.index, *fields, channel.watermark, upstream.viewer_count, name)
         self._node.send_to_parent(upstream.link, subscribe)
 
     def _update_demand(self, channel: Channel, demand: Demand) -> None:

@@ -10,6 +10,7 @@ import msgspec
 from aiohttp import StreamReader, web
 
 from relaytree.model.errors import InputError
+from relaytree.model.node_plan import StaleIndexes
 from relaytree.model.records import KEYFRAME_FLAG, RecordKind, RecordParser, RecordSizeError
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import compute_envelope
@@ -68,6 +69,7 @@ class PublishingService:
         self._data_plane = data_plane
         self._inputs: dict[int, ChannelInput] = {}
         self._timers: dict[int, asyncio.TimerHandle] = {}
+        data_plane.plan.stale_index_callbacks.append(self._discard_channels)
 
     async def put_frames(self, request: web.Request) -> web.Response:
         return await self._serve_publisher(request, _read_records)
@@ -132,9 +134,20 @@ class PublishingService:
             {"frame_count": publication.frame_count, "last_sequence": publication.last_sequence}
         )
 
+    def _discard_channels(self, stale: StaleIndexes) -> None:
+        for channel in stale.channels.keys() & self._inputs.keys():
+            refusal = stale.channels[channel]
+            status = 404 if refusal.reason == "unknown_channel" else 503
+            for role in self._inputs.pop(channel).publishers:
+                self.publications.pop((channel, role)).abort(HttpError(status, refusal.reason, refusal.message))
+            if (timer := self._timers.pop(channel, None)) is not None:
+                timer.cancel()
+
     def _check_origin(self, channel: int) -> HttpError | None:
         plan = self._data_plane.plan
         definition = plan.directory.channels[channel]
+        if definition.is_removed:
+            return HttpError(404, "unknown_channel", f"epoch {plan.epoch} has no channel {definition.name!r}")
         if plan.index in (definition.origin, definition.backup_origin, plan.get_assignment(channel).node):
             return None
         origin_name = plan.directory.nodes[definition.origin].name

@@ -1,6 +1,6 @@
 """The links from parents: following the plan, connecting, receiving, pings and failure detection."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.forwarding import frames
@@ -158,10 +158,7 @@ class IncomingLinkManager:
     def update_links(self) -> None:
         node = self._node
         rows, links = node.plan.incoming_links, node.incoming_links
-        for source in [source for source in links if source not in rows]:
-            link = links.pop(source)
-            self._disconnect_source(link)
-            self.reconnect_times_s.pop(link, None)
+        self.delete_links([source for source in links if source not in rows])
         for source, row in rows.items():
             if source not in links:
                 links[source] = IncomingLink(source, row)
@@ -172,6 +169,12 @@ class IncomingLinkManager:
             self.close_if_unused(link)
             if link not in self.reconnect_times_s:
                 self._connect_link(link)
+
+    def delete_links(self, sources: Iterable[int]) -> None:
+        for source in sources:
+            link = self._node.incoming_links.pop(source)
+            self._disconnect_source(link)
+            self.reconnect_times_s.pop(link, None)
 
     def close_if_unused(self, link: IncomingLink) -> None:
         if not link.row.limit_kbps and not link.upstreams and link.connection is not None:

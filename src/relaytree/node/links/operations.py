@@ -1,5 +1,7 @@
 """The operations that apply to the links of both directions."""
 
+from collections.abc import Set
+
 from relaytree.node.forwarding.downstream import DownstreamManager
 from relaytree.node.forwarding.state import IncomingLink, NodeState, OutgoingLink
 from relaytree.node.forwarding.upstream import UpstreamManager
@@ -21,6 +23,13 @@ class LinkManager:
         if have_rows_changed or have_envelopes_changed:
             self.incoming.update_links()
         self.outgoing.handle_epoch(have_rows_changed, have_envelopes_changed)
+
+    def discard_nodes(self, nodes: Set[int]) -> None:
+        """Delete the links that have one of `nodes` at either end."""
+        node = self._node
+        peers = set(range(len(node.plan.directory.nodes))) if node.plan.index in nodes else nodes
+        self.incoming.delete_links(node.incoming_links.keys() & peers)
+        self.outgoing.delete_links(node.outgoing_links.keys() & peers)
 
     def close_link(self, link: IncomingLink | OutgoingLink) -> None:
         if isinstance(link, IncomingLink):

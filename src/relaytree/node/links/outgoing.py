@@ -1,6 +1,7 @@
 """The links to children: following the plan, accepting, flushing, heartbeats and failure detection."""
 
 import math
+from collections.abc import Iterable
 
 from relaytree.node.forwarding.downstream import DownstreamManager
 from relaytree.node.forwarding.state import NodeState, OutgoingLink
@@ -74,6 +75,12 @@ class OutgoingLinkManager:
         link.reset_connection()
         self._node.active_outgoing_links.pop(link, None)
 
+    def delete_links(self, targets: Iterable[int]) -> None:
+        for target in targets:
+            link = self._node.outgoing_links.pop(target)
+            self.close_link(link)
+            link.shaper.set_rate(0)
+
     def receive_from_target(self, link: OutgoingLink, data: Buffer, offset: int, end: int, now_s: float) -> None:
         """Handle the bytes `data[offset:end]`, which must never change. Raises `LinkProtocolError`."""
         link.receive_time_s = now_s
@@ -91,10 +98,7 @@ class OutgoingLinkManager:
     def _update_links(self, have_envelopes_changed: bool) -> None:
         node = self._node
         rows, links = node.plan.outgoing_links, node.outgoing_links
-        for target in [target for target in links if target not in rows]:
-            link = links.pop(target)
-            self.close_link(link)
-            link.shaper.set_rate(0)
+        self.delete_links([target for target in links if target not in rows])
         for target, row in rows.items():
             if target not in links:
                 if target not in self._shapers:

@@ -88,6 +88,7 @@ class Subscribe(Message, tag=1):
     has_alternative: bool
     watermark: Counter
     viewer_count: ViewerCount  # At the child and below it.
+    channel_name: str | None = None  # After a loss of epochs, two nodes may give `channel` different names.
 
 
 class UpdateDemand(Message, tag=2):

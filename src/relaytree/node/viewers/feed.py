@@ -86,6 +86,14 @@ class ChannelFeed:
                     self._cohorts.remove(cohort)
             self._add_demand(-viewer.viewer_count)
 
+    def discard_viewers(self, refusal: Refusal) -> None:
+        """End or refuse every viewer, and stop watching the channel without a grace period."""
+        for viewer in [*self._streaming, *self._waiting]:
+            self._close_viewer(viewer, refusal)
+        self._grace_end_s = -math.inf
+        self._release_channel()
+        self._liveness = LivenessEstimator()
+
     def set_viewer_count(self, viewer: Viewer, viewer_count: int) -> None:
         if viewer in self._waiting or viewer in self._streaming:
             self._add_demand(viewer_count - viewer.viewer_count)

@@ -42,6 +42,8 @@ class Invitations:
                 return
             plan = self._router.plan
             edge = await self._router.select_edge(channel, [plan.index])
+            if channel >= len(plan.directory.channels):  # The index became stale during a probe.
+                return
             if edge is not None and (plan.is_drained or edge in plan.list_viewer_edges(channel)):
                 self._budget.tokens -= len(sinks)
                 self._invited_sinks.update(sinks)
@@ -64,6 +66,8 @@ class Invitations:
         audiences: dict[ChannelFeed, tuple[int, list[RecordResponse]]] = {}
         feeds = {feed for feed, _ in self._subscriptions.values()}
         for channel, feed in self._feeds.items():
+            if channel >= len(plan.directory.channels):
+                continue
             if feed in feeds and (plan.is_drained or plan.index not in plan.list_viewer_edges(channel)):
                 audiences[feed] = channel, []
         for feed, viewer in self._subscriptions.values() if audiences else ():

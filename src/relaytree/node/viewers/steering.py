@@ -37,6 +37,8 @@ class Router:
     async def select_edge(self, channel: int, excluded_edges: Collection[int]) -> int | None:
         """Return the edge that should serve the next viewer of `channel`, or None if none accepts viewers."""
         plan, deadline_s = self.plan, time.monotonic() + 2 * PROBE_TIMEOUT_S
+        if channel >= len(plan.directory.channels):
+            return None
         nodes, planned_edges = plan.directory.nodes, plan.list_viewer_edges(channel)
 
         def filter_edges(edges: Sequence[int]) -> list[int]:
@@ -48,6 +50,9 @@ class Router:
         shares: dict[int, float | None] = {}
         if (edge := await self._find_free_edge(channel, edges, SMALL_CHANNEL_SHARE, shares, deadline_s)) is not None:
             return edge
+        if channel >= len(plan.directory.channels):  # The index became stale during a probe.
+            return None
+        nodes = plan.directory.nodes
         standbys, has_failed_edge = plan.list_ingress_nodes(channel, BACKUP_TREE), None in shares.values()
         # The viewers of a failed edge would otherwise take the capacity that the others keep for small channels.
         edges = filter_edges([edge for edge in standbys if has_failed_edge and edge in plan.site_edges])
@@ -69,6 +74,8 @@ class Router:
                     break
                 probes += map(self._start_probe, edges[index : index + _PROBE_BATCH_SIZE])
             share = shares[edge] = await asyncio.shield(probes[index])
+            if channel >= len(self.plan.directory.channels) or edge not in self.plan.site_edges:
+                share = shares[edge] = None
             if share and (limit_mbps := self.plan.directory.nodes[edge].viewer_egress_mbps) is not None:
                 bitrate_kbps = self.plan.directory.channels[channel].bitrate_kbps
                 share = shares[edge] = share * (share >= compute_viewer_share(bitrate_kbps, 1000 * limit_mbps))
@@ -107,7 +114,7 @@ class SteeredRequest:
             return None
         excluded_edges = visited_edges if can_serve_here else [*visited_edges, plan.index]
         edge = await self._router.select_edge(self._channel, excluded_edges)
-        if edge is None or edge == plan.index:
+        if edge is None or edge == plan.index or edge not in plan.site_edges:
             return None
         url, waited_ms = self._url, round((time.monotonic() - self._arrival_time_s) * 1000)
         query = "&".join(filter(None, [url.raw_query_string, f"via={plan.index}", f"waited_ms={waited_ms}"]))

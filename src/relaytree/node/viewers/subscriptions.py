@@ -11,7 +11,7 @@ import msgspec
 from aiohttp import web
 
 from relaytree.model.errors import InputError
-from relaytree.model.node_plan import BACKUP_TREE, PRIMARY_TREE
+from relaytree.model.node_plan import BACKUP_TREE, PRIMARY_TREE, StaleIndexes
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import get_drain_reason, resolve_channel
@@ -82,6 +82,7 @@ class SubscriptionService:
         self.router = Router(data_plane.plan, data_plane.probe_free_share, self.get_free_share)
         self._invitations = Invitations(self.router, self._feeds, self.subscriptions)
         data_plane.set_viewer_load(self)
+        data_plane.plan.stale_index_callbacks.append(self._discard_channels)
 
     async def open_stream(self, request: StreamRequest, permission: Permission, protocol: StreamProtocol) -> str | None:
         """Implements `stream_protocol.OpenStream`."""
@@ -127,6 +128,15 @@ class SubscriptionService:
     def get_steered_share(self) -> float:
         return self._steered_count / max(len(self.subscriptions), 1)
 
+    def _discard_channels(self, stale: StaleIndexes) -> None:
+        for channel in stale.channels.keys() & self._feeds.keys():
+            self._feeds[channel].discard_viewers(stale.channels[channel])
+
+    def _verify_channel_index(self, name: str, channel: int) -> None:
+        """Call this after each suspension of a request, during which the index `channel` may have become stale."""
+        if resolve_channel(self._data_plane, name) != channel:
+            raise HttpError(503, "unreachable", f"epoch {self._data_plane.plan.epoch} has added {name!r} again")
+
     async def _serve_viewer(
         self,
         request: StreamRequest,
@@ -135,6 +145,7 @@ class SubscriptionService:
         viewer: Viewer,
         steering: SteeredRequest | None,
     ) -> str | None:
+        self._verify_channel_index(request.channel_name, channel)
         feed, sink, subscription_id = self._get_feed(channel), viewer.sink, secrets.token_hex(12)
         assert isinstance(sink, RecordResponse)
         request_time_s = protocol.get_arrival_time_s() if steering is None else steering.start_time_s
@@ -145,6 +156,7 @@ class SubscriptionService:
                 if self.capacity.get_free_share() > _MIN_RECONNECT_FREE_SHARE:
                     request.is_persistent = False  # A new connection gets a worker that has capacity.
                 raise HttpError(503, refusal.reason, refusal.message)
+            self._verify_channel_index(request.channel_name, channel)
             self.subscriptions[subscription_id] = feed, viewer
             self._steered_count += viewer.is_steered
             feed.add_viewer(viewer, request_time_s)
@@ -153,6 +165,7 @@ class SubscriptionService:
                 if (location := await self._redirect_if_blocked(steering, channel, sink)) is not None:
                     return location
             await sink.decision
+            self._verify_channel_index(request.channel_name, channel)
             if sink.refusal is not None:
                 raise HttpError(503, sink.refusal.reason, sink.refusal.message)
             headers = {"Content-Type": _SINK_TYPES[request.resource].content_type, "Subscription-Id": subscription_id}
