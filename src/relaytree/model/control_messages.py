@@ -39,12 +39,13 @@ class NodeHello(_Message):
     incarnation: Counter
     epoch: Counter | None
     accepts_compressed_site: bool = False  # See `NodeUpdate.compressed_site`, which earlier releases ignore.
+    epoch_hash: Annotated[str, msgspec.Meta(max_length=64)] = ""  # Empty: unknown.
 
 
 class SequencedReport(_Message, gc=False):
     """(`start_epoch`, `sequence`) orders all reports of one node name, across its restarts."""
 
-    start_epoch: Counter  # The first epoch that the process adopted, which was planned after its start.
+    start_epoch: Counter  # The first epoch that the process adopted, or the latest one that made indexes stale.
     sequence: Counter
     state: NodeReport  # With empty `viewer_counts`.
     viewer_counts: bytes = b""  # Little-endian uint32 pairs (channel, count); the last pair of a channel counts.

@@ -127,6 +127,8 @@ class PlanningEngine:
         self._planner.slow_links.record_report(report)
         if not state.nodes["is_edge"][node]:
             self._has_origin_report |= self._failover.record_report(report)
+        if self._failover.record_conflicts(report):
+            self._invalidate_availability()
         if report.is_draining != (node in self._draining_nodes):
             self._draining_nodes ^= {node}
             self._invalidate_availability()
@@ -415,6 +417,7 @@ class PlanningEngine:
         planner, directives, is_stale = self._planner, self._directives, self._is_availability_stale
         if (slowed_channels := planner.slow_links.update_delays(now_s)) is not None:
             planner.demand.is_changed[slowed_channels] = is_stale = True
+        self._failover.resolve_conflicts(planner.network.topology, self.plan.epoch + 1)
         if is_stale and (assignments := self._find_origin_changes()):
             self._failover.assignments = self._failover.assignments | assignments
             move_channels(planner.network, planner.editor, planner.demand, assignments)

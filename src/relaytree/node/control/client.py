@@ -23,7 +23,7 @@ from relaytree.model.control_messages import (
     SequencedReport,
 )
 from relaytree.model.neighbors import Neighbor
-from relaytree.model.node_plan import NodePlan, NodeUpdate, decompress_update
+from relaytree.model.node_plan import NodePlan, NodeUpdate, StaleIndexes, decompress_update
 from relaytree.model.reports import NodeReport
 from relaytree.node.control.peers import PeerService, TunnelRequest
 from relaytree.node.control.sessions import RESPONSE_CHECK_INTERVAL_S, Connect, Route, Session, SessionPool
@@ -115,6 +115,8 @@ class ControlClient:
         self._is_verification_due = asyncio.Event()
         self._cut_sites: tuple[str, ...] = ()
         self._cut_sites_expiry_s = 0.0
+        self._are_reports_stale = False
+        node.plan.stale_index_callbacks.append(self._invalidate_reports)
 
     async def run(self) -> None:
         self._node.set_report_callback(self._schedule_urgent_report)
@@ -136,7 +138,8 @@ class ControlClient:
         return len(self._node.plan.directory.nodes)
 
     def handle_connection(self, session: Session) -> None:
-        hello = NodeHello(self._node.incarnation, self._node.plan.epoch, accepts_compressed_site=True)
+        plan = self._node.plan
+        hello = NodeHello(self._node.incarnation, plan.epoch, accepts_compressed_site=True, epoch_hash=plan.epoch_hash)
         self._pool.send_request(session, encode_message(hello))
 
     def handle_message(self, session: Session, message: MessageToNode) -> None:
@@ -166,6 +169,13 @@ class ControlClient:
             self._tunnels.neighbors = update.neighbors
         self._start_epoch = self._start_epoch or update.epoch
         self._node.apply_update(decompress_update(update))
+        if self._are_reports_stale:
+            self._are_reports_stale, self._start_epoch = False, update.epoch
+            self._send_report(is_snapshot=True)
+
+    def _invalidate_reports(self, _stale: StaleIndexes) -> None:
+        """The next snapshot must replace this node's reports, and those of any node that had its index before."""
+        self._are_reports_stale = True
 
     async def _send_periodic_reports(self) -> None:
         await asyncio.sleep(random.uniform(0, REPORT_INTERVAL_S))

@@ -19,7 +19,7 @@ from collections import deque
 from collections.abc import Callable, Mapping, Set
 from operator import attrgetter
 
-from relaytree.model.node_plan import NO_NODE, NodePlan, NodeUpdate
+from relaytree.model.node_plan import NO_NODE, NodePlan, NodeUpdate, StaleIndexes
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
@@ -72,6 +72,7 @@ class ForwardingCore:
         self._shedder = LoadShedder(node, self._upstreams, self._downstreams)
         self._poll_time_s = self._poll_interval_s = math.inf  # The interval is the shortest since the last check.
         self._changed_viewer_counts: dict[int, int] = {}
+        node.plan.stale_index_callbacks.append(self._discard_indexes)
 
     # The driver's methods.
 
@@ -234,7 +235,7 @@ class ForwardingCore:
         node.environment.record_event("epoch_adopted", epoch=update.epoch, epoch_hash=update.epoch_hash)
         have_envelopes_changed = bool(update.descriptors) or update.directory is not None or update.base_epoch is None
         for index, assignment in assignments.items():
-            if plan.get_assignment(index).epoch > assignment.epoch:
+            if index in node.channels and plan.get_assignment(index).epoch > assignment.epoch:
                 self._change_origin(node.channels[index], former_origin=assignment.node)
         for channel in self._select_affected_channels(update):
             self._apply_route(channel)
@@ -244,7 +245,7 @@ class ForwardingCore:
         self.links.handle_epoch(bool(update.links), have_envelopes_changed)
         self._origin.handle_epoch(update)
         # The planner revokes an envelope that an unreported join cannot carry, and withdraws its refusal of one.
-        if update.links or update.descriptors or update.refusals:
+        if update.links or update.descriptors or update.refusals or plan.assignment_conflicts:
             node.report_callback()
         node.environment.schedule_processing()
 
@@ -255,6 +256,7 @@ class ForwardingCore:
         self._changed_viewer_counts = {}
         self._origin.complete_report(report)
         report.floor_kbps = self._floors.get_floors_kbps()
+        report.conflicting_channels = tuple(self.plan.assignment_conflicts)
         report.child_subscription_count = self.count_child_subscriptions()
         return report
 
@@ -272,6 +274,21 @@ class ForwardingCore:
     def _schedule_update(self, channel: Channel) -> None:
         self.state.mark_changed(channel)
         self.state.environment.schedule_processing()
+
+    def _discard_indexes(self, stale: StaleIndexes) -> None:
+        """The viewers and publishers of `stale.channels` have already been ended."""
+        node = self.state
+        self.links.discard_nodes(stale.nodes)
+        self._origin.discard_indexes(stale)
+        for index, refusal in stale.channels.items():
+            self._changed_viewer_counts.pop(index, None)
+            if (channel := node.channels.get(index)) is not None:
+                for downstream in list(channel.downstreams.values()):
+                    self._downstreams.refuse_downstream(downstream, Refusal("unreachable", refusal.message))
+                self._release_channel(channel)
+                node.changed_channels.pop(channel, None)
+                node.off_primary_channels.pop(channel, None)
+                node.channel_deadlines_s.pop(channel, None)
 
     def _select_affected_channels(self, update: NodeUpdate) -> list[Channel]:
         node, site = self.state, update.site

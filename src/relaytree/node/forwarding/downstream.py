@@ -152,6 +152,11 @@ class DownstreamManager:
         elif downstream.phase is not Phase.READY or downstream.subscription_id != request.subscription_id:
             raise LinkProtocolError(f"second request for channel {request.channel}")
         if downstream is not None and isinstance(request, Subscribe):
+            plan = self._node.plan
+            if request.channel_name not in (None, plan.directory.channels[request.channel].name):
+                message = f"{plan.name} has no channel {request.channel} named {request.channel_name!r}"
+                self.refuse_downstream(downstream, Refusal("unreachable", f"{message} in epoch {plan.epoch}"))
+                return
             downstream.phase, downstream.watermark = Phase.PENDING, request.watermark
             downstream.has_alternative, downstream.is_backup = request.has_alternative, request.is_backup
             _set_viewer_count(downstream, request.viewer_count)

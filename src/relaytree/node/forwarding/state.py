@@ -346,7 +346,8 @@ class NodeState:
         self.active_outgoing_links: dict[OutgoingLink, None] = {}  # Those with subscriptions or queued messages.
 
     def get_node_name(self, node: int) -> str:
-        return self.plan.directory.nodes[node].name
+        nodes = self.plan.directory.nodes  # A handshake may outlast the lost epoch that had its peer.
+        return nodes[node].name if node < len(nodes) else f"unknown node {node}"
 
     def get_or_create_channel(self, index: int) -> Channel:
         channel = self.channels.get(index)

@@ -132,7 +132,8 @@ class NetworkNode(ForwardingCore):
             task.result()  # An unexpected exception reaches the loop's handler, which stops the process.
 
     async def _open_connection(self, node: int) -> PlainConnection:
-        address = self.plan.directory.nodes[node].address
+        nodes = self.plan.directory.nodes
+        address = nodes[node].address if node < len(nodes) else None
         if address is None:
             raise ConnectionError(f"node {self.state.get_node_name(node)!r} has no address")
         family, socket_address = await _resolve_address(address)

@@ -20,6 +20,24 @@ class OriginFailover:
         self.assignments = assignments  # Replaced, never modified, because plans share it.
         self._reports: dict[int, NodeReport] = {}  # By origin.
         self._published_channels: dict[int, frozenset[int]] = {}
+        self._conflicting_channels: set[int] = set()
+
+    def record_conflicts(self, report: NodeReport) -> bool:
+        """Record `report.conflicting_channels` of any node, and return whether `resolve_conflicts` is due."""
+        for index in report.conflicting_channels:
+            if index not in self.assignments or self.assignments[index].epoch <= report.epoch:
+                self._conflicting_channels.add(index)
+        return bool(self._conflicting_channels)
+
+    def resolve_conflicts(self, topology: Topology, epoch: int) -> None:
+        """Assign each conflicting channel again in `epoch`, so that its counters exceed those of the lost epochs."""
+        changes = {}
+        while self._conflicting_channels:
+            if (index := self._conflicting_channels.pop()) < len(topology.channels):
+                current = self.assignments.get(index) or OriginAssignment(topology.channels[index].origin)
+                changes[index] = OriginAssignment(current.node, epoch)
+        if changes:
+            self.assignments = self.assignments | changes
 
     def record_report(self, report: NodeReport) -> bool:
         """Record an origin's report, and return whether it can change an assignment."""
