@@ -677,10 +677,37 @@ def test_incomplete_replay_older_than_the_buffer_is_one_gap_within_a_second(repl
     edge.grant()
     edge.deliver_frames(cached[:replayed_count])
     live = edge.create_frames(20)
-    if sink.refusal is not None:  # The edge could not tell that `after` had expired 0.2 s before the request.
-        sink = edge.add_viewer(after=cached[0] - 1)
     assert sink.items == [Gap(cached[0], cached[-1]), *live]
     assert sink.times_s[-len(live)] - request_time_s < 1
+
+
+def test_replay_of_a_stream_below_its_declared_frame_rate_expires_by_origin_time() -> None:
+    edge, cached = Edge(), []
+    for _ in range(22):
+        edge.clock.advance(0.12)
+        cached += edge.create_frames(1, is_delivered=False)
+    sink = edge.add_viewer(after=cached[0] - 1)
+    edge.grant()
+    edge.deliver_frames(cached[1:])
+    live = edge.create_frames(45)
+    assert sink.items == [Gap(cached[0], cached[0]), *cached[1:], *live]
+
+
+@pytest.mark.parametrize(
+    ("pauses_s", "replay_delay_count"), [([0, 0, 0.6, 0], 2), ([0, 0, 0.6, 0], 15), ([0.2] * 5, 2), ([0, 0.9], 2)]
+)
+def test_pause_of_the_publisher_does_not_expire_a_buffered_resume(pauses_s, replay_delay_count) -> None:
+    edge, live = Edge(), []
+    cached = edge.create_frames(25, is_delivered=False)
+    edge.add_viewer()
+    edge.grant()
+    for pause_s in pauses_s:
+        edge.clock.advance(pause_s)
+        live += edge.create_frames(1)
+    sink = edge.add_viewer(after=cached[0] - 1)
+    live += edge.create_frames(replay_delay_count)
+    edge.deliver_frames(cached)
+    assert sink.items == cached + live
 
 
 @pytest.mark.parametrize("declared_fps", [5, 25, 100])
@@ -700,7 +727,7 @@ def test_resumption_expires_by_the_measured_frame_rate(declared_fps: int) -> Non
     assert 1.2 < sink.times_s[0] - request_time_s < 1.45
 
 
-@pytest.mark.parametrize(("expired_count", "was_buffered"), [(1, True), (8, True), (60, False)])
+@pytest.mark.parametrize(("expired_count", "was_buffered"), [(1, True), (8, True), (30, False), (60, False)])
 def test_age_of_a_resume_counts_at_its_request(expired_count: int, was_buffered: bool) -> None:
     edge = Edge()
     missed = edge.create_frames(50 + expired_count, is_delivered=False)

@@ -6,7 +6,10 @@ excess frame either: the next frames may have low priority too, and would starve
 """
 
 import math
+import statistics
+from bisect import bisect_left
 from collections.abc import Iterable
+from itertools import pairwise
 
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
@@ -28,6 +31,7 @@ PLANNED_REFUSAL_TIMEOUT_S = REPAIR_DURATION_S
 # A publisher that connected just before the request is not yet known at the edge.
 NO_PUBLISHER_TIMEOUT_S = 2 * KEEPALIVE_INTERVAL_S
 _TIMEOUTS_S = (NO_PUBLISHER_TIMEOUT_S, PLANNED_REFUSAL_TIMEOUT_S, ADMISSION_TIMEOUT_S)
+_MIN_INTERVAL_COUNT = 3  # The median of fewer frame intervals can be a pause of the publisher.
 
 
 def compute_next_deadline_s(viewer: Viewer, now_s: float) -> float:
@@ -47,7 +51,10 @@ class Admission:
         self.has_publisher: bool | None = None  # None until a frame or a keepalive arrives.
         self.upstream_refusal: Refusal | None = None
         self.grant_time_s = math.inf  # Of the first grant since `upstream_refusal`.
-        self._ages_s: dict[int, float] = {}  # Since `select_starts` began. Many viewers resume at the same frames.
+        # The sequence numbers and origin times of the buffered frames, read at most once in each `select_starts`.
+        self._frame_times_s: list[tuple[int, float]] | None = None
+        self._frame_interval_s = 0.0  # Their median, or 0 if there are too few.
+        self._starved_sequence = -1  # The newest frame that a refused replay has waited for.
 
     def select_starts(
         self, viewers: Iterable[Viewer], now_s: float, live_sequence: int | None
@@ -56,7 +63,7 @@ class Admission:
 
         A gap precedes the first frame if the two numbers differ. `live_sequence` is the next live frame, if known.
         """
-        self._ages_s.clear()
+        self._frame_times_s = None
         # The grant tells which frames have expired.
         if self.last_sequence < 0 or self._data_plane.get_overload(self._channel) is not None:
             return []
@@ -152,36 +159,42 @@ class Admission:
             replay_limit = self._data_plane.get_replay_limit(self._channel)
             while sequence < replay_limit and sequence in frames:
                 sequence += 1
+            first_sequence, max_age_s = viewer.after_sequence + 1, REPLAY_DURATION_S + now_s - viewer.request_time_s
             if sequence < replay_limit:
-                expiry_time_s = now_s - CHECK_INTERVAL_S - (replay_limit - sequence) / self._definition.fps
+                self._read_frame_times()
+                interval_s = self._frame_interval_s or 1 / self._definition.fps
+                expiry_time_s = now_s - CHECK_INTERVAL_S - (replay_limit - sequence) * interval_s
                 viewer.was_expired_at_request = expiry_time_s <= viewer.arrival_time_s
-            elif self._get_age_s(viewer.after_sequence + 1) > REPLAY_DURATION_S + now_s - viewer.request_time_s:
+            elif self._compute_age_s(first_sequence, is_extrapolated=False) > max_age_s:
                 viewer.was_expired_at_request = True
-            elif now_s >= viewer.replay_time_s + OVERLAP_DURATION_S:
+            elif now_s >= viewer.replay_time_s + OVERLAP_DURATION_S or sequence <= self._starved_sequence:
                 # A parent holds queued frames beyond their expiry. That must not delay the retry of a starved replay.
-                while sequence in frames:
-                    sequence += 1
-                if self._get_age_s(sequence) > REPLAY_DURATION_S:
+                if self._compute_age_s(first_sequence, is_extrapolated=True) > max_age_s:
+                    viewer.was_expired_at_request = True
+                elif self._compute_age_s(sequence, is_extrapolated=True) > REPLAY_DURATION_S:
                     viewer.was_expired_at_request = False
+                    self._starved_sequence = max(self._starved_sequence, sequence)
         return bool(viewer.was_expired_at_request)
 
-    def _get_age_s(self, sequence: int) -> float:
-        if sequence not in self._ages_s:
-            self._ages_s[sequence] = self._estimate_age_s(sequence)
-        return self._ages_s[sequence]
+    def _read_frame_times(self) -> list[tuple[int, float]]:
+        if self._frame_times_s is None:
+            frames = self._data_plane.get_buffered_frames(self._channel)
+            self._frame_times_s = sorted((key, read_origin_time_us(frame) / 1e6) for key, frame in frames.items())
+            intervals_s = [new[1] - old[1] for old, new in pairwise(self._frame_times_s) if new[0] == old[0] + 1]
+            is_measured = len(intervals_s) >= _MIN_INTERVAL_COUNT
+            self._frame_interval_s = max(statistics.median_low(intervals_s), 0.0) if is_measured else 0.0
+        return self._frame_times_s
 
-    def _estimate_age_s(self, sequence: int) -> float:
-        """Return a low estimate of how much older frame `sequence` is than the newest, from the measured frame rate."""
-        frames = self._data_plane.get_buffered_frames(self._channel)
-        oldest_sequence = self._data_plane.find_contiguous_start(self._channel, self.last_sequence)
-        oldest_sequence = sequence if sequence in frames else oldest_sequence
-        if oldest_sequence >= self.last_sequence or self.last_sequence not in frames:
+    def _compute_age_s(self, sequence: int, is_extrapolated: bool) -> float:
+        """Return how much older than the newest frame the first buffered one from `sequence` on is.
+
+        `is_extrapolated` adds the frames between the two at the recent frame rate, which they may not have had.
+        """
+        times_s = self._read_frame_times()
+        if (index := bisect_left(times_s, (sequence, -math.inf))) == len(times_s):
             return 0.0
-        span_us = read_origin_time_us(frames[self.last_sequence]) - read_origin_time_us(frames[oldest_sequence])
-        if span_us / 1e6 < 2 * KEEPALIVE_INTERVAL_S:
-            return 0.0
-        interval_s = (span_us / 1e6 - CHECK_INTERVAL_S) / (self.last_sequence - oldest_sequence)
-        return (self.last_sequence - sequence) * interval_s
+        buffered_sequence, time_s = times_s[index]
+        return times_s[-1][1] - time_s + is_extrapolated * (buffered_sequence - sequence) * self._frame_interval_s
 
     def _describe_missing_start(self, viewer: Viewer, timeout_s: float) -> Refusal:
         name, sequence = self._definition.name, self._get_first_sequence(viewer, None)
