@@ -8,12 +8,13 @@ that the receiver can forward its first bytes meanwhile.
 import math
 from collections import deque
 from collections.abc import Callable, Container, Sequence
+from itertools import islice
 from typing import Protocol
 
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, Load, compute_burst_kbit
 from relaytree.model.token_bucket import TokenBucket
-from relaytree.node.interface import Buffer
+from relaytree.node.interface import Buffer, read_origin_time_us
 from relaytree.node.links.wire import (
     FRAGMENT_HEADER_SIZE,
     FRAME_ROUTING_HEADER,
@@ -82,6 +83,7 @@ class Shaper:
         self.sent_bytes = 0
         self.live_bytes = 0  # Counts what `queue` has received, but only while `has_backlog` holds.
         self.replay_start: tuple[float, int] | None = None  # While requested frames wait: the time and `live_bytes`.
+        self.burst_end_s = -math.inf  # Until this time, a backlog results from what the publishers sent.
         self.connection: Connection | None = None
         # Live messages since the last flush. The hot path appends to this list, also several frames as one buffer.
         self.queue: list[Buffer] = []
@@ -149,6 +151,17 @@ class Shaper:
         if not (self.backlog_bytes and self.rate_kbps):
             return 0.0
         return max(0.0, self.compute_deficit_bytes(now_s) - self.bucket.capacity) / self.bucket.rate
+
+    def measure_backlog(self) -> dict[int, tuple[int, float]]:
+        """Return by channel the bytes of the live frames in the backlog, and the seconds of origin time they span."""
+        messages: dict[int, list[Buffer]] = {}
+        for message in islice(self._backlog, self._is_inside_message, None):
+            if message[0] in _LIVE_KINDS:
+                messages.setdefault(FRAME_ROUTING_HEADER.unpack_from(message)[1], []).append(message)
+        return {
+            channel: (sum(map(len, each)), (read_origin_time_us(each[-1]) - read_origin_time_us(each[0])) / 1e6)
+            for channel, each in messages.items()
+        }
 
     def remove_backlog_frames(self, retained_channels: Container[int] = ()) -> list[Buffer]:
         """Remove the frames of the backlog, except for its first message. Return the last message of each."""

@@ -1,20 +1,30 @@
 """What a sender does about frames that wait: it asks for rate if they wait for tokens, and drops a stale backlog.
 
 A link is reserved for little more than its mean rate, so the backlog that one stall leaves would otherwise delay every
-later frame for minutes. See journal/overload.md.
+later frame for minutes. See journal/overload.md. The backlog of a burst of the publishers is no fault, and is kept.
 """
 
 import math
+from collections.abc import Container
 
+from relaytree.model.link_floor import WINDOW_S
 from relaytree.model.rate_requests import TARGET_DURATIONS_S, Purpose, update_backlog_rate_kbps
 from relaytree.model.sizing import KBIT_PER_BYTE, compute_burst_kbit
 from relaytree.node.forwarding.state import NO_RATE_REQUEST, NodeState, OutgoingLink, Phase
 from relaytree.node.links.wire import FRAME_ROUTING_HEADER
 from relaytree.node.recovery import replays
-from relaytree.node.timing import CHECK_INTERVAL_S, PARENT_TIMEOUT_S, RECOVERY_BOUND_S, SUSPICION_TIMEOUT_S
+from relaytree.node.timing import (
+    CHECK_INTERVAL_S,
+    PARENT_TIMEOUT_S,
+    RECOVERY_BOUND_S,
+    STALL_TIMEOUT_S,
+    SUSPICION_TIMEOUT_S,
+)
 
 # A request exceeds the need by this factor, so that a need that grows slowly does not cause an epoch at each check.
 REQUEST_MARGIN = 1.25
+# Frames that a fault has delayed exceed their channels' mean rates and planned burst by less than this share.
+_MAX_DELAYED_SURPLUS_SHARE = 0.1
 
 
 def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:
@@ -77,11 +87,25 @@ def _update_request(node: NodeState, link: OutgoingLink, rates_kbps: list[float]
         node.report_callback()
 
 
+def _has_publisher_burst(link: OutgoingLink) -> bool:
+    """Return whether the backlog's frames left their origins as a burst. A fault only compresses them on the way."""
+    surplus_kbit = sum(
+        (1 - _MAX_DELAYED_SURPLUS_SHARE) * size * KBIT_PER_BYTE - link.downstreams[index].load[0] * span_s
+        for index, (size, span_s) in link.shaper.measure_backlog().items()
+        if index in link.downstreams
+    )
+    return surplus_kbit > REQUEST_MARGIN * compute_burst_kbit(link.load)
+
+
+def _compute_stale_excess_s(link: OutgoingLink) -> float:
+    return max(SUSPICION_TIMEOUT_S, REQUEST_MARGIN * compute_burst_kbit(link.load) / link.shaper.rate_kbps)
+
+
 def _compute_max_excess_s(link: OutgoingLink) -> float:
     """The longer a backlog has stood above the planned queue delay, the less likely a grant is to remove it."""
     shaper, age_s = link.shaper, link.late_check_count * CHECK_INTERVAL_S
     burst_s = compute_burst_kbit(link.load) / shaper.rate_kbps
-    stale_s = max(SUSPICION_TIMEOUT_S, REQUEST_MARGIN * burst_s)
+    stale_s = _compute_stale_excess_s(link)
     # Behind an empty bucket a keyframe is a backlog too, but one that drains before the next keyframe.
     draining_s = shaper.compute_spare_share() * PARENT_TIMEOUT_S + burst_s * max(0.0, 1 - age_s / RECOVERY_BOUND_S)
     return max(min(draining_s, stale_s), 2 * stale_s * (1 - age_s / PARENT_TIMEOUT_S))
@@ -96,9 +120,29 @@ def _drop_stale_frames(node: NodeState, link: OutgoingLink, waits_for_tokens: bo
         return
     excess_s = shaper.backlog_bytes / shaper.bucket.rate - link.row.queue_delay_ms / 1000
     link.late_check_count = link.late_check_count + 1 if excess_s > 0 else 0
-    if excess_s > _compute_max_excess_s(link):
-        for message in shaper.remove_backlog_frames():
-            _, index, _, _, _, sequence = FRAME_ROUTING_HEADER.unpack_from(message)
-            downstream = link.downstreams.get(index)
-            if downstream is not None and downstream.phase is Phase.GRANTED:
-                replays.withhold_frame(node, downstream, sequence, None)
+    now_s = node.clock()
+    if now_s < shaper.burst_end_s or (excess_s > 0 and _has_publisher_burst(link)):
+        shaper.burst_end_s = now_s + WINDOW_S if excess_s > 0 else shaper.burst_end_s
+        if link.late_check_count * CHECK_INTERVAL_S > STALL_TIMEOUT_S and excess_s > _compute_stale_excess_s(link):
+            _shed_backlog(node, link, excess_s * shaper.bucket.rate)
+    elif excess_s > _compute_max_excess_s(link):
+        _withhold_backlog(node, link, retained_channels=())
+
+
+def _shed_backlog(node: NodeState, link: OutgoingLink, excess_bytes: float) -> None:
+    """The link gets no rate for what its channels send. The streams that lose frames get `end` instead of a gap."""
+    backlog, retained_channels = link.shaper.measure_backlog(), set(link.downstreams)
+    for index in sorted(backlog.keys() & retained_channels, key=lambda index: link.downstreams[index].viewer_count):
+        if excess_bytes > 0:
+            excess_bytes -= backlog[index][0]
+            retained_channels.remove(index)
+            node.note_slow_path(link.downstreams[index].channel)
+    _withhold_backlog(node, link, retained_channels)
+
+
+def _withhold_backlog(node: NodeState, link: OutgoingLink, retained_channels: Container[int]) -> None:
+    for message in link.shaper.remove_backlog_frames(retained_channels):
+        _, index, _, _, _, sequence = FRAME_ROUTING_HEADER.unpack_from(message)
+        downstream = link.downstreams.get(index)
+        if downstream is not None and downstream.phase is Phase.GRANTED:
+            replays.withhold_frame(node, downstream, sequence, None)
