@@ -11,6 +11,7 @@ async with Client(view_token) as client:
 import asyncio
 import itertools
 import ssl
+from collections import deque
 from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager
 from typing import NamedTuple, Self
@@ -58,18 +59,24 @@ class Subscription:
         self.edge_url = edge_url
         self._session, self._response = session, response
         self._parser = RecordParser()
+        self._unread_records: deque[Record] = deque()
 
     async def read_records(self) -> list[Record]:
         """Return all records that have arrived, waiting for at least one; an empty list at the end of the stream."""
-        while chunk := await self._response.content.readany():
-            if records := self._parser.parse_chunk(chunk):
-                return records
-        return []
+        await self._receive_records()
+        records = list(self._unread_records)
+        self._unread_records.clear()
+        return records
 
     async def __aiter__(self) -> AsyncIterator[Record]:
-        while records := await self.read_records():
-            for record in records:
-                yield record
+        while self._unread_records or await self._receive_records():
+            yield self._unread_records.popleft()
+
+    async def _receive_records(self) -> bool:
+        """Wait for an unread record, and return False at the end of the stream."""
+        while not self._unread_records and (chunk := await self._response.content.readany()):
+            self._unread_records.extend(self._parser.parse_chunk(chunk))
+        return bool(self._unread_records)
 
     async def set_viewer_count(self, viewer_count: int) -> None:
         url = f"{self.edge_url}/v1/subscriptions/{self.id}"

@@ -25,11 +25,13 @@ from relaytree.runtime.config import ClusterConfig, ProcessOptions, get_process_
 from relaytree.runtime.https_certificate import ServerCertificate
 from relaytree.runtime.limits import raise_descriptor_limit
 from relaytree.runtime.metrics import Metrics
+from relaytree.runtime.request_bodies import report_body_errors
 from relaytree.runtime.tls_listener import TlsListener
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 PERMISSION_KEY = web.RequestKey("permission", Permission)  # Set on each request to a route that has a role.
+_BODY_TIMEOUT_KEY = web.AppKey("body_timeout_s", float)
 MAX_INTEGER_PARAMETER = (1 << 64) - 1
 # Descriptors that HTTP connections leave free for overlay links, control connections and files.
 _RESERVED_DESCRIPTOR_COUNT = 512
@@ -91,7 +93,10 @@ def create_json_response(value: object, status: int = 200) -> web.Response:
 
 async def read_json_body(request: web.Request, body_type: type[_Body]) -> _Body:
     try:
-        return msgspec.json.decode(await request.read(), type=body_type)
+        async with asyncio.timeout(timeout_s := request.app[_BODY_TIMEOUT_KEY]):
+            return msgspec.json.decode(await request.read(), type=body_type)
+    except TimeoutError as error:
+        raise HttpError(408, "request_timeout", f"the body has not arrived within {timeout_s:g} s") from error
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"invalid JSON body: {error}") from error
 
@@ -130,6 +135,7 @@ class HttpServer:
             middlewares=[web.middleware(lambda request, handler: self._convert_errors(request, handler))],
             client_max_size=limits.max_body_size_bytes,
         )
+        self._application[_BODY_TIMEOUT_KEY] = limits.idle_timeout_s
         self._cors_resources: set[web.AbstractResource | None] = set()
         self._preflight_paths: set[str] = set()
         self._application.on_response_prepare.append(self._add_cors_headers)
@@ -241,7 +247,7 @@ class HttpServer:
     def create_protocol(self) -> asyncio.Protocol:
         """Return the protocol that serves the routes on one connection. Requires `start`."""
         assert self._runner.server is not None
-        return self._runner.server()
+        return report_body_errors(self._runner.server())
 
     def authorize_token(self, token: str, required_role: TokenRole, channel_name: str | None) -> Permission:
         """Count a request, and raise `HttpError` unless `token` and the rate limit permit it."""

@@ -1,13 +1,17 @@
 """The certificate of a process's HTTPS listener, which the operator may replace while the process runs."""
 
+import contextlib
 import functools
 import ssl
+from collections.abc import Callable
 from pathlib import Path
 
 import structlog
 
 from relaytree.model.errors import InputError
 from relaytree.runtime.config import HTTPS_IDENTITY_FILE, IDENTITY_FILE
+
+_MAX_ROUND_TRIP_COUNT = 3  # Of a handshake, with a HelloRetryRequest.
 
 _logger = structlog.get_logger()
 
@@ -49,15 +53,44 @@ class ServerCertificate:
                 return
             self._file_version, context = file_version, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
             context.load_cert_chain(path, password="")  # Without a password, OpenSSL would prompt for one.
-            self._contents["https"] = path.read_bytes()
-        except OSError as error:
+            # A client that only sends never reads a session ticket, so its close would be a reset that loses data.
+            context.num_tickets = 0
+            content = path.read_bytes()
+            if path.name == HTTPS_IDENTITY_FILE:
+                _parse_expiry_time_s(content)
+                check_handshake(_MemoryHandshake(context).continue_handshake)
+        except (OSError, ValueError) as error:
             raise InputError(f"{path}: expected an unencrypted key and its certificate chain: {error}") from error
-        self._context = context
+        self._context, self._contents["https"] = context, content
+
+
+class _MemoryHandshake:
+    def __init__(self, context: ssl.SSLContext) -> None:
+        self._input, self._output = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._session = context.wrap_bio(self._input, self._output, context.protocol == ssl.PROTOCOL_TLS_SERVER)
+
+    def continue_handshake(self, data: bytes) -> bytes:
+        self._input.write(data)
+        with contextlib.suppress(ssl.SSLWantReadError):
+            self._session.do_handshake()
+        return self._output.read()
+
+
+def check_handshake(continue_server_handshake: Callable[[bytes], bytes]) -> None:
+    """Raise OSError if a handshake with a default client fails. OpenSSL also loads keys with which it cannot sign."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    client, server_data = _MemoryHandshake(context), b""
+    for _ in range(_MAX_ROUND_TRIP_COUNT):
+        server_data = continue_server_handshake(client.continue_handshake(server_data))
 
 
 @functools.lru_cache(maxsize=2)
 def _parse_expiry_time_s(pem: bytes) -> float:
     from cryptography import x509  # It adds 7 MiB, which the nodes of a local cluster never need.
 
-    certificates = x509.load_pem_x509_certificates(pem)
+    try:
+        certificates = x509.load_pem_x509_certificates(pem)
+    except x509.InvalidVersion as error:
+        raise ValueError(str(error)) from error
     return min(certificate.not_valid_after_utc.timestamp() for certificate in certificates)

@@ -13,7 +13,7 @@ from OpenSSL import SSL
 
 from relaytree.node.tls.records import CIPHER_SUITES, HEADER, MAX_PLAINTEXT_BYTES, RecordOpener, RecordSealer
 
-CERTIFICATE_ERRORS = (ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion, SSL.Error)
+CERTIFICATE_ERRORS = (ValueError, TypeError, UnsupportedAlgorithm, x509.InvalidVersion, SSL.Error, OSError)
 _READ_SIZE_BYTES = 1 << 16
 _SECRET_LABELS = {False: b"CLIENT_TRAFFIC_SECRET_0", True: b"SERVER_TRAFFIC_SECRET_0"}  # By whether the server sends.
 

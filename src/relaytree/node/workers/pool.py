@@ -22,6 +22,7 @@ from relaytree.node.workers.output import LOAD_SMOOTHING_WEIGHT
 from relaytree.node.workers.request_queue import EVENT_DURATION_S, RequestQueue
 from relaytree.node.workers.worker import MAX_UNSENT_KERNEL_BYTES
 from relaytree.runtime.http import ListenerSettings
+from relaytree.runtime.https_certificate import check_handshake
 
 # The kernel closes a connection that accepts nothing for this long. Until then a stalled viewer can read `end`.
 STALLED_CONNECTION_TIMEOUT_S = 120.0
@@ -194,7 +195,7 @@ class WorkerPool:
             return
         self._checked_pem = pem
         try:
-            session.create_context(pem)
+            check_handshake(session.TlsSession(session.create_context(pem)).continue_handshake)
         except session.CERTIFICATE_ERRORS as error:
             if self._certificate_pem is None:
                 raise InputError(f"cannot load the HTTPS key and certificate chain: {error}") from error

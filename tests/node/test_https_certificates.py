@@ -1,0 +1,51 @@
+"""The operator's own certificate, and the TLS sessions of publishers."""
+
+import asyncio
+import socket
+import ssl
+import subprocess
+
+import aiohttp
+import pytest
+
+from relaytree.runtime.https_certificate import ServerCertificate
+from tests.support.fake_data_plane import FakeDataPlane, serve_fake_node
+
+
+def write_certificate(path, *options):
+    command = ["openssl", "req", "-x509", "-nodes", "-subj", "/CN=localhost", "-keyout", "-", "-newkey", *options]
+    path.write_bytes(subprocess.run(command, check=True, capture_output=True).stdout)
+
+
+@pytest.fixture
+def certificate(tmp_path):
+    write_certificate(tmp_path / "identity.pem", "rsa:2048")
+    return ServerCertificate(tmp_path)
+
+
+@pytest.mark.parametrize("node_name", ["edge-1", "origin-1"])
+@pytest.mark.parametrize("kind", ["rsa-pss", "secp256k1", "trusted"])
+async def test_certificate_that_cannot_be_served_replaces_no_working_one(certificate, tmp_path, node_name, kind):
+    async with serve_fake_node(FakeDataPlane(node_name), certificate=certificate) as node:
+        path = tmp_path / "https.pem"
+        options = {"rsa-pss": ["rsa-pss"], "secp256k1": ["ec", "-pkeyopt", "ec_paramgen_curve:secp256k1"]}
+        write_certificate(path, *options.get(kind, ["rsa:2048"]))
+        if kind == "trusted":
+            trusted_pem = subprocess.check_output(["openssl", "x509", "-in", path, "-addtrust", "serverAuth"])
+            path.write_bytes(path.read_bytes().partition(b"-----BEGIN CERT")[0] + trusted_pem)
+        for _ in range(2):  # The first request makes the node read the file.
+            async with aiohttp.ClientSession() as session, session.get(f"{node.url}/metrics", ssl=False) as response:
+                assert response.status == 200
+
+
+async def test_origin_sends_a_publisher_nothing_that_would_turn_its_close_into_a_reset(certificate):
+    def read_after_handshake(port):
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        with context.wrap_socket(socket.create_connection(("127.0.0.1", port))) as connection:
+            connection.sendall(b"GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n")
+            assert connection.recv(12) == b"HTTP/1.1 200"
+            return connection.version(), connection.session.has_ticket
+
+    async with serve_fake_node(FakeDataPlane("origin-1"), certificate=certificate) as node:
+        assert await asyncio.to_thread(read_after_handshake, node.port) == ("TLSv1.3", False)
