@@ -42,6 +42,11 @@ def test_one_outsized_frame_raises_nothing(kind: VideoKind) -> None:
     assert descriptors.keys() == measure_stream(kind, 110).keys()
 
 
+@pytest.mark.parametrize("factor", [0.1, 0.9, 1.5])
+def test_isolated_frames_of_another_size_keep_the_declared_descriptor(factor: float) -> None:
+    assert measure_stream(VideoKind.PERIODIC, 60, lambda time_s, size: size * factor ** (time_s in (5.2, 35.2))) == {}
+
+
 def test_repeated_outsized_frames_raise_the_burst() -> None:
     descriptors = measure_stream(VideoKind.PERIODIC, 12, lambda time_s, size: size if time_s % 10 else 2_000_000)
     assert compute_envelope(descriptors[max(descriptors)]).burst_bytes > 2_000_000

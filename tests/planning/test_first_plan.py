@@ -121,7 +121,7 @@ def test_refusal_reason_is_the_first_that_applies() -> None:
     driver.settle(0)
     assert driver.get_refusal_reasons() == {(0, 1): "unreachable", (0, 2): "delay", (0, 3): "capacity"}
     message = describe_refusal(driver.plan.topology, *driver.plan.refusals[2].tolist()).message
-    assert message == "trunk site-0/site-3: 1.01 Mbit/s required, 0.50 Mbit/s available"
+    assert message == "trunk site-0/site-3: 1.06 Mbit/s required, 0.50 Mbit/s available"
 
 
 def test_scarce_capacity_goes_to_the_most_viewers_and_not_to_protection() -> None:

@@ -50,12 +50,15 @@ _CONFORMANCE_TOLERANCE_S = 0.06
 # A stream is variable once this many pictures other than keyframes differed from the previous one by this factor.
 _VARIABLE_PICTURE_COUNT = 2
 _VARIABLE_SIZE_RATIO = 1.05
+# After the first `RATE_WINDOW_S`, each picture of the previous size lowers that count, so isolated ones have no effect.
+_VARIABLE_COUNT_DECAY, _MIN_VARIABLE_COUNT = 0.25, -3.0
 
 # The fields of a meter. The first three are the published descriptor.
 (
     MEAN_KBPS,
     BURST_KBIT,
     DEVIATION_KBPS,
+    HAS_EXCEEDED_DECLARATION,
     _DECLARED_KBPS,
     _DECLARED_BURST_KBIT,
     _MIN_PICTURE_KBIT,
@@ -79,7 +82,7 @@ _VARIABLE_SIZE_RATIO = 1.05
     _STEP_BINS,
     _RECENT_KBPS,
     _FIRST_BIN,
-) = range(26)
+) = range(27)
 METER_FIELD_COUNT = _FIRST_BIN + _BIN_COUNT
 
 
@@ -120,16 +123,21 @@ def record_frame(meter: MutableSequence[float], size_kbit: float, interval_s: fl
     if picture_kbit > _OUTLIER_FACTOR * max(meter[BURST_KBIT], meter[MEAN_KBPS]):
         picture_kbit, was_keyframe = picture_kbit * (meter[_OUTLIER_TIMEOUT_S] > 0), True
         meter[_OUTLIER_TIMEOUT_S] = _OUTLIER_INTERVAL_S
+    backlog_kbit = meter[_DECLARED_BACKLOG_KBIT] + picture_kbit
+    if backlog_kbit > declared_burst_kbit + declared_kbps * _CONFORMANCE_TOLERANCE_S:
+        meter[HAS_EXCEEDED_DECLARATION] = 1.0
+    meter[_DECLARED_BACKLOG_KBIT] = max(backlog_kbit - declared_kbps * RATE_MARGIN * interval_s, 0.0)
     is_variable = was_variable = meter[_VARIABLE_COUNT] >= _VARIABLE_PICTURE_COUNT
     if not was_variable:
         if not was_keyframe:
             previous_kbit, meter[_PREVIOUS_PICTURE_KBIT] = meter[_PREVIOUS_PICTURE_KBIT], picture_kbit
             threshold_kbit = max(_VARIABLE_SIZE_RATIO * min(picture_kbit, previous_kbit), meter[_MIN_PICTURE_KBIT])
-            meter[_VARIABLE_COUNT] += previous_kbit > 0 and max(picture_kbit, previous_kbit) > threshold_kbit
-        backlog_kbit = meter[_DECLARED_BACKLOG_KBIT] + picture_kbit
-        if backlog_kbit > declared_burst_kbit + declared_kbps * _CONFORMANCE_TOLERANCE_S:
+            if previous_kbit > 0 and max(picture_kbit, previous_kbit) > threshold_kbit:
+                meter[_VARIABLE_COUNT] += 1
+            elif meter[_BIN_INDEX] >= _BIN_COUNT and picture_kbit > meter[_MIN_PICTURE_KBIT]:
+                meter[_VARIABLE_COUNT] = max(meter[_VARIABLE_COUNT] - _VARIABLE_COUNT_DECAY, _MIN_VARIABLE_COUNT)
+        if meter[HAS_EXCEEDED_DECLARATION]:
             meter[_VARIABLE_COUNT] = _VARIABLE_PICTURE_COUNT
-        meter[_DECLARED_BACKLOG_KBIT] = max(backlog_kbit - declared_kbps * RATE_MARGIN * interval_s, 0.0)
         is_variable = meter[_VARIABLE_COUNT] >= _VARIABLE_PICTURE_COUNT
     peak_kbps = meter[MEAN_KBPS] * RATE_MARGIN + PEAK_DEVIATION_COUNT * meter[DEVIATION_KBPS]
     meter[_PEAK_BACKLOG_KBIT] = max(meter[_PEAK_BACKLOG_KBIT] + picture_kbit - peak_kbps * interval_s, 0.0)

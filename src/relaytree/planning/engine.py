@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import msgspec
@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.directives import CapacityChange, Directives
-from relaytree.model.node_plan import OriginStart
+from relaytree.model.node_plan import NO_NODE, OriginStart
 from relaytree.model.origin_assignment import OriginAssignment
 from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan
 from relaytree.model.plan_delta import PlanDelta
@@ -28,6 +28,7 @@ from relaytree.planning.capacity.reservations import (
 )
 from relaytree.planning.capacity.temporary_rates import TemporaryRates
 from relaytree.planning.capacity.unadmitted_pairs import UnadmittedPairs
+from relaytree.planning.demand.reported_routes import ReportedRoutes
 from relaytree.planning.failures.origin_failover import OriginFailover, move_channels, set_active_origins
 from relaytree.planning.follower import PlanFollower
 from relaytree.planning.planner import Planner
@@ -84,7 +85,7 @@ class PlanningEngine:
         self._incarnations: dict[int, int] = {}
         self._floor_kbps: dict[int, dict[int, int]] = {}
         self._temporary_rates = TemporaryRates()
-        self._unadmitted_pairs = UnadmittedPairs()
+        self._unadmitted_pairs, self._reported_routes = UnadmittedPairs(), ReportedRoutes()
         self._new_blocked_pairs: list[tuple[int, int]] = []
         self._schedule, self._relief = Schedule(), Relief()
         self._follower: PlanFollower | None = None
@@ -117,6 +118,9 @@ class PlanningEngine:
         if report.blocked_channels:
             self.report_blocked(np.array(report.blocked_channels), np.full(len(report.blocked_channels), node))
         self._unadmitted_pairs.record_report(node, report.blocked_channels, report.detoured_channels)
+        parents = dict.fromkeys((*report.blocked_channels, *report.unserved_channels), NO_NODE) | report.detour_parents
+        if self._reported_routes.record_report(node, report.epoch, parents):
+            self._review_refusals()
         excess_kbps = {target: rate for target, rate in report.excess_kbps.items() if 0 <= target < node_count}
         closed_sources = [source for source in report.closed_sources if 0 <= source < node_count]
         if self._acknowledgements.record_report(node, report.epoch, excess_kbps, closed_sources):
@@ -144,6 +148,12 @@ class PlanningEngine:
         demand.set_viewer_counts(channels, edges, viewer_counts)
         if demand.changed_pair_count > old_count:
             self._schedule.add_cause(Cause.DEMAND)
+            self._review_refusals()
+
+    def report_routes(self, epoch: int, rows: Iterable[tuple[int, int, int]]) -> None:
+        """Record every node's `detour_parents` as (channel, node, parent), and its `unserved_channels` with NO_NODE."""
+        if self._reported_routes.replace_reports(len(self.plan.topology.nodes), epoch, rows):
+            self._review_refusals()
 
     def set_steered_percent(self, edge: int, percent: int) -> None:
         """Replace `NodeReport.steered_percent` of the node `edge`."""
@@ -368,6 +378,11 @@ class PlanningEngine:
         yield
         self._has_new_headroom = True
 
+    def _review_refusals(self) -> None:
+        """A refusal for capacity binds its edge, so a viewer waits for the epoch that withdraws it."""
+        if (self.plan.refusals["resource"] >= Resource.TRUNK).any():
+            self._schedule.add_cause(Cause.RATE)
+
     def _note_acknowledgement(self) -> None:
         if self._has_unreleased_links or self._acknowledgements.excess_kbps:
             self._schedule.add_cause(self._get_release_cause())
@@ -405,6 +420,8 @@ class PlanningEngine:
             planner.floors.displace_channels()
             self._settle_surges(now_s)
         expired_pairs = self._unadmitted_pairs.pop_expired(now_s, len(planner.network.state.channels))
+        is_overdue = any(planner.network.state.flags[pair] & ACTIVE for pair in expired_pairs)
+        self._is_headroom_stale |= planner.reconciler.reconcile_routes(self._reported_routes, self.plan, is_overdue)
         for pairs, is_largest_added in ((self._new_blocked_pairs, False), (expired_pairs, True)):
             rows = np.array(pairs, np.intp).reshape(-1, 2)
             has_origin = ~np.isin(rows[:, 0], planner.lost_origins.find_retained_channels())
@@ -554,6 +571,7 @@ class PlanningEngine:
             return None
         self.plan = plan
         self._recent_links.appendleft(links)
+        self._reported_routes.record_earlier_plan(old_plan)
         self._schedule.record_epoch()
         statistics = PlanStatistics(
             is_full=is_full,
@@ -607,3 +625,5 @@ def compile_kernels() -> None:
     for now_s in (1.0, 2.0):
         engine.compute_plan(now_s)
     PlanningEngine(engine.plan).follow_plan(engine.plan, [], 0.0)
+    engine.set_descriptors({0: Descriptor(20_000.0, 400.0, 100.0)})
+    engine.compute_plan(4.0)

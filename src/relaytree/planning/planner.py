@@ -28,6 +28,7 @@ from relaytree.planning.routing.branches import list_branches
 from relaytree.planning.routing.congestion import CongestionResolver
 from relaytree.planning.routing.descriptors import ChannelDescriptors
 from relaytree.planning.routing.evacuation import Evacuation
+from relaytree.planning.routing.reconciliation import Reconciler
 from relaytree.planning.routing.router import Router
 from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.routing.tree_editor import TreeEditor
@@ -63,6 +64,7 @@ class Planner:
         self.drains = DrainedResources(self.network, self.graph, saved_plan)
         self._evacuated = self.drains.evacuated  # Those that the backup routes avoid.
         self.evacuation = Evacuation(self.network, self.graph, self.demand, self.editor)
+        self.reconciler = Reconciler(self.network, self.demand, self.editor, self.resolver, self.router)
         self.descriptors = ChannelDescriptors(
             self.network, self.demand, self.editor, self.router, saved_plan.descriptors
         )

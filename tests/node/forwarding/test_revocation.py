@@ -23,10 +23,10 @@ def start_full_trunk():
 @pytest.mark.parametrize("edge", [1, 7])
 def test_repair_beyond_the_delay_bound_serves_nobody(edge, has_planner):
     """Edge 7 lies behind site 1, which the slow path still reaches within the bound."""
-    slow_delay_ms = 55 if edge == 1 else 35
-    trunks = [create_trunk(0, 1), create_trunk(1, 4, delay_ms=50)]
+    slow_delay_ms = 135 if edge == 1 else 110
+    trunks = [create_trunk(0, 1), create_trunk(1, 4, delay_ms=70)]
     trunks += [create_trunk(*sites, price=0.9, delay_ms=slow_delay_ms) for sites in ((0, 2), (2, 3), (3, 1))]
-    cluster = start_cluster(create_topology([2, 2, 2, 1], trunks, [create_channel(delay_bound_ms=160)]))
+    cluster = start_cluster(create_topology([2, 2, 2, 1], trunks))
     sinks, _ = cluster.add_viewers(0, edge), cluster.add_viewers(0, 5)
     cluster.network.run_for(4)
     assert is_served(sinks)

@@ -36,7 +36,7 @@ from relaytree.planning.tables.state import (
 
 # Where capacity is short, a link's queue may take this multiple of its allowance. The rest of the slack remains for
 # the growth of admitted streams.
-_SHORTAGE_QUEUE_FACTOR = 1.2
+SHORTAGE_QUEUE_FACTOR = 1.2
 
 
 @kernel
@@ -141,7 +141,7 @@ def admit_channel(state: State, channel_index: int, mask: int, options: Record) 
         if options.is_restoring and state.ledger[state.link_indexes[parent, node]].reserved_kbps > 0:
             queue_ms = min(old_queue_ms, 2 * item.scale)
         if is_new:
-            longest_queue_ms = max(min(old_queue_ms, 2 * item.scale), _SHORTAGE_QUEUE_FACTOR * allowance_ms)
+            longest_queue_ms = max(min(old_queue_ms, 2 * item.scale), SHORTAGE_QUEUE_FACTOR * allowance_ms)
             if not (
                 _resize_link(link, sender, hop, channel, 1.0, queue_ms)
                 or _resize_link(link, sender, hop, channel, 1.0, longest_queue_ms)

@@ -15,6 +15,7 @@ from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import (
     ACTIVE,
     LINK_COUNT,
+    REQUESTED,
     Indexes,
     Record,
     Records,
@@ -28,6 +29,7 @@ from relaytree.planning.tables.state import (
 _MAX_VALUE = 1e9
 # Before an admitted stream ends because it has grown, a link's queue takes this multiple of its allowance.
 _GROWTH_QUEUE_FACTOR = 1.6
+_MAX_DRIFT_FACTOR = 1.1  # A smaller rise of a stream's peak rate is the noise of its meter.
 
 
 class ChannelDescriptors:
@@ -60,18 +62,28 @@ class ChannelDescriptors:
         self._network.set_descriptors(descriptors)
         _change_branches(state, channels, 1)
         self._demand.changed_pair_count += len(channels) + int(old_records["served_count"].sum())
-        # A channel that grows less is admitted first, so a shortage falls on the one that causes it.
         growths = _compute_peak_rates_kbps(state.channels[channels]) / _compute_peak_rates_kbps(old_records)
-        order = np.argsort(growths, kind="stable")
-        channels = channels[order[(old_records["branch_count"] + old_records["unserved_count"])[order] > 0]]
+        is_used, is_grown = old_records["branch_count"] + old_records["unserved_count"] > 0, growths > _MAX_DRIFT_FACTOR
+        # A shortage falls on the channels that cause it, and among those on the least watched.
+        groups = channels[is_used & ~is_grown], channels[is_used & is_grown]
+        channels = np.concatenate([self._demand.sort_by_value(group) for group in groups])
         if _lengthen_queues(state):
             self._editor.complete_routes(channels)
         else:
-            routes = state.parents[channels]
-            self._editor.admit_channels(channels, mask=0)
-            self._editor.restore_routes(channels, routes)
+            self._readmit_served_pairs(channels)
         self._router.serve_channels(channels[state.channels["unserved_count"][channels] > 0])
         hold_floors(self._network)
+
+    def _readmit_served_pairs(self, channels: NDArray[np.int32]) -> None:
+        """Fit the served pairs of `channels` into the capacities, on any route, and only then their other pairs."""
+        state, routes = self._network.state, self._network.state.parents[channels]
+        new_flags = (state.flags[channels] & REQUESTED) * (state.flags[channels] & ACTIVE == 0)
+        state.flags[channels] ^= new_flags
+        self._editor.admit_channels(channels, mask=0)
+        self._editor.restore_routes(channels, routes)
+        self._router.serve_channels(channels[state.channels["unserved_count"][channels] > 0])
+        state.flags[channels] |= new_flags
+        self._editor.admit_channels(channels[new_flags.any(axis=1)])
 
 
 def _compute_peak_rates_kbps(channels: Records) -> NDArray[np.float64]:

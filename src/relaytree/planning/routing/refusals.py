@@ -1,5 +1,6 @@
 """The reason why each watched pair that has no branch is refused."""
 
+import math
 from typing import Any
 
 import numpy as np
@@ -7,13 +8,31 @@ from numpy.typing import NDArray
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
 
+from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import REFUSAL_DTYPE, Table, compute_table_keys
 from relaytree.model.refusal import Resource
+from relaytree.planning.routing.admission import SHORTAGE_QUEUE_FACTOR
 from relaytree.planning.routing.site_graph import SiteGraph
+from relaytree.planning.steiner.graph import Floats
+from relaytree.planning.tables.links import size_link_with
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import ACTIVE, REQUESTED, UNUSABLE, WATCHED
+from relaytree.planning.tables.state import (
+    ACTIVE,
+    REQUESTED,
+    UNUSABLE,
+    WATCHED,
+    Indexes,
+    Positions,
+    Record,
+    State,
+    allow_queue_delay,
+    entry_kernel,
+    kernel,
+    to_float,
+    to_int,
+)
 
-_BOTTLENECK_DTYPE = np.dtype([("resource", "u1"), ("index", "u4"), ("free_kbps", "f8")])
+_TRUNK, _EGRESS = Resource.TRUNK.value, Resource.EGRESS.value
 
 
 def find_unserved_pairs(network: Network, channels: NDArray[Any], mask: int) -> tuple[NDArray[Any], NDArray[Any]]:
@@ -30,29 +49,58 @@ def count_unserved_viewers(network: Network, channels: NDArray[Any]) -> int:
     return int(network.state.viewer_counts[find_unserved_pairs(network, channels, REQUESTED)].clip(1).sum())
 
 
-def _find_bottlenecks(network: Network, graph: SiteGraph, origin: int) -> NDArray[Any]:
-    """Return, for each site, the resource with the least free rate on the fastest path from `origin`."""
-    nodes, trunks, site_count = network.state.nodes, network.trunks, len(network.topology.sites)
-    arcs, root = np.flatnonzero(np.isfinite(graph.prices)), nodes["site"][origin]
-    matrix = csr_array((graph.delays_ms[arcs], (graph.sources[arcs], graph.targets[arcs])), (site_count, site_count))
-    delays_ms, parent_sites = dijkstra(matrix, indices=root, return_predecessors=True)
-    free_kbps = (nodes["egress_kbps"] - nodes["used_kbps"]).clip(0)
-    edges = np.flatnonzero(nodes["is_edge"] & (nodes["rank"] < UNUSABLE))
-    senders = np.zeros(site_count, np.intp)
-    edges = edges[np.argsort(free_kbps[edges])]
-    senders[nodes["site"][edges]], senders[root] = edges, origin
-    bottlenecks = np.zeros(site_count, _BOTTLENECK_DTYPE)
-    bottlenecks[root] = (Resource.EGRESS, origin, free_kbps[origin])
-    for site in np.argsort(delays_ms)[1 : np.isfinite(delays_ms).sum()]:
-        parent = parent_sites[site]
-        trunk = network.state.hop_indexes[parent, site]
-        options = [
-            (Resource.TRUNK, trunk, max(trunks["capacity_kbps"][trunk] - trunks["used_kbps"][trunk], 0)),
-            (Resource.EGRESS, senders[parent], free_kbps[senders[parent]]),
-            bottlenecks[parent].item(),
-        ]
-        bottlenecks[site] = min(options, key=lambda option: option[2])
-    return bottlenecks
+@entry_kernel
+def _find_bottlenecks(state: State, refusals: Table, rows: Positions, parent_sites: Indexes, slacks_ms: Floats) -> None:
+    """Write the resource of each of `rows` that lacks the most rate for the pair's new branches.
+
+    Those follow `parent_sites`, the fastest paths of their origin, up to the first site that has the channel.
+    """
+    nodes = state.nodes
+    for row in rows:
+        refusal, max_shortage_kbps = refusals[row], -math.inf
+        channel, flags, target = state.channels[refusal.channel], state.flags[refusal.channel], to_int(refusal.edge)
+        site, queue_ms = to_int(nodes[target].site), SHORTAGE_QUEUE_FACTOR * allow_queue_delay(slacks_ms[row])
+        sender = _select_sender(state, to_int(refusal.channel), site)
+        while target != channel.origin and not flags[target] & ACTIVE:
+            if sender != channel.origin and not flags[sender] & ACTIVE:
+                site = to_int(parent_sites[site])
+                sender = _select_sender(state, to_int(refusal.channel), site)
+            hop_index = state.hop_indexes[site, nodes[target].site]
+            growth_kbps = _compute_growth_kbps(state, channel, sender, target, queue_ms)
+            trunk_kbps = max(state.hops[hop_index].capacity_kbps - state.hops[hop_index].used_kbps, 0.0)
+            free_kbps = min(trunk_kbps, max(nodes[sender].egress_kbps - nodes[sender].used_kbps, 0.0))
+            if growth_kbps - free_kbps > max_shortage_kbps:
+                max_shortage_kbps, is_trunk = growth_kbps - free_kbps, free_kbps == trunk_kbps
+                refusal.resource = _TRUNK if is_trunk else _EGRESS
+                refusal.resource_index = hop_index if is_trunk else sender
+                refusal.required, refusal.available = math.ceil(growth_kbps / 10) / 100, free_kbps // 10 / 100
+            target = sender
+
+
+@kernel
+def _select_sender(state: State, channel_index: int, site: int) -> int:
+    """Return the node of `site` with the most free egress, among those that have the channel if any does."""
+    nodes, origin, best_node, best_score = state.nodes, state.channels[channel_index].origin, NO_NODE, (-1, 0.0)
+    if nodes[origin].site == site:
+        best_node, best_score = to_int(origin), (ACTIVE, nodes[origin].egress_kbps - nodes[origin].used_kbps)
+    for edge in state.site_edges[state.site_offsets[site] : state.site_offsets[site + 1]]:
+        score = (to_int(state.flags[channel_index, edge] & ACTIVE), nodes[edge].egress_kbps - nodes[edge].used_kbps)
+        if nodes[edge].rank < UNUSABLE and score > best_score:
+            best_node, best_score = to_int(edge), score
+    return best_node
+
+
+@kernel
+def _compute_growth_kbps(state: State, channel: Record, sender: int, target: int, queue_ms: float) -> float:
+    """Return the least rate that `channel` adds to a link from `sender` to `target`, or along a trunk to its site."""
+    site, growth_kbps = state.nodes[target].site, math.inf
+    for edge in state.site_edges[state.site_offsets[site] : state.site_offsets[site + 1]]:
+        if edge == target or state.nodes[sender].site != site:
+            link = state.links[state.link_indexes[sender, edge]]
+            max_queue_ms = max(to_float(link.queue_delay_ms), SHORTAGE_QUEUE_FACTOR * link.allowance_ms)
+            link_queue_ms = min(queue_ms, max_queue_ms) if link.branch_count > 0 else queue_ms
+            growth_kbps = min(growth_kbps, size_link_with(link, channel, 1.0, link_queue_ms) - link.required_kbps)
+    return max(growth_kbps, to_float(channel.rate_kbps))
 
 
 def create_refusals(
@@ -75,11 +123,10 @@ def create_refusals(
     )
     is_full = fastest_ms <= records["delay_bound_ms"]
     for origin in np.unique(records["origin"][is_full]):
+        arcs, site_count = np.flatnonzero(np.isfinite(graph.prices)), len(network.topology.sites)
+        matrix = csr_array((graph.delays_ms[arcs], (graph.sources[arcs], graph.targets[arcs])), (site_count,) * 2)
         rows = np.flatnonzero(is_full & (records["origin"] == origin))
-        bottlenecks = _find_bottlenecks(network, graph, origin)[sites[rows]]
-        refusals["resource"][rows], refusals["resource_index"][rows] = bottlenecks["resource"], bottlenecks["index"]
-        # What exceeds the mean rate is the burst headroom that the branch requires.
-        refusals["required"][rows] = np.maximum(records["rate_kbps"][rows], bottlenecks["free_kbps"] + 10) / 1000
-        refusals["available"][rows] = bottlenecks["free_kbps"] / 1000
+        parent_sites = dijkstra(matrix, indices=state.nodes["site"][origin], return_predecessors=True)[1]
+        _find_bottlenecks(state, refusals, rows, parent_sites, records["delay_bound_ms"] - fastest_ms)
     sorted_refusals: Table = refusals[np.argsort(compute_table_keys(refusals))]
     return sorted_refusals

@@ -150,7 +150,7 @@ def add_overlap(state: State, channel_index: int, source: int, target: int, expi
     channel, overlap = state.channels[channel_index], state.overlaps[state.counters[OVERLAP_COUNT]]
     state.counters[OVERLAP_COUNT] += 1
     overlap.rate_kbps, overlap.burst_power, overlap.variance = channel.rate_kbps, channel.burst_power, channel.variance
-    overlap.expiry_s, overlap.link = expiry_s, state.link_indexes[source, target]
+    overlap.expiry_s, overlap.link, overlap.channel = expiry_s, state.link_indexes[source, target], channel_index
     change_load(state, overlap.link, overlap, 1)
 
 

@@ -86,6 +86,10 @@ class Network:
         subscriptions.close_branches(self.overlay, old_branches)
         self._is_changed[old_branches[:, 0]] = True
 
+    def list_detours(self) -> list[tuple[int, int, int]]:
+        """Return the (channel, node, parent) entries of the nodes' `NodeReport.detour_parents`."""
+        return list(subscriptions.list_detours(self.overlay, self._may_have_detour.nonzero()[0]))
+
     def pop_changed_channels(self) -> Indexes:
         """Return the channels whose subscriptions changed since the previous call."""
         channels = np.flatnonzero(self._is_changed)

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.control_messages import REPORT_INTERVAL_S
 from relaytree.model.link_floor import WINDOW_S
+from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Plan, create_empty_plan, find_refused_pairs
 from relaytree.model.scenario import Scenario
 from relaytree.model.sizing import Descriptor
@@ -61,6 +62,8 @@ _OVERLAP_DURATION_S = 0.2  # For which a moved branch keeps its old subscription
 _BASE_PLANNING_TIME_S = 0.01
 _STEP_TIME_PER_PAIR_S = 0.06e-6
 _SIZING_TIME_PER_PAIR_S = 0.2e-6  # Of a step that sizes all of the headroom.
+
+_RouteReport = tuple[int, list[tuple[int, int, int]]]  # The arguments of `PlanningEngine.report_routes`.
 
 
 @dataclass(frozen=True)
@@ -206,6 +209,8 @@ class Simulator:
     def _handle_tick(self, tick: int, report_progress: Callable[[float], None]) -> None:
         report_progress(self._now_s)
         viewers, row_count = self._viewers, self._count_rows_until(self._now_s)
+        viewers.has_leader = not self._is_in_outage()
+        viewers.end_refused_pairs([], self._now_s)
         viewers.retry_requests(self._now_s)
         request_count, blocked_count = viewers.request_count, viewers.blocked_count
         span, self._played_row_count = slice(self._played_row_count, row_count), row_count
@@ -242,13 +247,18 @@ class Simulator:
         rows, (blocked_channels, blocked_edges) = self._unreported_rows, self._viewers.get_waiting_pairs()
         is_due = (rows["edge"] % _TICKS_PER_REPORT == tick % _TICKS_PER_REPORT) | np.isin(rows["edge"], blocked_edges)
         self._unreported_rows = rows[~is_due]
-        arguments = self._apply_report, rows[is_due], blocked_channels, blocked_edges
+        arguments = self._apply_report, rows[is_due], blocked_channels, blocked_edges, self._report_routes()
         self._schedule_call(_REPORT_LATENCY_S, self._receive_input, *arguments)
+
+    def _report_routes(self) -> _RouteReport:
+        rows = self._network.list_detours()
+        rows += [(channel, edge, NO_NODE) for channel, edge in np.transpose(self._viewers.get_waiting_pairs()).tolist()]
+        return self._network.plan.epoch, rows
 
     def _send_acknowledgements(self) -> None:
         excess_kbps = self._network.compute_excess_kbps()
         self._has_excess = bool(excess_kbps)
-        arguments = self._apply_acknowledgements, self._network.plan, excess_kbps
+        arguments = self._apply_acknowledgements, self._network.plan, excess_kbps, self._report_routes()
         self._schedule_call(_REPORT_LATENCY_S, self._receive_input, *arguments)
 
     def _adopt_epoch(self, result: PlanResult, acknowledged_plan: Plan) -> None:
@@ -284,12 +294,18 @@ class Simulator:
     def _is_in_outage(self) -> bool:
         return self._outage.start_s <= self._now_s < self._outage.start_s + self._outage.duration_s
 
-    def _apply_report(self, rows: NDArray[Any], blocked_channels: Indexes, blocked_edges: Indexes) -> None:
+    def _apply_report(
+        self, rows: NDArray[Any], blocked_channels: Indexes, blocked_edges: Indexes, routes: _RouteReport
+    ) -> None:
+        self._engine.report_routes(*routes)
         self._engine.update_demand(rows["channel"], rows["edge"], rows["viewers"])
         if len(blocked_channels):
             self._engine.report_blocked(blocked_channels, blocked_edges)
 
-    def _apply_acknowledgements(self, plan: Plan, excess_kbps: dict[tuple[int, int], int]) -> None:
+    def _apply_acknowledgements(
+        self, plan: Plan, excess_kbps: dict[tuple[int, int], int], routes: _RouteReport
+    ) -> None:
+        self._engine.report_routes(*routes)
         self._acknowledged_plan = plan
         self._engine.acknowledge_epoch(plan.epoch, excess_kbps)
 

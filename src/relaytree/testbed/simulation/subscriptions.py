@@ -207,6 +207,12 @@ def _find_detours(overlay: Overlay, channels: NDArray[np.int64]) -> list[tuple[i
 
 
 @njit(cache=True)
+def list_detours(overlay: Overlay, channels: NDArray[np.int64]) -> list[tuple[int, int, int]]:
+    """Return the (channel, node, parent) subscriptions of `channels` whose parent is not the primary one."""
+    return [(*pair, int(overlay.subscriptions[pair].parent)) for pair in _find_detours(overlay, channels)]
+
+
+@njit(cache=True)
 def move_branches(overlay: Overlay, channels: NDArray[np.int64]) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
     """Subscribe each node of `channels` to its primary parent, where that is admitted and closes no loop.
 

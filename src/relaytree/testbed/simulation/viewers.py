@@ -5,9 +5,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.plan import compute_pair_keys, find_keys, find_refused_pairs
+from relaytree.model.plan import compute_pair_keys, compute_table_keys, find_keys, find_refused_pairs
+from relaytree.model.refusal import Resource
 from relaytree.model.scenario import find_last_rows
-from relaytree.node.timing import ADMISSION_TIMEOUT_S
+from relaytree.node.timing import ADMISSION_TIMEOUT_S, REVOCATION_TIMEOUT_S
 from relaytree.testbed.simulation.network import Indexes, Network
 
 _IDLE, _WAITING, _SERVED = range(3)
@@ -22,6 +23,8 @@ class Viewers:
         self._states = np.zeros((len(network.plan.topology.channels), len(network.plan.topology.nodes)), np.uint8)
         self._waiting = np.empty(0, _REQUEST_DTYPE)
         self._changes: list[tuple[float, int, NDArray[np.uint32]]] = []  # Time, 1 or -1 for an end, pair keys.
+        self._revocation_times_s: dict[int, float] = {}  # By key of `Plan.refusals`, for the served pairs.
+        self.has_leader = True
         self.request_count = self.refusal_count = self.max_waiting_viewer_count = 0
         self.blocked_count = 0  # Requests that the standing headroom did not admit.
         self.max_wait_s = 0.0  # Of the blocked requests that were admitted before a refusal.
@@ -66,10 +69,15 @@ class Viewers:
         self.max_waiting_viewer_count = max(self.max_waiting_viewer_count, int(self._waiting["viewers"].sum()))
 
     def end_refused_pairs(self, channels: list[int], now_s: float) -> None:
-        """End the served pairs of `channels` that the plan refuses. Their viewers request them again."""
+        """End the served pairs that the plan refuses, at once for `channels`. Their viewers request them again."""
         refusals = self._network.plan.refusals
-        is_served = self._states[refusals["channel"], refusals["edge"]] == _SERVED
-        refusals = refusals[is_served & np.isin(refusals["channel"], channels)]
+        refusals = refusals[self._states[refusals["channel"], refusals["edge"]] == _SERVED]
+        keys = compute_table_keys(refusals).tolist()
+        times_s = [self._revocation_times_s.get(key, now_s + REVOCATION_TIMEOUT_S) for key in keys]
+        self._revocation_times_s = dict(zip(keys, times_s, strict=True)) if self.has_leader else {}
+        is_due = (np.array(times_s) <= now_s) & (refusals["resource"] != Resource.PATH)
+        if not len(refusals := refusals[is_due | np.isin(refusals["channel"], channels)]):
+            return
         requests = np.zeros(len(refusals), _REQUEST_DTYPE)
         requests["channel"], requests["edge"], requests["time_s"] = refusals["channel"], refusals["edge"], now_s
         pairs = requests["channel"].copy(), requests["edge"].copy()
@@ -93,7 +101,10 @@ class Viewers:
 
     def _send_requests(self, requests: NDArray[Any], now_s: float) -> NDArray[np.bool_]:
         channels, edges = requests["channel"].copy(), requests["edge"].copy()
-        is_admitted = self._network.join_channels(channels, edges)
+        refusals = self._network.plan.refusals
+        refused_keys = compute_table_keys(refusals[(refusals["resource"] >= Resource.TRUNK) & self.has_leader])
+        is_admitted = ~find_keys(refused_keys, compute_pair_keys(edges, channels))[1]
+        is_admitted[is_admitted] = self._network.join_channels(channels[is_admitted], edges[is_admitted])
         self._states[channels, edges] = np.where(is_admitted, _SERVED, _WAITING)
         self._changes.append((now_s, 1, compute_pair_keys(channels[is_admitted], edges[is_admitted])))
         return is_admitted

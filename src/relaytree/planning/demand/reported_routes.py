@@ -1,0 +1,95 @@
+"""The routes along which nodes really receive their channels: those of their epochs, with the reported differences."""
+
+from collections import deque
+from collections.abc import Iterable
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.node_plan import NO_NODE
+from relaytree.model.plan import Plan, compute_parents
+from relaytree.planning.tables.state import UNUSABLE, WATCHED, State
+
+_RECENT_PLAN_COUNT = 3  # A node reports at once after an epoch that changes its links.
+
+Routes = NDArray[np.uint16]  # Rows of `State.parents`, with NO_NODE for each node that lacks the channel.
+
+
+def remove_broken_paths(parents: Routes, origins: NDArray[Any], is_terminal: NDArray[np.bool_]) -> Routes:
+    """Return the paths of `parents` that lead from each row's origin to a node with `is_terminal`."""
+    node_count, all_rows = parents.shape[1], np.arange(len(parents))
+    # The added column stands for NO_NODE. Each step doubles the distance to the ancestor.
+    ancestors = np.pad(parents.clip(max=node_count), ((0, 0), (0, 1)), constant_values=node_count)
+    ancestors[all_rows, origins] = origins
+    for _ in range(node_count.bit_length()):
+        ancestors, old_ancestors = np.take_along_axis(ancestors, ancestors, axis=1), ancestors
+        if np.array_equal(ancestors, old_ancestors):
+            break
+    routes, (rows, nodes) = np.full_like(parents, NO_NODE), np.nonzero(is_terminal)
+    is_open = ancestors[rows, nodes] == origins[rows]
+    while is_open.any():
+        rows, nodes = rows[is_open], nodes[is_open]
+        routes[rows, nodes] = parents[rows, nodes]
+        nodes = parents[rows, nodes].astype(np.intp)
+        is_open = (nodes != origins[rows]) & (routes[rows, nodes] == NO_NODE)
+    return routes
+
+
+class ReportedRoutes:
+    def __init__(self) -> None:
+        self._epochs: dict[int, int] = {}  # By node.
+        self._parents: dict[int, dict[int, int]] = {}  # By node, then by channel. NO_NODE: the viewers are unserved.
+        self._earlier_plans = deque[Plan](maxlen=_RECENT_PLAN_COUNT - 1)  # The latest first.
+
+    @property
+    def has_reports(self) -> bool:
+        return bool(self._epochs)
+
+    def record_report(self, node: int, epoch: int, parents: dict[int, int]) -> bool:
+        """Replace the parents of `node` that are not the primary ones of `epoch`, and return whether they changed."""
+        self._epochs[node], old_parents = epoch, self._parents.pop(node, {})
+        if parents:
+            self._parents[node] = parents
+        return parents != old_parents
+
+    def replace_reports(self, node_count: int, epoch: int, rows: Iterable[tuple[int, int, int]]) -> bool:
+        """Call `record_report` for every node, with its (channel, node, parent) `rows`."""
+        self._epochs, old_parents, self._parents = dict.fromkeys(range(node_count), epoch), self._parents, {}
+        for channel, node, parent in rows:
+            self._parents.setdefault(node, {})[channel] = parent
+        return self._parents != old_parents
+
+    def record_earlier_plan(self, plan: Plan) -> None:
+        self._earlier_plans.appendleft(plan)
+
+    def list_differences(self, channel_count: int, node_count: int) -> NDArray[np.intp]:
+        """Return the channels, the nodes and the parents of the reports. Unknown indexes are left out."""
+        items = [(channel, node, parent) for node, each in self._parents.items() for channel, parent in each.items()]
+        rows = np.array(items, np.intp).reshape(-1, 3)
+        is_known = (rows >= 0).all(axis=1) & (rows[:, 0] < channel_count) & (rows[:, 1] < node_count)
+        return np.asarray(rows[is_known & ((rows[:, 2] < node_count) | (rows[:, 2] == NO_NODE))].T)
+
+    def compute_routes(self, state: State, plan: Plan, channels: NDArray[Any]) -> Routes:
+        """Return the working paths to the watching edges of `channels`. `plan` is the latest, and fits `state`."""
+        node_count, sites = len(state.nodes), state.nodes["site"]
+        epochs, parents = np.zeros(node_count, np.int64), compute_parents(plan, channels)
+        epochs[list(self._epochs)] = list(self._epochs.values())
+        for earlier_plan in self._earlier_plans:
+            is_held = (epochs > 0) & (epochs <= earlier_plan.epoch)
+            if is_held.any() and has_same_indexes(earlier_plan, state):
+                parents[:, is_held] = compute_parents(earlier_plan, channels)[:, is_held]
+        rows = np.full(len(state.channels), -1)
+        rows[channels] = np.arange(len(channels))
+        differences = self.list_differences(len(state.channels), node_count)
+        reported_channels, nodes, reported_parents = differences[:, rows[differences[0]] >= 0]
+        parents[rows[reported_channels], nodes] = reported_parents
+        is_usable = state.nodes["rank"] < UNUSABLE
+        has_hop = state.hops["is_usable"][state.hop_indexes[sites.take(parents, mode="clip"), sites]]
+        parents[~(has_hop & is_usable & is_usable.take(parents, mode="clip"))] = NO_NODE
+        is_watched = (state.flags[channels, :node_count] & WATCHED != 0) & (epochs > 0)
+        return remove_broken_paths(parents, state.channels["origin"][channels], is_watched)
+
+
+def has_same_indexes(plan: Plan, state: State) -> bool:
+    return state.parents.shape == (len(plan.topology.channels), len(plan.topology.nodes))

@@ -1,0 +1,186 @@
+"""Makes the plan agree with the subscriptions that nodes report.
+
+Nodes admit joins and repairs into headroom, and keep a branch until its move has finished. Such an *unplanned* branch
+takes capacity that the plan may have given to an *unstarted* one, which the plan has and the nodes lack. Where both
+fit, the unplanned branch becomes an overlap. Where they do not, the channels return to their real routes.
+"""
+
+import math
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.node_plan import NO_NODE
+from relaytree.model.plan import Plan, compute_pair_keys
+from relaytree.planning.demand.demand import Demand
+from relaytree.planning.demand.reported_routes import ReportedRoutes, Routes, has_same_indexes
+from relaytree.planning.routing.congestion import CongestionResolver
+from relaytree.planning.routing.refusals import find_unserved_pairs
+from relaytree.planning.routing.router import Router
+from relaytree.planning.routing.tree_editor import TreeEditor
+from relaytree.planning.tables.floors import hold_floors, release_floors
+from relaytree.planning.tables.links import add_overlap, remove_overlaps
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import (
+    ACTIVE,
+    ADMITTED,
+    EXPECTED,
+    NO_LINK,
+    REQUESTED,
+    STALE,
+    WATCHED,
+    Positions,
+    State,
+    entry_kernel,
+    to_int,
+)
+
+_MAX_ROUTE_COUNT = 500_000  # Channels times nodes in one comparison, for which an epoch waits.
+# Above this utilization by reservations and requirements, a raise can depend on the end of an unplanned branch.
+_SCARCE_UTILIZATION = 0.9
+_OVERLAP_DURATION_S = 0.5  # A blocked viewer joins within it. The next comparison renews an overlap.
+
+
+class _Branches(NamedTuple):
+    channels: Positions
+    links: Positions
+
+    def compute_keys(self) -> Positions:
+        return self.channels.astype(np.int64) << 32 | self.links
+
+
+@entry_kernel
+def _add_overlaps(state: State, channels: Positions, links: Positions, expiry_s: float) -> None:
+    for row, channel_index in enumerate(channels):
+        link = state.links[links[row]]
+        add_overlap(state, channel_index, to_int(link.source), to_int(link.target), expiry_s)
+
+
+class Reconciler:
+    def __init__(
+        self, network: Network, demand: Demand, editor: TreeEditor, resolver: CongestionResolver, router: Router
+    ) -> None:
+        self._network, self._demand, self._editor = network, demand, editor
+        self._resolver, self._router = resolver, router
+
+    def reconcile_routes(self, reports: ReportedRoutes, plan: Plan, has_overdue_pair: bool) -> bool:
+        """Compare the routes if a viewer or a stream waits for capacity, and return whether any route has changed."""
+        network = self._network
+        if not (reports.has_reports and has_same_indexes(plan, network.state)):
+            return False
+        links, ledger = network.links, network.state.ledger[: network.link_count]
+        is_scarce = self._check_utilization(
+            np.maximum(links["required_kbps"], ledger["reserved_kbps"]), _SCARCE_UTILIZATION
+        )
+        channels = self._select_channels(reports, plan.epoch, is_scarce, has_overdue_pair)
+        if len(channels) == 0:
+            return False
+        release_floors(network)
+        routes = reports.compute_routes(network.state, plan, channels)
+        unstarted = self._list_branches(channels, network.copy_active_routes(channels), routes)
+        is_relevant = is_scarce | (np.bincount(unstarted.links, minlength=len(links)) > 0)
+        unplanned = self._list_branches(channels, routes, network.copy_active_routes(channels))
+        is_conflicting = self._find_unplanned_pairs(channels, routes).any(axis=1)
+        is_added = is_relevant[unplanned.links] | np.isin(unplanned.channels, channels[is_conflicting])
+        self._hold_branches(_Branches(unplanned.channels[is_added], unplanned.links[is_added]))
+        is_finished = ~np.isin(self._get_overlaps().compute_keys(), unplanned.compute_keys())
+        self._remove_overlaps(is_finished & self._find_overfull_links()[network.overlaps["link"]])
+        is_conflicting |= np.isin(channels, unstarted.channels[self._find_overfull_links()[unstarted.links]])
+        channels, routes = channels[is_conflicting], routes[is_conflicting]
+        old_routes = network.copy_active_routes(channels)
+        if len(channels):
+            self._adopt_routes(channels, routes)
+        self._remove_overlaps(self._find_overfull_links()[network.overlaps["link"]])
+        hold_floors(network)
+        return not np.array_equal(old_routes, network.copy_active_routes(channels))
+
+    def _select_channels(
+        self, reports: ReportedRoutes, epoch: int, is_scarce: NDArray[np.bool_], has_overdue_pair: bool
+    ) -> NDArray[Any]:
+        """Return the channels to compare, by value. In a large network, only those with a reported difference fit."""
+        state, ledger = self._network.state, self._network.state.ledger[: len(is_scarce)]
+        channels, nodes, parents = reports.list_differences(*state.parents.shape)
+        is_blocked = (parents == NO_NODE) & (state.flags[channels, nodes] & ACTIVE != 0)
+        congested_channels = self._resolver.find_congested_channels()
+        is_waiting = is_scarce & (is_blocked.any() | (ledger["excess_kbps"] > ledger["reserved_kbps"]))
+        if not (has_overdue_pair or len(congested_channels) or is_waiting.any()):
+            return congested_channels
+        priorities = np.random.default_rng(epoch).random(len(state.channels))
+        priorities[state.channels["is_changed"]] += 1
+        priorities[channels[is_blocked | (parents != NO_NODE)]] += 2
+        refused_pairs = find_unserved_pairs(self._network, congested_channels, WATCHED)
+        is_served = ~np.isin(compute_pair_keys(*refused_pairs), compute_pair_keys(channels, nodes)[parents == NO_NODE])
+        priorities[refused_pairs[0][is_served]] += 4
+        return self._demand.sort_by_value(np.sort(np.argsort(-priorities)[: _MAX_ROUTE_COUNT // len(state.nodes)]))
+
+    def _adopt_routes(self, channels: NDArray[Any], routes: Routes) -> None:
+        """Plan `channels` along their real `routes` and extend those, unless that leaves more served pairs out."""
+        network, editor, node_count = self._network, self._editor, routes.shape[1]
+        snapshot, overlaps = network.create_snapshot(channels), network.overlaps.copy()
+        old_count = self._find_unplanned_pairs(channels, routes).sum()
+        flags, parents = network.state.flags[channels, :node_count], self._merge_routes(channels, routes)
+        is_planned = (flags & ACTIVE != 0) & (flags & REQUESTED != 0)
+        is_served = (routes != NO_NODE) & (flags & WATCHED != 0)
+        self._remove_overlaps(np.isin(network.overlaps["channel"], channels))
+        editor.admit_channels(channels, mask=0)
+        network.state.flags[channels] &= ~np.uint8(ADMITTED)
+        # An event's reservation is idle at first, and a join that nodes have admitted into it must leave it.
+        for is_next in (is_planned & (flags & EXPECTED != 0), is_planned & is_served, is_served, is_planned):
+            network.state.flags[channels, :node_count] |= np.uint8(ADMITTED) * is_next
+            network.state.parents[channels], network.state.route_states[channels] = parents, STALE
+            editor.admit_channels(channels, mask=ADMITTED, is_restoring=is_next is not is_planned)
+        self._hold_branches(self._list_branches(channels, routes, network.copy_active_routes(channels)))
+        self._remove_overlaps(self._find_overfull_links()[network.overlaps["link"]])
+        hold_floors(network)
+        self._router.serve_channels(channels)
+        release_floors(network)
+        if self._find_unplanned_pairs(channels, routes).sum() > old_count:
+            network.restore_snapshot(snapshot)
+            network.overlaps[:] = overlaps
+
+    def _merge_routes(self, channels: NDArray[Any], routes: Routes) -> Routes:
+        """Return `routes` and, for the other nodes, the planned ones. A plan has only one source for each site."""
+        nodes, sites = self._network.state.nodes, self._network.state.nodes["site"]
+        parents = np.where(routes != NO_NODE, routes, self._network.copy_active_routes(channels))
+        parent_sites = np.where(nodes["is_edge"], sites, -1).take(parents, mode="clip")
+        is_ingress = (parents != NO_NODE) & (parent_sites != sites)
+        sources = np.full((len(channels), len(self._network.topology.sites)), NO_NODE)
+        for rows, columns in (np.nonzero(is_ingress), np.nonzero(is_ingress & (routes != NO_NODE))):
+            sources[rows, sites[columns]] = parents[rows, columns]
+        parents[is_ingress & (parents != sources[:, sites])] = NO_NODE
+        return parents
+
+    def _find_unplanned_pairs(self, channels: NDArray[Any], routes: Routes) -> NDArray[np.bool_]:
+        flags = self._network.state.flags[channels, : routes.shape[1]]
+        return np.asarray((routes != NO_NODE) & (flags & (WATCHED | ACTIVE) == WATCHED))
+
+    def _list_branches(self, channels: NDArray[Any], routes: Routes, other_routes: Routes) -> _Branches:
+        """Return the branches of `routes` that `other_routes` lacks."""
+        rows, nodes = np.nonzero((routes != NO_NODE) & (routes != other_routes))
+        links = self._network.state.link_indexes[routes[rows, nodes], nodes].astype(np.int64)
+        return _Branches(channels[rows[links != NO_LINK]].astype(np.int64), links[links != NO_LINK])
+
+    def _get_overlaps(self) -> _Branches:
+        return _Branches(self._network.overlaps["channel"], self._network.overlaps["link"])
+
+    def _hold_branches(self, branches: _Branches) -> None:
+        """Give each of `branches` an overlap, whatever the capacities."""
+        is_missing = ~np.isin(branches.compute_keys(), self._get_overlaps().compute_keys())
+        self._network.reserve_overlaps(int(is_missing.sum()))
+        expiry_s = self._editor.now_s + _OVERLAP_DURATION_S
+        _add_overlaps(self._network.state, branches.channels[is_missing], branches.links[is_missing], expiry_s)
+
+    def _remove_overlaps(self, is_removed: NDArray[np.bool_]) -> None:
+        self._network.overlaps["expiry_s"][is_removed] = -math.inf
+        remove_overlaps(self._network.state, 0, -math.inf)
+
+    def _find_overfull_links(self) -> NDArray[np.bool_]:
+        return self._check_utilization(self._network.links["required_kbps"], 1.0)
+
+    def _check_utilization(self, rates_kbps: NDArray[Any], utilization: float) -> NDArray[np.bool_]:
+        """Return, by link, whether the links' `rates_kbps` exceed this share of its sender's egress or of its hop."""
+        links, nodes, hops = self._network.links, self._network.state.nodes, self._network.state.hops
+        is_node_full = np.bincount(links["source"], rates_kbps, len(nodes)) > utilization * nodes["egress_kbps"]
+        is_hop_full = np.bincount(links["hop"], rates_kbps, len(hops)) > utilization * hops["capacity_kbps"]
+        return np.asarray(is_node_full[links["source"]] | is_hop_full[links["hop"]])
