@@ -24,6 +24,7 @@ from relaytree.testbed.cluster.layout import StateDirectory
 STATUS_TIMEOUT_S = 2.0
 LEADER_TIMEOUT_S = 5.0  # Longer than an election.
 RETRY_DELAY_S = 0.1
+STATUS_POLL_INTERVAL_S = 1.0
 CALL_TIMEOUT_S = 600.0
 
 ConfigDirectory = Annotated[Path | None, CONFIG_DIRECTORY_OPTION]
@@ -48,6 +49,7 @@ class AdminClient:
         scheme = "https" if self.config.http_tls else "http"
         self._urls = {planner.name: f"{scheme}://{planner.http_address}" for planner in self.config.planners}
         self._headers = {"Authorization": f"Bearer {load_tokens(config_directory).admin}"}
+        self.call_timeout_s = CALL_TIMEOUT_S
         self._ssl_context = create_http_client_context(config_directory)
 
     def call_leader(self, method: str, *segments: str, query: Mapping[str, str] = {}, body: object = None) -> bytes:
@@ -60,18 +62,42 @@ class AdminClient:
         return msgspec.json.decode(self.call_leader(method, *segments, query=query, body=body))
 
     async def _call_leader(self, method: str, path: str, query: Mapping[str, str], body: object) -> bytes:
-        deadline_s = time.monotonic() + LEADER_TIMEOUT_S
-        connector, timeout = aiohttp.TCPConnector(ssl=self._ssl_context), aiohttp.ClientTimeout(total=CALL_TIMEOUT_S)
+        deadline_s, has_sent_request = time.monotonic() + LEADER_TIMEOUT_S, False
+        connector, timeout = aiohttp.TCPConnector(ssl=self._ssl_context), aiohttp.ClientTimeout(self.call_timeout_s)
         async with aiohttp.ClientSession(connector=connector, headers=self._headers, timeout=timeout) as session:
             while True:
                 try:
                     leader = await self._find_leader(session)
                     url = URL(f"{self._urls[leader]}/v1/{path}", encoded=True).with_query(query)
-                    return await _send_request(session, method, url, body)
+                    try:
+                        return await self._send_to_responsive_leader(session, leader, method, url, body)
+                    finally:
+                        if not has_sent_request:  # The election of a successor may only start now.
+                            deadline_s, has_sent_request = time.monotonic() + LEADER_TIMEOUT_S, True
                 except NoLeaderError:
                     if time.monotonic() > deadline_s:
                         raise
                 await asyncio.sleep(RETRY_DELAY_S)
+
+    async def _send_to_responsive_leader(
+        self, session: aiohttp.ClientSession, leader: str, method: str, url: URL, body: object
+    ) -> bytes:
+        """A call may take minutes, but fails once `leader` has not answered /v1/status for `LEADER_TIMEOUT_S`."""
+        silence_timeout = asyncio.timeout(LEADER_TIMEOUT_S)
+
+        async def extend_timeout() -> None:
+            while True:
+                await asyncio.sleep(STATUS_POLL_INTERVAL_S)
+                with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+                    async with session.get(f"{self._urls[leader]}/v1/status"):
+                        if not silence_timeout.expired():
+                            silence_timeout.reschedule(asyncio.get_running_loop().time() + LEADER_TIMEOUT_S)
+
+        task = asyncio.create_task(extend_timeout())
+        try:
+            return await _send_request(session, method, url, body, silence_timeout)
+        finally:
+            task.cancel()
 
     async def _find_leader(self, session: aiohttp.ClientSession) -> str:
         """Return the first planner that claims to lead, without waiting for silent ones."""
@@ -94,9 +120,11 @@ class AdminClient:
         raise NoLeaderError("no planner leads: " + "; ".join(f"{name} is {roles[name]}" for name in self._urls))
 
 
-async def _send_request(session: aiohttp.ClientSession, method: str, url: URL, body: object) -> bytes:
+async def _send_request(
+    session: aiohttp.ClientSession, method: str, url: URL, body: object, timeout: asyncio.Timeout
+) -> bytes:
     try:
-        async with session.request(method, url, json=body) as response:
+        async with timeout, session.request(method, url, json=body) as response:
             content = await response.read()
     except (aiohttp.ClientError, TimeoutError) as error:
         if method == "GET":

@@ -1,14 +1,16 @@
 """`relaytree drain`."""
 
 import time
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
 from relaytree.cli.admin_client import AdminClient, ConfigDirectory, JsonFlag, LocalStateDirectory
 from relaytree.cli.admin_output import print_json
+from relaytree.model.errors import OperationError
 
 POLL_INTERVAL_S = 0.2
+MIN_CALL_TIMEOUT_S = 10.0  # Even with --timeout-s 0, the leader has time to save the drain.
 
 Target = Annotated[str, typer.Argument(help="node:NAME, site:NAME or trunk:SITE_A/SITE_B.")]
 
@@ -22,10 +24,18 @@ def command(
 ) -> None:
     """Move all transit traffic off a node, site or trunk. Exits 0 once stopping it is safe, else 1."""
     client, deadline_s = AdminClient(config_directory, state_directory), time.monotonic() + timeout_s
-    status = client.fetch_json("PUT", "drains", target)
+
+    def fetch_status(method: str) -> Any:
+        client.call_timeout_s = max(min(deadline_s - time.monotonic(), client.call_timeout_s), MIN_CALL_TIMEOUT_S)
+        return client.fetch_json(method, "drains", target)
+
+    status = fetch_status("PUT")
     while not (status["is_safe_to_stop"] or status["has_no_alternative"]) and time.monotonic() < deadline_s:
         time.sleep(POLL_INTERVAL_S)
-        status = client.fetch_json("GET", "drains", target)
+        try:
+            status = fetch_status("GET")
+        except OperationError as error:
+            raise OperationError(f"{target} is drained, but not known to be safe to stop: {error}") from error
     if is_json:
         print_json(status)
     else:

@@ -40,7 +40,7 @@ class DrainedResources:
         is_same = plan.routes is old_plan.routes and plan.lost_nodes == old_plan.lost_nodes
         if not (is_same and plan.directives == old_plan.directives):
             self.evacuated = _find_evacuated(plan)
-        if self.evacuated - old_evacuated:
+        if self.evacuated - old_evacuated or _list_drained(plan.directives) - _list_drained(old_plan.directives):
             self.evacuated_epoch = plan.epoch
         is_changed = self.evacuated != old_evacuated or (self._is_reopened and self.evacuated)
         self._is_reopened = False

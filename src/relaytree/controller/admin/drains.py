@@ -1,6 +1,6 @@
 """Drains of a node, a site or a trunk, and the decision that stopping one is safe."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from typing import NamedTuple
 
 import msgspec
@@ -9,16 +9,17 @@ import numpy as np
 from relaytree.controller.admin import names
 from relaytree.model.directives import Directives
 from relaytree.model.errors import InputError
-from relaytree.model.node_plan import NO_NODE, PRIMARY_SOURCE, PRIMARY_TREE
 from relaytree.model.plan import Plan
 from relaytree.model.reports import NodeReport
+from relaytree.model.route_senders import find_route_senders
 from relaytree.model.topology import Topology
+from relaytree.planning.result import DrainProgress
 
 
 class DrainTarget(NamedTuple):
     nodes: frozenset[int] = frozenset()
     trunks: frozenset[tuple[int, int]] = frozenset()
-    site: int | None = None  # Set if `nodes` are all the edges of this site, which may still relay to each other.
+    site: int | None = None  # Set if `nodes` are all the nodes of this site, whose edges may still relay to each other.
 
     def add_to(self, directives: Directives) -> Directives:
         nodes, trunks = directives.drained_nodes | self.nodes, directives.drained_trunks | self.trunks
@@ -50,7 +51,7 @@ def parse_target(topology: Topology, text: str) -> DrainTarget:
         }
         if set(roles.values()) == {"origin"}:
             return DrainTarget(frozenset(roles))
-        return DrainTarget(frozenset(names.find_site_edges(topology, name)), site=site)
+        return DrainTarget(frozenset([*names.find_site_edges(topology, name), *roles]), site=site)
     if kind == "trunk":
         return DrainTarget(trunks=frozenset(names.find_trunks(topology, name)))
     raise InputError(f"target {text!r} is invalid; expected node:NAME, site:NAME or trunk:SITE_A/SITE_B")
@@ -63,7 +64,9 @@ def list_active_channels(plan: Plan, target: DrainTarget) -> list[int]:
 
 
 def check_backup_origins(plan: Plan, target: DrainTarget) -> None:
-    """Raise `InputError` if the target is the only origin of a channel."""
+    """Raise `InputError` if the target has only origins, and is the only origin of a channel."""
+    if target.site is not None:
+        return  # Its edges can be drained. `find_obstacle` reports the channels that are in use at its origins.
     channels = [plan.topology.channels[index] for index in list_active_channels(plan, target)]
     if missing := [each.name for each in channels if {each.origin, each.backup_origin} <= {None, *target.nodes}]:
         raise InputError(
@@ -71,35 +74,70 @@ def check_backup_origins(plan: Plan, target: DrainTarget) -> None:
         )
 
 
-def describe_remaining_channels(plan: Plan, origin: int, reports: Mapping[int, NodeReport]) -> tuple[str | None, bool]:
-    """Return why the drained `origin` still sends frames, and whether that lasts until the operator acts."""
-    unavailable_nodes = plan.lost_nodes | plan.directives.drained_nodes
-    published_channels = reports[origin].published_channels if origin in reports.keys() - plan.lost_nodes else []
-    channels = [channel for channel in published_channels if plan.get_active_origin(channel) == origin]
+def find_obstacle(
+    plan: Plan,
+    target: DrainTarget,
+    reports: Mapping[int, NodeReport],
+    watched_channels: Set[int],
+    progress: DrainProgress,
+) -> tuple[str | None, bool]:
+    """Return why the drained `target` is not safe to stop, and whether nothing can replace it.
+
+    `watched_channels` have viewers outside the target. `progress` is not older than `plan`.
+    """
+    origins = {node for node in target.nodes if plan.topology.nodes[node].role == "origin"}
+    obstacles = [
+        describe_remaining_channels(plan, origin, reports, watched_channels, progress.evacuated_epoch)
+        for origin in origins - plan.lost_nodes
+    ]
+    target = target._replace(nodes=target.nodes - origins)
+    if not (dependent_sites := find_dependent_sites(plan, target)):
+        obstacles.append((describe_remaining_traffic(plan, target, reports, progress.evacuated_epoch), False))
+    else:
+        site_names = ", ".join(plan.topology.sites[site].name for site in dependent_sites)
+        is_final = progress.settled_epoch == plan.epoch
+        state = "have no alternative to it" if is_final else "did not yet leave it"
+        obstacles.append((f"routes into {site_names} {state}", is_final))
+    return max(obstacles, key=lambda obstacle: (obstacle[1], obstacle[0] is not None))
+
+
+def describe_remaining_channels(
+    plan: Plan, origin: int, reports: Mapping[int, NodeReport], watched_channels: Set[int], drain_epoch: int
+) -> tuple[str | None, bool]:
+    """Return why streams depend on the drained `origin`, and whether that lasts until the operator acts."""
+    channels, unavailable_nodes = plan.topology.channels, plan.lost_nodes | plan.directives.drained_nodes
+    if origin not in reports or reports[origin].epoch < drain_epoch:
+        return _describe_unconfirmed_nodes(plan.topology, [origin], drain_epoch), False
+    active_channels = set(list_active_channels(plan, DrainTarget(frozenset([origin]))))
+    used_channels = active_channels & {*reports[origin].published_channels, *watched_channels}
     ready_channels = {each for node in reports.keys() - unavailable_nodes for each in reports[node].published_channels}
-    unready_channels = [channel for channel in channels if channel not in ready_channels]
-    channel_names = names.format_name_list(plan.topology.channels[each].name for each in unready_channels or channels)
+    unready_channels = used_channels - ready_channels
+    channel_names = names.format_name_list(channels[each].name for each in unready_channels or used_channels)
+    successors = {node for each in unready_channels for node in (channels[each].origin, channels[each].backup_origin)}
+    if unreported_nodes := [node for node in successors - unavailable_nodes - reports.keys() if node is not None]:
+        return _describe_unconfirmed_nodes(plan.topology, unreported_nodes, drain_epoch), False
     if unready_channels:
         return f"no other available origin has a publisher of {channel_names}", True
-    return (f"it did not yet hand over {channel_names}" if channels else None), False
+    if used_channels:
+        return f"it did not yet hand over {channel_names}", False
+    # A handover that has begun is never revoked, even if its successor is drained meanwhile.
+    if arriving_names := [
+        channels[index].name
+        for index, assignment in plan.origin_assignments.items()
+        if assignment.handover_epoch
+        and not channels[index].is_removed
+        and origin in {channels[index].origin, channels[index].backup_origin} - {assignment.node}
+    ]:
+        return f"another origin is handing over {names.format_name_list(arriving_names)} to it", False
+    if active_channels and (count := reports[origin].child_subscription_count):
+        return f"{plan.topology.nodes[origin].name} still serves {count} child subscriptions", False
+    return None, False
 
 
 def find_dependent_sites(plan: Plan, target: DrainTarget) -> list[int]:
     """Return the sites in which a primary route has a branch out of the target."""
-    node_sites = np.full(NO_NODE + 1, -1)
-    node_sites[: len(plan.topology.nodes)] = [node.site for node in plan.topology.nodes]
-    is_target = np.zeros(NO_NODE + 1, np.bool_)
-    is_target[list(target.nodes)] = True
-    is_present = np.array([not channel.is_removed for channel in plan.topology.channels], np.bool_)
-    dependent_sites = []
-    for site, routes in enumerate(plan.routes):
-        routes = routes[is_present & (routes[:, PRIMARY_TREE] != NO_NODE)]
-        sources, trees = routes[:, PRIMARY_SOURCE], np.unique(routes[:, PRIMARY_TREE])
-        drained_source_sites = [source_site for source_site, target_site in target.trunks if target_site == site]
-        is_relayed = is_target[sources].any() or is_target[plan.local_trees[site][trees]].any()
-        if (is_relayed and site != target.site) or np.isin(node_sites[sources], drained_source_sites).any():
-            dependent_sites.append(site)
-    return dependent_sites
+    rows, nodes = np.argwhere(find_route_senders(plan)).tolist(), plan.topology.nodes
+    return sorted({site for site, node in rows if node in target.nodes or (nodes[node].site, site) in target.trunks})
 
 
 def describe_remaining_traffic(
@@ -116,16 +154,22 @@ def describe_remaining_traffic(
         report, source_report = reports.get(receiver), reports.get(source)
         if report is None or report.epoch < rerouted_epoch:
             unconfirmed_nodes.append(receiver)
-        elif report.detoured_channels and (source_report is None or source_report.child_subscription_count):
+        elif source_report is None or source_report.epoch < rerouted_epoch:
+            unconfirmed_nodes.append(source)
+        elif report.detoured_channels and source_report.child_subscription_count:
             busy_nodes.append(receiver)
     if unconfirmed_nodes:
-        return f"{_format_nodes(plan.topology, unconfirmed_nodes)} did not yet confirm epoch {rerouted_epoch}"
+        return _describe_unconfirmed_nodes(plan.topology, unconfirmed_nodes, rerouted_epoch)
     if busy_nodes:
         return f"{_format_nodes(plan.topology, busy_nodes)} did not yet move every channel to its new parent"
     for node in target.nodes - plan.lost_nodes if target.site is None else ():
         if node in reports and reports[node].child_subscription_count:
             return f"{nodes[node].name} still serves {reports[node].child_subscription_count} child subscriptions"
     return None
+
+
+def _describe_unconfirmed_nodes(topology: Topology, nodes: list[int], epoch: int) -> str:
+    return f"{_format_nodes(topology, nodes)} did not yet confirm epoch {epoch}"
 
 
 def _format_nodes(topology: Topology, nodes: list[int]) -> str:

@@ -31,6 +31,7 @@ from relaytree.model.errors import InputError, OperationError
 from relaytree.model.plan import Plan
 from relaytree.model.refusal import describe_refusal
 from relaytree.model.topology import Topology
+from relaytree.planning.result import DrainProgress
 from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.topology_transition import compute_target_topology, list_exceeded_resources
 from relaytree.runtime.authorization import list_initial_credentials
@@ -56,7 +57,6 @@ class AdminApi:
         self._config, self._settings = config, settings
         self._replica, self._billed_log, self._service = replica, billed_log, service
         self._change_lock, self._estimate_lock = asyncio.Lock(), asyncio.Lock()
-        self._rerouted_epochs: dict[drains.DrainTarget, int] = {}  # An epoch since which no route uses the target.
 
     def add_routes(self, server: HttpServer) -> None:
         for method, path, handler in (
@@ -152,11 +152,12 @@ class AdminApi:
         if request.method != "GET":
             update_directives = target.add_to if request.method == "PUT" else target.remove_from
             await self._save_change(request, lambda plan: (plan.topology, update_directives(plan.directives)))
-            self._rerouted_epochs.clear()
-        plan, demand = await self._get_plan_and_demand()
+            # The change is saved, so a loss of leadership must no longer fail the request.
+            plan = self._replica.saved.plan or plan
+        demand = await get_live_demand(self._replica, plan.topology)
         is_drained = target.add_to(plan.directives) == plan.directives
         obstacle, has_no_alternative = (
-            await self._find_obstacle(plan, target) if is_drained else ("it is in service", False)
+            await self._find_obstacle(plan, target, demand) if is_drained else ("it is in service", False)
         )
         status = drains.DrainStatus(
             target=text,
@@ -169,18 +170,19 @@ class AdminApi:
         )
         return create_json_response(status)
 
-    async def _find_obstacle(self, plan: Plan, target: drains.DrainTarget) -> tuple[str | None, bool]:
+    async def _find_obstacle(
+        self, plan: Plan, target: drains.DrainTarget, demand: DemandRows
+    ) -> tuple[str | None, bool]:
         """Return why the drained `target` is not safe to stop, and whether nothing can replace it."""
-        reports = self._replica.get_reports()
-        if origins := [node for node in target.nodes if plan.topology.nodes[node].role == "origin"]:
-            obstacles = (drains.describe_remaining_channels(plan, origin, reports) for origin in origins)
-            return max(obstacles, key=lambda obstacle: (obstacle[1], obstacle[0] is not None))
-        if dependent_sites := await asyncio.to_thread(drains.find_dependent_sites, plan, target):
-            self._rerouted_epochs.pop(target, None)
-            site_names = ", ".join(plan.topology.sites[site].name for site in dependent_sites)
-            return f"routes into {site_names} have no alternative to it", True
-        epoch = self._rerouted_epochs.setdefault(target, plan.epoch)
-        return await asyncio.to_thread(drains.describe_remaining_traffic, plan, target, reports, epoch), False
+        try:
+            progress = await self._replica.planning.call_worker(_get_drain_progress)
+        except OperationError:
+            progress = None
+        if progress is None:
+            return "the leader or its planning worker is changing", False
+        watched_channels = np.flatnonzero(np.bincount(demand.channels[~np.isin(demand.edges, list(target.nodes))]))
+        arguments = self._replica.get_reports(), set(watched_channels.tolist()), progress
+        return await asyncio.to_thread(drains.find_obstacle, plan, target, *arguments)
 
     async def _put_topology(self, request: web.Request) -> web.Response:
         is_dry_run = _parse_dry_run(request)
@@ -198,7 +200,8 @@ class AdminApi:
 
         def create_change(plan: Plan) -> tuple[Topology, Directives]:
             if compute_target_topology(plan) != current:
-                raise OperationError(f"another change of the topology was saved after epoch {base.epoch}; try again")
+                message = f"another change of the topology was saved after epoch {base.epoch}; try again"
+                raise HttpError(503, "unavailable", message)
             return topology, topology_changes.prune_directives(plan.directives, topology)
 
         if differences:
@@ -308,6 +311,10 @@ def _set_engine_inputs(state: WorkerState, topology: Topology | None, directives
     if topology is not None:
         state.engine.set_topology(topology)
     state.engine.set_directives(directives)
+
+
+def _get_drain_progress(state: WorkerState) -> DrainProgress | None:
+    return None if state.engine is None else state.engine.get_drain_progress()
 
 
 def _create_first_viewers(demand: DemandRows, channel: int, edges: list[int]) -> DemandRows:
