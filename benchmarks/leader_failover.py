@@ -82,7 +82,7 @@ class SimulatedFrontend:
         link.pending.connections = dict.fromkeys(self._reports.reports, True)
         link.pending.reports = list(self._reports.reports.values())
 
-    def handle_delta(self, delta: PlanDelta, _epoch_hash: str) -> None:
+    def handle_delta(self, delta: PlanDelta, _last_chunk: object) -> None:
         self.epoch = max(self.epoch, delta.epoch)
         if delta.statistics:
             self.pair_count = delta.statistics["pair_count"]

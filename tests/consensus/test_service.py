@@ -116,7 +116,9 @@ async def test_restarted_replica_reports_no_older_epoch(group: ReplicaGroup, res
     group.start_replicas(*range(restarted_count))
     while group.services[0].get_status().role == "recovering":
         await asyncio.sleep(0)
-    assert group.services[0].get_status().saved_epoch == 20
+    saved_epoch = group.services[0].get_status().saved_epoch
+    assert saved_epoch == 20 if restarted_count == 1 else saved_epoch > 20  # The restart of a majority skips numbers.
+    assert len(group.applications[0].payloads) == 20
 
 
 @pytest.mark.parametrize("disk", ["old", "empty", "damaged", "damaged WAL"])
@@ -141,8 +143,8 @@ async def test_epoch_held_by_one_stopped_replica_is_not_lost(group: ReplicaGroup
     group.start_replicas(restored, lagging)
     await assert_all_recovering(group)
     group.start_replicas(leader)
-    await group.wait_for_convergence(2)
-    assert {service.get_status().epoch_hash for service in group.services.values()} == {entry.epoch_hash}
+    await group.wait_for_skip(2)
+    assert {service.get_epoch(2).epoch_hash for service in group.services.values()} == {entry.epoch_hash}
     assert (directory / (DATABASE_FILE + DAMAGED_SUFFIX)).exists() == disk.startswith("damaged")
 
 
@@ -171,7 +173,7 @@ async def test_empty_replica_leads_two_that_cannot_reach_each_other(
 
     await group.stop_replicas(0, 1, 2)
     group.start_replicas(0, 1, 2)
-    await group.wait_for_convergence(4)
+    await group.wait_for_skip(4)
     assert group.applications[emptied].payloads == payloads
     assert not (group.get_data_directory(emptied) / (DATABASE_FILE + DAMAGED_SUFFIX)).exists()
 

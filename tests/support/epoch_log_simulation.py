@@ -65,6 +65,9 @@ class SafetyChecker:
         self._last_saved_epochs: dict[Ballot, int] = {}
         self._checked_epochs: dict[int, int] = {}  # By incarnation.
 
+    def get_last_epoch(self) -> int:
+        return max(self.saved_hashes, default=0)
+
     def check_replica(self, replica: Replica) -> None:
         log, ballot = replica.state.log, replica.leader.term.ballot if replica.leader else None
         if ballot is not None and ballot not in self._elected_logs:
@@ -74,7 +77,9 @@ class SafetyChecker:
         if replica.saved_epoch == checked_epoch:
             return
         self._checked_epochs[replica.incarnation] = replica.saved_epoch
-        for epoch in range(checked_epoch + 1, replica.saved_epoch + 1):
+        # Only a number that no replica has saved may be skipped.
+        epochs = {*self.saved_hashes, replica.saved_epoch, *(epoch for epoch, _ in log.list_epoch_times())}
+        for epoch in sorted(epoch for epoch in epochs if checked_epoch < epoch <= replica.saved_epoch):
             record = log.get_record(epoch)
             if record is None or self.saved_hashes.setdefault(epoch, record.epoch_hash) != record.epoch_hash:
                 raise SafetyError(f"replica {replica.index} saved {record}; expected {self.saved_hashes.get(epoch)}")
@@ -132,7 +137,7 @@ class Simulation:
         self._collect_output(index)
 
     def start_read(self, index: int) -> None:
-        self._reads[index] = self.replicas[index].start_read(), len(self.checker.saved_hashes)
+        self._reads[index] = self.replicas[index].start_read(), self.checker.get_last_epoch()
         self._collect_output(index)
 
     def disconnect_peer(self, index: int, peer: int) -> None:
@@ -177,7 +182,7 @@ class Simulation:
     def run_until_converged(self) -> None:
         """Heal everything, and require that every replica recovers and learns that a new entry is saved."""
         self.cut_links.clear()
-        deadline_s, least_epoch = self.now_s + MAX_CONVERGENCE_TIME_S, len(self.checker.saved_hashes) + 1
+        deadline_s, least_epoch = self.now_s + MAX_CONVERGENCE_TIME_S, self.checker.get_last_epoch() + 1
         while any(replica.is_recovering or replica.saved_epoch < least_epoch for replica in self.replicas):
             assert self.now_s < deadline_s, f"the replicas did not converge in {MAX_CONVERGENCE_TIME_S} s"
             self._run_tick(least_epoch)
@@ -187,7 +192,7 @@ class Simulation:
         deadline_s = self.now_s + timeout_s
         least_epoch = max(replica.state.log.last.epoch for replica in self.replicas) + 1
         held_messages = []
-        while least_epoch not in self.checker.saved_hashes:
+        while self.checker.get_last_epoch() < least_epoch:
             assert self.now_s < deadline_s, f"no epoch was saved in {timeout_s} s with cut_links={self.cut_links}"
             self._run_tick(least_epoch)
             held_messages += self.messages
@@ -263,7 +268,8 @@ class Simulation:
                 self.restart_replica(restarted_index, generator.choice([0, 2, 1000]))
         elif sample < 0.22:
             replica = self.replicas[index]
-            replica.compact_log(generator.randint(0, replica.saved_epoch), b"")
+            epochs = [epoch for epoch, _ in replica.state.log.list_epoch_times() if epoch <= replica.saved_epoch]
+            replica.compact_log(generator.choice([0, *epochs]), b"")
         elif sample < 0.25:
             self.disconnect_peer(index, generator.choice([peer for peer in self.indexes if peer != index]))
         elif sample > 0.96 and leaders:

@@ -103,6 +103,16 @@ class ReplicaGroup:
             lambda: all(service.get_status().saved_epoch == epoch for service in self.services.values()), 20
         )
 
+    async def wait_for_skip(self, last_epoch: int) -> None:
+        """Wait until every replica's log ends with `last_epoch` and the skip entries of a majority's restart."""
+        leader = await self.wait_for_leader()
+        await self.wait_for_convergence(self.applications[leader].epoch)
+        for service in self.services.values():
+            log = service.get_saved_log()
+            assert log.get_record(last_epoch) and {entry.payload for entry in log.get_entries_after(last_epoch)} == {
+                b""
+            }
+
     async def save_payload(self, payload: bytes) -> Entry:
         while True:
             leader = await self.wait_for_leader()

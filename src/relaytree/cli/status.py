@@ -1,6 +1,7 @@
 """`relaytree status`."""
 
 from collections import Counter
+from datetime import UTC, datetime
 
 from relaytree.cli.admin_client import AdminClient, ConfigDirectory, JsonFlag, LocalStateDirectory
 from relaytree.cli.admin_output import print_json, print_records, print_table
@@ -33,6 +34,9 @@ def command(
         "refused pairs": f"{sum(refusals.values())} {_format_counts(refusals)}",
         "unprotected pairs": status["unprotected_pair_count"],
     }
+    if loss := status.get("lost_epochs"):
+        start = f" after {datetime.fromtimestamp(loss['start_time_s'], UTC):%FT%TZ}" if loss["start_time_s"] else ""
+        rows["lost epochs"] = f"{loss['first_epoch']} to at least {loss['last_epoch']}, with the changes saved{start}"
     print_table(("", ""), rows.items(), has_header=False)
     print()
     if status["problems"]:

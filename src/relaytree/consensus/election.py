@@ -3,13 +3,14 @@
 from collections.abc import Collection
 from dataclasses import dataclass, field
 
-from relaytree.consensus.log import EPOCH_LIMIT
-from relaytree.consensus.protocol import RESTORED_BALLOT, Ballot, Prepare, Vote
+from relaytree.consensus.log import EPOCH_LIMIT, Log
+from relaytree.consensus.protocol import EMPTY_BALLOT, Ballot, Prepare, Vote
 from relaytree.consensus.timing import FIRST_RETRANSMISSION_TIMEOUT_S, MAX_BACKOFF_S
 
 # An upper bound on the sustained rate of epochs, and on the offset between the replicas' wall clocks.
 MAX_EPOCHS_PER_S = 100
 MAX_CLOCK_OFFSET_S = 60
+USABLE_EPOCH_LIMIT = EPOCH_LIMIT // 2  # Nodes store `epoch << 32` as a signed 64-bit integer.
 
 
 @dataclass
@@ -45,24 +46,52 @@ class Preparing:
 
 def is_election_quorum(votes: Collection[Vote], replica_count: int) -> bool:
     """Rule 3: f+1 replicas that are not recovering, or f+1+r of any kind; with r = f, that is all of them."""
-    if sum(not vote.is_recovering for vote in votes) > replica_count // 2:
+    if has_recovered_majority(votes, replica_count):
         return True
     has_epoch = any(vote.position.last_epoch for vote in votes)
     return len(votes) == replica_count and (has_epoch or not has_lost_majority(votes, replica_count))
+
+
+def has_recovered_majority(votes: Collection[Vote], replica_count: int) -> bool:
+    return sum(not vote.is_recovering for vote in votes) > replica_count // 2
 
 
 def has_lost_majority(votes: Collection[Vote], replica_count: int) -> bool:
     return sum(vote.has_lost_disk for vote in votes) > replica_count // 2
 
 
-def may_have_lost_epochs(votes: Collection[Vote], replica_count: int) -> bool:
-    """Return whether epochs may have been saved that no voter holds, in which case their numbers must be skipped."""
-    best_position = max(vote.position for vote in votes)
-    return best_position.accepted_ballot == RESTORED_BALLOT or has_lost_majority(votes, replica_count)
+def may_have_lost_epochs(votes: Collection[Vote], replica_count: int, is_first_start: bool) -> bool:
+    """Return whether epochs may have been saved that no voter holds, in which case their numbers must be skipped.
+
+    Any recovering replica may have an old disk, so that is possible after every restart of a majority.
+    """
+    has_history = any(
+        vote.position.last_epoch or (vote.position.accepted_ballot != EMPTY_BALLOT and not is_first_start)
+        for vote in votes
+    )
+    return has_history and not has_recovered_majority(votes, replica_count)
 
 
 def compute_unused_epoch(last_epoch: int, elapsed_s: float) -> int:
     """Return a number above every epoch that can have followed `last_epoch` within `elapsed_s`."""
     skipped_count = int(MAX_EPOCHS_PER_S * (max(elapsed_s, 0) + MAX_CLOCK_OFFSET_S))
     # A backup of many months ago, or a wrong clock, must not use up the numbers.
-    return last_epoch + min(skipped_count, (EPOCH_LIMIT - last_epoch) // 4)
+    return last_epoch + min(skipped_count, (USABLE_EPOCH_LIMIT - last_epoch) // 4)
+
+
+def compute_skip_epoch(log: Log, witnessed_epoch: int, time_s: float) -> int:
+    """Return the number of a skip entry at the Unix time `time_s`.
+
+    The margin for clock offsets counts once for successive skips. Otherwise they would exceed `MAX_EPOCHS_PER_S`, and a
+    disk from before them would not skip past them.
+    """
+    last = log.last
+    epoch = compute_unused_epoch(max(last.epoch, witnessed_epoch), time_s - last.time_s)
+    if witnessed_epoch > last.epoch:
+        return epoch
+    excess_counts = (
+        last.epoch - earlier_epoch - MAX_EPOCHS_PER_S * max(last.time_s - earlier_time_s, 0)
+        for earlier_epoch, earlier_time_s in log.list_epoch_times()
+    )
+    used_margin = min(int(max(excess_counts, default=0)), MAX_EPOCHS_PER_S * MAX_CLOCK_OFFSET_S)
+    return max(epoch - used_margin, last.epoch + 1)

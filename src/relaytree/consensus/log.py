@@ -6,7 +6,7 @@ Epochs are consecutive, except at a *skip entry*, which has no payload and only 
 
 import hashlib
 import struct
-from bisect import bisect_left, bisect_right
+from bisect import bisect_right
 from operator import attrgetter
 from typing import Annotated, NamedTuple
 
@@ -85,12 +85,23 @@ class Log:
 
     def get_record(self, epoch: int) -> EpochRecord | None:
         """Return the record of an entry or of a compacted epoch that is still in the history."""
-        if entry := self._find_entry(epoch):
+        record = self.find_record_until(epoch)
+        return record if record and record.epoch == epoch > 0 else None
+
+    def find_record_until(self, epoch: int) -> EpochRecord | None:
+        """Return the last record at or before `epoch`, or None if that may have left the history."""
+        if count := self._count_entries_until(epoch):
+            entry = self.entries[count - 1]
             return EpochRecord(entry.epoch, entry.time_s, entry.epoch_hash)
         rows = range(len(self.snapshot.history) // HISTORY_ROW.size)
-        row = bisect_left(rows, epoch, key=lambda row: self._read_history_row(row).epoch)
-        record = self._read_history_row(row) if row in rows else None
-        return record if record and record.epoch == epoch else None
+        if count := bisect_right(rows, epoch, key=lambda row: self._read_history_row(row).epoch):
+            return self._read_history_row(count - 1)
+        return EpochRecord(0, 0.0, "") if len(rows) < MIN_HISTORY_ROW_COUNT else None
+
+    def list_epoch_times(self) -> list[tuple[int, float]]:
+        """Return the number and the `time_s` of each epoch of the history and of each entry."""
+        times = [(epoch, time_s) for epoch, time_s, _ in HISTORY_ROW.iter_unpack(self.snapshot.history)]
+        return times + [(entry.epoch, entry.time_s) for entry in self.entries]
 
     def get_entries_after(self, epoch: int) -> list[Entry]:
         return self.entries[self._count_entries_until(epoch) :]

@@ -93,6 +93,7 @@ class Replica:
         # Meanwhile a leader can find this replica, and the witnesses can reconnect.
         self._election_time_s = now_s + ELECTION_TIMEOUT_S
         self._witnessed_epoch = 0
+        self._is_skip_required = False
         self._prepare_timeout_s = FIRST_PREPARE_TIMEOUT_S
         self._has_yielded = False
         self._highest_seen_round = 0
@@ -168,6 +169,12 @@ class Replica:
         """A process outside the log holds the saved `epoch`. If a winner lacks it, more than f disks were old."""
         self._witnessed_epoch = max(self._witnessed_epoch, epoch)
         if self.leader is not None and self._election is None and epoch > self.state.log.last.epoch:
+            self.start_election(now_s)
+
+    def require_skip(self, now_s: float) -> None:
+        """Begin this replica's next term with a skip entry, and start it now if the replica leads."""
+        self._is_skip_required = True
+        if self.leader is not None and self._election is None:
             self.start_election(now_s)
 
     def start_election(self, now_s: float) -> None:
@@ -271,9 +278,6 @@ class Replica:
             self._fetch_log(self._election)
 
     def _fetch_log(self, probing: Probing) -> None:
-        # A majority of empty disks makes the winner skip epochs, and a copy would erase that evidence.
-        if election.has_lost_majority(probing.votes.values(), self.replica_count):
-            return
         if (source := probing.select_fetch_source(self._now_s)) is not None:
             self._send_message(source, FetchLog(self.state.position))
 
@@ -288,6 +292,9 @@ class Replica:
 
     def _prepare_ballot(self, probed_votes: dict[int, Vote]) -> None:
         highest_round = max(vote.promised_ballot.round for vote in probed_votes.values())
+        if election.may_have_lost_epochs(probed_votes.values(), self.replica_count, self._is_first_start):
+            # Rounds may be lost too. A disk that returns with one must not win over the log that starts here.
+            highest_round = max(highest_round, int(self._get_unix_time_s() * 1000))
         ballot = Ballot(max(highest_round, self._highest_seen_round) + 1, self.index, self.incarnation)
         # Rule 2 requires every probe to precede every Prepare, so a replica that answers later is not asked.
         prepares = {
@@ -330,9 +337,12 @@ class Replica:
     def _start_term(self, preparing: Preparing) -> None:
         log, skip_entries = self.state.log, []
         is_behind_witness = self._witnessed_epoch > log.last.epoch
-        if is_behind_witness or election.may_have_lost_epochs(preparing.votes.values(), self.replica_count):
-            time_s = self._get_unix_time_s()
-            epoch = election.compute_unused_epoch(max(log.last.epoch, self._witnessed_epoch), time_s - log.last.time_s)
+        may_have_lost = election.may_have_lost_epochs(
+            preparing.votes.values(), self.replica_count, self._is_first_start
+        )
+        if is_behind_witness or may_have_lost or self._is_skip_required:
+            time_s, self._is_skip_required = self._get_unix_time_s(), False
+            epoch = election.compute_skip_epoch(log, self._witnessed_epoch, time_s)
             skip_entries.append(log.create_entry(epoch, time_s, b""))
             self.resignation_count += 1
         start_epoch = skip_entries[0].epoch if skip_entries else log.last.epoch

@@ -20,7 +20,9 @@ from relaytree.consensus.state import DurableState
 from relaytree.consensus.storage import DamagedStorageError, Storage
 from relaytree.consensus.timing import COMPACTION_DELAY_S, QUORUM_TIMEOUT_S, TICK_INTERVAL_S
 from relaytree.consensus.transport import PROTOCOL, Transport
+from relaytree.consensus.witnesses import Witnesses
 from relaytree.model.errors import InputError, unwrap_expected_errors
+from relaytree.model.lost_epochs import EpochLoss
 from relaytree.runtime.config import ProcessOptions, load_config
 from relaytree.runtime.logs import EventLog
 from relaytree.runtime.messages import Handler, MessageProtocol
@@ -42,7 +44,10 @@ class Application(Protocol):
         """Replace the whole state. After a skip entry, `epoch` is higher than when `data` was created."""
 
     async def create_snapshot(self) -> bytes:
-        """Capture the state before the first suspension. Later calls do not wait for the encoding."""
+        """Capture the state before the first suspension. Later calls do not wait for the encoding.
+
+        If the log begins with a skip entry, this is called before any entry is applied.
+        """
 
     def is_ready_to_lead(self) -> bool:
         """While this is False, the replica stands for election later than the others."""
@@ -95,6 +100,8 @@ class ReplicaService:
         self._last_hash = ""  # Of the log's end, which this process received at the monotonic `_last_entry_time_s`.
         self._last_entry_time_s: float | None = None
         self._changed = asyncio.Event()
+        self._witnesses = Witnesses()
+        self.handle_epoch_loss: Callable[[EpochLoss], None] = lambda _loss: None
         self.handlers: dict[MessageProtocol[Any, Any], Handler] = {PROTOCOL: self._transport.handle_connection}
 
     @property
@@ -134,11 +141,9 @@ class ReplicaService:
             self._next_read = asyncio.create_task(self._confirm_read())
         return await asyncio.shield(self._next_read)
 
-    def handle_witnessed_epoch(self, epoch: int) -> None:
+    def handle_witnessed_epoch(self, epoch: int, epoch_hash: str = "") -> None:
         """Record that another process holds the saved `epoch`, whose number must never be reused."""
-        if self._replica is not None:
-            self._replica.handle_witnessed_epoch(epoch, time.monotonic())
-            self._flush_output()
+        self._witnesses.add_epoch(epoch, epoch_hash)
 
     def get_leader_silence_s(self) -> float:
         """Return the time since the last message from another replica that led."""
@@ -252,6 +257,8 @@ class ReplicaService:
             if self._replica is not None:
                 self._replica.stall_share = stall_share
                 self._replica.is_ready_to_lead = self._application.is_ready_to_lead()
+                for loss in self._witnesses.check_epochs(self._replica, time.monotonic()):
+                    self.handle_epoch_loss(loss)
                 self._replica.handle_tick(time.monotonic())
                 self._flush_output()
 

@@ -10,6 +10,7 @@ from typing import Annotated
 import msgspec
 
 from relaytree.model.delay_histogram import DELAY_BUCKET_COUNT
+from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.node_plan import NodeUpdate
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import MAX_NODE_COUNT
@@ -99,6 +100,7 @@ class FrontendState(_Message):
     reports: list[SequencedReport] = []
     probe_results: list[ProbeResult] = []
     delay_frame_counts: list[Counter] = []  # The sum of the nodes' delay reports.
+    held_epochs: list[tuple[Counter, str]] = []  # The epoch and hash of the frontend, or a node, when it connected.
 
 
 class StartRequest(_Message):
@@ -107,6 +109,7 @@ class StartRequest(_Message):
     request_id: Counter
     node_count: Counter  # The nodes that wait; 0 withdraws the request.
     origin_incarnations: dict[NodeIndex, Counter]  # The origins among them.
+    requires_demand: bool = False  # A node serves viewers by a lost plan, so the epoch must reflect the reports.
 
 
 class StartGrant(_Message):
@@ -126,7 +129,9 @@ class EntryChunk(_Message):
     """Part of a saved entry or snapshot in the format of `plan_delta`. Chunks let heartbeats pass a large entry."""
 
     data: bytes
-    epoch_hash: str | None = None  # Set in the last chunk.
+    epoch_hash: str | None = None  # Set in the last chunk, like the following fields.
+    previous_hash: str | None = None  # Of the epoch that an entry follows.
+    skip: EpochSkip | None = None  # The latest one in the log.
 
 
 NodeMessage = NodeHello | SequencedReport | Heartbeat | DelayReport | ProbeResult

@@ -14,6 +14,7 @@ import zstandard
 from numpy.typing import NDArray
 
 from relaytree.model.directives import Directives
+from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.node_plan import ROUTE_FIELD_COUNT, OriginStart, SiteUpdate
 from relaytree.model.origin_assignment import OriginAssignment
 from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan, find_keys
@@ -56,6 +57,7 @@ class PlanDelta(msgspec.Struct, frozen=True, omit_defaults=True):
     # Descriptions of the epoch that are no part of the plan.
     time_s: float = 0.0  # Unix time at which the epoch was planned.
     statistics: dict[str, Any] = {}  # The fields of planning.result.PlanStatistics.
+    skip: EpochSkip | None = None  # The log's latest one. Only a replica's own snapshots have it, not entries.
 
     @property
     def is_snapshot(self) -> bool:

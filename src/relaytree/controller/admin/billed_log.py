@@ -18,6 +18,7 @@ from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.planner.report_table import DemandRows
 from relaytree.model.errors import InputError
+from relaytree.model.lost_epochs import EpochLoss
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import (
     Plan,
@@ -40,11 +41,13 @@ class _Payload(msgspec.Struct, frozen=True, array_like=True):
     delta: bytes
     channel_shares: bytes | None  # float32 by channel; None: unchanged.
     elapsed_s: float | None = None  # Monotonic time since the previous epoch, unless the leader has restarted.
+    epoch_loss: EpochLoss | None = None  # The latest that the leader knows.
 
 
 class _SnapshotData(msgspec.Struct, frozen=True, array_like=True):
     plan: bytes
     ledger: bytes
+    epoch_loss: EpochLoss | None = None
 
 
 class BilledLog:
@@ -70,7 +73,8 @@ class BilledLog:
     async def propose(self, epoch: int, payload: bytes) -> object | None:
         shares, self._unsaved_shares = self._unsaved_shares, None
         elapsed_s = self._log.get_last_entry_age_s()
-        return await self._log.propose(epoch, msgspec.msgpack.encode(_Payload(payload, shares, elapsed_s)))
+        entry = _Payload(payload, shares, elapsed_s, self._replica.epoch_loss)
+        return await self._log.propose(epoch, msgspec.msgpack.encode(entry))
 
     async def read_ledger(self, function: Callable[[Ledger, Plan], Result]) -> Result:
         """Call `function` in a thread, with a copy of the ledger and the plan of the same epoch."""
@@ -82,6 +86,7 @@ class BilledLog:
     async def apply_entry(self, entry: Entry) -> None:
         payload, previous_plan = msgspec.msgpack.decode(entry.payload, type=_Payload), self._replica.saved.plan
         _check_entry_version(payload.delta)
+        self._replica.record_epoch_loss(payload.epoch_loss)
         async with self._ledger_lock:
             await self._replica.apply_entry(msgspec.structs.replace(entry, payload=payload.delta))
             await self._finish_charge()
@@ -91,13 +96,14 @@ class BilledLog:
     async def load_snapshot(self, epoch: int, epoch_hash: str, data: bytes) -> None:
         snapshot = msgspec.msgpack.decode(data, type=_SnapshotData)
         _check_entry_version(snapshot.plan)
+        self._replica.record_epoch_loss(snapshot.epoch_loss)
         async with self._ledger_lock:
             await self._replica.load_snapshot(epoch, epoch_hash, snapshot.plan)
             self._ledger = Ledger.decode(snapshot.ledger)
 
     async def create_snapshot(self) -> bytes:
         encoded_ledger = self._encode_ledger()
-        snapshot = _SnapshotData(await self._replica.create_snapshot(), await encoded_ledger)
+        snapshot = _SnapshotData(await self._replica.create_snapshot(), await encoded_ledger, self._replica.epoch_loss)
         await self._finish_charge()
         return msgspec.msgpack.encode(snapshot)
 

@@ -9,6 +9,7 @@ from relaytree.consensus.service import PeerStatus, ReplicaStatus
 from relaytree.consensus.timing import QUORUM_TIMEOUT_S
 from relaytree.controller.admin.health import Health, Problem, State
 from relaytree.controller.planner.replica import PlannerReplica
+from relaytree.model.lost_epochs import EpochLoss
 from relaytree.model.plan import Plan
 from relaytree.model.refusal import describe_refusal
 from relaytree.planning.bill import Bill, compute_bill
@@ -22,6 +23,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     leader: str | None
     saved_epoch: int
     epoch_hash: str
+    lost_epochs: EpochLoss | None  # The latest loss of saved epochs that is known.
     replicas: list[PeerStatus]
     healthy_replica_count: int  # In contact with the leader and not recovering.
     quorum_count: int
@@ -60,6 +62,7 @@ def create_cluster_status(
         leader=log_status.leader_name,
         saved_epoch=plan.epoch,
         epoch_hash=replica.saved.epoch_hash,
+        lost_epochs=replica.epoch_loss,
         replicas=log_status.replicas,
         healthy_replica_count=sum(
             not peer.is_recovering and peer.silence_s < QUORUM_TIMEOUT_S for peer in log_status.replicas

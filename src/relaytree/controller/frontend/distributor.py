@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from relaytree.controller.frontend.update_builder import UpdateBuilder
 from relaytree.controller.timing import BATCH_DELAY_S, FULL_PASS_INTERVAL_S, TICK_INTERVAL_S
 from relaytree.model.control_messages import NodeMessage, ReportRequest, StartRequest
+from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.plan_delta import PlanDelta, PlanDeltaError
 from relaytree.runtime.messages import MessageConnection
 
@@ -25,6 +26,8 @@ class NodeSession:
     node: int | None = None  # None until a saved topology has the node's name.
     round_trip_s: float | None = None
     accepts_compressed_site: bool = False
+    held_epoch: tuple[int, str] = (0, "")  # The epoch and the hash in the node's hello.
+    has_received_update: bool = False
 
 
 class Distributor:
@@ -32,10 +35,13 @@ class Distributor:
 
     A starting node first waits for an epoch that the leader planned after the node's hello. That epoch is at least as
     new as any that an earlier process of the node adopted, and it names an origin's incarnation.
+
+    A node that holds a lost epoch waits likewise, and keeps serving. The plan that survived has outdated demand.
     """
 
     def __init__(self) -> None:
         self.builder: UpdateBuilder | None = None
+        self.skip = EpochSkip()  # The latest one up to `epoch`.
         self.sessions: dict[int, NodeSession] = {}
         self.waiting_nodes: set[int] = set()  # Nodes that retry something with each epoch.
         self.start_request = StartRequest(0, 0, {})
@@ -101,6 +107,7 @@ class Distributor:
             if session.node is not None and session.connection.peer.role == "origin"
         }
         self.start_request = StartRequest(self._next_request_id, len(self._start_request_ids), origin_incarnations)
+        self.start_request.requires_demand = any(session.epoch is not None for session in self._start_request_ids)
         self._next_request_id += 1
         self._is_request_outdated = False
         return True
@@ -146,24 +153,40 @@ class Distributor:
             self._congested_sessions[session] = None
             return
         is_starting = session.epoch is None
-        if is_starting and not self._complete_start(session):
+        if (is_starting or self._has_lost_epoch(session)) and not self._complete_start(session):
             return
-        update = self.builder.create_update(session.node, session.epoch, session.accepts_compressed_site)
+        self._start_epochs.pop(session, None)
+        is_base_valid = session.has_received_update or not session.held_epoch[1]
+        base_epoch = session.epoch if is_base_valid or self.builder.has_recent_epoch(*session.held_epoch) else None
+        update = self.builder.create_update(session.node, base_epoch, session.accepts_compressed_site)
         session.connection.send(update)
-        session.epoch = update.epoch
+        session.epoch, session.has_received_update = update.epoch, True
         self.sent_update_count += 1
         self.sent_snapshot_count += update.base_epoch is None
         if is_starting:
             session.connection.send(ReportRequest())
 
-    def _complete_start(self, session: NodeSession) -> bool:
+    def _has_lost_epoch(self, session: NodeSession) -> bool:
+        """Return whether the node's epoch is lost, or the one that named a running origin's incarnation."""
+        if not self.skip.epoch:
+            return False
+        epoch = session.epoch or 0
+        may_be_unnamed = epoch < self.skip.epoch or not session.has_received_update
+        return self.skip.is_skipped(epoch) or (may_be_unnamed and self._is_unnamed_origin(session))
+
+    def _is_unnamed_origin(self, session: NodeSession) -> bool:
         assert self.builder is not None and session.node is not None
+        origin_start = self.builder.plan.origin_starts.get(session.node)
+        is_named = origin_start is not None and origin_start.incarnation == session.incarnation
+        return session.connection.peer.role == "origin" and not is_named
+
+    def _complete_start(self, session: NodeSession) -> bool:
+        if session not in self._start_epochs and session not in self._start_request_ids:
+            self._request_start(session)
         if session not in self._start_epochs or self._start_epochs[session] > self.epoch:
             return False
         del self._start_epochs[session]
-        origin_start = self.builder.plan.origin_starts.get(session.node)
-        is_named = origin_start is not None and origin_start.incarnation == session.incarnation
-        if session.connection.peer.role == "origin" and not is_named:
+        if self._is_unnamed_origin(session):
             self._request_start(session)  # A delayed request for an earlier process replaced this one's.
             return False
         return True

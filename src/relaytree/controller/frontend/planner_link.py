@@ -34,7 +34,7 @@ class PlannerLinkListener(Protocol):
     def handle_planner_connection(self, link: "PlannerLink") -> None:
         """Queue the frontend's whole state on `link`."""
 
-    def handle_delta(self, delta: PlanDelta, epoch_hash: str) -> None: ...
+    def handle_delta(self, delta: PlanDelta, last_chunk: EntryChunk) -> None: ...
 
     def handle_planner_message(self, link: "PlannerLink", message: StartGrant | ProbeBatch) -> None: ...
 
@@ -114,7 +114,7 @@ class PlannerLink:
             entry.clear()
             is_large = len(data) >= _MIN_THREAD_DECODE_BYTES
             delta = await asyncio.to_thread(decode_delta, data) if is_large else decode_delta(data)
-            self._listener.handle_delta(delta, chunk.epoch_hash)
+            self._listener.handle_delta(delta, chunk)
 
 
 def _split_reports(reports: list[SequencedReport]) -> list[list[SequencedReport]]:

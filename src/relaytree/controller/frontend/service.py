@@ -11,12 +11,13 @@ import structlog
 from relaytree.controller.clock import StallAwareClock
 from relaytree.controller.frontend.distributor import Distributor, NodeSession
 from relaytree.controller.frontend.planner_link import PlannerLink
-from relaytree.controller.planner.report_table import ReportTable, find_report_error
+from relaytree.controller.planner.report_table import ReportTable, find_report_error, restrict_report
 from relaytree.controller.timing import BATCH_DELAY_S, PING_TIMEOUT_S, TICK_INTERVAL_S
 from relaytree.model.control_messages import (
     NODE_SILENCE_TIMEOUT_S,
     Acknowledgement,
     DelayReport,
+    EntryChunk,
     Heartbeat,
     NodeHello,
     NodeMessage,
@@ -29,7 +30,8 @@ from relaytree.model.control_messages import (
     StartGrant,
 )
 from relaytree.model.delay_histogram import add_histograms
-from relaytree.model.plan_delta import PlanDelta
+from relaytree.model.lost_epochs import EpochSkip
+from relaytree.model.plan_delta import PlanDelta, PlanDeltaError
 from relaytree.runtime.config import Endpoint
 from relaytree.runtime.messages import HANDSHAKE_TIMEOUT_S, MessageConnection, MessageError, encode_message
 
@@ -83,6 +85,9 @@ class Frontend:
             raise MessageError(f"the first message is {type(hello).__name__}; expected NodeHello")
         name, session = connection.peer.name, NodeSession(connection, hello.incarnation, hello.epoch, self._now_s)
         session.accepts_compressed_site = hello.accepts_compressed_site
+        session.held_epoch = hello.epoch or 0, hello.epoch_hash
+        for link in self.links:
+            link.pending.held_epochs.append(session.held_epoch)
         if name in self._sessions:
             self._remove_session(self._sessions[name])
         self._sessions[name] = session
@@ -106,6 +111,11 @@ class Frontend:
             self._record_connection(node, is_connected=True)
         elif builder is not None:
             _logger.warning("node_not_in_topology", node=session.connection.peer.name, epoch=builder.plan.epoch)
+            if session.epoch is not None and session.epoch < self.distributor.skip.epoch:
+                peer, session.epoch = session.connection.peer, builder.plan.epoch
+                session.connection.send(
+                    builder.create_exclusion(peer.name, "edge" if peer.role == "edge" else "origin")
+                )
 
     def _remove_session(self, session: NodeSession) -> None:
         session.connection.close()
@@ -141,6 +151,8 @@ class Frontend:
         builder, node, state = self.distributor.builder, session.node, report.state
         if builder is None or node is None or session.epoch is None:
             raise MessageError(f"{session.connection.peer.name} sent a report before it was asked to")
+        if self.distributor.skip.epoch and not builder.has_directory(state.epoch):
+            report = restrict_report(report, node, builder.plan.topology)
         error = find_report_error(report, node, builder.plan.topology)
         if error is not None or not self._reports.is_next(report):
             raise MessageError(f"report {report.sequence} of node {node} is invalid: {error or 'it is out of order'}")
@@ -173,19 +185,27 @@ class Frontend:
         assert link.connection is not None
         link.pending.connections = dict.fromkeys(self.distributor.sessions, True)
         link.pending.reports = list(self._reports.reports.values())
+        link.pending.held_epochs = list({session.held_epoch for session in self._sessions.values()})
+        if (builder := self.distributor.builder) is not None:
+            link.pending.held_epochs.append((builder.plan.epoch, builder.epoch_hash))
         link.flush_pending()
         link.connection.send(self.distributor.start_request)
 
-    def handle_delta(self, delta: PlanDelta, epoch_hash: str) -> None:
+    def handle_delta(self, delta: PlanDelta, last_chunk: EntryChunk) -> None:
         if delta.epoch <= self.distributor.epoch:
             return  # Two leaders in succession may send the same epoch.
-        self.distributor.apply_delta(delta, epoch_hash)
-        if delta.topology is not None:
-            for session in list(self._sessions.values()):
+        builder, previous_hash = self.distributor.builder, last_chunk.previous_hash
+        if builder is not None and not delta.is_snapshot and previous_hash not in (None, builder.epoch_hash):
+            raise PlanDeltaError(f"epoch {delta.epoch} follows hash {previous_hash}; expected {builder.epoch_hash}")
+        self.distributor.apply_delta(delta, last_chunk.epoch_hash or "")
+        self.distributor.skip = last_chunk.skip or EpochSkip()
+        if delta.is_snapshot and (builder := self.distributor.builder) is not None:
+            for name, session in list(self._sessions.items()):
+                if session.node not in (None, builder.node_indexes.get(name)):
+                    self._remove_session(session)
+            for session in self._sessions.values():
                 if session.node is None:
                     self._admit_session(session)
-                elif session.node >= len(delta.topology.nodes) or delta.topology.nodes[session.node].is_removed:
-                    self._remove_session(session)
 
     def handle_planner_message(self, link: PlannerLink, message: StartGrant | ProbeBatch) -> None:
         if isinstance(message, StartGrant):

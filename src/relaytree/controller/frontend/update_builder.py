@@ -13,6 +13,7 @@ from relaytree.model.node_plan import Directory, NodeUpdate, SiteUpdate, compres
 from relaytree.model.plan import Plan, Table
 from relaytree.model.plan_delta import PlanDelta, apply_delta, get_changed_keys, select_rows, view_route_words
 from relaytree.model.refusal import Refusal, describe_refusal
+from relaytree.model.topology import Node, NodeRole
 
 # A node that is more epochs behind than this receives a snapshot.
 MAX_HISTORY_LENGTH = 64
@@ -39,6 +40,7 @@ class UpdateBuilder:
         self.plan = apply_delta(None, snapshot)
         self.epoch_hash = epoch_hash
         self._history: deque[_ChangedKeys] = deque(maxlen=MAX_HISTORY_LENGTH)
+        self._hashes = deque([epoch_hash], maxlen=MAX_HISTORY_LENGTH + 1)  # Of consecutive epochs, the latest first.
         self._changes_by_base: dict[int | None, _Changes] = {}
         self._load_topology()
 
@@ -47,6 +49,9 @@ class UpdateBuilder:
         self.plan = apply_delta(self.plan, delta, overwrite_routes=True)
         self.epoch_hash = epoch_hash
         self._changes_by_base.clear()
+        if delta.is_snapshot:
+            self._hashes.clear()
+        self._hashes.appendleft(epoch_hash)
         if delta.is_snapshot:
             self._history.clear()
             self._load_topology()
@@ -66,10 +71,25 @@ class UpdateBuilder:
         link_ends = _sort_distinct(keys.link_keys.view(np.uint16))
         return set(link_ends.tolist()).union(*(self._site_nodes[site] for site in {*delta.sites, *delta.viewer_edges}))
 
+    def has_recent_epoch(self, epoch: int, epoch_hash: str) -> bool:
+        """Return whether the plan is known to descend from `epoch` with `epoch_hash`."""
+        index = self.plan.epoch - epoch
+        return 0 <= index < len(self._hashes) and self._hashes[index] == epoch_hash
+
+    def has_directory(self, epoch: int) -> bool:
+        """Return whether a node that holds `epoch` is known to have the plan's node and channel indexes."""
+        return epoch >= self._directory_epoch
+
+    def create_exclusion(self, name: str, role: NodeRole) -> NodeUpdate:
+        """Return a snapshot without channels or links, for a running node that only a lost epoch had."""
+        directory = encode_directory(Directory((Node(name, 0, role, 0.0, is_removed=True),), ()))
+        credentials = self.plan.directives.credentials
+        return NodeUpdate(self.plan.epoch, self.epoch_hash, None, directory, is_drained=True, credentials=credentials)
+
     def create_update(self, node: int, base_epoch: int | None, may_compress: bool = False) -> NodeUpdate:
         """Return an update for a node that holds `base_epoch`. It is also valid for any later epoch of the node."""
         plan = self.plan
-        has_directory = base_epoch is not None and base_epoch >= self._directory_epoch
+        has_directory = base_epoch is not None and self.has_directory(base_epoch)
         if base_epoch is not None and plan.epoch - base_epoch > len(self._history):
             base_epoch = None
         changes = self._changes_by_base.get(base_epoch)

@@ -91,7 +91,9 @@ class FrontendPeer:
     async def _send_entry(self, entry: SavedEntry) -> None:
         for offset in range(0, len(entry.data), CHUNK_SIZE_BYTES):
             is_last = offset + CHUNK_SIZE_BYTES >= len(entry.data)
-            chunk = EntryChunk(entry.data[offset : offset + CHUNK_SIZE_BYTES], entry.epoch_hash if is_last else None)
+            chunk = EntryChunk(entry.data[offset : offset + CHUNK_SIZE_BYTES])
+            if is_last:
+                chunk.epoch_hash, chunk.previous_hash, chunk.skip = entry.epoch_hash, entry.previous_hash, entry.skip
             self.connection.send(chunk)
             if self.connection.is_closed:
                 raise ConnectionResetError("the connection was closed")
@@ -104,6 +106,9 @@ class FrontendPeer:
             await self._may_grant_start.wait()
             self._may_grant_start.clear()
             while self._planning.is_leader and (request := self._start_request) is not None:
+                if request.requires_demand:
+                    await self._planning.wait_for_demand()
+                    request = self._start_request or request
                 epoch = await self._planning.request_epoch(request.origin_incarnations)
                 if epoch is not None:
                     self.connection.send(StartGrant(request.request_id, epoch))

@@ -6,18 +6,20 @@ from collections.abc import Callable
 from contextlib import nullcontext, suppress
 from typing import Protocol, TypeVar
 
+import msgspec
 import structlog
 
-from relaytree.controller.planner.report_table import ReportList, ReportTable
+from relaytree.controller.planner.report_table import ReportList, ReportTable, restrict_report
 from relaytree.controller.planner.saved_epochs import SavedEpochs
 from relaytree.controller.planner.worker import PlanningInputs, WorkerState
 from relaytree.controller.planner.worker_process import WorkerError, WorkerProcess, start_worker
-from relaytree.controller.timing import BATCH_DELAY_S
-from relaytree.model.control_messages import SequencedReport
+from relaytree.controller.timing import BATCH_DELAY_S, TICK_INTERVAL_S
+from relaytree.model.control_messages import REPORT_INTERVAL_S, SequencedReport
 from relaytree.model.errors import OperationError
+from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.node_plan import OriginStart
 from relaytree.model.plan import Plan
-from relaytree.model.plan_delta import PlanDelta, encode_delta
+from relaytree.model.plan_delta import PlanDelta, compute_snapshot, encode_delta
 from relaytree.model.topology import Topology
 from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime.logs import EventLog
@@ -25,6 +27,8 @@ from relaytree.runtime.logs import EventLog
 WORKER_RESTART_DELAY_S = 0.2
 # A follower builds a new engine this long after it has lost one, when the repair that caused that is over.
 FOLLOWER_REBUILD_DELAY_S = 3.0
+# After a loss of epochs, running nodes keep their plans for up to this long until all others have reported.
+ALL_REPORTS_TIMEOUT_S = 2 * REPORT_INTERVAL_S
 
 Lost = tuple[frozenset[int], frozenset[tuple[int, int]]]
 _Result = TypeVar("_Result")
@@ -68,6 +72,11 @@ class PlanningLoop:
 
     def add_report(self, report: SequencedReport) -> bool:
         """Take `report` unless it is a duplicate or outdated; return whether it was taken."""
+        plan, skip = self._saved.plan, self._saved.skip
+        if plan is not None and skip is not None and report.state.epoch < skip.epoch:
+            if report.state.node >= len(plan.topology.nodes):
+                return False
+            report = restrict_report(report, report.state.node, plan.topology)
         if not self.reports.is_next(report):
             return False
         self.reports.add_report(report)
@@ -75,6 +84,20 @@ class PlanningLoop:
         if self._is_engine_running:
             self._has_input.set()
         return True
+
+    def handle_skip(self) -> None:
+        """Take the reports again, because those that preceded the skip may have indexes of a lost topology."""
+        self._new_reports = ReportTable()
+        for report in self.reports.take_reports():
+            self.add_report(report)
+
+    async def wait_for_demand(self) -> None:
+        """Wait until the engine plans with the reports of all running nodes, or this replica does not lead."""
+        deadline_s = time.monotonic() + ALL_REPORTS_TIMEOUT_S
+        while self.is_leader:
+            if self._is_engine_running and (time.monotonic() > deadline_s or self._has_all_reports()):
+                return
+            await asyncio.sleep(TICK_INTERVAL_S)
 
     def set_lost(self, lost: Lost) -> None:
         if lost != self._lost:
@@ -174,7 +197,11 @@ class PlanningLoop:
             if node not in plan.origin_starts or plan.origin_starts[node].incarnation != incarnation
         }
         self._origin_incarnations, self._epoch_requests = {}, []
-        entry = encode_delta(PlanDelta(epoch, origin_starts=origin_starts, time_s=time.time()))
+        # A log that begins with a skip entry has no topology yet.
+        delta = compute_snapshot(plan) if self._saved.skip == EpochSkip(0, plan.epoch) else PlanDelta(epoch)
+        entry = encode_delta(
+            msgspec.structs.replace(delta, epoch=epoch, origin_starts=origin_starts, time_s=time.time())
+        )
         is_saved = await log.propose(epoch, entry) is not None
         _resolve_requests(requests, epoch if is_saved else None)
         return is_saved

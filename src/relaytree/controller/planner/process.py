@@ -48,6 +48,7 @@ async def serve_planner(
         billed_log = BilledLog(replica)
         service = ReplicaService(options, data_directory, is_first_start, billed_log, event_log)
         replica.handle_frontend_epoch = service.handle_witnessed_epoch
+        service.handle_epoch_loss = replica.record_epoch_loss
         replica.get_leader_silence_s = service.get_leader_silence_s
 
         authorizer = Authorizer(

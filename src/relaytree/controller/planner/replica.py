@@ -21,7 +21,9 @@ from relaytree.controller.planner.saved_epochs import SavedEntry, SavedEpochs
 from relaytree.controller.timing import TICK_INTERVAL_S
 from relaytree.model.control_messages import FrontendMessage, FrontendState, ProbeBatch
 from relaytree.model.delay_histogram import add_histograms
-from relaytree.model.plan import Plan
+from relaytree.model.lost_epochs import EpochLoss
+from relaytree.model.plan import Plan, create_empty_plan
+from relaytree.model.plan_delta import compute_snapshot, encode_delta
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Topology
 from relaytree.planning.settings import PlannerSettings
@@ -52,7 +54,9 @@ class PlannerReplica:
         self.frontends: dict[str, FrontendPeer] = {}
         self.delay_frame_counts: list[int] = []  # A delay_histogram of all edges, since the start of this process.
         self.received_report_count = 0
-        self.handle_frontend_epoch: Callable[[int], None] = lambda _epoch: None
+        self.handle_frontend_epoch: Callable[[int, str], None] = lambda _epoch, _epoch_hash: None
+        self.epoch_loss: EpochLoss | None = None  # The latest that is known.
+        self._initial_topology = initial_topology
         self.get_leader_silence_s: Callable[[], float] = lambda: math.inf
         self._clock = StallAwareClock()
         self._detector = FailureDetector(self.router, random.Random(), frontend_sites)
@@ -78,6 +82,11 @@ class PlannerReplica:
         reports = [report for node, report in self.planning.reports.reports.items() if node not in lost_nodes]
         return await asyncio.to_thread(compute_current_demand, reports)
 
+    def record_epoch_loss(self, loss: EpochLoss | None) -> None:
+        if loss is not None and (self.epoch_loss is None or loss.last_epoch > self.epoch_loss.last_epoch):
+            _logger.warning("epochs_lost", first_epoch=loss.first_epoch, last_epoch=loss.last_epoch)
+            self.epoch_loss = loss
+
     # consensus.service.Application
 
     async def apply_entry(self, entry: Entry) -> None:
@@ -86,11 +95,16 @@ class PlannerReplica:
         self._handle_saved_epoch(previous_plan)
 
     async def load_snapshot(self, epoch: int, epoch_hash: str, data: bytes) -> None:
-        previous_plan = self.saved.plan
+        previous_plan, previous_skip = self.saved.plan, self.saved.skip
         await self.saved.load_snapshot(SavedEntry(epoch, epoch_hash, data))
+        if self.saved.skip != previous_skip:
+            self._detector.set_lost(frozenset(), frozenset())  # `previous_plan` may be a lost one, from an old disk.
+            self.planning.handle_skip()
         self._handle_saved_epoch(previous_plan)
 
     async def create_snapshot(self) -> bytes:
+        if self.saved.plan is None:
+            return encode_delta(compute_snapshot(create_empty_plan(self._initial_topology)))
         return (await self.saved.get_snapshot()).data
 
     async def handle_leadership(self, is_leader: bool) -> None:
@@ -129,7 +143,8 @@ class PlannerReplica:
             self.router.remove_frontend(name, self._clock.get_time_s())
 
     def _handle_frontend_state(self, name: str, state: FrontendState) -> None:
-        self.handle_frontend_epoch(state.epoch)
+        for epoch, epoch_hash in ((state.epoch, ""), *state.held_epochs):
+            self.handle_frontend_epoch(epoch, epoch_hash)
         self.router.handle_frontend_state(name, state, self._clock.get_time_s())
         for report in state.reports:
             if self.planning.add_report(report):

@@ -127,6 +127,25 @@ def find_report_error(report: SequencedReport, node: int, topology: Topology) ->
     return None
 
 
+def restrict_report(report: SequencedReport, node: int, topology: Topology) -> SequencedReport:
+    """Return `report` of `node`, or if it has indexes of a lost epoch, its demand and publishers within `topology`."""
+    if find_report_error(report, node, topology) is None or len(report.viewer_counts) % _PAIR_SIZE_BYTES:
+        return report
+    old, channel_count = report.state, len(topology.channels)
+    state = NodeReport(
+        node,
+        old.incarnation,
+        old.epoch,
+        old.is_snapshot,
+        descriptors={channel: each for channel, each in old.descriptors.items() if channel < channel_count},
+        published_channels=[channel for channel in old.published_channels if channel < channel_count],
+        is_draining=old.is_draining,
+        steered_percent=old.steered_percent,
+    )
+    pairs = np.frombuffer(report.viewer_counts, np.uint32).reshape(-1, 2)
+    return SequencedReport(report.start_epoch, report.sequence, state, pairs[pairs[:, 0] < channel_count].tobytes())
+
+
 def _share_empty_lists(state: NodeReport) -> None:
     """The garbage collector visits every list. With 12,000 reports its pauses reached the election timeout."""
     state.blocked_channels = state.blocked_channels or _EMPTY_LIST

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.plan import Plan
 from relaytree.model.plan_delta import PlanDelta, apply_delta, compute_snapshot, decode_delta, encode_delta
 from relaytree.planning.result import PlanStatistics
@@ -20,6 +21,8 @@ class SavedEntry(NamedTuple):
     epoch: int
     epoch_hash: str
     data: bytes  # From plan_delta.encode_delta.
+    previous_hash: str | None = None  # None in a snapshot.
+    skip: EpochSkip | None = None  # The latest one up to `epoch`.
 
 
 class SavedEpochs:
@@ -28,6 +31,7 @@ class SavedEpochs:
     def __init__(self, event_log: EventLog) -> None:
         self.plan: Plan | None = None
         self.epoch_hash = ""
+        self.skip: EpochSkip | None = None  # The latest one.
         self.statistics: PlanStatistics | None = None  # Of the latest epoch that the planning engine produced.
         self.saved_size_bytes = 0
         self._event_log = event_log
@@ -39,6 +43,7 @@ class SavedEpochs:
         return 0 if self.plan is None else self.plan.epoch
 
     async def apply_entry(self, entry: SavedEntry) -> None:
+        entry = entry._replace(previous_hash=self.epoch_hash, skip=self.skip)
         self._set_plan(*await asyncio.to_thread(self._decode_entry, entry), entry.epoch_hash)
         self.saved_size_bytes += len(entry.data)
         self._recent_entries.append(entry)
@@ -48,7 +53,7 @@ class SavedEpochs:
             self._recent_entries.popleft()
 
     async def load_snapshot(self, snapshot: SavedEntry) -> None:
-        """Replace the plan. `snapshot.epoch` overrides the number in the data, which is lower after a restore."""
+        """Replace the plan. `snapshot.epoch` overrides the number in the data, which is lower after a skip."""
         self._set_plan(*await asyncio.to_thread(self._decode_entry, snapshot), snapshot.epoch_hash)
         self._recent_entries.clear()
 
@@ -56,7 +61,7 @@ class SavedEpochs:
         """Return a snapshot of the current epoch; concurrent callers share the work."""
         assert self.plan is not None
         if self._snapshot is None:
-            arguments = self.plan, self.epoch_hash, self.statistics
+            arguments = self.plan, self.epoch_hash, self.statistics, self.skip
             self._snapshot = asyncio.get_running_loop().run_in_executor(None, _create_snapshot, *arguments)
         return await asyncio.shield(self._snapshot)
 
@@ -68,12 +73,14 @@ class SavedEpochs:
             return [entry for entry in self._recent_entries if entry.epoch > epoch]
         return [await self.get_snapshot()]
 
-    def _set_plan(self, plan: Plan, statistics: PlanStatistics | None, epoch_hash: str) -> None:
-        self.plan, self.epoch_hash, self._snapshot = plan, epoch_hash, None
+    def _set_plan(self, plan: Plan, statistics: PlanStatistics | None, skip: EpochSkip | None, epoch_hash: str) -> None:
+        self.plan, self.skip, self.epoch_hash, self._snapshot = plan, skip, epoch_hash, None
         self.statistics = statistics or self.statistics
 
-    def _decode_entry(self, entry: SavedEntry) -> tuple[Plan, PlanStatistics | None]:
-        delta = msgspec.structs.replace(decode_delta(entry.data), epoch=entry.epoch)
+    def _decode_entry(self, entry: SavedEntry) -> tuple[Plan, PlanStatistics | None, EpochSkip | None]:
+        delta = decode_delta(entry.data)
+        skip = (delta.skip or self.skip) if delta.epoch == entry.epoch else EpochSkip(delta.epoch, entry.epoch)
+        delta = msgspec.structs.replace(delta, epoch=entry.epoch)
         plan = apply_delta(self.plan, delta)
         statistics = msgspec.convert(delta.statistics, PlanStatistics) if delta.statistics else None
         if self._event_log.is_enabled:
@@ -88,12 +95,16 @@ class SavedEpochs:
                 lost_trunks=sorted([plan.topology.sites[site].name for site in trunk] for trunk in plan.lost_trunks),
                 links=_describe_links(plan, delta),
             )
-        return plan, statistics
+        return plan, statistics, skip
 
 
-def _create_snapshot(plan: Plan, epoch_hash: str, statistics: PlanStatistics | None) -> SavedEntry:
-    snapshot = msgspec.structs.replace(compute_snapshot(plan), statistics=msgspec.to_builtins(statistics) or {})
-    return SavedEntry(plan.epoch, epoch_hash, encode_delta(snapshot))
+def _create_snapshot(
+    plan: Plan, epoch_hash: str, statistics: PlanStatistics | None, skip: EpochSkip | None
+) -> SavedEntry:
+    snapshot = msgspec.structs.replace(
+        compute_snapshot(plan), statistics=msgspec.to_builtins(statistics) or {}, skip=skip
+    )
+    return SavedEntry(plan.epoch, epoch_hash, encode_delta(snapshot), skip=skip)
 
 
 def _describe_links(plan: Plan, delta: PlanDelta) -> list[tuple[str, str, int]]:

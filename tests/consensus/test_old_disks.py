@@ -1,0 +1,96 @@
+"""More than f replicas return with old disks: epochs may be lost, but no number is used twice."""
+
+import copy
+import random
+
+import pytest
+
+from relaytree.consensus.election import USABLE_EPOCH_LIMIT, compute_unused_epoch
+from relaytree.consensus.witnesses import Witnesses
+from tests.support.epoch_log_simulation import SafetyChecker, Simulation
+
+
+class RollbackSimulation(Simulation):
+    def copy_disks(self):
+        return [copy.copy(versions) for versions in self._disks]
+
+    def restart_replicas(self, disks, indexes=None, downtime_s=1):
+        self.now_s += downtime_s
+        self.checker, self.messages = SafetyChecker(), []
+        for index in self.indexes if indexes is None else indexes:
+            self._disks[index] = copy.copy(disks[index])
+            self.replicas[index] = self._create_replica(index, is_first_start=False)
+
+    def save_epochs(self, count):
+        """Return the number and the hash of each."""
+        epochs = []
+        for _ in range(count):
+            self.run_until_converged()
+            epochs.append(max(self.checker.saved_hashes.items()))
+        return epochs
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_numbers_increase_through_repeated_restarts_and_rollbacks(replica_count):
+    for seed in range(30):
+        simulation, generator = RollbackSimulation(seed, replica_count), random.Random(seed)
+        disk_copies, epochs = [], []
+        for _ in range(8):
+            for _ in range(2):
+                epochs += [epoch for epoch, _ in simulation.save_epochs(generator.randint(1, 4))]
+                disk_copies.append(simulation.copy_disks())
+            if generator.random() < 0.5:
+                del disk_copies[generator.randint(1, len(disk_copies)) :]
+            simulation.restart_replicas(disk_copies[-1], downtime_s=generator.choice([1, 5, 300]))
+        assert epochs == sorted(set(epochs)), f"seed {seed}"
+
+
+def test_two_old_disks_beside_a_lagging_replica_reuse_no_number():
+    simulation = RollbackSimulation(0, 3)
+    disks = simulation.copy_disks()
+    simulation.cut_links = {frozenset({0, 2}), frozenset({1, 2})}
+    simulation.run_until_saved()
+    lost_epoch = simulation.checker.get_last_epoch()
+    simulation.restart_replicas(disks, (0, 1))
+    simulation.save_epochs(3)
+    assert lost_epoch not in simulation.checker.saved_hashes
+
+
+def test_one_disk_of_a_lost_history_does_not_replace_the_later_history():
+    simulation = RollbackSimulation(0, 3)
+    old_disks = simulation.copy_disks()
+    for _ in range(5):  # Each raises the ballot.
+        simulation.restart_replica(1)
+        simulation.save_epochs(1)
+    lost_disks = simulation.copy_disks()
+    simulation.restart_replicas(old_disks)
+    epoch, epoch_hash = simulation.save_epochs(3)[-1]
+    simulation.restart_replicas([lost_disks[0], *simulation.copy_disks()[1:]])
+    simulation.save_epochs(1)
+    assert simulation.checker.saved_hashes.get(epoch) == epoch_hash
+
+
+def test_witness_shows_which_epochs_are_lost():
+    simulation, witnesses = RollbackSimulation(0, 3), Witnesses()
+    kept_epochs, disks = simulation.save_epochs(2), simulation.copy_disks()
+    lost_epochs = simulation.save_epochs(3)
+    simulation.restart_replicas(disks)
+    simulation.save_epochs(1)
+    for epoch in (*kept_epochs, lost_epochs[-1]):
+        witnesses.add_epoch(*epoch)
+    (loss,) = witnesses.check_epochs(simulation.replicas[0], simulation.now_s)
+    assert (loss.first_epoch, loss.last_epoch) == (lost_epochs[0][0], lost_epochs[-1][0])
+
+
+def test_witness_of_another_hash_causes_a_skip():
+    simulation, witnesses = RollbackSimulation(0, 3), Witnesses()
+    witnesses.add_epoch(1, "0" * 32)
+    assert witnesses.check_epochs(simulation.replicas[simulation.get_leaders()[0]], simulation.now_s)
+    assert simulation.save_epochs(2)[-1][0] > 6000
+
+
+def test_skips_keep_sequence_numbers_within_63_bits():
+    epoch = 1
+    for _ in range(20):
+        epoch = compute_unused_epoch(epoch, elapsed_s=1e9)
+    assert epoch < USABLE_EPOCH_LIMIT == 1 << 31
