@@ -25,6 +25,14 @@ class OriginAssignment(msgspec.Struct, frozen=True, gc=False, array_like=True):
     # Positive: from this epoch on, `node` publishes nothing and reports its last frame. That is never revoked.
     handover_epoch: int = 0
     is_offered: bool = False  # A handover begins when the successor accepts it, just before its next keyframe.
+    is_blocked: bool = False  # A handover is due, but the successor cannot serve every admitted viewer.
+    # `apply` changed the `origin` of a channel with a `backup_origin`, and the new one has not been active since.
+    is_origin_pending: bool = False
+    handover_delay_ms: int = 0  # The delay of the channel's slowest path, or 0 for its delay bound.
+
+    def get_handover_delay_s(self, channel: Channel) -> float:
+        """Return the time in which the last frame before a handover reaches every edge."""
+        return (self.handover_delay_ms or channel.delay_bound_ms) / 1000
 
 
 class OriginState(NamedTuple):

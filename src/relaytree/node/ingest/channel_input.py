@@ -5,6 +5,7 @@ retains its frames from the latest keyframe on, so that viewers need not wait fo
 """
 
 import math
+from collections import deque
 from typing import Literal
 
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
@@ -19,7 +20,7 @@ Frame = tuple[bytes, int, int]  # Payload, flags and origin time.
 
 # A publisher whose next frame is this late yields to one that stands by. Encoders stall for up to 0.5 s.
 TAKEOVER_TIMEOUT_S = 0.3 * RECOVERY_BOUND_S
-# A backup origin offers a publisher after this long, so that the main origin stays active if both start together.
+# An inactive origin offers a publisher after this long, so that the active one stays active if both start together.
 BACKUP_START_DELAY_S = 2 * TAKEOVER_TIMEOUT_S
 # A publisher that sends no frame for this long counts as absent until its next frame. It is not disconnected.
 PUBLISHER_IDLE_TIMEOUT_S = 10.0
@@ -28,8 +29,36 @@ DESCRIPTOR_RETENTION_S = 3 * PUBLISHER_IDLE_TIMEOUT_S
 # A takeover waits for a keyframe that is due within this time. A replay from the previous one would take as long.
 MAX_KEYFRAME_WAIT_S = RECOVERY_BOUND_S / 4
 # A handover takes the channel's delay bound and two epochs. This allows for the epochs.
-HANDOVER_LEAD_S = RECOVERY_BOUND_S / 4
+HANDOVER_LEAD_S = 0.3 * RECOVERY_BOUND_S
+# The same as `MAX_KEYFRAME_WAIT_S` after a handover, which can end a whole lead before its keyframe.
+MAX_HANDOVER_KEYFRAME_WAIT_S = HANDOVER_LEAD_S + MAX_KEYFRAME_WAIT_S
+# The successor may accept a handover up to this much later than that lead requires.
+ACCEPTANCE_WINDOW_S = HANDOVER_LEAD_S / 5
 MAX_RETAINED_BYTES = 2 * MAX_FRAME_SIZE_BYTES
+# A longer interval between two frames is a pause. Consecutive pauses are the stream's frame interval.
+_MIN_PAUSE_S = 0.1
+_INTERVAL_SAMPLE_COUNT = 4
+
+
+class FrameIntervalEstimator:
+    """`interval_s` is the time after which the next frame is due. Streams differ from their declared frame rate."""
+
+    def __init__(self) -> None:
+        self.interval_s: float | None = None  # None until it is measured.
+        self._pauses_s = deque[float](maxlen=_INTERVAL_SAMPLE_COUNT)
+        self._burst_duration_s = 0.0  # Since the latest pause.
+
+    def record_interval(self, interval_s: float) -> None:
+        if interval_s > _MIN_PAUSE_S:
+            self._pauses_s.append(min(interval_s, PUBLISHER_IDLE_TIMEOUT_S))
+            self._burst_duration_s = 0.0
+            if len(self._pauses_s) > 1:  # The longest pause may have been an outage.
+                self.interval_s = sorted(self._pauses_s)[-2]
+        elif self._burst_duration_s <= TAKEOVER_TIMEOUT_S:
+            self._burst_duration_s += interval_s
+            if self._burst_duration_s > TAKEOVER_TIMEOUT_S:
+                self.interval_s = 0.0
+                self._pauses_s.clear()
 
 
 class Publisher:
@@ -39,7 +68,9 @@ class Publisher:
         self.last_sequence: int | None = None
         self.frame_time_s = now_s  # Of the latest frame, or of the request.
         self.flow_start_s = math.inf  # Of the first frame after its latest silence.
-        self.keyframe_time_s, self.keyframe_interval_s = -math.inf, math.inf
+        self.frame_intervals = FrameIntervalEstimator()
+        self.keyframe_time_s = -math.inf
+        self.keyframe_intervals_s = deque[float](maxlen=_INTERVAL_SAMPLE_COUNT)
         self.is_standing_by = False  # Until its next published frame.
         self.retained_frames: list[Frame] = []
         self._retention_end_bytes = 0
@@ -62,7 +93,7 @@ class ChannelInput:
         self._data_plane, self._channel = data_plane, channel
         self._selected: Publisher | None = None
         self._descriptor = data_plane.plan.get_descriptor(channel)
-        self._silence_timeout_s = TAKEOVER_TIMEOUT_S
+        self._declared_interval_s = 1 / data_plane.plan.directory.channels[channel].fps
         self._release_time_s = math.inf
         self._has_publisher = self._is_flowing = False
         self._was_origin_inactive = False  # Since the latest published frame.
@@ -74,7 +105,9 @@ class ChannelInput:
         self, publisher: Publisher, payload: bytes, flags: int, is_picture_start: bool, now_s: float, time_us: int
     ) -> Refusal | None:
         """Publish or retain a frame that arrived at the wall-clock time `time_us`. A refusal ends the publisher."""
-        if now_s > publisher.frame_time_s + self._silence_timeout_s or not publisher.frame_count:
+        if publisher.frame_count:
+            publisher.frame_intervals.record_interval(now_s - publisher.frame_time_s)
+        if now_s > publisher.frame_time_s + self._get_silence_timeout_s(publisher) or not publisher.frame_count:
             publisher.flow_start_s = now_s
         if publisher is not self._selected and self._can_take_over(publisher, now_s):
             self._selected = publisher
@@ -90,7 +123,9 @@ class ChannelInput:
         elif not self._is_flowing:
             self.update_state(now_s)
         if is_keyframe:
-            publisher.keyframe_time_s, publisher.keyframe_interval_s = now_s, now_s - publisher.keyframe_time_s
+            if publisher.keyframe_time_s > -math.inf:
+                publisher.keyframe_intervals_s.append(now_s - publisher.keyframe_time_s)
+            publisher.keyframe_time_s = now_s
         frames = [(payload, flags, time_us)]
         if not is_published:
             publisher.is_standing_by = True
@@ -118,36 +153,64 @@ class ChannelInput:
         """Tell the viewers and the planner whether the channel has a publisher here, and what its stream requires."""
         plan, publishers = self._data_plane.plan, self.publishers.values()
         definition, active_origin = plan.directory.channels[self._channel], plan.get_assignment(self._channel).node
-        self._silence_timeout_s = timeout_s = TAKEOVER_TIMEOUT_S + 1 / definition.fps
+        self._declared_interval_s = 1 / definition.fps
         has_publisher = any(now_s < each.frame_time_s + PUBLISHER_IDLE_TIMEOUT_S for each in publishers)
         if has_publisher != self._has_publisher:
             self._has_publisher = has_publisher
             self._data_plane.set_publisher_state(self._channel, has_publisher)
-        flowing = [each for each in publishers if now_s < each.frame_time_s + timeout_s]
-        start_delay_s = BACKUP_START_DELAY_S if plan.index == definition.backup_origin != active_origin else 0.0
-        self._is_flowing = has_publisher
+        silence_times_s = {each: each.frame_time_s + self._get_silence_timeout_s(each) for each in publishers}
+        flowing = [each for each in publishers if now_s < silence_times_s[each]]
+        is_active = plan.index == active_origin
+        start_delay_s = 0.0 if is_active or definition.backup_origin is None else BACKUP_START_DELAY_S
         if definition.backup_origin is not None or active_origin != definition.origin:
-            self._is_flowing = any(now_s >= each.flow_start_s + start_delay_s for each in flowing)
+            # A publisher that replaces a flowing one has the usual timeout for its first frame.
+            is_replacing = is_active and self._is_flowing and any(not each.frame_count for each in flowing)
+            self._is_flowing = is_replacing or any(now_s >= each.flow_start_s + start_delay_s for each in flowing)
+        else:
+            self._is_flowing = has_publisher
         if publishers:
             self._release_time_s = now_s + DESCRIPTOR_RETENTION_S
-            self.deadline_s = min((each.frame_time_s for each in flowing), default=now_s) + timeout_s
+            times_s = [*silence_times_s.values(), *(each.flow_start_s + start_delay_s for each in flowing)]
+            if not is_active and self._selected is not None and self._selected in flowing:
+                times_s.append(self._accept_timely_handover(self._selected, now_s))
+            self.deadline_s = min(each for each in (*times_s, now_s + TAKEOVER_TIMEOUT_S) if each > now_s)
         elif now_s < self._release_time_s:
             self.deadline_s = self._release_time_s
         else:
             self._descriptor, self.deadline_s = compute_declared_descriptor(definition), math.inf
         self._data_plane.report_input(self._channel, self._descriptor, self._is_flowing)
 
-    def _accept_timely_handover(self, publisher: Publisher, now_s: float) -> None:
-        """Accept an offered handover if it would end just before a keyframe, so that no frame is replayed or late."""
+    def _get_silence_timeout_s(self, publisher: Publisher) -> float:
+        measured_s, declared_s = publisher.frame_intervals.interval_s, self._declared_interval_s
+        interval_s = declared_s if measured_s is None else max(measured_s, min(declared_s, _MIN_PAUSE_S))
+        return TAKEOVER_TIMEOUT_S + interval_s
+
+    def _accept_timely_handover(self, publisher: Publisher, now_s: float) -> float:
+        """Accept an offered handover if it would end just before a keyframe, so that no frame is replayed or late.
+
+        Otherwise return when that is next the case, or infinity if that is unknown.
+        """
         plan = self._data_plane.plan
-        if not plan.get_assignment(self._channel).is_offered:
-            return
-        definition = plan.directory.channels[self._channel]
-        is_measured = 0 < publisher.keyframe_interval_s < math.inf
-        interval_s = publisher.keyframe_interval_s if is_measured else definition.keyframe_interval_s
-        age_s = now_s + definition.delay_bound_ms / 1000 + HANDOVER_LEAD_S - publisher.keyframe_time_s
-        if age_s == math.inf or age_s % interval_s < HANDOVER_LEAD_S / 5 + 1 / definition.fps:
-            self._data_plane.accept_handover(self._channel)
+        assignment, intervals_s = plan.get_assignment(self._channel), publisher.keyframe_intervals_s
+        if not assignment.is_offered:
+            return math.inf
+        # A scene cut shortens one interval, and says nothing about the next.
+        interval_s, age_s = max(intervals_s, default=math.inf), now_s - publisher.keyframe_time_s
+        if age_s < math.inf and interval_s > ACCEPTANCE_WINDOW_S:
+            if not age_s - ACCEPTANCE_WINDOW_S < interval_s < math.inf:
+                return math.inf
+            # After a scene cut, some encoders keep their schedule of keyframes and others restart it.
+            if intervals_s[-1] < interval_s - MAX_KEYFRAME_WAIT_S:
+                return math.inf
+            # With jitter, the shortest interval counts: a keyframe that comes later only lengthens the pause.
+            interval_s = min(
+                each for each in intervals_s if each >= max(interval_s - MAX_KEYFRAME_WAIT_S, interval_s / 2)
+            )
+            duration_s = assignment.get_handover_delay_s(plan.directory.channels[self._channel]) + HANDOVER_LEAD_S
+            if (lateness_s := (age_s + duration_s) % interval_s) >= ACCEPTANCE_WINDOW_S:
+                return now_s + interval_s - lateness_s
+        self._data_plane.accept_handover(self._channel)
+        return math.inf
 
     def _select_first_frames(self, publisher: Publisher, frame: Frame, now_s: float) -> list[Frame]:
         """Return what a publisher that takes over begins with, ending with `frame`; nothing to wait for a keyframe."""
@@ -157,8 +220,13 @@ class ChannelInput:
         # The gap marker of a failover tells a client of the frames API to wait for a keyframe.
         if age_s == math.inf or (is_failover and not publisher.is_transport_stream):
             return [frame]
-        # A scene cut shortens one interval, and says nothing about the next.
-        max_age_s = max(publisher.keyframe_interval_s, definition.keyframe_interval_s) - MAX_KEYFRAME_WAIT_S
+        interval_s = max(publisher.keyframe_intervals_s, default=math.inf)
+        if self._was_origin_inactive and not is_failover:
+            # A handover is no fault, so only a keyframe that is still on time is better than a slightly longer pause.
+            timely_age_s = min(definition.delay_bound_ms / 4000, MAX_KEYFRAME_WAIT_S)
+            max_age_s = max(interval_s - MAX_HANDOVER_KEYFRAME_WAIT_S, timely_age_s)
+        else:
+            max_age_s = max(interval_s, definition.keyframe_interval_s) - MAX_KEYFRAME_WAIT_S
         return publisher.retained_frames if age_s <= max(max_age_s, 0.0) else []
 
     def _can_take_over(self, publisher: Publisher, now_s: float) -> bool:
@@ -168,4 +236,4 @@ class ChannelInput:
         if publisher.role == "main" and not publisher.frame_count:
             return True
         # After a pause of this process both publishers seem silent, so `publisher` must have sent during the silence.
-        return now_s >= max(selected.frame_time_s, publisher.flow_start_s) + self._silence_timeout_s
+        return now_s >= max(selected.frame_time_s, publisher.flow_start_s) + self._get_silence_timeout_s(selected)
