@@ -2,12 +2,12 @@
 
 **Finder.** An independent tester (a model).
 
-**Symptom.** An RSA-PSS key broke every handshake of an edge. So did secp256k1 on any node, and a `TRUSTED CERTIFICATE` made
-`/metrics` answer 500.
+**Symptom.** An RSA-PSS key broke every handshake of an edge. So did secp256k1 on any node.
 
 **Cause.** A certificate was accepted as soon as the library loaded it.
 
-**Fix.** Each TLS library must complete a handshake in memory with it, and its expiry must parse.
+**Fix.** Each TLS library must complete a handshake in memory with it. Its expiry must also parse, because a `TRUSTED CERTIFICATE`
+once made `/metrics` answer 500; two attempts did not reproduce that.
 
 **Cost.** One handshake for each change of the file.
 

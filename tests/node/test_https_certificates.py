@@ -24,15 +24,12 @@ def certificate(tmp_path):
 
 
 @pytest.mark.parametrize("node_name", ["edge-1", "origin-1"])
-@pytest.mark.parametrize("kind", ["rsa-pss", "secp256k1", "trusted"])
+@pytest.mark.parametrize("kind", ["rsa-pss", "secp256k1"])
 async def test_certificate_that_cannot_be_served_replaces_no_working_one(certificate, tmp_path, node_name, kind):
     async with serve_fake_node(FakeDataPlane(node_name), certificate=certificate) as node:
         path = tmp_path / "https.pem"
         options = {"rsa-pss": ["rsa-pss"], "secp256k1": ["ec", "-pkeyopt", "ec_paramgen_curve:secp256k1"]}
-        write_certificate(path, *options.get(kind, ["rsa:2048"]))
-        if kind == "trusted":
-            trusted_pem = subprocess.check_output(["openssl", "x509", "-in", path, "-addtrust", "serverAuth"])
-            path.write_bytes(path.read_bytes().partition(b"-----BEGIN CERT")[0] + trusted_pem)
+        write_certificate(path, *options[kind])
         for _ in range(2):  # The first request makes the node read the file.
             async with aiohttp.ClientSession() as session, session.get(f"{node.url}/metrics", ssl=False) as response:
                 assert response.status == 200

@@ -12,7 +12,7 @@ from relaytree.model.errors import InputError
 from relaytree.model.json_files import format_json
 from relaytree.runtime.config import CONFIG_FILE, ProcessConfig, get_process_directory, load_config
 from relaytree.runtime.identity import check_unique_addresses, create_endpoint, create_process_directory
-from relaytree.runtime.private_files import write_private_file
+from relaytree.runtime.private_files import lock_directory, write_private_file
 
 
 def command(
@@ -22,15 +22,16 @@ def command(
     is_json: JsonFlag = False,
 ) -> None:
     """Move a planner replica to a new address, and issue its certificate."""
-    config = load_config(config_directory)
-    planners = {planner.name: planner for planner in config.planners}
-    if name not in planners:
-        raise InputError(f"{name!r} is not a planner; expected one of {', '.join(planners)}")
-    endpoint = planners[name] = create_endpoint(name, planners[name].site, address)
-    check_unique_addresses([*planners.values(), *config.frontends], [])
-    create_process_directory(config_directory, name, ProcessConfig("planner", address, endpoint.http_address))
-    new_config = msgspec.structs.replace(config, planners=list(planners.values()))
-    write_private_file(config_directory / CONFIG_FILE, format_json(new_config))
+    with lock_directory(config_directory):
+        config = load_config(config_directory)
+        planners = {planner.name: planner for planner in config.planners}
+        if name not in planners:
+            raise InputError(f"{name!r} is not a planner; expected one of {', '.join(planners)}")
+        endpoint = planners[name] = create_endpoint(name, planners[name].site, address)
+        check_unique_addresses([*planners.values(), *config.frontends], [])
+        create_process_directory(config_directory, name, ProcessConfig("planner", address, endpoint.http_address))
+        new_config = msgspec.structs.replace(config, planners=list(planners.values()))
+        write_private_file(config_directory / CONFIG_FILE, format_json(new_config))
     process_directory = get_process_directory(config_directory, name)
     if is_json:
         print_json({"planner": endpoint, "process_directory": str(process_directory)})

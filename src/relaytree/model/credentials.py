@@ -1,6 +1,6 @@
 """The tokens and signing keys that a cluster accepts. They are saved with the epochs, and hold no secret."""
 
-from typing import Literal
+from typing import Literal, get_args
 
 import msgspec
 
@@ -12,10 +12,26 @@ class InvalidTokenError(Exception):
     """The message names the cause, and never contains the token."""
 
 
+class UnknownCredentialsError(Exception):
+    """The process has had no current epoch, so it cannot tell a valid token from a revoked one."""
+
+
 class Credential(msgspec.Struct, frozen=True):
     kind: CredentialKind
     value: str  # A token's SHA-256 hash, or the PEM of a public key that verifies signed tokens.
     expiry_time_s: float | None = None  # Unix time; set when the credential is replaced.
+    # Set by a rotation. It exceeds the previous epoch, so it also increases across a loss of epochs.
+    version: int | msgspec.UnsetType = msgspec.UNSET
 
     def is_valid(self, time_s: float) -> bool:
         return self.expiry_time_s is None or time_s < self.expiry_time_s
+
+
+def merge_credentials(preferred: tuple[Credential, ...], other: tuple[Credential, ...]) -> tuple[Credential, ...]:
+    """Return `preferred`, except for the kinds of which `other` has a later rotation."""
+    kinds = {kind for kind in get_args(CredentialKind) if _get_version(other, kind) > _get_version(preferred, kind)}
+    return (*(each for each in other if each.kind in kinds), *(each for each in preferred if each.kind not in kinds))
+
+
+def _get_version(credentials: tuple[Credential, ...], kind: CredentialKind) -> int:
+    return max((each.version or 0 for each in credentials if each.kind == kind), default=-1)

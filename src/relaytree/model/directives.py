@@ -2,7 +2,7 @@
 
 import msgspec
 
-from relaytree.model.credentials import Credential
+from relaytree.model.credentials import Credential, merge_credentials
 
 
 class AudienceEvent(msgspec.Struct, frozen=True):
@@ -30,3 +30,6 @@ class Directives(msgspec.Struct, frozen=True):
     events: tuple[AudienceEvent, ...] = ()
     capacity_change: CapacityChange | None = None  # Set by the planner; see planning.topology_transition.
     credentials: tuple[Credential, ...] = ()  # Empty: the tokens of config.json.
+
+    def add_credentials(self, credentials: tuple[Credential, ...]) -> "Directives":
+        return msgspec.structs.replace(self, credentials=merge_credentials(self.credentials, credentials))

@@ -15,7 +15,7 @@ from typing import NamedTuple
 import msgspec
 import zstandard
 
-from relaytree.model.credentials import Credential
+from relaytree.model.credentials import Credential, merge_credentials
 from relaytree.model.neighbors import Neighbor
 from relaytree.model.origin_assignment import OriginAssignment
 from relaytree.model.refusal import Refusal
@@ -191,7 +191,7 @@ class NodePlan:
         self._update_assignment_conflicts(update.epoch)
         self.origin_start = update.origin_start or self.origin_start
         self.is_drained, self.is_topology_changing = update.is_drained, update.is_topology_changing
-        self.credentials = update.credentials
+        self.credentials = merge_credentials(update.credentials, self.credentials)
         self.epoch, self.epoch_hash = update.epoch, update.epoch_hash
 
     def is_channel_revoked(self, channel: int) -> bool:

@@ -40,7 +40,7 @@ class NodeApi:
         server.add_route("POST", stream_path, "publish", publishing.put_transport_stream)  # The default of ffmpeg.
         server.add_route("GET", STREAM_ROUTE, "view", self._get_stream)
         server.add_route("PATCH", "/v1/subscriptions/{id}", "view", subscriptions.patch_subscription)
-        server.add_route("GET", "/v1/status", "admin", self._get_status)
+        server.add_status_route(self._get_status, {"epoch": None, "channels": {}, "links": []})
         server.add_readiness_check(self._find_full_reason)
         server.add_readiness_check(data_plane.get_overload)
         server.metrics.add_source(self._collect_metrics)
@@ -138,7 +138,9 @@ class NodeApi:
 @asynccontextmanager
 async def serve_api(data_plane: DataPlane, config: ClusterConfig, options: ProcessOptions) -> AsyncIterator[NodeApi]:
     """Serve the node's HTTP API. On exit, viewers get an end record and publishers an error."""
-    authorizer = Authorizer(config.token_roles, lambda: data_plane.plan.credentials)
+    authorizer = Authorizer(
+        config.token_roles, lambda: None if data_plane.plan.epoch is None else data_plane.plan.credentials
+    )
     server = HttpServer(authorizer, lambda: get_unready_reason(data_plane) or get_drain_reason(data_plane))
     is_edge = load_process_config(options.config_directory, options.name).role == "edge"
     worker_count = options.max_viewer_worker_count

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
-from relaytree.model.credentials import Credential, InvalidTokenError, TokenRole
+from relaytree.model.credentials import Credential, InvalidTokenError, TokenRole, UnknownCredentialsError
 from relaytree.runtime.config import hash_token
 
 
@@ -15,18 +15,21 @@ class Permission(NamedTuple):
 
 
 class Authorizer:
-    """`get_credentials` returns those of the process's epoch, or None if that has none, so `token_roles` applies."""
+    """`get_credentials` returns None while they are unknown. Before any rotation it is empty: `token_roles` applies."""
 
     def __init__(
         self,
         token_roles: Mapping[str, TokenRole],
-        get_credentials: Callable[[], Sequence[Credential] | None] = lambda: None,
+        get_credentials: Callable[[], Sequence[Credential] | None] = tuple,
     ) -> None:
         self._initial_credentials, self._get_credentials = list_initial_credentials(token_roles), get_credentials
 
     def verify_token(self, token: str) -> Permission:
         now_s, token_hash, public_keys = time.time(), hash_token(token), []
-        for credential in self._get_credentials() or self._initial_credentials:
+        credentials = self._get_credentials()
+        if credentials is None and token:
+            raise UnknownCredentialsError
+        for credential in credentials or self._initial_credentials:
             if not credential.is_valid(now_s):
                 continue
             if credential.kind == "key":

@@ -7,13 +7,14 @@ operator/              the tokens and the key of the certificate authority; on t
 """
 
 import hashlib
+import os
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
 import msgspec
 
-from relaytree.model.credentials import TokenRole
+from relaytree.model.credentials import Credential, TokenRole
 from relaytree.model.errors import InputError
 from relaytree.model.file_names import encode_file_name
 from relaytree.model.json_files import read_json_file
@@ -31,6 +32,7 @@ PROCESSES_DIRECTORY = "processes"
 PROCESS_FILE = "process.json"
 IDENTITY_FILE = "identity.pem"
 HTTPS_IDENTITY_FILE = "https.pem"  # Optional: the operator's own key and certificate chain.
+RESTORED_CREDENTIALS_FILE = "credentials.json"  # In a planner's data directory.
 LOOPBACK_HOST = "127.0.0.1"
 FIRST_NODE_PORT = 10_000
 
@@ -60,6 +62,7 @@ class ClusterConfig(msgspec.Struct, frozen=True):
     data_tls: bool = False
     http_tls: bool = False
     format_version: int = FORMAT_VERSION
+    credentials: tuple[Credential, ...] = ()  # As of the latest `token rotate`, in case that its epoch gets lost.
 
 
 class ProcessConfig(msgspec.Struct, frozen=True):
@@ -121,6 +124,12 @@ def load_process_config(config_directory: Path, name: str) -> ProcessConfig:
 
 def load_tokens(config_directory: Path) -> Tokens:
     return read_json_file(config_directory / TOKENS_FILE, Tokens, "init")
+
+
+def load_restored_credentials(data_directory: Path) -> tuple[Credential, ...]:
+    """Return those of the config.json that `restore` used, which can be newer than the planner's own."""
+    path = data_directory / RESTORED_CREDENTIALS_FILE
+    return read_json_file(path, tuple[Credential, ...], "restore") if os.path.exists(path) else ()
 
 
 def load_initial_topology(config_directory: Path) -> Topology:

@@ -16,7 +16,7 @@ from aiohttp.http_exceptions import HttpProcessingError
 from yarl import URL
 
 from relaytree.model.addresses import split_address
-from relaytree.model.credentials import InvalidTokenError, TokenRole
+from relaytree.model.credentials import InvalidTokenError, TokenRole, UnknownCredentialsError
 from relaytree.model.errors import InputError, OperationError
 from relaytree.model.refusal import Refusal
 from relaytree.model.token_bucket import TokenBucket
@@ -36,6 +36,7 @@ MAX_INTEGER_PARAMETER = (1 << 64) - 1
 # Descriptors that HTTP connections leave free for overlay links, control connections and files.
 _RESERVED_DESCRIPTOR_COUNT = 512
 _LISTEN_BACKLOG = 4096
+_STATUS_PATH = "/v1/status"
 # Above the connection limit, this many TLS clients at a time may complete their handshake and read the refusal.
 _REJECTED_HANDSHAKE_COUNT = 64
 _SHUTDOWN_TIMEOUT_S = 0.25
@@ -124,6 +125,7 @@ class HttpServer:
         self.metrics = Metrics()
         self._authorizer = authorizer
         self._readiness_checks = [get_unready_reason]
+        self._initial_status: dict[str, object] = {}
         self.limits = limits
         self._request_buckets = {
             name: _create_request_bucket(limits) for name in (*get_args(TokenRole), "unauthenticated", "public")
@@ -178,6 +180,11 @@ class HttpServer:
                 self._preflight_paths.add(path)
                 routes.append(router.add_route(hdrs.METH_OPTIONS, path, _answer_preflight))
             self._cors_resources.update(route.resource for route in routes)
+
+    def add_status_route(self, handler: Handler, initial_status: dict[str, object]) -> None:
+        """Serve /v1/status. While no token can be verified, its 503 also has the fields of `initial_status`."""
+        self.add_route("GET", _STATUS_PATH, "admin", handler)
+        self._initial_status = initial_status
 
     def add_readiness_check(self, get_unready_reason: Callable[[], Refusal | None]) -> None:
         self._readiness_checks.append(get_unready_reason)
@@ -253,6 +260,10 @@ class HttpServer:
         """Count a request, and raise `HttpError` unless `token` and the rate limit permit it."""
         try:
             permission = role, channel, _ = self._authorizer.verify_token(token)
+        except UnknownCredentialsError as error:
+            self._count_request("unauthenticated")
+            refusal = self._find_unready_reason() or Refusal("not_ready", "the process has no current epoch")
+            raise HttpError(503, refusal.reason, refusal.message) from error
         except InvalidTokenError as error:
             self._count_request("unauthenticated")
             raise HttpError(401, "unauthorized", f"{error}; expected the {required_role} token") from error
@@ -302,6 +313,8 @@ class HttpServer:
             message = f"{request.method} {request.path[:200]}: {error.text}"
             allow_header = {name: error.headers[name] for name in (hdrs.ALLOW,) if name in error.headers}
         _, headers, body = self.encode_error(HttpError(status, reason, message))
+        if status == 503 and request.path == _STATUS_PATH:
+            body = msgspec.json.encode({"reason": reason, "message": message} | self._initial_status)
         response = web.Response(status=status, headers=headers | allow_header, body=body)
         if not request.content.is_eof():
             response.force_close()
@@ -336,8 +349,11 @@ class HttpServer:
     async def _get_health(self, request: web.Request) -> web.Response:
         return create_json_response({"status": "alive"})
 
+    def _find_unready_reason(self) -> Refusal | None:
+        return next(filter(None, (get_reason() for get_reason in self._readiness_checks)), None)
+
     async def _get_readiness(self, request: web.Request) -> web.Response:
-        refusal = next(filter(None, (get_reason() for get_reason in self._readiness_checks)), None)
+        refusal = self._find_unready_reason()
         if refusal is None:
             return create_json_response({"status": "ready"})
         response = create_json_response(refusal, 503)

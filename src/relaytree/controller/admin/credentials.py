@@ -17,10 +17,11 @@ MAX_OVERLAP_S = 366 * 86_400
 class Rotation(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     value: str  # As in `Credential`.
     overlap_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_OVERLAP_S)]
+    is_staged: bool = False  # Only add the credential, provided that the whole rotation would be accepted.
 
 
 def rotate_credential(
-    credentials: tuple[Credential, ...], kind: CredentialKind, rotation: Rotation, now_s: float
+    credentials: tuple[Credential, ...], kind: CredentialKind, rotation: Rotation, now_s: float, epoch: int = 0
 ) -> tuple[Credential, ...]:
     """Make `rotation.value` the current credential of `kind`; the others of that kind end within the overlap."""
     value, end_time_s = rotation.value, now_s + rotation.overlap_s
@@ -35,7 +36,8 @@ def rotate_credential(
         for each in credentials
         if each.value != value
     )
-    result = (Credential(kind, value), *(each for each in limited_credentials if each.is_valid(now_s)))
-    if len(result) > MAX_CREDENTIAL_COUNT:
+    credential = Credential(kind, value, version=max([epoch, *(each.version or 0 for each in credentials)]) + 1)
+    result = (credential, *(each for each in limited_credentials if each.is_valid(now_s)))
+    if len(result) > MAX_CREDENTIAL_COUNT and rotation.overlap_s:
         raise InputError(f"{len(result)} credentials would be valid; the limit is {MAX_CREDENTIAL_COUNT}")
-    return result
+    return (credential, *(each for each in credentials if each.value != value)) if rotation.is_staged else result

@@ -113,6 +113,10 @@ class SubscriptionService:
         if subscription_id not in self.subscriptions:
             raise HttpError(404, "unknown_subscription", f"no open stream has the id {subscription_id[:200]!r}")
         feed, viewer = self.subscriptions[subscription_id]
+        if (name := request[PERMISSION_KEY].channel) is not None and feed is not self._feeds.get(
+            self._data_plane.plan.channel_indexes.get(name, -1)
+        ):
+            raise HttpError(403, "forbidden", f"the token is valid only for channel {name[:200]!r}")
         feed.set_viewer_count(viewer, change.viewers)
         return create_json_response({"id": subscription_id, "viewers": change.viewers})
 

@@ -40,7 +40,7 @@ class LocalCluster:
         """Return the process's `GET /v1/status`, or None if it does not answer."""
         with contextlib.suppress(aiohttp.ClientError, TimeoutError):
             async with asyncio.timeout(timeout_s), self.session.get(f"{self.urls[name]}/v1/status") as response:
-                if response.ok:
+                if response.status in (200, 503):  # A starting process answers 503, with its initial status.
                     return msgspec.json.decode(await response.read(), type=dict[str, Any])
         return None
 
