@@ -89,7 +89,9 @@ def find_stale_indexes(old: Directory, new: Directory, epoch: int) -> StaleIndex
     }
     channels, new_indexes = {}, {channel.name: index for index, channel in enumerate(new.channels)}
     for index, channel in enumerate(old.channels):
-        if new_indexes.get(channel.name) != index:
+        if all(node.is_removed for node in new.nodes):
+            channels[index] = Refusal("unreachable", f"epoch {epoch} replaces the lost epoch that added this node")
+        elif new_indexes.get(channel.name) != index:
             reason = "unreachable" if channel.name in new_indexes else "unknown_channel"
             channels[index] = Refusal(reason, f"epoch {epoch} replaces the lost epoch that added {channel.name!r}")
     return StaleIndexes(nodes, channels)
@@ -270,7 +272,8 @@ class NodePlan:
             self.assignment_conflicts.pop(channel, None)
         pairs = enumerate(zip(old_channels, directory.channels, strict=False))
         channels = {index for index, (old, new) in pairs if old.origin != new.origin or old.origin in stale.nodes}
-        for channel in channels.union(self._assignments, snapshot.origin_assignments) - stale.channels.keys():
+        channels.update(self._assignments, (each for each in snapshot.origin_assignments if each < len(old_channels)))
+        for channel in channels - stale.channels.keys():
             old = self.get_assignment(channel)
             new = snapshot.origin_assignments.get(channel) or OriginAssignment(directory.channels[channel].origin)
             is_same = (new.node, new.epoch) == (old.node, old.epoch) and old.node not in stale.nodes

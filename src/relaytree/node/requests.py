@@ -6,6 +6,9 @@ from relaytree.runtime.http import HttpError
 
 
 def get_unready_reason(data_plane: DataPlane) -> Refusal | None:
+    plan = data_plane.plan
+    if plan.epoch is not None and plan.directory.nodes[plan.index].is_removed:
+        return Refusal("not_ready", f"{plan.name} is not in the topology of epoch {plan.epoch}")
     if data_plane.is_ready():
         return None
     return Refusal("not_ready", f"{data_plane.plan.name} has not received a current epoch from a planner majority")
