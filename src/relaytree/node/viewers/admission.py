@@ -169,6 +169,8 @@ class Admission:
                 viewer.was_expired_at_request = True
             elif now_s >= viewer.replay_time_s + OVERLAP_DURATION_S or sequence <= self._starved_sequence:
                 # A parent holds queued frames beyond their expiry. That must not delay the retry of a starved replay.
+                while sequence in frames:
+                    sequence += 1
                 if self._compute_age_s(first_sequence, is_extrapolated=True) > max_age_s:
                     viewer.was_expired_at_request = True
                 elif self._compute_age_s(sequence, is_extrapolated=True) > REPLAY_DURATION_S:
