@@ -68,6 +68,17 @@ class ViewerLoad(Protocol):
         """Return the share of the open subscriptions that came through /v1/watch."""
 
 
+class FrameSource(msgspec.Struct, eq=False):
+    """What has become of the frames of one publisher. The data plane updates it."""
+
+    waiting_count: int = 0
+    numbered_count: int = 0
+    last_sequence: int | None = None
+
+    def record_sequence(self, sequence: int) -> None:
+        self.numbered_count, self.last_sequence = self.numbered_count + 1, sequence
+
+
 class ChannelStatus(msgspec.Struct):
     parents: list[str]
     children: list[str]
@@ -93,7 +104,7 @@ class NodeCounters(msgspec.Struct):
     received_bytes: int = 0
     duplicate_frame_count: int = 0
     replayed_frame_count: int = 0
-    excess_frame_count: int = 0  # Published above the channel's envelope.
+    excess_frame_count: int = 0  # Published above the channel's envelope, so they waited at the origin.
     granted_subscription_count: int = 0
     refused_subscription_count: int = 0
     repair_count: int = 0
@@ -193,12 +204,16 @@ class DataPlane(Protocol):
     def set_publisher_state(self, channel: int, has_publisher: bool) -> None: ...
 
     def publish_frame(
-        self, channel: int, payload: bytes | memoryview, flags: int, origin_time_us: int
+        self, channel: int, payload: Buffer, flags: int, origin_time_us: int, source: FrameSource | None = None
     ) -> int | Refusal:
         """Number and forward a frame; return its sequence number. Requires `plan.can_publish(channel)`.
 
-        A frame above `plan.get_envelope(channel)` travels at low priority on every link, so it delays no other channel.
+        A frame above `plan.get_envelope(channel)` first waits until the links can carry it, so that it delays no other
+        channel. Its number is final once `source` has it, and its origin time is then the end of the wait.
         """
+
+    def discard_waiting_frames(self, channel: int, source: FrameSource) -> None:
+        """Number no further frame of a publisher that gets an error, except for one that is partly sent."""
 
     def report_input(self, channel: int, descriptor: Descriptor, is_flowing: bool) -> None:
         """Set the channel's entries of `NodeReport.descriptors` and `NodeReport.published_channels`."""

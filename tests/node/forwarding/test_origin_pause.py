@@ -5,7 +5,6 @@ from functools import partial
 import msgspec
 import pytest
 
-from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_HEADER
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, compute_limit_kbps
@@ -15,16 +14,6 @@ def create_overlay() -> Overlay:
     overlay = Overlay(2, [DEFAULT_CHANNEL], max_delay_s=0.01)
     overlay.set_plan([{1: (0, 0)}], 10_000)
     return overlay
-
-
-def test_first_keyframe_of_real_video_conforms_before_it_is_measured() -> None:
-    overlay, excess_counts = create_overlay(), []
-    for _ in range(2):
-        overlay.network.run_for(2.0)
-        core = overlay.get_process(0).core
-        core.publish_frame(0, bytes(round(0.8 * 125 * DEFAULT_CHANNEL.bitrate_kbps)), KEYFRAME_FLAG, 0)
-        excess_counts.append(core.get_status().counters.excess_frame_count)
-    assert excess_counts == [0, 1]
 
 
 def test_frames_of_a_publisher_that_started_during_the_pause_are_backdated() -> None:

@@ -8,6 +8,7 @@ import pytest
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.topology import Channel
 from relaytree.node.forwarding import origin
+from relaytree.node.forwarding.state import NodeState
 from relaytree.node.links.outgoing import CHILD_TIMEOUT_S
 from relaytree.node.links.wire import FRAME_HEADER
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, HOP_DELAY_MS, Overlay, compute_limit_kbps, get_route_links
@@ -463,6 +464,7 @@ def test_child_returns_to_a_suspected_parent_only_after_it_has_run_for_a_while()
 
 def test_burst_after_a_pause_of_the_origin_is_no_excess():
     overlay = create_overlay({1: (0, 0)}, channels=[VIDEO_CHANNEL])
+    add_viewers(overlay, [(1, 0)])
     core = overlay.get_process(0).core
     overlay.network.pause_process(0, 1.0)
     overlay.size_factors[0] = 0.0
@@ -515,13 +517,16 @@ def test_resumed_origin_sends_no_keepalive_before_it_has_read_its_publisher():
 
 
 @pytest.mark.parametrize("is_move", [False, True])
-def test_new_parent_does_not_replay_a_hole_that_no_viewer_waits_for(is_move):
+def test_new_parent_does_not_replay_a_hole_that_no_viewer_waits_for(is_move, monkeypatch):
     limits_kbps = {(0, 1): compute_limit_kbps(VIDEO_CHANNEL), (1, 2): AMPLE_KBPS, (0, 2): AMPLE_KBPS}
     overlay = create_overlay({1: (0, 0), 2: (1, 0)}, limits_kbps, [VIDEO_CHANNEL])
     (sink,) = add_viewers(overlay, [(2, 0)])
-    for size_factor, duration_s in ((20.0, 0.04), (1.0, 2.4)):  # Excess frames, for which the link has no spare.
-        overlay.size_factors[0] = size_factor
-        overlay.network.run_for(duration_s)
+    with monkeypatch.context() as patch:  # Low-priority frames, for which the link has no spare.
+        patch.setattr(origin, "MAX_WAIT_S", -1.0)
+        patch.setattr(NodeState, "note_slow_path", lambda *_: None)
+        for size_factor, duration_s in ((20.0, 0.04), (1.0, 2.4)):
+            overlay.size_factors[0] = size_factor
+            overlay.network.run_for(duration_s)
     assert sink.gaps
     if is_move:
         overlay.set_plan([{1: (0, 0), 2: (0, 1)}], limits_kbps)
@@ -606,6 +611,7 @@ def test_channel_above_its_envelope_does_not_delay_another():
 
 def test_keyframe_conforms_after_a_short_stall_of_its_publisher():
     overlay = create_overlay({1: (0, 0)}, channels=[VIDEO_CHANNEL])
+    add_viewers(overlay, [(1, 0)])
     core = overlay.get_process(0).core
     overlay.size_factors[0] = 0.0
     overlay.network.run_for(1.0)

@@ -22,6 +22,7 @@ from relaytree.model.node_plan import (
 )
 from relaytree.model.sizing import Descriptor, compute_channel_load, compute_declared_descriptor
 from relaytree.model.topology import Channel, Node
+from relaytree.node.interface import FrameSource
 from relaytree.node.viewers.viewer import Viewer
 from tests.support.forwarding.checks import RecordingSink, require
 from tests.support.forwarding.network import Network, Process
@@ -84,6 +85,14 @@ def get_route_links(routes: list[Parents]) -> list[LinkKey]:
     return sorted(key for key in keys if key[0] != NO_NODE)
 
 
+class TimedSource(FrameSource, kw_only=True):
+    get_time_s: Callable[[], float]
+    numbering_times_s: dict[int, float] = msgspec.field(default_factory=dict)
+
+    def record_sequence(self, sequence: int) -> None:
+        self.numbering_times_s[sequence] = self.get_time_s()
+
+
 class Overlay:
     def __init__(
         self,
@@ -103,6 +112,7 @@ class Overlay:
         self.epoch = first_epoch - 1
         self.draw_adoption_delay_s: Callable[[int], float] = lambda _node: 0.005
         self.published: list[dict[int, tuple[float, bytes]]] = [{} for _ in channels]
+        self.sources = [TimedSource(get_time_s=self.network.get_time_s) for _ in channels]
         self.size_factors = [1.0] * len(channels)  # 0: the publisher is idle. Above 1: it exceeds its envelope.
         self.viewers: dict[RecordingSink, tuple[Process, int, Viewer]] = {}
         self._directory = create_directory(node_count, channels)
@@ -232,7 +242,8 @@ class Overlay:
         if self._size_deviation:
             size *= self.generator.lognormvariate(-(self._size_deviation**2) / 2, self._size_deviation)
         payload = self.generator.randbytes(8) * int(size * self.size_factors[channel] / 8)
-        sequence = process.core.publish_frame(channel, payload, is_keyframe, int(process.get_wall_time_s() * 1e6))
+        time_us = int(process.get_wall_time_s() * 1e6)
+        sequence = process.core.publish_frame(channel, payload, is_keyframe, time_us, self.sources[channel])
         if isinstance(sequence, int):
             last_sequence = next(reversed(published), 0)
             require(sequence > last_sequence, "sequence", lambda: f"{sequence} was assigned after {last_sequence}")

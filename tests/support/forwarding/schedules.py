@@ -49,6 +49,7 @@ class Schedule:
         self.overlay = Overlay(self.node_count, channels, seed)
         self.network = self.overlay.network
         self._fault_end_time_s = 0.0
+        self._has_exceeded_envelope = False  # The publisher of channel 0.
         self._probes: dict[tuple[int, int], RecordingSink] = {}
         self._set_valid_plan()
         self.overlay.start_publishers()
@@ -165,6 +166,7 @@ class Schedule:
 
     def _change_stream(self) -> None:
         self.overlay.size_factors[0] = self.generator.choice((0.0, 1.0, 6.0))
+        self._has_exceeded_envelope |= self.overlay.size_factors[0] > 1
 
     def _toggle_viewer(self) -> None:
         pair = self.generator.choice(self._pairs)
@@ -182,7 +184,14 @@ class Schedule:
         for pair in self._sinks:
             if (pair not in self._probes or self._probes[pair].refusal is not None) and self._is_serving(pair[0]):
                 self._probes[pair] = self.overlay.add_viewer(*pair)
-        return all(pair in self._probes and self._is_live(pair[1], self._probes[pair]) for pair in self._sinks)
+        return all(pair in self._probes and self._is_served(pair[1], self._probes[pair]) for pair in self._sinks)
+
+    def _is_served(self, channel: int, sink: RecordingSink) -> bool:
+        """A publisher above its envelope delays its own frames at the origin. `_are_viewers_live` limits that wait."""
+        if channel or not self._has_exceeded_envelope:
+            return self._is_live(channel, sink)
+        time_s = self.overlay.sources[channel].numbering_times_s.get((sink.next_sequence or 0) - 1)
+        return sink.refusal is None and time_s is not None and self.network.now_s - time_s < DELAY_BOUND_S
 
     def _are_viewers_live(self) -> bool:
         """Resume each ended stream with `after`, as a client does."""

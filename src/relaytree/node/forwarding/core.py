@@ -7,7 +7,7 @@ downstream  subscriptions of children: admission and grants
 revocation  the end of subscriptions that are late, or that the plan refuses
 frames      the hot path
 recovery    missing frames, temporary rate and overload
-origin      sequence numbers, keepalives and policing
+origin      sequence numbers, keepalives and policing; `pacing` has the frames that wait for rate
 
 A driver passes received bytes to `links`, and then calls `process_events`, which sends what they caused.
 """
@@ -30,12 +30,12 @@ from relaytree.node.forwarding.downstream import DownstreamManager
 from relaytree.node.forwarding.origin import Origin
 from relaytree.node.forwarding.state import Channel, Environment, NodeState
 from relaytree.node.forwarding.upstream import UpstreamManager
-from relaytree.node.interface import Buffer, ChannelListener, NodeStatus
+from relaytree.node.interface import Buffer, ChannelListener, FrameSource, NodeStatus
 from relaytree.node.links.floors import FloorMonitor
 from relaytree.node.links.operations import LinkManager
 from relaytree.node.links.shaper import Clock
 from relaytree.node.links.wire import PathState
-from relaytree.node.recovery import missing_frames, trials
+from relaytree.node.recovery import missing_frames, spare_rates, trials
 from relaytree.node.recovery.ranges import OPEN_END, FrameRange
 from relaytree.node.recovery.shedding import LoadShedder
 from relaytree.node.timing import (
@@ -94,12 +94,15 @@ class ForwardingCore:
             self._run_checks(now_s)
         if self.links.incoming.reconnect_times_s:
             self.links.incoming.reconnect_due_links(now_s)
+        if node.due_spare_polls:
+            spare_rates.answer_polls(node, now_s)
+        release_delay_s = self._origin.release_waiting_frames(now_s)
         while node.changed_channels:
             channels, node.changed_channels = node.changed_channels, {}
             for channel in sorted(channels, key=_get_viewer_count, reverse=True):  # The most watched ask first.
                 if node.channels.get(channel.index) is channel:
                     self._update_channel(channel, now_s)
-        flush_delay_s = self.links.flush_links(node.clock())
+        flush_delay_s = min(self.links.flush_links(node.clock()), release_delay_s)
         if self._check_time_s == math.inf and (node.channels or node.active_outgoing_links or self._may_be_origin()):
             self._check_time_s = self._running_time_s = now_s + CHECK_INTERVAL_S
         return min(now_s + flush_delay_s, self._check_time_s, *self.links.incoming.reconnect_times_s.values())
@@ -207,11 +210,14 @@ class ForwardingCore:
         self.state.environment.schedule_processing()
 
     def publish_frame(
-        self, channel: int, payload: bytes | memoryview, flags: int, origin_time_us: int
+        self, channel: int, payload: Buffer, flags: int, origin_time_us: int, source: FrameSource | None = None
     ) -> int | Refusal:
         self.observe_time()
         self.state.environment.schedule_processing()
-        return self._origin.publish_frame(channel, payload, flags, origin_time_us)
+        return self._origin.publish_frame(channel, payload, flags, origin_time_us, source)
+
+    def discard_waiting_frames(self, channel: int, source: FrameSource) -> None:
+        self._origin.discard_waiting_frames(channel, source)
 
     def report_input(self, channel: int, descriptor: Descriptor, is_flowing: bool) -> None:
         self._origin.report_input(channel, descriptor, is_flowing)
@@ -244,6 +250,7 @@ class ForwardingCore:
                 upstream.rate_kbps = plan.get_descriptor(index).mean_kbps
         self.links.handle_epoch(bool(update.links), have_envelopes_changed)
         self._origin.handle_epoch(update)
+        node.due_spare_polls |= {channel: None for channel, poll in node.spare_polls.items() if poll.requested_kbps}
         # The planner revokes an envelope that an unreported join cannot carry, and withdraws its refusal of one.
         if update.links or update.descriptors or update.refusals or plan.assignment_conflicts:
             node.report_callback()
@@ -335,6 +342,7 @@ class ForwardingCore:
         is_check_required = self.links.check_links(now_s) or bool(node.channels) or self._may_be_origin()
         self._check_time_s = self._running_time_s = now_s + CHECK_INTERVAL_S if is_check_required else math.inf
         self._origin.send_due_keepalives(now_s)
+        spare_rates.expire_polls(node, now_s)
         self._floors.check_links(now_s)
         for channel, deadline_s in node.channel_deadlines_s.items():
             if deadline_s <= now_s:

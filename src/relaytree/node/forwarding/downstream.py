@@ -60,6 +60,7 @@ class DownstreamManager:
         elif isinstance(message, UpdateDemand):
             _set_viewer_count(downstream, message.viewer_count)
             self._node.note_viewer_count(downstream.channel)
+            downstream.spare_kbps, self._node.due_spare_polls[downstream.channel] = message.spare_kbps, None
             if message.has_alternative != downstream.has_alternative:
                 downstream.has_alternative = message.has_alternative
                 self._node.mark_changed(downstream.channel)
@@ -91,6 +92,7 @@ class DownstreamManager:
         channel, link = downstream.channel, downstream.link
         del channel.downstreams[link.target], link.downstreams[channel.index]
         _set_viewer_count(downstream, 0)
+        link.remove_poll(channel.index)
         if downstream.phase is Phase.GRANTED:
             self._record_event("subscription_closed", downstream)
             channel.queues = [queue for queue in channel.queues if queue is not downstream.queue]
@@ -297,6 +299,7 @@ class DownstreamManager:
         trial_ms = int(1000 * min(max(0.0, trial_end_s - now_s), RECOVERY_BOUND_S))
         node.send_to_child(link, Grant(channel.index, *fields, trial_ms, channel.is_path_slow(now_s)))
         downstream.grant_sequence = state.last_sequence
+        frames.forward_earlier_fragments(downstream)
         if downstream.requested_ranges:
             replays.serve_requests(node, downstream)
 

@@ -6,11 +6,12 @@ import msgspec
 
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.node.forwarding.channel_table import NO_RECEIVERS, STAGE_SIZE, ChannelTable, Receivers
-from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Upstream
+from relaytree.node.forwarding.state import Channel, Downstream, IncomingLink, NodeState, Upstream
 from relaytree.node.interface import Buffer
 from relaytree.node.links.fragments import PartialFrame
 from relaytree.node.links.wire import (
     EXCESS_WATERMARK,
+    FRAGMENT_RANGE,
     FRAME_HEADER_SIZE,
     FRAME_ROUTING_HEADER,
     Keepalive,
@@ -18,7 +19,7 @@ from relaytree.node.links.wire import (
     encode_fragment,
     replace_watermark,
 )
-from relaytree.node.recovery import replays
+from relaytree.node.recovery import replays, spare_rates
 from relaytree.node.recovery.stale_frames import check_frame_staleness
 
 Read = tuple[IncomingLink, Buffer, int, int]  # The link received the buffer's bytes from an offset to an end.
@@ -103,9 +104,25 @@ def receive_fragment(node: NodeState, upstream: Upstream, fragment: bytes) -> No
         if not (partial.forwarded_size or channel.stale_times_us or _unpack_header(fragment)[5] in channel.buffer):
             partial.receivers = frozenset(channel.get_granted_downstreams())
         partial.forwarded_size = partial.received_size
-        for downstream in channel.downstreams.values():
-            if downstream in partial.receivers:
-                downstream.queue.append(fragment)
+        forward_fragment(channel, partial, fragment)
+
+
+def forward_fragment(channel: Channel, partial: PartialFrame, fragment: bytes) -> None:
+    channel.forwarded_fragment = partial, fragment
+    for downstream in channel.downstreams.values():
+        if downstream in partial.receivers:
+            downstream.queue.append(fragment)
+
+
+def forward_earlier_fragments(downstream: Downstream) -> None:
+    """Give a new child the start of the next frame. As a whole, a large frame would block one link after the other."""
+    channel = downstream.channel
+    if channel.forwarded_fragment is not None:
+        partial, fragment = channel.forwarded_fragment
+        if _unpack_header(fragment)[5] == channel.buffer.last_sequence + 1:
+            header = fragment[:FRAME_HEADER_SIZE] + FRAGMENT_RANGE.pack(0, partial.forwarded_size)
+            downstream.queue.append(b"".join((header, *partial.chunks)))
+            partial.receivers = {*partial.receivers, downstream}
 
 
 def receive_live_frame(node: NodeState, upstream: Upstream, frame: Buffer, partial: PartialFrame | None = None) -> None:
@@ -143,6 +160,8 @@ def _store_frame(node: NodeState, channel: Channel, sequence: int, frame: Buffer
 
 def forward_live_frame(channel: Channel, sequence: int, frame: Buffer, partial: PartialFrame | None = None) -> None:
     """Forward `frame`. The children that have been sent its first fragments get only the rest."""
+    if partial is not None:
+        channel.forwarded_fragment = None
     if partial is None or not partial.receivers:
         for queue in channel.queues:
             queue.append(frame)
@@ -192,7 +211,8 @@ def receive_keepalive(node: NodeState, upstream: Upstream, keepalive: Keepalive)
 
 def forward_keepalive(node: NodeState, channel: Channel, keepalive: Keepalive) -> None:
     node.send_to_children(channel, keepalive)
+    spare_rates.record_poll(node, channel, keepalive.requested_kbps)
     if channel.listener is not None and keepalive.is_failover_overdue:
         channel.listener.handle_overdue_failover()
-    elif channel.listener is not None:
+    elif channel.listener is not None and keepalive.is_idle:
         channel.listener.handle_keepalive(keepalive.last_sequence, keepalive.has_publisher)

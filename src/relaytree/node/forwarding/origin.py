@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Set
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 
@@ -11,32 +11,34 @@ from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
-from relaytree.model.sizing import RATE_MARGIN, REPLAY_DURATION_S, Descriptor, compute_declared_descriptor
+from relaytree.model.sizing import REPLAY_DURATION_S, Descriptor, compute_declared_descriptor
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.forwarding import frames
+from relaytree.node.forwarding.pacing import PEAK_RATE_FACTOR, FramePacer, WaitingFrame
 from relaytree.node.forwarding.state import Channel, NodeState
-from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_HEADER_SIZE, MAX_FRAME_MESSAGE_SIZE, encode_frame
-from relaytree.node.recovery import replays
+from relaytree.node.interface import Buffer, FrameSource
+from relaytree.node.links.fragments import PartialFrame
+from relaytree.node.links.wire import (
+    EXCESS_WATERMARK,
+    FRAME_HEADER_SIZE,
+    MAX_FRAME_MESSAGE_SIZE,
+    MessageKind,
+    encode_fragment,
+    encode_frame,
+)
+from relaytree.node.recovery import replays, spare_rates
 from relaytree.node.recovery.stale_frames import MAX_LIVE_LATENESS_S, MIN_SILENCE_S
 from relaytree.node.timing import KEEPALIVE_INTERVAL_S, RECOVERY_BOUND_S
 
-# The usual variation of a publisher's delay, and the largest after which its frames still conform to the envelope.
+# The usual variation of a publisher's delay.
 PUBLISHER_JITTER_S = 0.1
-MAX_PUBLISHER_JITTER_S = 0.2
-# The frames that a publisher sends at once after a stall of up to this long conform too.
-MAX_PUBLISHER_STALL_S = 0.7
-# The planner sizes a stream only after its first large keyframe. Once in this time, that gets the credit of a stall.
-KEYFRAME_CREDIT_INTERVAL_S = 30.0
-# After a stall of the origin or a publisher: how long the queued frames may take to be read.
-CREDIT_DURATION_S = 0.5
+# After a stall of the origin: how long the frames that waited in the publisher's socket are backdated.
 BACKDATING_DURATION_S = 0.25
 # Edges count their timeouts from origin times, so the error of a shorter stall must fit the timeouts' slack.
 MIN_BACKDATED_STALL_S = 0.15
 INTERVAL_SMOOTHING_FACTOR = 0.05
-# The longest time for which conforming frames stay demoted after an excess.
-MAX_RECOVERY_S = 0.5
-# Frames above this multiple of the envelope, or the origin's egress, are refused, which bounds the replay buffer.
-PEAK_RATE_FACTOR = 8
+# If a frame has waited this long, some link cannot carry the stream. The streams behind that link end.
+MAX_WAIT_S = 5 * RECOVERY_BOUND_S
 PEAK_BURST_BYTES = 4 * MAX_FRAME_MESSAGE_SIZE
 # A failover is overdue this long after the last frame. The rest of the bound is for the path to the viewers.
 FAILOVER_TIMEOUT_S = 0.8 * RECOVERY_BOUND_S
@@ -46,16 +48,17 @@ MIN_FAILOVER_WAIT_S = RECOVERY_BOUND_S / 4
 
 @dataclass(slots=True)
 class _Stream:
-    """A two-rate marker as in RFC 2698: a frame is live, excess or refused."""
+    """A two-rate marker as in RFC 2698: a frame is live, waits or is refused."""
 
     channel: Channel
-    committed_bucket: TokenBucket
+    pacer: FramePacer
     peak_bucket: TokenBucket
     keepalive_time_s: float = 0.0
-    required_tokens: float = 0.0  # Positive during an excess, which ends at this balance.
-    credit_bytes: float = 0.0  # May be sent in addition until `credit_end_s`.
-    credit_end_s: float = 0.0
-    keyframe_credit_s: float = 0.0  # From when a keyframe may exceed the declared envelope again.
+    poll_time_s: float = 0.0  # Of the next keepalive of a catch-up.
+    source: FrameSource = field(default_factory=FrameSource)  # Of the latest frame.
+    is_end_pending: bool = False  # The publisher has left, and its last frames wait.
+    release_time_s: float = -math.inf  # When the latest frame that waited was numbered.
+    wall_clock_offset_us: int = 0  # The latest frame's origin time minus its arrival time.
     frame_time_s: float = -math.inf  # When the latest frame reached the machine.
     frame_interval_s: float = 0.0  # A moving average.
     backdating_end_s: float = 0.0
@@ -65,38 +68,12 @@ class _Stream:
     has_unannounced_limit: bool = False  # The children do not know yet that the latest frames have expired.
 
 
-def _consume_committed_tokens(stream: _Stream, size: int, now_s: float) -> bool:
-    """Return whether a frame of `size` bytes conforms to the envelope."""
-    credit_bytes = min(size, stream.credit_bytes) if now_s < stream.credit_end_s else 0.0
-    if stream.committed_bucket.refill_tokens(now_s) + credit_bytes < max(size, stream.required_tokens):
-        return False
-    stream.committed_bucket.tokens -= size - credit_bytes
-    stream.credit_bytes -= credit_bytes
-    stream.required_tokens = 0.0
-    return True
-
-
-def _credit_large_keyframe(stream: _Stream, size: int, now_s: float) -> None:
-    """Let a keyframe of `size` bytes conform that exceeds the whole bucket, and leave the tokens to the next frames."""
-    bucket = stream.committed_bucket
-    if size > bucket.capacity and now_s >= max(stream.keyframe_credit_s, stream.credit_end_s):
-        stream.credit_bytes = min(size, bucket.rate * MAX_PUBLISHER_STALL_S)
-        stream.credit_end_s, stream.keyframe_credit_s = (
-            math.nextafter(now_s, math.inf),
-            now_s + KEYFRAME_CREDIT_INTERVAL_S,
-        )
-
-
 def _estimate_socket_wait_s(stream: _Stream, now_s: float) -> float:
     """Return how long a frame waited for a stalled origin. Without this, edges would take a stale backlog for live."""
     if now_s < stream.backdating_end_s:
         stream.frame_time_s = min(now_s, stream.frame_time_s + stream.frame_interval_s)
         return max(0.0, now_s - stream.frame_time_s - PUBLISHER_JITTER_S / 2)
     interval_s = now_s - stream.frame_time_s
-    stall_s = interval_s - stream.frame_interval_s
-    if MAX_PUBLISHER_JITTER_S < stall_s < MAX_PUBLISHER_STALL_S and now_s >= stream.credit_end_s:
-        stream.credit_bytes = stream.committed_bucket.rate * stall_s
-        stream.credit_end_s = now_s + CREDIT_DURATION_S
     if interval_s < REPLAY_DURATION_S:
         stream.frame_interval_s += INTERVAL_SMOOTHING_FACTOR * (interval_s - stream.frame_interval_s)
     stream.frame_time_s = now_s
@@ -106,9 +83,7 @@ def _estimate_socket_wait_s(stream: _Stream, now_s: float) -> float:
 def _expect_burst(stream: _Stream, stall_s: float, resume_time_s: float) -> None:
     """What the publisher sent during a stall of the origin arrives as one burst, which is no excess."""
     replay_s = min(stall_s, REPLAY_DURATION_S)
-    unused_bytes = stream.credit_bytes if resume_time_s < stream.credit_end_s else 0.0
-    stream.credit_bytes = unused_bytes + stream.committed_bucket.rate * replay_s
-    stream.credit_end_s = resume_time_s + CREDIT_DURATION_S
+    stream.pacer.add_credit(replay_s, resume_time_s)
     was_flowing = stream.frame_time_s > resume_time_s - stall_s - 2 * stream.frame_interval_s - PUBLISHER_JITTER_S
     if stall_s >= MIN_SILENCE_S:
         stream.backdating_end_s = stream.stale_end_s = resume_time_s + BACKDATING_DURATION_S
@@ -116,6 +91,18 @@ def _expect_burst(stream: _Stream, stall_s: float, resume_time_s: float) -> None
             stream.frame_time_s = resume_time_s - replay_s
     elif was_flowing and stall_s >= MIN_BACKDATED_STALL_S:
         stream.backdating_end_s = resume_time_s + BACKDATING_DURATION_S
+
+
+def _send_fragment(channel: Channel, frame: WaitingFrame, size: int, origin_time_us: int) -> None:
+    """Send the next `size` bytes of the next frame, so that a large one does not block the links' other channels."""
+    if frame.partial is None:
+        frame.partial = PartialFrame(len(frame.payload), receivers=frozenset(channel.get_granted_downstreams()))
+        fields = channel.index, channel.watermark, frame.flags, channel.buffer.last_sequence + 1, origin_time_us
+        frame.message = encode_frame(*fields, frame.payload)
+    fragment = encode_fragment(MessageKind.LIVE_FRAGMENT, frame.message, frame.partial.forwarded_size, size)
+    frame.partial.forwarded_size += size
+    frame.partial.chunks.append(memoryview(fragment)[-size:])
+    frames.forward_fragment(channel, frame.partial, fragment)
 
 
 class Origin:
@@ -128,6 +115,7 @@ class Origin:
         self._accepted_handovers: set[int] = set()
         self._final_sequences: dict[int, int] = {}
         self._streams: dict[int, _Stream] = {}  # Kept without a publisher, so that counters continue.
+        self._paced_streams: dict[int, _Stream] = {}  # Those in a catch-up.
         self._long_stall: tuple[float, float] | None = None  # The duration and the end of the latest one.
 
     def is_started(self) -> bool:
@@ -139,7 +127,7 @@ class Origin:
         if channel.index in self._streams:
             return
         now_s = self._node.clock()
-        buckets = TokenBucket(now_s, PEAK_BURST_BYTES), TokenBucket(now_s, PEAK_BURST_BYTES)
+        buckets = FramePacer(now_s), TokenBucket(now_s, PEAK_BURST_BYTES)
         stream = self._streams[channel.index] = _Stream(channel, *buckets)
         stream.frame_interval_s = 1 / self._node.plan.directory.channels[channel.index].fps
         self._apply_assignment(stream)
@@ -159,6 +147,8 @@ class Origin:
     def discard_indexes(self, stale: StaleIndexes) -> None:
         for index in stale.channels:
             self._streams.pop(index, None)
+            if (stream := self._paced_streams.pop(index, None)) is not None:
+                stream.pacer.clear_frames()
             self._descriptors.pop(index, None)
             self._final_sequences.pop(index, None)
             self.flowing_channels.discard(index)
@@ -181,7 +171,9 @@ class Origin:
     def complete_report(self, report: NodeReport) -> None:
         plan = self._node.plan
         report.accepted_handovers = sorted(self._accepted_handovers)
-        report.published_channels, report.final_sequences = sorted(self.flowing_channels), dict(self._final_sequences)
+        waiting_channels = {index for index, stream in self._paced_streams.items() if stream.pacer.frames}
+        report.published_channels = sorted(self.flowing_channels | waiting_channels)
+        report.final_sequences = dict(self._final_sequences)
         report.descriptors = {
             index: descriptor
             for index, descriptor in self._descriptors.items()
@@ -196,56 +188,127 @@ class Origin:
             _expect_burst(stream, stall_s, now_s)
 
     def set_publisher_state(self, index: int, has_publisher: bool) -> None:
-        channel = self._get_stream(index).channel
-        channel.has_publisher, channel.ended_sequence = has_publisher, channel.buffer.last_sequence
+        stream = self._get_stream(index)
+        channel, waiting_count = stream.channel, len(stream.pacer.frames)
+        stream.is_end_pending = waiting_count > 0 and not has_publisher
+        channel.has_publisher = has_publisher or stream.is_end_pending
+        channel.ended_sequence = channel.buffer.last_sequence + waiting_count
         self.send_keepalive(channel)
 
-    def publish_frame(self, index: int, payload: bytes | memoryview, flags: int, origin_time_us: int) -> int | Refusal:
-        stream = self._get_stream(index)
-        channel, now_s, size = stream.channel, self._node.clock(), FRAME_HEADER_SIZE + len(payload)
-        if stream.peak_bucket.refill_tokens(now_s) < size:
-            rate_kbps, limit_kbps = self._node.plan.get_envelope(index).rate_kbps, stream.peak_bucket.rate / 125
-            return Refusal(
-                "capacity", f"the stream exceeds {limit_kbps:.0f} kbit/s; its envelope has {rate_kbps:.0f} kbit/s"
-            )
+    def publish_frame(
+        self, index: int, payload: Buffer, flags: int, origin_time_us: int, source: FrameSource | None
+    ) -> int | Refusal:
+        stream, now_s, size = self._get_stream(index), self._node.clock(), FRAME_HEADER_SIZE + len(payload)
+        channel, pacer = stream.channel, stream.pacer
+        frame = WaitingFrame(payload, flags, source or stream.source, now_s)
+        if (refusal := self._police_peak_rate(stream, frame.source, size, now_s)) is not None:
+            return refusal
         if not self._advance_watermark(channel):
             return Refusal("unreachable", f"the sequence numbers of epoch {self._node.plan.epoch} are exhausted")
-        stream.peak_bucket.tokens -= size
         if channel.waiting_downstreams:  # They wait for a higher watermark.
             self._node.mark_changed(channel)
-        sequence = channel.buffer.last_sequence + 1
+        sequence = channel.buffer.last_sequence + len(pacer.frames) + 1
         wait_s = _estimate_socket_wait_s(stream, now_s)
+        stream.wall_clock_offset_us = origin_time_us - int(now_s * 1e6)
+        origin_time_us = max(0, origin_time_us - int(wait_s * 1e6))
         if wait_s > REPLAY_DURATION_S:  # Resuming viewers would otherwise request a replay of the whole stall.
+            self._withhold_waiting_frames(stream, origin_time_us)
             channel.buffer.abandon_frames_before(sequence + 1)
+            frame.source.record_sequence(sequence)
             stream.has_unannounced_limit = True
             return sequence
         if stream.has_unannounced_limit:
             stream.has_unannounced_limit = False
             replays.forward_replay_limit(self._node, channel)
-        origin_time_us = max(0, origin_time_us - int(wait_s * 1e6))
-        is_stale = wait_s > MAX_LIVE_LATENESS_S and now_s < stream.stale_end_s
-        if not is_stale:  # Streams may start on this frame, so no later frame may be stale.
-            stream.stale_end_s = 0.0
-        if flags & KEYFRAME_FLAG and not self._node.plan.get_descriptor(index).deviation_kbps:
-            _credit_large_keyframe(stream, size, now_s)
-        is_conforming = not is_stale and _consume_committed_tokens(stream, size, now_s)
-        frame = encode_frame(
-            index, channel.watermark if is_conforming else EXCESS_WATERMARK, flags, sequence, origin_time_us, payload
-        )
-        channel.buffer.add_frame(sequence, frame, bool(flags & KEYFRAME_FLAG))
-        if is_conforming:
-            stream.keepalive_time_s = now_s + KEEPALIVE_INTERVAL_S
-            frames.forward_live_frame(channel, sequence, frame)
-        elif is_stale:
-            stream.credit_bytes = max(0.0, stream.credit_bytes - size)
-            frames.withhold_frame(self._node, channel, sequence, frame)
+        if wait_s > MAX_LIVE_LATENESS_S and now_s < stream.stale_end_s:
+            pacer.consume_credit(size)
+            self._withhold_waiting_frames(stream, origin_time_us)
+            self._number_frame(stream, frame, origin_time_us, is_live=False)
+            return sequence
+        stream.stale_end_s = 0.0  # Streams may start on this frame, so no later frame may be stale.
+        if not (channel.queues or pacer.frames) or pacer.admit_frame(size, now_s):
+            self._number_frame(stream, frame, origin_time_us, is_live=True)
         else:
             self._node.counters.excess_frame_count += 1
-            # The excess ends only when a keyframe would conform. Otherwise the next keyframes would be demoted too.
-            burst_bytes = self._node.plan.get_envelope(index).burst_bytes
-            stream.required_tokens = min(burst_bytes, stream.committed_bucket.rate * MAX_RECOVERY_S)
-            frames.withhold_frame(self._node, channel, sequence, frame)
+            pacer.add_frame(frame)
+            self._paced_streams[index] = stream
         return sequence
+
+    def discard_waiting_frames(self, index: int, source: FrameSource | None) -> None:
+        """Remove the newest waiting frames as far as they are of `source`, or all of them if it is None."""
+        if index not in self._paced_streams:
+            return
+        pacer = self._paced_streams[index].pacer
+        while pacer.frames and pacer.frames[-1].partial is None and source in (None, pacer.frames[-1].source):
+            pacer.pop_frame(is_newest=True)
+
+    def release_waiting_frames(self, now_s: float) -> float:
+        """Send what the links can carry. Return the delay until the next call, which is infinite if nothing waits."""
+        delay_s = math.inf
+        for index, stream in list(self._paced_streams.items()):
+            channel, pacer, previous_kbps = stream.channel, stream.pacer, stream.pacer.requested_kbps
+            self._release_frames(stream, now_s)
+            if stream.is_end_pending and not pacer.frames:
+                self.set_publisher_state(index, False)
+            if now_s >= stream.poll_time_s or pacer.requested_kbps != previous_kbps:
+                stream.poll_time_s = now_s + spare_rates.POLL_INTERVAL_S
+                self.send_keepalive(channel, is_idle=False)
+            if not pacer.requested_kbps:
+                del self._paced_streams[index]
+            delay_s = min(delay_s, pacer.compute_wait_s())
+        return delay_s
+
+    def _police_peak_rate(self, stream: _Stream, source: FrameSource, size: int, now_s: float) -> Refusal | None:
+        bucket, get_envelope = stream.peak_bucket, self._node.plan.get_envelope
+        bucket.refill_tokens(now_s)
+        if source is not stream.source:  # Whatever its predecessor has sent, it may begin with a retained GOP.
+            stream.source, envelope = source, get_envelope(stream.channel.index)
+            allowance_bytes = size + envelope.burst_bytes + envelope.rate_kbps * 125 * REPLAY_DURATION_S
+            bucket.tokens = min(max(bucket.tokens, allowance_bytes), bucket.capacity)
+        if bucket.tokens < size:
+            rate_kbps, limit_kbps = get_envelope(stream.channel.index).rate_kbps, bucket.rate / 125
+            message = f"the stream exceeds {limit_kbps:.0f} kbit/s; its envelope has {rate_kbps:.0f} kbit/s"
+            return Refusal("capacity", message)
+        bucket.tokens -= size
+        return None
+
+    def _release_frames(self, stream: _Stream, now_s: float) -> None:
+        channel, pacer = stream.channel, stream.pacer
+        origin_time_us = max(0, stream.wall_clock_offset_us + int(now_s * 1e6))
+        if not (can_publish := self._node.plan.can_publish(channel.index)):
+            self.discard_waiting_frames(channel.index, None)
+        elif pacer.frames and now_s > pacer.frames[0].arrival_time_s + MAX_WAIT_S:
+            self._node.note_slow_path(channel)
+            self._withhold_waiting_frames(stream, origin_time_us)
+        pacer.update_rate(spare_rates.get_spare_kbps(self._node, channel), now_s)
+        while pacer.frames:
+            # A frame that is partly sent is completed before a handover, or the next origin would reuse its number.
+            frame = pacer.frames[0]
+            size = pacer.consume_tokens() if can_publish and channel.queues else frame.unsent_size
+            if size < frame.unsent_size:
+                if size:
+                    _send_fragment(channel, frame, size, origin_time_us)
+                return
+            stream.release_time_s = now_s
+            self._number_frame(stream, pacer.pop_frame(), origin_time_us, is_live=True)
+            if not pacer.frames and channel.index not in self.flowing_channels:
+                self._node.report_callback()
+
+    def _withhold_waiting_frames(self, stream: _Stream, origin_time_us: int) -> None:
+        while stream.pacer.frames:
+            self._number_frame(stream, stream.pacer.pop_frame(), origin_time_us, is_live=False)
+
+    def _number_frame(self, stream: _Stream, frame: WaitingFrame, origin_time_us: int, is_live: bool) -> None:
+        channel = stream.channel
+        sequence, watermark = channel.buffer.last_sequence + 1, channel.watermark if is_live else EXCESS_WATERMARK
+        message = encode_frame(channel.index, watermark, frame.flags, sequence, origin_time_us, frame.payload)
+        channel.buffer.add_frame(sequence, message, bool(frame.flags & KEYFRAME_FLAG))
+        frame.source.record_sequence(sequence)
+        if is_live:
+            stream.keepalive_time_s = self._node.clock() + KEEPALIVE_INTERVAL_S
+            frames.forward_live_frame(channel, sequence, message, frame.partial)
+        else:
+            frames.withhold_frame(self._node, channel, sequence, message)
 
     def send_due_keepalives(self, now_s: float) -> None:
         for stream in self._streams.values():
@@ -255,27 +318,28 @@ class Origin:
                 self._final_sequences[stream.channel.index] = stream.channel.buffer.last_sequence
                 self._node.report_callback()
 
-    def send_keepalive(self, channel: Channel) -> None:
+    def send_keepalive(self, channel: Channel, is_idle: bool = True) -> None:
         stream, now_s = self._streams[channel.index], self._node.clock()
-        if now_s < stream.backdating_end_s:  # Older frames may wait in the publisher's socket, so it is not idle.
+        if is_idle and now_s < stream.backdating_end_s:  # Older frames may wait in the publisher's socket.
             self._node.channel_deadlines_s[channel] = stream.backdating_end_s
         elif self._is_assigned(channel.index) and self._advance_watermark(channel):
             channel.keepalive_watermark = channel.watermark
             keepalive, deadline_s = frames.create_keepalive(channel), self._compute_failover_deadline_s(stream)
-            stream.keepalive_time_s = now_s + KEEPALIVE_INTERVAL_S
-            if now_s < deadline_s:
-                stream.keepalive_time_s = min(stream.keepalive_time_s, deadline_s)
-            else:
-                keepalive = msgspec.structs.replace(keepalive, is_failover_overdue=True)
+            is_overdue = is_idle and now_s >= deadline_s
+            if is_idle:
+                stream.keepalive_time_s = min(now_s + KEEPALIVE_INTERVAL_S, math.inf if is_overdue else deadline_s)
+            keepalive = msgspec.structs.replace(
+                keepalive, is_failover_overdue=is_overdue, requested_kbps=stream.pacer.requested_kbps, is_idle=is_idle
+            )
             frames.forward_keepalive(self._node, channel, keepalive)
 
     def _compute_failover_deadline_s(self, stream: _Stream) -> float:
         """Return when the streams of a silent channel end, because a publisher waits for an epoch; else infinity."""
-        index = stream.channel.index
-        if index in self.flowing_channels:  # It is silent only during a handover.
-            return math.inf if self._node.plan.can_publish(index) else stream.frame_time_s + FAILOVER_TIMEOUT_S
+        index, frame_time_s = stream.channel.index, max(stream.frame_time_s, stream.release_time_s)
+        if index in self.flowing_channels or stream.pacer.frames:  # It is silent only during a handover.
+            return math.inf if self._node.plan.can_publish(index) else frame_time_s + FAILOVER_TIMEOUT_S
         standby_time_s = min((each.get(index, math.inf) for each in self._standby_times_s.values()), default=math.inf)
-        return max(stream.frame_time_s + FAILOVER_TIMEOUT_S, standby_time_s + MIN_FAILOVER_WAIT_S)
+        return max(frame_time_s + FAILOVER_TIMEOUT_S, standby_time_s + MIN_FAILOVER_WAIT_S)
 
     def _advance_watermark(self, channel: Channel) -> bool:
         """Return whether the watermark, which bounds the sequence numbers, stays below those of a later process.
@@ -297,6 +361,7 @@ class Origin:
         assert start is not None
         if (assignment.node, assignment.epoch) != (plan.index, stream.assignment_epoch):
             self._final_sequences.pop(channel.index, None)
+            stream.pacer.clear_frames()
             stream.handover_end_s = math.inf
             if assignment.node != plan.index:
                 return
@@ -317,12 +382,8 @@ class Origin:
 
     def _apply_envelope(self, stream: _Stream) -> None:
         plan, index = self._node.plan, stream.channel.index
-        envelope = plan.get_envelope(index)
-        now_s, rate, bucket = self._node.clock(), envelope.rate_kbps * 125, stream.committed_bucket
-        capacity = envelope.burst_bytes + rate * MAX_PUBLISHER_JITTER_S
-        added_capacity = max(0.0, capacity - bucket.capacity)
-        bucket.set_rate(now_s, rate * RATE_MARGIN, capacity)
-        bucket.tokens += added_capacity
+        now_s, rate = self._node.clock(), plan.get_envelope(index).rate_kbps * 125
+        stream.pacer.set_descriptor(plan.get_descriptor(index), plan.directory.channels[index].fps, now_s)
         declared_kbps = compute_declared_descriptor(plan.directory.channels[index]).mean_kbps
         max_kbps = max(plan.directory.nodes[plan.index].egress_mbps * 1000, PEAK_RATE_FACTOR * declared_kbps)
         burst_bytes = min(MAX_FRAME_MESSAGE_SIZE + max_kbps * 125 * REPLAY_DURATION_S, PEAK_BURST_BYTES)

@@ -17,7 +17,7 @@ from relaytree.model.sizing import Load
 from relaytree.node.forwarding.channel_table import ChannelTable
 from relaytree.node.interface import Buffer, ChannelListener, NodeCounters
 from relaytree.node.links.capacity import CapacityEstimator
-from relaytree.node.links.fragments import FragmentAssembler
+from relaytree.node.links.fragments import FragmentAssembler, PartialFrame
 from relaytree.node.links.heartbeats import HeartbeatTimer
 from relaytree.node.links.lag import LagMeter
 from relaytree.node.links.parser import MessageParser
@@ -147,12 +147,25 @@ class OutgoingLink:
     lag_report: LagReport | None = None
     lag_report_time_s: float = -math.inf
     rate_request: RateRequest = NO_RATE_REQUEST
+    polled_channels: set[int] = field(default_factory=set)  # See `spare_rates`.
+    peak_catch_up_kbps: int = 0  # The largest sum of `catch_up_rates_kbps` that `rate_request` includes.
+    catch_up_rates_kbps: dict[int, int] = field(default_factory=dict)  # By channel: what its origin asks for.
     parser: MessageParser = field(default_factory=MessageParser)
 
     def reset_connection(self) -> None:
         self.shaper.set_connection(None)
         self.deferred_prepares, self.deferred_frames, self.parser = {}, DeferredFrames(), MessageParser()
         self.withdraw_rate_request()
+
+    def set_poll(self, channel: int, requested_kbps: int) -> None:
+        self.remove_poll(channel)
+        self.polled_channels.add(channel)
+        if requested_kbps:
+            self.catch_up_rates_kbps[channel] = requested_kbps
+
+    def remove_poll(self, channel: int) -> None:
+        self.polled_channels.discard(channel)
+        self.catch_up_rates_kbps.pop(channel, None)
 
     def withdraw_rate_request(self) -> None:
         self.backlog_state, self.rate_request = [0.0] * BACKLOG_STATE_SIZE, NO_RATE_REQUEST
@@ -172,6 +185,7 @@ class Upstream:
     probe_time_s: float = math.inf  # Of the next `CycleProbe`, while the request is pending.
     has_alternative: bool = True  # As last told to the parent.
     viewer_count: int = 0  # As last told to the parent.
+    spare_kbps: int | None = None  # As last told to the parent.
     requested_ranges: list[FrameRange] = field(default_factory=list)  # As last told to the parent.
     grant_time_s: float = math.inf
     grant_sequence: int = 0  # The parent sends the frames above this one as live frames.
@@ -212,6 +226,7 @@ class Downstream:
     load: Load
     viewer_count: int = 0  # At the child and below it.
     has_alternative: bool = True
+    spare_kbps: int | None = None  # Of the links below the child.
     is_backup: bool = False
     grant_sequence: int = 0  # The child expects the frames above this one as live frames.
     watermark: int = 0
@@ -231,6 +246,16 @@ class Downstream:
         return self.link.shaper.queue if deferral is None else deferral.queue
 
 
+@dataclass(slots=True)
+class SparePoll:
+    """A series of keepalives of one channel. See `spare_rates`."""
+
+    start_s: float
+    end_s: float = math.inf
+    requested_kbps: int = 0
+    spare_kbps: int = 0  # Of the links below the node.
+
+
 @dataclass(slots=True, eq=False)
 class Channel:
     """A channel that the node originates, receives or requests."""
@@ -239,6 +264,7 @@ class Channel:
     is_origin: bool
     buffer: ReplayBuffer
     assembler: FragmentAssembler = field(default_factory=FragmentAssembler)
+    forwarded_fragment: tuple[PartialFrame, bytes] | None = None  # The latest of an incomplete live frame.
     queues: list[list[Buffer]] = field(default_factory=list)  # The `queue` of each granted downstream.
     listener: ChannelListener | None = None  # `watcher`, from its first `handle_grant` on.
     watcher: ChannelListener | None = None
@@ -261,6 +287,7 @@ class Channel:
     is_notice_due: bool = False  # The children do not know of the newest frame, because it was not sent live.
     stale_times_us: range = range(0)  # The origin times of the frames that count as stale until `stale_end_s`.
     stale_end_s: float = 0.0
+    paced_sequences: range = range(0)  # The frames of the origin's latest catch-up.
     request_kind: RequestKind = RequestKind.MOVE  # That of the requests which filled `tried_parents`.
     tried_parents: set[int] = field(default_factory=set)
     cut_off_parent: int = NO_NODE  # The last of them, if it answered that it has no path to the origin.
@@ -341,6 +368,8 @@ class NodeState:
         # Dictionaries with None values are ordered sets, which keep a simulation deterministic.
         self.changed_channels: dict[Channel, None] = {}
         self.channel_deadlines_s: dict[Channel, float] = {}
+        self.spare_polls: dict[Channel, SparePoll] = {}
+        self.due_spare_polls: dict[Channel, None] = {}
         self.pending_outboxes: dict[IncomingLink, None] = {}
         self.off_primary_channels: dict[Channel, None] = {}  # Not healthy, or not on the primary parent.
         self.active_outgoing_links: dict[OutgoingLink, None] = {}  # Those with subscriptions or queued messages.

@@ -99,6 +99,8 @@ class FloorMonitor:
             rule_kbps = compute_required_kbps(*link.load, queue_delay_ms)
             if floor_kbps := link_floor.update_floor_kbps(state, now_s, aggregates_kbps[key], rule_kbps, link.load[0]):
                 floors_kbps[link] = math.ceil(floor_kbps)
+                if aggregates_kbps[key] > rule_kbps:  # Behind a queue upstream, the backlog does not show the burst.
+                    link.shaper.burst_end_s = node.clock() + WINDOW_S
         if any(rate_kbps > self._floors_kbps.get(link, 0) for link, rate_kbps in floors_kbps.items()):
             node.report_callback()
         self._floors_kbps = floors_kbps
@@ -116,8 +118,8 @@ def _read_bins(channel: Channel, end_time_us: int) -> list[float]:
     """Return the kbit of the channel's frames in each bin. Frames above its envelope do not raise a floor."""
     sizes_kbit = [0.0] * BIN_COUNT
     for frame in channel.buffer.values():
-        _, _, watermark, _, _, _, _, time_us = FRAME_HEADER.unpack_from(frame)
+        _, _, watermark, _, _, _, sequence, time_us = FRAME_HEADER.unpack_from(frame)
         index = BIN_COUNT - 1 - (end_time_us - time_us) // _BIN_DURATION_US
-        if 0 <= index < BIN_COUNT and watermark != EXCESS_WATERMARK:
+        if 0 <= index < BIN_COUNT and watermark != EXCESS_WATERMARK and sequence not in channel.paced_sequences:
             sizes_kbit[index] += len(frame) * KBIT_PER_BYTE
     return sizes_kbit

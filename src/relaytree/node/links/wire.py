@@ -29,8 +29,9 @@ FRAGMENT_HEADER_SIZE = FRAME_HEADER_SIZE + FRAGMENT_RANGE.size
 MAX_CONTROL_SIZE_BYTES = 4096
 MAX_RANGE_COUNT = 128
 MAX_VIEWER_COUNT = 2**32 - 1
+MAX_RATE_KBPS = 2**31 - 1
 
-EXCESS_WATERMARK = 0  # Marks a frame that is stale or exceeds its channel's envelope. It is never forwarded as live.
+EXCESS_WATERMARK = 0  # Marks a frame that is stale or has waited too long for rate. It is never forwarded as live.
 
 _FRAME_PREFIX = struct.Struct("!BHQ")
 
@@ -95,6 +96,8 @@ class UpdateDemand(Message, tag=2):
     channel: ChannelIndex
     has_alternative: bool
     viewer_count: ViewerCount
+    # While keepalives arrive: the rate above the channel's mean that all links below the child can carry.
+    spare_kbps: Annotated[int, msgspec.Meta(ge=-MAX_RATE_KBPS, le=MAX_RATE_KBPS)] | None = None
 
 
 class RequestedRange(Message):
@@ -140,6 +143,8 @@ class Keepalive(Message, tag=7):
     has_publisher: bool
     ended_sequence: Counter  # The last frame of the publishers that have ended.
     is_failover_overdue: bool = False  # The channel is silent although one of its origins has a publisher.
+    requested_kbps: Annotated[int, msgspec.Meta(ge=0, le=MAX_RATE_KBPS)] = 0  # Above the mean, for a catch-up.
+    is_idle: bool = True  # Otherwise frames are flowing, and viewers get no keepalive record.
 
 
 class Grant(Message, tag=8):

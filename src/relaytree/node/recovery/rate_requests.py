@@ -31,11 +31,14 @@ def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:
     shaper = link.shaper
     if not shaper.rate_kbps:
         return
-    waits_for_tokens = not (shaper.is_socket_limited(now_s) or node.overload.is_cpu_limited(now_s))
+    waits_for_tokens = _can_use_more_rate(node, link, now_s)
     deficit_kbit = shaper.compute_deficit_bytes(now_s) * KBIT_PER_BYTE if waits_for_tokens else 0.0
     extra_kbps = update_backlog_rate_kbps(
         link.backlog_state, CHECK_INTERVAL_S, deficit_kbit, shaper.rate_kbps, link.row.queue_delay_ms
     )
+    extra_kbps += request_catch_up_rate(node, link, now_s)
+    if link.catch_up_rates_kbps:
+        shaper.burst_end_s = now_s + WINDOW_S
     if extra_kbps or link.replaying_downstreams or link.rate_request != NO_RATE_REQUEST:
         rates_kbps = _compute_replay_rates_kbps(node, link, now_s)
         rates_kbps[Purpose.LIVE] += extra_kbps
@@ -44,6 +47,23 @@ def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:
         shaper.replay_start = None
     if shaper.backlog_bytes or link.late_check_count:
         _drop_stale_frames(node, link, waits_for_tokens)
+
+
+def request_catch_up_rate(node: NodeState, link: OutgoingLink, now_s: float) -> int:
+    """Request and return what the origins ask for. A catch-up behind a full link is long, so its request can fall."""
+    rate_kbps, limit_kbps = sum(link.catch_up_rates_kbps.values()), link.rate_request[Purpose.LIVE]
+    is_short = link.load[0] + rate_kbps > max(limit_kbps, link.row.limit_kbps) and _can_use_more_rate(node, link, now_s)
+    if rate_kbps and (is_short or (limit_kbps and 2 * rate_kbps < link.peak_catch_up_kbps)):
+        link.rate_request = math.ceil(link.load[0] + REQUEST_MARGIN * rate_kbps), *link.rate_request[1:]
+        link.peak_catch_up_kbps = rate_kbps
+        node.report_callback()
+    elif not rate_kbps:
+        link.peak_catch_up_kbps = 0
+    return rate_kbps
+
+
+def _can_use_more_rate(node: NodeState, link: OutgoingLink, now_s: float) -> bool:
+    return not (link.shaper.is_socket_limited(now_s) or node.overload.is_cpu_limited(now_s))
 
 
 def _compute_replay_rates_kbps(node: NodeState, link: OutgoingLink, now_s: float) -> list[float]:
@@ -123,8 +143,9 @@ def _drop_stale_frames(node: NodeState, link: OutgoingLink, waits_for_tokens: bo
     now_s = node.clock()
     if now_s < shaper.burst_end_s or (excess_s > 0 and _has_publisher_burst(link)):
         shaper.burst_end_s = now_s + WINDOW_S if excess_s > 0 else shaper.burst_end_s
-        if link.late_check_count * CHECK_INTERVAL_S > STALL_TIMEOUT_S and excess_s > _compute_stale_excess_s(link):
-            _shed_backlog(node, link, excess_s * shaper.bucket.rate)
+        overflow_s = excess_s - 2 * _compute_stale_excess_s(link)
+        if overflow_s > 0 and link.late_check_count * CHECK_INTERVAL_S > STALL_TIMEOUT_S:
+            _shed_backlog(node, link, overflow_s * shaper.bucket.rate)
     elif excess_s > _compute_max_excess_s(link):
         _withhold_backlog(node, link, retained_channels=())
 

@@ -19,6 +19,8 @@ _GRANT_DURATION_S = 1.0
 # A cluster with few channels may exceed the shares, or it could not replay even one: its budget is that of a standing
 # bill of this many times its most expensive requested branch.
 _MIN_BRANCH_COUNT = 20
+# Running streams get that minimum for each of this many links, because a frame waits for the slowest one of its path.
+_PATH_LINK_COUNT = 8
 
 
 class TemporaryRates:
@@ -64,13 +66,15 @@ class TemporaryRates:
         prices = np.nan_to_num(state.hops["price"][links["hop"]], posinf=0.0)
         rows = state.link_indexes[tuple(np.array(list(requests)).T)]
         ledger, row_prices = state.ledger[rows], prices[rows]
+        min_rate_kbps = _MIN_BRANCH_COUNT * float(np.median(state.channels["rate_kbps"]))
         standing_bill = max(
-            float((prices * state.ledger["lease_kbps"][: len(links)]).sum()),
-            _MIN_BRANCH_COUNT * float(row_prices.max() * np.median(state.channels["rate_kbps"])),
+            float((prices * state.ledger["lease_kbps"][: len(links)]).sum()), min_rate_kbps * float(row_prices.max())
         )
         limits_kbps = np.array(list(requests.values()), np.float64) * (rows != NO_LINK)[:, None]
         max_share = MAX_UNPROTECTED_SHARE if is_loss_unprotected else MAX_TOTAL_SHARE
-        granted_kbps = self._divide_budget(limits_kbps, ledger["lease_kbps"], row_prices, standing_bill, max_share)
+        path_price = float(np.sort(row_prices[limits_kbps[:, Purpose.LIVE] > 0])[-_PATH_LINK_COUNT:].sum())
+        budget = max(max_share * standing_bill, MAX_TOTAL_SHARE * min_rate_kbps * path_price)
+        granted_kbps = self._divide_budget(limits_kbps, ledger["lease_kbps"], row_prices, standing_bill, budget)
         unreleased_kbps = ledger["reserved_kbps"] - ledger["lease_kbps"] - granted_kbps[:, Purpose.LIVE]
         viewer_kbps = np.minimum([self._viewer_kbps.get(key, 0.0) for key in requests], unreleased_kbps)
         viewer_kbps = np.maximum(viewer_kbps, granted_kbps[:, Purpose.RESUME :].sum(axis=1))
@@ -90,11 +94,11 @@ class TemporaryRates:
         leases_kbps: NDArray[np.float64],
         prices: NDArray[np.float64],
         bill: float,
-        max_share: float,
+        total_budget: float,
     ) -> NDArray[np.float64]:
         """Return the rates above `leases_kbps` by [link, purpose]. A purpose's requests all get the same fraction."""
         rates_kbps = np.diff(np.maximum.accumulate(np.column_stack([leases_kbps, limits_kbps]), axis=1))
-        total_budget, viewer_cost = max_share * bill, 0.0
+        viewer_cost = 0.0
         for purpose in Purpose:
             viewer_budget = (_MAX_DEBTS_S[purpose] - self._debt_s) / _GRANT_DURATION_S * bill - viewer_cost
             cost = float(prices @ rates_kbps[:, purpose])

@@ -7,11 +7,13 @@ from numpy.typing import NDArray
 
 from relaytree.model.plan import Plan
 from relaytree.model.sizing import KBIT_PER_BYTE, RATE_MARGIN, Descriptor, compute_envelope
-from relaytree.node.forwarding.origin import MAX_PUBLISHER_JITTER_S, MAX_RECOVERY_S
+from relaytree.node.forwarding.pacing import MAX_PUBLISHER_JITTER_S
 from relaytree.planning.jit.compilation import njit
 
-# Each edge must request an excess frame as a repair. That took at least this long in a local cluster.
+# The model of a catch-up: each frame waits this long for the epoch that raises its links, and for its transmission.
 EXCESS_DELAY_S = 0.4
+# It ends when the bucket has the tokens for a burst, or for this long at the envelope's rate.
+MAX_RECOVERY_S = 0.5
 _POLICER_DTYPE = np.dtype(
     [(name, "f8") for name in ("rate_kbps", "burst_kbit", "time_s", "deficit_kbit", "required_kbit", "release_s")]
 )

@@ -1,0 +1,85 @@
+"""The rate above its mean that every link of a channel's tree can carry, as feedback for `forwarding.pacing`.
+
+Each keepalive is a *poll*, and has the rate that the origin asks for. Every link below requests that rate from the
+planner at the same time. Each node reports to its parent the least spare rate of its own links and of its children's
+reports. An idle channel is polled too, so the origin knows the answer when a publisher starts or ends a stall.
+"""
+
+from relaytree.model.sizing import KBIT_PER_BYTE, RATE_MARGIN, compute_burst_kbit
+from relaytree.node.forwarding.state import Channel, NodeState, OutgoingLink, Phase, SparePoll
+from relaytree.node.links.wire import MAX_RATE_KBPS, UpdateDemand
+from relaytree.node.recovery.rate_requests import request_catch_up_rate
+from relaytree.node.timing import HEARTBEAT_INTERVAL_S, KEEPALIVE_INTERVAL_S, MAX_RETRY_DELAY_S, PARENT_TIMEOUT_S
+
+POLL_INTERVAL_S = HEARTBEAT_INTERVAL_S  # During a catch-up.
+_POLL_TIMEOUT_S = 3 * KEEPALIVE_INTERVAL_S
+# Unused tokens are spent, and missing ones repaid, over this time. It exceeds most round trips to the origin.
+_BALANCE_DURATION_S = MAX_RETRY_DELAY_S
+# The rest of a link's surplus is left to control messages, and covers the changes that are too small for a report.
+_SURPLUS_SHARE, _REPORT_TOLERANCE = 0.9, 0.1
+
+
+def record_poll(node: NodeState, channel: Channel, requested_kbps: int) -> None:
+    now_s, sequence = node.clock(), channel.buffer.last_sequence + 1
+    poll = node.spare_polls.setdefault(channel, SparePoll(start_s=now_s))
+    if requested_kbps or poll.requested_kbps:
+        channel.paced_sequences = range(channel.paced_sequences.start if poll.requested_kbps else sequence, sequence)
+    poll.end_s, poll.requested_kbps = now_s + _POLL_TIMEOUT_S, requested_kbps
+    node.due_spare_polls[channel] = None
+    for downstream in channel.get_granted_downstreams():
+        downstream.link.set_poll(channel.index, requested_kbps)
+
+
+def get_spare_kbps(node: NodeState, channel: Channel) -> int:
+    poll = node.spare_polls.get(channel)
+    return 0 if poll is None else poll.spare_kbps
+
+
+def expire_polls(node: NodeState, now_s: float) -> None:
+    for channel in [channel for channel, poll in node.spare_polls.items() if poll.end_s <= now_s]:
+        del node.spare_polls[channel]
+        for downstream in channel.downstreams.values():
+            downstream.link.remove_poll(channel.index)
+        _report_spare_rate(node, channel, None)
+
+
+def answer_polls(node: NodeState, now_s: float) -> None:
+    channels, node.due_spare_polls = node.due_spare_polls, {}
+    links_kbps: dict[OutgoingLink, float] = {}
+    for channel in channels:
+        if (poll := node.spare_polls.get(channel)) is None:
+            continue
+        # A child that does not answer in time has failed, and must not delay the viewers of the others.
+        unreported_kbps = 0 if now_s < poll.start_s + PARENT_TIMEOUT_S else MAX_RATE_KBPS
+        poll.spare_kbps = MAX_RATE_KBPS
+        for downstream in channel.get_granted_downstreams():
+            if (link := downstream.link) not in links_kbps:
+                links_kbps[link] = _compute_link_spare_kbps(link, now_s)
+                request_catch_up_rate(node, link, now_s)
+            channel_count = len(link.catch_up_rates_kbps if poll.requested_kbps else link.polled_channels)
+            child_kbps = unreported_kbps if downstream.spare_kbps is None else downstream.spare_kbps
+            poll.spare_kbps = min(poll.spare_kbps, int(links_kbps[link] / max(channel_count, 1)), child_kbps)
+        _report_spare_rate(node, channel, poll.spare_kbps)
+
+
+def _compute_link_spare_kbps(link: OutgoingLink, now_s: float) -> float:
+    """The tokens for the channels' planned burst count neither as unused nor as missing."""
+    shaper, burst_kbit = link.shaper, compute_burst_kbit(link.load)
+    deficit_kbit = shaper.compute_deficit_bytes(now_s) * KBIT_PER_BYTE
+    unused_kbit = shaper.bucket.capacity * KBIT_PER_BYTE - burst_kbit - deficit_kbit
+    balance_kbit = max(unused_kbit, min(burst_kbit - deficit_kbit, 0.0))
+    return _SURPLUS_SHARE * (shaper.rate_kbps - RATE_MARGIN * link.load[0]) + balance_kbit / _BALANCE_DURATION_S
+
+
+def _report_spare_rate(node: NodeState, channel: Channel, spare_kbps: int | None) -> None:
+    for upstream in channel.get_upstreams():
+        if upstream.phase is Phase.GRANTED and _has_rate_changed(upstream.spare_kbps, spare_kbps):
+            upstream.spare_kbps = spare_kbps
+            demand = UpdateDemand(channel.index, upstream.has_alternative, upstream.viewer_count, spare_kbps)
+            node.send_to_parent(upstream.link, demand)
+
+
+def _has_rate_changed(old_kbps: int | None, new_kbps: int | None) -> bool:
+    if old_kbps is None or new_kbps is None:
+        return old_kbps != new_kbps
+    return abs(new_kbps - old_kbps) > _REPORT_TOLERANCE * abs(old_kbps)

@@ -1,0 +1,116 @@
+"""Frames above the envelope wait at the origin. No numbered frame is lost, and no other channel is late."""
+
+import random
+
+import msgspec
+import pytest
+
+from relaytree.model.refusal import Refusal
+from relaytree.node.interface import FrameSource
+from tests.support.forwarding.checks import DELAY_BOUND_S
+from tests.support.forwarding.publishers import VIDEO, RelayChain, add_stall, create_pictures, vary_sizes
+
+EMPTY, FULL = [20.0] * 4, [20.0, 20.0, 1.03, 20.0]
+SEED_COUNT = 24
+
+
+def run_beside_other_channels(chain: RelayChain, pictures: list, duration_s: float) -> None:
+    chain.schedule_pictures(0, pictures)
+    for index in range(1, len(chain.sinks)):
+        chain.schedule_pictures(index, create_pictures(chain.overlay.channels[index], duration_s - 1, phase=20 * index))
+    chain.network.run_for(duration_s)
+
+
+@pytest.mark.parametrize("capacity_factors", [EMPTY, FULL], ids=["empty", "full"])
+@pytest.mark.parametrize("deviation", [0.0, 1.5], ids=["periodic", "variable"])
+@pytest.mark.parametrize("stall_s", [0.65, 3.0])
+def test_stall_loses_no_frame_and_delays_no_other_channel(stall_s, deviation, capacity_factors):
+    channel = msgspec.structs.replace(VIDEO, bitrate_kbps=6000)
+    chain = RelayChain(2, capacity_factors, channel, deviation)
+    run_beside_other_channels(chain, add_stall(create_pictures(channel, 8), 2.1, stall_s), 13)
+    chain.assert_complete_delivery()
+    assert chain.get_max_delay_s(1) < DELAY_BOUND_S and not chain.has_temporary_rate()
+    assert capacity_factors is FULL or chain.get_max_delay_s(0, 2.1 + stall_s + 0.5) < DELAY_BOUND_S
+
+
+@pytest.mark.parametrize("capacity_factors", [EMPTY, FULL], ids=["empty", "full"])
+@pytest.mark.parametrize("index", [0, 60, 75])
+def test_outsized_frame_arrives_and_delays_no_other_channel(index, capacity_factors):
+    chain, pictures = RelayChain(2, capacity_factors), create_pictures(VIDEO, 6)
+    pictures[index] = pictures[index]._replace(size_bytes=600_000)
+    run_beside_other_channels(chain, pictures, 10)
+    chain.assert_complete_delivery()
+    assert chain.get_max_delay_s(1) < DELAY_BOUND_S
+
+
+def test_large_first_keyframe_meets_the_bound():
+    channel = msgspec.structs.replace(VIDEO, bitrate_kbps=4000)
+    chain, (keyframe, *pictures) = RelayChain(1, [20.0] * 5, channel), create_pictures(channel, 3)
+    run_beside_other_channels(chain, [keyframe._replace(size_bytes=600_000), *pictures], 4)
+    chain.assert_complete_delivery()
+    assert chain.get_max_delay_s(0) < DELAY_BOUND_S
+
+
+@pytest.mark.parametrize(("stall_s", "keyframe_surplus_s"), [(0.7, 0.0), (0.0, 0.9)])
+def test_documented_burst_on_a_wide_link_meets_the_bound_without_a_planner(stall_s, keyframe_surplus_s):
+    chain, (keyframe, *pictures) = RelayChain(21, [1.0] * 3), add_stall(create_pictures(VIDEO, 5), 2.1, stall_s)
+    size_bytes = keyframe.size_bytes + keyframe_surplus_s * 125 * VIDEO.bitrate_kbps
+    chain.schedule_pictures(0, [keyframe._replace(size_bytes=size_bytes), *pictures])
+    for index in range(1, 21):
+        chain.schedule_pictures(index, create_pictures(VIDEO, 5, index / 630, phase=3 * index - 1))
+    chain.network.run_for(6)
+    chain.assert_complete_delivery()
+    assert chain.get_max_delay_s(0) < DELAY_BOUND_S
+
+
+def test_stream_that_a_link_can_never_carry_ends_only_behind_that_link():
+    chain = RelayChain(2, [20.0, 1.0])
+    near_sink = chain.overlay.add_viewer(1)
+    pictures = [each._replace(size_bytes=2 * each.size_bytes) for each in create_pictures(VIDEO, 26)]
+    run_beside_other_channels(chain, pictures, 27)
+    assert (chain.sinks[0].gaps, chain.sinks[0].refusal.reason) == ([], "capacity")
+    assert [(sink.gaps, sink.refusal) for sink in (near_sink, chain.sinks[1])] == [([], None)] * 2
+    assert chain.get_max_delay_s(1) < DELAY_BOUND_S
+
+
+def test_rejected_publisher_leaves_its_successor_no_debt():
+    chain, flooding, backup = RelayChain(1, [1.0]), FrameSource(), FrameSource()
+    core = chain.origin.core
+    while not isinstance(core.publish_frame(0, bytes(8000), 0, 0, flooding), Refusal):
+        pass
+    core.discard_waiting_frames(0, flooding)
+    sequences = [core.publish_frame(0, bytes(8000), 0, 0, backup) for _ in range(45)]
+    assert sequences == list(range(flooding.last_sequence + 1, flooding.last_sequence + 46))
+    assert flooding.waiting_count == 0
+
+
+def run_irregular_publishers(seed: int) -> None:
+    generator = random.Random(seed)
+    channel = msgspec.structs.replace(
+        VIDEO, bitrate_kbps=generator.choice([500, 2000, 6000]), keyframe_ratio=generator.choice([2, 5, 12])
+    )
+    channel_count, deviation = generator.randint(2, 6), generator.choice([0.0, 0.4])
+    factors = [generator.choice([1.0, 1.05, 1.3, 20.0]) for _ in range(generator.randint(1, 6))]
+    chain = RelayChain(channel_count, factors, channel, deviation)
+    for index in range(channel_count):
+        pictures = create_pictures(channel, 10, phase=index * channel.frames_per_keyframe // channel_count)
+        if index == 1:  # It reconnects, and starts with a keyframe.
+            time_s = generator.uniform(1, 8)
+            pictures = [each for each in pictures if each.time_s < time_s] + create_pictures(channel, 10, time_s)
+        pictures = vary_sizes(pictures, deviation, generator)
+        for _ in range(generator.randint(1, 2) if index else 0):
+            pictures = add_stall(
+                pictures, generator.choice([2.0, generator.uniform(0, 7)]), generator.uniform(0.1, 2.5)
+            )
+            position, size_bytes = generator.randrange(len(pictures)), generator.random() * 200 * channel.bitrate_kbps
+            pictures[position] = pictures[position]._replace(size_bytes=size_bytes)
+        chain.schedule_pictures(index, pictures)
+    chain.network.run_for(21)
+    chain.assert_complete_delivery()
+    assert chain.get_max_delay_s(0) < DELAY_BOUND_S, chain.get_max_delay_s(0)
+    assert not chain.has_temporary_rate()
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_irregular_publishers_lose_no_frame_and_do_not_delay_a_regular_one(seed):
+    run_irregular_publishers(seed)
