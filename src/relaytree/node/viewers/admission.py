@@ -54,6 +54,7 @@ class Admission:
         # The sequence numbers and origin times of the buffered frames, read at most once in each `select_starts`.
         self._frame_times_s: list[tuple[int, float]] | None = None
         self._frame_interval_s = 0.0  # Their median, or 0 if there are too few.
+        self._jitter_share = 1.0  # The relative error of that interval.
         self._starved_sequence = -1  # The newest frame that a refused replay has waited for.
 
     def select_starts(
@@ -173,7 +174,7 @@ class Admission:
                     sequence += 1
                 if self._compute_age_s(first_sequence, is_extrapolated=True) > max_age_s:
                     viewer.was_expired_at_request = True
-                elif self._compute_age_s(sequence, is_extrapolated=True) > REPLAY_DURATION_S:
+                elif self._compute_age_s(sequence, is_extrapolated=True) * (1 - self._jitter_share) > REPLAY_DURATION_S:
                     viewer.was_expired_at_request = False
                     self._starved_sequence = max(self._starved_sequence, sequence)
         return bool(viewer.was_expired_at_request)
@@ -185,6 +186,7 @@ class Admission:
             intervals_s = [new[1] - old[1] for old, new in pairwise(self._frame_times_s) if new[0] == old[0] + 1]
             is_measured = len(intervals_s) >= _MIN_INTERVAL_COUNT
             self._frame_interval_s = max(statistics.median_low(intervals_s), 0.0) if is_measured else 0.0
+            self._jitter_share = CHECK_INTERVAL_S / max(sum(intervals_s), CHECK_INTERVAL_S)
         return self._frame_times_s
 
     def _compute_age_s(self, sequence: int, is_extrapolated: bool) -> float:
