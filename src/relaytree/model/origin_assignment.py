@@ -45,33 +45,58 @@ class OriginState(NamedTuple):
     # at least the assignment's `handover_epoch`.
     final_sequence: int | None
     has_accepted_handover: bool = False
+    # These two are of the active origin, and only if its successor would serve more viewers.
+    is_failing: bool = False  # A fault interrupts its streams, which cannot wait for a handover.
+    is_limited: bool = False  # Some edges with viewers have no path from it.
+    is_required: bool = False  # Of the active origin: its successor would not serve all of its viewers.
+
+
+def select_successor(
+    channel: Channel, current: OriginAssignment, get_state: Callable[[int], OriginState]
+) -> int | None:
+    """Return the origin to which the channel would move, or None if no other is available."""
+    active = get_state(current.node)
+    is_working = not (active.is_lost or active.is_drained or active.is_failing or active.has_publisher is False)
+    nodes = [channel.origin] if current.is_origin_pending and is_working else [channel.origin, channel.backup_origin]
+    states = {node: get_state(node) for node in nodes if node is not None and node != current.node}
+    available_nodes = (node for node, state in states.items() if not state.is_lost)
+    return min(
+        available_nodes, key=lambda node: (not states[node].has_publisher, states[node].is_drained), default=None
+    )
 
 
 def select_assignment(
     channel: Channel, current: OriginAssignment, get_state: Callable[[int], OriginState], epoch: int
 ) -> OriginAssignment:
     """Return the channel's assignment for `epoch`. A working origin stays active, so there is no automatic failback."""
-    active = get_state(current.node)
-    declared_nodes = [node for node in (channel.origin, channel.backup_origin) if node is not None]
-    others = {node: get_state(node) for node in declared_nodes if node != current.node}
-    nodes = [node for node, state in others.items() if not state.is_lost]
-    successor = min(nodes, key=lambda node: (not others[node].has_publisher, others[node].is_drained), default=None)
-    is_replaced = current.node not in declared_nodes
-    is_ready = successor is not None and others[successor].has_publisher
-    if current.handover_epoch and active.final_sequence is not None:
-        node = successor if successor is not None and (is_ready or not active.has_publisher) else current.node
-        return OriginAssignment(node, epoch, active.final_sequence)
-    if successor is None:
-        return current
-    if active.is_lost:
-        return OriginAssignment(successor, epoch) if is_ready or is_replaced else current
+
+    def assign_node(node: int, last_sequence: int = 0, is_blocked: bool = False) -> OriginAssignment:
+        is_pending = current.is_origin_pending and node != channel.origin
+        return OriginAssignment(node, epoch, last_sequence, is_blocked=is_blocked, is_origin_pending=is_pending)
+
+    active, node = get_state(current.node), select_successor(channel, current, get_state)
+    is_ready = node is not None and bool(get_state(node).has_publisher)
     is_silent = active.has_publisher is False
-    is_relieved = active.is_drained and not others[successor].is_drained
+    is_required = active.is_required and not (is_silent or active.is_failing)
+    if current.handover_epoch and active.final_sequence is not None:
+        if node is not None and ((is_ready and not is_required) or is_silent or active.is_lost):
+            return assign_node(node, active.final_sequence)
+        return assign_node(current.node, active.final_sequence, is_blocked=is_required)
+    if node is None:
+        return msgspec.structs.replace(current, is_offered=False, is_blocked=False)
+    successor = get_state(node)
+    is_replaced = current.node not in (channel.origin, channel.backup_origin)
+    is_replaced |= current.is_origin_pending and node == channel.origin
+    if active.is_lost:
+        return assign_node(node) if is_ready or is_replaced else current
+    if active.is_failing and is_ready:
+        return assign_node(node)
     if current.handover_epoch:
         return current
-    is_offered = bool((is_replaced and (is_ready or is_silent)) or (is_relieved and is_ready))
-    if is_offered and (is_silent or others[successor].has_accepted_handover):
-        return msgspec.structs.replace(current, handover_epoch=epoch, is_offered=False)
+    is_preferred = (is_replaced or active.is_drained or active.is_limited) and not successor.is_drained
+    is_due = (is_preferred and is_ready) or (is_replaced and is_silent)
+    if is_due and (is_silent or (successor.has_accepted_handover and not is_required)):
+        return msgspec.structs.replace(current, handover_epoch=epoch, is_offered=False, is_blocked=False)
     if is_silent and is_ready:
-        return OriginAssignment(successor, epoch)
-    return msgspec.structs.replace(current, is_offered=is_offered)
+        return assign_node(node)
+    return msgspec.structs.replace(current, is_offered=is_due and not is_required, is_blocked=is_due and is_required)

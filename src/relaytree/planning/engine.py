@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 
 from relaytree.model.directives import CapacityChange, Directives
 from relaytree.model.node_plan import NO_NODE, OriginStart
-from relaytree.model.origin_assignment import OriginAssignment
 from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan
 from relaytree.model.plan_delta import PlanDelta
 from relaytree.model.rate_requests import Purpose, RateRequest
@@ -29,7 +28,8 @@ from relaytree.planning.capacity.reservations import (
 from relaytree.planning.capacity.temporary_rates import TemporaryRates
 from relaytree.planning.capacity.unadmitted_pairs import UnadmittedPairs
 from relaytree.planning.demand.reported_routes import ReportedRoutes
-from relaytree.planning.failures.origin_failover import OriginFailover, move_channels, set_active_origins
+from relaytree.planning.failures.origin_failover import OriginFailover, OriginInputs
+from relaytree.planning.failures.origin_moves import set_active_origins
 from relaytree.planning.follower import PlanFollower
 from relaytree.planning.planner import Planner
 from relaytree.planning.result import DrainProgress, PlanResult, PlanStatistics
@@ -292,7 +292,7 @@ class PlanningEngine:
             self._follower.finish_following()
             self._follower = None
         planner.slow_links.start_timers(now_s)
-        if self._has_origin_report and self._find_origin_changes():
+        if self._has_origin_report and self._failover.is_update_due(self._get_origin_inputs()):
             self._invalidate_availability()
         self._has_origin_report = False
         if self._full_plan_s is not None and now_s >= self._full_plan_s and not self._schedule.has_job:
@@ -326,7 +326,7 @@ class PlanningEngine:
 
     def _create_planner(self, topology: Topology) -> Planner:
         planner = Planner(topology, self.plan, self._settings, self._strategy)
-        set_active_origins(planner.network, self._failover.assignments)
+        set_active_origins(planner.network, {key: each.node for key, each in self._failover.assignments.items()})
         planner.demand.viewer_edges.restore_tables(self.plan)
         return planner
 
@@ -353,9 +353,9 @@ class PlanningEngine:
     def _count_unserved_pairs(self) -> int:
         return int(self._planner.network.state.channels["unserved_count"].sum())
 
-    def _find_origin_changes(self) -> dict[int, OriginAssignment]:
+    def _get_origin_inputs(self) -> OriginInputs:
         drained_nodes = self._directives.drained_nodes | self._draining_nodes
-        return self._failover.find_changes(self._planner.network.topology, self.plan, self._lost_nodes, drained_nodes)
+        return OriginInputs(self._planner, self.plan, self._lost_nodes, self._lost_trunks, drained_nodes)
 
     def _iterate_full_plan(self) -> Iterator[None]:
         planner, editor = self._planner, self._planner.editor
@@ -413,6 +413,7 @@ class PlanningEngine:
         self._update_availability(now_s)
         planner.descriptors.adopt_pending()
         planner.serve_changed_demand()
+        self._update_origins(causes, now_s)
         if has_expired_overlaps or (Cause.DEMAND in causes and Cause.BLOCKED not in causes):
             planner.resolver.retry_congested_channels()
         if Cause.INTERVAL not in causes:  # These moves have no limit, so they are no part of a full plan.
@@ -435,9 +436,8 @@ class PlanningEngine:
         if (slowed_channels := planner.slow_links.update_delays(now_s)) is not None:
             planner.demand.is_changed[slowed_channels] = is_stale = True
         self._failover.resolve_conflicts(planner.network.topology, self.plan.epoch + 1)
-        if is_stale and (assignments := self._find_origin_changes()):
-            self._failover.assignments = self._failover.assignments | assignments
-            move_channels(planner.network, planner.editor, planner.demand, assignments)
+        if is_stale:
+            self._failover.replace_failed_origins(self._get_origin_inputs())
         if planner.lost_origins.update_origins(self._lost_nodes, now_s) or is_stale:
             slowness = planner.slow_links.slowness
             impaired_nodes, impaired_trunks = frozenset(slowness.nodes | self._draining_nodes), slowness.trunks
@@ -448,6 +448,15 @@ class PlanningEngine:
             self._repair_end_s = now_s + _REPAIR_DURATION_S
         elif self._repair_end_s is not None and now_s >= self._repair_end_s:
             self._repair_end_s = None
+
+    def _update_origins(self, causes: set[Cause], now_s: float) -> None:
+        has_loss_changed = (self._lost_nodes, self._lost_trunks) != (self.plan.lost_nodes, self.plan.lost_trunks)
+        if has_loss_changed or self.plan.epoch < self._topology_epoch or causes & {Cause.INTERVAL, Cause.REQUEST}:
+            self._failover.allow_retry()
+        if self._failover.update_working_origins(self._get_origin_inputs()):
+            self._is_availability_stale, self._waiting_epoch = True, self.plan.epoch + 1
+            self._update_availability(now_s)
+        self._has_origin_report |= self._failover.has_new_origins(self.plan)
 
     def _settle_surges(self, now_s: float) -> None:
         router = self._planner.router

@@ -1,18 +1,46 @@
-"""Selects each channel's active origin from the origins' reports, and moves its trees there."""
+"""Selects each channel's active origin from the origins' reports, and from the viewers that each of them can serve."""
 
-from collections.abc import Mapping, Set
+import math
+from collections.abc import Iterable, Mapping, Set
+from functools import partial
+from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
 
-from relaytree.model.node_plan import NO_NODE
-from relaytree.model.origin_assignment import OriginAssignment, OriginState, select_assignment
-from relaytree.model.plan import Plan
+from relaytree.model.origin_assignment import OriginAssignment, OriginState, select_assignment, select_successor
+from relaytree.model.plan import Plan, compute_pair_keys, compute_table_keys
 from relaytree.model.reports import NodeReport
-from relaytree.model.topology import Topology
-from relaytree.planning.demand.demand import Demand
-from relaytree.planning.routing.tree_editor import TreeEditor
-from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import STALE
+from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS, Topology
+from relaytree.planning.failures.origin_moves import compute_tree_delay_ms, move_channels, try_moves
+from relaytree.planning.planner import Planner
+from relaytree.planning.routing.refusals import find_unserved_pairs
+from relaytree.planning.tables.state import WATCHED
+
+# The repair of a fault waits for the trial of the channels that it has left without capacity, so that has a limit.
+_MAX_TRIAL_BRANCH_COUNT = 50_000
+
+
+class OriginInputs(NamedTuple):
+    """The planner's state for the epoch after `plan`."""
+
+    planner: Planner
+    plan: Plan
+    lost_nodes: Set[int]
+    lost_trunks: Set[tuple[int, int]]
+    drained_nodes: Set[int]
+
+
+def _is_lossless(_channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
+    return not (was_served & ~is_served).any()
+
+
+def _is_cut_off(planner: Planner, channel: int, origin: int) -> bool:
+    """Return whether `channel` has viewers, and no path within its delay bound leads from `origin` to any of them."""
+    slot, is_watched = np.searchsorted(planner.network.origins, origin), planner.demand.site_viewers[channel] > 0
+    delays_ms = planner.graph.fastest_ms[slot, is_watched]
+    return bool(len(delays_ms) and delays_ms.min() > planner.network.state.channels["delay_bound_ms"][channel])
 
 
 class OriginFailover:
@@ -20,6 +48,10 @@ class OriginFailover:
         self.assignments = assignments  # Replaced, never modified, because plans share it.
         self._reports: dict[int, NodeReport] = {}  # By origin.
         self._published_channels: dict[int, frozenset[int]] = {}
+        self._limited_channels: set[int] = set()  # See `OriginState.is_limited`.
+        self._tried_channels: set[int] = set()  # Those whose unserved viewers were tried at the successor.
+        self._is_retry_due = True
+        self._has_other_changes = False  # `replace_failed_origins` has left some to `update_working_origins`.
         self._conflicting_channels: set[int] = set()
 
     def record_conflicts(self, report: NodeReport) -> bool:
@@ -35,7 +67,7 @@ class OriginFailover:
         while self._conflicting_channels:
             if (index := self._conflicting_channels.pop()) < len(topology.channels):
                 current = self.assignments.get(index) or OriginAssignment(topology.channels[index].origin)
-                changes[index] = OriginAssignment(current.node, epoch)
+                changes[index] = OriginAssignment(current.node, epoch, is_origin_pending=current.is_origin_pending)
         if changes:
             self.assignments = self.assignments | changes
 
@@ -48,54 +80,190 @@ class OriginFailover:
 
     def keep_active_origins(self, old_topology: Topology, topology: Topology) -> None:
         """Let a channel whose `origin` differs in `topology` stay at the old one, until it can be handed over."""
-        pairs = enumerate(zip(old_topology.channels, topology.channels, strict=False))
-        assignments = {index: OriginAssignment(old.origin) for index, (old, new) in pairs if old.origin != new.origin}
-        self.assignments = assignments | self.assignments
-
-    def find_changes(
-        self, topology: Topology, plan: Plan, lost_nodes: Set[int], drained_nodes: Set[int]
-    ) -> dict[int, OriginAssignment]:
-        """Return the assignments that must change in the epoch after `plan`."""
-
-        def get_state(node: int) -> OriginState:
-            is_lost, is_drained = node in lost_nodes or topology.nodes[node].is_removed, node in drained_nodes
-            report, start = self._reports.get(node), plan.origin_starts.get(node)
-            if report is None:
-                return OriginState(is_lost, is_drained, None, None)
-            if start is not None and start.incarnation != report.incarnation:  # A new process has no publisher yet.
-                return OriginState(is_lost, is_drained, False, None)
-            final_sequence = report.final_sequences.get(index) if report.epoch >= current.handover_epoch else None
-            has_publisher = index in self._published_channels[node]
-            return OriginState(is_lost, is_drained, has_publisher, final_sequence, index in report.accepted_handovers)
-
         changes = {}
-        for index, channel in enumerate(topology.channels):
+        for index, (old, new) in enumerate(zip(old_topology.channels, topology.channels, strict=False)):
+            if old.origin != new.origin or index in self.assignments:
+                current = self.assignments.get(index) or OriginAssignment(old.origin)
+                is_pending = old.origin != new.origin or old.backup_origin is None or current.is_origin_pending
+                is_pending &= new.backup_origin is not None and current.node != new.origin
+                changes[index] = replace(current, is_origin_pending=is_pending)
+        self.assignments = self.assignments | changes
+
+    def allow_retry(self) -> None:
+        """Let the next `update_working_origins` repeat the trials that have failed."""
+        self._is_retry_due = True
+
+    def has_new_origins(self, plan: Plan) -> bool:
+        """Return whether the epoch after `plan` assigns a channel anew, so that a later one may offer it."""
+        return self.assignments is not plan.origin_assignments and any(
+            each.epoch > plan.epoch for each in self.assignments.values()
+        )
+
+    def is_update_due(self, inputs: OriginInputs) -> bool:
+        """Return whether the origins' reports can change an assignment."""
+        return bool(self._find_changes(inputs) or self._find_cut_off_channels(inputs).keys() - self._tried_channels)
+
+    def replace_failed_origins(self, inputs: OriginInputs) -> None:
+        """Move the channels of origins that are lost or silent. Precedes `Planner.update_availability`."""
+        all_changes = self._find_changes(inputs)
+        changes = {index: each for index, each in all_changes.items() if not self._is_sending(inputs, index)}
+        self._has_other_changes |= len(changes) < len(all_changes)
+        if changes:
+            self._store_changes(inputs, changes)
+            move_channels(inputs.planner, {index: each.node for index, each in changes.items()})
+
+    def update_working_origins(self, inputs: OriginInputs) -> bool:
+        """Change the assignments that depend on the routes, which are up to date. Return whether a channel moved."""
+        if self._is_retry_due:
+            self._tried_channels.clear()
+        failovers, old_limited_channels = self._move_failing_channels(inputs), self._limited_channels
+        self._update_limited_channels(inputs)
+        has_moved = bool(failovers)
+        if self._has_other_changes or self._is_retry_due or self._limited_channels != old_limited_channels:
+            has_moved |= self._advance_handovers(inputs)
+        self._is_retry_due = self._has_other_changes = False
+        return has_moved
+
+    def _get_assignment(self, inputs: OriginInputs, index: int) -> OriginAssignment:
+        return self.assignments.get(index) or OriginAssignment(inputs.planner.network.topology.channels[index].origin)
+
+    def _get_state(self, inputs: OriginInputs, index: int, node: int, fields: Mapping[str, bool]) -> OriginState:
+        """`fields` replace those of the active origin."""
+        current = self._get_assignment(inputs, index)
+        is_lost = node in inputs.lost_nodes or inputs.planner.network.topology.nodes[node].is_removed
+        report, start = self._reports.get(node), inputs.plan.origin_starts.get(node)
+        has_publisher, final_sequence, has_accepted = None if report is None else False, None, False
+        # A new process has no publisher yet.
+        if report is not None and (start is None or start.incarnation == report.incarnation):
+            has_publisher, has_accepted = index in self._published_channels[node], index in report.accepted_handovers
+            final_sequence = report.final_sequences.get(index) if report.epoch >= current.handover_epoch else None
+        fields = {"is_limited": index in self._limited_channels, "is_required": current.is_blocked, **fields}
+        values = is_lost, node in inputs.drained_nodes, has_publisher, final_sequence, has_accepted
+        return OriginState(*values, **fields if node == current.node else {})
+
+    def _is_sending(self, inputs: OriginInputs, index: int) -> bool:
+        active = self._get_state(inputs, index, self._get_assignment(inputs, index).node, {})
+        return not active.is_lost and active.has_publisher is not False
+
+    def _select_assignment(self, inputs: OriginInputs, index: int, **fields: bool) -> OriginAssignment:
+        channel, current = inputs.planner.network.topology.channels[index], self._get_assignment(inputs, index)
+        # One epoch may end a handover or begin one, but not both.
+        if current.epoch > inputs.plan.epoch and self._is_sending(inputs, index):
+            return current
+        get_state = partial(self._get_state, inputs, index, fields=fields)
+        assignment = select_assignment(channel, current, get_state, inputs.plan.epoch + 1)
+        is_failover = assignment.node != current.node and not current.handover_epoch
+        # A silent publisher may resume before the streams end.
+        if is_failover and not get_state(current.node).is_lost and _is_cut_off(inputs.planner, index, assignment.node):
+            return current
+        return assignment
+
+    def _find_successors(self, inputs: OriginInputs, indexes: Iterable[int], **fields: bool) -> dict[int, int]:
+        """Return the successor of each of the channels `indexes` that has one with a publisher."""
+        successors, channels = {}, inputs.planner.network.topology.channels
+        for index in indexes:
+            current = self._get_assignment(inputs, index)
+            get_state = partial(self._get_state, inputs, index, fields=fields)
+            if channels[index].backup_origin is not None or current.node != channels[index].origin:
+                node = select_successor(channels[index], current, get_state)
+                if node is not None and get_state(node).has_publisher and current.epoch <= inputs.plan.epoch:
+                    successors[index] = node
+        return successors
+
+    def _find_changes(self, inputs: OriginInputs, **fields: bool) -> dict[int, OriginAssignment]:
+        """Return the assignments that change in the next epoch, unless a trial of their routes fails."""
+        changes = {}
+        for index, channel in enumerate(inputs.planner.network.topology.channels):
             if channel.backup_origin is not None or index in self.assignments:
-                current = self.assignments.get(index) or OriginAssignment(channel.origin)
-                if (assignment := select_assignment(channel, current, get_state, plan.epoch + 1)) != current:
+                assignment = self._select_assignment(inputs, index, **fields)
+                if assignment != self._get_assignment(inputs, index):
                     changes[index] = assignment
         return changes
 
+    def _store_changes(self, inputs: OriginInputs, changes: Mapping[int, OriginAssignment]) -> None:
+        network, assignments = inputs.planner.network, dict(self.assignments)
+        for index, assignment in changes.items():
+            assignments[index], bound_ms = assignment, network.topology.channels[index].delay_bound_ms
+            if (
+                assignment.is_offered or assignment.handover_epoch > inputs.plan.epoch
+            ) and bound_ms > DEFAULT_DELAY_BOUND_MS:
+                # The margin is for the edges whose paths the plan does not have: new ones, and those on a backup path.
+                delay_ms = compute_tree_delay_ms(network, index) + DEFAULT_DELAY_BOUND_MS
+                assignments[index] = replace(assignment, handover_delay_ms=math.ceil(min(delay_ms, bound_ms)))
+        if changes:
+            self.assignments = assignments
 
-def set_active_origins(network: Network, assignments: Mapping[int, OriginAssignment]) -> None:
-    """Set the origins of channels that have no active branch."""
-    channels, origins = list(assignments), [assignment.node for assignment in assignments.values()]
-    network.state.channels["origin"][channels] = origins
-    network.state.channels["origin_slot"][channels] = np.searchsorted(network.origins, origins)
-    network.set_descriptors({})  # It divides each origin's egress among its channels.
+    def _find_reachable_pairs(self, inputs: OriginInputs) -> tuple[dict[int, int], NDArray[np.intp], NDArray[np.intp]]:
+        """Return successors by channel, and the channels and edges of the unserved pairs with a path from those."""
+        network = inputs.planner.network
+        records = network.state.channels
+        indexes = np.flatnonzero(records["unserved_count"]).tolist()
+        successors = self._find_successors(inputs, indexes, is_failing=True)
+        channels, edges = find_unserved_pairs(network, np.array(list(successors), np.intp), WATCHED)
+        slots = np.zeros(len(records), np.intp)
+        slots[list(successors)] = np.searchsorted(network.origins, list(successors.values()))
+        fastest_ms = inputs.planner.graph.fastest_ms[slots[channels], network.state.nodes["site"][edges]]
+        is_reachable = fastest_ms <= records["delay_bound_ms"][channels]
+        return successors, channels[is_reachable], edges[is_reachable]
 
+    def _find_cut_off_channels(self, inputs: OriginInputs) -> dict[int, int]:
+        """Return the successor of each channel with a viewer that only the successor has a path to."""
+        successors, channels, edges = self._find_reachable_pairs(inputs)
+        has_path = inputs.planner.graph.check_feasible(channels, inputs.planner.network.state.nodes["site"][edges])
+        return {index: successors[index] for index in np.unique(channels[~has_path]).tolist()}
 
-def move_channels(
-    network: Network, editor: TreeEditor, demand: Demand, assignments: Mapping[int, OriginAssignment]
-) -> None:
-    """Delete the trees of the channels whose origin changes, so that the next pass builds them from the new one.
+    def _move_failing_channels(self, inputs: OriginInputs) -> set[int]:
+        """Fail over where that saves more admitted viewers from a new fault than it ends, or interrupts nobody."""
+        planner, plan = inputs.planner, inputs.plan
+        state, (successors, channels, edges) = planner.network.state, self._find_reachable_pairs(inputs)
+        if not len(channels):
+            return set()
+        has_new_loss = not (inputs.lost_nodes <= plan.lost_nodes and inputs.lost_trunks <= plan.lost_trunks)
+        is_interrupted = has_new_loss & ~np.isin(compute_pair_keys(edges, channels), compute_table_keys(plan.refusals))
+        channels, edges = channels[is_interrupted], edges[is_interrupted]
+        cut_off_channels = self._find_cut_off_channels(inputs).keys()
+        interrupted_channels = planner.demand.sort_by_value(np.unique(channels))
+        branch_counts = state.channels["branch_count"][interrupted_channels]
+        candidates = set(interrupted_channels[np.cumsum(branch_counts) <= _MAX_TRIAL_BRANCH_COUNT].tolist())
+        candidates |= cut_off_channels & interrupted_channels.tolist()
+        candidates |= {
+            each for each in cut_off_channels - self._tried_channels if not state.channels[each]["served_count"]
+        }
 
-    The old branches need no overlap, because nodes close them when they adopt the epoch.
-    """
-    origins = network.state.channels["origin"]
-    assignments = {channel: each for channel, each in assignments.items() if each.node != origins[channel]}
-    channels = np.array(list(assignments), np.int32)
-    editor.admit_channels(channels, mask=0)
-    set_active_origins(network, assignments)
-    network.state.parents[channels], network.state.route_states[channels] = NO_NODE, STALE
-    demand.is_changed[channels] = True
+        def is_improved(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
+            counts, interrupted_edges = state.viewer_counts[channel].clip(1), edges[channels == channel]
+            saved_count = counts[interrupted_edges[is_served[interrupted_edges]]].sum()
+            return bool(saved_count > counts[was_served & ~is_served].sum() if was_served.any() else is_served.any())
+
+        moved = try_moves(planner, {each: successors[each] for each in sorted(candidates)}, is_improved, is_kept=True)
+        self._store_changes(inputs, {each: self._select_assignment(inputs, each, is_failing=True) for each in moved})
+        return moved
+
+    def _update_limited_channels(self, inputs: OriginInputs) -> None:
+        def is_extended(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
+            return _is_lossless(channel, was_served, is_served) and bool(is_served.sum() > was_served.sum())
+
+        successors = self._find_cut_off_channels(inputs)
+        untried = {index: node for index, node in successors.items() if index not in self._tried_channels}
+        self._limited_channels = self._limited_channels & (successors.keys() - untried)
+        self._limited_channels |= try_moves(inputs.planner, untried, is_extended, is_kept=False)
+        self._tried_channels = set(successors)
+
+    def _advance_handovers(self, inputs: OriginInputs) -> bool:
+        """Offer and complete the handovers that end no viewer's stream. Return whether a channel moved."""
+        changes = self._find_changes(inputs, **{"is_required": False} if self._is_retry_due else {})
+        old = {index: self._get_assignment(inputs, index) for index in changes}
+        origins = {index: each.node for index, each in changes.items() if each.node != old[index].node}
+        completed = {index: node for index, node in origins.items() if self._is_sending(inputs, index)}
+        blocked = completed.keys() - try_moves(inputs.planner, completed, _is_lossless, is_kept=True)
+        if failovers := {index: node for index, node in origins.items() if index not in completed}:
+            move_channels(inputs.planner, failovers)
+        if any(each.is_offered and not old[index].is_offered for index, each in changes.items()):
+            # The handovers that are under way need their capacity too.
+            assignments = self.assignments | changes
+            indexes = [index for index, each in assignments.items() if each.is_offered or each.handover_epoch]
+            successors = self._find_successors(inputs, indexes)
+            blocked |= successors.keys() - try_moves(inputs.planner, successors, _is_lossless, is_kept=False)
+        changes |= {index: self._select_assignment(inputs, index, is_required=True) for index in blocked}
+        self._store_changes(inputs, changes)
+        return bool(origins.keys() - blocked)

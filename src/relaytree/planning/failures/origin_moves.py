@@ -1,0 +1,84 @@
+"""Moves the trees of channels to other origins, and tries out whom such a move would serve."""
+
+from collections.abc import Callable, Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from relaytree.model.node_plan import NO_NODE
+from relaytree.planning.planner import Planner
+from relaytree.planning.tables.links import compute_hop_delay_ms
+from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.state import ACTIVE, NO_INDEX, REQUESTED, STALE
+
+# Receives a channel, and by node whether it is served before and after the move. Returns whether the channel may move.
+MoveCondition = Callable[[int, NDArray[np.bool_], NDArray[np.bool_]], bool]
+
+# A channel that stays keeps its capacity, so the others are tried again without it.
+_MAX_TRIAL_COUNT = 4
+
+
+def set_active_origins(network: Network, origins: Mapping[int, int]) -> None:
+    """Set the origins of channels that have no active branch. `origins` is by channel."""
+    channels, nodes = list(origins), list(origins.values())
+    network.state.channels["origin"][channels] = nodes
+    network.state.channels["origin_slot"][channels] = np.searchsorted(network.origins, nodes)
+    network.set_descriptors({})  # It divides each origin's egress among its channels.
+
+
+def move_channels(planner: Planner, origins: Mapping[int, int]) -> None:
+    """Delete the trees of the channels whose origin changes, so that the next pass builds them from the new one.
+
+    The old branches need no overlap, because nodes close them when they adopt the epoch.
+    """
+    network = planner.network
+    origins = {channel: node for channel, node in origins.items() if node != network.state.channels["origin"][channel]}
+    channels = np.array(list(origins), np.int32)
+    planner.editor.admit_channels(channels, mask=0)
+    set_active_origins(network, origins)
+    state = network.state
+    state.parents[channels], state.route_states[channels], state.heal_offsets[channels] = NO_NODE, STALE, NO_INDEX
+    planner.demand.is_changed[channels] = True
+
+
+def try_moves(planner: Planner, origins: Mapping[int, int], condition: MoveCondition, is_kept: bool) -> set[int]:
+    """Return channels of `origins` that can move together and meet `condition`. With `is_kept`, they have moved."""
+    network, editor, router = planner.network, planner.editor, planner.router
+    for _ in range(_MAX_TRIAL_COUNT):
+        if not origins:
+            break
+        channels = np.array(list(origins), np.int32)
+        snapshot, moved_counts = network.create_snapshot(channels), (editor.moved_count, editor.moved_trunk_count)
+        arrays = network.state.heal_offsets, planner.demand.is_changed, router.is_surging
+        old_rows, was_served = [array[channels] for array in arrays], _find_served_edges(network, channels)
+        move_channels(planner, origins)
+        router.serve_channels(channels)
+        results = zip(origins, was_served, _find_served_edges(network, channels), strict=True)
+        origins = {channel: origins[channel] for channel, before, after in results if condition(channel, before, after)}
+        is_complete = len(origins) == len(channels)
+        if not (is_complete and is_kept):
+            network.restore_snapshot(snapshot)
+            editor.moved_count, editor.moved_trunk_count = moved_counts
+            for array, rows in zip(arrays, old_rows, strict=True):
+                array[channels] = rows
+        if is_complete:
+            return set(origins)
+    return set()
+
+
+def compute_tree_delay_ms(network: Network, channel: int) -> float:
+    """Return the delay of the slowest path of `channel`, for a frame that waits as long as every link permits."""
+    state = network.state
+    nodes = np.flatnonzero((state.flags[channel, : len(state.nodes)] & ACTIVE != 0) & state.nodes["is_edge"])
+    parents, delays_ms = state.parents[channel, nodes], np.zeros(len(state.nodes))
+    links = state.links[state.link_indexes[parents, nodes]]
+    hop_delays_ms = compute_hop_delay_ms(state.nodes, state.hops, links, links["queue_delay_ms"])
+    while not np.array_equal(new_delays_ms := delays_ms[parents] + hop_delays_ms, delays_ms[nodes]):
+        delays_ms[nodes] = new_delays_ms
+    return float(delays_ms.max())
+
+
+def _find_served_edges(network: Network, channels: NDArray[Any]) -> NDArray[np.bool_]:
+    flags = network.state.flags[channels, : len(network.state.nodes)]
+    return np.asarray((flags & ACTIVE != 0) & (flags & REQUESTED != 0))

@@ -1,0 +1,206 @@
+"""The active origin depends on the viewers that each origin can serve, and on what the operator applied."""
+
+import pytest
+from msgspec.structs import replace
+
+from relaytree.model.directives import Directives
+from relaytree.model.plan_delta import apply_delta, compute_snapshot, decode_delta, encode_delta
+from relaytree.model.reports import NodeReport
+from relaytree.model.topology import Node, Site
+from tests.support.planning import LARGE_MBPS, ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
+
+WEST, EAST, BACKUP_SITE = 1, 2, 3
+WEST_EDGE, EAST_EDGE, BACKUP, THIRD = 1, 3, 5, 6
+CHANNELS = range(4)
+PAIRS = [(channel, edge) for channel in CHANNELS for edge in (WEST_EDGE, EAST_EDGE)]
+TRUNKS = (ORIGIN, WEST), (WEST, EAST), (EAST, WEST), (BACKUP_SITE, EAST)
+
+
+class OriginDriver(EngineDriver):
+    """Origins that accept each offer, and report the final sequence number of each handover."""
+
+    def __init__(self, start, pairs=PAIRS, publishing_origins=(ORIGIN, BACKUP)):
+        super().__init__(start, pairs)
+        self.publishing_origins = set(publishing_origins)
+        self.run_handovers()
+
+    def send_reports(self):
+        assignments = self.plan.origin_assignments.items()
+        for node in (ORIGIN, BACKUP, THIRD):
+            report = NodeReport(node, 1, self.plan.epoch)
+            report.final_sequences = {key: 77 for key, each in assignments if each.handover_epoch and each.node == node}
+            if node in self.publishing_origins:
+                report.published_channels = list(CHANNELS)
+                report.accepted_handovers = [key for key, each in assignments if each.is_offered and each.node != node]
+            self.engine.handle_report(report)
+
+    def run_handovers(self, step_count=8):
+        for _ in range(step_count):
+            self.send_reports()
+            self.run_for(0.5)
+
+    def cut_trunks(self, *trunks):
+        self.engine.set_lost(frozenset(), frozenset(trunks))
+
+    def drain_origin(self):
+        self.engine.set_directives(Directives(drained_nodes=frozenset([ORIGIN])))
+
+    def apply_channels(self, **fields):
+        topology = self.plan.topology
+        channels = tuple(replace(channel, **fields) for channel in topology.channels)
+        self.engine.set_topology(replace(topology, channels=channels))
+
+    def get_origins(self):
+        return [self.plan.get_active_origin(channel) for channel in CHANNELS]
+
+    def has_refused_pair(self):
+        return any(len(result.plan.refusals) for result in self.results)
+
+    def has_failed_over(self):
+        assignments = (each for result in self.results for each in result.plan.origin_assignments.values())
+        return any(each.epoch and not each.last_sequence for each in assignments)
+
+    def replace_leader(self):
+        plan = apply_delta(None, decode_delta(encode_delta(compute_snapshot(self.plan))))
+        return OriginDriver(plan, self.pairs, self.publishing_origins)
+
+
+def create_network(extra_trunks=(), backup_egress_mbps=LARGE_MBPS, delay_bound_ms=400):
+    channels = [replace(create_channel(index, 4000, delay_bound_ms), backup_origin=BACKUP) for index in CHANNELS]
+    topology = create_topology([2, 2], [*(create_trunk(*sites) for sites in TRUNKS), *extra_trunks], channels)
+    origins = (
+        Node("backup", BACKUP_SITE, "origin", backup_egress_mbps),
+        Node("third", BACKUP_SITE, "origin", LARGE_MBPS),
+    )
+    return replace(topology, sites=(*topology.sites, Site("backup", 0.5, 0.01)), nodes=(*topology.nodes, *origins))
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+@pytest.mark.parametrize("trunk", [(ORIGIN, WEST), (WEST, EAST)], ids=["all viewers", "some viewers"])
+def test_epoch_of_a_cut_fails_over_and_the_heal_does_not_fail_back(trunk, has_new_leader):
+    driver = OriginDriver(create_network())
+    driver = driver.replace_leader() if has_new_leader else driver
+    epoch = driver.plan.epoch + 1
+    driver.cut_trunks(trunk)
+    driver.settle()
+    assert {(each.node, each.epoch) for each in driver.plan.origin_assignments.values()} == {(BACKUP, epoch)}
+    driver.cut_trunks()
+    driver.run_handovers(70)
+    assert driver.get_origins() == [BACKUP] * 4 and not driver.has_refused_pair()
+
+
+def test_loss_of_the_only_neighbor_site_fails_over():
+    driver = OriginDriver(create_network(), [(channel, EAST_EDGE) for channel in CHANNELS])
+    driver.engine.set_lost(frozenset([WEST_EDGE, WEST_EDGE + 1]), frozenset())
+    driver.settle()
+    assert driver.get_origins() == [BACKUP] * 4 and not driver.has_refused_pair()
+
+
+def test_cut_that_leaves_too_little_capacity_fails_over_the_excess_only():
+    driver = OriginDriver(create_network([create_trunk(ORIGIN, EAST, price=5, capacity_mbps=12)]))
+    driver.cut_trunks((ORIGIN, WEST))
+    driver.settle()
+    assert set(driver.get_origins()) == {ORIGIN, BACKUP} and not driver.has_refused_pair()
+
+
+@pytest.mark.parametrize(("east_viewer_count", "expected_origin"), [(1, ORIGIN), (5, BACKUP)])
+def test_partition_keeps_the_larger_audience_and_later_viewers_do_not_displace_it(east_viewer_count, expected_origin):
+    driver = OriginDriver(create_network())
+    driver.set_viewers([(0, EAST_EDGE)], east_viewer_count)
+    driver.cut_trunks((WEST, EAST), (EAST, WEST))
+    driver.settle()
+    assert driver.get_origins()[0] == expected_origin
+    driver.set_viewers([(0, EAST_EDGE if expected_origin == ORIGIN else WEST_EDGE)], 100)
+    driver.run_handovers(70)
+    assert driver.get_origins()[0] == expected_origin
+
+
+def test_first_viewer_after_a_cut_gets_the_backup_origin():
+    driver = OriginDriver(create_network(), [])
+    driver.cut_trunks((ORIGIN, WEST))
+    driver.settle()
+    driver.set_viewers([(0, WEST_EDGE)], 1, is_blocked=True)
+    driver.settle(0.5)
+    assert driver.get_origins()[0] == BACKUP and not driver.has_refused_pair()
+
+
+def test_viewer_that_only_the_backup_reaches_causes_no_gap_for_others():
+    driver = OriginDriver(create_network(), [(0, WEST_EDGE)])
+    driver.cut_trunks((WEST, EAST))
+    driver.settle()
+    driver.set_viewers([(0, EAST_EDGE)], 1, is_blocked=True)
+    driver.run_handovers()
+    driver.settle()
+    assert driver.get_origins()[0] == BACKUP and not driver.has_failed_over() and not len(driver.plan.refusals)
+
+
+def test_backup_whose_publisher_starts_after_the_cut_takes_over():
+    driver = OriginDriver(create_network(), publishing_origins=[ORIGIN])
+    driver.cut_trunks((ORIGIN, WEST))
+    driver.settle(10)
+    driver.publishing_origins.add(BACKUP)
+    driver.run_handovers(1)
+    assert driver.get_origins() == [BACKUP] * 4 and not len(driver.plan.refusals)
+
+
+def test_silent_origin_stays_active_while_its_backup_is_cut_off():
+    driver = OriginDriver(create_network())
+    driver.cut_trunks((BACKUP_SITE, EAST))
+    driver.settle()
+    driver.publishing_origins = {BACKUP}
+    driver.run_handovers()
+    assert driver.get_origins() == [ORIGIN] * 4
+    driver.cut_trunks()
+    driver.settle(0)
+    assert driver.get_origins() == [BACKUP] * 4 and not driver.has_refused_pair()
+
+
+def test_drain_moves_only_the_channels_that_the_backup_has_capacity_for():
+    driver = OriginDriver(create_network(backup_egress_mbps=12))
+    driver.drain_origin()
+    driver.run_handovers(140)
+    driver.settle()
+    assert set(driver.get_origins()) == {ORIGIN, BACKUP} and not driver.has_refused_pair()
+    remaining_channels = [channel for channel in CHANNELS if driver.plan.get_active_origin(channel) == ORIGIN]
+    assert all(driver.plan.origin_assignments[channel].is_blocked for channel in remaining_channels)
+    history = [
+        result.plan.origin_assignments.get(channel) for result in driver.results for channel in remaining_channels
+    ]
+    assert not any(each and each.handover_epoch for each in history)
+
+
+@pytest.mark.parametrize("step_count", [0, 1, 2], ids=["before the drain", "after the offer", "during the handover"])
+def test_drain_waits_while_the_backup_is_cut_off(step_count):
+    driver = OriginDriver(create_network())
+    driver.drain_origin()
+    driver.run_handovers(step_count)
+    driver.cut_trunks((BACKUP_SITE, EAST))
+    driver.run_handovers()
+    driver.settle()
+    assert driver.get_origins() == [ORIGIN] * 4
+    driver.cut_trunks()
+    driver.run_handovers()
+    assert driver.get_origins() == [BACKUP] * 4 and not driver.has_refused_pair() and not driver.has_failed_over()
+
+
+@pytest.mark.parametrize(("origin", "backup_origin"), [(THIRD, BACKUP), (THIRD, ORIGIN), (BACKUP, ORIGIN)])
+def test_apply_reaches_the_named_origin_once_it_has_a_publisher(origin, backup_origin):
+    driver = OriginDriver(create_network(), publishing_origins={ORIGIN, BACKUP} - {origin})
+    driver.apply_channels(origin=origin, backup_origin=backup_origin)
+    driver.run_handovers()
+    driver = driver.replace_leader()
+    assert driver.get_origins() == [ORIGIN] * 4
+    driver.publishing_origins.add(origin)
+    driver.run_handovers()
+    assert driver.get_origins() == [origin] * 4 and not driver.has_failed_over()
+    for publishing_origins in ({backup_origin}, {backup_origin, origin}):
+        driver.publishing_origins = publishing_origins
+        driver.run_handovers()
+        assert driver.get_origins() == [backup_origin] * 4
+
+
+def test_handover_waits_for_the_paths_and_not_for_a_long_delay_bound():
+    driver = OriginDriver(create_network(delay_bound_ms=60_000))
+    driver.drain_origin()
+    driver.run_handovers(2)
+    assert all(400 < each.handover_delay_ms < 1500 for each in driver.plan.origin_assignments.values())
