@@ -28,9 +28,9 @@ from relaytree.planning.capacity.reservations import (
 from relaytree.planning.capacity.temporary_rates import TemporaryRates
 from relaytree.planning.capacity.unadmitted_pairs import UnadmittedPairs
 from relaytree.planning.demand.reported_routes import ReportedRoutes
-from relaytree.planning.failures.origin_failover import OriginFailover, OriginInputs
-from relaytree.planning.failures.origin_moves import set_active_origins
 from relaytree.planning.follower import PlanFollower
+from relaytree.planning.origin_failover import OriginFailover, OriginInputs
+from relaytree.planning.origin_moves import set_active_origins
 from relaytree.planning.planner import Planner
 from relaytree.planning.result import DrainProgress, PlanResult, PlanStatistics
 from relaytree.planning.routing.refusals import create_refusals, find_unserved_pairs

@@ -13,7 +13,7 @@ from relaytree.model.origin_assignment import OriginAssignment, OriginState, sel
 from relaytree.model.plan import Plan, compute_pair_keys, compute_table_keys
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS, Topology
-from relaytree.planning.failures.origin_moves import compute_tree_delay_ms, move_channels, try_moves
+from relaytree.planning.origin_moves import compute_tree_delay_ms, move_channels, try_moves
 from relaytree.planning.planner import Planner
 from relaytree.planning.routing.refusals import find_unserved_pairs
 from relaytree.planning.tables.state import WATCHED
