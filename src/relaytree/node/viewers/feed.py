@@ -120,7 +120,7 @@ class ChannelFeed:
         if is_newest:
             (origin_time_us,) = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)
             wall_delay_s = self._clock.get_wall_time_s() - origin_time_us / 1e6
-            self._liveness.record_frame(origin_time_us, wall_delay_s, now_s)
+            self._liveness.record_frame(origin_time_us, wall_delay_s, now_s, sequence == admission.last_sequence + 1)
             admission.last_sequence, admission.has_publisher = sequence, True
         for cohort in self._cohorts:
             if is_newest and cohort.buffer.next_sequence == sequence and cohort.gap_deadline_s == math.inf:

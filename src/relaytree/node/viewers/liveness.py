@@ -111,13 +111,16 @@ class LivenessEstimator:
     def is_fresh(self, now_s: float) -> bool:
         return now_s - self.live_time_s < PARENT_TIMEOUT_S
 
-    def record_frame(self, origin_time_us: int, wall_delay_s: float, now_s: float) -> None:
-        """Account for the newest frame, whose delay is `wall_delay_s` according to the two wall clocks."""
+    def record_frame(self, origin_time_us: int, wall_delay_s: float, now_s: float, is_contiguous: bool = False) -> None:
+        """Account for the newest frame, whose delay is `wall_delay_s` according to the two wall clocks.
+
+        `is_contiguous`: it directly follows the previous newest frame.
+        """
         silence_s = now_s - self._arrival_time_s
         if silence_s > self._max_silence_s:
             # A pause of the publisher is no outage. Only a longer one than `KEEPALIVE_INTERVAL_S` has keepalives.
             pause_s = math.inf if self._origin_time_us is None else (origin_time_us - self._origin_time_us) / 1e6
-            if silence_s > min(pause_s, KEEPALIVE_INTERVAL_S) + _OUTAGE_SILENCE_S:
+            if not is_contiguous or silence_s > min(pause_s, KEEPALIVE_INTERVAL_S) + _OUTAGE_SILENCE_S:
                 self._record_outage(now_s)
         self._arrival_time_s = now_s
         self._path_delay_s = min(max(wall_delay_s, 0.0), MAX_PATH_DELAY_S)
