@@ -133,11 +133,16 @@ class FakeDataPlane:
         self.has_publisher = has_publisher
         self.send_keepalive()
 
-    def publish_frame(self, channel: int, payload: bytes, flags: int, origin_time_us: int) -> int:
+    def publish_frame(self, channel: int, payload: bytes, flags: int, origin_time_us: int, source=None) -> int:
         assert self.child is not None
         self.last_sequence += 1
+        if source is not None:
+            source.record_sequence(self.last_sequence)
         self.child.receive_frame(self.last_sequence, create_frame(self.last_sequence, origin_time_us, payload, flags))
         return self.last_sequence
+
+    def discard_waiting_frames(self, channel: int, source) -> None:
+        """No frame waits."""
 
     def accept_handover(self, channel: int) -> None:
         self.is_handover_accepted = True

@@ -12,7 +12,7 @@ from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import REPLAY_DURATION_S, compute_declared_descriptor
 from relaytree.node.ingest.stream_meter import StreamMeter
-from relaytree.node.interface import DataPlane
+from relaytree.node.interface import DataPlane, FrameSource
 from relaytree.node.timing import RECOVERY_BOUND_S
 
 Role = Literal["main", "backup"]
@@ -65,7 +65,7 @@ class Publisher:
     def __init__(self, role: Role, meter: StreamMeter, is_transport_stream: bool, now_s: float) -> None:
         self.role, self.meter, self.is_transport_stream = role, meter, is_transport_stream
         self.frame_count = self.size_bytes = 0  # Received, also while it stands by.
-        self.last_sequence: int | None = None
+        self.source = FrameSource()
         self.frame_time_s = now_s  # Of the latest frame, or of the request.
         self.flow_start_s = math.inf  # Of the first frame after its latest silence.
         self.frame_intervals = FrameIntervalEstimator()
@@ -139,11 +139,15 @@ class ChannelInput:
             frames = self._select_first_frames(publisher, frames[0], now_s)
             publisher.is_standing_by, publisher.retained_frames = not frames, []
         for frame in frames:
-            result = self._data_plane.publish_frame(self._channel, *frame)
+            result = self._data_plane.publish_frame(self._channel, *frame, publisher.source)
             if isinstance(result, Refusal):
                 return result
-            publisher.last_sequence, self._was_origin_inactive = result, False
+            self._was_origin_inactive = False
         return None
+
+    def discard_waiting_frames(self, publisher: Publisher) -> None:
+        """The frames of a publisher that is replaced or rejected must not delay those of its successor."""
+        self._data_plane.discard_waiting_frames(self._channel, publisher.source)
 
     def end_stream(self) -> None:
         """Serve none of the published frames to new viewers, because their publisher was replaced."""

@@ -20,6 +20,7 @@ from relaytree.node.ingest.mpegts import NULL_PACKET, Segment, TransportStreamSe
 from relaytree.node.ingest.stream_meter import StreamMeter
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import resolve_channel
+from relaytree.node.timing import CHECK_INTERVAL_S
 from relaytree.runtime.http import HttpError, create_json_response
 
 # MPEG-TS packets wait at most this long for the start of the next picture.
@@ -48,10 +49,12 @@ class Publication(Publisher):
         if self.error is None:
             self.error = error
             self.timeout.reschedule(0)
+            self._input.discard_waiting_frames(self)
 
     def count_records(self, record_count: int) -> None:
         self._record_bucket.consume_tokens(time.monotonic(), record_count)
         if self._record_bucket.tokens < 0:
+            self._input.discard_waiting_frames(self)
             limit = f"{MAX_RECORDS_PER_S} frames per second after a burst of {MAX_RECORD_BURST_COUNT}"
             raise HttpError(503, "capacity", f"the stream exceeds {limit}")
 
@@ -60,6 +63,7 @@ class Publication(Publisher):
             raise self.error
         now_s, time_us = time.monotonic(), time.time_ns() // 1000
         if refusal := self._input.receive_frame(self, payload, flags, is_picture_start, now_s, time_us):
+            self._input.discard_waiting_frames(self)
             raise HttpError(503, refusal.reason, refusal.message)
 
 
@@ -87,7 +91,8 @@ class PublishingService:
         return {
             plan.directory.channels[channel].name: {
                 "frame_count": publication.frame_count,
-                "last_sequence": publication.last_sequence,
+                "last_sequence": publication.source.last_sequence,
+                "waiting_frame_count": publication.source.waiting_count,
                 "size_bytes": publication.size_bytes,
                 "is_active": self._inputs[channel].is_published(publication),
                 "envelope": msgspec.structs.asdict(plan.get_envelope(channel)),
@@ -130,9 +135,10 @@ class PublishingService:
             if self.publications.get((channel, role)) is publication:
                 del self.publications[channel, role], channel_input.publishers[role]
                 self._update_input(channel)
-        return create_json_response(
-            {"frame_count": publication.frame_count, "last_sequence": publication.last_sequence}
-        )
+        source = publication.source
+        while source.waiting_count:
+            await asyncio.sleep(CHECK_INTERVAL_S)
+        return create_json_response({"frame_count": source.numbered_count, "last_sequence": source.last_sequence})
 
     def _discard_channels(self, stale: StaleIndexes) -> None:
         for channel in stale.channels.keys() & self._inputs.keys():
