@@ -105,7 +105,7 @@ class AdminClient:
         async def fetch_role(name: str) -> tuple[str, str]:
             try:
                 async with asyncio.timeout(STATUS_TIMEOUT_S), session.get(f"{self._urls[name]}/v1/status") as response:
-                    return name, (await response.json())["role"] if response.ok else f"HTTP {response.status}"
+                    return name, (await response.json()).get("role", f"HTTP {response.status}")
             except (aiohttp.ClientError, TimeoutError) as error:
                 return name, f"unreachable at {self._urls[name]} ({type(error).__name__})"
 

@@ -11,11 +11,12 @@ import typer
 
 from relaytree.cli.admin_client import AdminClient, ConfigDirectory, JsonFlag, LocalStateDirectory
 from relaytree.cli.admin_output import print_json, print_records
-from relaytree.controller.admin.credentials import MAX_OVERLAP_S
+from relaytree.controller.admin.credentials import MAX_OVERLAP_S, Rotation
+from relaytree.model.credentials import Credential
 from relaytree.model.errors import InputError
 from relaytree.runtime import identity
 from relaytree.runtime.config import SIGNING_KEY_FILE, TOKENS_FILE, hash_token, load_tokens
-from relaytree.runtime.private_files import write_private_file
+from relaytree.runtime.private_files import lock_directory, write_private_file
 from relaytree.runtime.signed_tokens import Claims, encode_public_key, normalize_public_key, sign_token
 
 command = typer.Typer(help="Issue signed tokens, and replace tokens and signing keys.", no_args_is_help=True)
@@ -53,24 +54,29 @@ def rotate_credential(
         value = normalize_public_key(public_key.read_text("utf-8-sig", errors="replace"))
     else:
         value = encode_public_key(key.public_key()) if kind == Kind.KEY else hash_token(token)
-    # The stored secret is valid at every step, so an interrupted rotation can be repeated.
-    client.call_leader("PUT", "credentials", kind, body={"value": value, "overlap_s": MAX_OVERLAP_S})
     secret_path = None if public_key else directory / (SIGNING_KEY_FILE if kind == Kind.KEY else TOKENS_FILE)
-    if kind != Kind.KEY:
-        identity.write_tokens(
-            directory, client.config, msgspec.structs.replace(load_tokens(directory), **{kind.value: token})
-        )
-    elif secret_path is None:
-        (directory / SIGNING_KEY_FILE).unlink(missing_ok=True)
-    else:
-        write_private_file(secret_path, identity.encode_key(key))
-    body = {"value": value, "overlap_s": overlap_s}
-    epoch = AdminClient(directory, None).fetch_json("PUT", "credentials", kind, body=body)["epoch"]
+    # The stored secret is valid at every step, so an interrupted rotation can be repeated.
+    with lock_directory(directory):
+        _save_rotation(directory, kind, Rotation(value, overlap_s, is_staged=True))
+        if kind != Kind.KEY:
+            identity.write_tokens(directory, msgspec.structs.replace(load_tokens(directory), **{kind.value: token}))
+        elif secret_path is None:
+            (directory / SIGNING_KEY_FILE).unlink(missing_ok=True)
+        else:
+            write_private_file(secret_path, identity.encode_key(key))
+        epoch = _save_rotation(directory, kind, Rotation(value, overlap_s))
     if is_json:
         print_json({"epoch": epoch, "secret_path": secret_path and str(secret_path)})
     else:
         print(f"Saved as epoch {epoch}. Earlier `{kind}` credentials end within {overlap_s} s.")
         print(f"The new secret is in {secret_path}." if secret_path else "Your issuer now signs the tokens.")
+
+
+def _save_rotation(directory: Path, kind: Kind, rotation: Rotation) -> int:
+    """Return the epoch. config.json gets the resulting credentials, so that `restore` cannot undo the rotation."""
+    result = AdminClient(directory, None).fetch_json("PUT", "credentials", kind, body=msgspec.to_builtins(rotation))
+    identity.write_credentials(directory, msgspec.convert(result["credentials"], tuple[Credential, ...]))
+    return int(result["epoch"])
 
 
 @command.command("issue")

@@ -48,6 +48,7 @@ from relaytree.consensus.protocol import (
 )
 from relaytree.consensus.state import DurableState
 from relaytree.consensus.timing import (
+    APPLICATION_START_TIMEOUT_S,
     ELECTION_TIMEOUT_S,
     FIRST_PREPARE_TIMEOUT_S,
     MAX_BACKOFF_S,
@@ -97,6 +98,8 @@ class Replica:
         self._prepare_timeout_s = FIRST_PREPARE_TIMEOUT_S
         self._has_yielded = False
         self._highest_seen_round = 0
+        # A starting replica stands last, so it wins only if no ready one can. Resigning would only repeat the election.
+        self._start_deadline_s = now_s + APPLICATION_START_TIMEOUT_S
 
     @property
     def is_leading(self) -> bool:
@@ -133,6 +136,8 @@ class Replica:
 
     def handle_tick(self, now_s: float) -> None:
         self._now_s = now_s
+        if self.is_ready_to_lead:
+            self._start_deadline_s = now_s
         if self.leader is not None:
             self.leader.progress[self.index].contact_time_s = now_s
             if now_s - self.leader.get_majority_contact_time_s() > QUORUM_TIMEOUT_S:
@@ -445,7 +450,7 @@ class Replica:
         """A stalled leader needs a majority without it. An unready one still votes, so one successor suffices."""
         successor_count = leader.count_successors(self._now_s - ELECTION_TIMEOUT_S)
         if not self.is_ready_to_lead:
-            return successor_count > 0
+            return successor_count > 0 and self._now_s >= self._start_deadline_s
         return self.stall_share > MAX_STALL_SHARE and successor_count > self.replica_count // 2
 
     def _store_own_entries(self, term: Term, entries: list[Entry]) -> None:

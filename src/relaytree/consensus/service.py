@@ -95,7 +95,7 @@ class ReplicaService:
         self._recovered_epoch: int | None = None  # The log's last epoch when this incarnation's recovery ended.
         self._leadership: tuple[Replica, int] | None = None  # What the application was told; see `_get_leadership`.
         self._next_read: asyncio.Task[int | None] | None = None
-        self._is_compacting = False
+        self._has_recovered = self._is_compacting = False
         self._checked_epoch = 0  # The last epoch at which the need for a snapshot was checked.
         self._last_hash = ""  # Of the log's end, which this process received at the monotonic `_last_entry_time_s`.
         self._last_entry_time_s: float | None = None
@@ -174,6 +174,11 @@ class ReplicaService:
         ]
         role: Literal["leader", "follower"] = "leader" if self.is_leader else "follower"
         return ReplicaStatus(role, self._applied.epoch, self._applied.epoch_hash, leader_name, peers)
+
+    def has_recovered(self) -> bool:
+        """Return whether this process has ever held the current epoch."""
+        self._has_recovered = self._has_recovered or (self._replica is not None and self._has_caught_up(self._replica))
+        return self._has_recovered
 
     def get_epoch(self, epoch: int) -> EpochRecord | None:
         """Return the record of a saved epoch, unless its number was skipped or it has left the history."""
@@ -295,6 +300,7 @@ class ReplicaService:
                 await self._store_writes(self._replica)
             except OSError as error:
                 _logger.error("epoch_log_unavailable", error=str(error))
+            self._has_recovered = self.has_recovered()
             self._replica = self._recovered_epoch = None
             self._notify_change()
             await loop.run_in_executor(self._storage_thread, self._storage.close)

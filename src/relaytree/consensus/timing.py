@@ -6,6 +6,8 @@ ELECTION_TIMEOUT_S = 8 * TICK_INTERVAL_S
 MAX_ELECTION_JITTER_S = KEEPALIVE_INTERVAL_S = 1.5 * TICK_INTERVAL_S
 # A replica whose application is not ready stands this much later, so that a ready one wins.
 UNREADY_ELECTION_DELAY_S = 4 * MAX_ELECTION_JITTER_S
+# A replica whose application has not been ready since its start keeps leading for this long.
+APPLICATION_START_TIMEOUT_S = 25 * ELECTION_TIMEOUT_S
 # A leader that hears from no majority for this long resigns.
 QUORUM_TIMEOUT_S = 2.5 * ELECTION_TIMEOUT_S
 MAX_RETRY_DELAY_S = QUORUM_TIMEOUT_S / 4

@@ -9,6 +9,7 @@ from typing import Annotated
 
 import msgspec
 
+from relaytree.model.credentials import Credential
 from relaytree.model.delay_histogram import DELAY_BUCKET_COUNT
 from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.node_plan import NodeUpdate
@@ -100,6 +101,7 @@ class FrontendState(_Message):
     reports: list[SequencedReport] = []
     probe_results: list[ProbeResult] = []
     delay_frame_counts: list[Counter] = []  # The sum of the nodes' delay reports.
+    credentials: tuple[Credential, ...] = ()  # In a connection's first message: the latest that were saved.
     held_epochs: list[tuple[Counter, str]] = []  # The epoch and hash of the frontend, or a node, when it connected.
 
 

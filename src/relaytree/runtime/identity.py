@@ -18,7 +18,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from msgspec.structs import replace
 
 from relaytree.model.addresses import add_port_offset, split_address
-from relaytree.model.credentials import TokenRole
+from relaytree.model.credentials import Credential, TokenRole
 from relaytree.model.errors import InputError
 from relaytree.model.json_files import format_json, read_json_file
 from relaytree.model.neighbors import NeighborTable
@@ -83,9 +83,14 @@ def generate_token() -> str:
     return secrets.token_hex(24)
 
 
-def write_tokens(directory: Path, cluster: ClusterConfig, tokens: Tokens) -> None:
+def write_tokens(directory: Path, tokens: Tokens) -> None:
     _write_private_json(directory / config.TOKENS_FILE, tokens)
-    _write_private_json(directory / config.CONFIG_FILE, replace(cluster, token_roles=_hash_tokens(tokens)))
+
+
+def write_credentials(directory: Path, credentials: tuple[Credential, ...]) -> None:
+    token_roles = _hash_tokens(config.load_tokens(directory))
+    cluster = replace(config.load_config(directory), token_roles=token_roles, credentials=credentials)
+    _write_private_json(directory / config.CONFIG_FILE, cluster)
 
 
 def _hash_tokens(tokens: Tokens) -> dict[str, TokenRole]:

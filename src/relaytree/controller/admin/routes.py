@@ -262,11 +262,12 @@ class AdminApi:
         )
         return create_json_response({"epoch": epoch})
 
-    def _get_credentials(self, plan: Plan) -> tuple[Credential, ...]:
-        return plan.directives.credentials or list_initial_credentials(self._config.token_roles)
+    def _get_credentials(self) -> tuple[Credential, ...]:
+        return self._replica.planning.credentials or list_initial_credentials(self._config.token_roles)
 
     async def _list_credentials(self, _request: web.Request) -> web.Response:
-        saved_credentials = self._get_credentials(await self._get_confirmed_plan())
+        await self._get_confirmed_plan()
+        saved_credentials = self._get_credentials()
         return create_json_response({"credentials": [each for each in saved_credentials if each.is_valid(time.time())]})
 
     async def _put_credential(self, request: web.Request) -> web.Response:
@@ -274,10 +275,11 @@ class AdminApi:
         rotation = await read_json_body(request, credentials.Rotation)
 
         def create_change(plan: Plan) -> tuple[Topology, Directives]:
-            rotated = credentials.rotate_credential(self._get_credentials(plan), kind, rotation, time.time())
+            rotated = credentials.rotate_credential(self._get_credentials(), kind, rotation, time.time(), plan.epoch)
             return plan.topology, msgspec.structs.replace(plan.directives, credentials=rotated)
 
-        return create_json_response({"epoch": await self._save_change(request, create_change)})
+        epoch = await self._save_change(request, create_change)
+        return create_json_response({"epoch": epoch, "credentials": self._get_credentials()})
 
     async def _get_bill(self, request: web.Request) -> web.Response:
         query = parse_bill_query(dict(request.query))

@@ -56,12 +56,9 @@ async def serve_frontend(options: ProcessOptions) -> None:
         )
 
     frontend = Frontend(config.planners, connect_planner)
-    authorizer = Authorizer(
-        config.token_roles,
-        lambda: builder.plan.directives.credentials if (builder := frontend.distributor.builder) else None,
-    )
+    authorizer = Authorizer(config.token_roles, lambda: frontend.credentials)
     http_server = HttpServer(authorizer, get_unready_reason)
-    http_server.add_route("GET", "/v1/status", "admin", get_status)
+    http_server.add_status_route(get_status, {"role": "frontend", "epoch": None, "epoch_hash": None})
     _add_metrics(http_server.metrics, frontend)
     async with AsyncExitStack() as stack:
         stack.push_async_callback(http_server.close)

@@ -29,6 +29,7 @@ from relaytree.model.control_messages import (
     SequencedReport,
     StartGrant,
 )
+from relaytree.model.credentials import Credential, merge_credentials
 from relaytree.model.delay_histogram import add_histograms
 from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.plan_delta import PlanDelta, PlanDeltaError
@@ -54,6 +55,7 @@ class Frontend:
     def __init__(self, planners: list[Endpoint], connect_planner: ConnectPlanner) -> None:
         self.distributor = Distributor()
         self.has_leader = False
+        self.credentials: tuple[Credential, ...] | None = None  # The latest that were saved; None without an epoch.
         self.received_report_count = 0
         self._clock = StallAwareClock()
         self.links = [
@@ -184,6 +186,7 @@ class Frontend:
     def handle_planner_connection(self, link: PlannerLink) -> None:
         assert link.connection is not None
         link.pending.connections = dict.fromkeys(self.distributor.sessions, True)
+        link.pending.credentials = self.credentials or ()
         link.pending.reports = list(self._reports.reports.values())
         link.pending.held_epochs = list({session.held_epoch for session in self._sessions.values()})
         if (builder := self.distributor.builder) is not None:
@@ -198,6 +201,8 @@ class Frontend:
         if builder is not None and not delta.is_snapshot and previous_hash not in (None, builder.epoch_hash):
             raise PlanDeltaError(f"epoch {delta.epoch} follows hash {previous_hash}; expected {builder.epoch_hash}")
         self.distributor.apply_delta(delta, last_chunk.epoch_hash or "")
+        credentials = delta.directives.credentials if delta.directives else ()
+        self.credentials = merge_credentials(credentials, self.credentials or ())
         self.distributor.skip = last_chunk.skip or EpochSkip()
         if delta.is_snapshot and (builder := self.distributor.builder) is not None:
             for name, session in list(self._sessions.items()):

@@ -15,6 +15,7 @@ from relaytree.controller.planner.worker import PlanningInputs, WorkerState
 from relaytree.controller.planner.worker_process import WorkerError, WorkerProcess, start_worker
 from relaytree.controller.timing import BATCH_DELAY_S, TICK_INTERVAL_S
 from relaytree.model.control_messages import REPORT_INTERVAL_S, SequencedReport
+from relaytree.model.credentials import Credential, merge_credentials
 from relaytree.model.errors import OperationError
 from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.node_plan import OriginStart
@@ -46,6 +47,7 @@ class PlanningLoop:
     ) -> None:
         self._event_log = event_log
         self.reports = ReportTable()  # The whole state of every node that this replica has heard from.
+        self.credentials: tuple[Credential, ...] = ()  # The latest that were saved, also in an epoch that is lost.
         self.is_leader = False
         self._is_worker_initialized = False
         self.first_worker: WorkerProcess | None = None  # Started by the caller.
@@ -98,6 +100,12 @@ class PlanningLoop:
             if self._is_engine_running and (time.monotonic() > deadline_s or self._has_all_reports()):
                 return
             await asyncio.sleep(TICK_INTERVAL_S)
+
+    def add_credentials(self, credentials: tuple[Credential, ...]) -> None:
+        """Take credentials that an epoch has had. If the saved plan's are older, the leader saves them again."""
+        saved_credentials = self._saved.plan.directives.credentials if self._saved.plan else ()
+        self.credentials = merge_credentials(saved_credentials, merge_credentials(self.credentials, credentials))
+        self._has_input.set()
 
     def set_lost(self, lost: Lost) -> None:
         if lost != self._lost:
@@ -199,6 +207,8 @@ class PlanningLoop:
         self._origin_incarnations, self._epoch_requests = {}, []
         # A log that begins with a skip entry has no topology yet.
         delta = compute_snapshot(plan) if self._saved.skip == EpochSkip(0, plan.epoch) else PlanDelta(epoch)
+        if (directives := plan.directives.add_credentials(self.credentials)) != plan.directives:
+            delta = msgspec.structs.replace(delta, directives=directives)
         entry = encode_delta(
             msgspec.structs.replace(delta, epoch=epoch, origin_starts=origin_starts, time_s=time.time())
         )
@@ -261,6 +271,7 @@ class PlanningLoop:
                     self._origin_incarnations,
                     bool(self._epoch_requests),
                     self._is_verdict_likely,
+                    self.credentials,
                 )
                 included_requests += self._epoch_requests
                 self._origin_incarnations, self._epoch_requests = {}, []

@@ -19,7 +19,7 @@ from relaytree.model.refusal import Refusal
 from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime import messages
 from relaytree.runtime.authorization import Authorizer
-from relaytree.runtime.config import ProcessOptions, load_config, load_initial_topology
+from relaytree.runtime.config import ProcessOptions, load_config, load_initial_topology, load_restored_credentials
 from relaytree.runtime.control_protocols import FRONTEND_PROTOCOL
 from relaytree.runtime.http import HttpError, HttpServer, create_json_response, parse_integer
 from relaytree.runtime.logs import EventLog
@@ -51,8 +51,10 @@ async def serve_planner(
         service.handle_epoch_loss = replica.record_epoch_loss
         replica.get_leader_silence_s = service.get_leader_silence_s
 
+        replica.planning.add_credentials(config.credentials)
+        replica.planning.add_credentials(load_restored_credentials(data_directory))
         authorizer = Authorizer(
-            config.token_roles, lambda: plan.directives.credentials if (plan := replica.saved.plan) else None
+            config.token_roles, lambda: replica.planning.credentials if service.has_recovered() else None
         )
         http_server = HttpServer(authorizer, lambda: _get_unready_reason(replica, service))
         _add_routes(http_server, replica, service)
@@ -109,7 +111,7 @@ def _add_routes(http_server: HttpServer, replica: PlannerReplica, service: Repli
             raise HttpError(404, "unknown_epoch", message)
         return create_json_response({"epoch": record.epoch, "epoch_hash": record.epoch_hash, "time_s": record.time_s})
 
-    http_server.add_route("GET", "/v1/status", "admin", get_status)
+    http_server.add_status_route(get_status, msgspec.structs.asdict(service.get_status()))
     http_server.add_route("GET", "/v1/epochs/{number}", "admin", get_epoch)
 
 

@@ -120,6 +120,7 @@ class PlannerReplica:
         assert plan is not None
         if previous_plan is None or plan.topology is not previous_plan.topology:
             self._detector.set_topology(plan.topology, self._clock.get_time_s())
+        self.planning.add_credentials(plan.directives.credentials)
         self.planning.notify_saved_epoch()
         for frontend in self.frontends.values():
             frontend.notify_saved_epoch()
@@ -145,6 +146,8 @@ class PlannerReplica:
     def _handle_frontend_state(self, name: str, state: FrontendState) -> None:
         for epoch, epoch_hash in ((state.epoch, ""), *state.held_epochs):
             self.handle_frontend_epoch(epoch, epoch_hash)
+        if state.credentials:
+            self.planning.add_credentials(state.credentials)
         self.router.handle_frontend_state(name, state, self._clock.get_time_s())
         for report in state.reports:
             if self.planning.add_report(report):

@@ -24,6 +24,7 @@ import numpy as np
 from relaytree.controller.lifecycle import reduce_garbage_collection
 from relaytree.controller.planner.report_table import collect_demand
 from relaytree.model.control_messages import SequencedReport
+from relaytree.model.credentials import Credential
 from relaytree.model.errors import InputError
 from relaytree.model.plan import Plan, create_empty_plan
 from relaytree.model.plan_delta import apply_delta, compute_delta, decode_delta, encode_delta
@@ -44,6 +45,7 @@ class PlanningInputs:
     origin_incarnations: dict[int, int] = field(default_factory=dict)
     is_epoch_required: bool = False
     is_verdict_likely: bool = False
+    credentials: tuple[Credential, ...] = ()
 
 
 class StepResult(NamedTuple):

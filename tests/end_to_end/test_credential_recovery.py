@@ -1,0 +1,122 @@
+"""Rotations that overlap, and revocations across restarts and lost epochs."""
+
+import asyncio
+import shutil
+
+import aiohttp
+import pytest
+
+from relaytree.client import Client
+from relaytree.runtime.config import hash_token, load_tokens
+from tests.end_to_end import test_credentials
+from tests.support.waiting import wait_until
+
+deployment = test_credentials.deployment
+
+
+async def send_request(deployment, name, token, path="/v1/status", method="GET", body=None):
+    """Return the status code and the body, or None if the process does not listen."""
+    try:
+        async with (
+            aiohttp.ClientSession(headers={"Authorization": f"Bearer {token}"}) as session,
+            session.request(method, deployment.get_url(name) + path, json=body, ssl=deployment.ssl_context) as response,
+        ):
+            return response.status, await response.json()
+    except aiohttp.ClientConnectionError:
+        return None
+
+
+async def fetch_status_codes(deployment, name, *tokens):
+    """A valid token of another role than admin gets 403."""
+    return [(await send_request(deployment, name, token))[0] for token in tokens]
+
+
+async def issue_token(deployment, *options):
+    return (await deployment.operator.run_command("token", "issue", "view", *options)).strip()
+
+
+async def test_process_without_an_epoch_neither_accepts_nor_rejects_a_token(deployment):
+    config_path = deployment.config_directory / "config.json"
+    old_config, names = config_path.read_bytes(), ("hub-1", "frontend-1", deployment.planners[0])
+    for kind in ("admin", "key"):
+        await deployment.operator.run_command("token", "rotate", kind, "--overlap-s", 0)
+    tokens = deployment.tokens.admin, load_tokens(deployment.config_directory).admin, await issue_token(deployment)
+    config_path.write_bytes(old_config)
+    deployment.close()
+    for name in names:
+        deployment.start_process(name)
+    for name in names:
+        await wait_until(lambda name=name: send_request(deployment, name, ""), 60)
+        assert await fetch_status_codes(deployment, name, "", *tokens) == [401, 503, 503, 503]
+    assert f"{names[2]} is recovering" in await deployment.operator.run_command("status", expected_status=1)
+
+    for name in deployment.planners[1:]:
+        deployment.start_process(name)
+    await deployment.wait_until_ready(*names)
+    for name in names:
+        assert await fetch_status_codes(deployment, name, *tokens) == [401, 200, 403]
+
+
+@pytest.mark.parametrize("source", ["restore_configuration", "frontend"])
+async def test_revocation_survives_the_restore_of_an_earlier_backup(deployment, tmp_path, source):
+    operator, config_path = deployment.operator, deployment.config_directory / "config.json"
+    await operator.run_command("token", "rotate", "key")
+    revoked_tokens = deployment.tokens.admin, await issue_token(deployment)
+    await operator.run_command("backup", tmp_path / "log.backup")
+    old_config = config_path.read_bytes()
+    for kind in ("admin", "key"):
+        await operator.run_command("token", "rotate", kind, "--overlap-s", 0)
+    current_tokens = load_tokens(deployment.config_directory).admin, await issue_token(deployment)
+
+    names = [*deployment.planners, "hub-1", *([] if source == "frontend" else ["frontend-1"])]
+    for name in names:
+        deployment.kill_process(name)
+    shutil.rmtree(tmp_path / "data")
+    if source == "frontend":
+        config_path.write_bytes(old_config)
+    await operator.run_command(
+        "restore", tmp_path / "log.backup", "--data-directory", deployment.get_data_directory(names[0])
+    )
+    config_path.write_bytes(old_config)
+    for name in names:
+        deployment.start_process(name)
+    await deployment.wait_until_ready(*names)
+    for name in {*names, "frontend-1", "far-1"}:
+        assert await fetch_status_codes(deployment, name, *revoked_tokens, *current_tokens) == [401, 401, 200, 403]
+
+
+async def test_concurrent_rotations_leave_valid_tokens_in_the_file(deployment):
+    kinds = ("admin", "view", "admin", "publish", "admin", "view")
+    await asyncio.gather(
+        *(deployment.operator.run_command("token", "rotate", kind, "--overlap-s", 0) for kind in kinds)
+    )
+    tokens, result = load_tokens(deployment.config_directory), await deployment.operator.fetch_json("token", "list")
+    assert {each["value"] for each in result["credentials"]} == {hash_token(getattr(tokens, kind)) for kind in kinds}
+
+
+async def test_revocation_works_at_the_credential_limit(deployment):
+    for index in range(29):
+        body = {"value": hash_token(str(index)), "overlap_s": 3600}
+        path = "/v1/credentials/view"
+        responses = [
+            await send_request(deployment, name, deployment.tokens.admin, path, "PUT", body)
+            for name in deployment.planners
+        ]
+        assert 200 in dict(responses)
+    assert "the limit is 32" in await deployment.operator.run_command("token", "rotate", "admin", expected_status=2)
+    assert load_tokens(deployment.config_directory) == deployment.tokens
+    await deployment.operator.run_command("token", "rotate", "admin", "--overlap-s", 0)
+    assert hash_token(deployment.tokens.admin)[:16] not in await deployment.operator.run_command("token", "list")
+
+
+async def test_token_changes_only_the_subscriptions_of_its_channel(deployment):
+    await deployment.operator.run_command("token", "rotate", "key")
+    tokens = [await issue_token(deployment, "--channel", channel, "--viewers", 5) for channel in ("film", "news")]
+    async with (
+        deployment.publish_frames("origin", "news"),
+        Client(deployment.tokens.view, deployment.ssl_context) as client,
+        client.subscribe(deployment.get_url("hub-1"), "news") as subscription,
+    ):
+        path = f"/v1/subscriptions/{subscription.id}"
+        responses = [await send_request(deployment, "hub-1", token, path, "PATCH", {"viewers": 5}) for token in tokens]
+        assert [status for status, _ in responses] == [403, 200]
