@@ -10,6 +10,7 @@ import pytest
 from relaytree.controller.planner.worker import PlanningInputs, WorkerState
 from relaytree.controller.planner.worker_process import WorkerError, start_worker
 from relaytree.model.control_messages import SequencedReport
+from relaytree.model.credentials import Credential
 from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.model.errors import InputError
 from relaytree.model.plan_delta import decode_delta
@@ -98,3 +99,12 @@ async def test_blocked_worker_is_killed_but_a_busy_or_idle_one_is_not():
         with pytest.raises(WorkerError, match="without progress"):
             await blocked_worker.call(block_worker, 30)
         assert await busy_call == await idle_worker.call(use_cpu, 0) == "finished"
+
+
+def test_running_engine_saves_credentials_of_a_lost_epoch_again():
+    state, credentials = WorkerState(), (Credential("admin", "hash", version=7),)
+    state.create_first_plan(create_topology())
+    state.start_engine([])
+    state.run_step(PlanningInputs())
+    entry = state.run_step(PlanningInputs(credentials=credentials)).entry
+    assert decode_delta(entry).directives.credentials == credentials

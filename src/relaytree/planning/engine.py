@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.credentials import Credential
 from relaytree.model.directives import CapacityChange, Directives
 from relaytree.model.node_plan import NO_NODE, OriginStart
 from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan
@@ -226,6 +227,9 @@ class PlanningEngine:
     def get_drain_progress(self) -> DrainProgress:
         is_moving = self._is_availability_stale or self._planner.evacuation.deadline_s is not None
         return DrainProgress(self._planner.drains.evacuated_epoch, None if is_moving else self.plan.epoch)
+
+    def add_credentials(self, credentials: tuple[Credential, ...]) -> None:
+        self.set_directives(self._directives.add_credentials(credentials))
 
     def set_unix_time_offset(self, offset_s: float) -> None:
         """Set the Unix time at `now_s` = 0. It changes when the wall clock is stepped, in either direction."""

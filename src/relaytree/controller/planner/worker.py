@@ -101,6 +101,7 @@ class WorkerState:
         engine, entry = self.engine, None
         assert engine is not None and self.plan is not None
         self._feed_reports(engine, inputs.reports)
+        engine.add_credentials(inputs.credentials)
         if inputs.lost is not None:
             engine.set_lost(*inputs.lost)
         for node, incarnation in inputs.origin_incarnations.items():
