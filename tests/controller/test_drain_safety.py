@@ -14,6 +14,7 @@ from relaytree.controller.planner.report_table import compute_current_demand
 from relaytree.model.errors import OperationError
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Node, Topology
+from tests.planning.test_drains import create_diamond
 from tests.planning.test_random_plans import create_random_topology
 from tests.support.planning import ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
 
@@ -64,6 +65,15 @@ def test_origin_without_a_current_report_is_unsafe(report: NodeReport | None) ->
     assert message.startswith("node-0 did not yet confirm") and not has_no_alternative
 
 
+def test_trunk_is_unsafe_while_an_edge_receives_over_it_because_its_new_parent_is_slow() -> None:
+    driver = EngineDriver(create_diamond(), [(0, 3)])
+    driver.settle()
+    target = drain_target(driver, "trunk:site-1/site-3")
+    assert find_obstacle(driver, target, {}) == (None, False)
+    report = NodeReport(3, 0, driver.plan.epoch, detour_parents={0: 1})
+    assert "did not yet move" in find_obstacle(driver, target, {3: report})[0]
+
+
 async def test_saved_drain_is_confirmed_although_the_leadership_ends_before_the_answer() -> None:
     driver = EngineDriver(create_mixed_site_topology(has_backup=False))
     driver.settle()
@@ -101,7 +111,8 @@ def draw_target(topology: Topology, rng: np.random.Generator) -> str:
     return str(rng.choice(texts))
 
 
-@pytest.mark.parametrize("seed", range(24))
+# 80 adds a site below one whose only watching edge is drained.
+@pytest.mark.parametrize("seed", [*range(24), 80])
 def test_no_stream_uses_a_safe_target_after_later_drains_joins_and_leader_changes(seed: int) -> None:
     rng = np.random.default_rng(seed)
     driver = EngineDriver(topology := create_random_topology(rng, is_tight=seed % 2 == 1))

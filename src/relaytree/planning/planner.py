@@ -39,7 +39,7 @@ from relaytree.planning.tables.links import relax_queue_delays
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.route_tables import decode_routes
 from relaytree.planning.tables.saved_state import decode_state, encode_state
-from relaytree.planning.tables.state import DRAINED, PINNED, REQUESTED, STALE, STANDBY, UNUSABLE, Records
+from relaytree.planning.tables.state import DRAINED, EXPECTED, PINNED, REQUESTED, STALE, STANDBY, UNUSABLE, Records
 
 # A first plan chooses every relay again, as often as this budget allows. Many pairs balance in a single pass.
 _MAX_REFINEMENT_COUNT, _REFINED_PAIR_BUDGET = 2, 200_000
@@ -78,7 +78,7 @@ class Planner:
         self._lane_descriptors = self.descriptors.adopted  # Those that `update_lanes` has seen.
         self.floors = LinkFloors(self.network, self.editor, self.router, self.lanes)
         self.unprotected_pair_count = 0
-        self._is_sizing_outdated = False
+        self._is_sizing_outdated = self._has_events = False
         self._all_channels = np.arange(len(topology.channels), dtype=np.int32)
         self._is_lost = self._is_drained = self._is_pinned = np.zeros(len(topology.nodes), np.bool_)
         self._saved_plan = saved_plan if saved_plan.epoch > 0 else None  # Until its routes are admitted.
@@ -129,6 +129,7 @@ class Planner:
         network = self.network
         nodes, self._is_sizing_outdated = np.arange(len(network.state.nodes)), True
         self._is_lost = np.isin(nodes, list(lost_nodes - self.lost_origins.retained_origins)) | network.is_node_removed
+        self._has_events = bool(directives.events)
         self._is_drained = np.isin(nodes, list(directives.drained_nodes | impaired_nodes))
         release_floors(network)
         old_trunk_ranks = self._rank_trunks()
@@ -197,7 +198,10 @@ class Planner:
         refused_flags = state.flags[refused_pairs]
         state.flags[refused_pairs] = 0
         # If the topology has lost capacity, the most watched channels keep theirs.
-        self.editor.admit_channels(self.demand.sort_by_value(self._all_channels), is_restoring=True)
+        channels = self.demand.sort_by_value(self._all_channels)
+        if self._has_events:  # The refusals omit the edges of an event that have no branch, so the viewers come first.
+            self.editor.admit_saved_channels(channels, mask=REQUESTED & ~EXPECTED)
+        self.editor.admit_channels(channels, is_restoring=True)
         state.flags[refused_pairs] |= refused_flags
         state.nodes["rank"], self.network.trunks["is_usable"] = ranks, is_usable
         state.channels["is_live"] = True

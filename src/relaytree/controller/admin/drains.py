@@ -156,7 +156,9 @@ def describe_remaining_traffic(
             unconfirmed_nodes.append(receiver)
         elif source_report is None or source_report.epoch < rerouted_epoch:
             unconfirmed_nodes.append(source)
-        elif report.detoured_channels and source_report.child_subscription_count:
+        elif source in report.detour_parents.values() or (
+            source_report.child_subscription_count and report.detoured_channels - report.detour_parents.keys()
+        ):
             busy_nodes.append(receiver)
     if unconfirmed_nodes:
         return _describe_unconfirmed_nodes(plan.topology, unconfirmed_nodes, rerouted_epoch)

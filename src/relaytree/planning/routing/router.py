@@ -76,11 +76,18 @@ class Router:
                 rows = batch.select_rows(is_replanned)
                 trees = self._extend_trees(rows, missing_counts[is_replanned])
                 is_extended = is_toggled[is_replanned] & _check_small_extensions(rows, trees)
+                is_extended &= ~self._check_drained_senders(rows, trees)
                 editor.apply_trees(rows.channels[is_extended], trees[is_extended], is_incremental=True)
                 # A sender may lack egress, which a full placement solves with a deeper local tree.
                 is_extended &= self._network.state.channels["unserved_count"][rows.channels] == 0
                 editor.apply_trees(rows.channels[~is_extended], trees[~is_extended])
             self._resolver.route_around_full_resources(batch.channels)
+
+    def _check_drained_senders(self, batch: Batch, trees: Tree) -> NDArray[np.bool_]:
+        """Return whether each of `trees` adds a trunk out of a site whose ingress may be a drained edge."""
+        has_drained_edge = self._network.sum_by_site(self._network.state.nodes["drain_level"]) > 0
+        is_from_drained_site = np.append(has_drained_edge[self._graph.sources], False)[trees]
+        return np.asarray((is_from_drained_site & (trees != batch.trees)).any(axis=1))
 
     def refine_relays(self, channels: NDArray[Any], **options: float) -> None:
         """Choose the relays of `channels` again in view of all other channels. The move limit does not apply."""
