@@ -187,6 +187,9 @@ class DataPlane(Protocol):
     def get_replay_limit(self, channel: int) -> int:
         """Return the sequence number below which missing frames will not arrive, because they have expired."""
 
+    def get_handover_time_s(self, channel: int) -> float:
+        """Return when the node learned that the former origin stops. The assignment must have a `last_sequence`."""
+
     def request_replay(self, channel: int, first_sequence: int, purpose: Purpose) -> None:
         """Fetch the missing frames from `first_sequence` on, at low priority and in ascending order.
 

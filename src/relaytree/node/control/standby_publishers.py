@@ -4,7 +4,6 @@ A silent channel is idle if none does. Otherwise it waits for a failover, and it
 """
 
 import asyncio
-import contextlib
 from collections.abc import Set
 from typing import Protocol
 
@@ -25,6 +24,8 @@ class OriginNode(Protocol):
 
     def set_standby_channels(self, origin: int, channels: Set[int]) -> None: ...
 
+    def mark_origin_unreachable(self, origin: int) -> None: ...
+
 
 class StandbyPublishers:
     def __init__(self, node: OriginNode, peers: PeerService) -> None:
@@ -39,6 +40,7 @@ class StandbyPublishers:
                     directory, origins = plan.directory, self._find_other_origins()
                     for origin in watchers.keys() - origins:
                         watchers.pop(origin).cancel()
+                        self._node.set_standby_channels(origin, frozenset())
                     for origin in origins - watchers.keys():
                         watchers[origin] = tasks.create_task(self._watch_origin(origin))
                 await asyncio.sleep(KEEPALIVE_INTERVAL_S)
@@ -57,8 +59,12 @@ class StandbyPublishers:
         while True:
             nodes = self._node.plan.directory.nodes  # It shrinks after a loss of epochs.
             if origin < len(nodes) and (node := nodes[origin]).address is not None:
-                with contextlib.suppress(OSError):
+                try:
                     await self._receive_channels(origin, node.name, node.address)
+                except ConnectionError:  # Its process has ended, and its publishers with it.
+                    self._node.set_standby_channels(origin, frozenset())
+                except OSError:
+                    self._node.mark_origin_unreachable(origin)
             await asyncio.sleep(MAX_RETRY_DELAY_S)
 
     async def _receive_channels(self, origin: int, name: str, address: str) -> None:
@@ -70,7 +76,6 @@ class StandbyPublishers:
                     self._node.set_standby_channels(origin, await connection.receive_message(_channels_decoder))
         finally:
             connection.close()
-            self._node.set_standby_channels(origin, frozenset())
 
     async def _send_channels(self, connection: PeerConnection, request: StandbyRequest) -> None:
         plan = self._node.plan

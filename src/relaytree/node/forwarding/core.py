@@ -27,6 +27,7 @@ from relaytree.model.sizing import Descriptor
 from relaytree.node.control import reporting
 from relaytree.node.forwarding import revocation
 from relaytree.node.forwarding.downstream import DownstreamManager
+from relaytree.node.forwarding.handover_times import HandoverTimes
 from relaytree.node.forwarding.origin import Origin
 from relaytree.node.forwarding.state import Channel, Environment, NodeState
 from relaytree.node.forwarding.upstream import UpstreamManager
@@ -72,6 +73,7 @@ class ForwardingCore:
         self._shedder = LoadShedder(node, self._upstreams, self._downstreams)
         self._poll_time_s = self._poll_interval_s = math.inf  # The interval is the shortest since the last check.
         self._changed_viewer_counts: dict[int, int] = {}
+        self._handover_times = HandoverTimes()
         node.plan.stale_index_callbacks.append(self._discard_indexes)
 
     # The driver's methods.
@@ -182,6 +184,9 @@ class ForwardingCore:
     def get_replay_limit(self, channel: int) -> int:
         return self.state.channels[channel].buffer.replay_limit
 
+    def get_handover_time_s(self, channel: int) -> float:
+        return self._handover_times.start_times_s[channel]
+
     def request_replay(self, channel: int, first_sequence: int, purpose: Purpose) -> None:
         state, now_s = self.state.channels[channel], self.state.clock()
         frame_range = FrameRange(first_sequence, OPEN_END, purpose, now_s + ADMISSION_TIMEOUT_S)
@@ -228,6 +233,9 @@ class ForwardingCore:
     def set_standby_channels(self, origin: int, channels: Set[int]) -> None:
         self._origin.set_standby_channels(origin, channels)
 
+    def mark_origin_unreachable(self, origin: int) -> None:
+        self._origin.unreachable_origins.add(origin)
+
     def accept_handover(self, channel: int) -> None:
         self._origin.accept_handover(channel)
 
@@ -238,6 +246,7 @@ class ForwardingCore:
         }
         plan.apply_update(update)
         node.epoch_time_s = node.clock()
+        self._handover_times.record_assignments(update.origin_assignments, node.epoch_time_s)
         node.environment.record_event("epoch_adopted", epoch=update.epoch, epoch_hash=update.epoch_hash)
         have_envelopes_changed = bool(update.descriptors) or update.directory is not None or update.base_epoch is None
         for index, assignment in assignments.items():

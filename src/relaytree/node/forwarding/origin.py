@@ -44,6 +44,10 @@ PEAK_BURST_BYTES = 4 * MAX_FRAME_MESSAGE_SIZE
 FAILOVER_TIMEOUT_S = 0.8 * RECOVERY_BOUND_S
 # For a publisher that starts to stand by during the silence, the planner has at least this long.
 MIN_FAILOVER_WAIT_S = RECOVERY_BOUND_S / 4
+# The same from the report of a silence, which is late if frames are rare, and from that of a final sequence number.
+FAILOVER_EPOCH_TIMEOUT_S, HANDOVER_EPOCH_TIMEOUT_S = 0.4 * RECOVERY_BOUND_S, 0.6 * RECOVERY_BOUND_S
+# A handover that began later than this after its acceptance would miss the keyframe.
+ACCEPTANCE_DURATION_S = RECOVERY_BOUND_S / 4
 
 
 @dataclass(slots=True)
@@ -112,7 +116,9 @@ class Origin:
         self.flowing_channels: set[int] = set()
         # By other origin and channel: since when a publisher has been standing by there.
         self._standby_times_s: dict[int, dict[int, float]] = {}
-        self._accepted_handovers: set[int] = set()
+        self.unreachable_origins: set[int] = set()  # Their entries above are the last known ones.
+        self._silence_times_s: dict[int, float] = {}  # By channel: when it last left `flowing_channels`.
+        self._accepted_handovers: dict[int, float] = {}  # By channel: when the acceptance expires.
         self._final_sequences: dict[int, int] = {}
         self._streams: dict[int, _Stream] = {}  # Kept without a publisher, so that counters continue.
         self._paced_streams: dict[int, _Stream] = {}  # Those in a catch-up.
@@ -136,8 +142,13 @@ class Origin:
             _expect_burst(stream, *self._long_stall)
 
     def handle_epoch(self, update: NodeUpdate) -> None:
-        get_assignment = self._node.plan.get_assignment
-        self._accepted_handovers = {each for each in self._accepted_handovers if get_assignment(each).is_offered}
+        get_assignment, accepted = self._node.plan.get_assignment, self._accepted_handovers
+        self._accepted_handovers = {each: accepted[each] for each in accepted if get_assignment(each).is_offered}
+        # A channel without a publisher or a child has no stream yet, and must report a final sequence number too.
+        indexes = range(len(self._node.plan.directory.channels)) if update.origin_start else update.origin_assignments
+        for index in indexes if self.is_started() else ():
+            if get_assignment(index).handover_epoch and self._is_assigned(index):
+                self._get_stream(index)
         is_complete = update.base_epoch is None or update.directory is not None
         for index in self._streams if is_complete else (*update.descriptors, *update.origin_assignments):
             if (stream := self._streams.get(index)) is not None:
@@ -152,25 +163,28 @@ class Origin:
             self._descriptors.pop(index, None)
             self._final_sequences.pop(index, None)
             self.flowing_channels.discard(index)
-            self._accepted_handovers.discard(index)
+            self._accepted_handovers.pop(index, None)
 
     def report_input(self, index: int, descriptor: Descriptor, is_flowing: bool) -> None:
         if (descriptor, is_flowing) != (self._descriptors.get(index), index in self.flowing_channels):
             self._descriptors[index] = descriptor
+            if not is_flowing and index in self.flowing_channels:
+                self._silence_times_s[index] = self._node.clock()
             (self.flowing_channels.add if is_flowing else self.flowing_channels.discard)(index)
             self._node.report_callback()
 
     def set_standby_channels(self, origin: int, indexes: Set[int]) -> None:
         times_s, now_s = self._standby_times_s.get(origin, {}), self._node.clock()
         self._standby_times_s[origin] = {index: times_s.get(index, now_s) for index in indexes}
+        self.unreachable_origins.discard(origin)
 
     def accept_handover(self, index: int) -> None:
-        self._accepted_handovers.add(index)
+        self._accepted_handovers[index] = self._node.clock() + ACCEPTANCE_DURATION_S
         self._node.report_callback()
 
     def complete_report(self, report: NodeReport) -> None:
-        plan = self._node.plan
-        report.accepted_handovers = sorted(self._accepted_handovers)
+        plan, now_s = self._node.plan, self._node.clock()
+        report.accepted_handovers = sorted(index for index, end_s in self._accepted_handovers.items() if now_s < end_s)
         waiting_channels = {index for index, stream in self._paced_streams.items() if stream.pacer.frames}
         report.published_channels = sorted(self.flowing_channels | waiting_channels)
         report.final_sequences = dict(self._final_sequences)
@@ -337,9 +351,16 @@ class Origin:
         """Return when the streams of a silent channel end, because a publisher waits for an epoch; else infinity."""
         index, frame_time_s = stream.channel.index, max(stream.frame_time_s, stream.release_time_s)
         if index in self.flowing_channels or stream.pacer.frames:  # It is silent only during a handover.
-            return math.inf if self._node.plan.can_publish(index) else frame_time_s + FAILOVER_TIMEOUT_S
-        standby_time_s = min((each.get(index, math.inf) for each in self._standby_times_s.values()), default=math.inf)
-        return max(frame_time_s + FAILOVER_TIMEOUT_S, standby_time_s + MIN_FAILOVER_WAIT_S)
+            if self._node.plan.can_publish(index):
+                return math.inf
+            if stream.handover_end_s < math.inf:
+                return stream.handover_end_s + HANDOVER_EPOCH_TIMEOUT_S
+            return frame_time_s + FAILOVER_TIMEOUT_S  # Its assignment is of lost epochs.
+        # A leader knows whether an unreachable origin still has its publisher, and then fails over.
+        origins = self._standby_times_s.keys() - (self.unreachable_origins if self._node.has_leader else set())
+        standby_time_s = min((self._standby_times_s[each].get(index, math.inf) for each in origins), default=math.inf)
+        epoch_deadline_s = self._silence_times_s.get(index, -math.inf) + FAILOVER_EPOCH_TIMEOUT_S
+        return max(frame_time_s + FAILOVER_TIMEOUT_S, standby_time_s + MIN_FAILOVER_WAIT_S, epoch_deadline_s)
 
     def _advance_watermark(self, channel: Channel) -> bool:
         """Return whether the watermark, which bounds the sequence numbers, stays below those of a later process.
@@ -373,7 +394,8 @@ class Origin:
             channel.buffer.abandon_frames_before(assignment.last_sequence + 1 if is_continued else channel.watermark)
             channel.ended_sequence = channel.buffer.last_sequence
         if assignment.handover_epoch and stream.handover_end_s == math.inf:
-            stream.handover_end_s = self._node.clock() + plan.directory.channels[channel.index].delay_bound_ms / 1000
+            delay_s = assignment.get_handover_delay_s(plan.directory.channels[channel.index])
+            stream.handover_end_s = self._node.clock() + delay_s
 
     def _get_stream(self, index: int) -> _Stream:
         if index not in self._streams:

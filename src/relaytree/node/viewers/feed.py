@@ -50,6 +50,7 @@ class ChannelFeed:
         self._is_watched = False
         self._grace_end_s = -math.inf
         self._liveness = LivenessEstimator()
+        self._live_sequence = -1  # Of the newest frame or keepalive, but not of a grant.
         self._timer_deadline_s = math.inf
         self._cancel_timer: Callable[[], None] | None = None
         self._admission = Admission(channel, data_plane, self._liveness)
@@ -120,7 +121,8 @@ class ChannelFeed:
         if is_newest:
             (origin_time_us,) = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)
             wall_delay_s = self._clock.get_wall_time_s() - origin_time_us / 1e6
-            self._liveness.record_frame(origin_time_us, wall_delay_s, now_s, sequence == admission.last_sequence + 1)
+            self._liveness.record_frame(origin_time_us, wall_delay_s, now_s, sequence == self._live_sequence + 1)
+            self._live_sequence = sequence
             admission.last_sequence, admission.has_publisher = sequence, True
         for cohort in self._cohorts:
             if is_newest and cohort.buffer.next_sequence == sequence and cohort.gap_deadline_s == math.inf:
@@ -140,6 +142,7 @@ class ChannelFeed:
         if last_sequence < self._admission.last_sequence:
             return  # From the slower of two parents.
         self._liveness.record_keepalive(now_s)
+        self._live_sequence = last_sequence
         self._admission.last_sequence, self._admission.has_publisher = last_sequence, has_publisher
         if not has_publisher:
             self._admission.ended_sequence = last_sequence

@@ -1,0 +1,96 @@
+"""The timeouts of a change of origin, and the requests around one."""
+
+import pytest
+from msgspec.structs import replace
+
+from relaytree.model.node_plan import Directory, encode_directory
+from relaytree.model.origin_assignment import OriginAssignment
+from tests.node.forwarding.test_origin_changes import EDGES, ORIGINS, TwoOriginOverlay
+from tests.support.forwarding.overlay import DEFAULT_CHANNEL
+
+MAIN, BACKUP = ORIGINS
+
+
+class HandoverOverlay(TwoOriginOverlay):
+    def __init__(self, delay_bound_ms=400, is_silent=False):
+        self._channel = replace(DEFAULT_CHANNEL, delay_bound_ms=delay_bound_ms)
+        super().__init__(seed=1)
+        self.is_silent = is_silent
+        self.network.run_for(0.5)
+        self.origin = self.get_process(MAIN).core
+        self.report_input(is_flowing=not is_silent)
+
+    def _adopt_epoch(self, process, epoch, create):
+        nodes = process.core.plan.directory.nodes
+        directory = encode_directory(Directory(nodes, (self._channel,)))
+        super()._adopt_epoch(process, epoch, lambda data: create(data or directory))
+
+    def report_input(self, is_flowing):
+        self.origin.report_input(0, self.origin.plan.get_descriptor(0), is_flowing)
+
+    def run_handover(self, duration_s):
+        self.assign_origin(OriginAssignment(MAIN, handover_epoch=self.epoch + 1))
+        self.network.run_for(duration_s)
+        final_sequence = self.origin.create_report(False).final_sequences[0]
+        self.assign_origin(OriginAssignment(BACKUP, self.epoch + 1, final_sequence))
+        return final_sequence
+
+
+def test_handover_that_waits_for_a_long_delay_bound_ends_no_stream():
+    overlay = HandoverOverlay(delay_bound_ms=2000)
+    sinks = [overlay.add_viewer(edge) for edge in EDGES]
+    overlay.network.run_for(1.5)
+    overlay.run_handover(2.3)
+    overlay.network.run_for(2)
+    assert all(not (sink.refusal or sink.gaps) and sink.frame_time_s > overlay.network.now_s - 0.3 for sink in sinks)
+
+
+def test_channel_that_the_origin_never_served_is_handed_over():
+    overlay = HandoverOverlay(is_silent=True)
+    overlay.run_handover(0.65)
+    overlay.is_silent = False
+    overlay.network.run_for(1)
+    sink = overlay.add_viewer(EDGES[0])
+    overlay.network.run_for(1)
+    assert sink.refusal is None and sink.frame_time_s > overlay.network.now_s - 0.3
+
+
+@pytest.mark.parametrize(
+    ("delay_s", "frame_count", "expected"), [(0.3, 3, ("capacity", 0)), (0.3, 35, (None, 1)), (3.0, 3, (None, 1))]
+)
+def test_resume_before_a_handover_gets_a_gap_only_after_its_frames_have_expired(delay_s, frame_count, expected):
+    overlay = HandoverOverlay()
+    overlay.network.run_for(4)
+    final_sequence = overlay.run_handover(0.65)
+    overlay.network.run_for(delay_s)
+    sink = overlay.add_viewer(EDGES[0], after_sequence=final_sequence - frame_count)
+    overlay.network.run_for(2)
+    assert (sink.refusal and sink.refusal.reason, len(sink.gaps)) == expected
+
+
+def test_planner_has_time_to_fail_over_a_stream_with_rare_frames():
+    overlay = HandoverOverlay()
+    sink = overlay.add_viewer(EDGES[0])
+    overlay.origin.set_standby_channels(BACKUP, {0})
+    overlay.network.run_for(1.5)
+    overlay.is_silent = True
+    overlay.network.run_for(2.6)
+    overlay.report_input(is_flowing=False)
+    overlay.network.run_for(0.7)
+    assert sink.refusal is None
+    overlay.network.run_for(0.4)
+    assert sink.refusal.reason == "no_publisher"
+
+
+@pytest.mark.parametrize(("has_leader", "expected_reason"), [(False, "no_publisher"), (True, None)])
+def test_publisher_of_an_unreachable_origin_counts_only_without_a_leader(has_leader, expected_reason):
+    overlay = HandoverOverlay()
+    sink = overlay.add_viewer(EDGES[0])
+    overlay.origin.set_standby_channels(BACKUP, {0})
+    overlay.origin.mark_origin_unreachable(BACKUP)
+    overlay.origin.set_leader_contact(has_leader)
+    overlay.network.run_for(1.5)
+    overlay.is_silent = True
+    overlay.report_input(is_flowing=False)
+    overlay.network.run_for(1.9)
+    assert (sink.refusal and sink.refusal.reason) == expected_reason
