@@ -1,0 +1,23 @@
+# S2, K1: old disks gave an epoch number a second hash
+
+**Found by** the project's own runs, and reproduced by an independent tester (a model): all planners returned with old disks before any
+frontend did. Two numbers got a second hash, and a confirmed drain vanished without notice.
+
+**Cause.** Numbers were skipped only on evidence of a loss, and old disks leave none.
+
+**Fix.** Every election without f+1 recovered voters skips. Three related defects were found by reading:
+
+- Each skip added the margin of 6,000 again, so a disk from before two quick restarts did not skip past them. It now counts once.
+- Ballot rounds restarted after a restore, so one returning disk of the lost history could win. Such an election takes its round from the clock.
+- Skips approached 2^32, but nodes hold `epoch << 32` in 63 bits. They now stay below 2^31.
+
+Frontends and nodes report their epoch with its hash. The planners compare them with the log, skip if necessary, and save a certain loss for
+`status`. A frontend checks the previous hash of each delta, and sends a snapshot to a node whose hash it does not know.
+
+**Not fixed.** A skip is relative to the surviving log, so a second recovery from a *later* copy of the first history starts below the
+numbers of the first recovery. A running frontend or node corrects that; without one, the log can reach them. Numbers that follow the
+wall clock alone would exclude it, but at 100 a second the 31 bits last 248 days.
+
+**Cost.** Each restart of a majority uses about 6,000 numbers plus 100 a second of outage, and sends every node a snapshot.
+
+**Tests.** tests/consensus/test_old_disks.py, tests/controller/test_lost_history.py.
