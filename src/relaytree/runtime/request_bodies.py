@@ -1,19 +1,23 @@
-"""Framing errors in request bodies.
+"""Request bodies with a framing error, and those of publishers that do not await their answer.
 
 aiohttp queues such an error as the connection's next request, so the handler that reads the body would wait forever.
+When a connection closes, it cancels the handler and discards the unread part of the body.
 """
 
 import asyncio
 from typing import Any, cast
 
-from aiohttp import StreamReader, web
+from aiohttp import StreamReader, hdrs, web
 from aiohttp.http_exceptions import HttpProcessingError
+
+_PUBLISHER_PATH_PREFIX = "/v1/channels/"
 
 
 class _ReportingParser:
     def __init__(self, parser: Any) -> None:
         self._parser = parser
         self._body: StreamReader | None = None  # Of the latest request.
+        self.published_body: StreamReader | None = None  # The same, if that request is a publisher's.
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._parser, name)
@@ -29,11 +33,29 @@ class _ReportingParser:
                 asyncio.get_running_loop().call_soon(body.set_exception, error)
             raise
         if messages:
-            self._body = messages[-1][1]
+            message, self._body = messages[-1]
+            is_upload = message.method in (hdrs.METH_PUT, hdrs.METH_POST)
+            self.published_body = self._body if is_upload and message.path.startswith(_PUBLISHER_PATH_PREFIX) else None
         return result
+
+
+class _DrainingRequestHandler(web.RequestHandler):
+    __slots__ = ()
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        """Let a publisher's handler read what has arrived."""
+        body, task, finish = getattr(self._parser, "published_body", None), self._task_handler, super().connection_lost
+        if body is None or task is None or task.done():
+            finish(exc)
+            return
+        if not body.is_eof():
+            body.feed_eof()
+        self.close()
+        task.add_done_callback(lambda _task: finish(exc))
 
 
 def report_body_errors(protocol: Any) -> asyncio.Protocol:
     """Make the reader of a body on aiohttp's `protocol` raise `RequestPayloadError` at an invalid chunk."""
     protocol._parser = _ReportingParser(protocol._parser)
+    protocol.__class__ = _DrainingRequestHandler
     return cast(asyncio.Protocol, protocol)
