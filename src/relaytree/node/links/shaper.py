@@ -83,6 +83,7 @@ class Shaper:
         self.sent_bytes = 0
         self.live_bytes = 0  # Counts what `queue` has received, but only while `has_backlog` holds.
         self.replay_start: tuple[float, int] | None = None  # While requested frames wait: the time and `live_bytes`.
+        self.empty_time_s = -math.inf  # Of the latest check that found no backlog waiting for tokens.
         self.burst_end_s = -math.inf  # Until this time, a backlog results from what the publishers sent.
         self.connection: Connection | None = None
         # Live messages since the last flush. The hot path appends to this list, also several frames as one buffer.

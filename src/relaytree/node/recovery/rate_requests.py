@@ -45,6 +45,8 @@ def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:
         _update_request(node, link, rates_kbps, may_rise=waits_for_tokens)
     else:
         shaper.replay_start = None
+    if not (shaper.backlog_bytes and waits_for_tokens):
+        shaper.empty_time_s = now_s
     if shaper.backlog_bytes or link.late_check_count:
         _drop_stale_frames(node, link, waits_for_tokens)
 
@@ -121,11 +123,13 @@ def _compute_stale_excess_s(link: OutgoingLink) -> float:
     return max(SUSPICION_TIMEOUT_S, REQUEST_MARGIN * compute_burst_kbit(link.load) / link.shaper.rate_kbps)
 
 
-def _compute_max_excess_s(link: OutgoingLink) -> float:
+def _compute_max_excess_s(link: OutgoingLink, now_s: float) -> float:
     """The longer a backlog has stood above the planned queue delay, the less likely a grant is to remove it."""
     shaper, age_s = link.shaper, link.late_check_count * CHECK_INTERVAL_S
     burst_s = compute_burst_kbit(link.load) / shaper.rate_kbps
     stale_s = _compute_stale_excess_s(link)
+    if now_s > shaper.empty_time_s + PARENT_TIMEOUT_S:  # The gap marker would miss the bound.
+        return max(stale_s, 2 * stale_s * (1 - age_s / PARENT_TIMEOUT_S))
     # Behind an empty bucket a keyframe is a backlog too, but one that drains before the next keyframe.
     draining_s = shaper.compute_spare_share() * PARENT_TIMEOUT_S + burst_s * max(0.0, 1 - age_s / RECOVERY_BOUND_S)
     return max(min(draining_s, stale_s), 2 * stale_s * (1 - age_s / PARENT_TIMEOUT_S))
@@ -146,7 +150,7 @@ def _drop_stale_frames(node: NodeState, link: OutgoingLink, waits_for_tokens: bo
         overflow_s = excess_s - 2 * _compute_stale_excess_s(link)
         if overflow_s > 0 and link.late_check_count * CHECK_INTERVAL_S > STALL_TIMEOUT_S:
             _shed_backlog(node, link, overflow_s * shaper.bucket.rate)
-    elif excess_s > _compute_max_excess_s(link):
+    elif excess_s > _compute_max_excess_s(link, now_s):
         _withhold_backlog(node, link, retained_channels=())
 
 
