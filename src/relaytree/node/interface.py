@@ -4,6 +4,7 @@ Everything runs on the node's event loop, and no method blocks. Channels and nod
 No callback runs inside `watch_channel`, `unwatch_channel` or `request_replay`, and a callback may call any method.
 """
 
+import math
 import struct
 from collections.abc import Callable, Mapping
 from typing import Protocol
@@ -71,6 +72,7 @@ class ViewerLoad(Protocol):
 class FrameSource(msgspec.Struct, eq=False):
     """What has become of the frames of one publisher. The data plane updates it."""
 
+    start_time_s: float = -math.inf  # On the monotonic clock. None of its frames reached the machine earlier.
     waiting_count: int = 0
     numbered_count: int = 0
     last_sequence: int | None = None

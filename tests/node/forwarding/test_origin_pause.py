@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from relaytree.model.sizing import REPLAY_DURATION_S
+from relaytree.node.interface import FrameSource
 from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_HEADER
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, compute_limit_kbps
 
@@ -121,3 +122,15 @@ def test_no_frame_is_stale_after_the_first_live_frame() -> None:
     sequences.append(core.publish_frame(0, b"", 0, 10_000_000))
     watermarks = [FRAME_HEADER.unpack_from(core.get_buffered_frames(0)[sequence])[2] for sequence in sequences]
     assert [watermark > EXCESS_WATERMARK for watermark in watermarks] == [False] * 9 + [True] * 2
+
+
+def test_frames_are_not_backdated_beyond_the_connection_of_their_publisher() -> None:
+    overlay = create_overlay()
+    overlay.network.run_for(1.0)
+    overlay.network.pause_process(0, 2.0)
+    overlay.network.run_for(2.001)
+    core, source = overlay.get_process(0).core, FrameSource(start_time_s=overlay.network.now_s - 0.5)
+    sequences = [core.publish_frame(0, b"", 0, 10_000_000, source) for _ in range(6)]
+    headers = [FRAME_HEADER.unpack_from(core.get_buffered_frames(0)[sequence]) for sequence in sequences]
+    assert [header[-1] / 1e6 for header in headers] == pytest.approx([9.5, 9.6, 9.7, 9.8, 9.9, 10.0], abs=0.06)
+    assert headers[-1][2] > EXCESS_WATERMARK

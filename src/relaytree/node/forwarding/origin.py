@@ -72,10 +72,10 @@ class _Stream:
     has_unannounced_limit: bool = False  # The children do not know yet that the latest frames have expired.
 
 
-def _estimate_socket_wait_s(stream: _Stream, now_s: float) -> float:
+def _estimate_socket_wait_s(stream: _Stream, source: FrameSource, now_s: float) -> float:
     """Return how long a frame waited for a stalled origin. Without this, edges would take a stale backlog for live."""
     if now_s < stream.backdating_end_s:
-        stream.frame_time_s = min(now_s, stream.frame_time_s + stream.frame_interval_s)
+        stream.frame_time_s = min(now_s, max(stream.frame_time_s + stream.frame_interval_s, source.start_time_s))
         return max(0.0, now_s - stream.frame_time_s - PUBLISHER_JITTER_S / 2)
     interval_s = now_s - stream.frame_time_s
     if interval_s < REPLAY_DURATION_S:
@@ -222,7 +222,7 @@ class Origin:
         if channel.waiting_downstreams:  # They wait for a higher watermark.
             self._node.mark_changed(channel)
         sequence = channel.buffer.last_sequence + len(pacer.frames) + 1
-        wait_s = _estimate_socket_wait_s(stream, now_s)
+        wait_s = _estimate_socket_wait_s(stream, frame.source, now_s)
         stream.wall_clock_offset_us = origin_time_us - int(now_s * 1e6)
         origin_time_us = max(0, origin_time_us - int(wait_s * 1e6))
         if wait_s > REPLAY_DURATION_S:  # Resuming viewers would otherwise request a replay of the whole stall.
@@ -261,12 +261,13 @@ class Origin:
         delay_s = math.inf
         for index, stream in list(self._paced_streams.items()):
             channel, pacer, previous_kbps = stream.channel, stream.pacer, stream.pacer.requested_kbps
+            pacer.update_rate(spare_rates.get_spare_kbps(self._node, channel), now_s)
+            if now_s >= stream.poll_time_s or pacer.requested_kbps != previous_kbps:
+                stream.poll_time_s = now_s + spare_rates.POLL_INTERVAL_S
+                self.send_keepalive(channel, is_idle=False)  # Behind the frames, it would wait for their tokens.
             self._release_frames(stream, now_s)
             if stream.is_end_pending and not pacer.frames:
                 self.set_publisher_state(index, False)
-            if now_s >= stream.poll_time_s or pacer.requested_kbps != previous_kbps:
-                stream.poll_time_s = now_s + spare_rates.POLL_INTERVAL_S
-                self.send_keepalive(channel, is_idle=False)
             if not pacer.requested_kbps:
                 del self._paced_streams[index]
             delay_s = min(delay_s, pacer.compute_wait_s())
@@ -294,7 +295,6 @@ class Origin:
         elif pacer.frames and now_s > pacer.frames[0].arrival_time_s + MAX_WAIT_S:
             self._node.note_slow_path(channel)
             self._withhold_waiting_frames(stream, origin_time_us)
-        pacer.update_rate(spare_rates.get_spare_kbps(self._node, channel), now_s)
         while pacer.frames:
             # A frame that is partly sent is completed before a handover, or the next origin would reuse its number.
             frame = pacer.frames[0]

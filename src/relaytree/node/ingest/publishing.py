@@ -2,6 +2,8 @@
 
 import asyncio
 import math
+import socket
+import struct
 import time
 from collections.abc import Awaitable, Callable
 from typing import cast, get_args
@@ -31,6 +33,7 @@ MAX_RECORD_BURST_COUNT = 10_000
 # A publisher yields the event loop after this many frames of one read.
 _FRAME_BATCH_COUNT = 64
 _TIMER_RESOLUTION_S = 0.002
+_TCP_INFO_SEND_AGE = struct.Struct("=44xI")  # tcpi_last_data_sent, which starts when the connection is established.
 
 
 class Publication(Publisher):
@@ -122,6 +125,7 @@ class PublishingService:
                 channel_input.end_stream()
         meter = StreamMeter(definition, plan.get_descriptor(channel))
         publication = Publication(channel_input, role, meter, is_transport_stream=read_body is _read_transport_stream)
+        publication.source.start_time_s = _read_earliest_request_time_s(request)
         self.publications[channel, role] = channel_input.publishers[role] = publication
         try:
             async with publication.timeout:
@@ -170,6 +174,15 @@ class PublishingService:
         if channel_input.deadline_s < math.inf:
             delay_s = channel_input.deadline_s - now_s + _TIMER_RESOLUTION_S
             self._timers[channel] = asyncio.get_running_loop().call_later(delay_s, self._update_input, channel)
+
+
+def _read_earliest_request_time_s(request: web.Request) -> float:
+    """The kernel accepts connections also while this process is paused, and knows when."""
+    if (tcp_socket := request.get_extra_info("socket")) is None or tcp_socket.fileno() < 0:
+        return -math.inf
+    info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_SEND_AGE.size)
+    age_ms: int = _TCP_INFO_SEND_AGE.unpack(info)[0]
+    return time.monotonic() - age_ms / 1000
 
 
 def _parse_role(request: web.Request) -> Role:
