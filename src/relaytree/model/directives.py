@@ -4,6 +4,9 @@ import msgspec
 
 from relaytree.model.credentials import Credential, merge_credentials
 
+# Capacity for an audience event is reserved this long before it starts.
+EVENT_LEAD_TIME_S = 60.0
+
 
 class AudienceEvent(msgspec.Struct, frozen=True):
     """An expected audience, for which capacity is reserved from shortly before `start_time_s` to `end_time_s`."""
@@ -14,6 +17,7 @@ class AudienceEvent(msgspec.Struct, frozen=True):
     viewer_count: int
     start_time_s: float  # Unix time.
     end_time_s: float
+    sites: tuple[int, ...] | None = ()  # An edge that is added to one of these joins `edges`. None: every site.
 
 
 class CapacityChange(msgspec.Struct, frozen=True):

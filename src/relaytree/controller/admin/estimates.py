@@ -14,7 +14,7 @@ from relaytree.controller.admin.topology_changes import merge_topology
 from relaytree.controller.planner.report_table import DemandRows
 from relaytree.controller.planner.worker import WorkerState
 from relaytree.controller.planner.worker_process import start_worker
-from relaytree.model.directives import Directives
+from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.model.plan import Plan, Table, compute_pair_keys, compute_table_keys
 from relaytree.model.plan_delta import select_rows
 from relaytree.model.refusal import Refusal, describe_refusal
@@ -38,8 +38,6 @@ _MAX_LISTED_PAIR_COUNT = 1000
 class Change:
     topology: Topology | None = None
     directives: Directives | None = None
-    # These viewers arrive after the bill is measured. They only show which pairs the plan would refuse.
-    added_demand: DemandRows | None = None
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -91,6 +89,16 @@ async def estimate_plan(plan: Plan, demand: DemandRows, added_demand: DemandRows
         return await worker.call(_add_demand_in_worker, plan, demand, added_demand, settings)
 
 
+async def estimate_event_refusals(
+    plan: Plan, demand: DemandRows, event_sets: list[list[AudienceEvent]], settings: PlannerSettings
+) -> Table:
+    """Return the refusals of the last event of each of `event_sets`, when the others have started before it."""
+    async with start_worker() as worker:
+        return np.concatenate(
+            [await worker.call(_run_events_in_worker, plan, demand, each, settings) for each in event_sets]
+        )
+
+
 class _VirtualCluster:
     """An engine in virtual time, with nodes that acknowledge every epoch at once."""
 
@@ -136,6 +144,28 @@ def _add_demand_in_worker(
     return cluster.engine.plan
 
 
+def _run_events_in_worker(
+    _state: WorkerState, plan: Plan, demand: DemandRows, events: list[AudienceEvent], settings: PlannerSettings
+) -> Table:
+    cluster = _VirtualCluster(plan, demand, settings)
+    # Only a pair with a viewer is refused, or makes other channels move.
+    for started_events, full_plan_count in ((events[:-1], 0), (events, 1)):
+        cluster.engine.set_directives(msgspec.structs.replace(plan.directives, events=tuple(started_events)))
+        for event in started_events:
+            cluster.engine.update_demand(*create_first_viewers(demand, event.channel, list(event.edges)))
+        cluster.run_until_settled(full_plan_count)
+    refusals = cluster.engine.plan.refusals
+    return np.extract(
+        (refusals["channel"] == events[-1].channel) & np.isin(refusals["edge"], events[-1].edges), refusals
+    )
+
+
+def create_first_viewers(demand: DemandRows, channel: int, edges: list[int]) -> DemandRows:
+    """Return one viewer for each of `edges` that has none; an edge pulls one copy, whatever its audience."""
+    new_edges = np.setdiff1d(edges, demand.edges[demand.channels == channel]).astype(np.int32)
+    return DemandRows(np.full_like(new_edges, channel), new_edges, np.ones_like(new_edges))
+
+
 def _estimate_in_worker(
     _state: WorkerState, plan: Plan, demand: DemandRows, change: Change, settings: PlannerSettings
 ) -> _Estimate:
@@ -143,9 +173,6 @@ def _estimate_in_worker(
     cluster.apply_change(change)
     outcome = cluster.run_until_settled(_FULL_PLAN_COUNT)
     settled_plan, unchanged_outcomes = cluster.engine.plan, []
-    if change.added_demand is not None:
-        cluster.engine.update_demand(*change.added_demand)
-        cluster.run_until_settled(full_plan_count=0)
     if _is_at_least_as_capable(old_topology, settled_plan.topology):
         bill = compute_bill(old_topology, settled_plan.links)
         unchanged_outcomes.append(msgspec.structs.replace(outcome, bill=bill))

@@ -1,17 +1,20 @@
 """Audience events as operators write and read them."""
 
+import math
 from datetime import UTC, datetime
 from typing import Annotated
 
 import msgspec
+from msgspec.structs import replace
 
 from relaytree.controller.admin import names
-from relaytree.model.directives import AudienceEvent, Directives
+from relaytree.model.directives import EVENT_LEAD_TIME_S, AudienceEvent, Directives
 from relaytree.model.errors import InputError
 from relaytree.model.topology import Topology
 
 MAX_EVENT_COUNT = 1000
 MAX_EVENT_NAME_LENGTH = 200
+_MAX_EVENT_SET_COUNT = 16  # Each set takes one estimate. Beyond this, consecutive sets count as simultaneous.
 
 ZonedTime = Annotated[datetime, msgspec.Meta(tz=True)]
 
@@ -44,7 +47,51 @@ def create_event(topology: Topology, name: str, request: EventRequest, now_s: fl
     edges = {names.find_edge(topology, edge) for edge in request.edges}
     edges.update(edge for site in request.sites for edge in names.find_site_edges(topology, site))
     channel, sorted_edges = names.find_channel(topology, request.channel), sorted(edges) or names.list_edges(topology)
-    return AudienceEvent(name, channel, tuple(sorted_edges), request.viewer_count, start_time_s, end_time_s)
+    sites = tuple(sorted({names.find_site(topology, site) for site in request.sites})) if edges else None
+    return AudienceEvent(name, channel, tuple(sorted_edges), request.viewer_count, start_time_s, end_time_s, sites)
+
+
+def create_running_event(event: AudienceEvent) -> AudienceEvent:
+    return replace(event, start_time_s=-math.inf, end_time_s=math.inf)
+
+
+def list_simultaneous_events(directives: Directives, event: AudienceEvent, now_s: float) -> list[list[AudienceEvent]]:
+    """Return the maximal sets of other events whose reservations coincide with each other and with that of `event`.
+
+    The events of the result are running. There is at least one set, which may be empty.
+    """
+    periods_s = {
+        other: (
+            max(other.start_time_s, event.start_time_s) - EVENT_LEAD_TIME_S,
+            min(other.end_time_s, event.end_time_s),
+        )
+        for other in directives.events
+        if other.name != event.name
+    }
+    event_sets: list[list[AudienceEvent]] = [[]]
+    for time_s in sorted({max(start_s, now_s) for start_s, _ in periods_s.values()}):
+        events = [other for other, (start_s, end_s) in periods_s.items() if start_s <= time_s < end_s]
+        if set(events) >= set(event_sets[-1]):
+            event_sets[-1] = events
+        elif not set(events) <= set(event_sets[-1]):
+            event_sets.append(events)
+    step = math.ceil(len(event_sets) / _MAX_EVENT_SET_COUNT)
+    return [
+        list(dict.fromkeys(create_running_event(other) for each in event_sets[start : start + step] for other in each))
+        for start in range(0, len(event_sets), step)
+    ]
+
+
+def add_new_edges(directives: Directives, old_topology: Topology, topology: Topology) -> Directives:
+    """Give each event the edges that `topology` adds to its sites, and drop those that it removes."""
+    edges = set(names.list_edges(topology))
+    new_edges = edges.difference(names.list_edges(old_topology))
+
+    def update_edges(event: AudienceEvent) -> AudienceEvent:
+        added_edges = {edge for edge in new_edges if event.sites is None or topology.nodes[edge].site in event.sites}
+        return replace(event, edges=tuple(sorted(edges.intersection(event.edges) | added_edges)))
+
+    return replace(directives, events=tuple(map(update_edges, directives.events)))
 
 
 def add_event(directives: Directives, event: AudienceEvent, now_s: float) -> Directives:

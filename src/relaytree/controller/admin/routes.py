@@ -1,7 +1,6 @@
 """The operator's HTTP calls. Only the leader answers them; docs/operations.md is the reference."""
 
 import asyncio
-import math
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -17,7 +16,14 @@ from relaytree.controller.admin.bill_report import create_bill_report, encode_bi
 from relaytree.controller.admin.billed_log import BilledLog
 from relaytree.controller.admin.change_log import log_change, log_failed_change
 from relaytree.controller.admin.cluster_status import create_cluster_status
-from relaytree.controller.admin.estimates import Change, Preview, estimate_change, estimate_plan
+from relaytree.controller.admin.estimates import (
+    Change,
+    Preview,
+    create_first_viewers,
+    estimate_change,
+    estimate_event_refusals,
+    estimate_plan,
+)
 from relaytree.controller.admin.explanation import explain_pair
 from relaytree.controller.admin.export import create_scenario_archive
 from relaytree.controller.admin.health import HealthMonitor, find_published_channels
@@ -26,9 +32,9 @@ from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.planner.report_table import DemandRows
 from relaytree.controller.planner.worker import WorkerState
 from relaytree.model.credentials import Credential, CredentialKind
-from relaytree.model.directives import Directives
+from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.model.errors import InputError, OperationError
-from relaytree.model.plan import Plan
+from relaytree.model.plan import Plan, Table
 from relaytree.model.refusal import describe_refusal
 from relaytree.model.topology import Topology
 from relaytree.planning.result import DrainProgress
@@ -57,6 +63,7 @@ class AdminApi:
         self._config, self._settings = config, settings
         self._replica, self._billed_log, self._service = replica, billed_log, service
         self._change_lock, self._estimate_lock = asyncio.Lock(), asyncio.Lock()
+        self._event_lock = asyncio.Lock()  # The estimate of an event includes every earlier one.
 
     def add_routes(self, server: HttpServer) -> None:
         for method, path, handler in (
@@ -137,7 +144,7 @@ class AdminApi:
         explanation = explain_pair(plan, channel, edge, viewer_count, plan.epoch, has_publisher)
         # The route of a pair without viewers says nothing about the capacity that a viewer would find on it.
         if explanation.refusal is None and not (explanation.path and viewer_count):
-            added_demand = _create_first_viewers(demand, channel, [edge])
+            added_demand = create_first_viewers(demand, channel, [edge])
             async with self._estimate_lock:
                 estimated_plan = await estimate_plan(plan, demand, added_demand, self._settings)
             explanation = explain_pair(estimated_plan, channel, edge, viewer_count, plan.epoch, has_publisher)
@@ -202,7 +209,8 @@ class AdminApi:
             if compute_target_topology(plan) != current:
                 message = f"another change of the topology was saved after epoch {base.epoch}; try again"
                 raise HttpError(503, "unavailable", message)
-            return topology, topology_changes.prune_directives(plan.directives, topology)
+            directives = topology_changes.prune_directives(plan.directives, topology)
+            return topology, events.add_new_edges(directives, current, topology)
 
         if differences:
             demand = await get_live_demand(self._replica, base.topology)
@@ -231,21 +239,21 @@ class AdminApi:
 
     async def _put_event(self, request: web.Request) -> web.Response:
         is_dry_run, body = _parse_dry_run(request), await read_json_body(request, events.EventRequest)
-        base, demand = await self._get_plan_and_demand()
-        topology, epoch = base.topology, None
-        event = events.create_event(topology, request.match_info["name"], body, time.time())
-        running_event = msgspec.structs.replace(event, start_time_s=-math.inf, end_time_s=math.inf)
-        directives = events.add_event(base.directives, running_event, time.time())
-        change = Change(None, directives, _create_first_viewers(demand, event.channel, list(event.edges)))
-        preview, estimated_plan = await self._estimate_change(base, demand, change)
-        refusals = estimated_plan.refusals
-        refusals = refusals[(refusals["channel"] == event.channel) & np.isin(refusals["edge"], event.edges)]
-        if not is_dry_run:
-            epoch = await self._save_change(
-                request,
-                lambda plan: (plan.topology, events.add_event(plan.directives, event, time.time())),
-                audience=body,
-            )
+        async with self._event_lock:
+            base, demand = await self._get_plan_and_demand()
+            topology, epoch = base.topology, None
+            event = events.create_event(topology, request.match_info["name"], body, time.time())
+            preview, refusals = await self._estimate_event(base, demand, event)
+            served_edges = tuple(np.setdiff1d(event.edges, refusals["edge"]).tolist())
+
+            def create_change(plan: Plan) -> tuple[Topology, Directives]:
+                if not set(plan.directives.events) <= set(base.directives.events):
+                    raise HttpError(503, "unavailable", f"the events changed after epoch {base.epoch}; try again")
+                served_event = msgspec.structs.replace(event, edges=served_edges)
+                return plan.topology, events.add_event(plan.directives, served_event, time.time())
+
+            if not is_dry_run:
+                epoch = await self._save_change(request, create_change, audience=body)
         result = {
             "epoch": epoch,
             "event": events.summarize_event(topology, event),
@@ -254,6 +262,19 @@ class AdminApi:
             "refusals": {topology.nodes[row[0]].name: describe_refusal(topology, *row) for row in refusals.tolist()},
         }
         return create_json_response(result)
+
+    async def _estimate_event(self, plan: Plan, demand: DemandRows, event: AudienceEvent) -> tuple[Preview, Table]:
+        """Return the preview of `event`, and the refusals of its edges beside the events that are already confirmed."""
+        running_event = events.create_running_event(event)
+        event_sets = [
+            [*others, running_event] for others in events.list_simultaneous_events(plan.directives, event, time.time())
+        ]
+        change = Change(None, events.add_event(plan.directives, running_event, time.time()))
+        (preview, _), refusals = await asyncio.gather(
+            self._estimate_change(plan, demand, change),
+            estimate_event_refusals(plan, demand, event_sets, self._settings),
+        )
+        return preview, refusals
 
     async def _delete_event(self, request: web.Request) -> web.Response:
         name = request.match_info["name"]
@@ -317,12 +338,6 @@ def _set_engine_inputs(state: WorkerState, topology: Topology | None, directives
 
 def _get_drain_progress(state: WorkerState) -> DrainProgress | None:
     return None if state.engine is None else state.engine.get_drain_progress()
-
-
-def _create_first_viewers(demand: DemandRows, channel: int, edges: list[int]) -> DemandRows:
-    """Return one viewer for each of `edges` that has none; an edge pulls one copy, whatever its audience."""
-    new_edges = np.setdiff1d(edges, demand.edges[demand.channels == channel]).astype(np.int32)
-    return DemandRows(np.full_like(new_edges, channel), new_edges, np.ones_like(new_edges))
 
 
 def _parse_dry_run(request: web.Request) -> bool:

@@ -1,0 +1,49 @@
+"""What `apply` and `event add` confirm takes effect."""
+
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+from cryptography import x509
+
+from tests.end_to_end.test_deployment import deployment, edit_file  # noqa: F401
+from tests.support.operator import Deployment
+from tests.support.waiting import wait_until
+
+# ruff: noqa: F811
+
+
+async def test_event_is_scheduled_only_where_it_fits_beside_future_events(deployment: Deployment, tmp_path) -> None:
+    edit_file(tmp_path / "scenario/channels.csv", "news,origin,200", "news,origin,1200")
+    edit_file(tmp_path / "scenario/channels.csv", "film,origin,5000", "film,origin,1200")
+    await deployment.operator.run_command("apply", tmp_path / "scenario")
+
+    async def add_event(name: str, channel: str, delay_hours: float, expected_status: int) -> list[str]:
+        start = (datetime.now(UTC) + timedelta(hours=delay_hours)).isoformat()
+        options = "--channel", channel, "--viewers", 10, "--start", start, "--duration-s", 3600
+        result = await deployment.operator.fetch_json("event", "add", name, *options, expected_status=expected_status)
+        return list(result["refusals"])
+
+    assert await add_event("first", "news", 1, 0) == []
+    assert await add_event("overlapping", "film", 1.5, 1) == ["far-1"]
+    assert await add_event("later", "film", 2.1, 0) == []
+    events = (await deployment.operator.fetch_json("event", "list"))["events"]
+    assert [event["edge_count"] for event in events] == [3, 2, 3]
+
+
+async def test_node_restarts_with_its_applied_address_and_url(deployment: Deployment, tmp_path: Path) -> None:
+    path = tmp_path / "scenario/nodes.csv"
+    path.write_text(path.read_text().replace("\n", ",\n").replace("address,", "address,http_url"))
+    edit_file(path, ":9000,", ":9020,https://origin.test")
+    assert "restart it" in await deployment.operator.run_command("apply", path.parent)
+    identity_path = deployment.config_directory / "processes/origin/identity.pem"
+    extensions = x509.load_pem_x509_certificate(identity_path.read_bytes()).extensions
+    assert x509.DNSName("origin.test") in extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    assert (await deployment.operator.fetch_json("apply", path.parent))["issued_identities"] == {}
+    deployment.kill_process("origin")
+    deployment.start_process("origin")
+    await deployment.wait_until_ready("origin")
+
+    async def has_child_connection() -> bool:
+        return any(link["is_connected"] for link in (await deployment.fetch_document("origin", "/v1/status"))["links"])
+
+    await wait_until(has_child_connection, 30)
