@@ -155,6 +155,35 @@ def test_silent_origin_stays_active_while_its_backup_is_cut_off():
     assert driver.get_origins() == [BACKUP] * 4 and not driver.has_refused_pair()
 
 
+def report_lag(driver, is_shedding, duration_s=1):
+    """Let every child of the active origin report that its link lags."""
+    origin, links = driver.plan.get_active_origin(0), driver.plan.links
+    for sources, step_s in (((origin,), duration_s), ((), 1)):
+        for child in links["target"][links["source"] == origin].tolist():
+            fields = {"lagging_sources": sources, "shed_sources": sources if is_shedding else ()}
+            driver.engine.handle_report(NodeReport(child, 1, driver.plan.epoch, **fields))
+        driver.settle(step_s)
+
+
+@pytest.mark.parametrize(("is_shedding", "expected_origin"), [(True, BACKUP), (False, ORIGIN)])
+def test_slow_origin_fails_over_only_if_streams_are_shed(is_shedding, expected_origin):
+    driver = OriginDriver(create_network())
+    report_lag(driver, is_shedding, duration_s=0.4)
+    assert driver.get_origins() == [expected_origin] * 4
+    driver.run_handovers(70)
+    assert driver.get_origins() == [expected_origin] * 4
+
+
+def test_slow_trunk_of_both_origins_causes_no_flapping():
+    topology = create_network()
+    nodes = tuple(replace(node, site=ORIGIN) if node.role == "origin" else node for node in topology.nodes)
+    driver = OriginDriver(replace(topology, nodes=nodes))
+    for _ in range(10):
+        report_lag(driver, is_shedding=True)
+        assert driver.get_origins() == [BACKUP] * 4
+        driver.run_for(10)
+
+
 def test_drain_moves_only_the_channels_that_the_backup_has_capacity_for():
     driver = OriginDriver(create_network(backup_egress_mbps=12))
     driver.drain_origin()

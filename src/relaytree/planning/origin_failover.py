@@ -13,13 +13,16 @@ from relaytree.model.origin_assignment import OriginAssignment, OriginState, sel
 from relaytree.model.plan import Plan, compute_pair_keys, compute_table_keys
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS, Topology
-from relaytree.planning.origin_moves import compute_tree_delay_ms, move_channels, try_moves
+from relaytree.planning.failures.slow_links import MIN_RETENTION_S
+from relaytree.planning.origin_moves import MoveCondition, compute_tree_delay_ms, move_channels, try_moves
 from relaytree.planning.planner import Planner
 from relaytree.planning.routing.refusals import find_unserved_pairs
 from relaytree.planning.tables.state import WATCHED
 
 # The repair of a fault waits for the trial of the channels that it has left without capacity, so that has a limit.
 _MAX_TRIAL_BRANCH_COUNT = 50_000
+# Longer than the time after which the plan tries a slow trunk again.
+_RETURN_DELAY_S = 2 * MIN_RETENTION_S
 
 
 class OriginInputs(NamedTuple):
@@ -53,6 +56,15 @@ class OriginFailover:
         self._is_retry_due = True
         self._has_other_changes = False  # `replace_failed_origins` has left some to `update_working_origins`.
         self._conflicting_channels: set[int] = set()
+        self._shed_sources: dict[int, tuple[int, ...]] = {}  # By reporting node.
+        self._return_times_s: dict[int, float] = {}  # By channel: until when a shortage does not move it again.
+
+    def record_shedding(self, report: NodeReport) -> bool:
+        """Record `report.shed_sources` of any node, and return whether it has newly shed streams of an origin."""
+        old_sources = self._shed_sources.pop(report.node, ())
+        if report.shed_sources:
+            self._shed_sources[report.node] = report.shed_sources
+        return any(source in self._reports and source not in old_sources for source in report.shed_sources)
 
     def record_conflicts(self, report: NodeReport) -> bool:
         """Record `report.conflicting_channels` of any node, and return whether `resolve_conflicts` is due."""
@@ -116,9 +128,9 @@ class OriginFailover:
         """Change the assignments that depend on the routes, which are up to date. Return whether a channel moved."""
         if self._is_retry_due:
             self._tried_channels.clear()
-        failovers, old_limited_channels = self._move_failing_channels(inputs), self._limited_channels
+        has_moved = bool(self._move_failing_channels(inputs) | self._move_shed_channels(inputs))
+        old_limited_channels = self._limited_channels
         self._update_limited_channels(inputs)
-        has_moved = bool(failovers)
         if self._has_other_changes or self._is_retry_due or self._limited_channels != old_limited_channels:
             has_moved |= self._advance_handovers(inputs)
         self._is_retry_due = self._has_other_changes = False
@@ -235,7 +247,36 @@ class OriginFailover:
             saved_count = counts[interrupted_edges[is_served[interrupted_edges]]].sum()
             return bool(saved_count > counts[was_served & ~is_served].sum() if was_served.any() else is_served.any())
 
-        moved = try_moves(planner, {each: successors[each] for each in sorted(candidates)}, is_improved, is_kept=True)
+        return self._fail_over(inputs, {each: successors[each] for each in sorted(candidates)}, is_improved)
+
+    def _move_shed_channels(self, inputs: OriginInputs) -> set[int]:
+        """Fail over from an origin whose children shed streams, if no route avoids the slow origin or trunk.
+
+        A lag alone is no reason for a gap, because a short stall of a busy machine causes one too.
+        """
+        network, slowness = inputs.planner.network, inputs.planner.slow_links.slowness
+        sources = {each for node, row in self._shed_sources.items() if node not in inputs.lost_nodes for each in row}
+        indexes, now_s = [], inputs.planner.editor.now_s
+        for origin in sorted(sources & self._reports.keys()):
+            records, site = network.state.channels, network.state.nodes["site"][origin]
+            own_channels = np.flatnonzero((records["origin"] == origin) & (records["branch_count"] > 0))
+            if origin in slowness.nodes:
+                indexes += own_channels.tolist()
+                continue
+            # A trunk gets the blame for its only sender, so even a successor behind the same trunk is tried, once.
+            trunks = np.array([network.state.hop_indexes[each] for each in slowness.trunks if each[0] == site], np.intp)
+            indexes += np.intersect1d(own_channels, network.find_channels_on(trunks[:0], trunks)).tolist()
+        # A shortage that has followed its channel to the other origin is common to both, for as long as it lasts.
+        barred = {index for index in indexes if now_s < self._return_times_s.get(index, now_s)}
+        self._return_times_s |= dict.fromkeys(barred, now_s + _RETURN_DELAY_S)
+        successors = self._find_successors(inputs, sorted(set(indexes) - barred), is_failing=True)
+        successors = {index: node for index, node in successors.items() if node not in slowness.nodes | sources}
+        moved = self._fail_over(inputs, successors, _is_lossless)
+        self._return_times_s |= dict.fromkeys(moved, now_s + MIN_RETENTION_S)
+        return moved
+
+    def _fail_over(self, inputs: OriginInputs, successors: Mapping[int, int], condition: MoveCondition) -> set[int]:
+        moved = try_moves(inputs.planner, successors, condition, is_kept=True)
         self._store_changes(inputs, {each: self._select_assignment(inputs, each, is_failing=True) for each in moved})
         return moved
 

@@ -272,6 +272,7 @@ class ForwardingCore:
         self._changed_viewer_counts = {}
         self._origin.complete_report(report)
         report.floor_kbps = self._floors.get_floors_kbps()
+        report.shed_sources = self._shedder.list_shed_sources(self.state.clock())
         report.conflicting_channels = tuple(self.plan.assignment_conflicts)
         report.child_subscription_count = self.count_child_subscriptions()
         return report

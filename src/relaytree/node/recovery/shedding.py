@@ -34,6 +34,10 @@ class LoadShedder:
     def __init__(self, node: NodeState, upstreams: UpstreamManager, downstreams: DownstreamManager) -> None:
         self._node, self._upstreams, self._downstreams = node, upstreams, downstreams
         self._is_ingress_full = False  # The present queue is that of the node's interface or process.
+        self._shed_times_s: dict[int, float] = {}  # By source: when its link last lost running streams.
+
+    def list_shed_sources(self, now_s: float) -> tuple[int, ...]:
+        return tuple(source for source, time_s in self._shed_times_s.items() if now_s < time_s + RECOVERY_BOUND_S)
 
     def check_load(self, poll_lag_s: float, now_s: float) -> None:
         """`poll_lag_s` is the delay that the process itself has added to every frame since the previous call."""
@@ -160,9 +164,10 @@ class LoadShedder:
         """Ask the planner to route around `link`, or around this node. Growing demand alone must move nothing."""
         if self._node.overload.is_ingress_limited(now_s):
             self._node.overload.capacity_loss_time_s = now_s
-            self._node.report_callback()
         else:
             self._node.avoid_link(link, AVOIDANCE_DURATION_S)
+            self._shed_times_s[link.source] = now_s
+        self._node.report_callback()
 
     def _leave_parent(self, upstream: Upstream, now_s: float) -> bool:
         """Start a repair, and keep `upstream` until it succeeds. Return False if that would only move the overload."""
