@@ -106,7 +106,7 @@ def test_relay_failure_after_any_number_of_cold_joins_loses_nothing(seed: int) -
 
 @pytest.mark.parametrize("is_variable", [False, True])
 @pytest.mark.parametrize("site", [1, 2, 3])
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", [*range(3), 11])
 def test_standby_failure_after_any_number_of_cold_joins_ends_no_stream(seed: int, site: int, is_variable: bool) -> None:
     generator = random.Random(seed)
     driver = create_random_demand(generator)

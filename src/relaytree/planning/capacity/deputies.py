@@ -29,8 +29,8 @@ from relaytree.planning.tables.state import (
 )
 
 _WATCHED_CHANNEL_COUNT = _FLOOR_CHANNEL_COUNT = 2
-# A link that carries only such repairs is thin, and no delay bound applies during a failure.
-_SPARE_QUEUE_DELAY_MS = 300.0
+# A link that carries only such repairs is thin, so it queues for all of the slack of which a standby's link takes 60%.
+_SPARE_QUEUE_FACTOR = 1 / 0.6
 
 
 def _select_deputies(state: State) -> NDArray[np.int64]:
@@ -75,6 +75,10 @@ def _list_spare_links(network: Network, branches: Records) -> tuple[NDArray[Any]
     group_kbps = np.bincount(deputies[edges], edge_kbps[edges], len(sites))
     site_kbps = np.bincount(sites[targets], rates_kbps * is_feed, len(main_deputies))
     edge_kbps = np.maximum(edge_kbps, np.minimum(edge_kbps + group_kbps, site_kbps[sites]))
+    # A standby joins over its trunk if a local link is full, but its deputy asks the local relay first. Channels do not
+    # divide evenly, so one more must fit there for the remainder to fit the copy of the trunk.
+    other_kbps = state.headrooms["join_total_kbps"][rows] - state.headrooms["join_rate_kbps"][rows]
+    rates_kbps = rates_kbps + other_kbps.clip(0, state.headrooms["join_max_rate_kbps"][rows]) * ~is_trunk
     sources = np.where(sources == state.main_standbys[sites[sources]], main_deputies[sites[sources]], sources)
     sources = np.append(sources[is_feed], deputies[edges])
     targets = np.append(main_deputies[sites[targets[is_feed]]], edges)
@@ -96,7 +100,7 @@ def _size_spare(
         index = prepare_link(state, sources[row], targets[row])
         link, headroom = state.links[index], state.headrooms[index]
         if link.branch_count == 0 and headroom.protection_kbps + headroom.join_kbps == 0:
-            link.queue_delay_ms = _SPARE_QUEUE_DELAY_MS
+            link.queue_delay_ms = np.rint(_SPARE_QUEUE_FACTOR * state.hops[link.hop].standby_queue_ms)
         required_kbps = size_link(
             link.rate_kbps + rate_kbps,
             link.burst_power + bound_total(worst_joins[0], rate_kbps, np.inf),

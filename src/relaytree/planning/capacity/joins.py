@@ -29,7 +29,7 @@ from relaytree.planning.tables.state import (
     to_int,
 )
 
-_JOIN_DEVIATIONS = 2.0
+_JOIN_DEVIATIONS = 3.0
 # A link into an edge admits its largest channel beside this many times its forecast joins, up to a second such channel.
 _EDGE_FORECAST_FACTOR = 1.0
 # A link with few forecast joins often gets twice as many. Beside a large failure spare, more headroom costs little, so

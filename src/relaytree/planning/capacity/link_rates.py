@@ -37,7 +37,7 @@ MAX_ROUTED_FLOOR_SHARE = 1.25
 _MIN_REPLAY_FACTOR = 2.0
 # Headroom for a heal leaves the rest of a resource free, so that most raises need not wait for its release.
 MAX_HEAL_UTILIZATION = 0.95
-MAX_OPTIONAL_UTILIZATION = 0.99  # Floors, deputies and leases leave the rest to a descriptor that grows.
+MAX_OPTIONAL_UTILIZATION = 0.99  # Floors, joins, deputies and leases leave the rest to a descriptor that grows.
 # One end of a link must acknowledge a release, so a link between two lost nodes grows only to this share of its trunk.
 _MAX_UNRELEASABLE_SHARE = 0.25
 # A node's egress, or a hop.
@@ -221,7 +221,7 @@ def divide_capacities(
             for resource in (to_int(link.source), inputs.node_count + link.hop):
                 granted_kbps[resource] += previous_kbps
                 requested_kbps[resource] += requests_kbps[stage]
-        utilization = MAX_OPTIONAL_UTILIZATION if stage in (_FLOOR, _PEAK_FLOOR, _DEPUTY, _LEASE) else 1.0
+        utilization = MAX_OPTIONAL_UTILIZATION if stage in (_FLOOR, _JOIN, _PEAK_FLOOR, _DEPUTY, _LEASE) else 1.0
         utilization = MAX_HEAL_UTILIZATION if stage in (_HEAL, _RESUME) else utilization
         for resource, capacity_kbps in enumerate(capacities_kbps):
             free_kbps = max(utilization * capacity_kbps - granted_kbps[resource], 0.0)

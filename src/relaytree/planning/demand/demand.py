@@ -18,11 +18,8 @@ EVENT_LEAD_TIME_S = 60.0
 SITE_IDLE_TIMEOUT_S = 3600.0
 # With short sessions, the join horizon shrinks so that its headroom stays below this share of the audience. It
 # always covers the time in which a join is reported, planned and moved to its primary parent.
-_MAX_TURNOVER = 0.025
+_MAX_TURNOVER = 0.35
 _MIN_HORIZON_S = 2.0
-# A site's first viewer loads several trunks, so that headroom covers only the time until a large plan has its branch.
-# With steering, nearly every join is a site's first viewer, so it covers the whole horizon.
-_START_HORIZON_S = 4.0
 _ROWS_PER_BATCH = 100_000  # The temporary arrays of a batch stay in the cache.
 _PREFETCH_DISTANCE = 8
 _MAX_VIEWER_COUNT = np.iinfo(np.uint16).max
@@ -145,8 +142,7 @@ class Demand:
         horizons_s = (horizon_s * (1 - steered_shares)).astype(np.float32)
         arrivals: NDArray[np.float32] = np.multiply(rates, horizons_s, out=rates)
         start_rates = self._forecast.compute_start_rates(self.site_viewers)
-        horizons_s = np.maximum(horizon_s * steered_shares, min(horizon_s, _START_HORIZON_S)).astype(np.float32)
-        arrivals += np.multiply(start_rates, horizons_s, out=start_rates)
+        arrivals += np.multiply(start_rates, np.float32(horizon_s), out=start_rates)
         self.last_viewer_times_s[self.site_viewers.any(axis=0)] = now_s
         arrivals[:, self.last_viewer_times_s < now_s - SITE_IDLE_TIMEOUT_S] = -1
         arrivals[self._network.is_channel_removed | (horizon_s == 0)] = -1

@@ -63,17 +63,31 @@ class Reconciler:
     ) -> None:
         self._network, self._demand, self._editor = network, demand, editor
         self._resolver, self._router = resolver, router
+        self._is_abandoned = np.zeros(len(network.state.channels), np.bool_)  # By channel: a move may fit later.
 
     def reconcile_routes(self, reports: ReportedRoutes, plan: Plan, has_overdue_pair: bool) -> bool:
-        """Compare the routes if a viewer or a stream waits for capacity, and return whether any route has changed."""
-        network = self._network
-        if not (reports.has_reports and has_same_indexes(plan, network.state)):
+        """Compare the routes if a viewer or a link waits for capacity, and return whether any route has changed."""
+        if not (reports.has_reports and has_same_indexes(plan, self._network.state)):
             return False
+        return self._resolve_conflicts(reports, plan, has_overdue_pair) | self._retry_moves()
+
+    def _retry_moves(self) -> bool:
+        """Repeat the abandoned moves that fit, in rounds, because each round frees capacity for the next."""
+        network, channels, moved_count = self._network, np.flatnonzero(self._is_abandoned), self._editor.moved_count
+        if len(channels) == 0 or self._is_abandoned[network.overlaps["channel"]].any():
+            return False
+        self._router.serve_channels(channels, is_damaged=True)
+        self._is_abandoned &= self._editor.moved_count > moved_count
+        return self._editor.moved_count > moved_count
+
+    def _resolve_conflicts(self, reports: ReportedRoutes, plan: Plan, has_overdue_pair: bool) -> bool:
+        network = self._network
         links, ledger = network.links, network.state.ledger[: network.link_count]
         is_scarce = self._check_utilization(
             np.maximum(links["required_kbps"], ledger["reserved_kbps"]), _SCARCE_UTILIZATION
         )
-        channels = self._select_channels(reports, plan.epoch, is_scarce, has_overdue_pair)
+        is_stuck = self._check_utilization(np.maximum(links["required_kbps"], ledger["excess_kbps"]), 1.0).any()
+        channels = self._select_channels(reports, plan.epoch, is_scarce, has_overdue_pair or bool(is_stuck))
         if len(channels) == 0:
             return False
         release_floors(network)
@@ -93,10 +107,12 @@ class Reconciler:
             self._adopt_routes(channels, routes)
         self._remove_overlaps(self._find_overfull_links()[network.overlaps["link"]])
         hold_floors(network)
-        return not np.array_equal(old_routes, network.copy_active_routes(channels))
+        is_changed = (old_routes != network.copy_active_routes(channels)).any(axis=1)
+        self._is_abandoned[channels[is_changed]] = True
+        return bool(is_changed.any())
 
     def _select_channels(
-        self, reports: ReportedRoutes, epoch: int, is_scarce: NDArray[np.bool_], has_overdue_pair: bool
+        self, reports: ReportedRoutes, epoch: int, is_scarce: NDArray[np.bool_], is_due: bool
     ) -> NDArray[Any]:
         """Return the channels to compare, by value. In a large network, only those with a reported difference fit."""
         state, ledger = self._network.state, self._network.state.ledger[: len(is_scarce)]
@@ -104,7 +120,7 @@ class Reconciler:
         is_blocked = (parents == NO_NODE) & (state.flags[channels, nodes] & ACTIVE != 0)
         congested_channels = self._resolver.find_congested_channels()
         is_waiting = is_scarce & (is_blocked.any() | (ledger["excess_kbps"] > ledger["reserved_kbps"]))
-        if not (has_overdue_pair or len(congested_channels) or is_waiting.any()):
+        if not (is_due or len(congested_channels) or is_waiting.any()):
             return congested_channels
         priorities = np.random.default_rng(epoch).random(len(state.channels))
         priorities[state.channels["is_changed"]] += 1

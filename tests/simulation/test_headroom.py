@@ -1,0 +1,43 @@
+"""Joins that nodes admit into headroom, in the simulator."""
+
+import numpy as np
+import pytest
+
+from relaytree.model.scenario import DEMAND_DTYPE, Scenario
+from relaytree.model.topology import Channel
+from relaytree.testbed.builtin_scenarios import load_scenario
+from relaytree.testbed.simulation.simulator import SimulationSettings, simulate_scenario
+from relaytree.testbed.video.settings import VideoKind, VideoSettings
+from tests.support.planning import create_topology, create_trunk
+
+
+def test_reservation_follows_a_growing_stream_whose_move_does_not_fit():
+    channels = [Channel("c0", 0, 1250, 30, 2, 6), Channel("c1", 0, 6000, 30, 2, 3), Channel("c2", 0, 6000, 30, 2, 3)]
+    topology = create_topology([2], [create_trunk(0, 1)], channels, {0: 30.0})
+    scenario = Scenario(topology, np.array([(6, 2, 2, 1)], DEMAND_DTYPE))
+    report = simulate_scenario(scenario, SimulationSettings(90, video=VideoSettings(kind=VideoKind.VBR)))
+    assert (report.overloads, report.refusal_count, report.samples[-1].detour_count) == ([], 0, 0)
+
+
+@pytest.mark.parametrize("delay_bound_ms", [200])
+def test_epoch_that_precedes_the_report_of_a_join_does_not_delay_its_keyframes(delay_bound_ms):
+    channels = [Channel("c0", 0, 8000, 30, 1, 10, delay_bound_ms)]
+    topology = create_topology([2], [create_trunk(0, 1, 0.321, 57.4)], channels, {0: 30.0})
+    demand = np.array([(15.6, 0, 2, 500), (18.6, 0, 2, 0), (19.9, 0, 2, 500)], DEMAND_DTYPE)
+    report = simulate_scenario(Scenario(topology, demand), SimulationSettings(35))
+    assert (report.late_frame_pair_count, report.refusal_count) == (0, 0)
+
+
+@pytest.fixture(scope="module")
+def outage():
+    settings = SimulationSettings(43, outage_start_s=22, outage_duration_s=20, delay_check_count=0)
+    return simulate_scenario(load_scenario("curlew", 1), settings).outage
+
+
+def test_nearly_all_joins_of_20_s_need_no_planner(outage):
+    assert outage.served_join_count >= 0.99 * outage.join_count
+
+
+@pytest.mark.xfail(reason="K17")
+def test_all_joins_of_20_s_need_no_planner(outage):
+    assert outage.served_join_count == outage.join_count
