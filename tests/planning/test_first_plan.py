@@ -23,7 +23,7 @@ from tests.support.planning import (
 UNPROTECTED = PlannerSettings(protection=Protection.NONE)
 
 
-@pytest.mark.parametrize(("name", "max_bill_ratio"), [("curlew-24", 1.86), ("curlew-300", 1.53)])
+@pytest.mark.parametrize(("name", "max_bill_ratio"), [("curlew-24", 1.86), ("curlew-300", 1.63)])
 def test_builtin_scenario_is_served_protected_and_joinable(name: str, max_bill_ratio: float) -> None:
     scenario = load_scenario(name, seed=7)
     demand, topology = scenario.get_demand_at(0), scenario.topology
@@ -110,9 +110,17 @@ def test_expensive_path_is_taken_only_if_the_cheap_one_is_too_slow(
 
 
 def test_bound_without_time_for_a_local_hop_gives_each_edge_a_trunk_branch() -> None:
-    topology = create_topology([4], [create_trunk(0, 1, delay_ms=20)], [create_channel(delay_bound_ms=30)])
+    topology = create_topology([4], [create_trunk(0, 1, delay_ms=20)], [create_channel(delay_bound_ms=40)])
     inspector = EngineDriver(topology, [(0, 1), (0, 2), (0, 3)]).settle(0)
     assert sorted(inspector.paths.values()) == [[1, ORIGIN], [2, ORIGIN], [3, ORIGIN]]
+
+
+@pytest.mark.parametrize(("delay_bound_ms", "expected_reasons"), [(150, {(0, 8): "delay"}), (170, {})])
+def test_bound_must_leave_time_for_ingest_and_the_last_edge(delay_bound_ms, expected_reasons) -> None:
+    trunks = [create_trunk(site, site + 1, delay_ms=10.125) for site in range(8)]
+    driver = EngineDriver(create_topology([1] * 8, trunks, [create_channel(delay_bound_ms=delay_bound_ms)]), [(0, 8)])
+    driver.settle(0)
+    assert driver.get_refusal_reasons() == expected_reasons
 
 
 def test_refusal_reason_is_the_first_that_applies() -> None:

@@ -19,7 +19,7 @@ def test_reservation_follows_a_growing_stream_whose_move_does_not_fit():
     assert (report.overloads, report.refusal_count, report.samples[-1].detour_count) == ([], 0, 0)
 
 
-@pytest.mark.parametrize("delay_bound_ms", [200])
+@pytest.mark.parametrize("delay_bound_ms", [130, 200])
 def test_epoch_that_precedes_the_report_of_a_join_does_not_delay_its_keyframes(delay_bound_ms):
     channels = [Channel("c0", 0, 8000, 30, 1, 10, delay_bound_ms)]
     topology = create_topology([2], [create_trunk(0, 1, 0.321, 57.4)], channels, {0: 30.0})

@@ -102,11 +102,27 @@ def test_blocked_join_succeeds_when_an_epoch_raises_the_limit():
 
 
 def test_join_beyond_the_delay_bound_is_refused():
-    channel = msgspec.structs.replace(DEFAULT_CHANNEL, delay_bound_ms=2 * HOP_DELAY_MS)
+    channel = msgspec.structs.replace(DEFAULT_CHANNEL, delay_bound_ms=3 * HOP_DELAY_MS)
     overlay = create_overlay({node: (node - 1, NO_NODE) for node in (1, 2, 3)}, channels=[channel])
     near_sink, far_sink = add_viewers(overlay, [(2, 0), (3, 0)])
     assert_uninterrupted(overlay, [near_sink])
     assert (far_sink.refusal.reason, far_sink.frame_count) == ("delay", 0)
+
+
+def test_longer_queue_of_a_later_epoch_does_not_delay_a_join():
+    channel = msgspec.structs.replace(DEFAULT_CHANNEL, bitrate_kbps=8000, delay_bound_ms=150)
+    overlay = create_overlay({1: (0, NO_NODE)}, channels=[channel])
+    link = overlay.links[0, 1] = overlay.links[0, 1]._replace(
+        reserved_kbps=40_000, limit_kbps=40_000, join_limit_kbps=40_000
+    )
+    overlay.save_epoch()
+    (sink,) = add_viewers(overlay, [(1, 0)])
+    overlay.links[0, 1] = link._replace(
+        limit_kbps=8500, join_limit_kbps=0, queue_delay_ms=300.0, hop_delay_ms=300 + HOP_DELAY_MS
+    )
+    overlay.save_epoch()
+    overlay.network.run_for(5.0)
+    assert sink.refusal is None and sink.frame_count > 30 and sink.max_delay_s < 0.15
 
 
 def test_crossed_joins_do_not_wait_for_each_other():

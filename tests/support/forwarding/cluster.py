@@ -86,6 +86,12 @@ class SimulatedCluster:
         method(self.engine, *arguments)
         self._schedule_planning()
 
+    def replace_leader(self) -> None:
+        """Continue with a new engine, which has only the latest plan and a snapshot report of each node."""
+        self.engine = PlanningEngine(self.engine.plan)
+        for process in filter(None, self.network.processes):
+            self._handle_report(process.core.create_report(is_snapshot=True))
+
     def kill_nodes(self, nodes: Collection[int]) -> None:
         for node in nodes:
             self.network.kill_process(node)

@@ -8,19 +8,22 @@ import itertools
 import multiprocessing
 import random
 from collections import Counter
+from collections.abc import Callable
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
+from relaytree.model.directives import Directives
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.model.topology import Topology
-from relaytree.planning.engine import compile_kernels
+from relaytree.planning.engine import PlanningEngine, compile_kernels
 from relaytree.testbed.video.settings import VideoSettings
 from tests.support.forwarding.checks import RecordingSink
 from tests.support.forwarding.cluster import Pair, SimulatedCluster
 from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
 
-SETTLING_DURATION_S = 5.0
+SETTLING_DURATION_S, CUT_DURATION_S = 5.0, 3.0
 
 
 def start_cluster(topology: Topology, seed: int = 1) -> SimulatedCluster:
@@ -68,8 +71,27 @@ def create_thin_topology(generator: random.Random) -> Topology:
     return create_topology(edge_counts, trunks, itertools.starmap(create_channel, enumerate(rates_kbps)), egress_mbps)
 
 
+def list_faults(cluster: SimulatedCluster, generator: random.Random) -> list[tuple[str, Callable[[], None]]]:
+    topology = cluster.topology
+    edge, trunk = generator.randrange(1, len(topology.nodes)), generator.choice(topology.trunks)
+    cut_trunks = [each.sites for each in topology.trunks if set(each.sites) == set(trunk.sites)]
+    trunks = tuple(replace(each, capacity_mbps=0.6 * each.capacity_mbps) for each in topology.trunks)
+    directives = Directives(drained_nodes=frozenset([generator.randrange(1, len(topology.nodes))]))
+    failures: list[tuple[str, Callable[[], None]]] = [
+        ("kill", partial(cluster.kill_nodes, [edge])),
+        ("cut", partial(cluster.partition_network, [], cut_trunks, 1e6)),
+        ("heal", partial(cluster.partition_network, [], cut_trunks, CUT_DURATION_S)),
+    ]
+    return [
+        generator.choice(failures),
+        ("apply", partial(cluster.change_engine, PlanningEngine.set_topology, replace(topology, trunks=trunks))),
+        ("drain", partial(cluster.change_engine, PlanningEngine.set_directives, directives)),
+        ("election", cluster.replace_leader),
+    ]
+
+
 def play_schedule(seed: int, has_fault: bool = False) -> dict[Pair, str]:
-    """Return the violation of each pair that has one. With `has_fault`, an edge is killed after the last joins."""
+    """Return the violation of each pair that has one. With `has_fault`, two faults follow the last joins."""
     generator = random.Random(seed)
     topology = create_thin_topology(generator)
     cluster, violations = start_cluster(topology, seed), {}
@@ -82,6 +104,8 @@ def play_schedule(seed: int, has_fault: bool = False) -> dict[Pair, str]:
             else:
                 cluster.add_viewers(*pair, generator.choice([1, 10, 100]))
             cluster.network.run_for(generator.uniform(0, max_interval_s))
+        if generator.random() < 0.2:
+            cluster.network.call_later(generator.uniform(0, 1), cluster.replace_leader)
         cluster.network.run_for(SETTLING_DURATION_S)
         unserved_pairs = [pair for pair, sinks in cluster.sinks.items() if not is_served(sinks)]
         if unserved_pairs and not EngineDriver(topology, cluster.sinks).settle(0.0).refused_pairs:
@@ -89,9 +113,10 @@ def play_schedule(seed: int, has_fault: bool = False) -> dict[Pair, str]:
         violations |= find_disagreements(cluster)
         violations |= {pair: "ended" for pair, sinks in cluster.sinks.items() if has_ended(sinks)}
     if has_fault:
-        cluster.kill_nodes([generator.randrange(1, len(topology.nodes))])
-        cluster.network.run_for(SETTLING_DURATION_S)
-        violations |= find_disagreements(cluster)
+        for name, inject_fault in generator.sample(list_faults(cluster, generator), 2):
+            inject_fault()
+            cluster.network.run_for(SETTLING_DURATION_S + CUT_DURATION_S)
+            violations |= {pair: f"{kind} after {name}" for pair, kind in find_disagreements(cluster).items()}
     return violations
 
 

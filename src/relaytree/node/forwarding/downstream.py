@@ -1,5 +1,7 @@
 """The parent's side of subscriptions: admission, grants, notices and the rate of each outgoing link."""
 
+import math
+
 from relaytree.model import admission
 from relaytree.model.node_plan import Link
 from relaytree.model.refusal import Refusal
@@ -76,6 +78,9 @@ class DownstreamManager:
                 downstream.channel.notified_delay_ms = None
                 self._node.mark_changed(downstream.channel)
         link.row = row
+        if link.join_slack_ms < row.queue_delay_ms:
+            joins = (each for each in link.downstreams.values() if each.kind is RequestKind.JOIN)
+            link.join_slack_ms = max(0.0, min(map(self._compute_slack_ms, joins), default=math.inf))
         if have_envelopes_changed:
             link.load = admission.NO_LOAD
             for index, downstream in link.downstreams.items():
@@ -281,11 +286,14 @@ class DownstreamManager:
         bound_ms = node.plan.directory.channels[channel.index].delay_bound_ms
         is_join = downstream.kind is RequestKind.JOIN
         is_late = is_join and not admission.is_within_delay_bound(link.row, link.load, delay_ms, bound_ms)
-        if is_late or delay_ms > bound_ms + admission.DELAY_TOLERANCE_MS:
-            delay_ms += link.row.queue_delay_ms * is_join
+        slack_ms = self._compute_slack_ms(downstream)
+        if is_late or slack_ms < 0:
+            delay_ms = bound_ms - slack_ms + link.row.queue_delay_ms * is_join
             message = f"the path through {node.plan.name} takes {delay_ms:.1f} ms; delay_bound_ms is {bound_ms:g}"
             self.refuse_downstream(downstream, Refusal("delay", message))
             return
+        if is_join:
+            link.join_slack_ms = min(link.join_slack_ms, slack_ms)
         self._record_event("subscription_granted", downstream)
         node.counters.granted_subscription_count += 1
         downstream.phase = Phase.GRANTED
@@ -303,6 +311,10 @@ class DownstreamManager:
         if downstream.requested_ranges:
             replays.serve_requests(node, downstream)
 
+    def _compute_slack_ms(self, downstream: Downstream) -> float:
+        bound_ms = self._node.plan.directory.channels[downstream.channel.index].delay_bound_ms
+        return admission.compute_path_bound_ms(bound_ms) + admission.DELAY_TOLERANCE_MS - downstream.notified_delay_ms
+
     def _handle_frame_request(self, downstream: Downstream, request: RequestFrames) -> None:
         channel, now_s = downstream.channel, self._node.clock()
         downstream.requested_ranges = [decode_range(each, now_s) for each in request.ranges]
@@ -318,6 +330,8 @@ class DownstreamManager:
         """Above the limit the rate only falls, because the planner may release the reservation down to a report."""
         row, shaper = link.row, link.shaper
         shaper.set_load(link.load)
+        if link.join_slack_ms < row.queue_delay_ms:  # The planner sized the link without knowing of that join.
+            row = row._replace(queue_delay_ms=link.join_slack_ms)
         required_kbps = admission.compute_link_requirement_kbps(row, link.load) if link.downstreams else 0
         had_excess = shaper.rate_kbps > row.limit_kbps
         shaper.set_rate(min(row.reserved_kbps, max(row.limit_kbps, min(required_kbps, shaper.rate_kbps))))

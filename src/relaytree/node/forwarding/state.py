@@ -132,6 +132,7 @@ class OutgoingLink:
     row: Link
     shaper: Shaper
     load: Load = NO_LOAD
+    join_slack_ms: float = math.inf  # At most the queue delay that the path of each granted join can afford.
     receive_time_s: float = 0.0
     heartbeats: HeartbeatTimer = field(default_factory=HeartbeatTimer)
     downstreams: dict[int, "Downstream"] = field(default_factory=dict)  # By channel.

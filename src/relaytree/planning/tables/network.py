@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.admission import TYPICAL_QUEUE_DELAY_MS
+from relaytree.model.admission import TYPICAL_QUEUE_DELAY_MS, compute_path_bound_ms
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Table
 from relaytree.model.sizing import LOAD_FIELDS, Descriptor, compute_channel_load, compute_declared_descriptor
@@ -95,8 +95,8 @@ class Network:
         nodes["local_row"][site_edges] = np.cumsum(row_lengths) - row_lengths
         flag_words = create_filled_array((channel_count, node_count // layout.FLAGS_PER_WORD + 1), 0, np.int64)
         channels = np.zeros(channel_count, layout.CHANNEL_DTYPE)
-        for field in ("origin", "delay_bound_ms"):
-            channels[field] = [getattr(channel, field) for channel in topology.channels]
+        channels["origin"] = [channel.origin for channel in topology.channels]
+        channels["delay_bound_ms"] = [compute_path_bound_ms(channel.delay_bound_ms) for channel in topology.channels]
         self.origins = np.flatnonzero(~nodes["is_edge"]).astype(np.int32)
         channels["origin_slot"] = np.searchsorted(self.origins, channels["origin"])
         channels["lane"] = np.arange(channel_count) % layout.MAX_LANE_COUNT

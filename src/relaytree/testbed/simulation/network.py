@@ -1,5 +1,6 @@
 """The subscriptions and link loads of all nodes, which adopt each epoch at the same time."""
 
+from collections import deque
 from typing import Any
 
 import numpy as np
@@ -13,6 +14,8 @@ from relaytree.model.sizing import compute_channel_load
 from relaytree.testbed.simulation import subscriptions
 
 Indexes = NDArray[np.int64]
+_RECENT_JOIN_BATCH_COUNT = 100  # They span the time until the planner knows a join.
+_MAX_JOIN_BATCH_SIZE = 10_000  # Only the initial viewers are more, and the first epoch has those.
 
 
 class Network:
@@ -30,6 +33,7 @@ class Network:
         self._open_moves: dict[int, Indexes] = {}  # The unfinished results of `start_moves`, by identity.
         self._is_changed = np.zeros(len(topology.channels), np.bool_)
         self._previous_rates_kbps = np.zeros(len(plan.links), np.int64)  # Of the shapers, before the latest epoch.
+        self._recent_joins = deque([np.empty((0, 2), np.int64)], _RECENT_JOIN_BATCH_COUNT)  # (channel, edge) rows.
         self.detour_count = 0  # Subscriptions whose last move to the primary parent was refused.
 
     def adopt_plan(self, plan: Plan) -> None:
@@ -64,6 +68,7 @@ class Network:
         """Request each (channel, edge) pair in turn, and return whether it was admitted."""
         is_admitted: NDArray[np.bool_] = subscriptions.join_channels(self.overlay, channels, edges)
         self._may_have_detour[channels[is_admitted]] = self._is_changed[channels[is_admitted]] = True
+        self._recent_joins.append(np.column_stack([channels, edges])[is_admitted][:_MAX_JOIN_BATCH_SIZE])
         return is_admitted
 
     def leave_channels(self, channels: Indexes, edges: Indexes) -> None:
@@ -103,14 +108,23 @@ class Network:
 
     def compute_excess_kbps(self) -> dict[tuple[int, int], int]:
         """Return the nodes' `NodeReport.excess_kbps` by (source, target)."""
-        links, requirements_kbps = self.plan.links, self.compute_requirements_kbps()
+        links, requirements_kbps = (
+            self.plan.links,
+            np.maximum(self.compute_requirements_kbps(), self._compute_join_rates_kbps()),
+        )
         rows = np.flatnonzero(requirements_kbps > links["limit_kbps"])
         return dict(zip(links[["source", "target"]][rows].tolist(), requirements_kbps[rows].tolist(), strict=True))
 
     def compute_rates_kbps(self) -> Indexes:
         """Return the rate of each link's shaper. Above the limit, it only falls."""
         rates_kbps: Indexes = np.minimum(self.compute_requirements_kbps(), self._previous_rates_kbps)
+        rates_kbps = np.maximum(rates_kbps, self._compute_join_rates_kbps())
         return rates_kbps.clip(self.plan.links["limit_kbps"], self.plan.links["reserved_kbps"])
+
+    def _compute_join_rates_kbps(self) -> Indexes:
+        """Return the rate that each shaper keeps for the joins whose paths cannot afford the link's queue delay."""
+        required_kbps = subscriptions.compute_join_requirements_kbps(self.overlay, np.concatenate(self._recent_joins))
+        return np.asarray(np.minimum(required_kbps, self._previous_rates_kbps))
 
     def find_overloaded_links(self, acknowledged_plan: Plan) -> dict[int, int]:
         """Return the requirement in kbit/s of each row of `plan.links` whose reservation is below it.

@@ -14,6 +14,7 @@ from relaytree.model import admission
 from relaytree.model.node_plan import BACKUP_TREE, INGRESS, NO_NODE, PRIMARY_TREE
 from relaytree.model.sizing import Load
 from relaytree.planning.jit.compilation import njit
+from relaytree.planning.tables.state import size_link, to_int
 
 # The nodes' own functions become callable from kernels. A row of Plan.links has the attributes of a Link.
 for _, _function in inspect.getmembers(admission, inspect.isfunction):
@@ -235,6 +236,26 @@ def move_branches(overlay: Overlay, channels: NDArray[np.int64]) -> tuple[NDArra
             _subscribe_path(overlay, channel, path[:length])
         detours = remaining_detours
     return old_branches[:moved_count], np.array([channel for channel, _ in detours])
+
+
+@njit(cache=True)
+def compute_join_requirements_kbps(overlay: Overlay, pairs: NDArray[np.int64]) -> NDArray[np.int64]:
+    """Return the rate of each link at which its queue fits the slack of these (channel, edge) rows, or else 0."""
+    requirements_kbps, path = np.zeros(len(overlay.links), np.int64), np.empty(len(overlay.nodes), np.int64)
+    for channel, node in pairs:
+        parameters, length = overlay.channels[channel], 0
+        while node != parameters.origin and overlay.subscriptions[channel, node].user_count:
+            parent = to_int(overlay.subscriptions[channel, node].parent)
+            path[length] = _find_link(overlay.links, overlay.link_offsets, parent, node)
+            node, length = parent, length + 1
+        slack_ms = admission.compute_path_bound_ms(parameters.delay_bound_ms) + admission.DELAY_TOLERANCE_MS
+        for index in path[:length][::-1]:
+            link, load = overlay.links[index], _get_load(overlay.loads[index])
+            slack_ms -= link.hop_delay_ms - link.queue_delay_ms
+            if slack_ms < link.queue_delay_ms:
+                rate_kbps = size_link(*load, max(slack_ms, 0.0))
+                requirements_kbps[index] = max(requirements_kbps[index], int(rate_kbps))
+    return requirements_kbps
 
 
 @njit(cache=True)
