@@ -337,6 +337,8 @@ class ForwardingCore:
     def _change_origin(self, channel: Channel, former_origin: int) -> None:
         if not channel.is_origin:
             self._upstreams.leave_former_origin(channel, former_origin)
+            if channel.active is None:  # A shortage on the former path must not turn the failover's gap into an end.
+                channel.overload, channel.is_shed, channel.slow_path_time_s = None, False, -math.inf
         elif self.plan.get_assignment(channel.index).node != self.plan.index:
             refusal = Refusal("unreachable", f"{self.plan.name} is no longer the active origin")
             for downstream in list(channel.downstreams.values()):
