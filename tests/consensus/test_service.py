@@ -2,6 +2,7 @@ import asyncio
 import os
 import resource
 import shutil
+import threading
 import time
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -11,7 +12,7 @@ import pytest
 from relaytree.consensus import arrival_time
 from relaytree.consensus.log import Log
 from relaytree.consensus.protocol import Message
-from relaytree.consensus.storage import DAMAGED_SUFFIX, DATABASE_FILE
+from relaytree.consensus.storage import DAMAGED_SUFFIX, DATABASE_FILE, Storage
 from relaytree.consensus.transport import PROTOCOL, Transport
 from relaytree.model.errors import InputError
 from tests.support.replicas import RecordingApplication, ReplicaGroup, flip_write_ahead_log_bit
@@ -96,6 +97,41 @@ async def test_leader_without_a_majority_saves_and_confirms_nothing(group: Repli
     assert await asyncio.gather(service.propose(2, b"second"), service.confirm_epoch()) == [None, None]
     await wait_until(lambda: group.applications[leader].leadership_changes[-1] is False, 20)
     assert group.applications[leader].payloads == [b"first"]
+
+
+@pytest.mark.parametrize("is_leader_stalled", [False, True])
+async def test_idle_replica_whose_sync_blocks_is_unavailable_and_does_not_lead(group, monkeypatch, is_leader_stalled):
+    leader, follower, _ = await get_leader_and_followers(group)
+    stalled, may_sync, store_writes = leader if is_leader_stalled else follower, threading.Event(), Storage.store_writes
+
+    def store_when_allowed(storage, writes):
+        if storage is group.services[stalled]._storage:
+            may_sync.wait()
+        store_writes(storage, writes)
+
+    def list_unavailable_replicas():
+        leaders = [service for index, service in group.services.items() if service.is_leader and index != stalled]
+        return leaders[0].list_unavailable_replicas() if leaders else None
+
+    monkeypatch.setattr(Storage, "store_writes", store_when_allowed)
+    try:
+        await wait_until(lambda: list_unavailable_replicas() == [group.planners[stalled].name], 30)
+        await group.save_payload(b"second")
+    finally:
+        may_sync.set()
+        monkeypatch.undo()
+    await wait_until(lambda: list_unavailable_replicas() == [])
+
+
+async def test_replica_that_catches_up_learns_the_age_of_the_last_epoch(group: ReplicaGroup) -> None:
+    _, follower, _ = await get_leader_and_followers(group)
+    await group.stop_replicas(follower)
+    await group.save_payload(b"second")
+    save_time_s = time.monotonic()
+    await asyncio.sleep(2)
+    group.start_replicas(follower)
+    await group.wait_for_convergence(2)
+    await wait_until(lambda: group.services[follower].get_last_entry_age_s() > time.monotonic() - save_time_s - 0.5)
 
 
 async def test_follower_restart_does_not_interrupt_leadership(group: ReplicaGroup) -> None:

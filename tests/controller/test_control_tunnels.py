@@ -39,6 +39,7 @@ class Network:
         self.has_leader, self.direct_nodes = True, {0}
         self.connected_names: list[str] = []
         self.connection_count = 0
+        self.cut_off_names: set[str] = set()  # Their first connection acts as a frontend that cannot reach the leader.
 
     async def start_server(self, endpoint: Endpoint) -> None:
         credentials, handlers = load_credentials(self._directory, endpoint.name), {NODE_PROTOCOL: self._acknowledge}
@@ -67,12 +68,13 @@ class Network:
         self._stack.callback(asyncio.create_task(client.run()).cancel)
 
     async def _acknowledge(self, connection) -> None:
+        is_cut_off = connection.peer.name in self.cut_off_names - set(self.connected_names)
         self.connected_names.append(connection.peer.name)
         self.connection_count += 1
         try:
             while True:
                 await connection.receive()
-                connection.send(Acknowledgement(self.has_leader))
+                connection.send(Acknowledgement(self.has_leader and not is_cut_off, is_cut_off))
         finally:
             self.connected_names.remove(connection.peer.name)
 
@@ -92,6 +94,13 @@ async def test_frontend_authenticates_nodes_behind_one_and_two_neighbors_until_t
     connection_count, network.direct_nodes = network.connection_count, {0, 1, 2}
     await wait_until(lambda: network.connection_count >= connection_count + 2)
     await wait_until(lambda: sorted(network.connected_names) == sorted(NAMES))
+
+
+async def test_node_opens_a_tunnel_if_its_frontend_is_cut_off_from_the_leader(network):
+    network.direct_nodes, network.cut_off_names = {0, 1}, {NAMES[1]}
+    for index in range(2):
+        await network.start_node(index)
+    await wait_until(lambda: network.connected_names.count(NAMES[1]) == 2)
 
 
 @pytest.mark.parametrize(("has_leader", "secret"), [(False, LINK_SECRET), (True, b"another cluster's secret")])

@@ -1,8 +1,17 @@
-"""Real frontends and control clients against a scripted leader whose history differs from theirs."""
+"""Real frontends and control clients against a scripted leader whose history or role changes."""
 
+import asyncio
 import dataclasses
 
-from relaytree.model.control_messages import EntryChunk, NodeHello, StartGrant
+from relaytree.model.control_messages import (
+    Acknowledgement,
+    EntryChunk,
+    Heartbeat,
+    NodeHello,
+    PlannerHeartbeat,
+    ReportRequest,
+    StartGrant,
+)
 from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.node_plan import NodeUpdate, OriginStart
 from relaytree.model.plan_delta import PlanDelta, compute_snapshot, encode_delta
@@ -55,3 +64,16 @@ async def test_origin_with_a_lost_epoch_keeps_it_until_an_epoch_names_its_incarn
     leader.connections[name].send(StartGrant(request.request_id, 7001))
     await leader.control_plane.wait_for_adoption(7001)
     assert list(origin.adoption_times_s) == [2, 7001]
+
+
+async def test_frontend_that_hears_only_a_follower_tells_its_nodes(leader):
+    node = await leader.connect_as_node(EDGE)
+    node.send(NodeHello(1, 1))
+    connection = leader.connections[leader.control_plane.frontends[0].name]
+    send = connection.send
+    connection.send = lambda _message: send(PlannerHeartbeat(is_leader=False, leader_name="planner-2"))
+    async with asyncio.timeout(10):
+        while (message := await node.receive()) != Acknowledgement(has_leader=False, is_cut_off=True):
+            if isinstance(message, ReportRequest):
+                node.send(Heartbeat())
+    node.close()

@@ -20,6 +20,7 @@ class Progress:
     heartbeat_number: int = 0
     is_recovering: bool = False
     can_lead: bool = False
+    is_disk_stalled: bool = False
     retransmission_time_s: float = -math.inf
     retransmission_timeout_s: float = FIRST_RETRANSMISSION_TIMEOUT_S
 

@@ -87,6 +87,7 @@ class Heartbeat(_Message, frozen=True):
     ballot: Ballot
     number: int
     saved_epoch: Epoch
+    last_entry_age_s: float | None = None  # Set by the service; see `ReplicaService.get_last_entry_age_s`.
 
 
 class HeartbeatReply(_Message, frozen=True):
@@ -94,6 +95,7 @@ class HeartbeatReply(_Message, frozen=True):
     number: int
     vote: Vote
     can_lead: bool = False  # The application is ready, and the process runs without stalls.
+    is_disk_stalled: bool = False
 
 
 class Resignation(_Message, frozen=True):

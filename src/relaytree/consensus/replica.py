@@ -49,6 +49,8 @@ from relaytree.consensus.protocol import (
 from relaytree.consensus.state import DurableState
 from relaytree.consensus.timing import (
     APPLICATION_START_TIMEOUT_S,
+    DISK_STALL_TIMEOUT_S,
+    DISK_TEST_INTERVAL_S,
     ELECTION_TIMEOUT_S,
     FIRST_PREPARE_TIMEOUT_S,
     MAX_BACKOFF_S,
@@ -78,6 +80,8 @@ class Replica:
         self.is_recovering = True  # Rule 1.
         self.is_ready_to_lead = True  # Set by the caller.
         self.stall_share = 0.0  # Likewise: the share of the recent time in which the process could not run.
+        self.is_disk_stalled = False
+        self._sync_time_s = self._disk_progress_time_s = now_s  # The second also advances while no write is pending.
         self.saved_epoch = state.log.snapshot.last.epoch
         self.outbox: list[tuple[int, Message]] = []
         self.leader: Leader | None = None
@@ -131,14 +135,16 @@ class Replica:
             self.state.compact_log(epoch, data)
 
     def complete_writes(self, write_count: int, now_s: float) -> None:
-        self._now_s = now_s
+        self._now_s = self._sync_time_s = self._disk_progress_time_s = now_s
         self.state.complete_writes(write_count)
 
     def handle_tick(self, now_s: float) -> None:
         self._now_s = now_s
         if self.is_ready_to_lead:
             self._start_deadline_s = now_s
+        self._check_disk()
         if self.leader is not None:
+            self.leader.progress[self.index].is_disk_stalled = self.is_disk_stalled
             self.leader.progress[self.index].contact_time_s = now_s
             if now_s - self.leader.get_majority_contact_time_s() > QUORUM_TIMEOUT_S:
                 self._abandon_ballot()
@@ -250,11 +256,19 @@ class Replica:
         """Rule 5. A replica's own promises and acknowledgements wait for its disk like any other's."""
         self.state.call_when_durable(lambda: self._send_message(receiver, message))
 
+    def _check_disk(self) -> None:
+        state = self.state
+        if not state.pending_writes:
+            self._disk_progress_time_s = self._now_s
+            if self._now_s > self._sync_time_s + DISK_TEST_INTERVAL_S:
+                state.store_entries(state.accepted_ballot, state.log.last.epoch, [])
+        self.is_disk_stalled = self._now_s > self._disk_progress_time_s + DISK_STALL_TIMEOUT_S
+
     # Election.
 
     def _is_election_due(self) -> bool:
         delay_s = 0.0 if self.is_ready_to_lead and self.stall_share <= MAX_STALL_SHARE else UNREADY_ELECTION_DELAY_S
-        return self.leader is None and self._now_s >= self._election_time_s + delay_s
+        return self.leader is None and not self.is_disk_stalled and self._now_s >= self._election_time_s + delay_s
 
     def _handle_probe(self, sender: int, probe: Probe) -> None:
         has_other_leader = self._has_other_leader(sender)
@@ -391,8 +405,9 @@ class Replica:
     def _handle_heartbeat(self, sender: int, heartbeat: Heartbeat) -> None:
         if self._follow_ballot(sender, heartbeat.ballot) and self.state.accepted_ballot == heartbeat.ballot:
             self.saved_epoch = max(self.saved_epoch, min(heartbeat.saved_epoch, self.state.log.last.epoch))
-        can_lead = self.is_ready_to_lead and self.stall_share < MAX_STALL_SHARE / 4
-        self._send_message(sender, HeartbeatReply(heartbeat.ballot, heartbeat.number, self._create_vote(), can_lead))
+        can_lead = self.is_ready_to_lead and self.stall_share < MAX_STALL_SHARE / 4 and not self.is_disk_stalled
+        reply = HeartbeatReply(heartbeat.ballot, heartbeat.number, self._create_vote(), can_lead, self.is_disk_stalled)
+        self._send_message(sender, reply)
 
     def _handle_append(self, sender: int, append: Append) -> None:
         if not self._follow_ballot(sender, append.term.ballot) or not self.may_acknowledge(append.term):
@@ -451,7 +466,8 @@ class Replica:
         successor_count = leader.count_successors(self._now_s - ELECTION_TIMEOUT_S)
         if not self.is_ready_to_lead:
             return successor_count > 0 and self._now_s >= self._start_deadline_s
-        return self.stall_share > MAX_STALL_SHARE and successor_count > self.replica_count // 2
+        is_stalled = self.stall_share > MAX_STALL_SHARE or self.is_disk_stalled
+        return is_stalled and successor_count > self.replica_count // 2
 
     def _store_own_entries(self, term: Term, entries: list[Entry]) -> None:
         self._accept_entries(self.index, term, self.state.log.last.epoch, entries)
@@ -476,6 +492,7 @@ class Replica:
             return
         progress = self.leader.progress[sender]
         progress.is_recovering, progress.can_lead = vote.is_recovering, reply.can_lead
+        progress.is_disk_stalled = reply.is_disk_stalled
         is_excluded = vote.is_recovering and vote.incarnation not in self.leader.term.admitted_incarnations
         if is_excluded or vote.promised_ballot > reply.ballot:
             # Only a new ballot lets this replica acknowledge again.

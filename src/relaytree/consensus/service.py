@@ -14,7 +14,7 @@ import structlog
 
 from relaytree.consensus.arrival_time import load_arrival_time_s, store_arrival_time
 from relaytree.consensus.log import Entry, EpochRecord, Log, create_initial_snapshot
-from relaytree.consensus.protocol import EMPTY_BALLOT, Ballot, Message, Write
+from relaytree.consensus.protocol import EMPTY_BALLOT, Ballot, Heartbeat, Message, Write
 from relaytree.consensus.replica import Replica
 from relaytree.consensus.state import DurableState
 from relaytree.consensus.storage import DamagedStorageError, Storage
@@ -61,6 +61,11 @@ class PeerStatus(msgspec.Struct, frozen=True):
     stored_epoch: int | None
     is_recovering: bool
     silence_s: float
+    is_disk_stalled: bool
+
+    @property
+    def is_healthy(self) -> bool:
+        return self.silence_s < QUORUM_TIMEOUT_S and not (self.is_recovering or self.is_disk_stalled)
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):
@@ -108,6 +113,10 @@ class ReplicaService:
     def is_leader(self) -> bool:
         return self._leadership is not None and self._leadership == self._get_leadership()
 
+    @property
+    def is_disk_stalled(self) -> bool:
+        return self._replica is not None and self._replica.is_disk_stalled
+
     async def run(self) -> None:
         """Run until cancelled."""
         try:
@@ -154,9 +163,9 @@ class ReplicaService:
         return None if self._last_entry_time_s is None else time.monotonic() - self._last_entry_time_s
 
     def list_unavailable_replicas(self) -> list[str]:
-        """Return the other replicas that are silent, and on the leader also those that are recovering."""
-        recovering_names = {peer.name for peer in self.get_status().replicas if peer.is_recovering}
-        return sorted(recovering_names.union(self._transport.list_silent_peers(QUORUM_TIMEOUT_S)))
+        """Return the other replicas that are silent, and on the leader also those that cannot store epochs."""
+        unhealthy_names = {peer.name for peer in self.get_status().replicas if not peer.is_healthy}
+        return sorted(unhealthy_names.union(self._transport.list_silent_peers(QUORUM_TIMEOUT_S)))
 
     def get_status(self) -> ReplicaStatus:
         replica = self._replica
@@ -169,6 +178,7 @@ class ReplicaService:
                 progress.acknowledged_epoch if progress.acknowledged_epoch >= 0 else None,
                 progress.is_recovering,
                 round(time.monotonic() - progress.contact_time_s, 3),
+                progress.is_disk_stalled,
             )
             for name, progress in zip(self._names, replica.leader.progress if replica.leader else (), strict=False)
         ]
@@ -239,6 +249,13 @@ class ReplicaService:
         if self._replica is not None:
             self._replica.handle_message(peer, message, time.monotonic())
             self._flush_output()
+            if isinstance(message, Heartbeat) and message.saved_epoch == self._replica.state.log.last.epoch:
+                self._record_last_entry_age(message.last_entry_age_s)
+
+    def _record_last_entry_age(self, age_s: float | None) -> None:
+        """A replica that catches up receives the last entry long after its proposal."""
+        if age_s is not None and self._last_entry_time_s is not None:
+            self._last_entry_time_s = min(self._last_entry_time_s, time.monotonic() - age_s)
 
     def _handle_disconnection(self, peer: int) -> None:
         if self._replica is not None:
@@ -270,6 +287,8 @@ class ReplicaService:
     def _flush_output(self) -> None:
         assert self._replica is not None
         for peer, message in self._replica.outbox:
+            if isinstance(message, Heartbeat):
+                message = msgspec.structs.replace(message, last_entry_age_s=self.get_last_entry_age_s())
             self._transport.send_message(peer, message)
         self._replica.outbox.clear()
         if self._recovered_epoch is None and not self._replica.is_recovering:

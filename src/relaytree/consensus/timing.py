@@ -11,6 +11,9 @@ APPLICATION_START_TIMEOUT_S = 25 * ELECTION_TIMEOUT_S
 # A leader that hears from no majority for this long resigns.
 QUORUM_TIMEOUT_S = 2.5 * ELECTION_TIMEOUT_S
 MAX_RETRY_DELAY_S = QUORUM_TIMEOUT_S / 4
+# A disk is stalled once a write has taken the first time. An idle replica tests its disk at the second interval.
+DISK_STALL_TIMEOUT_S = 2 * QUORUM_TIMEOUT_S
+DISK_TEST_INTERVAL_S = 5 * QUORUM_TIMEOUT_S
 
 # A transfer, a log fetch or a tunnel is tried again after this time, and a ballot after the next. Both then double.
 FIRST_RETRANSMISSION_TIMEOUT_S = QUORUM_TIMEOUT_S / 2

@@ -43,6 +43,8 @@ DISCONNECTION_TIMEOUT_S = 1.5 * REPORT_INTERVAL_S
 FIRST_CONNECTION_TIMEOUT_S = 60.0
 # A follower investigates while its leader has been silent for a time in this range.
 MIN_LEADER_SILENCE_S, MAX_LEADER_SILENCE_S = ELECTION_TIMEOUT_S / 2, QUORUM_TIMEOUT_S
+# A frontend is cut off from the leader if a follower still hears that one, this long after the frontend last did.
+CUT_OFF_TIMEOUT_S = MIN_LEADER_SILENCE_S + 1.5 * PLANNER_HEARTBEAT_INTERVAL_S
 
 # An ordinary election ends before nodes are told that there is no leader, which would make them reconnect.
 assert ELECTION_TIMEOUT_S + MAX_ELECTION_JITTER_S < LEADER_SILENCE_TIMEOUT_S

@@ -66,6 +66,7 @@ class DelayReport(_Message):
 
 class Acknowledgement(_Message):
     has_leader: bool  # The frontend is in contact with a planner that leads.
+    is_cut_off: bool = False  # A planner leads, but the frontend reaches only its followers.
 
 
 class ReportRequest(_Message):
@@ -121,6 +122,7 @@ class StartGrant(_Message):
 
 class PlannerHeartbeat(_Message):
     is_leader: bool
+    leader_name: str | None = None  # Set by a follower that has just heard from that leader.
 
 
 class ProbeBatch(_Message):

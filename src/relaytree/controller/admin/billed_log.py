@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import math
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -18,7 +19,7 @@ from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.planner.report_table import DemandRows
 from relaytree.model.errors import InputError
-from relaytree.model.lost_epochs import EpochLoss
+from relaytree.model.lost_epochs import EpochLoss, EpochSkip
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import (
     Plan,
@@ -63,6 +64,8 @@ class BilledLog:
         self._ledger_thread = ThreadPoolExecutor(1, "ledger")
         self._charge: asyncio.Future[None] | None = None
         self._unsaved_shares: bytes | None = None
+        # The monotonic time at which the last entry was proposed. It arrives much later at a paused or cut-off replica.
+        self._proposal_time_s = math.inf
 
     async def run(self, log: ReplicaService) -> None:
         self._log = log
@@ -72,7 +75,8 @@ class BilledLog:
 
     async def propose(self, epoch: int, payload: bytes) -> object | None:
         shares, self._unsaved_shares = self._unsaved_shares, None
-        elapsed_s = self._log.get_last_entry_age_s()
+        if (elapsed_s := self._log.get_last_entry_age_s()) is not None:
+            elapsed_s = max(elapsed_s, time.monotonic() - self._proposal_time_s)
         entry = _Payload(payload, shares, elapsed_s, self._replica.epoch_loss)
         return await self._log.propose(epoch, msgspec.msgpack.encode(entry))
 
@@ -87,6 +91,8 @@ class BilledLog:
         payload, previous_plan = msgspec.msgpack.decode(entry.payload, type=_Payload), self._replica.saved.plan
         _check_entry_version(payload.delta)
         self._replica.record_epoch_loss(payload.epoch_loss)
+        elapsed_s = math.inf if payload.elapsed_s is None else payload.elapsed_s
+        self._proposal_time_s = min(self._proposal_time_s + elapsed_s, time.monotonic())
         async with self._ledger_lock:
             await self._replica.apply_entry(msgspec.structs.replace(entry, payload=payload.delta))
             await self._finish_charge()
@@ -97,9 +103,12 @@ class BilledLog:
         snapshot = msgspec.msgpack.decode(data, type=_SnapshotData)
         _check_entry_version(snapshot.plan)
         self._replica.record_epoch_loss(snapshot.epoch_loss)
+        previous_epoch = self._replica.saved.epoch
         async with self._ledger_lock:
             await self._replica.load_snapshot(epoch, epoch_hash, snapshot.plan)
             self._ledger = Ledger.decode(snapshot.ledger)
+            if self._replica.saved.skip != EpochSkip(previous_epoch, epoch):
+                self._proposal_time_s = math.inf
 
     async def create_snapshot(self) -> bytes:
         encoded_ledger = self._encode_ledger()

@@ -6,7 +6,6 @@ import msgspec
 import numpy as np
 
 from relaytree.consensus.service import PeerStatus, ReplicaStatus
-from relaytree.consensus.timing import QUORUM_TIMEOUT_S
 from relaytree.controller.admin.health import Health, Problem, State
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.model.lost_epochs import EpochLoss
@@ -25,7 +24,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     epoch_hash: str
     lost_epochs: EpochLoss | None  # The latest loss of saved epochs that is known.
     replicas: list[PeerStatus]
-    healthy_replica_count: int  # In contact with the leader and not recovering.
+    healthy_replica_count: int  # In contact with the leader, not recovering, and with a working disk.
     quorum_count: int
     frontends: list[str]
     node_count: int
@@ -64,9 +63,7 @@ def create_cluster_status(
         epoch_hash=replica.saved.epoch_hash,
         lost_epochs=replica.epoch_loss,
         replicas=log_status.replicas,
-        healthy_replica_count=sum(
-            not peer.is_recovering and peer.silence_s < QUORUM_TIMEOUT_S for peer in log_status.replicas
-        ),
+        healthy_replica_count=sum(peer.is_healthy for peer in log_status.replicas),
         quorum_count=len(log_status.replicas) // 2 + 1,
         frontends=sorted(replica.frontends),
         node_count=len(nodes),

@@ -175,7 +175,9 @@ class HealthMonitor:
         if self._service.get_status().leader_name is None:
             yield _Finding(ProblemKind.NO_LEADER, "no contact with a leader, so all figures are outdated", [self._name])
         replica_names = self._service.list_unavailable_replicas()
-        yield _Finding(ProblemKind.REPLICA_DOWN, "planners unreachable or recovering", replica_names)
+        yield _Finding(
+            ProblemKind.REPLICA_DOWN, "planners unreachable, recovering or with a stalled disk", replica_names
+        )
         frontend_names = list(self._frontend_names - self._replica.frontends.keys())
         yield _Finding(ProblemKind.FRONTEND_DOWN, "frontends not connected", frontend_names)
 

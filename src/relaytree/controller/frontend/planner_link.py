@@ -7,7 +7,12 @@ from typing import Protocol
 import structlog
 
 from relaytree.controller.clock import StallAwareClock
-from relaytree.controller.timing import LEADER_SILENCE_TIMEOUT_S, PLANNER_CONNECT_TIMEOUT_S, PLANNER_SILENCE_TIMEOUT_S
+from relaytree.controller.timing import (
+    CUT_OFF_TIMEOUT_S,
+    LEADER_SILENCE_TIMEOUT_S,
+    PLANNER_CONNECT_TIMEOUT_S,
+    PLANNER_SILENCE_TIMEOUT_S,
+)
 from relaytree.model.control_messages import (
     PLANNER_HEARTBEAT_INTERVAL_S,
     EntryChunk,
@@ -55,6 +60,12 @@ class PlannerLink:
         self._connect, self._listener, self._clock = connect, listener, clock
         self._is_leader = False
         self._last_message_time_s = self._next_heartbeat_time_s = 0.0
+        self._leader_name: str | None = None  # As in the latest `PlannerHeartbeat`.
+
+    def is_cut_off_leader(self, follower: "PlannerLink", now_s: float) -> bool:
+        """Return whether this planner is silent although `follower` hears it lead."""
+        min_time_s = max(self._last_message_time_s + CUT_OFF_TIMEOUT_S, now_s - CUT_OFF_TIMEOUT_S)
+        return follower._leader_name == self.name and follower._last_message_time_s > min_time_s
 
     def is_leader(self, now_s: float) -> bool:
         return self._is_leader and now_s - self._last_message_time_s < LEADER_SILENCE_TIMEOUT_S
@@ -96,13 +107,13 @@ class PlannerLink:
                 message = await connection.receive()
                 self._last_message_time_s = self._clock.get_time_s()
                 if isinstance(message, PlannerHeartbeat):
-                    self._is_leader = message.is_leader
+                    self._is_leader, self._leader_name = message.is_leader, message.leader_name
                 elif isinstance(message, EntryChunk):
                     await self._handle_chunk(entry, message)
                 else:
                     self._listener.handle_planner_message(self, message)
         finally:
-            self.connection, self._is_leader = None, False
+            self.connection, self._is_leader, self._leader_name = None, False, None
             connection.close()
 
     async def _handle_chunk(self, entry: bytearray, chunk: EntryChunk) -> None:

@@ -26,6 +26,7 @@ from relaytree.model.control_messages import (
     ProbeBatch,
     ProbeOutcome,
     ProbeResult,
+    ReportRequest,
     SequencedReport,
     StartGrant,
 )
@@ -38,7 +39,6 @@ from relaytree.runtime.messages import HANDSHAKE_TIMEOUT_S, MessageConnection, M
 
 ConnectPlanner = Callable[[Endpoint, float], Awaitable[MessageConnection[PlannerMessage]]]
 
-_ENCODED_ACKNOWLEDGEMENTS = [encode_message(Acknowledgement(has_leader)) for has_leader in (False, True)]
 _logger = structlog.get_logger()
 
 
@@ -54,7 +54,8 @@ class _ForwardedProbe:
 class Frontend:
     def __init__(self, planners: list[Endpoint], connect_planner: ConnectPlanner) -> None:
         self.distributor = Distributor()
-        self.has_leader = False
+        self.has_leader = self._is_cut_off = False
+        self._encoded_acknowledgement = encode_message(Acknowledgement(has_leader=False))
         self.credentials: tuple[Credential, ...] | None = None  # The latest that were saved; None without an epoch.
         self.received_report_count = 0
         self._clock = StallAwareClock()
@@ -94,7 +95,7 @@ class Frontend:
             self._remove_session(self._sessions[name])
         self._sessions[name] = session
         try:
-            connection.send_encoded(_ENCODED_ACKNOWLEDGEMENTS[self.has_leader])
+            connection.send_encoded(self._encoded_acknowledgement)
             self._admit_session(session)
             while True:
                 message = await connection.receive()
@@ -138,9 +139,9 @@ class Frontend:
         session.last_message_time_s = self._now_s
         if isinstance(message, SequencedReport):
             self._handle_report(session, message)
-            session.connection.send_encoded(_ENCODED_ACKNOWLEDGEMENTS[self.has_leader])
+            session.connection.send_encoded(self._encoded_acknowledgement)
         elif isinstance(message, Heartbeat):
-            session.connection.send_encoded(_ENCODED_ACKNOWLEDGEMENTS[self.has_leader])
+            session.connection.send_encoded(self._encoded_acknowledgement)
         elif isinstance(message, ProbeResult):
             self._handle_probe_result(session, message)
         elif isinstance(message, DelayReport):
@@ -226,7 +227,7 @@ class Frontend:
 
     def _handle_tick(self) -> None:
         now_s = self._now_s = self._clock.get_time_s()
-        self.has_leader = any(link.is_leader(now_s) for link in self.links)
+        self._update_leader_contact(now_s)
         for probe_id, probe in list(self._probes.items()):
             if probe.session.connection.is_closed:
                 self._complete_probe(probe_id, ProbeOutcome.NOT_CONNECTED)
@@ -238,6 +239,17 @@ class Frontend:
             link.handle_tick(now_s)
             if has_new_request and link.connection is not None:
                 link.connection.send(self.distributor.start_request)
+
+    def _update_leader_contact(self, now_s: float) -> None:
+        self.has_leader = any(link.is_leader(now_s) for link in self.links)
+        was_cut_off = self._is_cut_off
+        self._is_cut_off = any(link.is_cut_off_leader(other, now_s) for link in self.links for other in self.links)
+        acknowledgement = Acknowledgement(self.has_leader and not self._is_cut_off, self._is_cut_off)
+        self._encoded_acknowledgement = encode_message(acknowledgement)
+        if self._is_cut_off and not was_cut_off:  # An idle node would get its next acknowledgement up to 1 s later.
+            for session in self.distributor.sessions.values():
+                if session.epoch is not None:
+                    session.connection.send(ReportRequest())
 
     def _schedule_flush(self) -> None:
         if self._flush_timer is None:

@@ -48,12 +48,12 @@ class FrontendPeer:
         except* OSError as errors:
             raise errors.exceptions[0] from None
 
-    def handle_tick(self, now_s: float) -> None:
+    def handle_tick(self, now_s: float, leader_name: str | None) -> None:
         if now_s - self._last_message_time_s > PLANNER_SILENCE_TIMEOUT_S:
             self.connection.close()
         elif now_s >= self._next_heartbeat_time_s:
             self._next_heartbeat_time_s = now_s + PLANNER_HEARTBEAT_INTERVAL_S
-            self.connection.send(PlannerHeartbeat(self._planning.is_leader))
+            self.connection.send(PlannerHeartbeat(self._planning.is_leader, leader_name))
 
     def handle_leadership(self) -> None:
         self.connection.send(PlannerHeartbeat(self._planning.is_leader))

@@ -9,6 +9,7 @@ import msgspec
 from aiohttp import web
 
 from relaytree.consensus.service import ReplicaService
+from relaytree.consensus.timing import DISK_STALL_TIMEOUT_S
 from relaytree.controller.admin.billed_log import BilledLog
 from relaytree.controller.admin.health import HealthMonitor, ProblemKind
 from relaytree.controller.admin.routes import AdminApi
@@ -50,6 +51,7 @@ async def serve_planner(
         replica.handle_frontend_epoch = service.handle_witnessed_epoch
         service.handle_epoch_loss = replica.record_epoch_loss
         replica.get_leader_silence_s = service.get_leader_silence_s
+        replica.get_leader_name = lambda: service.get_status().leader_name
 
         replica.planning.add_credentials(config.credentials)
         replica.planning.add_credentials(load_restored_credentials(data_directory))
@@ -79,6 +81,8 @@ def _get_unready_reason(replica: PlannerReplica, service: ReplicaService) -> Ref
     status = service.get_status()
     if status.role == "recovering":
         return Refusal("recovering", RECOVERING_MESSAGE)
+    if service.is_disk_stalled:
+        return Refusal("disk_stalled", f"a write to the epoch log has taken over {DISK_STALL_TIMEOUT_S:g} s")
     if status.leader_name is None:
         return Refusal("no_leader", "the replica is in contact with no leader")
     if not replica.planning.is_worker_ready:

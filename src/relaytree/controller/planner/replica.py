@@ -18,7 +18,7 @@ from relaytree.controller.planner.frontend_peer import FrontendPeer
 from relaytree.controller.planner.planning_loop import EpochLog, PlanningLoop
 from relaytree.controller.planner.report_table import DemandRows, compute_current_demand
 from relaytree.controller.planner.saved_epochs import SavedEntry, SavedEpochs
-from relaytree.controller.timing import TICK_INTERVAL_S
+from relaytree.controller.timing import MIN_LEADER_SILENCE_S, TICK_INTERVAL_S
 from relaytree.model.control_messages import FrontendMessage, FrontendState, ProbeBatch
 from relaytree.model.delay_histogram import add_histograms
 from relaytree.model.lost_epochs import EpochLoss
@@ -58,6 +58,7 @@ class PlannerReplica:
         self.epoch_loss: EpochLoss | None = None  # The latest that is known.
         self._initial_topology = initial_topology
         self.get_leader_silence_s: Callable[[], float] = lambda: math.inf
+        self.get_leader_name: Callable[[], str | None] = lambda: None
         self._clock = StallAwareClock()
         self._detector = FailureDetector(self.router, random.Random(), frontend_sites)
         self._published_lost = (self._detector.lost_nodes, self._detector.lost_trunks)
@@ -69,8 +70,9 @@ class PlannerReplica:
                 await asyncio.sleep(TICK_INTERVAL_S)
                 self._advance_detector()
                 now_s = self._clock.get_time_s()
+                leader_name = self.get_leader_name() if self.get_leader_silence_s() < MIN_LEADER_SILENCE_S else None
                 for frontend in self.frontends.values():
-                    frontend.handle_tick(now_s)
+                    frontend.handle_tick(now_s, leader_name)
 
     def get_reports(self) -> dict[int, NodeReport]:
         """Return each node's latest report, without viewer counts; `NodeReport.epoch` is the epoch that it adopted."""

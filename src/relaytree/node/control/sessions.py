@@ -57,6 +57,7 @@ class Session:
     def __init__(self, connection: MessageConnection[MessageToNode], route: Route) -> None:
         self.connection, self.route = connection, route
         self.has_leader = False
+        self.is_cut_off = False  # As in `Acknowledgement`.
         self.is_rotated = False  # It works, and ends so that another frontend is tried.
         self.is_reporting = False  # The frontend asked for reports.
         self.request_times_s: deque[float] = deque()  # Of the unacknowledged requests.
@@ -192,7 +193,7 @@ class SessionPool:
         A frontend of the node's own site is no route: the cuts that silence the others affect it too.
         """
         sessions = self.get_sessions()
-        answering = list(filter(self._is_answering, sessions))
+        answering = [each for each in sessions if self._is_answering(each) and not each.is_cut_off]
         direct = [each for each in answering if each not in self._tunnels and each.route.site != self._avoided_site]
         if any(each.has_leader for each in direct):
             for tunnel in self._tunnels:
@@ -296,7 +297,7 @@ class SessionPool:
         self._response_time_s = max(response_time_s, self._response_time_s * RESPONSE_TIME_DECAY)
         if not session.request_times_s:
             session.cancel_response_timer()
-        session.has_leader = acknowledgement.has_leader
+        session.has_leader, session.is_cut_off = acknowledgement.has_leader, acknowledgement.is_cut_off
         for request, excluded_site in self._route_requests.items():
             is_excluded = isinstance(session.route, Endpoint) and session.route.site == excluded_site
             if session.has_leader and not is_excluded and not request.done():
