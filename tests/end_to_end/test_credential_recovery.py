@@ -1,14 +1,18 @@
 """Rotations that overlap, and revocations across restarts and lost epochs."""
 
-import asyncio
+import contextlib
 import shutil
+import signal
+import subprocess
+import time
 
 import aiohttp
 import pytest
 
 from relaytree.client import Client
-from relaytree.runtime.config import hash_token, load_tokens
+from relaytree.runtime.config import TOKENS_FILE, hash_token, load_tokens
 from tests.end_to_end import test_credentials
+from tests.support.cluster import RELAYTREE_COMMAND
 from tests.support.waiting import wait_until
 
 deployment = test_credentials.deployment
@@ -86,12 +90,20 @@ async def test_revocation_survives_the_restore_of_an_earlier_backup(deployment, 
 
 
 async def test_concurrent_rotations_leave_valid_tokens_in_the_file(deployment):
-    kinds = ("admin", "view", "admin", "publish", "admin", "view")
-    await asyncio.gather(
-        *(deployment.operator.run_command("token", "rotate", kind, "--overlap-s", 0) for kind in kinds)
-    )
-    tokens, result = load_tokens(deployment.config_directory), await deployment.operator.fetch_json("token", "list")
-    assert {each["value"] for each in result["credentials"]} == {hash_token(getattr(tokens, kind)) for kind in kinds}
+    tokens_path, processes = deployment.config_directory / TOKENS_FILE, []
+    command = [*RELAYTREE_COMMAND, "token", "rotate", "admin", "--overlap-s", "0"]
+    for _ in range(2):  # Each is paused once it has stored its token, or while it waits for the other.
+        old_content, deadline_s = tokens_path.read_bytes(), time.monotonic() + 8
+        processes.append(subprocess.Popen([*command, "--config-directory", deployment.config_directory]))
+        while tokens_path.read_bytes() == old_content and time.monotonic() < deadline_s:
+            time.sleep(0.0002)
+        processes[-1].send_signal(signal.SIGSTOP)
+    for process in processes:
+        process.send_signal(signal.SIGCONT)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(8)
+    assert [process.wait() for process in processes] == [0, 0]
+    assert (await deployment.operator.run_command("token", "list")).count("admin") == 1
 
 
 async def test_revocation_works_at_the_credential_limit(deployment):

@@ -1,11 +1,14 @@
 """JSON logs on standard error, and the event log that the promise checker reads."""
 
+import atexit
 import contextlib
 import io
 import logging
 import os
 import sys
+import threading
 import time
+from collections import deque
 from pathlib import Path
 from typing import TextIO, cast
 
@@ -13,13 +16,51 @@ import msgspec
 import structlog
 from structlog.typing import EventDict, Processor, WrappedLogger
 
+from relaytree.model.token_bucket import TokenBucket
+
+_MAX_QUEUED_RECORD_COUNT = 4096
+# Callers wait for their records for at most this long at once, and for this share of the time.
+_MAX_WAIT_S, _MAX_WAIT_SHARE = 0.1, 0.01
+_EXIT_TIMEOUT_S = 1.0
+
 
 class _LogOutput(io.TextIOBase):
-    """Standard error without a buffer, so that a failed write leaves nothing to fail again at exit."""
+    """Standard error, written by a thread, because a stalled reader or disk must not block the event loop.
+
+    A caller normally waits for its record, so that the record survives a crash that follows it.
+    """
+
+    def __init__(self) -> None:
+        self._records: deque[bytes] = deque()
+        self._condition = threading.Condition()
+        self._wait_budget = TokenBucket(time.monotonic(), _MAX_WAIT_S)
+        self._wait_budget.rate = _MAX_WAIT_SHARE
+        threading.Thread(target=self._write_records, name="log-output", daemon=True).start()
+        atexit.register(self._wait_for_output, _EXIT_TIMEOUT_S)
 
     def write(self, text: str) -> int:
-        _write_or_discard(sys.stderr.fileno(), text.encode(errors="replace"))
+        with self._condition:
+            if len(self._records) < _MAX_QUEUED_RECORD_COUNT:
+                self._records.append(text.encode(errors="replace"))
+                self._condition.notify_all()
+            if len(self._records) == 1:
+                start_time_s = time.monotonic()
+                self._wait_for_output(self._wait_budget.refill_tokens(start_time_s))
+                self._wait_budget.tokens -= time.monotonic() - start_time_s
         return len(text)
+
+    def _wait_for_output(self, timeout_s: float) -> None:
+        with self._condition:
+            self._condition.wait_for(lambda: not self._records, timeout_s)
+
+    def _write_records(self) -> None:
+        while True:
+            with self._condition:
+                self._condition.wait_for(lambda: self._records)
+            _write_or_discard(sys.stderr.fileno(), self._records[0])
+            with self._condition:
+                self._records.popleft()
+                self._condition.notify_all()
 
 
 def _write_or_discard(descriptor: int, record: bytes) -> None:

@@ -209,11 +209,7 @@ async def connect(
     timeout_s: float = HANDSHAKE_TIMEOUT_S,
 ) -> MessageConnection[ServerMessage]:
     async with asyncio.timeout(timeout_s):
-        reader, writer = await asyncio.open_connection(
-            *split_address(address),
-            ssl=credentials.client_context,
-            local_addr=(source_host, 0) if source_host else None,
-        )
+        reader, writer = await open_streams(address, source_host, credentials.client_context)
     return _start_protocol(reader, writer, protocol, [expected_peer])
 
 

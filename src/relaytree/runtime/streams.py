@@ -1,9 +1,13 @@
 """Plain TCP streams, and a proxy between two of them."""
 
 import asyncio
+import contextlib
+import ssl
+from functools import partial
 from typing import NamedTuple
 
 from relaytree.model.addresses import split_address
+from relaytree.runtime.resolver import resolve_host
 
 _READ_SIZE_BYTES = 1 << 20
 
@@ -13,9 +17,14 @@ class Streams(NamedTuple):
     writer: asyncio.StreamWriter
 
 
-async def open_streams(address: str, source_host: str | None) -> Streams:
+async def open_streams(address: str, source_host: str | None, ssl_context: ssl.SSLContext | None = None) -> Streams:
     local_address = (source_host, 0) if source_host else None
-    return Streams(*await asyncio.open_connection(*split_address(address), local_addr=local_address))
+    *first_addresses, last_address = await resolve_host(*split_address(address))
+    open_connection = partial(asyncio.open_connection, ssl=ssl_context, local_addr=local_address)
+    for socket_address in first_addresses:
+        with contextlib.suppress(OSError):
+            return Streams(*await open_connection(*socket_address[:2]))
+    return Streams(*await open_connection(*last_address[:2]))
 
 
 async def forward_streams(first: Streams, second: Streams, idle_timeout_s: float | None = None) -> None:

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import ipaddress
 import math
 import random
 import socket
@@ -32,6 +31,7 @@ from relaytree.node.links.wire import LinkProtocolError
 from relaytree.runtime.config import ProcessOptions
 from relaytree.runtime.limits import count_available_cpus
 from relaytree.runtime.logs import EventLog
+from relaytree.runtime.resolver import resolve_host
 from relaytree.runtime.tls import Identity
 
 if TYPE_CHECKING:
@@ -259,12 +259,7 @@ async def _resolve_address(address: str) -> tuple[socket.AddressFamily, Any]:
     """Only a host name takes the event loop's resolver thread. It gets the family on which the peer listens."""
     host, port = split_address(address)
     family = _get_address_family(host)
-    try:
-        ipaddress.ip_address(host)
-    except ValueError:
-        results = await asyncio.get_running_loop().getaddrinfo(host, port, family=family, type=socket.SOCK_STREAM)
-        return family, results[0][4]
-    return family, (host, port)
+    return family, (await resolve_host(host, port, family))[0]
 
 
 def _create_listener(address: str) -> socket.socket:

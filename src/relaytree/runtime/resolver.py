@@ -1,0 +1,43 @@
+"""Host name lookups that outlast the timeout of the connection that began them."""
+
+import asyncio
+import contextlib
+import ipaddress
+import socket
+from dataclasses import dataclass, field
+from typing import Any
+
+# A connection waits this long for a new lookup, and then uses the previous result.
+_REFRESH_TIMEOUT_S = 0.05
+
+
+@dataclass
+class _Lookup:
+    addresses: list[Any] = field(default_factory=list)  # Of the latest lookup that succeeded.
+    error: str = ""
+    task: asyncio.Task[None] | None = None
+
+    async def refresh_addresses(self, host: str, port: int, family: int) -> None:
+        try:
+            results = await asyncio.get_running_loop().getaddrinfo(host, port, family=family, type=socket.SOCK_STREAM)
+            self.addresses = [result[4] for result in results]
+        except OSError as error:
+            self.error = str(error)
+
+
+_lookups: dict[tuple[str, int, int], _Lookup] = {}
+
+
+async def resolve_host(host: str, port: int, family: int = socket.AF_UNSPEC) -> list[Any]:
+    """Return at least one socket address, or raise OSError."""
+    with contextlib.suppress(ValueError):
+        return [(str(ipaddress.ip_address(host)), port)]
+    lookup = _lookups.setdefault((host, port, family), _Lookup())
+    if lookup.task is None or lookup.task.done():
+        lookup.task = asyncio.create_task(lookup.refresh_addresses(host, port, family))
+        await asyncio.wait([lookup.task], timeout=_REFRESH_TIMEOUT_S)
+    if not lookup.addresses:
+        await asyncio.wait([lookup.task])
+    if not lookup.addresses:
+        raise OSError(f"cannot resolve {host!r}: {lookup.error}")
+    return lookup.addresses
