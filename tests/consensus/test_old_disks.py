@@ -70,6 +70,19 @@ def test_one_disk_of_a_lost_history_does_not_replace_the_later_history():
     assert simulation.checker.saved_hashes.get(epoch) == epoch_hash
 
 
+@pytest.mark.xfail(reason="S2", strict=True)
+def test_second_recovery_from_a_later_disk_skips_the_first_recovery_without_a_witness():
+    simulation = RollbackSimulation(0, 3)
+    early_disks = simulation.copy_disks()
+    simulation.now_s += 60
+    simulation.save_epochs(2)
+    later_disks = simulation.copy_disks()
+    simulation.restart_replicas(early_disks)
+    used_epoch = simulation.save_epochs(2)[-1][0]
+    simulation.restart_replicas(later_disks)
+    assert simulation.save_epochs(1)[0][0] > used_epoch
+
+
 def test_witness_shows_which_epochs_are_lost():
     simulation, witnesses = RollbackSimulation(0, 3), Witnesses()
     kept_epochs, disks = simulation.save_epochs(2), simulation.copy_disks()
