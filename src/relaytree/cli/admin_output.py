@@ -41,6 +41,8 @@ def print_preview(preview: Mapping[str, Any]) -> None:
         print_records(pairs[:MAX_PRINTED_PAIR_COUNT])
         if len(pairs) > MAX_PRINTED_PAIR_COUNT:
             print(f"These are the most watched; --json lists {len(pairs)}.")
+    if names := preview.get("blocked_channels"):
+        print(f"\nThese channels stay at their origin while the new one cannot serve all viewers: {', '.join(names)}")
 
 
 def print_saved_epoch(epoch: int | None) -> None:

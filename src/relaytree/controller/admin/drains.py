@@ -118,6 +118,9 @@ def describe_remaining_channels(
         return _describe_unconfirmed_nodes(plan.topology, unreported_nodes, drain_epoch), False
     if unready_channels:
         return f"no other available origin has a publisher of {channel_names}", True
+    blocked_channels = {index for index, each in plan.origin_assignments.items() if each.is_blocked}
+    if used_channels and used_channels <= blocked_channels:
+        return f"no other origin has the paths and the capacity for every viewer of {channel_names}", True
     if used_channels:
         return f"it did not yet hand over {channel_names}", False
     # A handover that has begun is never revoked, even if its successor is drained meanwhile.

@@ -18,6 +18,7 @@ from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.model.plan import Plan, Table, compute_pair_keys, compute_table_keys
 from relaytree.model.plan_delta import select_rows
 from relaytree.model.refusal import Refusal, describe_refusal
+from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Topology
 from relaytree.planning.bill import Bill, compute_bill
 from relaytree.planning.result import PlanResult
@@ -30,6 +31,8 @@ _FULL_PLAN_COUNT = 2
 _JOIN_DURATION_S = 2.0
 # The overlaps of a full plan's moves are released within this time.
 _RELEASE_DURATION_S = 5.0
+# The active origin stops in one epoch, and its successor starts in another.
+_HANDOVER_STEP_COUNT = 2
 _NICENESS = 5
 _MAX_LISTED_PAIR_COUNT = 1000
 
@@ -62,6 +65,8 @@ class Preview(msgspec.Struct, frozen=True):
     ended_viewer_count: int  # Served now, and not after the change.
     ended_pair_count: int
     ended_pairs: list[EndedPair]  # The most watched of them.
+    # The channels that stay at their active origin, because the new one cannot serve all of their viewers.
+    blocked_channels: list[str] = []
 
 
 class _Estimate(NamedTuple):
@@ -116,6 +121,25 @@ class _VirtualCluster:
             self.engine.set_topology(change.topology)
         if change.directives is not None:
             self.engine.set_directives(change.directives)
+        origins = [(each.origin, each.backup_origin) for each in self.engine.plan.topology.channels]
+        new_channels = () if change.topology is None else change.topology.channels
+        if any(old != (new.origin, new.backup_origin) for old, new in zip(origins, new_channels, strict=False)):
+            self.complete_handovers()
+
+    def complete_handovers(self) -> None:
+        """Let a publisher start at the new origin of each channel, after the change itself has taken effect."""
+        for _ in range(_HANDOVER_STEP_COUNT):
+            self.run_until_settled(full_plan_count=0)
+            plan = self.engine.plan
+            if not (channels := _list_moving_channels(plan)):
+                return
+            origins = {each: (plan.get_active_origin(each), plan.topology.channels[each].origin) for each in channels}
+            for node in {node for nodes in origins.values() for node in nodes}:
+                start, own_channels = plan.origin_starts.get(node), [each for each in channels if node in origins[each]]
+                report = NodeReport(node, start.incarnation if start else 0, plan.epoch)
+                report.published_channels = report.accepted_handovers = own_channels
+                report.final_sequences = dict.fromkeys(own_channels, 1)
+                self.engine.handle_report(report)
 
     def run_until_settled(self, full_plan_count: int) -> Outcome:
         engine, end_time_s, last_result = self.engine, self._now_s + _JOIN_DURATION_S, None
@@ -133,6 +157,17 @@ class _VirtualCluster:
                 refusals = np.concatenate([self.enforced_refusals, result.plan.refusals])
                 self.enforced_refusals = refusals[np.unique(compute_table_keys(refusals), return_index=True)[1]]
         return _describe_outcome(last_result)
+
+
+def _list_moving_channels(plan: Plan) -> list[int]:
+    """Return the channels that an `apply` has taken from their active origin."""
+    channels = plan.topology.channels
+    return [
+        index
+        for index, each in plan.origin_assignments.items()
+        if not channels[index].is_removed
+        and (each.is_origin_pending or each.node not in (channels[index].origin, channels[index].backup_origin))
+    ]
 
 
 def _add_demand_in_worker(
@@ -222,4 +257,8 @@ def _create_preview(plan: Plan, demand: DemandRows, baseline: Outcome, changed: 
         names = topology.channels[demand.channels[row]].name, topology.nodes[demand.edges[row]].name
         pairs.append(EndedPair(*names, int(demand.viewer_counts[row]), refusal.reason, refusal.message))
     before = msgspec.structs.replace(baseline, bill=bill)
-    return Preview(before, changed.outcome, int(demand.viewer_counts[rows].sum()), len(rows), pairs)
+    # Only a handover that was tried has left the channel with a new assignment.
+    assignments = changed.plan.origin_assignments
+    blocked = [each for each in _list_moving_channels(changed.plan) if assignments[each].epoch > plan.epoch]
+    blocked_names = [topology.channels[each].name for each in blocked]
+    return Preview(before, changed.outcome, int(demand.viewer_counts[rows].sum()), len(rows), pairs, blocked_names)

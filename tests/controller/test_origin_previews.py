@@ -1,0 +1,34 @@
+"""What `apply` and `drain` say about a change of origin."""
+
+import pytest
+from msgspec.structs import replace
+
+from relaytree.controller.admin import drains
+from relaytree.controller.admin.estimates import Change
+from relaytree.model.reports import NodeReport
+from tests.controller.test_previews import create_preview
+from tests.planning.test_origin_selection import BACKUP, BACKUP_SITE, CHANNELS, OriginDriver, create_network
+from tests.support.planning import LARGE_MBPS, ORIGIN
+
+
+@pytest.mark.parametrize("egress_mbps", [LARGE_MBPS, 1])
+async def test_preview_has_the_bill_of_a_new_origin_or_names_the_channels_that_stay(egress_mbps):
+    topology = create_network(backup_egress_mbps=egress_mbps)
+    trunks = (replace(each, price_per_mbps=10) if each.source_site == BACKUP_SITE else each for each in topology.trunks)
+    driver = OriginDriver(replace(topology, trunks=tuple(trunks)))
+    channels = tuple(replace(channel, origin=BACKUP, backup_origin=None) for channel in topology.channels)
+    preview = await create_preview(driver, Change(replace(driver.plan.topology, channels=channels)))
+    is_feasible = egress_mbps == LARGE_MBPS
+    assert (preview.after.bill.total > 10 * preview.before.bill.total) == is_feasible
+    assert preview.blocked_channels == ([] if is_feasible else [channel.name for channel in channels])
+    assert preview.ended_viewer_count == 0
+
+
+def test_drain_has_no_alternative_if_the_backup_lacks_capacity():
+    driver = OriginDriver(create_network(backup_egress_mbps=12))
+    driver.drain_origin()
+    driver.run_handovers()
+    epoch = driver.plan.epoch
+    reports = {node: NodeReport(node, 1, epoch, published_channels=list(CHANNELS)) for node in (ORIGIN, BACKUP)}
+    message, has_no_alternative = drains.describe_remaining_channels(driver.plan, ORIGIN, reports, set(CHANNELS), epoch)
+    assert has_no_alternative and "capacity" in message
