@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable, Mapping, Set
-from functools import partial
+from functools import cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -162,7 +162,7 @@ class OriginFailover:
         # One epoch may end a handover or begin one, but not both.
         if current.epoch > inputs.plan.epoch and self._is_sending(inputs, index):
             return current
-        get_state = partial(self._get_state, inputs, index, fields=fields)
+        get_state = cache(partial(self._get_state, inputs, index, fields=fields))
         assignment = select_assignment(channel, current, get_state, inputs.plan.epoch + 1)
         is_failover = assignment.node != current.node and not current.handover_epoch
         # A silent publisher may resume before the streams end.
@@ -184,13 +184,34 @@ class OriginFailover:
 
     def _find_changes(self, inputs: OriginInputs, **fields: bool) -> dict[int, OriginAssignment]:
         """Return the assignments that change in the next epoch, unless a trial of their routes fails."""
-        changes = {}
-        for index, channel in enumerate(inputs.planner.network.topology.channels):
-            if channel.backup_origin is not None or index in self.assignments:
-                assignment = self._select_assignment(inputs, index, **fields)
-                if assignment != self._get_assignment(inputs, index):
-                    changes[index] = assignment
-        return changes
+        assignments = {
+            index: self._select_assignment(inputs, index, **fields) for index in self._list_unsettled_channels(inputs)
+        }
+        return {index: each for index, each in assignments.items() if each != self._get_assignment(inputs, index)}
+
+    def _list_unsettled_channels(self, inputs: OriginInputs) -> list[int]:
+        """Return the channels with another origin, except those that stay where they are whatever its state."""
+        topology, starts, indexes = inputs.planner.network.topology, inputs.plan.origin_starts, []
+        sent_channels = {
+            node: self._published_channels[node]
+            for node, report in self._reports.items()
+            if not (node in inputs.lost_nodes or node in inputs.drained_nodes or topology.nodes[node].is_removed)
+            and (node not in starts or starts[node].incarnation == report.incarnation)
+        }
+        published_channels = frozenset[int]().union(*self._published_channels.values())
+        for index, channel in enumerate(topology.channels):
+            node = channel.origin
+            if (current := self.assignments.get(index)) is not None:
+                is_moving = (
+                    current.handover_epoch or current.is_offered or current.is_blocked or current.is_origin_pending
+                )
+                if is_moving or (node := current.node) not in (channel.origin, channel.backup_origin):
+                    indexes.append(index)
+                    continue
+            is_sent = index in sent_channels.get(node, ()) and index not in self._limited_channels
+            if channel.backup_origin is not None and index in published_channels and not is_sent:
+                indexes.append(index)
+        return indexes
 
     def _store_changes(self, inputs: OriginInputs, changes: Mapping[int, OriginAssignment]) -> None:
         network, assignments = inputs.planner.network, dict(self.assignments)
