@@ -22,7 +22,7 @@ TOPOLOGY = Topology(
     trunks=(Trunk(0, 1, 8, 0.5, 1000),),
     channels=tuple(Channel(f"channel-{number}", 0, 500, 10, 1, 2) for number in range(48)),
 )
-KILLED_EDGE, ASKED_EDGE = "edge-1", "edge-3"
+KILLED_EDGE, ASKED_EDGE, STANDBY_EDGE = "edge-1", "edge-3", "edge-4"
 
 
 async def discard_records(subscription: Subscription) -> None:
@@ -58,14 +58,11 @@ async def test_viewers_are_steered_to_the_standby_that_has_their_channel(tmp_pat
             cluster.signal_process(name, signal.SIGKILL)
         await asyncio.sleep(0.3)
         first_answers = await asyncio.gather(*map(watch_channel, channels))
-        assert channels and set(first_answers) <= set(cluster.urls)
+        assert STANDBY_EDGE in first_answers
         if is_restarted:
             await cluster.start_process(KILLED_EDGE)
             await wait_until(is_waiting_for_epoch)
         await asyncio.sleep(2)
-        refusals = [
-            f"{channel.name} is live at {serving_edge}, but its next viewer got {answer}"
-            for channel, serving_edge in zip(channels, first_answers, strict=True)
-            if (answer := await watch_channel(channel)) not in cluster.urls
-        ]
-    assert refusals == []
+        second_answers = [await watch_channel(channel) for channel in channels]
+    answers = [second for first, second in zip(first_answers, second_answers, strict=True) if first == STANDBY_EDGE]
+    assert set(answers) == {STANDBY_EDGE}, f"the channels are live at {STANDBY_EDGE}, but their viewers got {answers}"
