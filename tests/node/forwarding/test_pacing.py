@@ -114,3 +114,10 @@ def run_irregular_publishers(seed: int) -> None:
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_irregular_publishers_lose_no_frame_and_do_not_delay_a_regular_one(seed):
     run_irregular_publishers(seed)
+
+
+def test_catch_up_stays_within_a_network_that_has_less_than_the_granted_rate():
+    chain = RelayChain(3, [20.0, 20.0])
+    chain.network.call_later(2.05, lambda: chain.network.throttle_path((1, 2), 1.5, 20.0))
+    run_beside_other_channels(chain, add_stall(create_pictures(VIDEO, 9), 2.1, 3.0), 12)
+    chain.assert_complete_delivery()

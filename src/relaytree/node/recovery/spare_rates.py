@@ -65,6 +65,8 @@ def answer_polls(node: NodeState, now_s: float) -> None:
 def _compute_link_spare_kbps(link: OutgoingLink, now_s: float) -> float:
     """The tokens for the channels' planned burst count neither as unused nor as missing."""
     shaper, burst_kbit = link.shaper, compute_burst_kbit(link.load)
+    if shaper.is_socket_limited(now_s) or now_s < link.lag_report_time_s + POLL_INTERVAL_S:
+        return -shaper.backlog_bytes * KBIT_PER_BYTE / _BALANCE_DURATION_S  # The network has less than is reserved.
     deficit_kbit = shaper.compute_deficit_bytes(now_s) * KBIT_PER_BYTE
     unused_kbit = shaper.bucket.capacity * KBIT_PER_BYTE - burst_kbit - deficit_kbit
     balance_kbit = max(unused_kbit, min(burst_kbit - deficit_kbit, 0.0))
