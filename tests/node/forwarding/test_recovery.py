@@ -88,6 +88,7 @@ def test_excess_frames_reach_the_viewer_and_delay_a_new_one_only_until_the_links
         overlay.size_factors[0] = size_factor
         overlay.network.run_for(duration_s)
     overlay.size_factors[0] = 1.0
+    overlay.network.socket_buffer_bytes = 4 << 20
     overlay.set_plan(overlay.routes, 2 * AMPLE_KBPS)
     overlay.network.run_for(1.5)
     assert overlay.get_process(0).core.get_status().counters.excess_frame_count > 30

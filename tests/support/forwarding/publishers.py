@@ -66,6 +66,11 @@ class RelayChain:
             publish_picture = partial(self._publish_picture, channel, picture)
             self.network.schedule(self._start_time_s + picture.time_s, self.origin, publish_picture)
 
+    def set_parent(self, node: int, parent: int) -> None:
+        self._standing_kbps = self._standing_kbps | {(parent, node): self._standing_kbps[0, 1]}
+        self._limits_kbps = self._standing_kbps | self._limits_kbps
+        self.overlay.set_plan([each | {node: (parent, NO_NODE)} for each in self.overlay.routes], self._limits_kbps)
+
     def assert_complete_delivery(self) -> None:
         actual = [(sink.gaps, sink.refusal, sink.frame_count) for sink in self.sinks]
         assert actual == [([], None, len(each)) for each in self.overlay.published], actual
