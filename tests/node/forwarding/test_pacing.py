@@ -43,9 +43,20 @@ def test_outsized_frame_arrives_and_delays_no_other_channel(index, capacity_fact
     assert chain.get_max_delay_s(1) < DELAY_BOUND_S
 
 
-def test_large_first_keyframe_meets_the_bound():
+@pytest.mark.parametrize("backlog_s", [1.3, 3.0])
+def test_backlogs_of_all_channels_at_once_lose_no_frame(backlog_s):
+    chain = RelayChain(12, [1.3, 1.3])
+    for index in range(12):
+        chain.schedule_pictures(index, add_stall(create_pictures(VIDEO, 7), 1.99, backlog_s))
+    chain.network.run_for(11)
+    chain.assert_complete_delivery()
+
+
+@pytest.mark.parametrize("hop_delay_s", [0.005, pytest.param(0.03, marks=pytest.mark.xfail(reason="K23", strict=True))])
+def test_large_first_keyframe_meets_the_bound(hop_delay_s):
     channel = msgspec.structs.replace(VIDEO, bitrate_kbps=4000)
     chain, (keyframe, *pictures) = RelayChain(1, [20.0] * 5, channel), create_pictures(channel, 3)
+    chain.network.delays_s = dict.fromkeys(chain.network.delays_s, hop_delay_s)
     run_beside_other_channels(chain, [keyframe._replace(size_bytes=600_000), *pictures], 4)
     chain.assert_complete_delivery()
     assert chain.get_max_delay_s(0) < DELAY_BOUND_S
