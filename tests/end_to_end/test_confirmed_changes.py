@@ -1,10 +1,13 @@
 """What `apply` and `event add` confirm takes effect."""
 
+import asyncio
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from cryptography import x509
 
+from relaytree.client import Client
+from relaytree.model.records import RecordKind
 from tests.end_to_end.test_deployment import deployment, edit_file  # noqa: F401
 from tests.support.operator import Deployment
 from tests.support.waiting import wait_until
@@ -47,3 +50,18 @@ async def test_node_restarts_with_its_applied_address_and_url(deployment: Deploy
         return any(link["is_connected"] for link in (await deployment.fetch_document("origin", "/v1/status"))["links"])
 
     await wait_until(has_child_connection, 30)
+
+
+async def test_removed_edge_ends_its_streams_and_releases_its_trunk(deployment: Deployment, tmp_path: Path) -> None:
+    edit_file(tmp_path / "scenario/nodes.csv", f"far-1,far,edge,100,{deployment.host}:9003\n", "")
+    edit_file(tmp_path / "scenario/trunks.csv", "hub,far,5,1,2\n", "")
+    async with (
+        deployment.publish_frames("origin", "news"),
+        deployment.watch_without_gaps("hub-1", "news"),
+        Client(deployment.tokens.view, deployment.ssl_context) as client,
+        client.subscribe(deployment.get_url("far-1"), "news") as subscription,
+    ):
+        assert (await deployment.operator.fetch_json("apply", tmp_path / "scenario"))["unreleased_resources"] == []
+        async with asyncio.timeout(10):
+            records = [record async for record in subscription]
+        assert records[-1].kind == RecordKind.END and b"not in the topology" in records[-1].payload

@@ -33,6 +33,8 @@ class Directives(msgspec.Struct, frozen=True):
     drained_trunks: frozenset[tuple[int, int]] = frozenset()  # (source_site, target_site)
     events: tuple[AudienceEvent, ...] = ()
     capacity_change: CapacityChange | None = None  # Set by the planner; see planning.topology_transition.
+    # Set by the planner: these channels leave a stopping edge break-before-make; see planning.routing.evacuation.
+    cutover_channels: tuple[int, ...] = ()
     credentials: tuple[Credential, ...] = ()  # Empty: the tokens of config.json.
 
     def add_credentials(self, credentials: tuple[Credential, ...]) -> "Directives":

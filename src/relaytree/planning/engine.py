@@ -218,7 +218,7 @@ class PlanningEngine:
             self._schedule.add_cause(Cause.RELEASE)
 
     def set_directives(self, directives: Directives) -> None:
-        """Replace the operator's directives. Their `capacity_change` is ignored."""
+        """Replace the operator's directives. Their `capacity_change` and `cutover_channels` are ignored."""
         if directives != self._directives:
             self._directives = directives
             self._invalidate_availability()
@@ -421,12 +421,13 @@ class PlanningEngine:
         if has_expired_overlaps or (Cause.DEMAND in causes and Cause.BLOCKED not in causes):
             planner.resolver.retry_congested_channels()
         if Cause.INTERVAL not in causes:  # These moves have no limit, so they are no part of a full plan.
-            self._is_headroom_stale |= planner.evacuation.move_channels()
+            self._is_headroom_stale |= planner.evacuation.move_channels(self._draining_nodes)
             planner.floors.displace_channels()
             self._settle_surges(now_s)
         expired_pairs = self._unadmitted_pairs.pop_expired(now_s, len(planner.network.state.channels))
         is_overdue = any(planner.network.state.flags[pair] & ACTIVE for pair in expired_pairs)
-        self._is_headroom_stale |= planner.reconciler.reconcile_routes(self._reported_routes, self.plan, is_overdue)
+        if not planner.evacuation.list_cutover_channels():  # Their old branches are about to end.
+            self._is_headroom_stale |= planner.reconciler.reconcile_routes(self._reported_routes, self.plan, is_overdue)
         for pairs, is_largest_added in ((self._new_blocked_pairs, False), (expired_pairs, True)):
             rows = np.array(pairs, np.intp).reshape(-1, 2)
             has_origin = ~np.isin(rows[:, 0], planner.lost_origins.find_retained_channels())
@@ -575,7 +576,11 @@ class PlanningEngine:
             old_plan.origin_starts | origin_starts,
             self._lost_nodes,
             self._lost_trunks,
-            msgspec.structs.replace(self._directives, capacity_change=capacity_change),
+            msgspec.structs.replace(
+                self._directives,
+                capacity_change=capacity_change,
+                cutover_channels=planner.evacuation.list_cutover_channels(),
+            ),
             planner.encode_state(),
             self._failover.assignments,
             planner.demand.viewer_edges.tables,

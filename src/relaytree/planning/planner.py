@@ -26,7 +26,7 @@ from relaytree.planning.lanes.layout import LaneLayout
 from relaytree.planning.link_floors import LinkFloors
 from relaytree.planning.routing.branches import list_branches
 from relaytree.planning.routing.congestion import CongestionResolver
-from relaytree.planning.routing.descriptors import ChannelDescriptors
+from relaytree.planning.routing.descriptors import ChannelDescriptors, select_measured_descriptors
 from relaytree.planning.routing.evacuation import Evacuation
 from relaytree.planning.routing.reconciliation import Reconciler
 from relaytree.planning.routing.router import Router
@@ -54,7 +54,8 @@ class Planner:
     def __init__(self, topology: Topology, saved_plan: Plan, settings: PlannerSettings, strategy: Strategy) -> None:
         """Continue from `saved_plan`, whose topology may have fewer sites, nodes and channels than `topology`."""
         self._settings, self._rng = settings, np.random.default_rng(_SHUFFLE_SEED)
-        self.network = Network(topology, saved_plan.descriptors, settings.has_data_tls)
+        descriptors = select_measured_descriptors(saved_plan, topology)
+        self.network = Network(topology, descriptors, settings.has_data_tls)
         self.demand = Demand(self.network)
         self.graph = SiteGraph(self.network, settings)
         set_standby_queue_delay(self.network, self.graph.fastest_ms)
@@ -65,9 +66,7 @@ class Planner:
         self._evacuated = self.drains.evacuated  # Those that the backup routes avoid.
         self.evacuation = Evacuation(self.network, self.graph, self.demand, self.editor)
         self.reconciler = Reconciler(self.network, self.demand, self.editor, self.resolver, self.router)
-        self.descriptors = ChannelDescriptors(
-            self.network, self.demand, self.editor, self.router, saved_plan.descriptors
-        )
+        self.descriptors = ChannelDescriptors(self.network, self.demand, self.editor, self.router, descriptors)
         self._saved_state, self._encoded_state = decode_state(saved_plan.planner_state), saved_plan.planner_state
         retained_nodes = self._saved_state.retained_nodes
         self.lost_origins = LostOrigins(self.network, self.demand, saved_plan.lost_nodes, retained_nodes)
@@ -199,6 +198,7 @@ class Planner:
         state.flags[refused_pairs] = 0
         # If the topology has lost capacity, the most watched channels keep theirs.
         channels = self.demand.sort_by_value(self._all_channels)
+        channels = channels[np.argsort(-self.demand.site_viewers.sum(axis=1)[channels], kind="stable")]
         if self._has_events:  # The refusals omit the edges of an event that have no branch, so the viewers come first.
             self.editor.admit_saved_channels(channels, mask=REQUESTED & ~EXPECTED)
         self.editor.admit_channels(channels, is_restoring=True)

@@ -14,10 +14,12 @@ from numpy.typing import NDArray
 
 from relaytree.consensus.log import Entry, Log
 from relaytree.consensus.service import ReplicaService
+from relaytree.controller.admin.estimates import create_first_viewers
 from relaytree.controller.admin.ledger import Ledger
 from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.planner.report_table import DemandRows
+from relaytree.model.directives import EVENT_LEAD_TIME_S
 from relaytree.model.errors import InputError
 from relaytree.model.lost_epochs import EpochLoss, EpochSkip
 from relaytree.model.node_plan import NO_NODE
@@ -164,6 +166,7 @@ def compute_channel_shares(plan: Plan, demand: DemandRows) -> NDArray[np.float32
     """Divide each link's cost among its channels by their rates. Links that carry none belong to no channel."""
     topology, link_count = plan.topology, len(plan.links)
     rates_kbps = np.array([plan.get_descriptor(channel).mean_kbps for channel in range(len(topology.channels))])
+    demand = _add_event_pairs(plan, demand, time.time())
     is_served = ~find_refused_pairs(plan, demand.channels, demand.edges)
     link_keys, branches = compute_table_keys(plan.links), []
     for first_channel, parents in iterate_used_parents(plan, demand.channels[is_served], demand.edges[is_served]):
@@ -175,6 +178,15 @@ def compute_channel_shares(plan: Plan, demand: DemandRows) -> NDArray[np.float32
     link_rates_kbps = np.bincount(links, rates_kbps[channels], link_count)
     branch_costs = costs[links] * rates_kbps[channels] / link_rates_kbps[links]
     return (np.bincount(channels, branch_costs, len(rates_kbps)) / (costs.sum() or 1)).astype(np.float32)
+
+
+def _add_event_pairs(plan: Plan, demand: DemandRows, now_s: float) -> DemandRows:
+    """Return `demand` and the pairs for which an event reserves a branch at `now_s`."""
+    events = [
+        each for each in plan.directives.events if each.start_time_s - EVENT_LEAD_TIME_S <= now_s < each.end_time_s
+    ]
+    rows = [create_first_viewers(demand, event.channel, list(event.edges)) for event in events]
+    return DemandRows(*map(np.concatenate, zip(demand, *rows, strict=True)))
 
 
 def _check_entry_version(entry: bytes) -> None:

@@ -119,6 +119,12 @@ class Frontend:
                 session.connection.send(
                     builder.create_exclusion(peer.name, "edge" if peer.role == "edge" else "origin")
                 )
+            elif session.epoch is not None and session.epoch < builder.plan.epoch:
+                # A removed node that still runs ends its streams when it adopts an epoch that says so.
+                names = [each.name for each in builder.plan.topology.nodes]
+                if session.connection.peer.name in names:
+                    session.connection.send(builder.create_update(names.index(session.connection.peer.name), None))
+                    session.epoch = builder.plan.epoch
 
     def _remove_session(self, session: NodeSession) -> None:
         session.connection.close()

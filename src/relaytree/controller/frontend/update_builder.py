@@ -114,6 +114,7 @@ class UpdateBuilder:
             credentials=plan.directives.credentials,
             origin_start=plan.origin_starts.get(node),
             is_drained=node in plan.directives.drained_nodes,
+            cutover_channels=plan.directives.cutover_channels,
             is_topology_changing=plan.directives.capacity_change is not None,
         )
 

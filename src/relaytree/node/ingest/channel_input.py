@@ -95,6 +95,8 @@ class ChannelInput:
         self._descriptor = data_plane.plan.get_descriptor(channel)
         self._declared_interval_s = 1 / data_plane.plan.directory.channels[channel].fps
         self._release_time_s = math.inf
+        # As of the latest publisher. A new declaration describes the next stream better than that one's measurement.
+        self._declared_descriptor = compute_declared_descriptor(data_plane.plan.directory.channels[channel])
         self._has_publisher = self._is_flowing = False
         self._was_origin_inactive = False  # Since the latest published frame.
 
@@ -174,11 +176,12 @@ class ChannelInput:
             self._is_flowing = has_publisher
         if publishers:
             self._release_time_s = now_s + DESCRIPTOR_RETENTION_S
+            self._declared_descriptor = compute_declared_descriptor(definition)
             times_s = [*silence_times_s.values(), *(each.flow_start_s + start_delay_s for each in flowing)]
             if not is_active and self._selected is not None and self._selected in flowing:
                 times_s.append(self._accept_timely_handover(self._selected, now_s))
             self.deadline_s = min(each for each in (*times_s, now_s + TAKEOVER_TIMEOUT_S) if each > now_s)
-        elif now_s < self._release_time_s:
+        elif now_s < self._release_time_s and self._declared_descriptor == compute_declared_descriptor(definition):
             self.deadline_s = self._release_time_s
         else:
             self._descriptor, self.deadline_s = compute_declared_descriptor(definition), math.inf

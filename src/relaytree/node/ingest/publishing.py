@@ -77,6 +77,7 @@ class PublishingService:
         self._inputs: dict[int, ChannelInput] = {}
         self._timers: dict[int, asyncio.TimerHandle] = {}
         data_plane.plan.stale_index_callbacks.append(self._discard_channels)
+        data_plane.plan.directory_callbacks.append(self._update_idle_inputs)
 
     async def put_frames(self, request: web.Request) -> web.Response:
         return await self._serve_publisher(request, _read_records)
@@ -143,6 +144,12 @@ class PublishingService:
         while source.waiting_count:
             await asyncio.sleep(CHECK_INTERVAL_S)
         return create_json_response({"frame_count": source.numbered_count, "last_sequence": source.last_sequence})
+
+    def _update_idle_inputs(self) -> None:
+        """Without a publisher, no timer would notice that a channel's declaration has changed."""
+        for channel, channel_input in self._inputs.items():
+            if not channel_input.publishers:
+                self._update_input(channel)
 
     def _discard_channels(self, stale: StaleIndexes) -> None:
         for channel in stale.channels.keys() & self._inputs.keys():

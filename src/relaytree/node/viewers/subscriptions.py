@@ -83,6 +83,7 @@ class SubscriptionService:
         self._invitations = Invitations(self.router, self._feeds, self.subscriptions)
         data_plane.set_viewer_load(self)
         data_plane.plan.stale_index_callbacks.append(self._discard_channels)
+        data_plane.plan.directory_callbacks.append(self._end_streams_if_removed)
 
     async def open_stream(self, request: StreamRequest, permission: Permission, protocol: StreamProtocol) -> str | None:
         """Implements `stream_protocol.OpenStream`."""
@@ -131,6 +132,12 @@ class SubscriptionService:
 
     def get_steered_share(self) -> float:
         return self._steered_count / max(len(self.subscriptions), 1)
+
+    def _end_streams_if_removed(self) -> None:
+        """A removed edge still relays until its children have moved."""
+        plan = self._data_plane.plan
+        for feed in list(self._feeds.values()) if plan.directory.nodes[plan.index].is_removed else ():
+            feed.discard_viewers(Refusal("unreachable", f"{plan.name} is not in the topology of epoch {plan.epoch}"))
 
     def _discard_channels(self, stale: StaleIndexes) -> None:
         for channel in stale.channels.keys() & self._feeds.keys():

@@ -5,15 +5,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.directives import AudienceEvent
+from relaytree.model.directives import EVENT_LEAD_TIME_S, AudienceEvent
 from relaytree.planning.demand.forecast import Forecast
 from relaytree.planning.demand.viewer_edges import ViewerEdges
 from relaytree.planning.jit.prefetch import prefetch
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import ADMITTED, EXPECTED, TOGGLED, WATCHED, Indexes, entry_kernel
 
-# Capacity for an audience event is reserved this long before it starts.
-EVENT_LEAD_TIME_S = 60.0
 # A site that has had no viewer for this long loses its join headroom, so its first join waits for an epoch.
 SITE_IDLE_TIMEOUT_S = 3600.0
 # With short sessions, the join horizon shrinks so that its headroom stays below this share of the audience. It

@@ -5,7 +5,9 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.sizing import PEAK_DEVIATION_COUNT, Descriptor
+from relaytree.model.plan import Plan
+from relaytree.model.sizing import PEAK_DEVIATION_COUNT, Descriptor, compute_declared_descriptor
+from relaytree.model.topology import Topology
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.routing.router import Router
 from relaytree.planning.routing.tree_editor import TreeEditor
@@ -30,6 +32,16 @@ _MAX_VALUE = 1e9
 # Before an admitted stream ends because it has grown, a link's queue takes this multiple of its allowance.
 _GROWTH_QUEUE_FACTOR = 1.6
 _MAX_DRIFT_FACTOR = 1.1  # A smaller rise of a stream's peak rate is the noise of its meter.
+
+
+def select_measured_descriptors(plan: Plan, topology: Topology) -> dict[int, Descriptor]:
+    """Return the descriptors of `plan` without those that only repeat a declaration that `topology` replaces."""
+    old_channels, channels = plan.topology.channels, topology.channels
+    return {
+        index: descriptor
+        for index, descriptor in plan.descriptors.items()
+        if channels[index] == old_channels[index] or descriptor != compute_declared_descriptor(old_channels[index])
+    }
 
 
 class ChannelDescriptors:

@@ -2,9 +2,13 @@
 
 That epoch tries one new tree for each channel, regardless of capacity. These steps try the other paths within the
 channel's delay bound, and repeat when the overlaps of earlier moves have freed capacity.
+
+A stopping edge cannot wait for capacity that holds both branches of a move. Its remaining channels take a *cutover*,
+one at a time: the nodes leave their old parents first, and the new ones replay the frames in between.
 """
 
 import math
+from collections.abc import Set
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,7 +18,7 @@ from relaytree.planning.demand.demand import Demand
 from relaytree.planning.routing.avoidance import LEVEL_COST_FACTORS, select_paths
 from relaytree.planning.routing.packing import Packer
 from relaytree.planning.routing.site_graph import SiteGraph
-from relaytree.planning.routing.tree_editor import OVERLAP_DURATION_S, TreeEditor
+from relaytree.planning.routing.tree_editor import TreeEditor
 from relaytree.planning.steiner.graph import NO_ARC
 from relaytree.planning.steiner.solver import compute_fastest_arrivals_ms
 from relaytree.planning.tables.network import Network
@@ -24,6 +28,8 @@ _CHANNELS_PER_STEP = 24  # An epoch waits for a step.
 _MAX_FAILURE_COUNT = 96  # A pass ends after this many consecutive channels that could not move.
 _START_COUNT, _NODE_SEARCH_COUNT = 2, 3
 _SEED = 1
+_PASS_INTERVAL_S = 0.5  # The overlaps of a step last this long. A stopping edge must have time for many passes.
+_CUTOVER_DURATION_S = 0.8  # For a release, a raise and the replay.
 
 
 class Evacuation:
@@ -32,30 +38,53 @@ class Evacuation:
         self._packer = Packer(network, graph, demand, editor, self._rng)
         self.deadline_s: float | None = None  # Of the next step. None: no further channel can move.
         self._pending_channels: list[int] = []  # The rest of the current pass.
-        self._failure_count, self._is_next_pass_due = 0, False
+        self._failure_count, self._last_pass_s = 0, -math.inf  # No pass starts after the first one from this time on.
+        self._cutover_channel, self._cutover_end_s = 0, -math.inf
 
     def restart_passes(self) -> None:
-        """Try every channel again. Two passes are the minimum, because overlaps may fill a path during the first."""
-        self._pending_channels, self._is_next_pass_due = [], True
+        """Try every channel again. Passes repeat at least until the present overlaps have expired."""
+        self._pending_channels, self._last_pass_s = [], float(self._network.overlaps["expiry_s"].max(initial=-math.inf))
         self.deadline_s = -math.inf if self._graph.avoidances else None
 
-    def move_channels(self) -> bool:
+    def list_cutover_channels(self) -> tuple[int, ...]:
+        return (self._cutover_channel,) if self._editor.now_s < self._cutover_end_s else ()
+
+    def move_channels(self, stopping_nodes: Set[int]) -> bool:
         """Run a step if one is due, and return whether a channel moved."""
         now_s, has_moved = self._editor.now_s, False
         if self.deadline_s is None or now_s < self.deadline_s:
             return False
+        if now_s < self._cutover_end_s:
+            self.deadline_s = self._cutover_end_s
+            return False
         if not self._pending_channels:
             self._pending_channels, self._failure_count = self._list_movable_channels(), 0
-            self._is_next_pass_due &= bool(self._pending_channels)
-        for channel in self._pending_channels[:_CHANNELS_PER_STEP]:
+        for channel in (channels := self._pending_channels[:_CHANNELS_PER_STEP]):
             is_moved = self._move_channel(channel)
             has_moved, self._failure_count = has_moved or is_moved, 0 if is_moved else self._failure_count + 1
         del self._pending_channels[: _CHANNELS_PER_STEP if self._failure_count < _MAX_FAILURE_COUNT else None]
-        self._is_next_pass_due |= has_moved
+        if has_moved:
+            self._last_pass_s = max(self._last_pass_s, now_s + _PASS_INTERVAL_S)
+        elif stopping_nodes and any(self._start_cutover(channel, stopping_nodes) for channel in channels):
+            self.deadline_s = self._cutover_end_s
+            return True
         if not self._pending_channels:
-            self.deadline_s = now_s + OVERLAP_DURATION_S if self._is_next_pass_due else None
-            self._is_next_pass_due = False
+            self.deadline_s = now_s + _PASS_INTERVAL_S if channels and now_s < self._last_pass_s else None
         return has_moved
+
+    def _start_cutover(self, channel: int, stopping_nodes: Set[int]) -> bool:
+        """Move `channel` off `stopping_nodes` without an overlap, and return whether that was possible."""
+        network, now_s = self._network, self._editor.now_s
+        if now_s < self._last_pass_s or not np.isin(network.copy_active_routes(channel), list(stopping_nodes)).any():
+            return False
+        snapshot = network.create_snapshot(np.array([channel]))
+        network.state.channels["is_live"][channel] = False
+        if not self._move_channel(channel):
+            network.restore_snapshot(snapshot)
+            return False
+        network.state.channels["is_live"][channel] = True
+        self._cutover_channel, self._cutover_end_s = channel, now_s + _CUTOVER_DURATION_S
+        return True
 
     def _list_movable_channels(self) -> list[int]:
         """Return the channels with a branch on an avoided resource that the topology could do without."""
@@ -101,7 +130,7 @@ class Evacuation:
             levels = network.state.nodes["drain_level"][senders] + network.state.hops["drain_level"][hops]
             routes = self._packer.search_detours(channel, np.flatnonzero(routes != NO_NODE)[levels > 0])
             if self._compute_penalty(routes) < penalty:
-                self._packer.move_channel(channel, routes, self._editor.now_s + OVERLAP_DURATION_S)
+                self._packer.move_channel(channel, routes, self._editor.now_s + _PASS_INTERVAL_S)
         return self._compute_penalty(network.copy_active_routes(channel)) < old_penalty
 
     def _replace_site_tree(self, channel: int) -> None:
@@ -115,7 +144,9 @@ class Evacuation:
         arrivals_ms = compute_fastest_arrivals_ms(graph.create_graph(np.where(is_open, costs, np.inf)), root)
         is_late = batch.is_terminal[0] & (arrivals_ms > record["delay_bound_ms"])
         is_open |= select_paths(graph.sources, old_tree, np.flatnonzero(is_late))
+        expiry_s = editor.now_s + _PASS_INTERVAL_S
         if is_open[old_tree[old_tree != NO_ARC]].all():
+            editor.apply_trees(batch.channels, batch.trees, overlap_expiry_s=expiry_s)  # It replaces drained relays.
             return
         bounds_ms = batch.bounds_ms.clip(arrivals_ms[batch.is_terminal[0] & ~is_late].max(initial=0))
         batch = batch._replace(bounds_ms=bounds_ms.clip(max=record["delay_bound_ms"]), hop_margins_ms=np.zeros(1))
@@ -126,5 +157,5 @@ class Evacuation:
         is_leaf[graph.sources[trees[trees != NO_ARC]]] = False
         relays = np.intersect1d(routes, np.flatnonzero((nodes["rank"] == DRAINED) & is_leaf[nodes["site"]]))
         nodes["rank"][relays] = RESERVE_RELAY
-        editor.apply_trees(batch.channels, trees, burst_share=0.0)
+        editor.apply_trees(batch.channels, trees, burst_share=0.0, overlap_expiry_s=expiry_s)
         nodes["rank"][relays] = DRAINED
