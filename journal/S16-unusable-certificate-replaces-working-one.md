@@ -6,8 +6,7 @@
 
 **Cause.** A certificate was accepted as soon as the library loaded it.
 
-**Fix.** Each TLS library must complete a handshake in memory with it. Its expiry must also parse, because a `TRUSTED CERTIFICATE`
-once made `/metrics` answer 500; two attempts did not reproduce that.
+**Fix.** Each TLS library must complete a handshake in memory with it.
 
 **Cost.** One handshake for each change of the file.
 

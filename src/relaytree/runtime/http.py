@@ -21,7 +21,7 @@ from relaytree.model.errors import InputError, OperationError
 from relaytree.model.refusal import Refusal
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.runtime.authorization import Authorizer, Permission
-from relaytree.runtime.config import ClusterConfig, ProcessOptions, get_process_directory
+from relaytree.runtime.config import CA_CERTIFICATE_FILE, ClusterConfig, ProcessOptions, get_process_directory
 from relaytree.runtime.https_certificate import ServerCertificate
 from relaytree.runtime.limits import raise_descriptor_limit
 from relaytree.runtime.metrics import Metrics
@@ -237,7 +237,8 @@ class HttpServer:
         self, config: ClusterConfig, options: ProcessOptions, start_listening: StartListening | None = None
     ) -> int:
         """Listen on `options.http_address`, with TLS if `config.http_tls` is set, and return the port."""
-        certificate = ServerCertificate(get_process_directory(options.config_directory, options.name))
+        authority_pem = (options.config_directory / CA_CERTIFICATE_FILE).read_bytes()
+        certificate = ServerCertificate(get_process_directory(options.config_directory, options.name), authority_pem)
         self.metrics.add_labeled_gauge(
             "certificate_expiry_timestamp_seconds",
             "When a certificate in use ends.",

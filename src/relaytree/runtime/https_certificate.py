@@ -19,10 +19,10 @@ _logger = structlog.get_logger()
 class ServerCertificate:
     """Each connection keeps the context with which it began. Clients present a token and no certificate."""
 
-    def __init__(self, process_directory: Path) -> None:
+    def __init__(self, process_directory: Path, authority_pem: bytes | None = None) -> None:
         self._directory = process_directory
         self._file_version: tuple[Path, int, int] | None = None
-        self._contents: dict[str, bytes] = {}  # By use.
+        self._contents: dict[str, bytes] = {"authority": authority_pem} if authority_pem else {}  # By use.
         self._load_file(process_directory / IDENTITY_FILE)
         self._contents["identity"] = self._contents["https"]  # Other listeners keep it until a restart.
         self._load_file(self._select_path())
@@ -85,7 +85,7 @@ def check_handshake(continue_server_handshake: Callable[[bytes], bytes]) -> None
         server_data = continue_server_handshake(client.continue_handshake(server_data))
 
 
-@functools.lru_cache(maxsize=2)
+@functools.lru_cache(maxsize=3)
 def _parse_expiry_time_s(pem: bytes) -> float:
     from cryptography import x509  # It adds 7 MiB, which the nodes of a local cluster never need.
 
