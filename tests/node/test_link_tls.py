@@ -3,18 +3,20 @@
 import asyncio
 import contextlib
 import os
+import signal
 import socket
 import time
-from types import SimpleNamespace
 
 import pytest
 
 from relaytree.model.token_bucket import TokenBucket
+from relaytree.node.links.shaper import Shaper
 from relaytree.node.tls import link_worker, offload, records
 from relaytree.node.tls.link import LinkCredentials
 from relaytree.node.workers.frame_store import FrameStore
 from relaytree.runtime.tls import load_credentials
 from tests.support.replicas import create_replica_config
+from tests.support.waiting import wait_until
 
 
 @contextlib.contextmanager
@@ -86,7 +88,7 @@ def test_changed_repeated_and_omitted_records_are_rejected() -> None:
 
 async def test_links_share_the_copy_of_a_frame_of_which_each_has_its_own_view() -> None:
     links, block = offload.LinkOffload(4), memoryview(bytearray(1000))
-    link, worker, links._store = SimpleNamespace(id=1, is_blocked=False), SimpleNamespace(commands=[]), FrameStore(0)
+    link, worker, links._store = offload._Link(1, None, None), offload._Worker(0), FrameStore(0)
     for start, end in ((100, 300), (100, 300), (100, 200), (300, 500)):
         links._send_buffers(link, worker, TokenBucket(0), [block[start:end]])
     links._store.close()
@@ -104,10 +106,42 @@ async def test_link_worker_keeps_the_reservation_after_a_stall_and_reports_a_ful
         adoption = link_worker.AdoptSender(1, ("TLS_AES_128_GCM_SHA256", os.urandom(32), 0), capacity, capacity)
         start_time_s, received_size = time.monotonic(), 0
         worker.apply_commands([adoption, *[link_worker.Send(1, [(0, size)], rate, capacity)] * 20])
-        while not events:
+        while link_worker.SocketState(1, True) not in events:
             await asyncio.sleep(0.01)
         while received_size < 20 * records.compute_sealed_size(size):
             received_size += len(await asyncio.get_running_loop().sock_recv(peer_socket, 1 << 20))
             assert received_size <= capacity + rate * (time.monotonic() - start_time_s)
-        assert events[:2] == [link_worker.SocketState(1, True), link_worker.SocketState(1, False)]
+        socket_states = [event for event in events if isinstance(event, link_worker.SocketState)]
+        assert socket_states[:2] == [link_worker.SocketState(1, True), link_worker.SocketState(1, False)]
         worker.apply_commands([link_worker.Close(1)])
+
+
+async def test_backlog_of_a_stalled_link_worker_is_charged_to_the_shaper(tmp_path, monkeypatch) -> None:
+    for name in ("MIN_TOTAL_MBPS", "MIN_LINK_MBPS"):
+        monkeypatch.setattr(offload, name, 0)
+    create_replica_config(tmp_path)
+    links, shaper = offload.LinkOffload(4), Shaper(time.monotonic, is_new_link=True)
+    shaper.set_rate(8)
+    with connect_sockets() as (own_socket, peer_socket):
+        context = load_credentials(tmp_path, "planner-2")[1]
+        peer_task = asyncio.create_task(asyncio.to_thread(context.wrap_socket, peer_socket))
+        connection = LinkCredentials(tmp_path, "planner-1").wrap_socket(own_socket, True)
+        await connection.run_tls_handshake(connection.write_all)
+        own_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+        connection.set_unsent_limit(1 << 20)
+        links.add_connection(connection, shaper.bucket)
+        worker_task = asyncio.create_task(links.run_workers())
+        with await peer_task:
+            try:
+                process = (await wait_until(lambda: links._links[0].worker, 30)).child.process
+                await wait_until(lambda: connection.send_buffers([b"\0"]))
+                process.send_signal(signal.SIGSTOP)
+                for _ in range(4):  # The shaper's bucket stays full, as if it had refilled after each write.
+                    assert connection.send_buffers([bytes(int(shaper.bucket.capacity) // 2)])
+                await wait_until(lambda: not connection.send_buffers([b"\0"]))
+                process.send_signal(signal.SIGCONT)
+                await wait_until(lambda: shaper.compute_deficit_bytes(time.monotonic()) > 1.5 * shaper.bucket.capacity)
+                await wait_until(lambda: connection.send_buffers([b"\0"]))
+            finally:
+                worker_task.cancel()
+                await asyncio.gather(worker_task, return_exceptions=True)

@@ -63,8 +63,17 @@ class SocketState(_Message):
     is_blocked: bool
 
 
+class TokenShortage(_Message):
+    """Writes wait for tokens. `balance` is the bucket's at `time_s`, minus those writes."""
+
+    link_id: int
+    accepted_bytes: int  # Of all `Send` commands so far.
+    balance: float
+    time_s: float
+
+
 Command = Send | AdoptSender | AdoptReceiver | Close | Report
-Event = Report | SocketState
+Event = Report | SocketState | TokenShortage
 
 
 class _Sender:
@@ -76,6 +85,7 @@ class _Sender:
         self._bucket = TokenBucket(time.monotonic(), command.capacity)
         self._bucket.tokens = command.tokens
         self._writes: deque[bytes] = deque()
+        self._accepted_bytes = self._queued_bytes = 0
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
         self._is_blocked = False
@@ -85,7 +95,12 @@ class _Sender:
         self._bucket.set_rate(time.monotonic(), rate, capacity)
         self._bucket.tokens += added_capacity
         self._writes.append(data)
+        self._accepted_bytes += len(data)
+        self._queued_bytes += compute_sealed_size(len(data))
         self._flush_writes()
+        if self._writes and not self._is_blocked:
+            balance = self._bucket.refill_tokens(now_s := time.monotonic()) - self._queued_bytes
+            self._send_event(TokenShortage(self._link_id, self._accepted_bytes, balance, now_s))
 
     def close(self) -> None:
         self._cancel_timer()
@@ -104,6 +119,7 @@ class _Sender:
                     self._timer = self._loop.call_later(wait_s + 0.001, self._flush_writes)
                 break
             sender.send_data(writes.popleft())
+            self._queued_bytes -= size
             bucket.consume_tokens(time.monotonic(), size)  # A pause before the write earns no tokens.
         if self._is_blocked != bool(sender.unsent):
             self._is_blocked = not self._is_blocked

@@ -1,6 +1,7 @@
 """Moves the encryption of a busy node's data links to link workers, and supervises those.
 
-Only the direction that carries frames moves. A worker's failure closes its links, which then reconnect.
+Only the direction that carries frames moves. A worker's failure closes its links, which then reconnect. The backlog of a
+worker's stall is left to the shapers, because only they request more rate, drop late frames and report the wait.
 """
 
 import asyncio
@@ -37,6 +38,7 @@ class _Worker:
 
     def __init__(self, report_number: int) -> None:
         self.report_number, self.has_reported = report_number, False
+        self.is_stalled = False  # A report is overdue, so its links accept no data, like full sockets.
         self.commands: list[link_worker.Command] = []
 
 
@@ -47,6 +49,7 @@ class _Link:
     bucket: TokenBucket | None  # The shaper's, if the link is outgoing.
     worker: _Worker | None = None
     is_blocked: bool = False
+    accepted_bytes: int = 0  # Of all `Send` commands so far.
     rate_mbps: float = 0.0  # Last measured before the move.
 
 
@@ -104,7 +107,7 @@ class LinkOffload:
         if self._workers or sum(link.rate_mbps for link in local_links) >= MIN_TOTAL_MBPS:
             while len(self._workers) < self._worker_count:
                 self._start_worker()
-        if not self._workers or not all(worker.has_reported for worker in self._workers):
+        if not self._workers or not all(worker.has_reported and not worker.is_stalled for worker in self._workers):
             return
         rates_mbps = {
             worker: sum(link.rate_mbps for link in self._links.values() if link.worker is worker)
@@ -132,7 +135,7 @@ class LinkOffload:
         self._add_command(worker, command)
 
     def _send_buffers(self, link: _Link, worker: _Worker, bucket: TokenBucket, buffers: Sequence[Buffer]) -> int:
-        if link.is_blocked or self._store is None:
+        if link.is_blocked or worker.is_stalled or self._store is None:
             return 0
         stored_buffers, ranges = self._stored_buffers, []
         for buffer in buffers:
@@ -143,7 +146,8 @@ class LinkOffload:
                 stored_buffers[id(buffer)] = entry[0], buffer
             ranges.append(entry[0])
         self._add_command(worker, link_worker.Send(link.id, ranges, bucket.rate, bucket.capacity))
-        return sum(map(len, buffers))
+        link.accepted_bytes += (size := sum(map(len, buffers)))
+        return size
 
     def _add_command(self, worker: _Worker, command: link_worker.Command) -> None:
         worker.commands.append(command)
@@ -162,7 +166,9 @@ class LinkOffload:
     def _request_reports(self) -> None:
         self._report_number += 1
         for worker in self._workers:
-            worker.child.kill_if_silent(self._report_number - worker.report_number, worker.has_reported)
+            unanswered_count = self._report_number - worker.report_number
+            worker.is_stalled = unanswered_count > 1
+            worker.child.kill_if_silent(unanswered_count, worker.has_reported)
             self._add_command(worker, link_worker.Report(self._report_number))
         self._flush_commands()
         if self._store is not None:
@@ -172,9 +178,13 @@ class LinkOffload:
     def _start_worker(self) -> None:
         def handle_event(event: link_worker.Event) -> None:
             if isinstance(event, link_worker.Report):
-                worker.report_number, worker.has_reported = event.number, True
-            elif (link := self._links.get(event.link_id)) is not None:
+                worker.report_number, worker.has_reported, worker.is_stalled = event.number, True, False
+            elif (link := self._links.get(event.link_id)) is None:
+                return
+            elif isinstance(event, link_worker.SocketState):
                 link.is_blocked = event.is_blocked
+            else:
+                _apply_token_shortage(link, event)
 
         def handle_exit() -> None:
             if worker in self._workers:
@@ -192,6 +202,15 @@ class LinkOffload:
         worker.child = ChildProcess(link_worker.__name__, self._store.descriptor, event_type, handle_event, handle_exit)
         self._workers.append(worker)
         _logger.info("link_worker_started", pid=worker.child.process.pid)
+
+
+def _apply_token_shortage(link: _Link, shortage: link_worker.TokenShortage) -> None:
+    """Lower the shaper's balance to the worker's, which earned no tokens beyond its capacity during a stall."""
+    bucket, now_s = link.bucket, time.monotonic()
+    assert bucket is not None
+    in_flight_bytes = link.accepted_bytes - shortage.accepted_bytes
+    balance = shortage.balance + bucket.rate * (now_s - shortage.time_s) - in_flight_bytes
+    bucket.tokens = min(bucket.refill_tokens(now_s), balance)
 
 
 def _identify_memory(buffer: Buffer) -> int | tuple[int, int]:
