@@ -139,7 +139,9 @@ class ResponseGroup(SinkGroup):
 
     def __init__(self) -> None:
         super().__init__()
-        self._connection_ids: dict[_Destination, list[int]] = {}  # Queued commands refer to the lists, so none changes.
+        self._connection_ids: dict[_Destination, dict[int, None]] = {}
+        # Copies of those, made at the next frame after a change. Queued commands refer to the lists, so none changes.
+        self._connection_id_lists: dict[_Destination, list[int]] = {}
         self._separate_responses: dict[RecordResponse, None] = {}  # They are new, or wait for a keyframe.
         self._history: FrameHistory | None = None  # It ends with the group's latest frame.
         # Set while one command to the worker processes covers the group. A full edge has a cache miss for each object.
@@ -157,10 +159,10 @@ class ResponseGroup(SinkGroup):
             del self._separate_responses[sink]
             return
         assert sink.destination is not None
-        connection_ids = self._connection_ids.pop(sink.destination).copy()
-        connection_ids.remove(sink.connection_id)
-        if connection_ids:
-            self._connection_ids[sink.destination] = connection_ids
+        self._connection_id_lists.pop(sink.destination, None)
+        del self._connection_ids[sink.destination][sink.connection_id]
+        if not self._connection_ids[sink.destination]:
+            del self._connection_ids[sink.destination]
 
     def write_frame(self, frame: Buffer) -> None:
         if self._only_command is not None:
@@ -170,7 +172,10 @@ class ResponseGroup(SinkGroup):
         if self._separate_responses:
             self._write_to_separate_responses(frame)
         history, self._history, offset = self._history, None, 0
-        for (queue, _, _), connection_ids in self._connection_ids.items():
+        for destination, members in self._connection_ids.items():
+            if destination not in self._connection_id_lists:
+                self._connection_id_lists[destination] = list(members)
+            queue, connection_ids = destination[0], self._connection_id_lists[destination]
             if queue.store is None:
                 queue.write_frame(connection_ids, frame)
                 continue
@@ -192,6 +197,7 @@ class ResponseGroup(SinkGroup):
     def write_gap(self, gap: Gap, reason: str) -> None:
         super().write_gap(gap, reason)
         self._connection_ids.clear()
+        self._connection_id_lists.clear()
         self._history = None
         for sink in self.sinks:
             self.add_sink(sink)
@@ -203,4 +209,5 @@ class ResponseGroup(SinkGroup):
                 response.write_frame(frame)
             else:
                 del self._separate_responses[response]
-                self._connection_ids[destination] = [*self._connection_ids.get(destination, ()), response.connection_id]
+                self._connection_ids.setdefault(destination, {})[response.connection_id] = None
+                self._connection_id_lists.pop(destination, None)
