@@ -10,15 +10,20 @@ async with Client(view_token) as client:
 
 import asyncio
 import itertools
+import socket
 import ssl
-from collections import deque
-from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Callable, Sequence
-from contextlib import asynccontextmanager
+import time
+from collections import Counter, deque
+from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import aclosing, asynccontextmanager, closing, suppress
+from functools import partial
 from typing import NamedTuple, Self
 from urllib.parse import quote
 
 import aiohttp
 import msgspec
+from aiohttp.abc import ResolveResult
+from aiohttp.connector import Connection
 from yarl import URL
 
 from relaytree.model.records import KEYFRAME_FLAG, GapPayload, Record, RecordKind, RecordParser, encode_record
@@ -28,6 +33,8 @@ from relaytree.model.refusal import Refusal
 DEFAULT_SILENCE_TIMEOUT_S = 2.5
 _RETRY_INTERVAL_S = 0.2
 _MAX_REDIRECT_COUNT = 10
+_AVOIDANCE_DURATION_S = 3.0  # After a stream has failed, its address is the last of its host name for this long.
+_NETWORK_ERRORS = (aiohttp.ClientError, TimeoutError)
 
 
 class RequestError(Exception):
@@ -43,6 +50,13 @@ class Frame(NamedTuple):
     is_keyframe: bool = False
 
 
+class _StreamOptions(NamedTuple):
+    channel: str
+    viewer_count: int | None
+    start_at_keyframe: bool
+    is_steered: bool
+
+
 def decode_gap(record: Record) -> GapPayload:
     return msgspec.json.decode(record.payload, type=GapPayload)
 
@@ -51,12 +65,45 @@ def decode_end(record: Record) -> Refusal:
     return msgspec.json.decode(record.payload, type=Refusal)
 
 
+class _EdgeResolver(aiohttp.ThreadedResolver):
+    """Orders the addresses of a metro's name: each connection starts at the next, and those that failed are last."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.address_counts: dict[str | None, int] = {}  # By host name.
+        self._avoidance_end_times_s: dict[str | None, float] = {}  # By address.
+        self._lookup_counts: Counter[str] = Counter()
+
+    def record_failure(self, address: str | None) -> None:
+        self._avoidance_end_times_s[address] = time.monotonic() + _AVOIDANCE_DURATION_S
+
+    async def resolve(
+        self, host: str, port: int = 0, family: socket.AddressFamily = socket.AF_INET
+    ) -> list[ResolveResult]:
+        results, now_s = deque(await super().resolve(host, port, family)), time.monotonic()
+        results.rotate(-self._lookup_counts[host])
+        self._lookup_counts[host] += 1
+        self.address_counts[host] = len(results)
+        return sorted(results, key=lambda result: now_s < self._avoidance_end_times_s.get(result["host"], 0))
+
+
+class _Response(aiohttp.ClientResponse):
+    peer_address: str | None = None
+
+    async def start(self, connection: Connection) -> aiohttp.ClientResponse:
+        if connection.transport is not None and (peer := connection.transport.get_extra_info("peername")):
+            self.peer_address = peer[0]
+        return await super().start(connection)
+
+
 class Subscription:
     """An open stream. Iteration yields records of every kind, and stops when the edge closes the stream."""
 
     def __init__(self, session: aiohttp.ClientSession, edge_url: str, response: aiohttp.ClientResponse) -> None:
         self.id = response.headers["Subscription-Id"]
         self.edge_url = edge_url
+        assert isinstance(response, _Response)
+        self.peer_address = response.peer_address
         self._session, self._response = session, response
         self._parser = RecordParser()
         self._unread_records: deque[Record] = deque()
@@ -79,10 +126,19 @@ class Subscription:
         return bool(self._unread_records)
 
     async def set_viewer_count(self, viewer_count: int) -> None:
-        url = f"{self.edge_url}/v1/subscriptions/{self.id}"
-        async with self._session.patch(url, json={"viewers": viewer_count}) as response:
+        # The host name may have the addresses of several edges, of which only one has the subscription.
+        url = URL(f"{self.edge_url}/v1/subscriptions/{self.id}")
+        async with self._session.patch(
+            url.with_host(self.peer_address) if self.peer_address else url,
+            json={"viewers": viewer_count},
+            headers={"Host": url.host_port_subcomponent or ""},
+            server_hostname=url.raw_host,
+        ) as response:
             await _raise_for_error(response)
             await response.read()
+
+    def close(self) -> None:
+        self._response.close()
 
 
 class Client:
@@ -94,8 +150,10 @@ class Client:
         ssl_context: ssl.SSLContext | None = None,
         silence_timeout_s: float | None = DEFAULT_SILENCE_TIMEOUT_S,
     ) -> None:
+        self._resolver = resolver = _EdgeResolver()
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, ssl=ssl_context or True),
+            connector=aiohttp.TCPConnector(limit=0, ssl=ssl_context or True, resolver=resolver, use_dns_cache=False),
+            response_class=_Response,
             headers={"Authorization": f"Bearer {token}"},
             timeout=aiohttp.ClientTimeout(sock_connect=silence_timeout_s, sock_read=silence_timeout_s),
         )
@@ -122,7 +180,7 @@ class Client:
         edge_url: str,
         channel: str,
         *,
-        viewer_count: int = 1,
+        viewer_count: int | None = None,
         after: int | None = None,
         start_at_keyframe: bool = False,
         is_steered: bool = False,
@@ -130,69 +188,145 @@ class Client:
     ) -> AsyncIterator[Subscription]:
         """Open one stream. Raise `RequestError` if the edge refuses it.
 
+        Without `viewer_count`, the stream stands for the token's `viewers` claim, or for one viewer.
         With `is_steered`, the edge may redirect to another edge of its site; see `Subscription.edge_url`.
         """
-        parameters = {"viewers": str(viewer_count)}
-        if after is not None:
-            parameters["after"] = str(after)
-        elif start_at_keyframe:
-            parameters["start"] = "keyframe"
-        url = URL(_get_frames_url(edge_url, channel, "watch" if is_steered else "channels")).with_query(parameters)
-        # aiohttp would drop the Authorization header on a redirect to another host.
-        for _ in range(_MAX_REDIRECT_COUNT + 1):
-            async with self._session.get(url, allow_redirects=False) as response:
-                await _raise_for_error(response)
-                if response.status == 200:
-                    yield Subscription(self._session, edge_url, response)
-                    return
-                url = url.join(URL(response.headers.get("Location", ""), encoded=True))
-                edge_url = str(url.with_query(None)).rpartition("/v1/")[0]
-                on_redirect(edge_url)
-        raise aiohttp.TooManyRedirects(response.request_info, ())
+        options = _StreamOptions(channel, viewer_count, start_at_keyframe, is_steered)
+        with closing(await self._open_subscription(options, edge_url, after, on_redirect)) as subscription:
+            yield subscription
 
     async def follow_channel(
         self,
         edge_urls: Sequence[str],
         channel: str,
         *,
-        viewer_count: int = 1,
+        viewer_count: int | None = None,
         after: int | None = None,
         start_at_keyframe: bool = False,
         is_steered: bool = False,
     ) -> AsyncGenerator[Record, None]:
         """Yield frame and gap records without end, each sequence number once and in order.
 
-        After an end record, a refusal or a network failure, resume at the next of `edge_urls`; with `is_steered`, also
-        after an invitation to move.
+        After an end record, a refusal or a network failure, resume at the next of `edge_urls`. With `is_steered`, also
+        accept an invitation to move; the present stream continues until the next one is open.
         Raise `RequestError` only for errors that a retry cannot correct, such as an unknown channel or token.
         """
-        for edge_url in itertools.cycle(edge_urls):
-            retry_delay_s = _RETRY_INTERVAL_S
-            try:
-                async with self.subscribe(
-                    edge_url,
-                    channel,
-                    viewer_count=viewer_count,
-                    after=after,
-                    start_at_keyframe=start_at_keyframe,
-                    is_steered=is_steered,
-                ) as subscription:
+        if not edge_urls:
+            raise ValueError("edge_urls is empty; expected at least one URL")
+        options = _StreamOptions(channel, viewer_count, start_at_keyframe, is_steered)
+        follower = _ChannelFollower(partial(self._open_subscription, options), self._resolver, edge_urls, after)
+        async with aclosing(follower.generate_records()) as records:
+            async for record in records:
+                yield record
+
+    async def _open_subscription(
+        self, options: _StreamOptions, edge_url: str, after: int | None, on_redirect: Callable[[str], None]
+    ) -> Subscription:
+        parameters = {} if options.viewer_count is None else {"viewers": str(options.viewer_count)}
+        if after is not None:
+            parameters["after"] = str(after)
+        elif options.start_at_keyframe:
+            parameters["start"] = "keyframe"
+        collection = "watch" if options.is_steered else "channels"
+        url = URL(_get_frames_url(edge_url, options.channel, collection)).with_query(parameters)
+        # aiohttp would drop the Authorization header on a redirect to another host.
+        for _ in range(_MAX_REDIRECT_COUNT + 1):
+            # A pooled connection would take every retry to the same one of the name's edges.
+            headers = {"Connection": "close"} if self._resolver.address_counts.get(url.raw_host, 1) > 1 else {}
+            response = await self._session.get(url, headers=headers, allow_redirects=False)
+            if response.status == 200:
+                return Subscription(self._session, edge_url, response)
+            async with response:
+                await _raise_for_error(response)
+            url = url.join(URL(response.headers.get("Location", ""), encoded=True))
+            edge_url = str(url.with_query(None)).rsplit("/", 4)[0]  # Without /v1/watch/{channel}/frames.
+            on_redirect(edge_url)
+        raise aiohttp.TooManyRedirects(response.request_info, ())
+
+
+class _ChannelFollower:
+    """The state of one `Client.follow_channel`."""
+
+    def __init__(
+        self,
+        open_subscription: Callable[[str, int | None, Callable[[str], None]], Awaitable[Subscription]],
+        resolver: _EdgeResolver,
+        edge_urls: Sequence[str],
+        after: int | None,
+    ) -> None:
+        self._open_subscription, self._resolver, self._after = open_subscription, resolver, after
+        self._edge_urls = itertools.cycle(edge_urls)
+        self._redirect_target_url: str | None = None  # Of the latest request.
+        self._move_task: asyncio.Task[Subscription] | None = None  # Opens the next stream after an invitation.
+
+    async def generate_records(self) -> AsyncGenerator[Record, None]:
+        try:
+            while True:
+                subscription = await self._finish_move() or await self._retry_requests()
+                has_progressed = False
+                with closing(subscription), suppress(*_NETWORK_ERRORS):
                     async for record in subscription:
-                        if record.kind == RecordKind.FRAME:
-                            after = record.sequence
-                            yield record
-                        elif record.kind == RecordKind.GAP:
-                            after = decode_gap(record).last_sequence
-                            yield record
-                        elif record.kind == RecordKind.MOVE:
-                            retry_delay_s = 0
+                        if (new_record := self._accept_record(record)) is not None:
+                            has_progressed = True
+                            yield new_record
+                        if self._check_move(is_invited=record.kind == RecordKind.MOVE):
                             break
+                self._resolver.record_failure(subscription.peer_address)
+                if not has_progressed:
+                    await asyncio.sleep(_RETRY_INTERVAL_S)
+        finally:
+            if self._move_task is not None and not self._move_task.cancel() and (unused := await self._finish_move()):
+                unused.close()
+
+    def _accept_record(self, record: Record) -> Record | None:
+        """Return the part of a frame or gap that no earlier record has covered. The two streams of a move overlap."""
+        if record.kind not in (RecordKind.FRAME, RecordKind.GAP):
+            return None
+        last_sequence = decode_gap(record).last_sequence if record.kind == RecordKind.GAP else record.sequence
+        if self._after is not None and record.sequence <= self._after:
+            if last_sequence <= self._after:
+                return None
+            record = msgspec.structs.replace(record, sequence=self._after + 1)
+        self._after = last_sequence
+        return record
+
+    def _check_move(self, is_invited: bool) -> bool:
+        """Start a move if `is_invited`, and return whether its stream is open. A refused move is abandoned."""
+        if self._move_task is not None and self._move_task.done():
+            if self._move_task.exception() is None:
+                return True
+            self._move_task = None
+        if is_invited and self._move_task is None:
+            self._move_task = asyncio.create_task(self._request_next_edge())
+        return False
+
+    async def _finish_move(self) -> Subscription | None:
+        task, self._move_task = self._move_task, None
+        if task is not None:
+            with suppress(RequestError, *_NETWORK_ERRORS):
+                return await task
+        return None
+
+    async def _retry_requests(self) -> Subscription:
+        while True:
+            try:
+                return await self._request_next_edge()
             except RequestError as error:
-                if error.status not in (429, 503):
+                if error.status not in (408, 429) and error.status < 500:  # A proxy answers 502 or 504 for a dead edge.
                     raise
-            except (aiohttp.ClientError, TimeoutError):
+            except _NETWORK_ERRORS:
                 pass
-            await asyncio.sleep(retry_delay_s)
+            await asyncio.sleep(_RETRY_INTERVAL_S)
+
+    async def _request_next_edge(self) -> Subscription:
+        """Skip the edge to which the previous request was redirected, because it has just failed or refused."""
+        if (edge_url := next(self._edge_urls)) == self._redirect_target_url:
+            edge_url = next(self._edge_urls)
+        self._redirect_target_url = None
+        return await self._open_subscription(edge_url, self._after, self._record_redirect)
+
+    def _record_redirect(self, edge_url: str) -> None:
+        self._redirect_target_url = edge_url
 
 
 async def _encode_frames(frames: AsyncIterable[Frame]) -> AsyncIterator[bytes]:

@@ -16,7 +16,7 @@ from tests.support.operator import Operator
 METRO_EDGES = [f"chicago-{number:03d}" for number in range(1, 5)]
 
 
-@pytest.mark.parametrize("home_edge_index", [pytest.param(1, marks=pytest.mark.xfail(reason="L6")), 2])
+@pytest.mark.parametrize("home_edge_index", [1, 2])
 async def test_redirected_client_does_not_resume_at_the_edge_that_failed(cluster, home_edge_index) -> None:
     channel, names = cluster.topology.channels[0], {url: name for name, url in cluster.urls.items()}
     async with run_publisher(cluster, channel), Client(cluster.tokens["view"]) as client:

@@ -39,7 +39,7 @@ def metro_url(cluster, edges, monkeypatch) -> str:
     return f"http://{METRO_HOST}:{urls[0].port}"
 
 
-@pytest.mark.parametrize("uses_metro_name", [pytest.param(True, marks=pytest.mark.xfail(reason="L1")), False])
+@pytest.mark.parametrize("uses_metro_name", [True, False])
 async def test_follow_channel_asks_another_edge_after_a_refusal(cluster, edges, metro_url, uses_metro_name) -> None:
     urls, record = [metro_url] if uses_metro_name else [cluster.urls[edge] for edge in edges], None
     await cluster.set_network_faults(NetworkFaults(isolated_groups=(frozenset(edges[:1]),)))
@@ -55,7 +55,7 @@ async def test_follow_channel_asks_another_edge_after_a_refusal(cluster, edges, 
     assert record is not None, f"no frame in 25 s, although only {edges[0]} is isolated; its refusals: {errors}"
 
 
-@pytest.mark.parametrize("uses_metro_name", [pytest.param(True, marks=pytest.mark.xfail(reason="L2")), False])
+@pytest.mark.parametrize("uses_metro_name", [True, False])
 async def test_viewer_count_is_sent_to_the_serving_edge(cluster, edges, metro_url, uses_metro_name) -> None:
     url, channel = metro_url if uses_metro_name else cluster.urls[edges[0]], cluster.topology.channels[0]
     async with (

@@ -1,0 +1,154 @@
+"""The requests that the Python client sends, against scripted edges."""
+
+import asyncio
+import socket
+from contextlib import aclosing, asynccontextmanager
+
+import msgspec
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from relaytree.client import Client, RequestError
+from relaytree.model.records import GapPayload, RecordKind, encode_record
+
+MOVE_RECORD = encode_record(RecordKind.MOVE)
+
+
+def encode_frames(*sequences: int) -> bytes:
+    return b"".join(encode_record(RecordKind.FRAME, sequence=sequence) for sequence in sequences)
+
+
+async def start_stream(request, data: bytes) -> web.StreamResponse:
+    response = web.StreamResponse(headers={"Subscription-Id": "1"})
+    await response.prepare(request)
+    await response.write(data)
+    return response
+
+
+@asynccontextmanager
+async def follow_scripted_edge(*handlers):
+    """Yield `follow_channel` at a server that answers each request with the next of `handlers`."""
+    remaining_handlers = iter(handlers)
+
+    async def handle_request(request):
+        return await next(remaining_handlers)(request)
+
+    async with (
+        RawTestServer(handle_request) as server,
+        Client("token", silence_timeout_s=None) as client,
+        aclosing(client.follow_channel([f"http://{server.host}:{server.port}"], "news", is_steered=True)) as records,
+        asyncio.timeout(20),
+    ):
+        yield records
+
+
+@pytest.mark.parametrize("status", [500, 502, 504])
+async def test_error_of_a_proxy_is_retried_and_an_invalid_token_is_not(status):
+    async def send_proxy_error(_request):
+        return web.Response(status=status, text="<html></html>")
+
+    async def reject_token(_request):
+        return web.Response(status=401)
+
+    handlers = send_proxy_error, lambda request: start_stream(request, encode_frames(1)), reject_token
+    async with follow_scripted_edge(*handlers) as records:
+        assert (await anext(records)).sequence == 1
+        with pytest.raises(RequestError, match="401"):
+            await anext(records)
+
+
+@pytest.mark.parametrize("status", [401, 503, None], ids=["revoked_token", "refusal", "no_answer"])
+async def test_stream_continues_if_its_move_fails(status):
+    move_requested = asyncio.Event()
+
+    async def send_stream(request):
+        response = await start_stream(request, encode_frames(1) + MOVE_RECORD)
+        await move_requested.wait()
+        for sequence in range(2, 11):
+            await asyncio.sleep(0.02)
+            await response.write(encode_frames(sequence))
+        return response
+
+    async def refuse_move(_request):
+        move_requested.set()
+        return await asyncio.Future() if status is None else web.Response(status=status)
+
+    async with follow_scripted_edge(send_stream, refuse_move) as records:
+        assert [(await anext(records)).sequence for _ in range(10)] == list(range(1, 11))
+
+
+async def test_overlap_of_the_two_streams_of_a_move_is_yielded_once():
+    move_requested, overlap_received = asyncio.Event(), asyncio.Event()
+
+    async def send_first_stream(request):
+        response = await start_stream(request, encode_frames(1) + MOVE_RECORD)
+        await move_requested.wait()
+        await response.write(encode_frames(2, 3))
+        while True:
+            await asyncio.sleep(0.02)
+            await response.write(encode_record(RecordKind.KEEPALIVE))
+
+    async def send_second_stream(request):
+        assert request.query["after"] == "1"
+        move_requested.set()
+        await overlap_received.wait()
+        gap = encode_record(RecordKind.GAP, msgspec.json.encode(GapPayload(5, "not_buffered")), sequence=3)
+        return await start_stream(request, encode_frames(2) + gap + encode_frames(6))
+
+    async with follow_scripted_edge(send_first_stream, send_second_stream) as records:
+        assert [(await anext(records)).sequence for _ in range(3)] == [1, 2, 3]
+        overlap_received.set()
+        gap, frame = await anext(records), await anext(records)
+        assert (gap.kind, gap.sequence, frame.sequence) == (RecordKind.GAP, 4, 6)
+
+
+async def test_request_leaves_the_viewer_count_to_the_token():
+    queries = []
+
+    async def record_query(request):
+        queries.append(dict(request.query))
+        return await start_stream(request, encode_frames(1))
+
+    async with follow_scripted_edge(record_query) as records:
+        await anext(records)
+    assert queries == [{}]
+
+
+@pytest.mark.parametrize("channel", ["v1", "watch", "a/v1/b"])
+async def test_edge_url_after_a_redirect_does_not_depend_on_the_channel_name(channel):
+    async def handle_request(request):
+        if request.path.startswith("/v1/edge-2/"):
+            return await start_stream(request, b"")
+        return web.Response(status=307, headers={"Location": f"/v1/edge-2{request.rel_url.raw_path}?via=1"})
+
+    async with RawTestServer(handle_request) as server, Client("token") as client:
+        url = f"http://{server.host}:{server.port}"
+        async with client.subscribe(url, channel, is_steered=True) as subscription:
+            assert subscription.edge_url == f"{url}/v1/edge-2"
+
+
+async def test_resumption_at_the_metro_name_avoids_the_address_of_the_failed_stream(monkeypatch):
+    addresses, asked_addresses, resolve_host = ["127.0.0.1", "127.0.0.2"], [], socket.getaddrinfo
+
+    def resolve_metro_host(host, *arguments, **options):
+        hosts = addresses if host == "metro.localhost" else [host]
+        return [result for each in hosts for result in resolve_host(each, *arguments, **options)]
+
+    async def handle_request(request):
+        asked_addresses.append(request.transport.get_extra_info("sockname")[0])
+        if len(asked_addresses) > 1:
+            return await start_stream(request, encode_frames(len(asked_addresses)))
+        response = web.Response(status=307, headers={"Location": str(request.url.with_host(addresses[1]))})
+        response.force_close()
+        return response
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_metro_host)
+    async with (
+        RawTestServer(handle_request, host=addresses[0]) as server,
+        RawTestServer(handle_request, host=addresses[1], port=server.port),
+        Client("token") as client,
+        aclosing(client.follow_channel([f"http://metro.localhost:{server.port}"], "news", is_steered=True)) as records,
+    ):
+        assert [(await anext(records)).sequence for _ in range(2)] == [2, 3]
+    assert asked_addresses == [*addresses, addresses[0]]
