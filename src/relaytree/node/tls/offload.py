@@ -1,7 +1,7 @@
 """Moves the encryption of a busy node's data links to link workers, and supervises those.
 
-Only the direction that carries frames moves. A worker's failure closes its links, which then reconnect. The backlog of a
-worker's stall is left to the shapers, because only they request more rate, drop late frames and report the wait.
+Only the direction that carries frames moves. A worker's failure closes its links, which then reconnect. The backlog of
+a worker's stall is left to the shapers, because only they request more rate, drop late frames and report the wait.
 """
 
 import asyncio
