@@ -23,7 +23,7 @@ def test_move_to_a_shorter_path_loses_no_frame_of_publishers_that_send_batches()
     chain.assert_complete_delivery()
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", [*range(8), 14, 51, 139, 156, 172, 183])
 def test_moves_during_a_catch_up_lose_no_frame(seed):
     generator = random.Random(seed)
     chain = RelayChain(2, [generator.choice([1.0, 1.3, 20.0]) for _ in range(4)])

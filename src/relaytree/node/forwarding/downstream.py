@@ -134,6 +134,8 @@ class DownstreamManager:
                 if channel.candidate is None and not self._is_ancestor_repairing(downstream):
                     refusal = channel.overload or channel.refusal or self._describe_loss()
                     self.refuse_downstream(downstream, refusal, is_overload=channel.overload is not None)
+            elif downstream.kind is not RequestKind.REPAIR and self._would_block_link(downstream):
+                self._node.channel_deadlines_s[channel] = self._node.clock()
             elif downstream.phase is Phase.PREPARING:
                 self._answer_prepare(downstream)
             elif downstream.phase is Phase.PENDING:
@@ -268,6 +270,14 @@ class DownstreamManager:
         if active is None or active.path_state is not PathState.LOST:
             return False
         return not downstream.has_alternative and downstream.link.target != active.link.source
+
+    def _would_block_link(self, downstream: Downstream) -> bool:
+        """Return whether the child would begin with so much of an outsized frame that the other channels are late."""
+        channel, link = downstream.channel, downstream.link
+        if not (size := frames.get_forwarded_size(channel)):
+            return False
+        queue_bytes = link.shaper.bucket.capacity + link.shaper.bucket.rate * link.row.queue_delay_ms / 1000
+        return size > max(queue_bytes, self._node.plan.get_descriptor(channel.index).burst_kbit * 125)
 
     def _answer_prepare(self, downstream: Downstream) -> None:
         channel, node = downstream.channel, self._node

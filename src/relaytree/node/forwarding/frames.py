@@ -114,15 +114,22 @@ def forward_fragment(channel: Channel, partial: PartialFrame, fragment: bytes) -
             downstream.queue.append(fragment)
 
 
+def get_forwarded_size(channel: Channel) -> int:
+    """Return how many bytes of the channel's next frame the node has forwarded."""
+    if channel.forwarded_fragment is None:
+        return 0
+    partial, fragment = channel.forwarded_fragment
+    return partial.forwarded_size if _unpack_header(fragment)[5] == channel.buffer.last_sequence + 1 else 0
+
+
 def forward_earlier_fragments(downstream: Downstream) -> None:
     """Give a new child the start of the next frame. As a whole, a large frame would block one link after the other."""
     channel = downstream.channel
-    if channel.forwarded_fragment is not None:
+    if channel.forwarded_fragment is not None and get_forwarded_size(channel):
         partial, fragment = channel.forwarded_fragment
-        if _unpack_header(fragment)[5] == channel.buffer.last_sequence + 1:
-            header = fragment[:FRAME_HEADER_SIZE] + FRAGMENT_RANGE.pack(0, partial.forwarded_size)
-            downstream.queue.append(b"".join((header, *partial.chunks)))
-            partial.receivers = {*partial.receivers, downstream}
+        header = fragment[:FRAME_HEADER_SIZE] + FRAGMENT_RANGE.pack(0, partial.forwarded_size)
+        downstream.queue.append(b"".join((header, *partial.chunks)))
+        partial.receivers = {*partial.receivers, downstream}
 
 
 def receive_live_frame(node: NodeState, upstream: Upstream, frame: Buffer, partial: PartialFrame | None = None) -> None:
