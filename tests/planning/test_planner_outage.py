@@ -199,6 +199,13 @@ def test_edges_that_an_epoch_declared_lost_join_after_the_heal(
     assert_pairs_join_after_heal(driver, pairs, lost_nodes, lost_trunks, is_epoch_delivered)
 
 
+@pytest.mark.xfail(reason="K20", strict=True)
+def test_lost_main_standby_joins_after_the_heal_with_its_old_epoch() -> None:
+    driver = create_random_demand(random.Random(0))
+    standby = int(driver.settle(0).backup_parents[0, 5])
+    assert_pairs_join_after_heal(driver, [(CHANNEL_COUNT - 1, standby)], [standby], [], is_epoch_delivered=False)
+
+
 @pytest.mark.parametrize("seed", range(2))
 @pytest.mark.parametrize(
     ("lost_nodes", "lost_trunks"),

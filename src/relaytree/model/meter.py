@@ -86,6 +86,10 @@ _VARIABLE_COUNT_DECAY, _MIN_VARIABLE_COUNT = 0.25, -3.0
 METER_FIELD_COUNT = _FIRST_BIN + _BIN_COUNT
 
 
+class PrecautionaryDescriptor(Descriptor, frozen=True):
+    """The descriptor of a stream whose picture sizes vary, but whose traffic has not exceeded its declaration."""
+
+
 def create_meter(channel: Channel, descriptor: Descriptor | None = None) -> list[float]:
     """Return the meter of a new stream. `descriptor` is the plan's, and defaults to the declared one."""
     declared, meter = compute_declared_descriptor(channel), [0.0] * METER_FIELD_COUNT

@@ -48,6 +48,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     short_sources: tuple[int, ...] = ()
     # Origins only: the descriptors that the meters have published, where they differ from the plan's.
     descriptors: dict[int, Descriptor] = {}
+    # Those of `descriptors` whose traffic still fits the declared one. Their streams do not end if a link cannot grow.
+    conforming_channels: tuple[int, ...] = ()
     # Origins only: the channels that have a working publisher, which may stand by.
     published_channels: list[int] = []
     # Origins only: the offered channels whose publisher here will send a keyframe when a handover would end.

@@ -4,8 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from relaytree.model.directives import AudienceEvent, Directives
+from relaytree.model.node_plan import NO_NODE
 from relaytree.planning.engine import PlanningEngine
 from tests.support.forwarding.convergence import find_disagreements, has_ended, is_served, start_cluster
+from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay
 from tests.support.planning import create_channel, create_topology, create_trunk
 
 
@@ -75,3 +77,23 @@ def test_refused_pair_gets_the_capacity_that_another_leaves(has_planner):
     cluster.remove_viewers(0, 1)
     cluster.network.run_for(2)
     assert is_served(sinks)
+
+
+@pytest.mark.parametrize(("edge", "backup_delay_ms"), [(2, 400), (3, 370)])
+def test_stream_does_not_continue_on_a_backup_path_that_is_predicted_to_be_late(edge, backup_delay_ms):
+    """Node 2 repairs from the origin. With 370 ms, only its child 3 is late."""
+    overlay = Overlay(4, [DEFAULT_CHANNEL])
+    overlay.set_plan([{1: (0, NO_NODE), 2: (1, 0), 3: (2, NO_NODE)}], 20_000)
+    link = overlay.links[0, 2]
+    overlay.links[0, 2] = link._replace(hop_delay_ms=link.queue_delay_ms + backup_delay_ms)
+    overlay.save_epoch()
+    overlay.start_publishers()
+    overlay.network.run_for(1)
+    sink = overlay.add_viewer(edge, 0)
+    overlay.network.run_for(2)
+    overlay.network.kill_process(1)
+    overlay.network.run_for(1)
+    new_sink = overlay.add_viewer(edge, 0)
+    overlay.network.run_for(2)
+    assert sink.frame_count > 0 and sink.refusal is not None
+    assert (new_sink.frame_count, new_sink.refusal.reason) == (0, "delay")

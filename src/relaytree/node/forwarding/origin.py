@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from relaytree.model.meter import PrecautionaryDescriptor
 from relaytree.model.node_plan import NodeUpdate, StaleIndexes
 from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.records import KEYFRAME_FLAG
@@ -188,11 +189,11 @@ class Origin:
         waiting_channels = {index for index, stream in self._paced_streams.items() if stream.pacer.frames}
         report.published_channels = sorted(self.flowing_channels | waiting_channels)
         report.final_sequences = dict(self._final_sequences)
-        report.descriptors = {
-            index: descriptor
-            for index, descriptor in self._descriptors.items()
-            if descriptor != plan.get_descriptor(index) and plan.can_publish(index)
-        }
+        for index, measured in self._descriptors.items():
+            descriptor = Descriptor(measured.mean_kbps, measured.burst_kbit, measured.deviation_kbps)
+            if descriptor != plan.get_descriptor(index) and plan.can_publish(index):
+                report.descriptors[index] = descriptor
+                report.conforming_channels += (index,) * isinstance(measured, PrecautionaryDescriptor)
 
     def handle_own_stall(self, stall_s: float) -> None:
         now_s = self._node.clock()

@@ -91,8 +91,12 @@ class StreamMeter:
             self._padded_start_s, self._padded_kbit = time_s, 0.0
 
     def _record_picture(self, size_kbit: float, interval_s: float, is_keyframe: bool) -> None:
-        if meter.record_frame(self._meter, size_kbit, interval_s, is_keyframe):
+        is_published = meter.record_frame(self._meter, size_kbit, interval_s, is_keyframe)
+        is_conforming = not (self._meter[meter.HAS_EXCEEDED_DECLARATION] or self.is_padded)
+        if is_published or (not is_conforming and isinstance(self.descriptor, meter.PrecautionaryDescriptor)):
             self.descriptor = meter.get_descriptor(self._meter)
+            if is_conforming and self.descriptor.deviation_kbps:
+                self.descriptor = meter.PrecautionaryDescriptor(*msgspec.structs.astuple(self.descriptor))
 
     def _advance_paced_time(self, size_kbit: float, now_s: float) -> float:
         """Return the duration of a frame at the mean rate, as far as the stream time then stays near the arrivals."""
