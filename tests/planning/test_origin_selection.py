@@ -7,6 +7,7 @@ from relaytree.model.directives import Directives
 from relaytree.model.plan_delta import apply_delta, compute_snapshot, decode_delta, encode_delta
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Node, Site
+from relaytree.planning.topology_transition import compute_target_topology
 from tests.support.planning import LARGE_MBPS, ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
 
 WEST, EAST, BACKUP_SITE = 1, 2, 3
@@ -226,6 +227,28 @@ def test_apply_reaches_the_named_origin_once_it_has_a_publisher(origin, backup_o
         driver.publishing_origins = publishing_origins
         driver.run_handovers()
         assert driver.get_origins() == [backup_origin] * 4
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_removed_origin_serves_until_its_handover_or_its_loss(is_lost):
+    driver = OriginDriver(create_network(), publishing_origins=[ORIGIN])
+    topology = driver.plan.topology
+    channels = tuple(replace(channel, origin=THIRD, backup_origin=None) for channel in topology.channels)
+    target = replace(
+        topology, nodes=(replace(topology.nodes[ORIGIN], is_removed=True), *topology.nodes[1:]), channels=channels
+    )
+    driver.engine.set_topology(target)
+    driver.run_handovers()
+    driver = driver.replace_leader()
+    assert driver.get_origins() == [ORIGIN] * 4 and not driver.plan.topology.nodes[ORIGIN].is_removed
+    assert compute_target_topology(driver.plan) == target
+    if is_lost:
+        driver.engine.set_lost(frozenset([ORIGIN]), frozenset())
+    else:
+        driver.publishing_origins.add(THIRD)
+    driver.run_handovers(10)
+    assert driver.get_origins() == [THIRD] * 4 and driver.plan.topology == target
+    assert not driver.has_refused_pair() and driver.has_failed_over() == is_lost
 
 
 def test_handover_waits_for_the_paths_and_not_for_a_long_delay_bound():

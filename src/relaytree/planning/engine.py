@@ -43,7 +43,13 @@ from relaytree.planning.strategy import Strategy
 from relaytree.planning.tables.links import remove_overlaps
 from relaytree.planning.tables.route_tables import encode_routes
 from relaytree.planning.tables.state import ACTIVE, ADMITTED, WATCHED
-from relaytree.planning.topology_transition import compute_target_topology, create_transition, list_exceeded_resources
+from relaytree.planning.topology_transition import (
+    compute_target_topology,
+    create_transition,
+    list_exceeded_resources,
+    list_retiring_origins,
+    retain_active_origins,
+)
 
 # Time budgets of the headroom sizing, in branches. An epoch waits for this much of it; more runs in the background.
 _EPOCH_SIZING_BUDGET = 50_000
@@ -289,6 +295,7 @@ class PlanningEngine:
 
         Background work, such as a full plan, takes several calls, each of which does a short step and returns None.
         """
+        self._remove_retired_origins(now_s)
         planner = self._planner
         planner.editor.now_s = now_s = float(now_s)
         if self._follower is not None:
@@ -324,11 +331,24 @@ class PlanningEngine:
         self._close_evacuated_resources()
         return result
 
+    def _remove_retired_origins(self, now_s: float) -> None:
+        """A new topology takes long to plan, so it waits until the last handover's streams run again."""
+        if (
+            self._retiring_origins
+            and self.plan.epoch >= self._topology_epoch
+            and now_s >= (self._repair_end_s or now_s)
+        ):
+            target = compute_target_topology(self.plan)
+            if list_retiring_origins(retain_active_origins(target, self.plan)) != self._retiring_origins:
+                self.set_topology(target)
+
     def _close_evacuated_resources(self) -> None:
         if self._planner.drains.close_evacuated(self.plan):
             self._invalidate_availability()
 
     def _create_planner(self, topology: Topology) -> Planner:
+        topology = retain_active_origins(topology, self.plan)
+        self._retiring_origins = list_retiring_origins(topology)
         planner = Planner(topology, self.plan, self._settings, self._strategy)
         set_active_origins(planner.network, {key: each.node for key, each in self._failover.assignments.items()})
         planner.demand.viewer_edges.restore_tables(self.plan)

@@ -32,6 +32,8 @@ def create_transition(current: Topology, target: Topology) -> tuple[Topology, Ca
 def compute_target_topology(plan: Plan) -> Topology:
     """Return the topology that the operator applied last."""
     topology, change = plan.topology, plan.directives.capacity_change
+    if retiring_origins := list_retiring_origins(topology):
+        topology = _replace_nodes(topology, retiring_origins, is_retiring=False, is_removed=True)
     if change is None:
         return topology
     trunks, nodes = list(topology.trunks[: len(topology.trunks) - change.removed_trunk_count]), list(topology.nodes)
@@ -40,6 +42,31 @@ def compute_target_topology(plan: Plan) -> Topology:
     for index, egress_mbps in change.egress_capacities_mbps.items():
         nodes[index] = replace(nodes[index], egress_mbps=egress_mbps)
     return replace(topology, nodes=tuple(nodes), trunks=tuple(trunks))
+
+
+def list_retiring_origins(topology: Topology) -> set[int]:
+    return {index for index, node in enumerate(topology.nodes) if node.is_retiring}
+
+
+def retain_active_origins(target: Topology, plan: Plan) -> Topology:
+    """Return `target`, in which each removed origin that is still active in `plan` is only retiring."""
+    indexes = (index for index in range(len(plan.topology.channels)) if not target.channels[index].is_removed)
+    addresses = {node.address for node in target.nodes if not node.is_removed} - {None}
+    origins = {
+        node
+        for node in set(map(plan.get_active_origin, indexes)) - plan.lost_nodes
+        if target.nodes[node].is_removed
+        and not (plan.topology.nodes[node].is_removed or target.nodes[node].address in addresses)
+    }
+    if not origins:
+        return target
+    topology = _replace_nodes(target, origins, is_retiring=True, is_removed=False)
+    return plan.topology if topology == plan.topology else topology
+
+
+def _replace_nodes(topology: Topology, indexes: set[int], **fields: bool) -> Topology:
+    nodes = (replace(node, **fields) if index in indexes else node for index, node in enumerate(topology.nodes))
+    return replace(topology, nodes=tuple(nodes))
 
 
 def list_exceeded_resources(topology: Topology, links: Table) -> list[str]:

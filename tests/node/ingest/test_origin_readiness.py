@@ -105,8 +105,11 @@ def test_handover_ends_shortly_before_a_keyframe(fps, keyframe_times_s):
     assert waits_s and 0.85 < waits_s[0] < 1.05
 
 
-@pytest.mark.parametrize(("end_time_s", "expected_time_s"), [(4.05, 4), (5.1, 6), (5.4, 6)])
-def test_handover_that_ends_early_waits_for_its_keyframe(end_time_s, expected_time_s):
+@pytest.mark.parametrize(
+    ("end_time_s", "expected_time_s"),
+    [(4.05, 4), pytest.param(4.6, 6, marks=pytest.mark.xfail(reason="K24", strict=True)), (5.1, 6), (5.4, 6)],
+)
+def test_handover_continues_with_a_keyframe_that_is_on_time(end_time_s, expected_time_s):
     origin = OriginInput(OTHER_NODE, keyframe_interval_s=10)
     origin.run_until(end_time_s, fps=30)
     origin.set_assignment(OriginAssignment(OWN_NODE, epoch=9, last_sequence=77))

@@ -103,6 +103,9 @@ class ChannelInput:
     def is_published(self, publisher: Publisher) -> bool:
         return publisher is self._selected and self._data_plane.plan.can_publish(self._channel)
 
+    def is_sending(self, publisher: Publisher, now_s: float) -> bool:
+        return publisher.frame_count > 0 and now_s < publisher.frame_time_s + self._get_silence_timeout_s(publisher)
+
     def receive_frame(
         self, publisher: Publisher, payload: bytes, flags: int, is_picture_start: bool, now_s: float, time_us: int
     ) -> Refusal | None:

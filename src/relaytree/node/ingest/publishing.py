@@ -6,6 +6,7 @@ import socket
 import struct
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import cast, get_args
 
 import msgspec
@@ -43,6 +44,7 @@ class Publication(Publisher):
         super().__init__(role, meter, is_transport_stream, time.monotonic())
         self.error: HttpError | None = None
         self.timeout = asyncio.timeout(None)  # Expires when the publication is aborted.
+        self.first_frame_callback: Callable[[], None] | None = None
         self._input = channel_input
         self._record_bucket = TokenBucket(self.frame_time_s, MAX_RECORD_BURST_COUNT)
         self._record_bucket.rate = MAX_RECORDS_PER_S
@@ -64,6 +66,8 @@ class Publication(Publisher):
     def publish_frame(self, payload: bytes, flags: int, is_picture_start: bool = True) -> None:
         if self.error is not None:
             raise self.error
+        if self.first_frame_callback is not None:
+            self.first_frame_callback()
         now_s, time_us = time.monotonic(), time.time_ns() // 1000
         if refusal := self._input.receive_frame(self, payload, flags, is_picture_start, now_s, time_us):
             self._input.discard_waiting_frames(self)
@@ -73,6 +77,8 @@ class Publication(Publisher):
 class PublishingService:
     def __init__(self, data_plane: DataPlane) -> None:
         self.publications: dict[tuple[int, Role], Publication] = {}
+        # The publishers that replace an entry of `publications` with their first frame, or when it ends.
+        self._replacements: dict[tuple[int, Role], Publication] = {}
         self._data_plane = data_plane
         self._inputs: dict[int, ChannelInput] = {}
         self._timers: dict[int, asyncio.TimerHandle] = {}
@@ -86,7 +92,7 @@ class PublishingService:
         return await self._serve_publisher(request, _read_transport_stream)
 
     def close_all(self, refusal: Refusal) -> None:
-        for publication in self.publications.values():
+        for publication in (*self.publications.values(), *self._replacements.values()):
             publication.abort(HttpError(503, refusal.reason, refusal.message))
 
     def describe_publishers(self, role: Role) -> dict[str, dict[str, object]]:
@@ -120,25 +126,35 @@ class PublishingService:
         if channel not in self._inputs:
             self._inputs[channel] = ChannelInput(self._data_plane, channel)
         channel_input, definition = self._inputs[channel], plan.directory.channels[channel]
-        if (replaced := self.publications.get((channel, role))) is not None:
-            replaced.abort(HttpError(409, "replaced", f"a new publisher of {definition.name} has connected"))
-            if channel_input.is_published(replaced):
-                channel_input.end_stream()
         meter = StreamMeter(definition, plan.get_descriptor(channel))
         publication = Publication(channel_input, role, meter, is_transport_stream=read_body is _read_transport_stream)
         publication.source.start_time_s = _read_earliest_request_time_s(request)
-        self.publications[channel, role] = channel_input.publishers[role] = publication
+        self._abort_replacement(channel, role, _create_replaced_error(definition.name))
+        self._replacements[channel, role], replaced = publication, self.publications.get((channel, role))
+        publication.first_frame_callback = partial(self._start_publication, channel, role)
         try:
             async with publication.timeout:
-                self._update_input(channel)
+                # An encoder can take seconds until its first frame, and that silence would cause a failover.
+                if (
+                    definition.backup_origin is None
+                    or replaced is None
+                    or not channel_input.is_sending(replaced, time.monotonic())
+                ):
+                    self._start_publication(channel, role)
                 await read_body(request.content, publication)
         except TimeoutError:
             if publication.error is None:
                 raise
             raise publication.error from None
         finally:
-            if self.publications.get((channel, role)) is publication:
+            if self._replacements.get((channel, role)) is publication:
+                del self._replacements[channel, role]
+            elif self.publications.get((channel, role)) is publication:
                 del self.publications[channel, role], channel_input.publishers[role]
+                if (channel, role) in self._replacements:
+                    self._start_publication(channel, role)
+                    if channel_input.is_published(publication):
+                        channel_input.end_stream()
                 self._update_input(channel)
         source = publication.source
         while source.waiting_count:
@@ -151,12 +167,27 @@ class PublishingService:
             if not channel_input.publishers:
                 self._update_input(channel)
 
+    def _start_publication(self, channel: int, role: Role) -> None:
+        publication, channel_input = self._replacements.pop((channel, role)), self._inputs[channel]
+        publication.first_frame_callback, publication.frame_time_s = None, time.monotonic()
+        if (replaced := self.publications.get((channel, role))) is not None:
+            replaced.abort(_create_replaced_error(self._data_plane.plan.directory.channels[channel].name))
+            if channel_input.is_published(replaced):
+                channel_input.end_stream()
+        self.publications[channel, role] = channel_input.publishers[role] = publication
+        self._update_input(channel)
+
+    def _abort_replacement(self, channel: int, role: Role, error: HttpError) -> None:
+        if (publication := self._replacements.pop((channel, role), None)) is not None:
+            publication.abort(error)
+
     def _discard_channels(self, stale: StaleIndexes) -> None:
         for channel in stale.channels.keys() & self._inputs.keys():
             refusal = stale.channels[channel]
             status = 404 if refusal.reason == "unknown_channel" else 503
             for role in self._inputs.pop(channel).publishers:
                 self.publications.pop((channel, role)).abort(HttpError(status, refusal.reason, refusal.message))
+                self._abort_replacement(channel, role, HttpError(status, refusal.reason, refusal.message))
             if (timer := self._timers.pop(channel, None)) is not None:
                 timer.cancel()
 
@@ -175,6 +206,7 @@ class PublishingService:
         if (error := self._check_origin(channel)) is not None:
             for role in channel_input.publishers:
                 self.publications[channel, role].abort(error)
+                self._abort_replacement(channel, role, error)
         channel_input.update_state(now_s)
         if (timer := self._timers.pop(channel, None)) is not None:
             timer.cancel()
@@ -190,6 +222,10 @@ def _read_earliest_request_time_s(request: web.Request) -> float:
     info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_SEND_AGE.size)
     age_ms: int = _TCP_INFO_SEND_AGE.unpack(info)[0]
     return time.monotonic() - age_ms / 1000
+
+
+def _create_replaced_error(channel_name: str) -> HttpError:
+    return HttpError(409, "replaced", f"a new publisher of {channel_name} has connected")
 
 
 def _parse_role(request: web.Request) -> Role:
