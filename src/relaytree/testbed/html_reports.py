@@ -35,11 +35,12 @@ def write_run_report(report: Report, directory: Path) -> None:
     faults = [
         (
             *(fault.time_s, fault.action, fault.format_target(), fault.cut_off_pair_count, fault.downstream_pair_count),
-            *(fault.max_stall_ms, fault.lost_frame_count, fault.next_epoch_ms),
+            fault.max_stall_ms if fault.downstream_pair_count else None,
+            *(fault.lost_frame_count + fault.cut_off_lost_frame_count, fault.next_epoch_ms),
         )
         for fault in report.faults
     ]
-    fault_headers = ["time, s", "action", "target", "pairs cut off", "pairs below", "stall, ms", "lost frames"]
+    fault_headers = ["time, s", "action", "target", "pairs cut off", "pairs below", "stall below, ms", "lost frames"]
     violations = [(each.time_s, each.kind, each.message, each.evidence) for each in report.violations]
     mean_lower_bounds = [report.lower_bound] * len(times_s)
     panels: list[Panel] = [
@@ -82,7 +83,12 @@ def render_simulation_report(report: SimulationReport) -> str:
         Figure("Reservation changes per minute", f"{report.reservation_changes_per_minute:,.0f}"),
         Figure("Refused / requests", f"{report.refusal_count:,} / {report.request_count:,}", report.refusal_count > 0),
         Figure("Epochs", f"{report.epoch_count:,}"),
-        Figure("Late pairs", f"{report.late_pair_count:,}", report.late_pair_count > 0),
+        Figure(
+            "Late pairs",
+            f"{report.late_pair_count:,}" if report.delay_checks else "not checked",
+            report.late_pair_count > 0,
+        ),
+        Figure("Overloaded links", f"{report.overloaded_link_count:,}", report.overloaded_link_count > 0),
     ]
     delays = [msgspec.structs.astuple(check) for check in report.delay_checks]
     waits = [msgspec.structs.astuple(wait) for wait in report.longest_waits]

@@ -83,7 +83,7 @@ def _create_totals_table(report: Report) -> Table:
         f"{DEFAULT_DELAY_BOUND_MS:g} ms by default",
     )
     table.add_row("p99 first frame", f"{report.p99_first_frame_ms:.0f} ms", f"{RECOVERY_LIMIT_S * 1000:g} ms")
-    table.add_row("Longest stall", f"{report.max_stall_ms:.0f} ms", f"{RECOVERY_LIMIT_S * 1000:g} ms")
+    table.add_row("Longest stall in a stream", f"{report.max_stall_ms:.0f} ms", f"{RECOVERY_LIMIT_S * 1000:g} ms")
     table.add_row("Epochs", f"{report.epoch_count:,}, which moved {report.moved_branch_count:,} branches")
     if report.node_cpu_us_per_frame is not None:
         table.add_row("Node CPU", f"{report.node_cpu_us_per_frame:.0f} us per delivered frame")
@@ -96,7 +96,15 @@ def _create_totals_table(report: Report) -> Table:
 
 def _create_faults_table(report: Report) -> Table:
     table = Table(box=box.SIMPLE_HEAD, padding=0)
-    for header in ("t (s)", "fault", "pairs\ncut off", "pairs\nbelow", "stall\n(ms)", "lost\nframes", "epoch\n(ms)"):
+    for header in (
+        "t (s)",
+        "fault",
+        "pairs\ncut off",
+        "pairs\nbelow",
+        "stall\nbelow\n(ms)",
+        "lost\nframes",
+        "epoch\n(ms)",
+    ):
         table.add_column(header, justify="left" if header == "fault" else "right", overflow="fold")
     for fault in report.faults:
         table.add_row(
@@ -104,8 +112,8 @@ def _create_faults_table(report: Report) -> Table:
             f"{fault.action} {fault.format_target()}",
             str(fault.cut_off_pair_count),
             str(fault.downstream_pair_count),
-            f"{fault.max_stall_ms:.0f}",
-            str(fault.lost_frame_count),
+            f"{fault.max_stall_ms:.0f}" if fault.downstream_pair_count else "-",
+            str(fault.lost_frame_count + fault.cut_off_lost_frame_count),
             "-" if fault.next_epoch_ms is None else f"{fault.next_epoch_ms:.0f}",
         )
     return table

@@ -51,6 +51,8 @@ def explain_pair(
         _, _, resource, resource_index, required, available = rows[0].tolist()
         description = describe_refusal(topology, edge, channel, resource, resource_index, required, available)
         refusal = PairRefusal(description.reason, description.message, required, available)
+    elif lost_nodes := plan.lost_nodes & {edge, plan.get_active_origin(channel)}:
+        refusal = PairRefusal("unreachable", f"{topology.nodes[min(lost_nodes)].name} is lost", 0.0, 0.0)
     path = [] if refusal else _trace_path(plan, channel, edge, is_backup=False)
     return Explanation(
         channel=topology.channels[channel].name,
@@ -69,7 +71,7 @@ def explain_pair(
 
 
 def _trace_path(plan: Plan, channel: int, edge: int, is_backup: bool) -> list[Hop]:
-    """Return the hops from the origin, or nothing unless each of them has a reserved link."""
+    """Return the hops from the origin, or nothing unless each of them has a reserved link and a working source."""
     topology, pricing = plan.topology, LinkPricing(plan.topology)
     parents = compute_parents(plan, np.array([channel]), is_backup)[0].tolist()
     mean_kbps = plan.get_descriptor(channel).mean_kbps
@@ -77,7 +79,7 @@ def _trace_path(plan: Plan, channel: int, edge: int, is_backup: bool) -> list[Ho
     queue_delays_ms = []
     node = edge
     while node != plan.get_active_origin(channel):
-        if parents[node] == NO_NODE or len(hops) > len(parents):
+        if parents[node] == NO_NODE or parents[node] in plan.lost_nodes or len(hops) > len(parents):
             return []
         rows, is_reserved = select_rows(plan.links, compute_pair_keys(np.array([parents[node]]), np.array([node])))
         if not is_reserved[0]:

@@ -5,11 +5,11 @@
 
 import asyncio
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterator, Mapping
 from datetime import UTC, datetime
 from enum import StrEnum
-from itertools import zip_longest
+from itertools import compress, zip_longest
 from typing import NamedTuple
 
 import msgspec
@@ -34,6 +34,8 @@ _DELAY_WINDOW_SAMPLE_COUNT = 7
 # Viewers leave a channel without video, and retry too briefly for most reports. It counts as watched for this long.
 _AUDIENCE_RETENTION_S = 300.0
 _MAX_DEMAND_CPU_FRACTION = 0.02
+# A join or repair in progress appears in at most two samples, and a viewer that retries is absent from some.
+_UNSERVED_WINDOW_SAMPLE_COUNT, _MIN_UNSERVED_SAMPLE_COUNT = 5, 3
 
 
 class State(StrEnum):
@@ -50,6 +52,7 @@ class ProblemKind(StrEnum):
     NO_NODES = "no_nodes"
     NO_PUBLISHER = "no_publisher"
     REFUSED_PAIRS = "refused_pairs"
+    UNSERVED_PAIRS = "unserved_pairs"
     DELAY = "delay"
     OVERLOADED_NODES = "overloaded_nodes"
     LOST_NODES = "lost_nodes"
@@ -64,7 +67,7 @@ class ProblemKind(StrEnum):
 _STATES = {
     **dict.fromkeys(ProblemKind, State.DEGRADED),
     **dict.fromkeys((ProblemKind.NO_PUBLISHER, ProblemKind.REFUSED_PAIRS, ProblemKind.DELAY), State.IMPAIRED),
-    ProblemKind.OVERLOADED_NODES: State.IMPAIRED,
+    **dict.fromkeys((ProblemKind.UNSERVED_PAIRS, ProblemKind.OVERLOADED_NODES), State.IMPAIRED),
     **dict.fromkeys((ProblemKind.NO_LEADER, ProblemKind.NO_NODES), State.UNKNOWN),
 }
 
@@ -104,12 +107,26 @@ class DelayWindow:
         return compute_percentile_ms([new - old for new, old in pairs], percent)
 
 
+class UnservedPairs:
+    """The (channel, edge) pairs that edges keep reporting without a working parent, whatever the plan says."""
+
+    def __init__(self) -> None:
+        self.pairs: set[tuple[int, int]] = set()
+        self._samples: deque[list[tuple[int, int]]] = deque(maxlen=_UNSERVED_WINDOW_SAMPLE_COUNT)
+
+    def add_sample(self, reports: Mapping[int, NodeReport]) -> None:
+        self._samples.append([(channel, edge) for edge, each in reports.items() for channel in each.unserved_channels])
+        counts = Counter(pair for sample in self._samples for pair in sample)
+        self.pairs = {pair for pair, count in counts.items() if count >= _MIN_UNSERVED_SAMPLE_COUNT}
+
+
 def find_published_channels(plan: Plan, reports: Mapping[int, NodeReport]) -> set[int]:
-    """Return the channels whose active origin is in service and has a publisher."""
+    """Return the channels whose active origin is in service and has a publisher, or does not report that."""
+    all_channels = range(len(plan.topology.channels))
     return {
         channel
         for node in reports.keys() - plan.lost_nodes
-        for channel in reports[node].published_channels
+        for channel in (all_channels if reports[node].omits_publishers else reports[node].published_channels)
         if channel < len(plan.topology.channels) and plan.get_active_origin(channel) == node
     }
 
@@ -122,6 +139,8 @@ class HealthMonitor:
         self._start_times: dict[ProblemKind, datetime] = {}
         self._audiences: dict[int, tuple[int, float]] = {}  # By channel: its viewers, and when it last had any.
         self._refused_viewer_count = 0
+        self._unserved = UnservedPairs()
+        self._unserved_viewer_counts: dict[tuple[int, int], int] = {}  # Of the pairs that no other problem explains.
 
     async def run(self) -> None:
         await asyncio.gather(self._sample_health(), self._sample_demand())
@@ -146,7 +165,24 @@ class HealthMonitor:
         while True:
             await asyncio.sleep(SAMPLE_INTERVAL_S)
             self.delays.add_sample(self._replica.delay_frame_counts)
+            self._unserved.add_sample(self._replica.get_reports())
+            if (plan := self._replica.saved.plan) is not None:
+                self._count_unserved_viewers(plan)
             self.evaluate_health()
+
+    def _count_unserved_viewers(self, plan: Plan) -> None:
+        """A pair keeps its largest audience, because its viewers leave between their retries."""
+        reports = self._replica.planning.reports.reports
+        published_channels = find_published_channels(plan, self._replica.get_reports())
+        edges = {edge for _, edge in self._unserved.pairs} & reports.keys() - plan.lost_nodes
+        pairs = [pair for pair in self._unserved.pairs if pair[0] in published_channels and pair[1] in edges]
+        is_refused = find_refused_pairs(plan, *np.array(pairs, np.int32).reshape(-1, 2).T)
+        counts = {pair: self._unserved_viewer_counts.get(pair, 1) for pair in compress(pairs, ~is_refused)}
+        demand = compute_current_demand([reports[edge] for edge in {edge for _, edge in counts}])
+        for channel, edge, count in zip(*(column.tolist() for column in demand), strict=True):
+            if (channel, edge) in counts:
+                counts[channel, edge] = max(count, counts[channel, edge])
+        self._unserved_viewer_counts = counts
 
     async def _sample_demand(self) -> None:
         while True:
@@ -191,7 +227,9 @@ class HealthMonitor:
         last_reports = self._replica.planning.reports.reports
         demand = compute_current_demand([last_reports[node] for node in lost_nodes & last_reports.keys()])
         lost_names = [names[node] for node in lost_nodes]
-        yield _Finding(ProblemKind.LOST_NODES, "nodes lost", lost_names, int(demand.viewer_counts.sum()))
+        is_known = all(node in last_reports or topology.nodes[node].role == "origin" for node in lost_nodes)
+        viewer_count = int(demand.viewer_counts.sum()) if is_known else None
+        yield _Finding(ProblemKind.LOST_NODES, "nodes lost", lost_names, viewer_count)
         yield _Finding(ProblemKind.LOST_TRUNKS, "trunks lost", list(map(topology.format_trunk, plan.lost_trunks)))
         nodes = [node for node in serving_nodes & reports.keys() if reports[node].is_overloaded]
         yield _Finding(ProblemKind.OVERLOADED_NODES, "nodes overloaded", [names[node] for node in nodes])
@@ -216,6 +254,10 @@ class HealthMonitor:
         names = [channels[channel].name for channel in np.flatnonzero(np.bincount(plan.refusals["channel"]))]
         description = f"{len(plan.refusals)} pairs refused, of channels"
         yield _Finding(ProblemKind.REFUSED_PAIRS, description, names, self._refused_viewer_count)
+        counts = {pair: count for pair, count in self._unserved_viewer_counts.items() if pair[0] < len(channels)}
+        names = list({channels[channel].name for channel, _ in counts})
+        description = f"{len(counts)} pairs planned but without video, of channels"
+        yield _Finding(ProblemKind.UNSERVED_PAIRS, description, names, sum(counts.values()))
         # The histogram has all channels, so only the largest bound is certain to apply.
         bound_ms = max((channels[channel].delay_bound_ms for channel in audiences), default=None)
         if bound_ms is not None and (delay_ms := self.delays.compute_percentile_ms(99) or 0.0) > bound_ms:

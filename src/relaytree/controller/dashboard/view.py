@@ -49,7 +49,10 @@ class SiteTraffic:
 
     def _find_branches(self) -> NDArray[np.intp]:
         """Return (channel, source site, target site) rows, by climbing from the sites that have viewers."""
-        is_reached = self.viewer_counts > 0
+        has_origin = [
+            self.plan.get_active_origin(each) not in self.plan.lost_nodes for each in range(self.viewer_counts.shape[1])
+        ]
+        is_reached = (self.viewer_counts > 0) & np.array(has_origin, np.bool_)
         sites, channels = np.nonzero(is_reached)
         branches = [np.empty((0, 3), np.intp)]
         while len(sites):

@@ -166,6 +166,7 @@ class Frontend:
         if error is not None or not self._reports.is_next(report):
             raise MessageError(f"report {report.sequence} of node {node} is invalid: {error or 'it is out of order'}")
         self.received_report_count += 1
+        report.state.omits_publishers = session.connection.peer.role == "origin" and not session.accepts_compressed_site
         self._reports.add_report(report)
         session.epoch = max(session.epoch, state.epoch)
         for link in self.links:

@@ -8,6 +8,7 @@ from functools import partial
 
 import msgspec
 
+from relaytree.model.errors import InputError
 from relaytree.model.plan import Plan, create_empty_plan
 from relaytree.model.scenario import Scenario
 from relaytree.planning.bill import compute_bill
@@ -50,6 +51,8 @@ def compare_policies(
     report_progress: Callable[[int], None],
 ) -> Comparison:
     """Call `report_progress` with the number of finished policies."""
+    if not scenario.topology.channels or all(node.role != "edge" for node in scenario.topology.nodes):
+        raise InputError("the scenario has no tree to compare; expected at least one channel and one edge")
     compile_kernels()  # Once, into the cache from which the workers load.
     report_progress(0)
     names = list_policy_names(settings.is_steered)

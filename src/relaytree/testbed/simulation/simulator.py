@@ -32,7 +32,6 @@ from relaytree.testbed.load.timing import PUBLISHER_LEAD_S
 from relaytree.testbed.simulation.billing import BillMeter
 from relaytree.testbed.simulation.frames import FramePlayer
 from relaytree.testbed.simulation.link_monitors import LinkMonitors, RatesBySource
-from relaytree.testbed.simulation.metro_bound import compute_metro_lower_bound
 from relaytree.testbed.simulation.network import Indexes, Network
 from relaytree.testbed.simulation.origins import Origins
 from relaytree.testbed.simulation.policing import Policers
@@ -141,6 +140,7 @@ class Simulator:
         self._row_times_s = np.ascontiguousarray(scenario.demand["time_s"])
         self._played_row_count, self._unreported_rows = self._count_rows_until(self._now_s), scenario.demand[:0]
         self._lower_bound = LowerBound(scenario.topology)
+        self._metro_bounds: list[float] = []  # By sample, with steering.
         self._samples: list[Sample] = []
         self._delay_checks: list[DelayCheck] = []
         self._full_plans: list[FullPlan] = []
@@ -380,6 +380,9 @@ class Simulator:
     def _record_sample(self) -> None:
         viewers = self._viewers
         channels, edges = viewers.get_served_pairs()
+        if self._steering is not None:
+            edge_counts = self._steering.count_required_edges(channels, edges)
+            self._metro_bounds.append(self._lower_bound.compute_bound(edge_counts))
         sample = Sample(
             time_s=round(self._now_s, 6),
             bill=self._meter.current_total,
@@ -423,8 +426,8 @@ class Simulator:
             stepped_bill=meter.compute_stepped_bill(),
             trunk_count=meter.compute_trunk_count(),
             reservation_changes_per_minute=meter.compute_changes_per_minute(),
-            lower_bound=float(np.trapezoid(bounds)) / (len(bounds) - 1) if len(bounds) > 1 else bounds[0],
-            metro_lower_bound=None if self._steering is None else compute_metro_lower_bound(self._scenario, duration_s),
+            lower_bound=_average_samples(bounds),
+            metro_lower_bound=None if self._steering is None else _average_samples(self._metro_bounds),
             steering=None if self._steering is None else self._steering.summarize_arrivals(),
             request_count=viewers.request_count,
             refusal_count=viewers.refusal_count,
@@ -455,3 +458,7 @@ class Simulator:
             ),
             wall_time_s=time.perf_counter() - self._start_wall_time_s,
         )
+
+
+def _average_samples(values: list[float]) -> float:
+    return float(np.trapezoid(values)) / (len(values) - 1) if len(values) > 1 else values[0]

@@ -19,7 +19,7 @@ from relaytree.node.viewers.steering import MAX_REDIRECT_COUNT, PROBE_TIMEOUT_S
 from relaytree.planning.demand.counts import count_by_site
 from relaytree.planning.demand.viewer_edges import count_steered_viewers, create_edges, select_viewer_edges
 from relaytree.planning.jit.compilation import njit
-from relaytree.testbed.simulation.metro_bound import compute_viewer_changes
+from relaytree.testbed.simulation.metro_bound import compute_viewer_changes, compute_viewers_per_edge
 from relaytree.testbed.simulation.network import Indexes
 from relaytree.testbed.simulation.report import SteeringSummary
 
@@ -94,6 +94,13 @@ class Steering:
 
     def summarize_arrivals(self) -> SteeringSummary:
         return SteeringSummary(*self._state.counts[0].tolist())
+
+    def count_required_edges(self, channels: Indexes, edges: Indexes) -> NDArray[np.float64]:
+        """Return, by [channel, site], the fewest edges that could serve the current viewers of these pairs."""
+        topology = self._scenario.topology
+        audiences = count_by_site(topology, channels, edges, self._state.viewer_counts[channels, edges])
+        edge_counts: NDArray[np.float64] = np.ceil(audiences / compute_viewers_per_edge(topology))
+        return edge_counts
 
     def place_initial_viewers(self, time_s: float = 0.0) -> NDArray[Any]:
         """Return the demand at `time_s` as it is in equilibrium, in which small audiences displace large ones."""

@@ -1,0 +1,81 @@
+"""`status`, `explain` and the dashboard claim only what reports and the plan show."""
+
+import asyncio
+import dataclasses
+from array import array
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from relaytree.controller.admin.explanation import explain_pair
+from relaytree.controller.admin.health import HealthMonitor, find_published_channels
+from relaytree.controller.dashboard.view import SiteTraffic
+from relaytree.controller.planner.replica import PlannerReplica
+from relaytree.controller.planner.report_table import DemandRows
+from relaytree.model.control_messages import FrontendState, SequencedReport
+from relaytree.model.plan import create_empty_plan
+from relaytree.model.reports import NodeReport
+from relaytree.model.scenario import DEMAND_DTYPE
+from relaytree.planning.engine import PlanningEngine
+from relaytree.planning.settings import PlannerSettings
+from relaytree.runtime.logs import EventLog
+from relaytree.testbed.simulation.snapshot import compute_first_plan
+from tests.support.planning import ORIGIN, create_topology, create_trunk
+from tests.support.waiting import wait_until
+
+EDGE = 1
+TOPOLOGY = create_topology([1], [create_trunk(0, 1)])
+
+
+@pytest.fixture(scope="module")
+def plan():
+    engine = PlanningEngine(create_empty_plan(TOPOLOGY))
+    return compute_first_plan(engine, np.array([(0, 0, EDGE, 5)], DEMAND_DTYPE)).plan
+
+
+def create_monitor(plan, *reports):
+    replica = PlannerReplica(TOPOLOGY, PlannerSettings(), EventLog(None, "planner-1"))
+    replica.saved.plan = plan
+    replica.router.handle_frontend_state("frontend-1", FrontendState(1, {ORIGIN: True, EDGE: True}), 0)
+    for report in (SequencedReport(1, 1, NodeReport(ORIGIN, 1, 1, True, published_channels=[0])), *reports):
+        replica.planning.add_report(report)
+    service = SimpleNamespace(
+        get_status=lambda: SimpleNamespace(leader_name="planner-1"), list_unavailable_replicas=list
+    )
+    return HealthMonitor("planner-1", SimpleNamespace(frontends=[]), replica, service)
+
+
+async def test_planned_pair_that_stays_without_video_impairs_the_state(plan):
+    report = NodeReport(EDGE, 1, 1, True, blocked_channels=[0], unserved_channels=(0,))
+    monitor = create_monitor(plan, SequencedReport(1, 1, report, array("I", [0, 5]).tobytes()))
+    async with asyncio.TaskGroup() as tasks:
+        task = tasks.create_task(monitor.run())
+        assert monitor.evaluate_health().state == "healthy"  # It may be a join in progress.
+        (problem,) = await wait_until(lambda: monitor.evaluate_health().problems)
+        task.cancel()
+    assert (problem.kind, problem.state, problem.viewer_count) == ("unserved_pairs", "impaired", 5)
+
+
+def test_audience_of_a_lost_edge_without_a_report_is_unknown(plan):
+    (problem,) = create_monitor(dataclasses.replace(plan, lost_nodes=frozenset({EDGE}))).evaluate_health().problems
+    assert (problem.kind, problem.viewer_count) == ("lost_nodes", None)
+
+
+@pytest.mark.parametrize("node", [ORIGIN, EDGE])
+def test_explanation_has_no_path_with_a_lost_node(plan, node):
+    assert explain_pair(plan, 0, EDGE, 5, plan.epoch, True).path
+    explanation = explain_pair(dataclasses.replace(plan, lost_nodes=frozenset({node})), 0, EDGE, 5, plan.epoch, True)
+    assert (explanation.path, explanation.backup_path) == ([], [])
+    assert explanation.refusal.message == f"{TOPOLOGY.nodes[node].name} is lost"
+
+
+def test_lost_origin_has_no_traffic(plan):
+    demand = DemandRows(*np.array([[0], [EDGE], [5]], np.int32))
+    assert SiteTraffic(plan, demand).traffic_mbps.any()
+    assert not SiteTraffic(dataclasses.replace(plan, lost_nodes=frozenset({ORIGIN})), demand).traffic_mbps.any()
+
+
+def test_origin_that_cannot_report_publishers_is_not_taken_to_have_none(plan):
+    assert not find_published_channels(plan, {ORIGIN: NodeReport(ORIGIN, 1, 1)})
+    assert 0 in find_published_channels(plan, {ORIGIN: NodeReport(ORIGIN, 1, 1, omits_publishers=True)})
