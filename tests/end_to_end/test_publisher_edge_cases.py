@@ -23,7 +23,7 @@ def split_packets(data: bytes) -> list[bytes]:
     return [data[offset : offset + PACKET_SIZE] for offset in range(0, len(data), PACKET_SIZE)]
 
 
-@pytest.mark.parametrize("connects_first", [pytest.param(True, marks=pytest.mark.xfail(reason="L8")), False])
+@pytest.mark.parametrize("connects_first", [True, False])
 async def test_frames_of_a_removed_channel_are_not_confirmed(cluster, tmp_path, connects_first) -> None:
     channel, operator = cluster.topology.channels[-1], Operator("--state-directory", tmp_path / "cluster")
     await operator.run_command("export", tmp_path / "export")
@@ -48,7 +48,7 @@ async def test_frames_of_a_removed_channel_are_not_confirmed(cluster, tmp_path, 
 
 
 @pytest.mark.skipif(shutil.which("ffmpeg") is None, reason="ffmpeg is not installed")
-@pytest.mark.parametrize("outage_s", [pytest.param(6, marks=pytest.mark.xfail(reason="L9")), 4])
+@pytest.mark.parametrize("outage_s", [6, 4])
 async def test_transport_stream_begins_at_a_video_keyframe_after_a_source_outage(cluster, outage_s) -> None:
     command = f"ffmpeg -nostdin -f lavfi -i testsrc2=size=320x180:rate={FPS} -f lavfi -i anoisesrc=seed=1 -t 8"
     command += f" -c:v libx264 -preset ultrafast -g {2 * FPS} -b:v 200k -c:a aac -f mpegts -"

@@ -79,6 +79,7 @@ class TransportStreamSegmenter:
             elif (stream := programs.streams.get(pid)) and not is_unit_start(packet):
                 stream.detector.handle_continuation(packet)
             elif stream:
+                programs.record_input(now_s)
                 stream.expiry_s = now_s + SILENCE_TIMEOUT_S
                 if stream is programs.select_reference_stream(now_s):
                     headers, is_incomplete = stream.detector.read_headers(packets, offset)

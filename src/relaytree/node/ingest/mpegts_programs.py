@@ -1,5 +1,6 @@
 """The elementary streams that a transport stream's PAT and PMTs list, and which of them defines the keyframes."""
 
+import math
 from dataclasses import dataclass
 
 from relaytree.node.ingest.mpegts_keyframes import KeyframeDetector
@@ -10,6 +11,7 @@ from relaytree.node.ingest.mpegts_tables import Section, Table
 START_TIMEOUT_S = 1.0
 # A stream that has begun is absent after this long without a PES packet. Radio may have a picture every few seconds.
 SILENCE_TIMEOUT_S = 5.0
+_MIN_OUTAGE_S = SILENCE_TIMEOUT_S / 2  # Without a PES packet of any stream.
 
 _PAT_PID = 0
 _PAT_TABLE_ID, _PMT_TABLE_ID = 0, 2
@@ -31,6 +33,7 @@ class ProgramMap:
         self.streams: dict[int, Stream] = {}  # By PID: video first, and otherwise in the order of the tables.
         self._pmt_pids: dict[bytes, int] = {}  # By program_number.
         self._pmt_deadline_s: float | None = None  # None if every listed PMT has arrived.
+        self._input_time_s = math.inf  # Of the latest PES packet.
 
     def add_packet(self, table: Table, packet: bytes, now_s: float) -> bool:
         """Return whether `packet` changed a table."""
@@ -42,6 +45,13 @@ class ProgramMap:
             self._pmt_deadline_s = now_s + START_TIMEOUT_S
         self._load_streams(now_s)
         return True
+
+    def record_input(self, now_s: float) -> None:
+        """An outage of the whole source makes no stream absent. The first to return would become the reference."""
+        if (outage_s := now_s - self._input_time_s) > _MIN_OUTAGE_S:
+            for stream in self.streams.values():
+                stream.expiry_s += outage_s
+        self._input_time_s = now_s
 
     def select_reference_stream(self, now_s: float) -> Stream | None:
         """Return the first stream that is present, unless a PMT that is still due may list video before it."""
