@@ -38,7 +38,7 @@ async def test_redirected_client_does_not_resume_at_the_edge_that_failed(cluster
     assert lost_frame_count == 0, f"the stream continued {arrival_times_s[-1]:.1f} s after the fault"
 
 
-@pytest.mark.parametrize("is_rotated", [pytest.param(True, marks=pytest.mark.xfail(reason="L7")), False])
+@pytest.mark.parametrize("is_rotated", [True, False])
 async def test_isolated_edge_does_not_reject_the_current_token(cluster, tmp_path, is_rotated) -> None:
     channel, urls = cluster.topology.channels[0], [cluster.urls[edge] for edge in METRO_EDGES]
     async with run_publisher(cluster, channel):

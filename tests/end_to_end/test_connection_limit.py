@@ -22,7 +22,7 @@ async def fetch_status_line(url: URL) -> str:
         return type(error).__name__
 
 
-@pytest.mark.parametrize("role", [pytest.param("edge", marks=pytest.mark.xfail(reason="L5")), "origin"])
+@pytest.mark.parametrize("role", ["edge", "origin"])
 async def test_every_connection_above_the_limit_gets_503(cluster, role) -> None:
     url = URL(cluster.urls[next(node.name for node in cluster.topology.nodes if node.role == role)])
     connection_limit = min(16_384, resource.getrlimit(resource.RLIMIT_NOFILE)[1] - 512)

@@ -31,7 +31,7 @@ async def discard_records(subscription: Subscription) -> None:
             pass
 
 
-@pytest.mark.parametrize("is_restarted", [pytest.param(True, marks=pytest.mark.xfail(reason="L4")), False])
+@pytest.mark.parametrize("is_restarted", [True, False])
 async def test_viewers_are_steered_to_the_standby_that_has_their_channel(tmp_path, is_restarted) -> None:
     async def watch_channel(channel: Channel) -> str:
         """Return the serving edge, or the refusal."""

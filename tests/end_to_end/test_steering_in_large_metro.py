@@ -28,7 +28,7 @@ async def discard_records(subscription: Subscription) -> None:
         pass
 
 
-@pytest.mark.parametrize("paused_edges", [pytest.param(["edge-5"], marks=pytest.mark.xfail(reason="L3")), []])
+@pytest.mark.parametrize("paused_edges", [["edge-5"], []])
 async def test_drained_edge_redirects_to_an_empty_edge(tmp_path, paused_edges) -> None:
     (popular_channel, *other_channels), refusals = TOPOLOGY.channels, {}
     async with start_cluster(TOPOLOGY, tmp_path / "cluster") as cluster, AsyncExitStack() as stack:

@@ -19,7 +19,7 @@ async def discard_records(subscription: Subscription) -> None:
         pass
 
 
-@pytest.mark.parametrize("bitrate_kbps", [pytest.param(1500, marks=pytest.mark.xfail(reason="L11")), STREAM_RATE_KBPS])
+@pytest.mark.parametrize("bitrate_kbps", [1500, STREAM_RATE_KBPS])
 async def test_viewer_is_redirected_to_the_edge_with_capacity_for_the_measured_rate(tmp_path, bitrate_kbps) -> None:
     """Five edges have under 2 Mbit/s of `viewer_egress_mbps` left, and the sixth has all 10."""
     news, film = Channel("news", 0, 1000, 25, 1, 2), Channel("film", 0, bitrate_kbps, 25, 1, 2)

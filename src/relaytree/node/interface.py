@@ -143,6 +143,9 @@ class DataPlane(Protocol):
     def is_draining(self) -> bool:
         """Return whether the operator has drained the node, or it is stopping."""
 
+    def has_leader_contact(self) -> bool:
+        """Return whether a leading planner is reachable, so that the adopted epoch is recent."""
+
     def get_status(self) -> NodeStatus: ...
 
     def set_viewer_load(self, load: ViewerLoad) -> None:
@@ -152,7 +155,7 @@ class DataPlane(Protocol):
         """Leave `duration_s` out of the CPU time by which the node judges its load, because it yields to forwarding."""
 
     async def probe_free_share(self, node: int, timeout_s: float) -> float | None:
-        """Return `ViewerLoad.get_free_share` of `node`, or None if it does not answer on its data address."""
+        """Return `ViewerLoad.get_free_share` of `node`, or None if it is not ready or silent on its data address."""
 
     # Viewers. These methods require `is_ready`.
 

@@ -31,7 +31,9 @@ class NodeApi:
         self._data_plane, self._pool = data_plane, pool
         self._subscriptions = subscriptions = SubscriptionService(data_plane, pool)
         self._publishing = publishing = PublishingService(data_plane)
-        pool.create_protocol = self._create_protocol = partial(StreamProtocol, server, subscriptions.open_stream)
+        pool.create_protocol = self._create_protocol = partial(
+            StreamProtocol, server, subscriptions.open_stream, subscriptions.raise_if_cut_off
+        )
         pool.requests.record_work = data_plane.record_deferrable_work
         self._reported_delay_counts = [0] * DELAY_BUCKET_COUNT
         frames_path, stream_path = "/v1/channels/{channel:[^/]+}/frames", "/v1/channels/{channel:[^/]+}/stream.ts"

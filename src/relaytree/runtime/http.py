@@ -68,9 +68,9 @@ class HttpLimits:
 @dataclass(frozen=True)
 class ListenerSettings:
     certificate: ServerCertificate | None
-    max_connection_count: int  # Further connections get `create_rejecting_protocol`.
-    create_rejecting_protocol: Callable[[], asyncio.Protocol]
-    max_socket_count: int  # Further connections are closed without an answer.
+    max_connection_count: int
+    limit_refusal: Refusal  # For further connections.
+    max_excess_count: int  # Of those at a time. More wait in the listener's backlog.
 
 
 # Takes over a listening socket: it accepts the connections, and terminates their TLS. Its result counts them.
@@ -198,9 +198,7 @@ class HttpServer:
         await self._runner.setup()
         free_connection_count = 0  # A lower bound.
 
-        def create_rejecting_protocol() -> asyncio.Protocol:
-            self._error_counts["connection_limit"] += 1
-            return _RejectedConnection(max_connection_count)
+        limit_refusal = Refusal("connection_limit", f"all {max_connection_count} HTTP connections are in use")
 
         def create_protocol() -> asyncio.Protocol:
             nonlocal free_connection_count
@@ -209,7 +207,7 @@ class HttpServer:
             if free_connection_count > 0:
                 free_connection_count -= 1
                 return self.create_protocol()
-            return create_rejecting_protocol()
+            return self.create_rejecting_protocol(limit_refusal)
 
         def get_handshake_limit() -> int:
             return max_connection_count + _REJECTED_HANDSHAKE_COUNT - self._count_connections()
@@ -223,7 +221,7 @@ class HttpServer:
         port = int(listener.getsockname()[1])
         if start_listening is not None:
             settings = ListenerSettings(
-                certificate, max_connection_count, create_rejecting_protocol, get_handshake_limit()
+                certificate, max_connection_count, limit_refusal, _RESERVED_DESCRIPTOR_COUNT // 4
             )
             self._count_connections = start_listening(listener, settings)
         elif certificate is not None:
@@ -256,6 +254,10 @@ class HttpServer:
         """Return the protocol that serves the routes on one connection. Requires `start`."""
         assert self._runner.server is not None
         return report_body_errors(self._runner.server())
+
+    def create_rejecting_protocol(self, refusal: Refusal) -> asyncio.Protocol:
+        self._error_counts[refusal.reason] += 1
+        return _RejectedConnection(refusal)
 
     def authorize_token(self, token: str, required_role: TokenRole, channel_name: str | None) -> Permission:
         """Count a request, and raise `HttpError` unless `token` and the rate limit permit it."""
@@ -391,8 +393,8 @@ def _create_request_bucket(limits: HttpLimits) -> TokenBucket:
 class _RejectedConnection(asyncio.Protocol):
     """Answers 503 without parsing the request."""
 
-    def __init__(self, max_connection_count: int) -> None:
-        self._refusal = Refusal("connection_limit", f"all {max_connection_count} HTTP connections are in use")
+    def __init__(self, refusal: Refusal) -> None:
+        self._refusal = refusal
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         body = msgspec.json.encode(self._refusal)

@@ -1,7 +1,10 @@
+import asyncio
 import time
 from array import array
+from collections import Counter
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from yarl import URL
 
@@ -67,6 +70,15 @@ async def test_redirects_end_although_each_edge_takes_the_other_for_the_home(can
         edges.append(int(url.host.removeprefix("edge-")))
         assert target.startswith(first_target)
     assert len(set(edges)) == len(edges) == 1 + expected_count
+
+
+async def test_burst_is_not_redirected_beyond_the_probed_capacity_of_an_edge() -> None:
+    router = create_router(HOME, {HOME: 0})
+    nodes = tuple(msgspec.structs.replace(node, viewer_egress_mbps=41) for node in NODES)
+    router.plan.directory = msgspec.structs.replace(router.plan.directory, nodes=nodes)
+    requests = [SteeredRequest(router, URL("/v1/watch/a/frames"), 0, time.monotonic()) for _ in range(50)]
+    locations = await asyncio.gather(*(request.find_redirect(can_serve_here=False) for request in requests))
+    assert list(Counter(URL(location).host for location in locations).values()) == [10] * 5
 
 
 async def test_viewer_is_invited_only_after_its_stream_has_started() -> None:

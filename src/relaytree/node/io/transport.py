@@ -85,7 +85,10 @@ class NetworkNode(ForwardingCore):
                 await asyncio.wait(self._tasks)
 
     async def probe_peer(self, node: int, timeout_s: float) -> bool:
-        return await self.probe_free_share(node, timeout_s) is not None
+        return await self._send_probe(node, timeout_s) is not None
+
+    def has_leader_contact(self) -> bool:
+        return self.state.has_leader
 
     def record_deferrable_work(self, duration_s: float) -> None:
         self._poller.deferrable_cpu_time_s += duration_s
@@ -100,6 +103,10 @@ class NetworkNode(ForwardingCore):
         return report
 
     async def probe_free_share(self, node: int, timeout_s: float) -> float | None:
+        answer = await self._send_probe(node, timeout_s)
+        return None if answer is None or answer == handshake.NOT_READY_ANSWER else answer[0] / 255
+
+    async def _send_probe(self, node: int, timeout_s: float) -> bytes | None:
         if not 0 <= node < len(self.plan.directory.nodes):
             return None
         try:
@@ -107,7 +114,8 @@ class NetworkNode(ForwardingCore):
                 with contextlib.closing(await self._open_connection(node)) as connection:
                     exchange = Handshake(self._link_secret, self.state.get_node_name(node))
                     await connection.write_all(exchange.create_hello(Hello(True, self.plan.index, 0)))
-                    return (await connection.read_exactly(1))[0] / 255
+                    max_size = len(handshake.NOT_READY_ANSWER)
+                    return await asyncio.get_running_loop().sock_recv(connection.socket, max_size) or None
         except OSError:
             return None
 
@@ -212,7 +220,8 @@ class NetworkNode(ForwardingCore):
             return self.serve_management_connection is not None
         if hello.is_probe:
             free_share = 0 if self._viewer_load is None else self._viewer_load.get_free_share()
-            await connection.write_all(bytes([math.ceil(255 * free_share)]))
+            answer = bytes([math.ceil(255 * free_share)])
+            await connection.write_all(answer if self.is_ready() else handshake.NOT_READY_ANSWER)
             return False
 
         async def write_within_reservation(data: bytes) -> None:

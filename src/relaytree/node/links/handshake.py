@@ -5,6 +5,7 @@ source -> target  a nonce and a proof; sent only when the source has that epoch 
 target -> source  a proof
 
 A probe ends after the hello, which the source answers with one byte: its free viewer capacity, from 0 to 255.
+A source that is not ready answers with `NOT_READY_ANSWER`, whose first byte alone reads as no capacity.
 A hello with `MANAGEMENT_MAGIC` starts no link, but a connection of `control.peers`.
 """
 
@@ -17,6 +18,7 @@ from relaytree.node.links.wire import LinkProtocolError
 
 MAGIC, MANAGEMENT_MAGIC = b"RLYT", b"RLYM"
 PROTOCOL_VERSION = 2
+NOT_READY_ANSWER = b"\0\1"
 NONCE_SIZE = PROOF_SIZE = 16
 _HELLO_FIELDS = struct.Struct(f"!4sB?HQ{NONCE_SIZE}s")
 HELLO_SIZE = _HELLO_FIELDS.size + PROOF_SIZE

@@ -72,6 +72,10 @@ class Admission:
         is_idle = live_sequence == self.last_sequence + 1
         is_live, starts = self._is_live(now_s) and (is_idle or not self._is_newest_frame_demoted()), []
         for viewer in viewers:
+            if not viewer.accepts_gap and viewer.after_sequence is not None:
+                is_incomplete = viewer.after_sequence + 1 < contiguous_sequence
+                if is_incomplete and self._is_resumption_expired(viewer, now_s):
+                    viewer.after_sequence = viewer.was_expired_at_request = None
             sequence = self._get_first_sequence(viewer, live_sequence)
             if sequence is None:
                 continue

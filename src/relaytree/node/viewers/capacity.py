@@ -2,6 +2,9 @@
 
 Growing demand is only refused. Streams are ended when output is late nevertheless: first the newest, whose admission
 was a wrong estimate, and then those of the least watched channels. See journal/viewer-capacity.md.
+
+A request may get nothing, so it takes its rate only when its stream starts. It holds CPU capacity while it waits,
+which paces the starts of a burst.
 """
 
 import asyncio
@@ -61,7 +64,10 @@ class _WaitingRequest:
 class ViewerCapacity:
     def __init__(self, plan: NodePlan, pool: WorkerPool) -> None:
         self._plan, self._pool = plan, pool
-        self.admitted_mbps = 0.0
+        self.admitted_mbps = 0.0  # Of the streams.
+        self._pending_mbps = 0.0  # Of the other allocations.
+        self._channel_allocations: dict[int, set[Allocation]] = {}
+        self._rate_epoch: int | None = None  # The allocations have the rates of this epoch.
         self._allocations: dict[Allocation, None] = {}  # Oldest first.
         self._available_memory_bytes: int | None = None
         self._memory_time_s = -math.inf
@@ -71,12 +77,13 @@ class ViewerCapacity:
         pool.handle_reports = self._shed_overload
 
     def create_allocation(self, viewer: Viewer, channel: int, worker_load: WorkerLoad, time_s: float) -> Allocation:
-        rate_kbps = self._plan.get_descriptor(channel).mean_kbps
-        load = compute_load(rate_kbps, self._plan.directory.channels[channel].fps)
-        return Allocation(viewer, channel, worker_load, load, rate_kbps / 1000, time_s)
+        return Allocation(viewer, channel, worker_load, *self._compute_costs(channel), time_s)
 
     async def acquire(self, allocation: Allocation) -> Refusal | None:
         """Hold `allocation` until `release`, which must also follow a cancellation; or return why it does not fit."""
+        if allocation in self._allocations:  # A cancelled call has succeeded.
+            return None
+        self._update_rates()
         worker_load = allocation.worker_load
         if self._find_refusal(allocation) is None and not worker_load.is_awaiting_measurement():
             self._add_allocation(allocation)
@@ -90,34 +97,83 @@ class ViewerCapacity:
 
     def find_full_reason(self) -> Refusal | None:
         """Return why the edge cannot serve one more viewer like its present ones."""
-        return self._find_full_reason(*self._sum_loads())
+        self._update_rates()
+        mean_mbps = self.admitted_mbps / max(len(self._allocations), 1)
+        return self._find_full_cpu_reason(*self._sum_loads()) or self._find_shared_refusal(mean_mbps)
 
     def get_free_share(self) -> float:
+        """It counts the requests that wait for their start. Other edges compare it with the rate of their channel."""
+        self._update_rates()
         load, capacity = self._sum_loads()
-        if self._find_full_reason(load, capacity) is not None:
+        network_limit_mbps = self._compute_network_limit_mbps()
+        is_network_full = self.admitted_mbps * (1 + 1 / max(len(self._allocations), 1)) > network_limit_mbps
+        if is_network_full or self._find_full_cpu_reason(load, capacity) or self._find_shared_refusal(0.0):
             return 0.0
-        limit_mbps = min(self._get_declared_limit_mbps(), self._compute_network_limit_mbps())
-        return min(max(1 - max(load / capacity, self.admitted_mbps / limit_mbps), 0.0), 1.0)
+        limit_mbps = min(self._get_declared_limit_mbps(), network_limit_mbps)
+        rate_share = (self.admitted_mbps + self._pending_mbps) / limit_mbps
+        return min(max(1 - max(load / capacity, rate_share, self._pool.get_connection_share()), 0.0), 1.0)
 
-    def record_start(self, allocation: Allocation) -> None:
-        if allocation in self._allocations:
+    def is_oversubscribed(self, allocation: Allocation) -> bool:
+        """Return whether `allocation` would be refused if all the requests that wait for their start preceded it."""
+        return self._find_shared_refusal(self._pending_mbps + allocation.rate_mbps) is not None
+
+    def start_stream(self, allocation: Allocation) -> Refusal | None:
+        """Take the rate of `allocation`, and its CPU capacity unless `acquire` has; or return why it does not fit."""
+        self._update_rates()
+        if allocation not in self._allocations:
+            if (refusal := self._find_refusal(allocation)) is not None:
+                return refusal
+            self._add_allocation(allocation)
+        if (refusal := self._find_shared_refusal(allocation.rate_mbps)) is None:
+            self._count_allocation(allocation, -1)
             allocation.is_streaming = True
-            allocation.worker_load.streaming_load += allocation.load
+            self._count_allocation(allocation, 1)
+        return refusal
 
     def release(self, allocation: Allocation) -> None:
         """Free `allocation`, unless it is free already."""
         if allocation in self._allocations:
             del self._allocations[allocation]
-            self.admitted_mbps -= allocation.rate_mbps
-            allocation.worker_load.admitted_load -= allocation.load
-            allocation.worker_load.admitted_count -= 1
-            allocation.worker_load.streaming_load -= allocation.load * allocation.is_streaming
+            self._channel_allocations[allocation.channel].remove(allocation)
+            if not self._channel_allocations[allocation.channel]:
+                del self._channel_allocations[allocation.channel]
+            self._count_allocation(allocation, -1)
 
     def _add_allocation(self, allocation: Allocation) -> None:
+        self._update_rates()
+        allocation.load, allocation.rate_mbps = self._compute_costs(allocation.channel)
         self._allocations[allocation] = None
-        self.admitted_mbps += allocation.rate_mbps
-        allocation.worker_load.admitted_load += allocation.load
-        allocation.worker_load.admitted_count += 1
+        self._channel_allocations.setdefault(allocation.channel, set()).add(allocation)
+        self._count_allocation(allocation, 1)
+
+    def _count_allocation(self, allocation: Allocation, sign: int) -> None:
+        """Add `allocation` to the sums, or subtract it. Rates are rounded so that no error accumulates."""
+        allocation.worker_load.admitted_load += sign * allocation.load
+        allocation.worker_load.admitted_count += sign
+        if allocation.is_streaming:
+            allocation.worker_load.streaming_load += sign * allocation.load
+            self.admitted_mbps = round(self.admitted_mbps + sign * allocation.rate_mbps, 9)
+        else:
+            self._pending_mbps = round(self._pending_mbps + sign * allocation.rate_mbps, 9)
+
+    def _compute_costs(self, channel: int) -> tuple[float, float]:
+        """Return the `load` and the `rate_mbps` of a viewer of `channel`."""
+        if channel >= len(self._plan.directory.channels):  # The index is stale, so its viewers are being ended.
+            return 0.0, 0.0
+        rate_kbps = self._plan.get_descriptor(channel).mean_kbps
+        return compute_load(rate_kbps, self._plan.directory.channels[channel].fps), rate_kbps / 1000
+
+    def _update_rates(self) -> None:
+        """Follow the measured rates of the adopted epoch. All allocations of a channel have the same costs."""
+        if self._rate_epoch == self._plan.epoch:
+            return
+        self._rate_epoch = self._plan.epoch
+        for channel, allocations in self._channel_allocations.items():
+            costs, sample = self._compute_costs(channel), next(iter(allocations))
+            for allocation in allocations if costs != (sample.load, sample.rate_mbps) else ():
+                self._count_allocation(allocation, -1)
+                allocation.load, allocation.rate_mbps = costs
+                self._count_allocation(allocation, 1)
 
     def _answer_waiting_requests(self, worker_load: WorkerLoad) -> None:
         requests, now_s = self._waiting_requests[worker_load], time.monotonic()
@@ -143,11 +199,9 @@ class ViewerCapacity:
             return self._describe_full_cpu(load, capacity)
         return self._find_shared_refusal(allocation.rate_mbps)
 
-    def _find_full_reason(self, load: float, capacity: float) -> Refusal | None:
-        count = max(len(self._allocations), 1)
-        if load + load / count > capacity:
-            return self._describe_full_cpu(load + load / count, capacity)
-        return self._find_shared_refusal(self.admitted_mbps / count)
+    def _find_full_cpu_reason(self, load: float, capacity: float) -> Refusal | None:
+        required_load = load + load / max(len(self._allocations), 1)
+        return self._describe_full_cpu(required_load, capacity) if required_load > capacity else None
 
     def _sum_loads(self) -> tuple[float, float]:
         """Return the load and the capacity of the workers that take new connections, started or not."""
@@ -198,6 +252,7 @@ class ViewerCapacity:
         return Refusal("capacity", f"CPU of the viewer workers of {self._plan.name}: time for {values}")
 
     def _shed_overload(self) -> None:
+        self._update_rates()
         now_s = time.monotonic()
         for worker in self._pool.list_workers():
             if worker.load.take_overload():

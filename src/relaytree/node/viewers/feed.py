@@ -61,6 +61,11 @@ class ChannelFeed:
         refusal = self._admission.upstream_refusal
         return refusal is not None and refusal.reason == "capacity" and math.isinf(self._admission.grant_time_s)
 
+    @property
+    def is_publisher_absent(self) -> bool:
+        """As of the latest keepalive, which may precede the end of the previous subscription."""
+        return self._admission.has_publisher is False
+
     def add_viewer(self, viewer: Viewer, request_time_s: float | None = None) -> None:
         now_s = self._clock.get_time_s()
         viewer.request_time_s = now_s if request_time_s is None else request_time_s

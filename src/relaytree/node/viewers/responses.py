@@ -120,14 +120,15 @@ class TransportStreamResponse(RecordResponse):
         self.requires_keyframe = False
         if len(frame) > RECORD_OFFSET + RECORD_HEADER.size:
             super().write_frame(frame)
+        elif not self.decision.done():  # The feed has started the stream, so no timeout would answer the request.
+            self.write_keepalive()
 
     def write_gap(self, gap: Gap, reason: str) -> None:
         self._counters.gap_count += 1
         self.requires_keyframe = True
 
     def write_keepalive(self) -> None:
-        if self.decision.done():
-            self.write_data(NULL_PACKET)
+        self.write_data(NULL_PACKET)
 
     def _encode_end(self, refusal: Refusal) -> bytes:
         """MPEG-TS has no end record; the response just ends."""

@@ -5,6 +5,7 @@ so a redirect needs no planner. Each redirect appends the edge to `via`, and no 
 """
 
 import asyncio
+import math
 import random
 import time
 from collections.abc import Awaitable, Callable, Collection, Sequence
@@ -23,8 +24,10 @@ BLOCKED_TIMEOUT_S = 0.5
 _MAX_WAITED_MS = 1000
 _REDIRECT_DURATION_MS = 100  # Allowed for the viewer's round trips, which no edge observes.
 _PROBE_BATCH_SIZE = 8
+# After this long without an answer, all edges of the site are probed, so that the timeouts of silent ones overlap.
+_SLOW_PROBE_DURATION_S = PROBE_TIMEOUT_S / 5
 
-# Takes an edge and a timeout. Returns the free share of that edge's viewer capacity, or None if it does not answer.
+# Takes an edge and a timeout. Returns the free share of that edge's viewer capacity, or None if it has failed.
 ProbeEdge = Callable[[int, float], Awaitable[float | None]]
 
 
@@ -33,10 +36,13 @@ class Router:
         self.plan, self._probe_edge, self._get_free_share = plan, probe_edge, get_free_share
         self.redirect_count = 0
         self._probes: dict[int, asyncio.Future[float | None]] = {}
+        self._redirected_shares: dict[int, float] = {}  # By edge: what this one has sent there since its probe.
 
-    async def select_edge(self, channel: int, excluded_edges: Collection[int]) -> int | None:
+    async def select_edge(
+        self, channel: int, excluded_edges: Collection[int], is_last_redirect: bool = False
+    ) -> int | None:
         """Return the edge that should serve the next viewer of `channel`, or None if none accepts viewers."""
-        plan, deadline_s = self.plan, time.monotonic() + 2 * PROBE_TIMEOUT_S
+        plan = self.plan
         if channel >= len(plan.directory.channels):
             return None
         nodes, planned_edges = plan.directory.nodes, plan.list_viewer_edges(channel)
@@ -48,7 +54,7 @@ class Router:
 
         edges = filter_edges(random.sample(planned_edges, len(planned_edges)))
         shares: dict[int, float | None] = {}
-        if (edge := await self._find_free_edge(channel, edges, SMALL_CHANNEL_SHARE, shares, deadline_s)) is not None:
+        if (edge := await self._find_free_edge(channel, edges, SMALL_CHANNEL_SHARE, shares)) is not None:
             return edge
         if channel >= len(plan.directory.channels):  # The index became stale during a probe.
             return None
@@ -56,32 +62,76 @@ class Router:
         standbys, has_failed_edge = plan.list_ingress_nodes(channel, BACKUP_TREE), None in shares.values()
         # The viewers of a failed edge would otherwise take the capacity that the others keep for small channels.
         edges = filter_edges([edge for edge in standbys if has_failed_edge and edge in plan.site_edges])
-        if (edge := await self._find_free_edge(channel, edges, SMALL_CHANNEL_SHARE, shares, deadline_s)) is not None:
+        overflow_edges = order_overflow_edges(channel, plan.site_edges, planned_edges, standbys, has_failed_edge)
+        overflow_edges = filter_edges(overflow_edges)
+        if (edge := await self._find_free_edge(channel, edges, SMALL_CHANNEL_SHARE, shares)) is not None:
             return edge
-        if any(shares.values()):
-            return max(shares, key=lambda edge: shares[edge] or 0)
-        edges = filter_edges(order_overflow_edges(channel, plan.site_edges, planned_edges, standbys, has_failed_edge))
-        return await self._find_free_edge(channel, edges, 0, shares, deadline_s)
+        if edges := [edge for edge, share in shares.items() if self._has_capacity(channel, edge, share)]:
+            return max(edges, key=lambda edge: shares[edge] or 0)
+        # Two full edges in a row show a burst. All edges would send it to the same next one, which could not redirect.
+        if (edge := await self._find_free_edge(channel, overflow_edges, float(is_last_redirect), shares)) is not None:
+            return edge
+        edges = [edge for edge, share in shares.items() if self._has_capacity(channel, edge, share)]
+        edges = edges or [edge for edge, share in shares.items() if self._may_have_capacity(channel, edge, share)]
+        return random.choices(edges, [shares[edge] or 0 for edge in edges])[0] if edges else None
+
+    async def can_reach_source(self, channel: int) -> bool:
+        """Return whether the origin of `channel`, or a node from which the site receives it, answers a probe."""
+        sources = {self.plan.directory.channels[channel].origin, *self.plan.get_sources(channel)}
+        probes = [asyncio.shield(self._start_probe(node)) for node in sources - {NO_NODE, self.plan.index}]
+        for probe in asyncio.as_completed(probes):
+            if await probe is not None:
+                return True
+        return False
+
+    def record_redirect(self, channel: int, edge: int) -> None:
+        self.redirect_count += 1
+        if edge in self._probes:
+            rate_kbps, limit_kbps = self._get_rates_kbps(channel, edge)
+            self._redirected_shares[edge] = self._redirected_shares.get(edge, 0.0) + rate_kbps / limit_kbps
 
     async def _find_free_edge(
-        self, channel: int, edges: list[int], min_share: float, shares: dict[int, float | None], deadline_s: float
+        self, channel: int, edges: list[int], min_share: float, shares: dict[int, float | None]
     ) -> int | None:
         """Return the first of `edges` with over `min_share` free, and record the answers in `shares`."""
-        probes = [self._start_probe(edge) for edge in edges[:_PROBE_BATCH_SIZE]]
+        probes: list[asyncio.Future[float | None]] = []
         for index, edge in enumerate(edges):
             if index == len(probes):
-                if time.monotonic() > deadline_s - PROBE_TIMEOUT_S:
-                    break
                 probes += map(self._start_probe, edges[index : index + _PROBE_BATCH_SIZE])
-            share = shares[edge] = await asyncio.shield(probes[index])
-            if channel >= len(self.plan.directory.channels) or edge not in self.plan.site_edges:
-                share = shares[edge] = None
-            if share and (limit_mbps := self.plan.directory.nodes[edge].viewer_egress_mbps) is not None:
-                bitrate_kbps = self.plan.directory.channels[channel].bitrate_kbps
-                share = shares[edge] = share * (share >= compute_viewer_share(bitrate_kbps, 1000 * limit_mbps))
-            if share is not None and share > min_share:
+            probe = probes[index]
+            if not probe.done() and (await asyncio.wait([probe], timeout=_SLOW_PROBE_DURATION_S))[1]:
+                for site_edge in self.plan.site_edges:
+                    self._start_probe(site_edge)
+            if (share := await asyncio.shield(probe)) is not None:
+                share = max(share - self._redirected_shares.get(edge, 0.0), 0.0)
+            shares[edge] = share
+            if share is not None and share > min_share and self._has_capacity(channel, edge, share):
                 return edge
         return None
+
+    def _may_have_capacity(self, channel: int, edge: int, share: float | None) -> bool:
+        """Return whether one viewer of `channel` fits `share`, which `edge` has rounded up. An index may be stale."""
+        if not share or channel >= len(self.plan.directory.channels) or edge not in self.plan.site_edges:
+            return False
+        rate_kbps, limit_kbps = self._get_rates_kbps(channel, edge)
+        return share >= rate_kbps / limit_kbps
+
+    def _has_capacity(self, channel: int, edge: int, share: float | None) -> bool:
+        """Like `_may_have_capacity`, whatever the rounding has added."""
+        if share is None or not self._may_have_capacity(channel, edge, share):
+            return False
+        rate_kbps, limit_kbps = self._get_rates_kbps(channel, edge)
+        return math.isinf(limit_kbps) or share >= compute_viewer_share(rate_kbps, limit_kbps)
+
+    def _get_rates_kbps(self, channel: int, edge: int) -> tuple[float, float]:
+        """Return the rate by which `edge` admits a viewer of `channel`, and its declared limit."""
+        limit_mbps = self.plan.directory.nodes[edge].viewer_egress_mbps
+        limit_kbps = math.inf if limit_mbps is None else max(1000 * limit_mbps, 1.0)
+        return self.plan.get_descriptor(channel).mean_kbps, limit_kbps
+
+    def _discard_probe(self, edge: int) -> None:
+        del self._probes[edge]
+        self._redirected_shares.pop(edge, None)
 
     def _start_probe(self, edge: int) -> asyncio.Future[float | None]:
         loop = asyncio.get_running_loop()
@@ -90,7 +140,7 @@ class Router:
             return own_share
         if edge not in self._probes:
             self._probes[edge] = probe = asyncio.ensure_future(self._probe_edge(edge, PROBE_TIMEOUT_S))
-            probe.add_done_callback(lambda _: loop.call_later(PROBE_TIMEOUT_S, self._probes.pop, edge))
+            probe.add_done_callback(lambda _: loop.call_later(PROBE_TIMEOUT_S, self._discard_probe, edge))
         return self._probes[edge]
 
 
@@ -105,18 +155,20 @@ class SteeredRequest:
         self._arrival_time_s = arrival_time_s
         # The promised time to an answer counts from the viewer's first request.
         self.start_time_s = self._arrival_time_s - min(waited_ms, _MAX_WAITED_MS) / 1000
+        self.redirect_deadline_s = self.start_time_s + _MAX_WAITED_MS / 1000
 
     async def find_redirect(self, can_serve_here: bool) -> str | None:
         """Return the URL of the request at a better edge, if there is one."""
         plan, visited_edges = self._router.plan, self._visited_edges
-        is_late = time.monotonic() > self.start_time_s + _MAX_WAITED_MS / 1000
+        is_late = time.monotonic() > self.redirect_deadline_s
         if is_late or len(visited_edges) == MAX_REDIRECT_COUNT or (visited_edges and can_serve_here):
             return None
         excluded_edges = visited_edges if can_serve_here else [*visited_edges, plan.index]
-        edge = await self._router.select_edge(self._channel, excluded_edges)
+        is_last_redirect = len(visited_edges) == MAX_REDIRECT_COUNT - 1
+        edge = await self._router.select_edge(self._channel, excluded_edges, is_last_redirect)
         if edge is None or edge == plan.index or edge not in plan.site_edges:
             return None
         url, waited_ms = self._url, round((time.monotonic() - self._arrival_time_s) * 1000)
         query = "&".join(filter(None, [url.raw_query_string, f"via={plan.index}", f"waited_ms={waited_ms}"]))
-        self._router.redirect_count += 1
+        self._router.record_redirect(self._channel, edge)
         return f"{plan.directory.nodes[edge].http_url}{url.raw_path}?{query}"

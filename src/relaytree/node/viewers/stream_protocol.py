@@ -23,12 +23,14 @@ from yarl import URL
 from relaytree.node.timing import RESPONSE_MARGIN_S
 from relaytree.node.workers.handle import WorkerTransport
 from relaytree.runtime.authorization import Permission
-from relaytree.runtime.http import CORS_HEADERS, HANDLER_ERRORS, PERMISSION_KEY, HttpServer, read_token
+from relaytree.runtime.http import CORS_HEADERS, HANDLER_ERRORS, PERMISSION_KEY, HttpError, HttpServer, read_token
 
 STREAM_ROUTE = r"/v1/{collection:channels|watch}/{channel:[^/]+}/{resource:frames|stream\.ts}"
 _MAX_PLAIN_REQUEST_BYTES = 8000
 _PLAIN_PATH = re.compile(r"/v1/(channels|watch)/([\w.~%-]+)/(frames|stream\.ts)", re.ASCII)
 _LAST_CHUNK = b"0\r\n\r\n"
+# The connection closes after these refusals, so that a client's pool does not take the retry to the same edge.
+_EDGE_FAILURE_REASONS = frozenset({"unreachable", "not_ready", "draining", "shutdown"})
 
 _logger = structlog.get_logger()
 
@@ -68,10 +70,21 @@ def parse_plain_request(data: bytes) -> StreamRequest | None:
 
 
 class StreamProtocol(asyncio.Protocol):
-    __slots__ = ("_idle_timer", "_is_busy", "_open_stream", "_server", "_task", "handle_disconnect", "transport")
+    __slots__ = (
+        "_idle_timer",
+        "_is_busy",
+        "_open_stream",
+        "_raise_if_cut_off",
+        "_server",
+        "_task",
+        "handle_disconnect",
+        "transport",
+    )
 
-    def __init__(self, server: HttpServer, open_stream: OpenStream) -> None:
-        self._server, self._open_stream = server, open_stream
+    def __init__(
+        self, server: HttpServer, open_stream: OpenStream, raise_if_cut_off: Callable[[str], Awaitable[None]]
+    ) -> None:
+        self._server, self._open_stream, self._raise_if_cut_off = server, open_stream, raise_if_cut_off
         self.handle_disconnect: Callable[[], None] | None = (
             None  # Until `open_stream` returns, it is cancelled instead.
         )
@@ -87,8 +100,10 @@ class StreamProtocol(asyncio.Protocol):
         self._cancel_idle_timer()
         if self._is_busy:  # The connection closes after the response, so the client repeats a pipelined request.
             self.transport.pause_reading()
-        elif (request := parse_plain_request(data)) is not None:
+        elif (request := parse_plain_request(data)) and (request.collection == "watch" or not self.transport.refusal):
             self._start_request(request, None)
+        elif (refusal := self.transport.refusal) is not None:
+            self.transport.switch_protocol(self._server.create_rejecting_protocol(refusal))
         else:
             self.transport.switch_protocol(self._server.create_protocol()).data_received(data)
 
@@ -127,12 +142,10 @@ class StreamProtocol(asyncio.Protocol):
 
     async def _handle_request(self, request: StreamRequest, permission: Permission | None) -> None:
         try:
-            if permission is None:
-                token = read_token(request.authorization, request.url)
-                permission = self._server.authorize_token(token, "view", request.channel_name)
-            if (location := await self._open_stream(request, permission, self)) is not None:
+            if (location := await self._authorize_and_open_stream(request, permission)) is not None:
                 self._answer_request(request, 307, {"Location": location, "Cache-Control": "no-store"}, b"")
         except HANDLER_ERRORS as error:
+            request.is_persistent &= not (isinstance(error, HttpError) and error.reason in _EDGE_FAILURE_REASONS)
             self._answer_request(request, *self._server.encode_error(error))
         except Exception:  # As in aiohttp, only this connection fails.
             _logger.exception("stream_request_failed")
@@ -140,9 +153,19 @@ class StreamProtocol(asyncio.Protocol):
         finally:
             self._task = None
 
+    async def _authorize_and_open_stream(self, request: StreamRequest, permission: Permission | None) -> str | None:
+        token = read_token(request.authorization, request.url)
+        try:
+            permission = permission or self._server.authorize_token(token, "view", request.channel_name)
+            return await self._open_stream(request, permission, self)
+        except HttpError as error:
+            if token and error.reason in ("unauthorized", "unknown_channel"):  # A client does not retry after these.
+                await self._raise_if_cut_off(request.channel_name)
+            raise
+
     def _answer_request(self, request: StreamRequest, status: int, headers: dict[str, str], body: bytes) -> None:
         transport, headers["Content-Length"] = self.transport, str(len(body))
-        is_persistent = request.is_persistent and transport.is_reading()
+        is_persistent = request.is_persistent and transport.is_reading() and transport.refusal is None
         self._write_response(status, headers, b"" if request.is_head else body, is_persistent)
         if is_persistent:
             timeout_s, self._is_busy = self._server.limits.idle_timeout_s, False

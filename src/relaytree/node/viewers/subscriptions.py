@@ -4,6 +4,7 @@ import asyncio
 import secrets
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from typing import Annotated
 
@@ -15,7 +16,7 @@ from relaytree.model.node_plan import BACKUP_TREE, PRIMARY_TREE, StaleIndexes
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import get_drain_reason, resolve_channel
-from relaytree.node.timing import ADMISSION_TIMEOUT_S
+from relaytree.node.timing import ADMISSION_TIMEOUT_S, MIN_RETRY_DELAY_S, RESPONSE_MARGIN_S
 from relaytree.node.viewers.capacity import Allocation, ViewerCapacity
 from relaytree.node.viewers.feed import ChannelFeed
 from relaytree.node.viewers.invitations import Invitations
@@ -91,13 +92,17 @@ class SubscriptionService:
         channel = resolve_channel(self._data_plane, request.channel_name)
         if request.collection == "watch":
             steering = SteeredRequest(self.router, request.url, channel, protocol.get_arrival_time_s())
-            if (location := await steering.find_redirect(can_serve_here=self.get_free_share() > 0)) is not None:
+            can_serve_here = protocol.transport.refusal is None and self.get_free_share() > 0
+            if (location := await steering.find_redirect(can_serve_here)) is not None:
                 return location
             if (refusal := get_drain_reason(self._data_plane)) is not None:
                 message = f"{refusal.message}, and no other edge of its site accepts viewers"
                 raise HttpError(503, refusal.reason, message)
+        if (refusal := protocol.transport.refusal) is not None:
+            raise HttpError(503, refusal.reason, refusal.message)
         sink = (RecordResponse if request.is_head else _SINK_TYPES[request.resource])(protocol.transport, self.counters)
         viewer = Viewer(sink, *parameters, is_steered=steering is not None)
+        viewer.accepts_gap = not isinstance(sink, TransportStreamResponse)
         try:
             return await self._serve_viewer(request, protocol, channel, viewer, steering)
         except HttpError as error:
@@ -106,6 +111,16 @@ class SubscriptionService:
             if (location := await steering.find_redirect(can_serve_here=False)) is None:
                 raise
             return location
+
+    async def raise_if_cut_off(self, channel_name: str) -> None:
+        """An edge that reaches no planner and no source may lack a token or a channel that the other edges know."""
+        plan = self._data_plane.plan
+        if self._data_plane.has_leader_contact() or not plan.channel_indexes:
+            return
+        channel = plan.channel_indexes.get(channel_name, next(iter(plan.channel_indexes.values())))
+        if not await self.router.can_reach_source(channel):
+            message = f"{plan.name} is cut off, and the token or the channel is unknown in its epoch {plan.epoch}"
+            raise HttpError(503, "unreachable", message)
 
     async def patch_subscription(self, request: web.Request) -> web.Response:
         change = await read_json_body(request, _SubscriptionChange)
@@ -163,10 +178,11 @@ class SubscriptionService:
         allocation = self.capacity.create_allocation(viewer, channel, protocol.transport.worker.load, request_time_s)
         release_viewer = partial(self._release_viewer, subscription_id, allocation)
         try:
-            if (refusal := await self.capacity.acquire(allocation)) is not None:
-                if self.capacity.get_free_share() > _MIN_RECONNECT_FREE_SHARE:
-                    request.is_persistent = False  # A new connection gets a worker that has capacity.
-                raise HttpError(503, refusal.reason, refusal.message)
+            # The audience that waits for a publisher must not fill the edge.
+            if not feed.is_publisher_absent and (
+                location := await self._acquire_capacity(request, allocation, steering)
+            ):
+                return location
             self._verify_channel_index(request.channel_name, channel)
             self.subscriptions[subscription_id] = feed, viewer
             self._steered_count += viewer.is_steered
@@ -179,6 +195,7 @@ class SubscriptionService:
             self._verify_channel_index(request.channel_name, channel)
             if sink.refusal is not None:
                 raise HttpError(503, sink.refusal.reason, sink.refusal.message)
+            self._raise_capacity_refusal(request, self.capacity.start_stream(allocation))
             headers = {"Content-Type": _SINK_TYPES[request.resource].content_type, "Subscription-Id": subscription_id}
             protocol.start_response(_STREAM_HEADERS | headers, request.is_chunked)
             if request.is_head:
@@ -188,25 +205,50 @@ class SubscriptionService:
             has_last_chunk = request.is_chunked and type(sink) is RecordResponse
             stream_format = self._create_stream_format(allocation, request.is_chunked, sink.record_offset)
             sink.start_body(stream_format, partial(_end_stream, protocol, has_last_chunk))
-            self.capacity.record_start(allocation)
             protocol.handle_disconnect = release_viewer
             return None
         finally:
             if protocol.handle_disconnect is None:
                 release_viewer()
 
+    async def _acquire_capacity(
+        self, request: StreamRequest, allocation: Allocation, steering: SteeredRequest | None
+    ) -> str | None:
+        """Hold `allocation`, or return the URL of a redirect while the request still has time for one."""
+        if steering is not None:
+            if not self.capacity.is_oversubscribed(allocation):
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(steering.redirect_deadline_s - RESPONSE_MARGIN_S - time.monotonic()):
+                        if await self.capacity.acquire(allocation) is None:
+                            return None
+            if (location := await steering.find_redirect(can_serve_here=False)) is not None:
+                return location
+        self._raise_capacity_refusal(request, await self.capacity.acquire(allocation))
+        return None
+
+    def _raise_capacity_refusal(self, request: StreamRequest, refusal: Refusal | None) -> None:
+        if refusal is not None:
+            if self.capacity.get_free_share() > _MIN_RECONNECT_FREE_SHARE:
+                request.is_persistent = False  # A new connection gets a worker that has capacity.
+            raise HttpError(503, refusal.reason, refusal.message)
+
     async def _redirect_if_blocked(self, steering: SteeredRequest, channel: int, sink: RecordResponse) -> str | None:
+        timeout_s = BLOCKED_TIMEOUT_S
+        while not sink.decision.done() and time.monotonic() < steering.redirect_deadline_s:
+            await asyncio.wait([sink.decision], timeout=timeout_s)
+            if not sink.decision.done() and self._is_blocked_locally(channel):
+                location = await steering.find_redirect(can_serve_here=False)
+                return None if sink.decision.done() else location
+            timeout_s = MIN_RETRY_DELAY_S
+        return None
+
+    def _is_blocked_locally(self, channel: int) -> bool:
         """Another edge does better only if this one or its link is full. All share the rest of the path."""
-        if not sink.decision.done():
-            await asyncio.wait([sink.decision], timeout=BLOCKED_TIMEOUT_S)
-        if sink.decision.done() or not self._feeds[channel].is_blocked_by_capacity:
-            return None
+        if not self._feeds[channel].is_blocked_by_capacity:
+            return False
         plan = self._data_plane.plan
         is_ingress = any(plan.index in plan.list_ingress_nodes(channel, tree) for tree in (PRIMARY_TREE, BACKUP_TREE))
-        if is_ingress and self._data_plane.get_overload() is None:
-            return None
-        location = await steering.find_redirect(can_serve_here=False)
-        return None if sink.decision.done() else location
+        return not is_ingress or self._data_plane.get_overload() is not None
 
     def _release_viewer(self, subscription_id: str, allocation: Allocation) -> None:
         self._feeds[allocation.channel].remove_viewer(allocation.viewer)

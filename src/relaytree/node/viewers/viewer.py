@@ -82,6 +82,7 @@ class Viewer:
     # For a start at a keyframe: how long to wait for one. Ignored if `after_sequence` is set.
     keyframe_timeout_s: float | None = None
     is_steered: bool = False
+    accepts_gap: bool = True  # Otherwise an expired `after_sequence` is dropped, and the stream starts at a keyframe.
     request_time_s: float = field(default=0.0, init=False)
     arrival_time_s: float = field(default=0.0, init=False)  # At this edge's feed; after any redirects.
     # Set once a frame above `after_sequence` has expired. If that was after the request, the viewer is refused.

@@ -20,6 +20,7 @@ if TYPE_CHECKING:
 MAX_SEGMENT_BYTES = 192 << 10
 # tcpi_snd_mss, tcpi_unacked, tcpi_notsent_bytes and tcpi_snd_wnd of `struct tcp_info` (Linux 5.4).
 _TCP_INFO = struct.Struct("=16xI4xI116xI80xI")
+_ZERO_LINGER = struct.pack("ii", 1, 0)
 
 
 class Segment(msgspec.Struct, gc=False):
@@ -61,6 +62,7 @@ class Connection:
         "_descriptor",
         "_is_closing",
         "_is_read_deferred",
+        "_is_reset_on_close",
         "_listener",
         "_loop",
         "_read_size_bytes",
@@ -92,7 +94,7 @@ class Connection:
         self._unsent = b""  # Encrypted already. It precedes `_segments`.
         self._segments: list[Segment] = []
         self._read_size_bytes = 0
-        self._is_closing = self._is_read_deferred = False
+        self._is_closing = self._is_read_deferred = self._is_reset_on_close = False
         self.resume_reading()
 
     def resume_reading(self) -> None:
@@ -166,6 +168,11 @@ class Connection:
         segment_size, unacknowledged_count, unsent_bytes, window = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
         return int(unsent_bytes) if window > (unacknowledged_count + 2) * segment_size else 0
 
+    def enable_reset_on_close(self) -> None:
+        """Make every close an error for the peer, also that by the kernel after the death of this process."""
+        self._is_reset_on_close = True
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _ZERO_LINGER)
+
     def close(self) -> None:
         """Close the connection after its queued output."""
         self._is_closing = True
@@ -182,7 +189,7 @@ class Connection:
             self._listener.handle_closed(self)
 
     def _send_final_alert(self) -> None:
-        if self._tls is not None:
+        if self._tls is not None and not self._is_reset_on_close:
             self._send_encrypted([self._tls.encrypt_final_alert()])
 
     def _send_encrypted(self, buffers: Sequence[Buffer]) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import socket
 import time
 from abc import ABC, abstractmethod
@@ -17,6 +18,8 @@ from relaytree.node.workers.messages import Command, CommandBatch, Event, Record
 from relaytree.node.workers.worker import Worker
 
 HandleEvents = Callable[["WorkerHandle", list[Event]], None]
+
+_END_OF_HEADERS = re.compile(rb"[^\r\n]\r?\n\r?\n")
 
 
 class CommandQueue(ABC):
@@ -83,7 +86,7 @@ class WorkerHandle:
         self.pid, self.queue, self._descriptor_socket = pid, queue, descriptor_socket
         self.load = WorkerLoad()
         self.transports: dict[int, WorkerTransport] = {}
-        self.new_transports: dict[WorkerTransport, None] = {}  # Without any data so far, oldest first.
+        self.new_transports: dict[WorkerTransport, None] = {}  # Without a complete request so far, oldest first.
         self.report_number = report_number  # Of the latest report.
         self.has_reported = self.has_sent_events = False
         self.idle_report_count = 0
@@ -140,10 +143,19 @@ class WorkerTransport(asyncio.Transport):
         super().__init__(extra)
         self.worker, self.connection_id, self._create_protocol = worker, connection_id, create_protocol
         self.request_time_s = time.monotonic()  # When the latest data arrived; for the first, the connection.
+        self.connect_time_s = self.request_time_s
+        self.refusal: Refusal | None = None  # Set above the connection limit: it gets this or a redirect, and closes.
+        self._header_tail = b""
         self.handle_stream_failure: Callable[[Refusal], None] | None = None
         self._protocol: asyncio.Protocol | None = None
         self._read_size_bytes = 0
         self._is_closing = self._is_paused = False
+
+    def scan_for_end_of_headers(self, data: bytes) -> bool:
+        """Return whether `data`, the next input, completes the headers of a request."""
+        data = self._header_tail + data
+        self._header_tail = data[-4:]
+        return _END_OF_HEADERS.search(data) is not None
 
     def receive_data(self, data: bytes, time_s: float) -> None:
         if self._is_closing:

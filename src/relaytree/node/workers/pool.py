@@ -27,6 +27,7 @@ from relaytree.runtime.https_certificate import check_handshake
 # The kernel closes a connection that accepts nothing for this long. Until then a stalled viewer can read `end`.
 STALLED_CONNECTION_TIMEOUT_S = 120.0
 FIRST_REQUEST_TIMEOUT_S = 30.0  # It includes the TLS handshake.
+_EXCESS_REQUEST_TIMEOUT_S = 1.0  # The same above the connection limit, where other clients wait for the descriptor.
 IDLE_PROCESS_TIMEOUT_S = 30.0
 _SMALL_NODE_REPORT_INTERVAL_S = 5 * REPORT_INTERVAL_S  # Each round wakes the process.
 _RETAINED_REPORT_COUNT = 24  # Shared memory keeps 2 s of frames, which covers most resumes and keyframe starts.
@@ -62,6 +63,7 @@ class WorkerPool:
         self._certificate_pem: bytes | None = None
         self._connection_ids = itertools.count()
         self._unsent_sockets: defaultdict[WorkerHandle, dict[int, socket.socket]] = defaultdict(dict)
+        self._excess_transports: set[WorkerTransport] = set()  # Above the connection limit.
         self.requests = RequestQueue()
         self._stop_tasks: set[asyncio.Task[None]] = set()
         self._report_timer: asyncio.TimerHandle | None = None
@@ -99,6 +101,12 @@ class WorkerPool:
     def list_workers(self) -> list[WorkerHandle]:
         return [self.local_worker, *self.processes]
 
+    def get_connection_share(self) -> float:
+        """Return the share of the connection limit that is in use."""
+        if not self._is_listening:
+            return 0.0
+        return (self._count_connections() - len(self._excess_transports)) / max(self._settings.max_connection_count, 1)
+
     def _count_connections(self) -> int:
         return sum(len(worker.transports) for worker in self.list_workers())
 
@@ -110,9 +118,13 @@ class WorkerPool:
         self._is_accepting = is_accepting
 
     def _accept_connections(self) -> None:
-        settings, connection_count = self._settings, self._count_connections()
+        settings, connection_count = self._settings, self._count_connections() - len(self._excess_transports)
         ssl_context = None if settings.certificate is None else settings.certificate.get_context()
         for _ in range(_ACCEPT_BATCH_SIZE):
+            is_excess = connection_count >= settings.max_connection_count
+            if is_excess and len(self._excess_transports) >= settings.max_excess_count:
+                self._set_accepting(False)  # Until a connection closes.
+                break
             try:
                 client_socket, address = self._listener.accept()
             except (BlockingIOError, ConnectionError):
@@ -120,14 +132,13 @@ class WorkerPool:
             except OSError:  # No descriptor is free. The next round of reports tries again.
                 self._set_accepting(False)
                 break
-            if (connection_count := connection_count + 1) > settings.max_socket_count:
-                client_socket.close()
-                continue
             worker, connection_id = self._select_worker(), next(self._connection_ids)
-            is_rejected = connection_count > settings.max_connection_count
-            create_protocol = settings.create_rejecting_protocol if is_rejected else self.create_protocol
             extra = {"peername": address, "sslcontext": ssl_context}
-            transport = WorkerTransport(worker, connection_id, create_protocol, extra)
+            transport = WorkerTransport(worker, connection_id, self.create_protocol, extra)
+            if is_excess:
+                transport.refusal = settings.limit_refusal
+                self._excess_transports.add(transport)
+            connection_count += 1
             worker.transports[connection_id], worker.new_transports[transport] = transport, None
             self._unsent_sockets[worker][connection_id] = client_socket
         self._send_sockets()
@@ -221,11 +232,18 @@ class WorkerPool:
                 if transport.handle_stream_failure is not None:
                     transport.handle_stream_failure(event.refusal)
             else:
-                worker.new_transports.pop(transport, None)
                 if isinstance(event, messages.Closed):
-                    del worker.transports[event.connection_id]
+                    self._remove_transport(transport)
+                    self._set_accepting(True)
+                elif transport in worker.new_transports and transport.scan_for_end_of_headers(event.data):
+                    del worker.new_transports[transport]
                 self._request_duration_s += EVENT_DURATION_S
                 self.requests.add_event(transport, event.data if isinstance(event, messages.Received) else None, now_s)
+
+    def _remove_transport(self, transport: WorkerTransport) -> None:
+        del transport.worker.transports[transport.connection_id]
+        transport.worker.new_transports.pop(transport, None)
+        self._excess_transports.discard(transport)
 
     def _record_report(self, worker: WorkerHandle, report: messages.Report) -> None:
         worker.report_number, worker.has_reported = report.number, True
@@ -246,9 +264,13 @@ class WorkerPool:
         self._send_sockets()
         for worker in self.list_workers():
             while (transport := next(iter(worker.new_transports), None)) is not None:
-                if now_s < transport.request_time_s + FIRST_REQUEST_TIMEOUT_S:
+                if now_s < transport.connect_time_s + FIRST_REQUEST_TIMEOUT_S:
                     break
                 del worker.new_transports[transport]
+                transport.close()
+        for transport in self._excess_transports:
+            is_overdue = now_s >= transport.connect_time_s + _EXCESS_REQUEST_TIMEOUT_S
+            if is_overdue and transport in transport.worker.new_transports:
                 transport.close()
         self.handle_reports()
         self._report_number += 1
@@ -316,7 +338,6 @@ class WorkerPool:
     def _drop_connections(self, worker: WorkerHandle) -> None:
         for client_socket in self._unsent_sockets.pop(worker, {}).values():
             client_socket.close()
-        while worker.transports:
-            _, transport = worker.transports.popitem()
-            worker.new_transports.pop(transport, None)
+        for transport in list(worker.transports.values()):
+            self._remove_transport(transport)
             transport.handle_closed()

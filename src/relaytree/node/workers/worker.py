@@ -123,6 +123,9 @@ class Worker:
 
     def _start_stream(self, stream: Connection, command: messages.StartStream, time_s: float) -> None:
         record_offset = command.format.record_offset
+        if record_offset and not command.format.is_chunked:
+            # Without records or chunks, a proxy takes a close for the end of the video, and its player would exit.
+            stream.enable_reset_on_close()
         for item in command.cached_output:
             if isinstance(item, tuple):
                 stream.chunks.append(Chunk(item[0], time_s))

@@ -1,0 +1,13 @@
+# L5: an edge at its connection limit closed connections without an answer
+
+**Found by:** an independent tester (a model).
+
+**Symptom:** 237 of 300 simultaneous requests got no 503.
+
+**Cause:** It closed every connection beyond 64 above the limit.
+
+**Fix:** It holds 128 such connections at a time, and leaves more in the listener's backlog. Each has 1 s for its request.
+
+**Cost:** None.
+
+**Test:** `tests/end_to_end/test_connection_limit.py`
