@@ -10,4 +10,5 @@
 
 **Cost:** None.
 
-**Test:** `tests/end_to_end/test_connection_limit.py`
+**Test:** `tests/node/viewers/test_edge_limits.py::test_every_connection_above_the_limit_gets_503`. A first version filled the default
+limit of 16,384, which exhausted the ephemeral ports of the machine, also in its control.

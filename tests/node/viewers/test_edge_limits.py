@@ -2,8 +2,8 @@
 
 import asyncio
 import contextlib
-import dataclasses
 import time
+from functools import partial
 
 import aiohttp
 import msgspec
@@ -16,6 +16,7 @@ from relaytree.node.viewers import subscriptions
 from relaytree.node.viewers.steering import Router
 from relaytree.node.workers import pool
 from relaytree.node.workers.load import WorkerLoad
+from relaytree.runtime.http import HttpLimits, HttpServer
 from tests.node.viewers.test_capacity import assert_edge_is_full
 from tests.support.edges import read_frames, serve_live_edge
 from tests.support.fake_data_plane import CHANNEL, FIRST_SEQUENCE, FakeDataPlane, serve_fake_node
@@ -29,6 +30,11 @@ def set_viewer_egress(node, limit_mbps: float) -> None:
     plan = node.data_plane.plan
     nodes = tuple(msgspec.structs.replace(each, viewer_egress_mbps=limit_mbps) for each in plan.directory.nodes)
     plan.directory = msgspec.structs.replace(plan.directory, nodes=nodes)
+
+
+def set_connection_limit(monkeypatch, max_connection_count: int) -> None:
+    create_server = partial(HttpServer, limits=HttpLimits(max_connection_count))
+    monkeypatch.setattr("tests.support.fake_data_plane.HttpServer", create_server)
 
 
 async def fetch_statuses(node, target: str, request_count: int) -> list[int]:
@@ -64,16 +70,30 @@ async def test_request_that_waits_for_a_cpu_measurement_is_redirected_in_time(ov
         assert await fetch_statuses(edge.node, WATCH_TARGET, 1) == [307]
 
 
-async def test_edge_at_its_connection_limit_reports_no_capacity_and_redirects(overflow_edge) -> None:
+async def test_edge_at_its_connection_limit_reports_no_capacity_and_redirects(overflow_edge, monkeypatch) -> None:
+    set_connection_limit(monkeypatch, 3)
     async with serve_live_edge() as edge:
         node = edge.node
-        node.pool._settings = dataclasses.replace(node.pool._settings, max_connection_count=3)
         await asyncio.gather(*(edge.subscribe() for _ in range(3)))
         assert node.data_plane.viewer_load.get_free_share() == 0
         assert await fetch_statuses(node, WATCH_TARGET, 2) == [307] * 2
         assert await fetch_statuses(node, "/healthz", 2) == [503] * 2
         with pytest.raises(RequestError, match="503 connection_limit"):
             await edge.subscribe()
+
+
+async def test_every_connection_above_the_limit_gets_503(monkeypatch) -> None:
+    async def fetch_status_line(request: bytes) -> bytes:
+        reader, writer = await asyncio.open_connection("127.0.0.1", edge.node.port)
+        with contextlib.closing(writer):
+            writer.write(request)
+            return await reader.readline()
+
+    set_connection_limit(monkeypatch, 1)
+    async with serve_live_edge() as edge, asyncio.timeout(20):
+        await edge.subscribe()
+        status_lines = await asyncio.gather(*map(fetch_status_line, [b"", *[b"GET /healthz HTTP/1.0\r\n\r\n"] * 300]))
+    assert set(status_lines) == {b"HTTP/1.1 503 Service Unavailable\r\n"}
 
 
 async def test_admitted_viewers_count_with_the_current_rate_of_their_channel(monkeypatch) -> None:
@@ -123,6 +143,20 @@ async def test_player_with_an_expired_after_is_refused_if_no_keyframe_comes(monk
             assert (await response.json())["reason"] == "no_keyframe"
         edge.node.data_plane.keyframe_sequence = max(edge.node.data_plane.frames)
         assert await fetch_statuses(edge.node, f"{PLAYER_TARGET}&after={FIRST_SEQUENCE - 1000}", 1) == [200]
+
+
+async def test_requests_are_answered_while_forwarding_leaves_no_cpu_time() -> None:
+    """With iterations of 40 ms, the queue's minimum of one event in each would take 20 s."""
+
+    async def block_event_loop() -> None:
+        while True:
+            time.sleep(0.04)
+            await asyncio.sleep(0)
+
+    async with serve_live_edge() as edge, asyncio.timeout(8), contextlib.AsyncExitStack() as stack:
+        set_viewer_egress(edge.node, 1)
+        stack.callback(asyncio.create_task(block_event_loop()).cancel)
+        assert await fetch_statuses(edge.node, PLAYER_TARGET, 500) == [503] * 500
 
 
 @pytest.mark.parametrize("data", [b"GET /v1/channels/channel-1/frames HTTP/1.1\r\nHost: edge\r\n", b"\r\n\r\n\r\n"])

@@ -22,12 +22,14 @@ from yarl import URL
 
 from relaytree.node.timing import RESPONSE_MARGIN_S
 from relaytree.node.workers.handle import WorkerTransport
+from relaytree.node.workers.request_queue import QUEUE_TIMEOUT_S
 from relaytree.runtime.authorization import Permission
 from relaytree.runtime.http import CORS_HEADERS, HANDLER_ERRORS, PERMISSION_KEY, HttpError, HttpServer, read_token
 
 STREAM_ROUTE = r"/v1/{collection:channels|watch}/{channel:[^/]+}/{resource:frames|stream\.ts}"
 _MAX_PLAIN_REQUEST_BYTES = 8000
 _PLAIN_PATH = re.compile(r"/v1/(channels|watch)/([\w.~%-]+)/(frames|stream\.ts)", re.ASCII)
+_REQUEST_PREFIXES = (b"GET /v1/channels/", b"GET /v1/watch/")
 _LAST_CHUNK = b"0\r\n\r\n"
 # The connection closes after these refusals, so that a client's pool does not take the retry to the same edge.
 _EDGE_FAILURE_REASONS = frozenset({"unreachable", "not_ready", "draining", "shutdown"})
@@ -100,6 +102,8 @@ class StreamProtocol(asyncio.Protocol):
         self._cancel_idle_timer()
         if self._is_busy:  # The connection closes after the response, so the client repeats a pipelined request.
             self.transport.pause_reading()
+        elif time.monotonic() > self.transport.receive_time_s + QUEUE_TIMEOUT_S and data.startswith(_REQUEST_PREFIXES):
+            self._refuse_expired_request(data)
         elif (request := parse_plain_request(data)) and (request.collection == "watch" or not self.transport.refusal):
             self._start_request(request, None)
         elif (refusal := self.transport.refusal) is not None:
@@ -128,7 +132,8 @@ class StreamProtocol(asyncio.Protocol):
 
     def get_arrival_time_s(self) -> float:
         """The time in the edge's own queues counts toward the answer, but a connection may also have been idle."""
-        return max(self.transport.request_time_s, time.monotonic() - RESPONSE_MARGIN_S)
+        transport = self.transport
+        return max(transport.request_time_s, min(transport.receive_time_s, time.monotonic() - RESPONSE_MARGIN_S))
 
     def start_response(self, headers: dict[str, str], is_chunked: bool) -> None:
         self._write_response(200, headers | {"Transfer-Encoding": "chunked"} if is_chunked else headers, b"", False)
@@ -137,16 +142,26 @@ class StreamProtocol(asyncio.Protocol):
         self.transport.write(_LAST_CHUNK if has_last_chunk else b"")
         self.transport.close()
 
+    def _refuse_expired_request(self, data: bytes) -> None:
+        values = f"{time.monotonic() - self.transport.receive_time_s:.1f} s; the limit is {QUEUE_TIMEOUT_S:g} s"
+        error = HttpError(503, "capacity", f"CPU of the edge's relay process: the request has waited {values}")
+        is_complete = data.find(b"\r\n\r\n") == len(data) - 4
+        is_persistent = is_complete and b" HTTP/1.1\r\n" in data and b"close" not in data.lower()
+        self._answer_request(is_persistent, *self._server.encode_error(error))
+
     def _start_request(self, request: StreamRequest, permission: Permission | None) -> None:
         self._is_busy, self._task = True, asyncio.create_task(self._handle_request(request, permission))
 
     async def _handle_request(self, request: StreamRequest, permission: Permission | None) -> None:
         try:
             if (location := await self._authorize_and_open_stream(request, permission)) is not None:
-                self._answer_request(request, 307, {"Location": location, "Cache-Control": "no-store"}, b"")
+                self._answer_request(
+                    request.is_persistent, 307, {"Location": location, "Cache-Control": "no-store"}, b""
+                )
         except HANDLER_ERRORS as error:
             request.is_persistent &= not (isinstance(error, HttpError) and error.reason in _EDGE_FAILURE_REASONS)
-            self._answer_request(request, *self._server.encode_error(error))
+            status, headers, body = self._server.encode_error(error)
+            self._answer_request(request.is_persistent, status, headers, body, request.is_head)
         except Exception:  # As in aiohttp, only this connection fails.
             _logger.exception("stream_request_failed")
             self.transport.close()
@@ -163,10 +178,12 @@ class StreamProtocol(asyncio.Protocol):
                 await self._raise_if_cut_off(request.channel_name)
             raise
 
-    def _answer_request(self, request: StreamRequest, status: int, headers: dict[str, str], body: bytes) -> None:
+    def _answer_request(
+        self, is_persistent: bool, status: int, headers: dict[str, str], body: bytes, is_head: bool = False
+    ) -> None:
         transport, headers["Content-Length"] = self.transport, str(len(body))
-        is_persistent = request.is_persistent and transport.is_reading() and transport.refusal is None
-        self._write_response(status, headers, b"" if request.is_head else body, is_persistent)
+        is_persistent = is_persistent and transport.is_reading() and transport.refusal is None
+        self._write_response(status, headers, b"" if is_head else body, is_persistent)
         if is_persistent:
             timeout_s, self._is_busy = self._server.limits.idle_timeout_s, False
             self._idle_timer = asyncio.get_running_loop().call_later(timeout_s, transport.close)

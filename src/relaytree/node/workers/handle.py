@@ -143,7 +143,7 @@ class WorkerTransport(asyncio.Transport):
         super().__init__(extra)
         self.worker, self.connection_id, self._create_protocol = worker, connection_id, create_protocol
         self.request_time_s = time.monotonic()  # When the latest data arrived; for the first, the connection.
-        self.connect_time_s = self.request_time_s
+        self.connect_time_s = self.receive_time_s = self.request_time_s
         self.refusal: Refusal | None = None  # Set above the connection limit: it gets this or a redirect, and closes.
         self._header_tail = b""
         self.handle_stream_failure: Callable[[Refusal], None] | None = None
@@ -160,6 +160,7 @@ class WorkerTransport(asyncio.Transport):
     def receive_data(self, data: bytes, time_s: float) -> None:
         if self._is_closing:
             return
+        self.receive_time_s = time_s
         if self._protocol is None:
             self._protocol = self._create_protocol()
             self._protocol.connection_made(self)

@@ -268,10 +268,7 @@ class WorkerPool:
                     break
                 del worker.new_transports[transport]
                 transport.close()
-        for transport in self._excess_transports:
-            is_overdue = now_s >= transport.connect_time_s + _EXCESS_REQUEST_TIMEOUT_S
-            if is_overdue and transport in transport.worker.new_transports:
-                transport.close()
+        self._refuse_idle_excess_connections(now_s)
         self.handle_reports()
         self._report_number += 1
         if self._store is not None:
@@ -283,6 +280,16 @@ class WorkerPool:
         self._report_timer = None
         if self.processes or self.local_worker.transports:
             self._schedule_reports()
+
+    def _refuse_idle_excess_connections(self, now_s: float) -> None:
+        for transport in self._excess_transports:
+            new_transports = transport.worker.new_transports
+            if now_s >= transport.connect_time_s + _EXCESS_REQUEST_TIMEOUT_S and transport in new_transports:
+                del new_transports[transport]
+                if self._certificate_pem is None:
+                    transport.receive_data(b"", now_s)  # Any input but a request to /v1/watch gets the refusal.
+                else:
+                    transport.close()
 
     def _schedule_reports(self) -> None:
         local_worker = self.local_worker

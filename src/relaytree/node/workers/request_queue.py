@@ -11,7 +11,7 @@ from collections.abc import Callable
 import structlog
 
 from relaytree.node.io.tick import read_scheduler_times_ns
-from relaytree.node.timing import MAX_ADMISSION_LAG_S, RECOVERY_BOUND_S
+from relaytree.node.timing import MAX_ADMISSION_LAG_S, RECOVERY_BOUND_S, REPAIR_DURATION_S
 from relaytree.node.workers.handle import WorkerTransport
 
 # In the long run, requests raise the share of the time that the process runs or waits for a CPU up to this.
@@ -26,6 +26,10 @@ _MIN_BATCH_SIZE = 1
 _OVERDUE_BATCH_SIZE = 8
 _MAX_WAIT_S = RECOVERY_BOUND_S / 4
 _BUSY_INTERVAL_S = 0.005
+# A request for a stream that has waited this long is refused without being parsed. That is cheap, so events of this
+# age are dispatched for the second duration in each batch, even without spare time.
+QUEUE_TIMEOUT_S = REPAIR_DURATION_S
+_EXPIRED_BATCH_DURATION_S = 0.005
 
 _logger = structlog.get_logger()
 
@@ -56,16 +60,24 @@ class RequestQueue:
         batch_size = min(int(self._spare_time_s / EVENT_DURATION_S), _MAX_BATCH_SIZE)
         min_count = _OVERDUE_BATCH_SIZE if now_s > self._events[0][2] + _MAX_WAIT_S else _MIN_BATCH_SIZE
         max_count = _MIN_BATCH_SIZE if interval_s > _MAX_ITERATION_DURATION_S else max(batch_size, min_count)
-        self.record_work((event_count := min(len(self._events), max_count)) * EVENT_DURATION_S)
+        while self._events and self._events[0][2] < now_s - QUEUE_TIMEOUT_S:
+            self._dispatch_next_event()
+            if time.monotonic() > now_s + _EXPIRED_BATCH_DURATION_S:
+                break
+        expired_duration_s = min(time.monotonic() - now_s, _EXPIRED_BATCH_DURATION_S)
+        self.record_work(expired_duration_s + (event_count := min(len(self._events), max_count)) * EVENT_DURATION_S)
         for _ in range(event_count):
-            transport, data, time_s = self._events.popleft()
-            if data is None:
-                transport.handle_closed()
-                continue
-            try:
-                transport.receive_data(data, time_s)
-            except Exception as error:  # As with a transport of the event loop, only this connection fails.
-                _logger.warning("http_protocol_failed", error=type(error).__name__)  # Its text may quote a token.
-                transport.close()
+            self._dispatch_next_event()
         if self._events:
             self._loop.call_later(0 if batch_size > _MIN_BATCH_SIZE else _BUSY_INTERVAL_S, self._dispatch_events)
+
+    def _dispatch_next_event(self) -> None:
+        transport, data, time_s = self._events.popleft()
+        if data is None:
+            transport.handle_closed()
+            return
+        try:
+            transport.receive_data(data, time_s)
+        except Exception as error:  # As with a transport of the event loop, only this connection fails.
+            _logger.warning("http_protocol_failed", error=type(error).__name__)  # Its text may quote a token.
+            transport.close()
