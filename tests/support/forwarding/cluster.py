@@ -48,6 +48,7 @@ class SimulatedCluster:
         self.network = network = Network(len(topology.nodes), random.Random(video.seed))
         self.engine = PlanningEngine(create_empty_plan(topology))
         self.is_planner_running = True
+        self.control_delays_s = [CONTROL_DELAY_S] * len(topology.nodes)
         self.epochs: list[tuple[float, PlanResult]] = []  # With the time at which each was planned.
         self.sinks: dict[Pair, list[RecordingSink]] = {}  # One for each request.
         self._viewers: dict[Pair, Viewer] = {}  # The latest request.
@@ -169,7 +170,7 @@ class SimulatedCluster:
     def _send_report(self, process: Process) -> None:
         if process.node not in self._isolated_nodes and process.core.plan.epoch:
             report = process.core.create_report(is_snapshot=False)
-            self.network.call_later(CONTROL_DELAY_S, partial(self._handle_report, report))
+            self.network.call_later(self.control_delays_s[process.node], partial(self._handle_report, report))
 
     def _handle_report(self, report: NodeReport) -> None:
         self.engine.handle_report(report)
@@ -213,7 +214,7 @@ class SimulatedCluster:
                 process.core.observe_time()
                 process.core.apply_update(update)
 
-        self.network.schedule(self.network.now_s + CONTROL_DELAY_S, process, adopt_update)
+        self.network.schedule(self.network.now_s + self.control_delays_s[process.node], process, adopt_update)
 
     def _get_origin(self, channel: int) -> Process:
         process = self.network.processes[self.topology.channels[channel].origin]

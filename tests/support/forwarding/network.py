@@ -17,7 +17,7 @@ from tests.support.forwarding.bottleneck import SEGMENT_SIZE_BYTES, Bottleneck
 from tests.support.forwarding.checks import ByteAuditor, LoopChecker
 
 SOCKET_BUFFER_BYTES = 200_000
-CONNECT_TIMEOUT_S = 1.0
+CONNECT_TIMEOUT_S = 1.0  # In addition to the round trip of a path that is longer than the default ones.
 HANDSHAKE_POLL_INTERVAL_S = 0.02
 MIN_PROCESSING_INTERVAL_S = 0.002
 TRAFFIC_WINDOW_S = 2.0
@@ -35,6 +35,7 @@ class Network:
         self.closes_invalid_connections = False  # Otherwise a protocol error, which no correct node causes, is raised.
         self.node_names = [f"node-{node}" for node in range(node_count)]
         self.tick_s = 0.0  # If positive, a node reads its sockets only at this interval.
+        self.jitter_share = 0.5  # Each delay is up to this share longer than its entry of `delays_s`.
         self.delays_s = {}
         for first, second in itertools.combinations(range(node_count), 2):
             self.delays_s[first, second] = self.delays_s[second, first] = generator.uniform(0.0005, max_delay_s)
@@ -130,7 +131,7 @@ class Network:
 
     def compute_arrival_time_s(self, sender: int, receiver: int) -> float:
         send_time_s = max(self.now_s, self._heal_times_s.get((sender, receiver), 0.0))
-        return send_time_s + self.delays_s[sender, receiver] * (1 + 0.5 * self.generator.random())
+        return send_time_s + self.delays_s[sender, receiver] * (1 + self.jitter_share * self.generator.random())
 
 
 class Socket:
@@ -290,7 +291,9 @@ class ConnectionAttempt:
     def __init__(self, target: Process, source: int, epoch: int) -> None:
         self._network, self._target, self._source, self._epoch = target.network, target, source, epoch
         self._is_finished = False
-        self._network.schedule(self._network.now_s + CONNECT_TIMEOUT_S, target, self._finish_attempt)
+        delay_s = self._network.delays_s[source, target.node]
+        timeout_s = CONNECT_TIMEOUT_S + (2 * delay_s if 0.2 < delay_s < math.inf else 0.0)
+        self._network.schedule(self._network.now_s + timeout_s, target, self._finish_attempt)
         arrival_time_s = self._network.compute_arrival_time_s(target.node, source)
         self._network.schedule(arrival_time_s, None, self._reach_source)
 

@@ -26,7 +26,7 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
     # The planner answers these two lists with more rate, which cannot help against an overload.
     for channel in node.off_primary_channels:
         primary_link = node.incoming_links.get(channel.parents[0])
-        if channel.is_blocked and channel.watcher is not None:
+        if (channel.is_blocked or channel.is_join_slow) and channel.watcher is not None:
             if channel.overload is None and not channel.is_path_slow(now_s):
                 report.blocked_channels.append(channel.index)
         elif channel.is_detoured and channel.active and not (primary_link and primary_link.is_avoided(now_s)):
@@ -70,7 +70,9 @@ def _report_routes(node: NodeState, report: NodeReport) -> None:
 
 def _has_lagged(link: IncomingLink, now_s: float) -> bool:
     return link.capacity.has_collapsed or (
-        link.is_slow(now_s) and now_s < link.capacity.queue_time_s + RECOVERY_BOUND_S
+        link.is_slow(now_s)
+        and now_s < link.capacity.queue_time_s + RECOVERY_BOUND_S
+        and not link.capacity.has_recovered
     )
 
 

@@ -43,6 +43,7 @@ from relaytree.node.timing import (
     ADMISSION_TIMEOUT_S,
     CHECK_INTERVAL_S,
     HEARTBEAT_INTERVAL_S,
+    JOIN_REPORT_DELAY_S,
     MAX_LAG_S,
     REPAIR_DURATION_S,
 )
@@ -148,6 +149,7 @@ class ForwardingCore:
         if state.is_origin:
             self._origin.start_channel(state)
         state.watcher, state.listener, state.notified_refusal = listener, None, None
+        state.watch_time_s = self.state.clock()
         self._schedule_update(state)
 
     def unwatch_channel(self, channel: int) -> None:
@@ -403,10 +405,22 @@ class ForwardingCore:
         if channel.is_detoured or not channel.is_healthy:
             node.off_primary_channels[channel] = None
         self._notify_watcher(channel)
+        self._report_slow_join(channel, now_s)
         is_settled = not (channel.is_frozen or channel.waiting_downstreams or channel.stale_times_us)
         if active is not None and active.is_healthy and is_settled and channel not in node.changed_channels:
             slot = channel.buffer.slot
             node.channel_table.set_steady_source(slot, active.link.source, channel.queues, channel.listener)
+
+    def _report_slow_join(self, channel: Channel, now_s: float) -> None:
+        """Without a link from the primary parent, an early epoch would replace the headroom with a slow handshake."""
+        candidate = channel.candidate
+        if channel.watcher is None or channel.listener is not None:
+            channel.is_join_slow = False
+        elif candidate is not None and candidate.link.source == channel.parents[0] and not channel.is_join_slow:
+            round_trip_s = 2 * candidate.link.row.fixed_delay_ms / 1000
+            if max(now_s - channel.watch_time_s, round_trip_s) >= JOIN_REPORT_DELAY_S:
+                channel.is_join_slow = True
+                self.state.report_callback()
 
     def _is_end_due(self, channel: Channel, now_s: float) -> bool:
         """Running streams wait for another route, or for the capacity to return."""

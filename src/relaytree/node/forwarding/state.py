@@ -303,6 +303,8 @@ class Channel:
     is_held: bool = False  # The node's own overload keeps it from asking any parent.
     refusal: Refusal | None = None  # Why the last request failed.
     is_blocked: bool = False  # Every parent was tried since the channel was last healthy.
+    watch_time_s: float = math.inf  # When `watcher` was set.
+    is_join_slow: bool = False  # `watcher` has waited for its first grant for `JOIN_REPORT_DELAY_S`, or will.
     is_detoured: bool = False
     revocation_time_s: float = math.inf  # When its subscriptions end, unless the plan or its path changes first.
     notified_refusal: Refusal | None = None  # As last told to `watcher`.
@@ -366,6 +368,7 @@ class NodeState:
         self.channel_table = ChannelTable()
         self.incoming_links: dict[int, IncomingLink] = {}  # By source.
         self.outgoing_links: dict[int, OutgoingLink] = {}  # By target.
+        self.deleted_link_sent_bytes = 0  # Of all former outgoing links.
         # Dictionaries with None values are ordered sets, which keep a simulation deterministic.
         self.changed_channels: dict[Channel, None] = {}
         self.channel_deadlines_s: dict[Channel, float] = {}

@@ -10,6 +10,7 @@ from relaytree.model.node_plan import NO_NODE
 from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
+from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS
 from relaytree.node import timing
 from relaytree.node.forwarding import frames
 from relaytree.node.forwarding.parent_selection import (
@@ -463,7 +464,7 @@ class UpstreamManager:
             link.receive_time_s, link.extra_silence_s = now_s + link.answer_delay_s, 0.0
             link.lag.discard_heartbeat()
         self._subscription_id += 1
-        deadline_s = now_s + timing.PREPARE_TIMEOUT_S
+        deadline_s = now_s + timing.PREPARE_TIMEOUT_S + self._compute_extra_timeout_s(channel, link)
         upstream = Upstream(channel, link, self._subscription_id, demand.kind, Phase.PREPARING, deadline_s)
         channel.candidate = link.upstreams[channel.index] = upstream
         upstream.rate_kbps = node.plan.get_descriptor(channel.index).mean_kbps
@@ -477,7 +478,8 @@ class UpstreamManager:
 
     def _send_subscribe(self, upstream: Upstream, hop_count: int, now_s: float) -> None:
         channel = upstream.channel
-        upstream.phase, upstream.deadline_s = Phase.PENDING, now_s + timing.PARENT_TIMEOUT_S
+        timeout_s = timing.PARENT_TIMEOUT_S + self._compute_extra_timeout_s(channel, upstream.link)
+        upstream.phase, upstream.deadline_s = Phase.PENDING, now_s + timeout_s
         upstream.probe_time_s = now_s + timing.CYCLE_PROBE_INTERVAL_S
         is_backup = upstream.link.source == channel.parents[1]
         fields = upstream.subscription_id, hop_count, upstream.kind, is_backup, upstream.has_alternative
@@ -485,6 +487,12 @@ class UpstreamManager:
         name = self._node.plan.directory.channels[channel.index].name
         subscribe = Subscribe(channel.index, *fields, channel.watermark, upstream.viewer_count, name)
         self._node.send_to_parent(upstream.link, subscribe)
+
+    def _compute_extra_timeout_s(self, channel: Channel, link: IncomingLink) -> float:
+        """Return how much longer than with the default bound a request may take: to the origin, or for a handshake."""
+        bound_ms = self._node.plan.directory.channels[channel.index].delay_bound_ms
+        round_trip_s = max(min(2 * bound_ms / 1000, timing.CHILD_TIMEOUT_S), link.answer_delay_s)
+        return max(0.0, round_trip_s - 2 * DEFAULT_DELAY_BOUND_MS / 1000)
 
     def _update_demand(self, channel: Channel, demand: Demand) -> None:
         count = channel.total_viewer_count

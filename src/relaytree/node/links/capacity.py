@@ -48,6 +48,7 @@ class CapacityEstimator:
         self._queued_kbps = self._peak_kbps = 0.0  # The rate of the latest queue, and the highest since then.
         self.load_kbps = self.lag_s = self.queue_duration_s = 0.0  # The load is the sum of the channels' mean rates.
         self.has_queue = False
+        self.has_recovered = False  # The latest queue ended in a burst above its load, so it was only a stall.
         self._free_share = _DRAIN_SHARE  # What joins leave free. Each overload raises it, because rates vary.
         self.queue_start_s = math.inf  # Since then, every sample has had a lag.
         self.queue_time_s = -math.inf  # The latest time at which `has_queue` held.
@@ -104,8 +105,11 @@ class CapacityEstimator:
             self._relieved_lag_s = 0.0
             self._free_share = max(self._free_share * (1 - CHECK_INTERVAL_S / AVOIDANCE_DURATION_S), _DRAIN_SHARE)
             self.capacity_kbps = max(self.capacity_kbps, _compute_rate_kbps(sample, samples[-1], MAX_LAG_S))
-            burst_kbps = _compute_rate_kbps(sample, samples[min(2, len(samples) - 1)], MAX_LAG_S)
-            self._peak_kbps = max(self._peak_kbps, self.capacity_kbps, burst_kbps)
+            self._peak_kbps = max(self._peak_kbps, self.capacity_kbps, self._compute_burst_kbps())
+        if self.is_overloaded:
+            self.has_recovered = False
+        elif now_s < self.queue_time_s + MIN_QUEUE_DURATION_S:  # Later, a rate limiter has tokens for a burst again.
+            self.has_recovered |= self._compute_burst_kbps() > max(each.load_kbps for each in samples)
 
     def clear_samples(self) -> None:
         self._samples.clear()
@@ -168,6 +172,10 @@ class CapacityEstimator:
     def _list_queued_samples(self) -> list[_Sample]:
         start_s = max(self.queue_start_s, self._samples[0].time_s - TRIAL_DURATION_S)
         return [each for index, each in enumerate(self._samples) if each.time_s >= start_s or index < 2]
+
+    def _compute_burst_kbps(self) -> float:
+        samples = self._samples
+        return _compute_rate_kbps(samples[0], samples[min(2, len(samples) - 1)], MAX_LAG_S)
 
     def _compute_deviation_kbps(self, sample_count: int) -> float:
         rates_kbps = [_compute_rate_kbps(*pair) for pair in pairwise(list(self._samples)[:sample_count])]

@@ -80,6 +80,7 @@ class OutgoingLinkManager:
             link = self._node.outgoing_links.pop(target)
             self.close_link(link)
             link.shaper.set_rate(0)
+            self._node.deleted_link_sent_bytes += link.shaper.sent_bytes
 
     def receive_from_target(self, link: OutgoingLink, data: Buffer, offset: int, end: int, now_s: float) -> None:
         """Handle the bytes `data[offset:end]`, which must never change. Raises `LinkProtocolError`."""

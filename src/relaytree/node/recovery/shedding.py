@@ -8,6 +8,7 @@ the capacity returns in time.
 
 import math
 from collections.abc import Iterable
+from operator import attrgetter
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.forwarding.downstream import DownstreamManager
@@ -28,6 +29,8 @@ from relaytree.node.timing import (
 
 # A move costs no frame, so this multiple of the excess moves, and the queue drains quickly.
 _MOVED_EXCESS_FACTOR = 2
+
+_get_reported_state = attrgetter("is_short", "has_collapsed", "has_recovered")
 
 
 class LoadShedder:
@@ -75,7 +78,7 @@ class LoadShedder:
         """Return the links that have a queue."""
         node, queued_links, total_kbps, max_lag_s = self._node, [], 0.0, poll_lag_s
         for link in node.incoming_links.values():
-            capacity, reported_state = link.capacity, (link.capacity.is_short, link.capacity.has_collapsed)
+            capacity, reported_state = link.capacity, _get_reported_state(link.capacity)
             if not (link.upstreams or capacity.lag_s or capacity.load_kbps):
                 continue
             load_kbps = sum([each.rate_kbps for each in link.upstreams.values() if not _is_replaced(each, now_s)])
@@ -88,7 +91,7 @@ class LoadShedder:
                 queued_links.append(link)
             elif not (lag_s or capacity.is_valid(now_s)):
                 link.lag.record_jitter()
-            if (capacity.is_short, capacity.has_collapsed) != reported_state:
+            if _get_reported_state(capacity) != reported_state:
                 node.report_callback()
             if load_kbps:  # The queue of a link that the node has left must not keep joins from the other links.
                 max_lag_s = max(max_lag_s, capacity.lag_s)
@@ -117,7 +120,8 @@ class LoadShedder:
             egress.clear_samples()
             return
         queued_size = sum(link.load[0] * report.lag_ms / 8 for link, report in reports.items())
-        delivered_size = sum(link.shaper.sent_bytes for link in node.outgoing_links.values()) - int(queued_size)
+        sent_size = node.deleted_link_sent_bytes + sum(link.shaper.sent_bytes for link in node.outgoing_links.values())
+        delivered_size = sent_size - int(queued_size)
         is_shared = len({node.get_path(link.target) for link in reports}) > 1
         lag_ms = max((report.lag_ms for report in reports.values() if report.is_short or is_shared), default=0)
         egress.record_sample(delivered_size, lag_ms / 1000, sum(link.load[0] for link in links), now_s)

@@ -20,8 +20,8 @@ MAX_PATH_DELAY_S = 0.4
 _CLOCK_RATE_TOLERANCE = 1.05
 # A frame is late if its estimated delay exceeds the channel's bound by this much.
 _LATENESS_TOLERANCE_S = 0.2
-# After an outage and at the start of a subscription, frames are late until one is this far within the bound, or at
-# most this much later than the previous live frame.
+# After an outage and at the start of a subscription, frames are late until one is within the bound, or at most
+# this much later than the previous live frame.
 _RECOVERY_MARGIN_S = 0.08
 # A backlog from before a subscription is read in much less than this time. If all of a subscription's frames seem late
 # for longer, the origin's clock has stepped back while the channel was not watched.
@@ -184,7 +184,7 @@ class LivenessEstimator:
         return self._send_time_s - max(0, self._origin_time_us - origin_time_us) / 1e6
 
     def _exceeds_recovery_delay(self, wall_delay_s: float, clock_offset_s: float) -> bool:
-        if wall_delay_s < self._delay_bound_s - _RECOVERY_MARGIN_S:
+        if wall_delay_s < self._delay_bound_s - _CONNECTION_DELAY_S:
             return False
         # The wall clocks may be offset, or the path may be near its bound.
         if self._live_clock_offset_s is None:

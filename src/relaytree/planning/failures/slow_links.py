@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.reports import NodeReport
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import NO_LINK
+from relaytree.planning.tables.state import NO_LINK, UNUSABLE
 
 # Paths leave more than this unallocated, so a smaller excess cannot make a frame late.
 MIN_EXCESS_MS = 50.0
@@ -229,11 +229,24 @@ class SlowLinks:
     def _expire_delays(self, now_s: float) -> None:
         for resource in self._extra_delays_ms.keys() - self._retentions:  # Saved by an earlier planner.
             self._start_retention(resource, now_s)
+        if expired_resources := {each for each in self._extra_delays_ms if self._retentions[each].expiry_s <= now_s}:
+            for resource in expired_resources & self._find_lagging_resources():  # A lasting report is confirmed once.
+                self._retentions[resource] = self._retentions[resource]._replace(expiry_s=now_s + MIN_RETENTION_S)
         for resource, retention in list(self._retentions.items()):
             if retention.expiry_s <= now_s:
                 self._extra_delays_ms.pop(resource, None)
             if retention.expiry_s + _MAX_RETENTION_S <= now_s:
                 del self._retentions[resource]
+
+    def _find_lagging_resources(self) -> set[SlowResource]:
+        """A lost node cannot withdraw its report, so that does not count."""
+        ranks = self._network.state.nodes["rank"]
+        sources_by_target = {
+            target: set(self._select_sources(tuple(sources), target))
+            for target, sources in self._lagging_sources.items()
+            if ranks[target] != UNUSABLE
+        }
+        return set(self._attribute_shortages(sources_by_target).values())
 
     def _attribute_delays(self, excesses_ms: dict[tuple[int, int], float]) -> dict[SlowResource, float]:
         """Attribute each confirmed link's excess to its sender, its trunk or itself."""

@@ -1,0 +1,45 @@
+"""Nodes join and repair over every path that the planner admits, however long, on the virtual clock."""
+
+import pytest
+
+from tests.support.forwarding.small_clusters import list_late_times_s, start_cluster
+from tests.support.planning import create_trunk
+
+
+@pytest.mark.parametrize(("delay_ms", "bound_ms"), [(327, 400), (345, 400), (120, 180)])
+def test_move_to_a_path_near_the_bound_ends_no_stream(delay_ms, bound_ms):
+    trunks = [create_trunk(0, 1), create_trunk(0, 2, delay_ms=delay_ms), create_trunk(2, 1, 0.9, 3)]
+    cluster = start_cluster([2, 1], trunks, delay_bound_ms=bound_ms)
+    sinks, _ = cluster.add_viewers(0, 1), cluster.add_viewers(0, 3)
+    cluster.network.run_for(5.0)
+    cluster.change_engine(type(cluster.engine).set_lost, frozenset(), frozenset({(0, 1)}))
+    cluster.network.run_for(6.0)
+    time_s, send_time_s = sinks[-1].frame_times_s[-1]
+    assert time_s - send_time_s > delay_ms / 1000
+    assert [(sink.refusal, sink.gaps) for sink in sinks] == [(None, [])]
+
+
+@pytest.mark.parametrize("delays_ms", [[550], [750], [200, 200, 200]], ids=str)
+def test_join_waits_for_the_round_trip_of_a_long_path(delays_ms):
+    trunks = [create_trunk(site, site + 1, delay_ms=delay_ms) for site, delay_ms in enumerate(delays_ms)]
+    cluster = start_cluster([1] * len(trunks), trunks, delay_bound_ms=2000)
+    sinks = cluster.add_viewers(0, len(trunks))
+    cluster.network.run_for(6.0)
+    assert [(sink.refusal, sink.gaps, sink.frame_count > 100) for sink in sinks] == [(None, [], True)]
+
+
+@pytest.mark.parametrize(
+    ("delay_ms", "edge_count", "watched_count"),
+    [(200, 2, 4), (250, 2, 4), (250, 3, 6), (250, 4, 8), pytest.param(320, 4, 0, marks=pytest.mark.xfail(reason="R3"))],
+)
+def test_distant_joins_beyond_the_headroom_are_served(delay_ms, edge_count, watched_count):
+    cluster = start_cluster([edge_count], [create_trunk(0, 1, delay_ms=delay_ms)], channel_count=24)
+    cluster.control_delays_s[1:] = [delay_ms / 1000] * edge_count
+    for channel in range(12, 12 + watched_count):
+        cluster.add_viewers(channel, 1 + channel % edge_count)
+    cluster.network.run_for(6.0)
+    requests = [cluster.add_viewers(channel, 1 + channel % edge_count) for channel in range(12)]
+    cluster.network.run_for(4.0)
+    sinks = [sink for sinks in requests for sink in sinks]
+    assert [(sink.refusal, sink.frame_count > 50) for sink in sinks] == [(None, True)] * 12
+    assert list_late_times_s(sinks) == []
