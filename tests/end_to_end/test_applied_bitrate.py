@@ -3,8 +3,6 @@
 import asyncio
 import json
 
-import pytest
-
 from relaytree.client import Client, RequestError
 from tests.support.cluster import run_command
 from tests.support.operator import Deployment
@@ -50,13 +48,11 @@ async def publish_and_wait_for_release(deployment: Deployment, channel: str, bit
     await asyncio.sleep(32)
 
 
-@pytest.mark.xfail(reason="M1")
 async def test_lower_bitrate_is_served_after_an_earlier_publisher(deployment: Deployment) -> None:
     await publish_and_wait_for_release(deployment, "film", 4000)
     await assert_lower_bitrate_is_served(deployment)
 
 
-@pytest.mark.xfail(reason="M1")
 async def test_event_uses_higher_bitrate_after_an_earlier_publisher(deployment: Deployment) -> None:
     await publish_and_wait_for_release(deployment, "news", 200)
     await assert_event_uses_higher_bitrate(deployment)

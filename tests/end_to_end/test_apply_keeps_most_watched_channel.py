@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from relaytree.model.records import RecordKind
 from tests.support.operator import Deployment
 from tests.support.small_network import SmallNetwork, publish_at_rate, record_stream
@@ -30,7 +28,6 @@ async def list_ended_channels(deployment: Deployment, film_viewer_count: int) ->
     return [channel for channel, records in streams.items() if records[-1].kind == RecordKind.END]
 
 
-@pytest.mark.xfail(reason="M8")
 async def test_channel_with_three_times_the_viewers_keeps_its_capacity(deployment: Deployment) -> None:
     assert await list_ended_channels(deployment, film_viewer_count=300) == ["news"]
 

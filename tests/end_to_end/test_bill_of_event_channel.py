@@ -4,8 +4,6 @@ import asyncio
 import contextlib
 from typing import Any
 
-import pytest
-
 from tests.support.operator import Deployment
 from tests.support.small_network import SmallNetwork, publish_at_rate
 
@@ -38,7 +36,6 @@ async def measure_channel_costs(deployment: Deployment, has_film_viewer: bool) -
     }
 
 
-@pytest.mark.xfail(reason="M4")
 async def test_event_without_a_viewer_is_billed_to_its_channel(deployment: Deployment) -> None:
     costs = await measure_channel_costs(deployment, has_film_viewer=False)
     assert costs["film"] > 10 * costs["news"], costs

@@ -7,8 +7,6 @@ import signal
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-import pytest
-
 from tests.support.cluster import RELAYTREE_COMMAND
 from tests.support.operator import Deployment
 from tests.support.small_network import SmallNetwork
@@ -50,7 +48,6 @@ async def assert_drain_exits(deployment: Deployment, leader_signal: signal.Signa
         await wait_until(lambda: process.returncode is not None, timeout_s=20)
 
 
-@pytest.mark.xfail(reason="M9")
 async def test_drain_exits_by_its_timeout_if_the_leader_is_paused(deployment: Deployment) -> None:
     await assert_drain_exits(deployment, signal.SIGSTOP)
 
@@ -59,7 +56,6 @@ async def test_drain_exits_by_its_timeout_if_the_leader_is_killed(deployment: De
     await assert_drain_exits(deployment, signal.SIGKILL)
 
 
-@pytest.mark.xfail(reason="M9")
 async def test_apply_continues_at_the_new_leader(deployment: Deployment) -> None:
     leader_pid = deployment.get_pid((await deployment.operator.fetch_json("status"))["leader"])
     scenario_directory = NETWORK.write_scenario_files(deployment, trunks=["studio,hub,5,2,50", "hub,far,5,1,50"])

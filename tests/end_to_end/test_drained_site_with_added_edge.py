@@ -2,10 +2,9 @@
 
 import asyncio
 
-import pytest
-
 from tests.support.operator import Deployment
 from tests.support.small_network import SmallNetwork
+from tests.support.waiting import wait_until
 
 NODES = ["origin,studio,origin,100", "hub-1,hub,edge,100", "hub-2,hub,edge,100", "far-1,far,edge,100"]
 TRUNKS = ["studio,hub,5,1,50", "hub,far,5,1,50", "studio,far,5,20,50"]
@@ -19,7 +18,7 @@ async def add_edge(deployment: Deployment) -> None:
         "apply", NETWORK.write_scenario_files(deployment, [*NODES, "hub-3,hub,edge,100"])
     )
     deployment.start_process("hub-3")
-    await deployment.wait_until_ready("hub-3")
+    await wait_until(lambda: deployment.fetch_document("hub-3", "/v1/status"), 90)  # A drained edge is never ready.
 
 
 async def assert_site_has_no_transit(deployment: Deployment) -> None:
@@ -29,7 +28,6 @@ async def assert_site_has_no_transit(deployment: Deployment) -> None:
     assert parents == ["origin"]
 
 
-@pytest.mark.xfail(reason="M13")
 async def test_site_stays_drained_if_an_edge_is_added_later(deployment: Deployment) -> None:
     await deployment.operator.run_command("drain", "site:hub")
     await add_edge(deployment)

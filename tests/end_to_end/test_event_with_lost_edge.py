@@ -1,7 +1,5 @@
 """`event add` of a 4 Mbit/s channel, for an edge behind a trunk of 2 Mbit/s."""
 
-import pytest
-
 from tests.support.operator import Deployment
 from tests.support.small_network import SmallNetwork
 from tests.support.waiting import wait_until
@@ -19,7 +17,6 @@ async def assert_event_is_refused(deployment: Deployment) -> None:
     assert list(result["refusals"]) == ["far-1"]
 
 
-@pytest.mark.xfail(reason="M14")
 async def test_event_names_an_unservable_edge_that_is_down(deployment: Deployment) -> None:
     async def fetch_lost_nodes() -> list[str]:
         return (await deployment.operator.fetch_json("status"))["lost_nodes"]

@@ -3,7 +3,6 @@
 import asyncio
 
 import aiohttp
-import pytest
 
 from relaytree.client import Client
 from tests.support.operator import Deployment
@@ -34,7 +33,6 @@ async def count_pairs_after_removal(deployment: Deployment, has_viewer_at_stop: 
     return next(float(line.split()[1]) for line in lines if line.startswith('relaytree_planner_pairs{state="watched"}'))
 
 
-@pytest.mark.xfail(reason="M11")
 async def test_edge_that_stopped_with_a_viewer_leaves_no_pair(deployment: Deployment) -> None:
     assert await count_pairs_after_removal(deployment, has_viewer_at_stop=True) == 0
 

@@ -124,3 +124,16 @@ def test_drained_site_with_an_origin_carries_no_transit(direct_price: float) -> 
     driver.settle()
     inspector = set_drains(driver, nodes=[1, 2], duration_s=70)
     assert list_senders(inspector) == {0, 4} and not inspector.refused_pairs
+
+
+@pytest.mark.parametrize(("capacity_mbps", "has_cutovers"), [(7.0, True), (9.0, False)])
+def test_stopping_relay_is_relieved_in_time_on_full_trunks(capacity_mbps: float, has_cutovers: bool) -> None:
+    trunks = [create_trunk(site, site + 1, capacity_mbps=capacity_mbps) for site in range(2)]
+    pairs = [(channel, edge) for channel in range(6) for edge in range(1, 7)]
+    driver = EngineDriver(create_topology([3, 3], trunks, map(create_channel, range(6))), pairs)
+    relay = min(list_senders(driver.settle()) - {0})
+    driver.engine.handle_report(NodeReport(relay, 0, driver.plan.epoch, is_draining=True))
+    cutovers = {result.plan.directives.cutover_channels for result in driver.run_for(6)}
+    inspector = driver.settle(0)
+    assert relay not in list_senders(inspector) and not inspector.refused_pairs
+    assert max(map(len, cutovers)) == has_cutovers

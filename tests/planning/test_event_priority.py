@@ -27,3 +27,15 @@ def test_unserved_edges_of_an_event_displace_no_viewer_when_the_routes_are_resto
         driver.set_viewers([(0, 4)], 500)
     assert not any(len(result.plan.refusals) for result in driver.run_for(5))
     assert validate_plan(driver.plan, event_paths).paths == event_paths
+
+
+@pytest.mark.xfail(reason="D13", strict=True)
+def test_confirmed_event_has_its_capacity_after_a_join_before_its_lead_time() -> None:
+    topology = create_topology([1], [create_trunk(0, 1, capacity_mbps=1.8)], map(create_channel, range(2)))
+    driver = EngineDriver(topology)
+    driver.engine.set_directives(Directives(events=(AudienceEvent("final", 0, (1,), 9, 100, math.inf),)))
+    driver.settle()
+    driver.set_viewers([(1, 1)], 1, is_blocked=True)
+    driver.settle(100)
+    driver.set_viewers([(0, 1)], 9, is_blocked=True)
+    assert (0, 1) in driver.settle().served_pairs

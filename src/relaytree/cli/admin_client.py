@@ -26,6 +26,7 @@ LEADER_TIMEOUT_S = 5.0  # Longer than an election.
 RETRY_DELAY_S = 0.1
 STATUS_POLL_INTERVAL_S = 1.0
 CALL_TIMEOUT_S = 600.0
+_IDEMPOTENT_CALLS = ("PUT topology", "PUT events/", "PUT drains/", "DELETE drains/")
 
 ConfigDirectory = Annotated[Path | None, CONFIG_DIRECTORY_OPTION]
 LocalStateDirectory = Annotated[
@@ -37,6 +38,10 @@ DryRunFlag = Annotated[bool, typer.Option("--dry-run", help="Show the effect and
 
 class NoLeaderError(OperationError):
     pass
+
+
+class SilentLeaderError(OperationError):
+    """The leader stopped answering during a change."""
 
 
 class AdminClient:
@@ -63,6 +68,7 @@ class AdminClient:
 
     async def _call_leader(self, method: str, path: str, query: Mapping[str, str], body: object) -> bytes:
         deadline_s, has_sent_request = time.monotonic() + LEADER_TIMEOUT_S, False
+        silence_error: SilentLeaderError | None = None
         connector, timeout = aiohttp.TCPConnector(ssl=self._ssl_context), aiohttp.ClientTimeout(self.call_timeout_s)
         async with aiohttp.ClientSession(connector=connector, headers=self._headers, timeout=timeout) as session:
             while True:
@@ -74,9 +80,13 @@ class AdminClient:
                     finally:
                         if not has_sent_request:  # The election of a successor may only start now.
                             deadline_s, has_sent_request = time.monotonic() + LEADER_TIMEOUT_S, True
-                except NoLeaderError:
-                    if time.monotonic() > deadline_s:
+                except SilentLeaderError as error:
+                    if silence_error is not None or not f"{method} {path}".startswith(_IDEMPOTENT_CALLS):
                         raise
+                    silence_error = error
+                except NoLeaderError as error:
+                    if time.monotonic() > deadline_s:
+                        raise silence_error or error from None
                 await asyncio.sleep(RETRY_DELAY_S)
 
     async def _send_to_responsive_leader(
@@ -129,7 +139,8 @@ async def _send_request(
     except (aiohttp.ClientError, TimeoutError) as error:
         if method == "GET":
             raise NoLeaderError(f"the leader did not answer: {error!r}") from error
-        raise OperationError(f"the leader did not answer, so the change may or may not be saved: {error!r}") from error
+        error_type = SilentLeaderError if timeout.expired() else OperationError
+        raise error_type(f"the leader did not answer, so the change may or may not be saved: {error!r}") from error
     if response.ok:
         return content
     if response.content_type != "application/json":

@@ -31,6 +31,7 @@ class CapacityChange(msgspec.Struct, frozen=True):
 class Directives(msgspec.Struct, frozen=True):
     drained_nodes: frozenset[int] = frozenset()  # They relay nothing, and still serve their own viewers.
     drained_trunks: frozenset[tuple[int, int]] = frozenset()  # (source_site, target_site)
+    drained_sites: frozenset[int] = frozenset()  # A node that is added to one of these joins `drained_nodes`.
     events: tuple[AudienceEvent, ...] = ()
     capacity_change: CapacityChange | None = None  # Set by the planner; see planning.topology_transition.
     # Set by the planner: these channels leave a stopping edge break-before-make; see planning.routing.evacuation.

@@ -20,14 +20,21 @@ class DrainTarget(NamedTuple):
     nodes: frozenset[int] = frozenset()
     trunks: frozenset[tuple[int, int]] = frozenset()
     site: int | None = None  # Set if `nodes` are all the nodes of this site, whose edges may still relay to each other.
+    whole_sites: frozenset[int] = frozenset()  # The site of a `site:` target, with or without edges.
+    partial_sites: frozenset[int] = frozenset()  # The site of a `node:` target.
+
+    def is_drained(self, directives: Directives) -> bool:
+        return self.nodes <= directives.drained_nodes and self.trunks <= directives.drained_trunks
 
     def add_to(self, directives: Directives) -> Directives:
         nodes, trunks = directives.drained_nodes | self.nodes, directives.drained_trunks | self.trunks
-        return msgspec.structs.replace(directives, drained_nodes=nodes, drained_trunks=trunks)
+        sites = directives.drained_sites | self.whole_sites
+        return msgspec.structs.replace(directives, drained_nodes=nodes, drained_trunks=trunks, drained_sites=sites)
 
     def remove_from(self, directives: Directives) -> Directives:
         nodes, trunks = directives.drained_nodes - self.nodes, directives.drained_trunks - self.trunks
-        return msgspec.structs.replace(directives, drained_nodes=nodes, drained_trunks=trunks)
+        sites = directives.drained_sites - self.whole_sites - self.partial_sites
+        return msgspec.structs.replace(directives, drained_nodes=nodes, drained_trunks=trunks, drained_sites=sites)
 
 
 class DrainStatus(msgspec.Struct, frozen=True):
@@ -43,18 +50,29 @@ class DrainStatus(msgspec.Struct, frozen=True):
 def parse_target(topology: Topology, text: str) -> DrainTarget:
     kind, _, name = text.partition(":")
     if kind == "node":
-        return DrainTarget(nodes=frozenset({names.find_node(topology, name)}))
+        node = names.find_node(topology, name)
+        return DrainTarget(frozenset({node}), partial_sites=frozenset({topology.nodes[node].site}))
     if kind == "site":
         site = names.find_site(topology, name)
         roles = {
             index: node.role for index, node in enumerate(topology.nodes) if node.site == site and not node.is_removed
         }
         if set(roles.values()) == {"origin"}:
-            return DrainTarget(frozenset(roles))
-        return DrainTarget(frozenset([*names.find_site_edges(topology, name), *roles]), site=site)
+            return DrainTarget(frozenset(roles), whole_sites=frozenset({site}))
+        return DrainTarget(
+            frozenset([*names.find_site_edges(topology, name), *roles]), site=site, whole_sites=frozenset({site})
+        )
     if kind == "trunk":
         return DrainTarget(trunks=frozenset(names.find_trunks(topology, name)))
     raise InputError(f"target {text!r} is invalid; expected node:NAME, site:NAME or trunk:SITE_A/SITE_B")
+
+
+def extend_drains(directives: Directives, topology: Topology) -> Directives:
+    """Also drain the nodes that `topology` adds to a drained site, and a new direction of a drained trunk."""
+    nodes = enumerate(topology.nodes)
+    site_nodes = {index for index, node in nodes if node.site in directives.drained_sites and not node.is_removed}
+    trunks = {each.sites for each in topology.trunks if each.sites[::-1] in directives.drained_trunks}
+    return DrainTarget(frozenset(site_nodes), frozenset(trunks)).add_to(directives)
 
 
 def list_active_channels(plan: Plan, target: DrainTarget) -> list[int]:

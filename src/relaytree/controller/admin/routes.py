@@ -1,6 +1,7 @@
 """The operator's HTTP calls. Only the leader answers them; docs/operations.md is the reference."""
 
 import asyncio
+import dataclasses
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -162,7 +163,7 @@ class AdminApi:
             # The change is saved, so a loss of leadership must no longer fail the request.
             plan = self._replica.saved.plan or plan
         demand = await get_live_demand(self._replica, plan.topology)
-        is_drained = target.add_to(plan.directives) == plan.directives
+        is_drained = target.is_drained(plan.directives)
         obstacle, has_no_alternative = (
             await self._find_obstacle(plan, target, demand) if is_drained else ("it is in service", False)
         )
@@ -209,7 +210,7 @@ class AdminApi:
             if compute_target_topology(plan) != current:
                 message = f"another change of the topology was saved after epoch {base.epoch}; try again"
                 raise HttpError(503, "unavailable", message)
-            directives = topology_changes.prune_directives(plan.directives, topology)
+            directives = topology_changes.prune_directives(drains.extend_drains(plan.directives, topology), topology)
             return topology, events.add_new_edges(directives, current, topology)
 
         if differences:
@@ -265,6 +266,7 @@ class AdminApi:
 
     async def _estimate_event(self, plan: Plan, demand: DemandRows, event: AudienceEvent) -> tuple[Preview, Table]:
         """Return the preview of `event`, and the refusals of its edges beside the events that are already confirmed."""
+        plan = dataclasses.replace(plan, lost_nodes=frozenset(), lost_trunks=frozenset())  # They will have returned.
         running_event = events.create_running_event(event)
         event_sets = [
             [*others, running_event] for others in events.list_simultaneous_events(plan.directives, event, time.time())

@@ -79,6 +79,7 @@ class Demand:
         is_valid[is_valid] = (
             state.nodes["is_edge"][edges[is_valid]] & ~self._network.is_channel_removed[channels[is_valid]]
         )
+        is_valid[is_valid] = ~self._network.is_node_removed[edges[is_valid]]
         channels, edges = channels[is_valid].astype(np.int32), edges[is_valid].astype(np.int32)
         new_counts = viewer_counts[is_valid].astype(np.int64).clip(0, _MAX_VIEWER_COUNT).astype(np.int32)
         old_counts = np.empty_like(new_counts)

@@ -28,8 +28,9 @@ _CHANNELS_PER_STEP = 24  # An epoch waits for a step.
 _MAX_FAILURE_COUNT = 96  # A pass ends after this many consecutive channels that could not move.
 _START_COUNT, _NODE_SEARCH_COUNT = 2, 3
 _SEED = 1
+_FULL_RATE_FACTOR = 2  # A hop with less than this multiple of a channel's mean rate free may not hold its bursts.
 _PASS_INTERVAL_S = 0.5  # The overlaps of a step last this long. A stopping edge must have time for many passes.
-_CUTOVER_DURATION_S = 0.8  # For a release, a raise and the replay.
+_CUTOVER_DURATION_S = 0.6  # For a release, a raise and the replay.
 
 
 class Evacuation:
@@ -75,7 +76,13 @@ class Evacuation:
     def _start_cutover(self, channel: int, stopping_nodes: Set[int]) -> bool:
         """Move `channel` off `stopping_nodes` without an overlap, and return whether that was possible."""
         network, now_s = self._network, self._editor.now_s
-        if now_s < self._last_pass_s or not np.isin(network.copy_active_routes(channel), list(stopping_nodes)).any():
+        senders, hops = self._list_branches(network.copy_active_routes(channel))
+        if not np.isin(senders, list(stopping_nodes)).any():
+            return False
+        free_kbps = (network.state.hops["capacity_kbps"] - network.state.hops["used_kbps"])[hops]
+        full_hops = hops[free_kbps < _FULL_RATE_FACTOR * network.state.channels["rate_kbps"][channel]]
+        if np.isin(network.links["hop"][network.overlaps["link"]], full_hops).any():  # Another move frees capacity.
+            self._last_pass_s = max(self._last_pass_s, now_s + _PASS_INTERVAL_S)
             return False
         snapshot = network.create_snapshot(np.array([channel]))
         network.state.channels["is_live"][channel] = False
