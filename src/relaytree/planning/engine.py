@@ -63,6 +63,7 @@ _RENEWAL_GROWTH_FRACTION = 0.25
 _RENEWAL_MOVED_FRACTION = 0.02  # Or if surges have moved this share of them.
 _REPAIR_DURATION_S = 2.0  # After a change of availability, running streams replay what they have missed.
 _MAX_CLOCK_DRIFT_S = 0.5
+_MAX_REFUSAL_ERROR = 0.1  # Of the available rate, as a share of the required one.
 _RECENT_EPOCH_COUNT = 8  # More than are saved until a node's acknowledgement arrives.
 
 
@@ -146,7 +147,8 @@ class PlanningEngine:
         self.set_floors(node, {target: rate for target, rate in report.floor_kbps.items() if 0 <= target < node_count})
         if report.descriptors:
             own_channels = set(np.flatnonzero(state.channels["origin"] == node).tolist())
-            self.set_descriptors({key: value for key, value in report.descriptors.items() if key in own_channels})
+            descriptors = {key: value for key, value in report.descriptors.items() if key in own_channels}
+            self.set_descriptors(descriptors, report.conforming_channels)
 
     def update_demand(self, channels: NDArray[Any], edges: NDArray[Any], viewer_counts: NDArray[Any]) -> None:
         """Set the viewer count of each (channel, edge) pair; the last row of a pair wins."""
@@ -198,9 +200,9 @@ class PlanningEngine:
             self._lost_nodes, self._lost_trunks = nodes, trunks
             self._invalidate_availability()
 
-    def set_descriptors(self, descriptors: dict[int, Descriptor]) -> None:
+    def set_descriptors(self, descriptors: dict[int, Descriptor], conforming_channels: Sequence[int] = ()) -> None:
         """Record what the origins' meters have published, by channel."""
-        if self._planner.descriptors.record_descriptors(descriptors):
+        if self._planner.descriptors.record_descriptors(descriptors, conforming_channels):
             # A stream's first descriptor must reach its links before its second keyframe does.
             is_measured = all(self.plan.get_descriptor(channel).deviation_kbps for channel in descriptors)
             self._schedule.add_cause(Cause.DEMAND if is_measured else Cause.RATE)
@@ -323,6 +325,7 @@ class PlanningEngine:
             unserved_count = self._count_unserved_pairs()
             is_due = is_full or unserved_count > len(self.plan.refusals)
             self._is_headroom_stale |= self._relief.move_channels(planner.resolver, unserved_count, is_due, now_s)
+        planner.reconciler.remove_excess_overlaps()
         is_renewing = self._update_headroom(now_s) and self._is_renewal_due
         if is_renewing:
             self._renewed_pair_count, self._is_renewal_due = planner.demand.pair_count, False
@@ -440,6 +443,9 @@ class PlanningEngine:
         self._update_origins(causes, now_s)
         if has_expired_overlaps or (Cause.DEMAND in causes and Cause.BLOCKED not in causes):
             planner.resolver.retry_congested_channels()
+        elif Cause.DEMAND in causes and len(planner.resolver.find_congested_channels()):
+            self._schedule.add_cause(Cause.DEMAND)  # The blocked viewers come first.
+            self._review_refusals()
         if Cause.INTERVAL not in causes:  # These moves have no limit, so they are no part of a full plan.
             self._is_headroom_stale |= planner.evacuation.move_channels(self._draining_nodes)
             planner.floors.displace_channels()
@@ -505,8 +511,10 @@ class PlanningEngine:
         refusals = create_refusals(network, self._planner.graph, channels, edges, retained_channels)
         _, rows, old_rows = np.intersect1d(compute_table_keys(refusals), compute_table_keys(old_refusals), True, True)
         if not is_full and self.plan.epoch >= self._topology_epoch:
-            # The values of a refusal change with every join, which does not justify an epoch.
+            # The values of a refusal change with every join, and a small change does not justify an update.
             is_same = refusals["resource"][rows] == old_refusals["resource"][old_rows]
+            changes_mbps = abs(refusals["available"][rows] - old_refusals["available"][old_rows])
+            is_same &= changes_mbps <= _MAX_REFUSAL_ERROR * refusals["required"][rows]
             refusals[rows[is_same]] = old_refusals[old_rows[is_same]]
         is_published = (refusals["resource"] < Resource.TRUNK) | (not self._relief.is_running)
         is_published[rows] = True

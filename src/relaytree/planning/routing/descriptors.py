@@ -1,6 +1,6 @@
 """Adopts the descriptors that the origins' meters publish."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
@@ -51,9 +51,11 @@ class ChannelDescriptors:
         self._network, self._demand, self._editor, self._router = network, demand, editor, router
         self.adopted = adopted  # Replaced, never modified, because plans share it.
         self.pending: dict[int, Descriptor] = {}
+        self._conforming_channels: set[int] = set()  # From `NodeReport.conforming_channels`.
 
-    def record_descriptors(self, descriptors: Mapping[int, Descriptor]) -> bool:
+    def record_descriptors(self, descriptors: Mapping[int, Descriptor], conforming_channels: Collection[int]) -> bool:
         """Keep the valid descriptors that are new for `adopt_pending`, and return whether any is pending."""
+        self._conforming_channels = (self._conforming_channels - descriptors.keys()).union(conforming_channels)
         for channel, descriptor in descriptors.items():
             is_valid = 0 < descriptor.mean_kbps < _MAX_VALUE and 0 < descriptor.burst_kbit < _MAX_VALUE
             if self.adopted.get(channel) == descriptor:
@@ -63,10 +65,32 @@ class ChannelDescriptors:
         return bool(self.pending)
 
     def adopt_pending(self) -> None:
-        """Resize the channels' links. Edges behind a link that cannot grow get another route, or lose the channel."""
-        if not self.pending:
-            return
-        state, descriptors, self.pending = self._network.state, self.pending, {}
+        """Resize the channels' links. Edges behind a link that cannot grow get another route, or lose the channel.
+
+        A channel that conforms to its declaration keeps the declared descriptor instead.
+        """
+        network, descriptors, self.pending = self._network, self.pending, {}
+        while descriptors:
+            channels, old_descriptors = np.array(list(descriptors)), self.adopted
+            is_optional = np.isin(channels, list(self._conforming_channels))
+            is_optional &= network.state.channels["variance"][channels] == 0
+            if not is_optional.any():
+                self._adopt_descriptors(descriptors)
+                return
+            snapshot, was_served = network.create_snapshot(channels), self._check_served(channels)
+            self._adopt_descriptors(descriptors)
+            if not (has_loss := (was_served & ~self._check_served(channels)).any(axis=1)).any():
+                return
+            network.restore_snapshot(snapshot)
+            is_omitted, self.adopted = is_optional & (has_loss | ~has_loss[is_optional].any()), old_descriptors
+            descriptors = {channel: descriptors[channel] for channel in channels[~is_omitted].tolist()}
+
+    def _check_served(self, channels: NDArray[np.intp]) -> NDArray[np.bool_]:
+        flags = self._network.state.flags[channels]
+        return np.asarray((flags & ACTIVE != 0) & (flags & REQUESTED != 0))
+
+    def _adopt_descriptors(self, descriptors: dict[int, Descriptor]) -> None:
+        state = self._network.state
         self.adopted = self.adopted | descriptors
         channels, old_records = np.array(list(descriptors), np.int32), state.channels[list(descriptors)]
         release_floors(self._network)

@@ -39,6 +39,7 @@ from relaytree.planning.tables.state import (
 _MAX_ROUTE_COUNT = 500_000  # Channels times nodes in one comparison, for which an epoch waits.
 # Above this utilization by reservations and requirements, a raise can depend on the end of an unplanned branch.
 _SCARCE_UTILIZATION = 0.9
+_MOVE_TIMEOUT_S = 3.0
 _OVERLAP_DURATION_S = 0.5  # A blocked viewer joins within it. The next comparison renews an overlap.
 
 
@@ -64,12 +65,20 @@ class Reconciler:
         self._network, self._demand, self._editor = network, demand, editor
         self._resolver, self._router = resolver, router
         self._is_abandoned = np.zeros(len(network.state.channels), np.bool_)  # By channel: a move may fit later.
+        self._move_deadline_s = math.inf  # For moves that conflict, but whose abandonment would end streams.
+        self._has_added_overlaps = False
 
     def reconcile_routes(self, reports: ReportedRoutes, plan: Plan, has_overdue_pair: bool) -> bool:
         """Compare the routes if a viewer or a link waits for capacity, and return whether any route has changed."""
         if not (reports.has_reports and has_same_indexes(plan, self._network.state)):
             return False
         return self._resolve_conflicts(reports, plan, has_overdue_pair) | self._retry_moves()
+
+    def remove_excess_overlaps(self) -> None:
+        """End the overlaps that exceed a capacity. Until this call, they keep other routing steps off their links."""
+        if self._has_added_overlaps:
+            self._remove_overlaps(self._find_overfull_links()[self._network.overlaps["link"]])
+        self._has_added_overlaps = False
 
     def _retry_moves(self) -> bool:
         """Repeat the abandoned moves that fit, in rounds, because each round frees capacity for the next."""
@@ -89,6 +98,7 @@ class Reconciler:
         is_stuck = self._check_utilization(np.maximum(links["required_kbps"], ledger["excess_kbps"]), 1.0).any()
         channels = self._select_channels(reports, plan.epoch, is_scarce, has_overdue_pair or bool(is_stuck))
         if len(channels) == 0:
+            self._move_deadline_s = math.inf
             return False
         release_floors(network)
         routes = reports.compute_routes(network.state, plan, channels)
@@ -98,6 +108,7 @@ class Reconciler:
         is_conflicting = self._find_unplanned_pairs(channels, routes).any(axis=1)
         is_added = is_relevant[unplanned.links] | np.isin(unplanned.channels, channels[is_conflicting])
         self._hold_branches(_Branches(unplanned.channels[is_added], unplanned.links[is_added]))
+        overlap_count = len(network.overlaps)
         is_finished = ~np.isin(self._get_overlaps().compute_keys(), unplanned.compute_keys())
         self._remove_overlaps(is_finished & self._find_overfull_links()[network.overlaps["link"]])
         is_conflicting |= np.isin(channels, unstarted.channels[self._find_overfull_links()[unstarted.links]])
@@ -105,7 +116,11 @@ class Reconciler:
         old_routes = network.copy_active_routes(channels)
         if len(channels):
             self._adopt_routes(channels, routes)
-        self._remove_overlaps(self._find_overfull_links()[network.overlaps["link"]])
+        else:
+            self._move_deadline_s = math.inf
+        if len(channels) or len(network.overlaps) < overlap_count:
+            hold_floors(network)
+            self._resolver.retry_congested_channels()
         hold_floors(network)
         is_changed = (old_routes != network.copy_active_routes(channels)).any(axis=1)
         self._is_abandoned[channels[is_changed]] = True
@@ -147,11 +162,13 @@ class Reconciler:
             network.state.parents[channels], network.state.route_states[channels] = parents, STALE
             editor.admit_channels(channels, mask=ADMITTED, is_restoring=is_next is not is_planned)
         self._hold_branches(self._list_branches(channels, routes, network.copy_active_routes(channels)))
-        self._remove_overlaps(self._find_overfull_links()[network.overlaps["link"]])
         hold_floors(network)
         self._router.serve_channels(channels)
         release_floors(network)
-        if self._find_unplanned_pairs(channels, routes).sum() > old_count:
+        # Real routes above a lowered capacity must end if their moves cannot finish.
+        is_expired = editor.now_s >= self._move_deadline_s and self._find_overfull_links().any()
+        if self._find_unplanned_pairs(channels, routes).sum() > old_count and not is_expired:
+            self._move_deadline_s = min(self._move_deadline_s, editor.now_s + _MOVE_TIMEOUT_S)
             network.restore_snapshot(snapshot)
             network.overlaps[:] = overlaps
 
@@ -184,7 +201,7 @@ class Reconciler:
         """Give each of `branches` an overlap, whatever the capacities."""
         is_missing = ~np.isin(branches.compute_keys(), self._get_overlaps().compute_keys())
         self._network.reserve_overlaps(int(is_missing.sum()))
-        expiry_s = self._editor.now_s + _OVERLAP_DURATION_S
+        expiry_s, self._has_added_overlaps = self._editor.now_s + _OVERLAP_DURATION_S, True
         _add_overlaps(self._network.state, branches.channels[is_missing], branches.links[is_missing], expiry_s)
 
     def _remove_overlaps(self, is_removed: NDArray[np.bool_]) -> None:
