@@ -79,7 +79,8 @@ class ChannelDescriptors:
                 return
             snapshot, was_served = network.create_snapshot(channels), self._check_served(channels)
             self._adopt_descriptors(descriptors)
-            if not (has_loss := (was_served & ~self._check_served(channels)).any(axis=1)).any():
+            has_loss = np.asarray((was_served & ~self._check_served(channels)).any(axis=1))
+            if not has_loss.any():
                 return
             network.restore_snapshot(snapshot)
             is_omitted, self.adopted = is_optional & (has_loss | ~has_loss[is_optional].any()), old_descriptors

@@ -157,11 +157,10 @@ class Reconciler:
         editor.admit_channels(channels, mask=0)
         network.state.flags[channels] &= ~np.uint8(ADMITTED)
         # An event's reservation is idle at first, and a join that nodes have admitted into it must leave it.
-        for is_next in (is_planned & (flags & EXPECTED != 0), is_planned & is_served, is_served, is_planned):
-            network.state.flags[channels, :node_count] |= np.uint8(ADMITTED) * is_next
-            network.state.parents[channels], network.state.route_states[channels] = parents, STALE
-            editor.admit_channels(channels, mask=ADMITTED, is_restoring=is_next is not is_planned)
+        for is_next in (is_planned & (flags & EXPECTED != 0), is_planned & is_served, is_served):
+            self._admit_pairs(channels, parents, is_next, is_restoring=True)
         self._hold_branches(self._list_branches(channels, routes, network.copy_active_routes(channels)))
+        self._admit_pairs(channels, parents, is_planned, is_restoring=False)
         hold_floors(network)
         self._router.serve_channels(channels)
         release_floors(network)
@@ -171,6 +170,15 @@ class Reconciler:
             self._move_deadline_s = min(self._move_deadline_s, editor.now_s + _MOVE_TIMEOUT_S)
             network.restore_snapshot(snapshot)
             network.overlaps[:] = overlaps
+
+    def _admit_pairs(
+        self, channels: NDArray[Any], parents: Routes, is_added: NDArray[np.bool_], is_restoring: bool
+    ) -> None:
+        """Admit the pairs with `is_added` along `parents`, beside those of the earlier calls."""
+        state = self._network.state
+        state.flags[channels, : parents.shape[1]] |= np.uint8(ADMITTED) * is_added
+        state.parents[channels], state.route_states[channels] = parents, STALE
+        self._editor.admit_channels(channels, mask=ADMITTED, is_restoring=is_restoring)
 
     def _merge_routes(self, channels: NDArray[Any], routes: Routes) -> Routes:
         """Return `routes` and, for the other nodes, the planned ones. A plan has only one source for each site."""
