@@ -132,6 +132,9 @@ class FakeDataPlane:
 
     get_loss_cause = get_overload
 
+    def check_measured_delay(self, channel: int) -> None:
+        """No link is slower than planned."""
+
     def set_publisher_state(self, channel: int, has_publisher: bool) -> None:
         self.has_publisher = has_publisher
         self.send_keepalive()

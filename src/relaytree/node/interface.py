@@ -207,6 +207,9 @@ class DataPlane(Protocol):
     def get_loss_cause(self, channel: int) -> Refusal | None:
         """Return the overload on the present path of `channel`, if any, that explains its late or missing frames."""
 
+    def check_measured_delay(self, channel: int) -> Refusal | None:
+        """Return a refusal if the links of the present path of `channel` are measured to exceed its delay bound."""
+
     # Publishers. These methods require `is_ready` and a node with the role origin.
 
     def set_publisher_state(self, channel: int, has_publisher: bool) -> None: ...

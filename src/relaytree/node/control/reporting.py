@@ -3,6 +3,7 @@
 from relaytree.model.admission import compute_link_requirement_kbps, compute_typical_delay_ms
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.reports import NodeReport
+from relaytree.node.forwarding.revocation import check_path_delay
 from relaytree.node.forwarding.state import (
     NO_RATE_REQUEST,
     ROUND_TRIP_SAMPLE_COUNT,
@@ -50,7 +51,10 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
         if (delay_ms := _measure_delay_ms(link)) > compute_typical_delay_ms(link.row):
             report.slow_sources_ms[source] = delay_ms
     if not overload.is_ingress_limited(now_s):
-        report.lagging_sources = tuple(link.source for link in node.incoming_links.values() if _has_lagged(link, now_s))
+        links = node.incoming_links.values()
+        report.lagging_sources = tuple(
+            each.source for each in links if _has_lagged(each, now_s) or _is_late(node, each)
+        )
     report.short_sources = tuple(
         link.source for link in node.incoming_links.values() if link.capacity.is_full(0, now_s)
     )
@@ -73,6 +77,16 @@ def _has_lagged(link: IncomingLink, now_s: float) -> bool:
         link.is_slow(now_s)
         and now_s < link.capacity.queue_time_s + RECOVERY_BOUND_S
         and not link.capacity.has_recovered
+    )
+
+
+def _is_late(node: NodeState, link: IncomingLink) -> bool:
+    """Return whether a channel exceeds its delay bound only because `link` is slower than planned."""
+    return link.delay.excess_ms > 0 and any(
+        check_path_delay(node, each.channel, each.channel.excess_delay_ms)
+        and not check_path_delay(node, each.channel, each.excess_delay_ms)
+        for each in link.upstreams.values()
+        if each is each.channel.active
     )
 
 

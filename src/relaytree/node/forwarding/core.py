@@ -211,6 +211,10 @@ class ForwardingCore:
         message = f"a node or link on the path to {self.plan.name} delays frames by over {1000 * MAX_LAG_S:.0f} ms"
         return self.get_overload(channel) or Refusal("capacity", message)
 
+    def check_measured_delay(self, channel: int) -> Refusal | None:
+        state = self.state.channels[channel]
+        return revocation.check_path_delay(self.state, state, state.excess_delay_ms)
+
     def set_publisher_state(self, channel: int, has_publisher: bool) -> None:
         self.observe_time()
         self._origin.set_publisher_state(channel, has_publisher)

@@ -115,7 +115,8 @@ class DownstreamManager:
     def notify_children(self, channel: Channel, state: PathState, is_forced: bool) -> None:
         """Send a notice to each granted child whose path state or predicted delay has changed."""
         is_forced |= state is not channel.path_state or channel.is_notice_due
-        channel.is_notice_due = False
+        is_forced |= channel.excess_delay_ms != channel.notified_excess_delay_ms
+        channel.is_notice_due, channel.notified_excess_delay_ms = False, channel.excess_delay_ms
         if not is_forced and channel.delay_ms == channel.notified_delay_ms:
             return
         channel.path_state, channel.notified_delay_ms = state, channel.delay_ms
@@ -125,8 +126,8 @@ class DownstreamManager:
             if is_forced or not -DELAY_DECREASE_THRESHOLD_MS < change_ms < DELAY_INCREASE_THRESHOLD_MS:
                 downstream.notified_delay_ms = delay_ms
                 fields = channel.watermark, channel.buffer.last_sequence, delay_ms, channel.buffer.keyframe_sequence
-                is_slow = channel.is_path_slow(self._node.clock())
-                self._node.send_to_child(downstream.link, PathNotice(channel.index, state, *fields, is_slow))
+                slowness = channel.is_path_slow(self._node.clock()), channel.excess_delay_ms
+                self._node.send_to_child(downstream.link, PathNotice(channel.index, state, *fields, *slowness))
 
     def answer_requests(self, channel: Channel) -> None:
         for downstream in list(channel.waiting_downstreams.values()):
@@ -315,7 +316,8 @@ class DownstreamManager:
         if channel.active is not None and channel.active.is_join_on_trial(now_s):
             trial_end_s = max(trial_end_s, channel.active.trial_end_s)
         trial_ms = int(1000 * min(max(0.0, trial_end_s - now_s), RECOVERY_BOUND_S))
-        node.send_to_child(link, Grant(channel.index, *fields, trial_ms, channel.is_path_slow(now_s)))
+        slowness = channel.is_path_slow(now_s), channel.excess_delay_ms
+        node.send_to_child(link, Grant(channel.index, *fields, trial_ms, *slowness))
         downstream.grant_sequence = state.last_sequence
         frames.forward_earlier_fragments(downstream)
         if downstream.requested_ranges:

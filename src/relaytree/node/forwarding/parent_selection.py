@@ -1,5 +1,6 @@
 """Which parent a node asks for a channel that it does not receive. The planner's link sizing mirrors these rules."""
 
+from collections.abc import Container
 from typing import NamedTuple
 
 from relaytree.model.node_plan import NO_NODE, Link
@@ -52,7 +53,9 @@ def get_usable_link(node: NodeState, channel: Channel, parent: int) -> IncomingL
     return link
 
 
-def select_parent(node: NodeState, channel: Channel, demand: Demand) -> IncomingLink | None:
+def select_parent(
+    node: NodeState, channel: Channel, demand: Demand, excluded_parents: Container[int] = ()
+) -> IncomingLink | None:
     """Return the link of the next parent to ask, for a channel with no healthy upstream."""
     if check_planned_capacity(node, channel) is not None:
         return None
@@ -67,7 +70,7 @@ def select_parent(node: NodeState, channel: Channel, demand: Demand) -> Incoming
     if demand.requires_backup and demand.kind is RequestKind.REPAIR:
         parents += find_fallback_parents(node, channel)
     avoided_link, now_s = None, node.clock()
-    for parent in parents:
+    for parent in (each for each in parents if each not in excluded_parents):
         if not _depends_on_node(channel, parent) and (link := get_usable_link(node, channel, parent)) is not None:
             if not (link.is_avoided(now_s) or (link.capacity.is_lagging and is_new_load(channel))):
                 return link

@@ -17,6 +17,7 @@ from relaytree.model.sizing import Load
 from relaytree.node.forwarding.channel_table import ChannelTable
 from relaytree.node.interface import Buffer, ChannelListener, NodeCounters
 from relaytree.node.links.capacity import CapacityEstimator
+from relaytree.node.links.excess_delay import ExcessDelayMeter
 from relaytree.node.links.fragments import FragmentAssembler, PartialFrame
 from relaytree.node.links.heartbeats import HeartbeatTimer
 from relaytree.node.links.lag import LagMeter
@@ -93,6 +94,7 @@ class IncomingLink:
     round_trips_ms: deque[float] = field(default_factory=lambda: deque(maxlen=ROUND_TRIP_SAMPLE_COUNT))
     lag: LagMeter = field(default_factory=LagMeter)
     capacity: CapacityEstimator = field(default_factory=CapacityEstimator)
+    delay: ExcessDelayMeter = field(default_factory=ExcessDelayMeter)
     is_source_slow: bool = False
     avoidance_end_s: float = -math.inf  # Until this time, the link is the last resort of a request.
     slow_time_s: float = -math.inf  # When the node last avoided it for its lag or for its source's stalls.
@@ -122,6 +124,7 @@ class IncomingLink:
         self.is_probed, self.received_size = False, 0
         self.outbox, self.parser, self.is_source_slow = bytearray(), MessageParser(), False
         self.lag.reset_connection()
+        self.delay.reset_connection()
         self.round_trips_ms.clear()
         self.capacity.clear_samples()
 
@@ -196,6 +199,7 @@ class Upstream:
     last_sequence: int = 0  # Not updated by the hot path.
     watermark: int = 0  # Not updated by the hot path, which raises the channel's watermark directly.
     delay_ms: float = 0.0
+    excess_delay_ms: float = 0.0  # Without that of `link`.
     notified_state: PathState = PathState.HEALTHY
 
     @property
@@ -283,6 +287,7 @@ class Channel:
     last_parent: int = NO_NODE  # The source of the latest healthy upstream.
     path_state: PathState = PathState.HEALTHY  # As last told to the children.
     notified_delay_ms: float | None = 0.0
+    notified_excess_delay_ms: float = 0.0
     loss_time_s: float | None = None  # Set while a channel that the node received has no healthy upstream.
     missing_ranges: list[FrameRange] = field(default_factory=list)  # What viewers here or below wait for.
     is_notice_due: bool = False  # The children do not know of the newest frame, because it was not sent live.
@@ -339,6 +344,10 @@ class Channel:
     @property
     def delay_ms(self) -> float:
         return 0.0 if self.active is None else self.active.delay_ms
+
+    @property
+    def excess_delay_ms(self) -> float:
+        return 0.0 if self.active is None else self.active.excess_delay_ms + self.active.link.delay.excess_ms
 
     def is_path_slow(self, now_s: float) -> bool:
         return now_s < self.slow_path_time_s + RECOVERY_BOUND_S

@@ -71,6 +71,7 @@ class UpstreamManager:
             frames.receive_keepalive(self._node, upstream, message)
         elif isinstance(message, PathNotice):
             upstream.notified_state, upstream.delay_ms = message.state, message.delay_ms
+            upstream.excess_delay_ms = message.excess_delay_ms
             upstream.watermark = max(upstream.watermark, message.watermark)
             channel.is_notice_due |= message.last_sequence > channel.buffer.last_sequence
             if upstream is channel.active:
@@ -230,7 +231,7 @@ class UpstreamManager:
         node, channel, now_s = self._node, upstream.channel, self._node.clock()
         live_sequence = upstream.grant_sequence = grant.state.last_sequence
         upstream.phase, upstream.delay_ms, upstream.grant_time_s = Phase.GRANTED, grant.delay_ms, now_s
-        upstream.last_sequence = live_sequence
+        upstream.last_sequence, upstream.excess_delay_ms = live_sequence, grant.excess_delay_ms
         self._adopt_slowness(upstream, grant.is_slow)
         trials.start_trial(upstream, grant.trial_ms / 1000, now_s)
         channel.active, channel.previous, channel.candidate = upstream, channel.active, None
@@ -416,6 +417,8 @@ class UpstreamManager:
         link = select_parent(node, channel, demand)
         if link is not None and (is_new_load(channel) or channel.is_path_slow(now_s)):
             overload = trials.check_admission(node, channel, link, demand.kind, now_s)
+            if overload and (other_link := self._find_other_repair_link(channel, demand, link, now_s)):
+                link, overload = other_link, None
         if link is not None and not (channel.is_shed or channel.tried_parents):  # A new round of requests starts.
             channel.refusal, channel.overload = channel.overload or channel.refusal, None
         channel.overload, channel.is_held = channel.overload or overload, overload is not None
@@ -423,6 +426,16 @@ class UpstreamManager:
             if demand.kind is RequestKind.JOIN and is_replacing_failed_relay(node, channel, link.source):
                 demand = demand._replace(kind=RequestKind.REPAIR)
             self._open_upstream(channel, link, demand, now_s)
+
+    def _find_other_repair_link(
+        self, channel: Channel, demand: Demand, vetoed_link: IncomingLink, now_s: float
+    ) -> IncomingLink | None:
+        node, excluded_parents = self._node, {vetoed_link.source}
+        while demand.kind is RequestKind.REPAIR and (link := select_parent(node, channel, demand, excluded_parents)):
+            if trials.check_admission(node, channel, link, demand.kind, now_s) is None:
+                return link
+            excluded_parents.add(link.source)
+        return None
 
     def _probe_link(self, link: IncomingLink | None, now_s: float) -> None:
         """Test the backup link while the children try theirs, so that silent backups are found at the same time."""

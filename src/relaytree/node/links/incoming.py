@@ -149,6 +149,7 @@ class IncomingLinkManager:
         link.is_probed, link.is_source_slow = False, heartbeat.is_slow
         link.extra_silence_s = KEEPALIVE_INTERVAL_S if heartbeat.is_sparse else 0.0
         link.lag.record_heartbeat(heartbeat, link.received_size, now_s <= node.overload.stall_end_s, now_s)
+        link.delay.record_heartbeat(heartbeat, now_s)
         if heartbeat.is_slow and not node.overload.is_shortage_widespread(now_s):
             node.avoid_link(link, RECOVERY_BOUND_S)
         if heartbeat.ping_time_ms is not None:
@@ -262,6 +263,10 @@ class IncomingLinkManager:
                 is_silent = expects_data and link.receive_time_s + link.extra_silence_s < suspicion_time_s
                 if is_silent or link.ping_time_s <= now_s:
                     self._check_link(link, now_s, is_silent)
+                if link.delay.update_excess(link.row.fixed_delay_ms, link.min_round_trip_ms):
+                    node.report_callback()
+                    for upstream in link.upstreams.values():
+                        node.mark_changed(upstream.channel)
         return is_check_required
 
     def _check_link(self, link: IncomingLink, now_s: float, is_silent: bool) -> None:

@@ -156,6 +156,7 @@ class Grant(Message, tag=8):
     delay_ms: Delay  # Predicted, from the origin to the child.
     trial_ms: ShortDuration = 0  # The rest of the trial of the parent's own subscription.
     is_slow: bool = False  # As in `PathNotice`.
+    excess_delay_ms: Delay = 0.0  # As in `PathNotice`.
 
 
 class Refuse(Message, tag=9):
@@ -173,6 +174,7 @@ class PathNotice(Message, tag=10):
     delay_ms: Delay
     keyframe_sequence: Counter | None = None  # The child has missed it if the path has just recovered.
     is_slow: bool = False  # A node of the path keeps stalling, or a link lags.
+    excess_delay_ms: Delay = 0.0  # Measured above the prediction, from the origin to the parent.
 
 
 class ReplayLimit(Message, tag=11):

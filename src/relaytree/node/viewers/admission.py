@@ -118,7 +118,9 @@ class Admission:
             self.upstream_refusal = None
         plan, name = self._data_plane.plan, self._definition.name
         message = f"{plan.name} has received no live data of {name} from its origin for {timeout_s:g} s"
-        return plan.refusals.get(self._channel) or self.upstream_refusal or Refusal("unreachable", message)
+        delay_refusal = self._data_plane.check_measured_delay(self._channel) if self._liveness.is_late else None
+        refusal = plan.refusals.get(self._channel) or self.upstream_refusal or delay_refusal
+        return refusal or Refusal("unreachable", message)
 
     def describe_stall(self, timeout_s: float, now_s: float) -> Refusal:
         """Explain the end of a stream. A full backup link is only a consequence of the lost path."""

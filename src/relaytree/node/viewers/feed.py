@@ -51,7 +51,7 @@ class ChannelFeed:
         self._grace_end_s = -math.inf
         self._liveness = LivenessEstimator()
         self._live_sequence = -1  # Of the newest frame or keepalive, but not of a grant.
-        self._timer_deadline_s = math.inf
+        self._timer_deadline_s = self._delay_bound_s = math.inf
         self._cancel_timer: Callable[[], None] | None = None
         self._admission = Admission(channel, data_plane, self._liveness)
 
@@ -76,7 +76,8 @@ class ChannelFeed:
             self._admission = Admission(self._channel, self._data_plane, self._liveness)
             definition = self._data_plane.plan.directory.channels[self._channel]
             arrival_interval_s = min(1 / definition.fps, KEEPALIVE_INTERVAL_S)
-            self._liveness.start_subscription(definition.delay_bound_ms / 1000, arrival_interval_s)
+            self._delay_bound_s = definition.delay_bound_ms / 1000
+            self._liveness.start_subscription(self._delay_bound_s, arrival_interval_s)
         self._waiting[viewer] = None
         self._add_demand(viewer.viewer_count)
         self._admit_viewers([viewer], now_s)
@@ -126,7 +127,10 @@ class ChannelFeed:
         if is_newest:
             (origin_time_us,) = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)
             wall_delay_s = self._clock.get_wall_time_s() - origin_time_us / 1e6
-            self._liveness.record_frame(origin_time_us, wall_delay_s, now_s, sequence == self._live_sequence + 1)
+            is_late = wall_delay_s > self._delay_bound_s and bool(self._data_plane.check_measured_delay(self._channel))
+            self._liveness.record_frame(
+                origin_time_us, wall_delay_s, now_s, sequence == self._live_sequence + 1, is_late
+            )
             self._live_sequence = sequence
             admission.last_sequence, admission.has_publisher = sequence, True
         for cohort in self._cohorts:

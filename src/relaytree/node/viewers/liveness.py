@@ -111,10 +111,18 @@ class LivenessEstimator:
     def is_fresh(self, now_s: float) -> bool:
         return now_s - self.live_time_s < PARENT_TIMEOUT_S
 
-    def record_frame(self, origin_time_us: int, wall_delay_s: float, now_s: float, is_contiguous: bool = False) -> None:
+    def record_frame(
+        self,
+        origin_time_us: int,
+        wall_delay_s: float,
+        now_s: float,
+        is_contiguous: bool = False,
+        is_path_late: bool = False,
+    ) -> None:
         """Account for the newest frame, whose delay is `wall_delay_s` according to the two wall clocks.
 
         `is_contiguous`: it directly follows the previous newest frame.
+        `is_path_late`: the wall clocks and the measured delays of the links agree that it exceeds the bound.
         """
         silence_s = now_s - self._arrival_time_s
         if silence_s > self._max_silence_s:
@@ -143,8 +151,11 @@ class LivenessEstimator:
         self._send_time_s = send_time_s = max(self._send_time_s, send_time_s)
         limit_s = self._delay_bound_s - _CONNECTION_DELAY_S
         is_over_bound = self._baseline.record_delay(wall_delay_s, limit_s, silence_s, now_s)
+        if is_path_late:
+            self.live_time_s = self.timely_time_s
         self.is_late = (
-            now_s - send_time_s >= self._late_delay_s
+            is_path_late
+            or now_s - send_time_s >= self._late_delay_s
             or (now_s < self._recovery_end_s and self._exceeds_recovery_delay(wall_delay_s, clock_offset_s))
             or (is_over_bound and now_s < self._fault_end_s)
         )
