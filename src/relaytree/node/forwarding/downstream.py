@@ -4,6 +4,7 @@ import math
 
 from relaytree.model import admission
 from relaytree.model.node_plan import Link
+from relaytree.model.rate_requests import TARGET_DURATIONS_S, Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Load, compute_channel_load
 from relaytree.node.forwarding import frames
@@ -277,7 +278,7 @@ class DownstreamManager:
         channel, link = downstream.channel, downstream.link
         if not (size := frames.get_forwarded_size(channel)):
             return False
-        queue_bytes = link.shaper.bucket.capacity + link.shaper.bucket.rate * link.row.queue_delay_ms / 1000
+        queue_bytes = link.shaper.bucket.capacity + link.shaper.bucket.rate * TARGET_DURATIONS_S[Purpose.LIVE]
         return size > max(queue_bytes, self._node.plan.get_descriptor(channel.index).burst_kbit * 125)
 
     def _answer_prepare(self, downstream: Downstream) -> None:
