@@ -9,5 +9,5 @@ heartbeats carry the last entry's age, for a replica that has no previous time. 
 
 **Cost.** 9 bytes in each heartbeat.
 
-**Tests.** tests/end_to_end/test_bill_after_outage.py, and `test_replica_that_catches_up_learns_the_age_of_the_last_epoch` in
+**Tests.** tests/end_to_end/test_bill_duration_after_outage.py, and `test_replica_that_catches_up_learns_the_age_of_the_last_epoch` in
 tests/consensus/test_service.py.

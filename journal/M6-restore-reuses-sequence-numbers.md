@@ -8,4 +8,4 @@
 
 **Cost.** One gap marker.
 
-**Tests.** tests/model/test_stale_indexes.py, and the viewers' order check in tests/end_to_end/test_restores.py.
+**Tests.** tests/model/test_stale_indexes.py, tests/end_to_end/test_restore_sequence_numbers.py.
