@@ -41,3 +41,17 @@ def test_nearly_all_joins_of_20_s_need_no_planner(outage):
 @pytest.mark.xfail(reason="K17")
 def test_all_joins_of_20_s_need_no_planner(outage):
     assert outage.served_join_count == outage.join_count
+
+
+@pytest.mark.xfail(reason="A8, K22", strict=True)
+def test_scene_change_that_doubles_the_frame_sizes_delays_no_keyframe(tmp_path):
+    """Every 400 s, a scene of 6 s has twice the frame sizes, and its first keyframe is larger still."""
+    generator, rows = np.random.default_rng(1), ["time_s,size_bytes,keyframe"]
+    for index in range(10_000):
+        factor = (8 if index % 50 == 0 else 1) * (2 if index < 150 else 1) * (2 if index == 0 else 1)
+        rows.append(f"{index / 25},{int(10_000 * factor * generator.uniform(0.8, 1.2))},{int(index % 50 == 0)}")
+    (tmp_path / "trace.csv").write_text("\n".join(rows))
+    topology = create_topology([1], [create_trunk(0, 1, delay_ms=100)], [Channel("c0", 0, 8000, 25, 2, 8)])
+    scenario = Scenario(topology, np.array([(0, 0, 1, 1)], DEMAND_DTYPE))
+    settings = SimulationSettings(400, video=VideoSettings(trace_directory=str(tmp_path)))
+    assert simulate_scenario(scenario, settings).late_frame_pair_count == 0
