@@ -22,7 +22,9 @@ class ScriptedConnection:
     def send_encoded(self, _message: bytes) -> None:
         if self.site not in self._network.silent_sites:
             answer = Acknowledgement(has_leader=self.site not in self._network.leaderless_sites)
-            asyncio.get_running_loop().call_later(self._network.delay_s, self._messages.put_nowait, answer)
+            loop = asyncio.get_running_loop()
+            time_s = max(loop.time() + self._network.delay_s, self._network.resume_times_s.get(self.site, 0.0))
+            loop.call_at(time_s, self._messages.put_nowait, answer)
 
     async def receive(self):
         if (message := await self._messages.get()) is None:
@@ -41,6 +43,7 @@ class Network:
         self.silent_sites: set[str] = set()
         self.leaderless_sites: set[str] = set()
         self.delay_s = 0.0
+        self.resume_times_s: dict[str, float] = {}  # By the site of a paused frontend.
         self.attempt_counts: Counter[str] = Counter()
         self.tunnel_request_count = 0
         frontends = [Endpoint(site, site, "", "") for site in SITES]
@@ -133,6 +136,21 @@ async def test_growing_response_times_cause_no_reconnection():
         for network.delay_s in (0.3, 0.9, 1.8):
             await asyncio.sleep(network.delay_s + 0.2)
         assert network.attempt_counts.total() == 2
+
+
+async def test_pause_of_one_frontend_lengthens_no_timeout():
+    async with run_network() as network:
+        loop = asyncio.get_running_loop()
+        network.resume_times_s["east"], timeouts_s = loop.time() + 2, []
+        handle_acknowledgement = network.pool._handle_acknowledgement
+
+        def record_timeout(*arguments) -> None:
+            handle_acknowledgement(*arguments)
+            timeouts_s.append(network.pool.ping_timeout_s)
+
+        network.pool._handle_acknowledgement = record_timeout
+        await asyncio.sleep(2.2)
+        assert max(timeouts_s) < control_sessions.LONG_TIMEOUT_S
 
 
 async def test_outage_of_all_planners_causes_no_tunnel_request_and_silent_frontends_do(monkeypatch):

@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 
 from relaytree.controller.failure_detection.detector import FailureDetector
 from relaytree.controller.failure_detection.probe_router import ProbeRouter
-from relaytree.controller.timing import FIRST_CONNECTION_TIMEOUT_S
+from relaytree.controller.timing import FIRST_CONNECTION_TIMEOUT_S, TRUNK_CHECK_INTERVAL_S
 from relaytree.model.control_messages import FrontendState, Probe, ProbeOutcome, ProbeResult
 from tests.support.plans import create_topology
 
@@ -30,6 +30,7 @@ class Cluster:
         self.silent_frontends: set[str] = set()
         self.cut_trunks: set[frozenset[int]] = set()
         self.answer_delay_s = 0.02
+        self.control_delays_s: dict[int, float] = {}  # By node: the round trip to the leader.
         self.leader_contact_time_s: float | None = None  # None while the detector's own replica leads.
         self.verdicts: list[tuple[frozenset, frozenset]] = [(frozenset(), frozenset())]
         self.probe_count = 0
@@ -77,6 +78,7 @@ class Cluster:
         assert self.verdicts[1:] == [(set(nodes), set(trunks)) for nodes, trunks in expected]
 
     def _get_outcome(self, probe: Probe, elapsed_s: float) -> ProbeOutcome | None:
+        elapsed_s -= self.control_delays_s.get(probe.node, 0.0)
         if probe.node in self.silent_nodes | self.unmanaged_nodes:
             is_expired = elapsed_s >= probe.timeout_s + (0.02 if probe.peer is None else 0.32)
             return ProbeOutcome.NO_ANSWER if is_expired else None
@@ -87,10 +89,71 @@ class Cluster:
         return ProbeOutcome.SUCCESS if elapsed_s >= self.answer_delay_s else None
 
 
-def test_idle_cluster_sends_no_probe():
+def test_idle_cluster_sends_only_one_probe_per_trunk_and_interval():
     cluster = Cluster()
     cluster.run_for(2 * FIRST_CONNECTION_TIMEOUT_S)
-    assert cluster.probe_count == 0
+    trunk_count = len({frozenset(trunk.sites) for trunk in TOPOLOGY.trunks})
+    round_count = 2 * FIRST_CONNECTION_TIMEOUT_S / TRUNK_CHECK_INTERVAL_S
+    assert cluster.probe_count <= 2 * trunk_count * round_count  # Each passes through two frontends.
+    cluster.assert_verdicts()
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("disconnected_nodes", [(), SITE_2])
+def test_cut_trunk_that_nobody_reports_is_lost_and_returns(seed, disconnected_nodes):
+    cluster = Cluster(seed)
+    cluster.cut_trunks.add(frozenset({1, 2}))
+    for node in disconnected_nodes:
+        cluster.set_connected(node, False)
+    cluster.run_for(5)
+    cluster.assert_verdicts(([], [(1, 2), (2, 1)]))
+    cluster.cut_trunks.clear()
+    for node in disconnected_nodes:
+        cluster.set_connected(node, True)
+    cluster.run_for(5)
+    cluster.assert_verdicts(([], [(1, 2), (2, 1)]), ([], []))
+
+
+@pytest.mark.parametrize("paused_nodes", [SITE_1[:1], SITE_1[:2], SITE_1, [SINGLE_NODE], [SITE_1[0], SITE_2[0]]])
+def test_trunk_checks_blame_nothing_for_paused_nodes(paused_nodes):
+    cluster = Cluster()
+    cluster.silent_nodes.update(paused_nodes)
+    cluster.run_for(60)
+    cluster.assert_verdicts()
+
+
+def test_trunk_verdict_waits_for_no_ping_or_witness():
+    cluster = Cluster()
+    cluster.cut_trunks.add(frozenset({1, 2}))
+    cluster.control_delays_s = {ORIGIN: 0.8, SINGLE_NODE: 0.8}
+    cluster.detector.set_suspicions(SITE_2[0], [SITE_1[0]])
+    cluster.run_for(0.5)
+    cluster.assert_verdicts(([], [(1, 2), (2, 1)]))
+
+
+def test_relay_that_is_killed_with_its_only_child_is_lost_soon_after_it():
+    cluster = Cluster()
+    cluster.kill_node(SITE_1[0])
+    cluster.kill_node(SITE_2[0])
+    cluster.detector.set_suspicions(SITE_2[1], [SITE_2[0]])
+    cluster.run_for(1)
+    assert cluster.detector.lost_nodes == {SITE_1[0], SITE_2[0]}
+
+
+@pytest.mark.parametrize("is_node_flapping", [False, True])
+def test_flapping_resource_does_not_delay_other_verdicts(is_node_flapping):
+    cluster = Cluster()
+    cluster.detector.set_suspicions(SINGLE_NODE, [ORIGIN])
+    faults, fault = (cluster.silent_nodes, ORIGIN) if is_node_flapping else (cluster.cut_trunks, frozenset({0, 3}))
+    for duration_s in (1, 1.2, 1.5, 1.8, 2, 2, 2):
+        faults.add(fault)
+        cluster.run_for(duration_s)
+        faults.clear()
+        cluster.run_for(1)
+    cluster.cut_trunks.add(frozenset({1, 2}))
+    cluster.detector.set_suspicions(SITE_2[0], [SITE_1[0]])
+    cluster.run_for(0.6)
+    assert cluster.detector.lost_trunks == {(1, 2), (2, 1)}
 
 
 @pytest.mark.parametrize("reporter", [SITE_1[1], SITE_2[0], SINGLE_NODE])

@@ -4,15 +4,12 @@ import asyncio
 import itertools
 import signal
 
-import pytest
-
 from relaytree.testbed.cluster.launcher import start_cluster
 from relaytree.testbed.emulator.network import NetworkFaults
 from tests.support.recorded_load import create_topology, record_load
 
 
-@pytest.mark.parametrize("is_paused", [False, pytest.param(True, marks=pytest.mark.xfail(reason="N10"))])
-async def test_cut_that_requires_a_tunnel_is_repaired_after_a_frontend_pause(tmp_path, is_paused) -> None:
+async def test_cut_that_requires_a_tunnel_is_repaired_after_a_frontend_pause(tmp_path) -> None:
     ring = ["p", "q", "r", "t0", "t1"]  # The frontends are in p, q and r.
     trunks = [(*pair, 5, 0.1) for pair in itertools.pairwise([*ring, "p"])]
     topology = create_topology(dict.fromkeys(ring, 2), [("cloud", "p", 5, 0.5), *trunks], channel_count=6)
@@ -23,8 +20,7 @@ async def test_cut_that_requires_a_tunnel_is_repaired_after_a_frontend_pause(tmp
         await load.start_publishers()
         viewers = load.start_viewers("t1-0")
         await asyncio.sleep(4)
-        if is_paused:
-            cluster.signal_process("frontend-2", signal.SIGSTOP)
+        cluster.signal_process("frontend-2", signal.SIGSTOP)
         await asyncio.sleep(2.5)
         cluster.signal_process("frontend-2", signal.SIGCONT)
         await asyncio.sleep(2.1)

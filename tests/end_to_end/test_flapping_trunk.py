@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from relaytree.testbed.cluster.launcher import start_cluster
 from relaytree.testbed.emulator.network import NetworkFaults
 from tests.support.recorded_load import create_topology, record_load
@@ -24,14 +22,7 @@ TOPOLOGY = create_topology(
 )
 
 
-@pytest.mark.parametrize(
-    "outage_durations_s",
-    [
-        pytest.param((), id="control"),
-        pytest.param((1, 1.2, 1.5, 1.8, 2, 2, 2), id="flapping", marks=pytest.mark.xfail(reason="N1")),
-    ],
-)
-async def test_cut_trunk_is_repaired_after_another_trunk_has_flapped(tmp_path, outage_durations_s) -> None:
+async def test_cut_trunk_is_repaired_after_another_trunk_has_flapped(tmp_path) -> None:
     async with (
         start_cluster(TOPOLOGY, tmp_path / "cluster") as cluster,
         record_load(TOPOLOGY, cluster.urls, cluster.tokens) as load,
@@ -40,7 +31,7 @@ async def test_cut_trunk_is_repaired_after_another_trunk_has_flapped(tmp_path, o
         load.start_viewer("y-0", "c0")
         viewers = load.start_viewers("d-0")
         await asyncio.sleep(4)
-        for duration_s in outage_durations_s:
+        for duration_s in (1, 1.2, 1.5, 1.8, 2, 2, 2):
             await cluster.set_network_faults(NetworkFaults(cut_trunks=(("x", "y"),)))
             await asyncio.sleep(duration_s)
             await cluster.set_network_faults(NetworkFaults())

@@ -2,7 +2,6 @@
 
 import asyncio
 
-import pytest
 from msgspec.structs import replace
 
 from tests.support.data_proxy import start_proxied_cluster
@@ -29,8 +28,7 @@ async def assert_no_later_loss(load: RecordedLoad, viewers: list[ViewerHistory])
     )
 
 
-@pytest.mark.parametrize("delay_s", [0.06, pytest.param(0.17, marks=pytest.mark.xfail(reason="N7"))])
-async def test_no_stream_moves_onto_a_trunk_whose_delay_has_risen(tmp_path, delay_s) -> None:
+async def test_no_stream_moves_onto_a_trunk_whose_delay_has_risen(tmp_path) -> None:
     def is_trunk(sender: str, receiver: str) -> bool:
         return {sender[:2], receiver[:2]} == {"a-", "b-"}
 
@@ -44,5 +42,5 @@ async def test_no_stream_moves_onto_a_trunk_whose_delay_has_risen(tmp_path, dela
         await load.start_publishers()
         viewers = load.start_viewers("a-0", "a-1", "b-0", "b-1")
         await asyncio.sleep(6)
-        cluster.get_delay_s = lambda *names: delay_s * is_trunk(*names)
+        cluster.get_delay_s = lambda *names: 0.17 * is_trunk(*names)
         await assert_no_later_loss(load, viewers)

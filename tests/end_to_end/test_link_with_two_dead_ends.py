@@ -3,7 +3,6 @@
 import asyncio
 import signal
 
-import pytest
 from msgspec.structs import replace
 
 from relaytree.testbed.cluster.launcher import start_cluster
@@ -12,8 +11,7 @@ from tests.support.recorded_load import create_topology, record_load
 EDGES = [f"{site}-{index}" for site in "ab" for index in range(4)]
 
 
-@pytest.mark.parametrize("kill_interval_s", [3, pytest.param(0, marks=pytest.mark.xfail(reason="N3"))])
-async def test_site_is_served_after_both_ends_of_its_trunk_link_are_killed(tmp_path, kill_interval_s) -> None:
+async def test_site_is_served_after_both_ends_of_its_trunk_link_are_killed(tmp_path) -> None:
     topology = create_topology(
         {"a": 4, "b": 4}, [("cloud", "a", 5, 0.5), ("a", "b", 5, 0.1)], channel_count=1, bitrate_kbps=4000
     )
@@ -30,7 +28,6 @@ async def test_site_is_served_after_both_ends_of_its_trunk_link_are_killed(tmp_p
         links = [(status["channels"]["c0"]["parents"][0], edge) for edge, status in statuses.items()]
         sender, receiver = next(link for link in links if link[0].startswith("a-") and link[1].startswith("b-"))
         cluster.signal_process(sender, signal.SIGKILL)
-        await asyncio.sleep(kill_interval_s)
         cluster.signal_process(receiver, signal.SIGKILL)
         await asyncio.sleep(10)
         for viewer in viewers:

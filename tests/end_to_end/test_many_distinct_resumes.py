@@ -2,7 +2,6 @@
 
 import asyncio
 
-import pytest
 from msgspec.structs import replace
 
 from relaytree.client import RequestError
@@ -13,8 +12,7 @@ from tests.support.recorded_load import create_topology, record_load
 VIEWER_COUNT = 140
 
 
-@pytest.mark.parametrize("distinct_count", [120, pytest.param(140, marks=pytest.mark.xfail(reason="N9"))])
-async def test_resumes_with_many_different_sequences_are_served(tmp_path, distinct_count) -> None:
+async def test_resumes_with_many_different_sequences_are_served(tmp_path) -> None:
     topology = create_topology({"a": 2, "b": 2}, [("cloud", "a", 5, 0.5), ("a", "b", 20, 0.1)], 1, bitrate_kbps=2000)
     topology = replace(topology, channels=(replace(topology.channels[0], fps=60),))
     async with (
@@ -35,6 +33,6 @@ async def test_resumes_with_many_different_sequences_are_served(tmp_path, distin
         viewer = load.start_viewer("a-0", "c0")
         await asyncio.sleep(4)
         oldest_sequence = viewer.frames[-1].sequence - 150  # 2.5 s of the buffers' 3 s.
-        sequences = [oldest_sequence + index % distinct_count for index in range(VIEWER_COUNT)]
+        sequences = [oldest_sequence + index for index in range(VIEWER_COUNT)]
         failures = list(filter(None, await asyncio.gather(*map(resume_stream, sequences))))
         assert not failures, f"{len(failures)} of {VIEWER_COUNT} resumes failed; the first: {failures[0]}"

@@ -13,8 +13,8 @@ TOPOLOGY = create_topology(
 SITE_EDGES = {"a-0", "a-1", "a-2", "a-3"}
 
 
-@pytest.mark.parametrize("is_partitioned", [False, pytest.param(True, marks=pytest.mark.xfail(reason="N2"))])
-async def test_edge_without_local_parents_is_served_over_a_trunk(tmp_path, is_partitioned) -> None:
+@pytest.mark.xfail(reason="N2")
+async def test_edge_without_local_parents_is_served_over_a_trunk(tmp_path) -> None:
     async with (
         start_proxied_cluster(TOPOLOGY, tmp_path) as cluster,
         record_load(TOPOLOGY, cluster.urls, cluster.tokens) as load,
@@ -24,8 +24,8 @@ async def test_edge_without_local_parents_is_served_over_a_trunk(tmp_path, is_pa
         await asyncio.sleep(4)
         local_viewers = [each for each in viewers if SITE_EDGES.issuperset(await cluster.fetch_route(each.edge, "c0"))]
         viewer = local_viewers[0]
-        if is_partitioned:  # The edge still reaches the origin, the edges of site b and every frontend.
-            cluster.is_blocked = lambda *names: viewer.edge in names and SITE_EDGES.issuperset(names)
+        # The edge still reaches the origin, the edges of site b and every frontend.
+        cluster.is_blocked = lambda *names: viewer.edge in names and SITE_EDGES.issuperset(names)
         await asyncio.sleep(10)
         silence_s = load.get_time_s() - viewer.frames[-1].time_s
         state = (await cluster.deployment.operator.run_command("status")).splitlines()[0].split()[-1]

@@ -17,11 +17,11 @@ FRONTEND_SITES = ("p", "q", "r")  # The local cluster takes the first three of t
 
 @contextlib.asynccontextmanager
 async def cut_ring(
-    directory: Path, site_count: int, delay_ms: float, is_control_rerouted: bool
+    directory: Path, site_count: int, delay_ms: float
 ) -> AsyncIterator[tuple[RecordedLoad, list[ViewerHistory]]]:
     """Cut the last trunk of the ring p, q, r, t1, ..., t`site_count`, p. The origin feeds p.
 
-    Without `is_control_rerouted`, only t1 reaches a frontend directly, so tN requires a tunnel of N - 1 hops.
+    Only t1 reaches a frontend directly, so tN requires a tunnel of N - 1 hops.
     """
     sites = [f"t{index + 1}" for index in range(site_count)]
     ring = [*FRONTEND_SITES, *sites]
@@ -35,24 +35,21 @@ async def cut_ring(
         viewers = load.start_viewers(*(f"{site}-0" for site in sites))
         await asyncio.sleep(4)
         assert all(viewer.frames for viewer in viewers)
-        cuts = {("p", sites[-1])}
-        if not is_control_rerouted:
-            cuts = set(itertools.product(FRONTEND_SITES, sites)) - {("r", "t1")}
+        cuts = set(itertools.product(FRONTEND_SITES, sites)) - {("r", "t1")}
         await cluster.set_network_faults(NetworkFaults(cut_trunks=tuple(cuts)))
         yield load, viewers
 
 
-@pytest.mark.parametrize("is_control_rerouted", [True, pytest.param(False, marks=pytest.mark.xfail(reason="N4"))])
-async def test_site_beyond_the_hop_limit_does_not_block_the_repair_of_others(tmp_path, is_control_rerouted) -> None:
-    async with cut_ring(tmp_path, 6, 5, is_control_rerouted) as (load, viewers):
+async def test_site_beyond_the_hop_limit_does_not_block_the_repair_of_others(tmp_path) -> None:
+    async with cut_ring(tmp_path, 6, 5) as (load, viewers):
         await asyncio.sleep(20)
         silent_edges = {viewer.edge for viewer in viewers if load.get_time_s() - viewer.frames[-1].time_s > 2}
         assert not silent_edges - {"t6-0"}, f"20 s after the cut, {sorted(silent_edges)} have no frames"
 
 
-@pytest.mark.parametrize("is_control_rerouted", [True, pytest.param(False, marks=pytest.mark.xfail(reason="N5"))])
-async def test_streams_survive_a_cut_that_requires_a_tunnel_of_three_hops(tmp_path, is_control_rerouted) -> None:
-    async with cut_ring(tmp_path, 4, 14, is_control_rerouted) as (_, viewers):
+@pytest.mark.xfail(reason="N5")
+async def test_streams_survive_a_cut_that_requires_a_tunnel_of_three_hops(tmp_path) -> None:
+    async with cut_ring(tmp_path, 4, 14) as (_, viewers):
         await asyncio.sleep(5)
         ends = [end for viewer in viewers for end in viewer.ends]
         assert not ends, f"{len(ends)} streams ended; the first: {ends[0]}"

@@ -17,8 +17,8 @@ from tests.support.operator import Deployment
 from tests.support.recorded_load import create_topology
 
 LISTEN_PORT_OFFSET = 1000
-READINESS_TIMEOUT_S = 35  # The snapshot has about 1 MB, and takes 10 s at the lowest rate.
-XFAIL = pytest.mark.xfail(reason="N8")
+READINESS_TIMEOUT_S = 35  # The snapshot has about 1 MB, and takes 10 s.
+RATE_BYTES_PER_S = 100_000
 
 
 class RateLimitedProxy:
@@ -49,16 +49,8 @@ class RateLimitedProxy:
                     await asyncio.sleep(len(data) / bytes_per_s)
 
 
-@pytest.mark.parametrize(
-    ("name", "bytes_per_s"),
-    [
-        ("a-1", 500_000),
-        ("frontend-1", 500_000),
-        pytest.param("a-1", 100_000, marks=XFAIL),
-        pytest.param("frontend-1", 100_000, marks=XFAIL),
-    ],
-)
-async def test_restarted_process_receives_a_large_snapshot(tmp_path, name, bytes_per_s) -> None:
+@pytest.mark.parametrize("name", ["a-1", "frontend-1"])
+async def test_restarted_process_receives_a_large_snapshot(tmp_path, name) -> None:
     deployment, proxy, generator = Deployment(tmp_path), RateLimitedProxy(), random.Random(1)
     topology = create_topology({"a": 3}, [("cloud", "a", 5, 0.5)], channel_count=20_000)
     nodes = [replace(each, address=f"{deployment.host}:{10_000 + index}") for index, each in enumerate(topology.nodes)]
@@ -79,7 +71,7 @@ async def test_restarted_process_receives_a_large_snapshot(tmp_path, name, bytes
             deployment.start_process(process, *values, *(["--first-start"] if process in deployment.planners else []))
         await deployment.wait_until_ready(*options)
         deployment.kill_process(name)
-        proxy.bytes_per_s, deadline_s = bytes_per_s, time.monotonic() + READINESS_TIMEOUT_S
+        proxy.bytes_per_s, deadline_s = RATE_BYTES_PER_S, time.monotonic() + READINESS_TIMEOUT_S
         deployment.start_process(name, *options[name])
         while not await deployment.fetch_document(name, "/readyz"):
             assert time.monotonic() < deadline_s, f"{name} is not ready after {proxy.limited_size_bytes} bytes"

@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from relaytree.testbed.cluster.launcher import start_cluster
 from relaytree.testbed.emulator.network import NetworkFaults
 from tests.support.recorded_load import create_topology, record_load
@@ -12,11 +10,9 @@ TRANSIT_PRICES = {"b": 0.1, "c": 0.2, "e": 0.3, "f": 0.4}  # Each of these sites
 IDLE_TRUNKS = (("c", "d"), ("f", "d"))
 
 
-@pytest.mark.parametrize("has_idle_trunks", [False, pytest.param(True, marks=pytest.mark.xfail(reason="N11"))])
-async def test_repair_avoids_trunks_that_were_cut_while_idle(tmp_path, has_idle_trunks) -> None:
+async def test_repair_avoids_trunks_that_were_cut_while_idle(tmp_path) -> None:
     trunks = [("cloud", "a", 5, 0.5), ("a", "p", 5, 0.1), ("a", "q", 5, 0.1)]  # The planners are in a, p and q.
     trunks += [(*pair, 22, price) for site, price in TRANSIT_PRICES.items() for pair in (("a", site), (site, "d"))]
-    trunks = [row for row in trunks if has_idle_trunks or row[:2] not in IDLE_TRUNKS]
     topology = create_topology(dict.fromkeys(["a", "p", "q", *TRANSIT_PRICES, "d"], 2), trunks)
     async with (
         start_cluster(topology, tmp_path / "cluster") as cluster,

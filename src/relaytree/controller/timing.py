@@ -37,6 +37,10 @@ INVESTIGATION_INTERVAL_S = 2.5 * SCAN_INTERVAL_S  # Between the starts of two in
 RETURN_HOLD_S = 2 * SCAN_INTERVAL_S  # Probes that start this soon after a trunk's return cannot make it lost again.
 QUICK_RETURN_DURATION_S = 3 * INVESTIGATION_INTERVAL_S  # A return within this time of its verdict means overload.
 TIMEOUT_SCALE_HALF_LIFE_S = 40 * INVESTIGATION_INTERVAL_S
+# No child reports the cut of an idle trunk, so each trunk is probed at this interval.
+TRUNK_CHECK_INTERVAL_S = 2 * REPORT_INTERVAL_S
+# No stream waits for that probe, and a trunk whose queue still lets live frames pass must not fail it.
+TRUNK_CHECK_TIMEOUT_S = 3 * DATA_PROBE_TIMEOUT_S
 # A node without a control connection for this long is investigated even if no child suspects it.
 DISCONNECTION_TIMEOUT_S = 1.5 * REPORT_INTERVAL_S
 # The same for a node that never connected. It is long so that a starting cluster is planned as a whole.

@@ -61,6 +61,8 @@ class MessageConnection(Generic[Received]):
         self.peer: Identity = get_peer_identity(writer.get_extra_info("peercert"))
         self._reader, self._writer, self._decoder = reader, writer, decoder
         self._max_received_bytes, self._max_backlog_bytes = max_received_bytes, max_backlog_bytes
+        # Called for each part of a large message, so that its owner can tell a slow connection from a silent one.
+        self.progress_callback: Callable[[], None] | None = None
 
     @property
     def backlog_bytes(self) -> int:
@@ -73,7 +75,7 @@ class MessageConnection(Generic[Received]):
 
     async def receive(self) -> Received:
         """Return the next message. Close the connection after an exception or a cancellation."""
-        return await read_message(self._reader, self._decoder, self._max_received_bytes)
+        return await read_message(self._reader, self._decoder, self._max_received_bytes, self.progress_callback)
 
     def send(self, message: object) -> None:
         """Queue `message` without blocking or raising. A peer whose backlog exceeds the bound is disconnected."""
@@ -250,13 +252,22 @@ def encode_message(message: object) -> bytes:
 
 
 async def read_message(
-    reader: asyncio.StreamReader, decoder: "msgspec.msgpack.Decoder[Received]", max_size_bytes: int
+    reader: asyncio.StreamReader,
+    decoder: "msgspec.msgpack.Decoder[Received]",
+    max_size_bytes: int,
+    progress_callback: Callable[[], None] | None = None,
 ) -> Received:
     try:
         (size_bytes,) = LENGTH_PREFIX.unpack(await reader.readexactly(LENGTH_PREFIX.size))
         if size_bytes > max_size_bytes:
             raise MessageError(f"a message has {size_bytes} bytes; expected at most {max_size_bytes}")
-        return decoder.decode(await reader.readexactly(size_bytes))
+        if progress_callback is None or size_bytes <= TLS_RECORD_SIZE_BYTES:
+            return decoder.decode(await reader.readexactly(size_bytes))
+        parts = []
+        for offset in range(0, size_bytes, TLS_RECORD_SIZE_BYTES):
+            parts.append(await reader.readexactly(min(TLS_RECORD_SIZE_BYTES, size_bytes - offset)))
+            progress_callback()
+        return decoder.decode(b"".join(parts))
     except asyncio.IncompleteReadError as error:
         raise ConnectionResetError("the connection was closed") from error
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

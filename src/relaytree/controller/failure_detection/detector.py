@@ -10,16 +10,20 @@ No single broken path makes a node lost:
     fails              one succeeds                         the trunk is lost, unless a second pair of nodes can use it
 
 A node returns when it answers a ping, and a trunk when a data probe crosses it. A quick return shows that the verdict
-came from an overloaded machine, and lengthens all timeouts for a while.
+came from an overloaded machine, and lengthens timeouts for a while.
+
+Each trunk is also *checked* periodically, because an idle one has no reporter. A check makes no node lost.
 """
 
 import math
 import random
 from collections.abc import Collection
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
 from relaytree.controller.failure_detection.probe_router import ProbeRouter, ProbeState
+from relaytree.controller.failure_detection.timeout_scales import SitePair, TimeoutScales
 from relaytree.controller.timing import (
     DATA_PROBE_TIMEOUT_S,
     DISCONNECTION_TIMEOUT_S,
@@ -32,7 +36,8 @@ from relaytree.controller.timing import (
     RETURN_HOLD_S,
     SCAN_INTERVAL_S,
     SITE_PING_DELAY_S,
-    TIMEOUT_SCALE_HALF_LIFE_S,
+    TRUNK_CHECK_INTERVAL_S,
+    TRUNK_CHECK_TIMEOUT_S,
 )
 from relaytree.model.control_messages import ProbeOutcome
 from relaytree.model.topology import Topology
@@ -40,11 +45,8 @@ from relaytree.model.topology import Topology
 DATA_PROBE_ROUND_TRIP_COUNT = 3  # TCP, TLS and the probe itself.
 MAX_SUSPECTS_PER_INVESTIGATION = 4
 EXTRA_WITNESS_COUNT = 3
-# A quick return multiplies the timeout scale by this; its excess over 1 then decays.
-TIMEOUT_SCALE_FACTOR = 1.4
-MAX_TIMEOUT_SCALE = 8.0
+MAX_TRUNK_CHECKS_PER_SCAN = 10
 
-SitePair = tuple[int, int]
 _SUCCESS = ProbeOutcome.SUCCESS
 _ANSWERED_OUTCOMES = (ProbeOutcome.SUCCESS, ProbeOutcome.FAILURE)
 
@@ -84,6 +86,9 @@ class _Investigation:
     def get_data_probes(self) -> list[ProbeState]:
         return [probe for case in self.cases for probe in case if probe is not None]
 
+    def get_reached_nodes(self) -> set[int | None]:
+        return {probe.peer for probe in (*self.get_data_probes(), *self.extra_probes) if probe.outcome == _SUCCESS}
+
 
 class FailureDetector:
     """Feed `router` and `set_suspicions`, call `advance_probes` after each input and periodically, and send them."""
@@ -93,10 +98,8 @@ class FailureDetector:
     ) -> None:
         self.lost_nodes: frozenset[int] = frozenset()
         self.lost_trunks: frozenset[SitePair] = frozenset()
-        self.timeout_scale = 1.0
-        self._scale_time_s = 0.0
-        # Recent verdicts that rest on a timeout, each as its time and its nodes and trunks.
-        self._recent_verdicts: list[tuple[float, set[int | SitePair]]] = []
+        self._scales = TimeoutScales()
+        self._node_verdict_time_s = -math.inf
         self._router, self._random, self._frontend_sites = router, random_generator, frontend_sites
         self._topology = Topology((), (), (), ())
         self._site_nodes: list[list[int]] = []
@@ -111,12 +114,21 @@ class FailureDetector:
         self._next_investigation_times_s: dict[int, float] = {}
         self._return_pings: dict[int, ProbeState] = {}
         self._return_probes: dict[SitePair, ProbeState] = {}
-        self._next_scan_time_s = 0.0
+        # By (the peer's site, the prober's site): a check's first probe, and the investigation after its failure.
+        self._check_probes: dict[SitePair, ProbeState] = {}
+        self._check_investigations: dict[SitePair, _Investigation] = {}
+        self._unchecked_trunks: list[SitePair] = []  # The rest of the current round.
+        self._next_scan_time_s = self._next_check_time_s = 0.0
+
+    @property
+    def timeout_scale(self) -> float:
+        return self._scales.shared_scale
 
     def set_topology(self, topology: Topology, now_s: float) -> None:
         for node in range(len(self._topology.nodes), len(topology.nodes)):
             self._first_connection_deadlines_s[node] = now_s + FIRST_CONNECTION_TIMEOUT_S
         self._topology = topology
+        self._unchecked_trunks, self._check_probes, self._check_investigations = [], {}, {}
         self._site_nodes = [
             [node for node in nodes if not topology.nodes[node].is_removed] for nodes in topology.group_nodes_by_site()
         ]
@@ -165,6 +177,8 @@ class FailureDetector:
         else:
             for probes in (self._investigations, self._return_pings, self._return_probes):
                 probes.clear()
+            self._check_probes.clear()
+            self._check_investigations.clear()
 
     def advance_probes(self, now_s: float) -> None:
         """Evaluate complete probes and start new ones."""
@@ -181,13 +195,15 @@ class FailureDetector:
                 investigation.pings |= {
                     node: self._start_ping(node, now_s) for node in filter(self._is_in_service, nodes)
                 }
+            self._evaluate_trunks(site, investigation, now_s)
             if investigation.is_complete:
-                self._evaluate_investigation(site, self._investigations.pop(site), now_s)
+                self._evaluate_nodes(self._investigations.pop(site), now_s)
         is_scan_due = now_s >= self._next_scan_time_s
         if is_scan_due:
             self._next_scan_time_s = now_s + SCAN_INTERVAL_S * self.timeout_scale
-            decay = 0.5 ** ((now_s - self._scale_time_s) / TIMEOUT_SCALE_HALF_LIFE_S)
-            self.timeout_scale, self._scale_time_s = 1 + (self.timeout_scale - 1) * decay, now_s
+            self._scales.decay_scales(now_s)
+            self._evaluate_trunk_checks(now_s)
+            self._start_trunk_checks(now_s)
             self._start_return_probes(now_s)
         if is_scan_due or self._has_new_suspicion:
             self._has_new_suspicion = False
@@ -232,6 +248,8 @@ class FailureDetector:
             del deadlines_s[node]
         latest_time_s = now_s - DISCONNECTION_TIMEOUT_S
         return [
+            # A relay that has crashed together with its only child has no reporter.
+            *(router.closed_nodes if self._node_verdict_time_s > latest_time_s else ()),
             *(node for node, time_s in router.disconnection_times_s.items() if time_s <= latest_time_s),
             *(node for node, deadline_s in deadlines_s.items() if deadline_s <= now_s),
         ]
@@ -248,17 +266,18 @@ class FailureDetector:
             prober_pings = [self._start_ping(prober, now_s) for prober in sorted(probers)]
             self._investigations[site] = _Investigation(now_s, pings, cases, prober_pings, [])
 
-    def _start_case(self, prober: int, suspect: int, now_s: float) -> _Case:
-        probe = self._start_data_probe(prober, suspect, now_s)
+    def _start_case(self, prober: int, suspect: int, now_s: float, timeout_s: float = DATA_PROBE_TIMEOUT_S) -> _Case:
+        start_probe = partial(self._start_data_probe, now_s=now_s, timeout_s=timeout_s)
+        probe = start_probe(prober, suspect)
         prober_site, site = self._topology.nodes[prober].site, self._topology.nodes[suspect].site
         if prober_site == site:
             return _Case(probe, None, None)
         other_prober, other_peer = self._choose_node(prober_site, prober), self._choose_node(site, suspect)
-        trunk_probe = self._start_data_probe(
-            prober if other_prober is None else other_prober, suspect if other_peer is None else other_peer, now_s
+        trunk_probe = start_probe(
+            prober if other_prober is None else other_prober, suspect if other_peer is None else other_peer
         )
         witness = self._choose_witness(site, excluded_site=prober_site)
-        return _Case(probe, trunk_probe, None if witness is None else self._start_data_probe(witness, suspect, now_s))
+        return _Case(probe, trunk_probe, None if witness is None else start_probe(witness, suspect))
 
     def _start_extra_probes(self, site: int, suspects: list[int], now_s: float) -> list[ProbeState]:
         """Several cuts can silence a suspect's pings and its witness together."""
@@ -268,32 +287,64 @@ class FailureDetector:
         witnesses = [node for node in map(self._choose_node, sites) if node is not None]
         return [self._start_data_probe(witness, suspect, now_s) for witness in witnesses for suspect in suspects]
 
-    def _evaluate_investigation(self, site: int, investigation: _Investigation, now_s: float) -> None:
-        lost_nodes: set[int] = set()
-        lost_trunks: set[SitePair] = set()
-        probes = (*investigation.get_data_probes(), *investigation.extra_probes)
-        reached_nodes = {probe.peer for probe in probes if probe.outcome == _SUCCESS}
+    def _evaluate_trunks(self, site: int, investigation: _Investigation, now_s: float) -> None:
+        """Two failed probes of a serving suspect decide, so the verdict waits for no distant witness or other ping."""
         for probe, trunk_probe, _ in investigation.cases:
-            if probe.outcome != ProbeOutcome.FAILURE or probe.peer is None:
+            if probe.outcome != ProbeOutcome.FAILURE or probe.peer is None or trunk_probe is None:
                 continue
-            is_answering = investigation.pings[probe.peer].outcome in _ANSWERED_OUTCOMES
-            if not is_answering and probe.peer not in reached_nodes:
-                lost_nodes.add(probe.peer)
-            elif trunk_probe is not None and trunk_probe.outcome != _SUCCESS:
-                trunk = site, self._topology.nodes[probe.node].site
-                is_serving = investigation.pings[probe.peer].outcome == _SUCCESS or probe.peer in reached_nodes
-                if is_serving and self._trunk_return_times_s.get(trunk, -math.inf) < investigation.start_time_s:
-                    lost_trunks |= {trunk, trunk[::-1]}
-        if lost_nodes:
-            lost_nodes.update(
-                node
-                for node, ping in investigation.pings.items()
-                if node not in reached_nodes
-                and (ping.outcome == ProbeOutcome.NO_ANSWER or node in self._router.closed_nodes)
+            trunk = site, self._topology.nodes[probe.node].site
+            is_cut = trunk_probe.outcome != _SUCCESS and (
+                trunk_probe.outcome == ProbeOutcome.FAILURE or investigation.is_complete
             )
-        if lost_nodes or lost_trunks:
-            self._recent_verdicts.append((now_s, {*lost_nodes - self._router.closed_nodes, *lost_trunks}))
-            self.set_lost(self.lost_nodes | lost_nodes, self.lost_trunks | lost_trunks)
+            ping = investigation.pings[probe.peer]
+            is_serving = ping.outcome == _SUCCESS or probe.peer in investigation.get_reached_nodes()
+            has_returned = self._trunk_return_times_s.get(trunk, -math.inf) >= investigation.start_time_s
+            new_trunks = (self._trunk_delays_s.keys() & {trunk, trunk[::-1]}) - self.lost_trunks
+            if is_cut and is_serving and new_trunks and not has_returned:
+                self._scales.record_verdict({trunk, trunk[::-1]}, now_s)
+                self.lost_trunks |= new_trunks
+
+    def _evaluate_nodes(self, investigation: _Investigation, now_s: float) -> None:
+        failed_peers = {case.probe.peer for case in investigation.cases if case.probe.outcome == ProbeOutcome.FAILURE}
+        reached_nodes, closed_nodes = investigation.get_reached_nodes(), self._router.closed_nodes
+        outcomes = {node: ping.outcome for node, ping in investigation.pings.items() if node not in reached_nodes}
+        lost_nodes = {node for node in outcomes if node in failed_peers and outcomes[node] not in _ANSWERED_OUTCOMES}
+        if lost_nodes:
+            lost_nodes |= {node for node in outcomes if outcomes[node] == ProbeOutcome.NO_ANSWER}
+            lost_nodes |= outcomes.keys() & closed_nodes
+            self._node_verdict_time_s = now_s
+            self._scales.record_verdict({*lost_nodes - closed_nodes}, now_s)
+            self.set_lost(self.lost_nodes | lost_nodes, self.lost_trunks)
+
+    def _start_trunk_checks(self, now_s: float) -> None:
+        if not self._unchecked_trunks and now_s >= self._next_check_time_s:
+            self._next_check_time_s = now_s + TRUNK_CHECK_INTERVAL_S
+            self._unchecked_trunks = sorted({(min(trunk), max(trunk)) for trunk in self._trunk_delays_s})
+        trunks = self._unchecked_trunks[:MAX_TRUNK_CHECKS_PER_SCAN]
+        del self._unchecked_trunks[:MAX_TRUNK_CHECKS_PER_SCAN]
+        skipped_trunks = {*self.lost_trunks, *self._check_probes, *self._check_investigations}
+        for trunk in trunks:
+            if skipped_trunks.isdisjoint({trunk, trunk[::-1]}):
+                self._start_trunk_check(trunk, now_s)
+
+    def _start_trunk_check(self, trunk: SitePair, now_s: float) -> None:
+        """The peer requires no control connection: the cut may have left its site without any."""
+        for site, prober_site in self._random.sample([trunk, trunk[::-1]], 2):
+            prober, peers = self._choose_node(prober_site), list(filter(self._is_in_service, self._site_nodes[site]))
+            if prober is not None and peers:
+                probe = self._start_data_probe(prober, self._random.choice(peers), now_s, TRUNK_CHECK_TIMEOUT_S)
+                self._check_probes[site, prober_site] = probe
+                return
+
+    def _evaluate_trunk_checks(self, now_s: float) -> None:
+        for trunk in [trunk for trunk, probe in self._check_probes.items() if probe.is_complete]:
+            probe = self._check_probes.pop(trunk)
+            if probe.outcome == ProbeOutcome.FAILURE and probe.peer is not None:
+                case = self._start_case(probe.node, probe.peer, now_s, TRUNK_CHECK_TIMEOUT_S)
+                pings = {probe.peer: self._start_ping(probe.peer, now_s)}
+                self._check_investigations[trunk] = _Investigation(now_s, pings, [case], [], [])
+        for trunk in [trunk for trunk, each in self._check_investigations.items() if each.is_complete]:
+            self._evaluate_trunks(trunk[0], self._check_investigations.pop(trunk), now_s)
 
     def _start_return_probes(self, now_s: float) -> None:
         for source_site, target_site in self.lost_trunks:
@@ -306,27 +357,23 @@ class FailureDetector:
         for node in [node for node, ping in self._return_pings.items() if ping.is_complete]:
             if self._return_pings.pop(node).outcome in _ANSWERED_OUTCOMES:
                 self.lost_nodes -= {node}
-                self._note_return(node, now_s)
+                self._scales.record_return(node, now_s)
         for trunk in [trunk for trunk, probe in self._return_probes.items() if probe.is_complete]:
             if self._return_probes.pop(trunk).outcome == _SUCCESS:
                 self.lost_trunks -= {trunk, trunk[::-1]}
                 self._trunk_return_times_s[trunk] = self._trunk_return_times_s[trunk[::-1]] = now_s + RETURN_HOLD_S
-                self._note_return(trunk, now_s)
-
-    def _note_return(self, item: int | SitePair, now_s: float) -> None:
-        earliest_time_s = now_s - QUICK_RETURN_DURATION_S * self.timeout_scale
-        verdicts = [verdict for verdict in self._recent_verdicts if verdict[0] > earliest_time_s]
-        self._recent_verdicts = [verdict for verdict in verdicts if item not in verdict[1]]
-        if len(self._recent_verdicts) < len(verdicts):
-            self.timeout_scale = min(self.timeout_scale * TIMEOUT_SCALE_FACTOR, MAX_TIMEOUT_SCALE)
+                self._scales.record_return(trunk, now_s)
 
     def _start_ping(self, node: int, now_s: float) -> ProbeState:
-        return self._router.start_probe(node, None, PING_TIMEOUT_S * self.timeout_scale, now_s)
+        return self._router.start_probe(node, None, PING_TIMEOUT_S * self._scales.get_scale(node), now_s)
 
-    def _start_data_probe(self, node: int, peer: int, now_s: float) -> ProbeState:
+    def _start_data_probe(
+        self, node: int, peer: int, now_s: float, timeout_s: float = DATA_PROBE_TIMEOUT_S
+    ) -> ProbeState:
         sites = self._topology.nodes[peer].site, self._topology.nodes[node].site
         delay_s = self._trunk_delays_s.get(sites) or self._trunk_delays_s.get(sites[::-1], 0.0)
-        timeout_s = DATA_PROBE_TIMEOUT_S * self.timeout_scale + DATA_PROBE_ROUND_TRIP_COUNT * 2 * min(delay_s, 1.0)
+        timeout_s *= self._scales.get_scale(node, peer, sites)
+        timeout_s += DATA_PROBE_ROUND_TRIP_COUNT * 2 * min(delay_s, 1.0)
         return self._router.start_probe(node, peer, timeout_s, now_s)
 
     def _choose_witness(self, site: int, excluded_site: int | None) -> int | None:

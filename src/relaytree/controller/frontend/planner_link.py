@@ -98,14 +98,15 @@ class PlannerLink:
 
     async def _run_connection(self) -> None:
         connection = self.connection = await self._connect(PLANNER_CONNECT_TIMEOUT_S)
+        connection.progress_callback = self._record_progress
         try:
-            self._last_message_time_s = self._clock.get_time_s()
+            self._record_progress()
             self.pending = FrontendState(0)
             self._listener.handle_planner_connection(self)
             entry = bytearray()
             while True:
                 message = await connection.receive()
-                self._last_message_time_s = self._clock.get_time_s()
+                self._record_progress()
                 if isinstance(message, PlannerHeartbeat):
                     self._is_leader, self._leader_name = message.is_leader, message.leader_name
                 elif isinstance(message, EntryChunk):
@@ -115,6 +116,9 @@ class PlannerLink:
         finally:
             self.connection, self._is_leader, self._leader_name = None, False, None
             connection.close()
+
+    def _record_progress(self) -> None:
+        self._last_message_time_s = self._clock.get_time_s()
 
     async def _handle_chunk(self, entry: bytearray, chunk: EntryChunk) -> None:
         entry += chunk.data

@@ -62,6 +62,12 @@ class Session:
         self.is_reporting = False  # The frontend asked for reports.
         self.request_times_s: deque[float] = deque()  # Of the unacknowledged requests.
         self.response_timer: asyncio.TimerHandle | None = None
+        self.last_response_time_s, self.min_response_time_s = math.inf, math.inf
+        self.progress_time_s = -math.inf  # Of the latest part of a large message, behind which acknowledgements wait.
+        connection.progress_callback = self._record_progress
+
+    def _record_progress(self) -> None:
+        self.progress_time_s = asyncio.get_running_loop().time()
 
     def get_waiting_time_s(self, now_s: float) -> float:
         return now_s - self.request_times_s[0] if self.request_times_s else 0.0
@@ -288,13 +294,13 @@ class SessionPool:
                         self._has_epoch.set()
         finally:
             session.cancel_response_timer()
+            session.connection.progress_callback = None  # Ends the reference cycle.
             session.connection.close()
 
     def _handle_acknowledgement(self, session: Session, acknowledgement: Acknowledgement) -> None:
         if not session.request_times_s:
             raise MessageError("an acknowledgement answers no request")
-        response_time_s = min(self._loop.time() - session.request_times_s.popleft(), MAX_RESPONSE_TIME_S)
-        self._response_time_s = max(response_time_s, self._response_time_s * RESPONSE_TIME_DECAY)
+        self._record_response_time(session, self._loop.time() - session.request_times_s.popleft())
         if not session.request_times_s:
             session.cancel_response_timer()
         session.has_leader, session.is_cut_off = acknowledgement.has_leader, acknowledgement.is_cut_off
@@ -309,6 +315,14 @@ class SessionPool:
             self._rotate_if_leaderless(session)
         self._update_tunnel_requirement()
 
+    def _record_response_time(self, session: Session, response_time_s: float) -> None:
+        """An answer counts as slower than its session's best only as far as the other sessions are slow too."""
+        session.last_response_time_s, now_s = response_time_s, self._loop.time()
+        session.min_response_time_s = min(session.min_response_time_s, response_time_s)
+        times_s = (max(each.last_response_time_s, each.get_waiting_time_s(now_s)) for each in self.get_sessions())
+        sample_s = min(max(min(times_s), session.min_response_time_s), MAX_RESPONSE_TIME_S)
+        self._response_time_s = max(sample_s, self._response_time_s * RESPONSE_TIME_DECAY)
+
     def _start_response_timer(self, session: Session, delay_s: float) -> None:
         due_time_s = self._loop.time() + delay_s
         session.response_timer = self._loop.call_at(due_time_s, self._check_response, session, due_time_s)
@@ -320,7 +334,7 @@ class SessionPool:
         self._start_response_timer(session, RESPONSE_CHECK_INTERVAL_S)
         if now_s - due_time_s < RESPONSE_CHECK_INTERVAL_S:  # After a stall, the answer may be waiting to be read.
             self._update_tunnel_requirement()
-            if session.get_waiting_time_s(now_s) >= timeout_s:
+            if min(session.get_waiting_time_s(now_s), now_s - session.progress_time_s) >= timeout_s:
                 if session not in self._tunnels:
                     self._timed_out_frontends.add(session.route)
                 session.connection.close()

@@ -4,6 +4,8 @@ Every frame that does not arrive live is a hole, whatever the cause: a failure, 
 All descendants see the hole at the same time, so their requests, and those for rate, run in parallel.
 """
 
+from itertools import pairwise
+
 from relaytree.model.rate_requests import Purpose
 from relaytree.node.forwarding.state import Channel, NodeState, Phase, Upstream
 from relaytree.node.links.wire import MAX_RANGE_COUNT, RequestFrames
@@ -27,8 +29,23 @@ def add_range(channel: Channel, new_range: FrameRange) -> None:
         if is_covered and each.deadline_s + MIN_RETRY_DELAY_S >= new_range.deadline_s:
             return
     channel.missing_ranges.append(new_range)
-    if len(channel.missing_ranges) > MAX_RANGE_COUNT:
+    if len(channel.missing_ranges) > MAX_RANGE_COUNT and not _merge_latest_ranges(channel.missing_ranges):
         channel.missing_ranges.remove(max(channel.missing_ranges, key=lambda each: (each.purpose, -each.deadline_s)))
+
+
+def _merge_latest_ranges(ranges: list[FrameRange]) -> bool:
+    """Replace the two overlapping ranges of one purpose that expire last by their union; return whether any overlap."""
+    for later, earlier in pairwise(sorted(ranges, key=lambda each: (each.purpose, each.first_sequence), reverse=True)):
+        if later.purpose is earlier.purpose and later.first_sequence <= earlier.last_sequence:
+            ranges.remove(later)
+            ranges[ranges.index(earlier)] = FrameRange(
+                earlier.first_sequence,
+                max(earlier.last_sequence, later.last_sequence),
+                earlier.purpose,
+                max(earlier.deadline_s, later.deadline_s),
+            )
+            return True
+    return False
 
 
 def require_frames(channel: Channel, frame_range: FrameRange, now_s: float) -> None:

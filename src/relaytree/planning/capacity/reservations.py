@@ -33,6 +33,8 @@ from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import NO_LINK, UNUSABLE, Positions, State, entry_kernel, to_float
 
 _MIN_LINKS_PER_THREAD = 50_000
+# This long after its verdict, a paused node has stalled for so long that it closes its incoming links when it resumes.
+_ABANDONED_LINK_DELAY_S = 0.5
 
 ReportedRates = dict[int, dict[int, int]]  # In kbit/s, by source and then by target.
 
@@ -101,6 +103,9 @@ def release_reservations(
 
     A link is deleted only after the time that refills its token bucket, because a restarted sender that gets the link
     again starts with a full one. Returns the earliest such time that is still to come.
+
+    Neither end of an *abandoned* link can confirm anything: both are lost, although their trunk and sites work. It is
+    released if a raise waits. The nodes of a lost site may still reach each other, so their links stay reserved.
     """
     state, links = network.state, network.links
     ledger = state.ledger[: len(links)]
@@ -117,16 +122,29 @@ def release_reservations(
     promised_kbps[is_closed[rows] & (epochs[targets] >= lowered_epochs)] = 0
     is_silent = (state.nodes["rank"][sources] == UNUSABLE) & (state.nodes["rank"][targets] == UNUSABLE)
     promised_kbps[is_silent & network.is_node_removed[sources]] = 0
+    is_abandoned = is_silent & is_raise_waiting & (promised_kbps > 0) & _select_working_trunk_links(network, rows)
+    is_abandoned &= ledger["limit_kbps"][rows] == 0
+    promised_kbps[is_abandoned] = 0
     reserved_kbps, refill_times_s = ledger["reserved_kbps"][rows], ledger["refill_time_s"][rows]
     promised_kbps = promised_kbps.clip(ledger["limit_kbps"][rows], reserved_kbps)
     is_starting = (promised_kbps == 0) & (refill_times_s == 0)
     refill_times_s[is_starting] = now_s + BURST_DURATION_S + BURST_SIZE_BYTES / (125 * reserved_kbps[is_starting])
+    refill_times_s[is_starting & is_abandoned] += _ABANDONED_LINK_DELAY_S
     is_refilling = (promised_kbps == 0) & (refill_times_s > now_s)
     if is_raise_waiting:  # A running sender keeps the bucket of a deleted link.
         is_refilling &= epochs[sources] < lowered_epochs
     ledger["reserved_kbps"][rows] = np.where(is_refilling, reserved_kbps, promised_kbps)
     ledger["refill_time_s"][rows] = refill_times_s * is_refilling
     return float(refill_times_s[is_refilling].min(initial=math.inf))
+
+
+def _select_working_trunk_links(network: Network, rows: Positions) -> NDArray[np.bool_]:
+    """Return whether each link of `rows` is on a usable trunk whose two sites have a usable node."""
+    nodes, links = network.state.nodes, network.links
+    source_sites, target_sites = nodes["site"][links["source"][rows]], nodes["site"][links["target"][rows]]
+    is_site_usable = network.sum_by_site(nodes["rank"] < UNUSABLE) > 0
+    is_trunk_usable = (source_sites != target_sites) & network.state.hops["is_usable"][links["hop"][rows]]
+    return np.asarray(is_trunk_usable & is_site_usable[source_sites] & is_site_usable[target_sites])
 
 
 def release_earlier_limits(

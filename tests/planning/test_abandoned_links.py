@@ -1,0 +1,48 @@
+"""The reservation of a link whose two ends are lost."""
+
+import pytest
+
+from relaytree.model.reports import NodeReport
+from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
+
+SOURCE_EDGES, TARGET_EDGES = range(1, 5), range(5, 9)
+
+
+def run_without_nodes(driver: EngineDriver, lost_nodes: set[int], duration_s: float) -> None:
+    driver.engine.set_lost(frozenset(lost_nodes), frozenset())
+    for _ in range(round(duration_s / 0.05)):
+        driver.run_for(0.05, is_acknowledging=False)
+        for node in set(range(len(driver.plan.topology.nodes))) - lost_nodes:
+            driver.engine.handle_report(NodeReport(node, 1, driver.plan.epoch))
+
+
+def get_trunk_rates_kbps(driver: EngineDriver, field: str) -> dict[tuple[int, int], int]:
+    rows = driver.plan.links[["source", "target", field]].tolist()
+    return {row[:2]: row[2] for row in rows if row[0] in SOURCE_EDGES and row[1] in TARGET_EDGES}
+
+
+@pytest.fixture
+def driver() -> EngineDriver:
+    trunks = [create_trunk(0, 1), create_trunk(1, 2, capacity_mbps=7)]
+    topology = create_topology([4, 4], trunks, [create_channel(0, bitrate_kbps=4000)])
+    driver = EngineDriver(topology, [(0, edge) for edge in (*SOURCE_EDGES, *TARGET_EDGES)])
+    assert not driver.settle().refused_pairs
+    return driver
+
+
+def test_link_between_two_lost_edges_yields_to_its_replacement(driver: EngineDriver) -> None:
+    rates_kbps = get_trunk_rates_kbps(driver, "reserved_kbps")
+    link = max(rates_kbps, key=rates_kbps.get)
+    run_without_nodes(driver, set(link), 0.5)
+    assert get_trunk_rates_kbps(driver, "reserved_kbps")[link] == rates_kbps[link]
+    run_without_nodes(driver, set(link), 0.6)
+    assert link not in get_trunk_rates_kbps(driver, "reserved_kbps")
+    assert max(get_trunk_rates_kbps(driver, "limit_kbps").values()) >= 4000
+
+
+@pytest.mark.parametrize("site_edges", [SOURCE_EDGES, TARGET_EDGES])
+def test_link_of_a_lost_site_stays_reserved(driver: EngineDriver, site_edges: range) -> None:
+    rates_kbps = get_trunk_rates_kbps(driver, "reserved_kbps")
+    link = max(rates_kbps, key=rates_kbps.get)
+    run_without_nodes(driver, {*link, *site_edges}, 5)
+    assert get_trunk_rates_kbps(driver, "reserved_kbps")[link] == rates_kbps[link]
