@@ -1,0 +1,17 @@
+# N3: a link between two dead edges kept its trunk full
+
+**Found by** an independent tester (a model).
+
+**How it showed.** After both ends of a trunk link crashed together, the site behind the trunk got no frame.
+
+**Cause.** A reservation fell only on the word of its sender or its receiver. The sender also had no child left to suspect it.
+
+**Fix.** If both ends are lost while the trunk and both sites work, and a raise waits, the link is released after 0.5 s and its
+bucket's refill time. A node that was only paused has then stalled for over 1 s, and closes its incoming links when it resumes.
+Links of a lost site stay reserved, because its nodes may still reach each other. After a verdict, every node whose control
+connections have closed is investigated at once.
+
+**Cost.** This release rests on two verdicts instead of a confirmation. Two nodes that fail their pings and probes but still reach
+each other could exceed it.
+
+**Test.** `tests/end_to_end/test_link_with_two_dead_ends.py` and `tests/planning/test_abandoned_links.py`.

@@ -1,0 +1,14 @@
+# N5: a tunnel of three hops opens too slowly (open)
+
+**Found by** an independent tester (a model).
+
+**How it showed.** One cut of a seven-site ring with 14 ms trunks ended 6 of 8 streams.
+
+**Cause.** A neighbor offers a tunnel only once its own works. In one traced run the second hop opened 0.34 s after the first, the
+third 0.48 s later, and the verdict followed after another 0.81 s.
+
+**Fix.** None. Believing the cut report however old it is would save most of the last step, but an isolated site would then lose
+its trunks at its heal. The epoch and the subscriptions need further round trips, so the tunnels must also open in parallel, or
+exist before the cut.
+
+**Test.** `tests/end_to_end/test_ring_cut_with_control_tunnels.py`, expected to fail.
