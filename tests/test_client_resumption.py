@@ -27,7 +27,7 @@ async def start_stream(request, data: bytes) -> web.StreamResponse:
 
 
 @asynccontextmanager
-async def follow_scripted_edge(*handlers):
+async def follow_scripted_edge(*handlers, silence_timeout_s=None):
     """Yield `follow_channel` at a server that answers each request with the next of `handlers`."""
     remaining_handlers = iter(handlers)
 
@@ -36,7 +36,7 @@ async def follow_scripted_edge(*handlers):
 
     async with (
         RawTestServer(handle_request) as server,
-        Client("token", silence_timeout_s=None) as client,
+        Client("token", silence_timeout_s=silence_timeout_s) as client,
         aclosing(client.follow_channel([f"http://{server.host}:{server.port}"], "news", is_steered=True)) as records,
         asyncio.timeout(20),
     ):
@@ -101,6 +101,27 @@ async def test_overlap_of_the_two_streams_of_a_move_is_yielded_once():
         overlap_received.set()
         gap, frame = await anext(records), await anext(records)
         assert (gap.kind, gap.sequence, frame.sequence) == (RecordKind.GAP, 4, 6)
+
+
+@pytest.mark.parametrize("first_stream_recovers", [False, True])
+async def test_next_edge_is_asked_before_a_silent_stream_times_out(first_stream_recovers):
+    failover_requested, open_transports = asyncio.Event(), []
+
+    async def send_first_stream(request):
+        open_transports.append(request.transport)
+        response = await start_stream(request, encode_frames(1))
+        await failover_requested.wait()
+        await response.write(encode_frames(2) if first_stream_recovers else b"")
+        await asyncio.Future()
+
+    async def send_second_stream(request):
+        if open_transports[0].is_closing() or request.query["after"] != "1":
+            return web.Response(status=400)
+        failover_requested.set()
+        return await (asyncio.Future() if first_stream_recovers else start_stream(request, encode_frames(2)))
+
+    async with follow_scripted_edge(send_first_stream, send_second_stream, silence_timeout_s=2.5) as records:
+        assert [(await anext(records)).sequence for _ in range(2)] == [1, 2]
 
 
 async def test_request_leaves_the_viewer_count_to_the_token():

@@ -31,6 +31,9 @@ from relaytree.model.refusal import Refusal
 
 # An edge answers within 2 s and sends a record at least every 2 s, so a longer silence means that it has failed.
 DEFAULT_SILENCE_TIMEOUT_S = 2.5
+# After this share of the timeout, `follow_channel` also asks the next edge, so that it is live again within 2 s.
+_FAILOVER_SILENCE_SHARE = 0.4
+_FAILOVER_CHECK_INTERVAL_S = 0.05
 _RETRY_INTERVAL_S = 0.2
 _MAX_REDIRECT_COUNT = 10
 _AVOIDANCE_DURATION_S = 3.0  # After a stream has failed, its address is the last of its host name for this long.
@@ -107,6 +110,10 @@ class Subscription:
         self._session, self._response = session, response
         self._parser = RecordParser()
         self._unread_records: deque[Record] = deque()
+
+    @property
+    def received_bytes(self) -> int:
+        return self._response.content.total_bytes
 
     async def read_records(self) -> list[Record]:
         """Return all records that have arrived, waiting for at least one; an empty list at the end of the stream."""
@@ -207,14 +214,17 @@ class Client:
     ) -> AsyncGenerator[Record, None]:
         """Yield frame and gap records without end, each sequence number once and in order.
 
-        After an end record, a refusal or a network failure, resume at the next of `edge_urls`. With `is_steered`, also
-        accept an invitation to move; the present stream continues until the next one is open.
+        After an end record, a refusal or a network failure, resume at the next of `edge_urls`. After a silence or an
+        invitation to move, do so too, but keep the present stream until the next one is open.
         Raise `RequestError` only for errors that a retry cannot correct, such as an unknown channel or token.
         """
         if not edge_urls:
             raise ValueError("edge_urls is empty; expected at least one URL")
         options = _StreamOptions(channel, viewer_count, start_at_keyframe, is_steered)
-        follower = _ChannelFollower(partial(self._open_subscription, options), self._resolver, edge_urls, after)
+        silence_timeout_s = self._session.timeout.sock_read
+        failover_delay_s = _FAILOVER_SILENCE_SHARE * silence_timeout_s if silence_timeout_s else None
+        open_subscription = partial(self._open_subscription, options)
+        follower = _ChannelFollower(open_subscription, self._resolver, edge_urls, after, failover_delay_s)
         async with aclosing(follower.generate_records()) as records:
             async for record in records:
                 yield record
@@ -253,11 +263,12 @@ class _ChannelFollower:
         resolver: _EdgeResolver,
         edge_urls: Sequence[str],
         after: int | None,
+        failover_delay_s: float | None,
     ) -> None:
         self._open_subscription, self._resolver, self._after = open_subscription, resolver, after
-        self._edge_urls = itertools.cycle(edge_urls)
+        self._edge_urls, self._failover_delay_s = itertools.cycle(edge_urls), failover_delay_s
         self._redirect_target_url: str | None = None  # Of the latest request.
-        self._move_task: asyncio.Task[Subscription] | None = None  # Opens the next stream after an invitation.
+        self._move_task: asyncio.Task[Subscription] | None = None  # Opens the next stream beside the present one.
 
     async def generate_records(self) -> AsyncGenerator[Record, None]:
         try:
@@ -265,18 +276,39 @@ class _ChannelFollower:
                 subscription = await self._finish_move() or await self._retry_requests()
                 has_progressed = False
                 with closing(subscription), suppress(*_NETWORK_ERRORS):
-                    async for record in subscription:
-                        if (new_record := self._accept_record(record)) is not None:
+                    while records := await self._read_records(subscription):
+                        for new_record in filter(None, map(self._accept_record, records)):
                             has_progressed = True
                             yield new_record
-                        if self._check_move(is_invited=record.kind == RecordKind.MOVE):
+                        if self._check_move(any(record.kind == RecordKind.MOVE for record in records)):
                             break
                 self._resolver.record_failure(subscription.peer_address)
                 if not has_progressed:
                     await asyncio.sleep(_RETRY_INTERVAL_S)
         finally:
-            if self._move_task is not None and not self._move_task.cancel() and (unused := await self._finish_move()):
-                unused.close()
+            await self._cancel_move()
+
+    async def _read_records(self, subscription: Subscription) -> list[Record]:
+        """Start a move if the stream is silent. Return no record at its end, or once the next stream is open."""
+        timeout_s, is_suspected = self._failover_delay_s, False
+        while True:
+            received_bytes = subscription.received_bytes
+            try:
+                async with asyncio.timeout(timeout_s) as timeout:
+                    records = await subscription.read_records()
+            except TimeoutError:
+                if not timeout.expired():
+                    raise
+            else:
+                if is_suspected and records and records[-1].kind != RecordKind.END:
+                    await self._cancel_move()
+                return records
+            if subscription.received_bytes == received_bytes:
+                is_suspected = True
+                self._resolver.record_failure(subscription.peer_address)
+                if self._check_move(should_start=self._move_task is None):
+                    return []
+                timeout_s = _RETRY_INTERVAL_S if self._move_task is None else _FAILOVER_CHECK_INTERVAL_S
 
     def _accept_record(self, record: Record) -> Record | None:
         """Return the part of a frame or gap that no earlier record has covered. The two streams of a move overlap."""
@@ -290,15 +322,20 @@ class _ChannelFollower:
         self._after = last_sequence
         return record
 
-    def _check_move(self, is_invited: bool) -> bool:
-        """Start a move if `is_invited`, and return whether its stream is open. A refused move is abandoned."""
+    def _check_move(self, should_start: bool) -> bool:
+        """Start a move if `should_start`, and return whether its stream is open. A refused move is abandoned."""
         if self._move_task is not None and self._move_task.done():
             if self._move_task.exception() is None:
                 return True
             self._move_task = None
-        if is_invited and self._move_task is None:
+        if should_start and self._move_task is None:
             self._move_task = asyncio.create_task(self._request_next_edge())
         return False
+
+    async def _cancel_move(self) -> None:
+        if self._move_task is not None and not self._move_task.cancel() and (unused := await self._finish_move()):
+            unused.close()
+        self._move_task = None
 
     async def _finish_move(self) -> Subscription | None:
         task, self._move_task = self._move_task, None
