@@ -6,8 +6,9 @@
 
 **Cause.** An absent `published_channels` decodes like an empty one.
 
-**Fix.** The frontend recognizes such an origin by its hello, and marks its reports.
+**Fix.** A node's hello says that it reports publishers, and the frontend marks the empty reports of other origins. A first
+attempt used `accepts_compressed_site` for that, which 0.1.0 also sets.
 
-**Cost.** Until an origin of 0.1.0 is upgraded, a missing publisher there is not reported.
+**Cost.** Until an origin is upgraded, the loss of all its publishers is not reported.
 
-**Test.** `tests/controller/test_status_evidence.py`.
+**Test.** `tests/controller/test_status_evidence.py` and `test_frontend.py`.

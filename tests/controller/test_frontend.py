@@ -230,3 +230,13 @@ async def test_malformed_input_closes_only_its_own_connection(leader):
     await leader.control_plane.wait_for_adoption(leader.plan.epoch)
     assert list(node.adoption_times_s) == [1, 2]
     assert loop_errors == []
+
+
+@pytest.mark.parametrize("reports_publishers", [True, False])
+async def test_reports_of_an_origin_that_cannot_list_publishers_are_marked(leader, reports_publishers):
+    connection = await leader.connect_as_node(ORIGIN)
+    connection.send(NodeHello(1, 1, reports_publishers=reports_publishers))
+    connection.send(SequencedReport(1, 1, NodeReport(ORIGIN, 1, 1, is_snapshot=True)))
+    report = await wait_until(lambda: leader.reports.reports.get(ORIGIN))
+    assert report.state.omits_publishers != reports_publishers
+    connection.close()

@@ -52,7 +52,7 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     conforming_channels: tuple[int, ...] = ()
     # Origins only: the channels that have a working publisher, which may stand by.
     published_channels: list[int] = []
-    # Set by the frontend for an origin of release 0.1.0, whose reports lack `published_channels`.
+    # Set by the frontend for an origin that may be of release 0.1.0, which has no `published_channels`.
     omits_publishers: bool = False
     # Origins only: the offered channels whose publisher here will send a keyframe when a handover would end.
     accepted_handovers: list[int] = []

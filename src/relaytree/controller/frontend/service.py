@@ -101,6 +101,9 @@ class Frontend:
                 message = await connection.receive()
                 if connection.is_closed:
                     return  # The message was buffered, and another session may have the node by now.
+                if isinstance(message, SequencedReport) and not hello.reports_publishers:
+                    state = message.state
+                    state.omits_publishers = connection.peer.role == "origin" and not state.published_channels
                 self._handle_node_message(session, message)
         finally:
             self._remove_session(session)
@@ -166,7 +169,6 @@ class Frontend:
         if error is not None or not self._reports.is_next(report):
             raise MessageError(f"report {report.sequence} of node {node} is invalid: {error or 'it is out of order'}")
         self.received_report_count += 1
-        report.state.omits_publishers = session.connection.peer.role == "origin" and not session.accepts_compressed_site
         self._reports.add_report(report)
         session.epoch = max(session.epoch, state.epoch)
         for link in self.links:
@@ -245,6 +247,7 @@ class Frontend:
         for link in self.links:
             link.handle_tick(now_s)
             if has_new_request and link.connection is not None:
+                link.flush_pending()  # The planner learns of a node's connection before it grants its start.
                 link.connection.send(self.distributor.start_request)
 
     def _update_leader_contact(self, now_s: float) -> None:

@@ -139,7 +139,13 @@ class ControlClient:
 
     def handle_connection(self, session: Session) -> None:
         plan = self._node.plan
-        hello = NodeHello(self._node.incarnation, plan.epoch, accepts_compressed_site=True, epoch_hash=plan.epoch_hash)
+        hello = NodeHello(
+            self._node.incarnation,
+            plan.epoch,
+            accepts_compressed_site=True,
+            epoch_hash=plan.epoch_hash,
+            reports_publishers=True,
+        )
         self._pool.send_request(session, encode_message(hello))
 
     def handle_message(self, session: Session, message: MessageToNode) -> None:
