@@ -14,7 +14,14 @@ def count_slow_resources(plan):
 
 
 @pytest.mark.parametrize(
-    ("duration_s", "level", "expected_count"), [(0.4, 0.05, 0), (0.5, 0.3, 0), (5.0, 0.3, 1), (5.0, 0.7, 1)]
+    ("duration_s", "level", "expected_count"),
+    [
+        (0.4, 0.05, 0),
+        (0.5, 0.3, 0),
+        (5.0, 0.3, 1),
+        (5.0, 0.7, 1),
+        pytest.param(0.9, 0.05, 0, marks=pytest.mark.xfail(reason="K4")),
+    ],
 )
 def test_only_a_lasting_shortage_of_a_wide_link_drains_its_sender(duration_s, level, expected_count):
     cluster = start_cluster([4, 3], [create_trunk(0, 1), create_trunk(1, 2)], channel_count=8, bitrate_kbps=2000)

@@ -6,10 +6,14 @@ from tests.support.forwarding.small_clusters import list_late_times_s, start_clu
 from tests.support.planning import create_trunk
 
 
-@pytest.mark.parametrize(("delay_ms", "bound_ms"), [(327, 400), (345, 400), (120, 180)])
-def test_move_to_a_path_near_the_bound_ends_no_stream(delay_ms, bound_ms):
+@pytest.mark.parametrize(
+    ("delay_ms", "bound_ms", "clock_offset_s"),
+    [(327, 400, 0), (345, 400, 0), (120, 180, 0), pytest.param(327, 400, 5, marks=pytest.mark.xfail(reason="K35"))],
+)
+def test_move_to_a_path_near_the_bound_ends_no_stream(delay_ms, bound_ms, clock_offset_s):
     trunks = [create_trunk(0, 1), create_trunk(0, 2, delay_ms=delay_ms), create_trunk(2, 1, 0.9, 3)]
     cluster = start_cluster([2, 1], trunks, delay_bound_ms=bound_ms)
+    cluster.network.processes[1].wall_clock_offset_s += clock_offset_s
     sinks, _ = cluster.add_viewers(0, 1), cluster.add_viewers(0, 3)
     cluster.network.run_for(5.0)
     cluster.change_engine(type(cluster.engine).set_lost, frozenset(), frozenset({(0, 1)}))

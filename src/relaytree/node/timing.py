@@ -29,6 +29,8 @@ CHILD_TIMEOUT_S = PREPARE_TIMEOUT_S = 3 * PING_INTERVAL_S
 STALL_TIMEOUT_S = RECOVERY_BOUND_S - RESPONSE_MARGIN_S
 # A request is refused this long after it arrived. A gap marker is due this long after the start of an outage.
 ADMISSION_TIMEOUT_S = OUTAGE_TIMEOUT_S = STALL_TIMEOUT_S - CHECK_INTERVAL_S
+# A stream whose connection was closed by a pause of its edge ends this long after the pause, unless it has a parent.
+PAUSE_RECOVERY_TIMEOUT_S = RECOVERY_BOUND_S / 5
 # A stream waits for a missing frame for this long after the origin sent the last data before it.
 GAP_TIMEOUT_S = STALL_TIMEOUT_S - SUSPICION_TIMEOUT_S
 # The deadline of a request for those frames, from the detection of the loss.

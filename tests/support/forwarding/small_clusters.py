@@ -11,6 +11,7 @@ from relaytree.testbed.video.settings import VideoSettings
 from tests.support.forwarding.bottleneck import Bottleneck
 from tests.support.forwarding.checks import DELAY_BOUND_S, RecordingSink
 from tests.support.forwarding.cluster import SimulatedCluster
+from tests.support.forwarding.network import Path
 from tests.support.planning import create_channel, create_topology
 
 
@@ -35,8 +36,12 @@ def set_trunk_delay(cluster: SimulatedCluster, source_site: int, target_site: in
 
 
 def limit_trunk_rate(cluster: SimulatedCluster, source_site: int, target_site: int, rate_kbps: float) -> None:
+    limit_rate(cluster, list_trunk_paths(cluster, source_site, target_site), rate_kbps)
+
+
+def limit_rate(cluster: SimulatedCluster, paths: Iterable[Path], rate_kbps: float) -> None:
     bottleneck = Bottleneck(125 * rate_kbps, False, cluster.network.call_later)
-    cluster.network.bottlenecks |= dict.fromkeys(list_trunk_paths(cluster, source_site, target_site), bottleneck)
+    cluster.network.bottlenecks |= dict.fromkeys(paths, bottleneck)
 
 
 def list_late_times_s(sinks: Iterable[RecordingSink], bound_s: float = DELAY_BOUND_S) -> list[float]:

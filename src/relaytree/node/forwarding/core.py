@@ -45,6 +45,8 @@ from relaytree.node.timing import (
     HEARTBEAT_INTERVAL_S,
     JOIN_REPORT_DELAY_S,
     MAX_LAG_S,
+    PARENT_TIMEOUT_S,
+    PAUSE_RECOVERY_TIMEOUT_S,
     REPAIR_DURATION_S,
 )
 
@@ -70,6 +72,7 @@ class ForwardingCore:
         self._floors = FloorMonitor(node)
         self._check_time_s = math.inf
         self._running_time_s = math.inf  # The node has stalled if it finds the clock far past this time.
+        self._pause_end_s = math.inf  # Of a stall that has closed the connections, until its streams are checked.
         self._trim_order: deque[Channel] = deque()
         self._shedder = LoadShedder(node, self._upstreams, self._downstreams)
         self._poll_time_s = self._poll_interval_s = math.inf  # The interval is the shortest since the last check.
@@ -86,6 +89,8 @@ class ForwardingCore:
             self.links.handle_own_stall(now_s - self._running_time_s)
             self._origin.handle_own_stall(now_s - self._running_time_s + CHECK_INTERVAL_S)
             self.state.overload.record_stall(now_s - self._running_time_s, now_s)
+            if now_s > self._running_time_s + PARENT_TIMEOUT_S:
+                self._pause_end_s = now_s
             self._running_time_s = now_s
         return now_s
 
@@ -365,6 +370,8 @@ class ForwardingCore:
         for channel, deadline_s in node.channel_deadlines_s.items():
             if deadline_s <= now_s:
                 node.mark_changed(channel)
+        if now_s >= self._pause_end_s + PAUSE_RECOVERY_TIMEOUT_S:
+            self._end_paused_streams()
         node.channel_table.expire_frames(now_s)
         # A process with a CPU quota runs once in each period of 100 ms, even if it keeps up.
         self._shedder.check_load(max(0.0, self._poll_interval_s - HEARTBEAT_INTERVAL_S), now_s)
@@ -374,6 +381,14 @@ class ForwardingCore:
         share = math.ceil(len(node.channels) * CHECK_INTERVAL_S / TRIM_INTERVAL_S) or len(self._trim_order)
         for _ in range(min(share, len(self._trim_order))):
             self._trim_order.popleft().buffer.trim_positions()
+
+    def _end_paused_streams(self) -> None:
+        pause_end_s, self._pause_end_s = self._pause_end_s, math.inf
+        message = f"{self.plan.name} was paused, and has found no parent within {PAUSE_RECOVERY_TIMEOUT_S:g} s"
+        for channel in list(self.state.channels.values()):
+            is_lost = channel.loss_time_s is not None and channel.loss_time_s < pause_end_s and not channel.is_healthy
+            if is_lost and channel.listener is not None:
+                channel.listener.handle_end(Refusal("unreachable", message))
 
     def _update_channel(self, channel: Channel, now_s: float) -> None:
         node = self.state

@@ -1,0 +1,134 @@
+"""Shortages and pauses end only the streams that cannot be served, and those in time, on the virtual clock."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from relaytree.model.refusal import Refusal
+from relaytree.model.scenario import DEMAND_DTYPE, Scenario
+from relaytree.testbed.video.settings import VideoSettings
+from tests.support.forwarding.checks import RECOVERY_BOUND_S
+from tests.support.forwarding.cluster import SimulatedCluster
+from tests.support.forwarding.small_clusters import limit_rate, limit_trunk_rate, list_late_times_s, start_cluster
+from tests.support.planning import create_channel, create_topology, create_trunk
+
+
+def create_chain(site_count, delay_ms=5.0):
+    return [create_trunk(site, site + 1, delay_ms=delay_ms) for site in range(site_count)]
+
+
+def count_ended_streams(cluster):
+    return sum(bool(sink.frame_count and sink.refusal) for sinks in cluster.sinks.values() for sink in sinks)
+
+
+def throttle_only_path(level):
+    """Return the times, from the start of the throttle, at which those of six streams end that do."""
+    cluster = start_cluster([2, 2, 2], create_chain(3), channel_count=6, seed=2, bitrate_kbps=2000)
+    requests = [cluster.add_viewers(channel, 5) for channel in range(6)]
+    cluster.network.run_for(4.0)
+    start_time_s = cluster.network.now_s
+    limit_trunk_rate(cluster, 1, 2, 12_000 * level)
+    cluster.network.run_for(4.0)
+    return [sinks[0].close_time_s - start_time_s for sinks in requests if sinks[0].refusal]
+
+
+@pytest.mark.parametrize("level", [0.3, pytest.param(0.75, marks=pytest.mark.xfail(reason="K26"))])
+def test_end_behind_a_throttle_comes_within_two_seconds(level):
+    assert max(throttle_only_path(level)) < RECOVERY_BOUND_S
+
+
+@pytest.mark.xfail(reason="K8")
+def test_shortage_of_a_sixth_ends_at_most_a_third_of_the_streams():
+    assert len(throttle_only_path(0.85)) <= 2
+
+
+@pytest.mark.parametrize("is_path_cut", [True, False])
+@pytest.mark.parametrize("pause_s", [1.05, 1.08, 1.13, 1.3])
+def test_paused_edge_writes_a_record_within_half_a_second(pause_s, is_path_cut):
+    cluster = start_cluster([2, 1], create_chain(2))
+    network, sinks = cluster.network, cluster.add_viewers(0, 3)
+    network.run_for(3.0)
+    resume_time_s = network.now_s + pause_s
+    network.pause_process(3, pause_s)
+    network.run_for(0.5)
+    if is_path_cut:
+        network.isolate_node(3, 3.0)
+    network.run_until(resume_time_s + 0.5)
+    assert (sinks[0].refusal is not None, sinks[0].frame_time_s > resume_time_s) == (is_path_cut, not is_path_cut)
+
+
+@pytest.mark.xfail(reason="K2")
+def test_joins_above_the_real_capacity_are_refused_before_they_start():
+    cluster = start_cluster([2], create_chain(1), channel_count=10, bitrate_kbps=2000)
+    limit_trunk_rate(cluster, 0, 1, 10_000)
+    for channel in range(10):
+        cluster.add_viewers(channel, 1, delay_s=0.3 * channel)
+    cluster.network.run_for(7.0)
+    assert count_ended_streams(cluster) == 0
+
+
+@pytest.mark.xfail(reason="K5")
+def test_repair_that_saturates_the_standby_ends_no_stream():
+    """A limit on the standby's output stands for its CPU."""
+    cluster = start_cluster([8], create_chain(1), channel_count=6)
+    for channel in range(6):
+        for edge in range(1, 9):
+            cluster.add_viewers(channel, edge)
+    cluster.network.run_for(4.0)
+    routes = [process.core.plan.get_parents(0) for process in cluster.network.processes[1:]]
+    relay, standby = next(route for route in routes if 0 not in route)
+    limit_rate(cluster, [(standby, None)], 2000)
+    cluster.is_planner_running = False
+    cluster.kill_nodes([relay])
+    cluster.network.run_for(4.0)
+    assert count_ended_streams(cluster) == 0
+
+
+@pytest.mark.xfail(reason="K19")
+def test_failure_in_a_ring_of_single_edges_ends_no_stream_without_a_planner():
+    rows = [(11, 0.07), (7, 0.08), (12, 0.26), (6, 0.06), (8, 0.07), (9, 0.28), (5, 0.08)]
+    trunks = [create_trunk(0, 1, 0.55, 10), create_trunk(0, 4, 0.55, 3)]
+    for site, (delay_ms, price) in enumerate(rows, 1):
+        trunks += [create_trunk(site, site % 7 + 1, price, delay_ms), create_trunk(site % 7 + 1, site, price, delay_ms)]
+    cluster = start_cluster([1] * 7, trunks, channel_count=14, bitrate_kbps=500)
+    for index in range(7):
+        for channel in (index, (index + 1) % 7, (index + 3) % 7, 7 + index):
+            cluster.add_viewers(channel, 1 + index)
+    cluster.network.run_for(6.0)
+    cluster.is_planner_running = False
+    cluster.kill_nodes([1])
+    cluster.network.run_for(3.0)
+    assert count_ended_streams(cluster) == 0
+
+
+@pytest.mark.xfail(reason="K21")
+def test_keyframes_that_become_aligned_are_on_time():
+    channels = [replace(create_channel(index, 2000), keyframe_ratio=20) for index in range(16)]
+    scenario = Scenario(create_topology([1, 1], create_chain(2, 20), channels), np.empty(0, DEMAND_DTYPE))
+    cluster = SimulatedCluster(scenario, VideoSettings(has_aligned_keyframes=True, correlation_start_s=10.0), 2.0)
+    requests = [cluster.add_viewers(channel, 2) for channel in range(16)]
+    cluster.network.run_until(15.0)
+    assert list_late_times_s(sink for sinks in requests for sink in sinks) == []
+
+
+@pytest.mark.xfail(reason="K28")
+def test_buffered_resume_on_a_full_trunk_is_served_within_two_seconds():
+    cluster = start_cluster([1, 1], [create_trunk(0, 1), create_trunk(0, 2, capacity_mbps=4.1)], bitrate_kbps=4000)
+    network, sinks = cluster.network, cluster.add_viewers(0, 1)
+    network.run_for(3.0)
+    resumed_sinks = cluster.add_viewers(0, 2, delay_s=0.6)
+    cluster.remove_viewers(0, 1)
+    sinks[0].close(Refusal("unreachable", "the viewer's edge has failed"))
+    resumed_sinks.append(sinks[0])
+    network.run_for(0.6 + RECOVERY_BOUND_S)
+    assert resumed_sinks[-1].frame_count > 0
+
+
+@pytest.mark.xfail(reason="K34")
+def test_stream_over_busy_hosts_is_on_time_or_refused():
+    cluster = start_cluster([1] * 6, create_chain(6, delay_ms=30))
+    for node in range(1, 7):
+        cluster.network.slow_process(node, level=0.3, period_s=0.09 + 0.003 * node, duration_s=8.0)
+    sinks = cluster.add_viewers(0, 6)
+    cluster.network.run_for(8.0)
+    assert list_late_times_s(sinks) == []
