@@ -15,3 +15,7 @@ edges, weighted by free share. An edge that may have capacity within the probe's
 
 **Test:** `tests/node/viewers/test_edge_limits.py::test_excess_of_a_burst_is_redirected`, and
 `test_burst_is_not_redirected_beyond_the_probed_capacity_of_an_edge` in `test_steering.py`
+
+**Still open:** a request cannot return to the edge that redirected it. So in a burst that needs the site's last free edge, requests that
+began there are refused: 15 of 384 in bursts of 96 for a capacity of 100, and none in bursts of 60. A delay of 0.1 s and fresh probes before
+the third redirect gave 19 of 384, and were dropped. A return as the last resort would contradict the documented rule for `via`.

@@ -12,7 +12,7 @@ import pytest
 from relaytree.client import RequestError
 from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.sizing import compute_declared_descriptor
-from relaytree.node.viewers import subscriptions
+from relaytree.node.viewers import rate_meter, subscriptions
 from relaytree.node.viewers.steering import Router
 from relaytree.node.workers import pool
 from relaytree.node.workers.load import WorkerLoad
@@ -110,6 +110,15 @@ async def test_admitted_viewers_count_with_the_current_rate_of_their_channel(mon
         await assert_edge_is_full(edge, "24.0 Mbit/s required")
         set_bitrate(2000)
         await asyncio.gather(*(edge.subscribe() for _ in range(7)))
+
+
+async def test_admitted_viewers_count_with_what_they_receive_before_the_plan_follows(monkeypatch) -> None:
+    monkeypatch.setattr(rate_meter, "_MIN_WINDOW_US", 500_000)
+    monkeypatch.setattr(rate_meter, "_MAX_WINDOW_US", 1_000_000)
+    async with serve_live_edge(frame_sizes_bytes=(50_000,)) as edge:  # Up to 20 Mbit/s, of which 4 are declared.
+        set_viewer_egress(edge.node, 10)
+        await read_frames(await edge.subscribe(), 100)
+        await assert_edge_is_full(edge, "viewer_egress_mbps")
 
 
 async def test_requests_that_get_nothing_take_no_egress() -> None:

@@ -81,6 +81,13 @@ async def test_burst_is_not_redirected_beyond_the_probed_capacity_of_an_edge() -
     assert list(Counter(URL(location).host for location in locations).values()) == [10] * 5
 
 
+@pytest.mark.xfail(reason="V3", strict=True)
+async def test_request_is_served_if_its_target_has_filled_and_only_the_asked_edge_has_capacity() -> None:
+    router = create_router(HOME, dict.fromkeys(EDGES, 0) | {STANDBY: 1.0})
+    steering = SteeredRequest(router, URL(f"/v1/watch/a/frames?via={STANDBY}&waited_ms=0"), 0, time.monotonic())
+    assert await steering.find_redirect(can_serve_here=False) is not None
+
+
 async def test_viewer_is_invited_only_after_its_stream_has_started() -> None:
     commands, feed = [], object()
     transport = SimpleNamespace(

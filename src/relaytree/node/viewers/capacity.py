@@ -12,6 +12,7 @@ import heapq
 import math
 import time
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from relaytree.model.node_plan import NodePlan
@@ -39,6 +40,8 @@ _NETWORK_SHED_INTERVAL_S = 0.15
 # first time it returns to just below the rate of the overload, and in the second it doubles.
 _NETWORK_RECOVERY_DURATION_S = 60.0
 _NETWORK_DOUBLING_DURATION_S = 120.0
+_RATE_CHECK_INTERVAL_S = 0.5
+_RATE_TOLERANCE = 0.05  # A smaller relative difference between a received rate and the plan's is noise.
 
 
 @dataclass(eq=False, slots=True)
@@ -62,8 +65,13 @@ class _WaitingRequest:
 
 
 class ViewerCapacity:
-    def __init__(self, plan: NodePlan, pool: WorkerPool) -> None:
-        self._plan, self._pool = plan, pool
+    def __init__(self, plan: NodePlan, pool: WorkerPool, get_received_mbps: Callable[[int], float | None]) -> None:
+        self._plan, self._pool, self._get_received_mbps = plan, pool, get_received_mbps
+        # What the streams receive above the plan's rates: in sum, and by channel for one stream. Both can be negative.
+        self._excess_mbps = 0.0
+        self._channel_excess_mbps: dict[int, float] = {}
+        self._stream_counts: Counter[int] = Counter()  # By channel.
+        self._rate_time_s = -math.inf
         self.admitted_mbps = 0.0  # Of the streams.
         self._pending_mbps = 0.0  # Of the other allocations.
         self._channel_allocations: dict[int, set[Allocation]] = {}
@@ -109,13 +117,14 @@ class ViewerCapacity:
         is_network_full = self.admitted_mbps * (1 + 1 / max(len(self._allocations), 1)) > network_limit_mbps
         if is_network_full or self._find_full_cpu_reason(load, capacity) or self._find_shared_refusal(0.0):
             return 0.0
-        limit_mbps = min(self._get_declared_limit_mbps(), network_limit_mbps)
-        rate_share = (self.admitted_mbps + self._pending_mbps) / limit_mbps
+        rate_mbps = self.admitted_mbps + self._pending_mbps
+        declared_share = (rate_mbps + max(self._excess_mbps, 0.0)) / self._get_declared_limit_mbps()
+        rate_share = max(declared_share, rate_mbps / network_limit_mbps)
         return min(max(1 - max(load / capacity, rate_share, self._pool.get_connection_share()), 0.0), 1.0)
 
     def is_oversubscribed(self, allocation: Allocation) -> bool:
         """Return whether `allocation` would be refused if all the requests that wait for their start preceded it."""
-        return self._find_shared_refusal(self._pending_mbps + allocation.rate_mbps) is not None
+        return self._find_shared_refusal(self._pending_mbps + allocation.rate_mbps, allocation.channel) is not None
 
     def start_stream(self, allocation: Allocation) -> Refusal | None:
         """Take the rate of `allocation`, and its CPU capacity unless `acquire` has; or return why it does not fit."""
@@ -124,7 +133,7 @@ class ViewerCapacity:
             if (refusal := self._find_refusal(allocation)) is not None:
                 return refusal
             self._add_allocation(allocation)
-        if (refusal := self._find_shared_refusal(allocation.rate_mbps)) is None:
+        if (refusal := self._find_shared_refusal(allocation.rate_mbps, allocation.channel)) is None:
             self._count_allocation(allocation, -1)
             allocation.is_streaming = True
             self._count_allocation(allocation, 1)
@@ -153,6 +162,8 @@ class ViewerCapacity:
         if allocation.is_streaming:
             allocation.worker_load.streaming_load += sign * allocation.load
             self.admitted_mbps = round(self.admitted_mbps + sign * allocation.rate_mbps, 9)
+            self._excess_mbps += sign * self._channel_excess_mbps.get(allocation.channel, 0.0)
+            self._stream_counts[allocation.channel] += sign
         else:
             self._pending_mbps = round(self._pending_mbps + sign * allocation.rate_mbps, 9)
 
@@ -164,16 +175,20 @@ class ViewerCapacity:
         return compute_load(rate_kbps, self._plan.directory.channels[channel].fps), rate_kbps / 1000
 
     def _update_rates(self) -> None:
-        """Follow the measured rates of the adopted epoch. All allocations of a channel have the same costs."""
-        if self._rate_epoch == self._plan.epoch:
+        """Follow the adopted epoch's rates, and the received ones. A channel's allocations have the same costs."""
+        if self._rate_epoch == self._plan.epoch and time.monotonic() < self._rate_time_s + _RATE_CHECK_INTERVAL_S:
             return
-        self._rate_epoch = self._plan.epoch
+        self._rate_epoch, self._rate_time_s, self._channel_excess_mbps = self._plan.epoch, time.monotonic(), {}
         for channel, allocations in self._channel_allocations.items():
             costs, sample = self._compute_costs(channel), next(iter(allocations))
             for allocation in allocations if costs != (sample.load, sample.rate_mbps) else ():
                 self._count_allocation(allocation, -1)
                 allocation.load, allocation.rate_mbps = costs
                 self._count_allocation(allocation, 1)
+            excess_mbps = (self._get_received_mbps(channel) or sample.rate_mbps) - sample.rate_mbps
+            if abs(excess_mbps) > _RATE_TOLERANCE * sample.rate_mbps:
+                self._channel_excess_mbps[channel] = excess_mbps
+        self._excess_mbps = sum(self._stream_counts[key] * rate for key, rate in self._channel_excess_mbps.items())
 
     def _answer_waiting_requests(self, worker_load: WorkerLoad) -> None:
         requests, now_s = self._waiting_requests[worker_load], time.monotonic()
@@ -197,7 +212,7 @@ class ViewerCapacity:
         load, capacity = worker_load.admitted_load + allocation.load, worker_load.estimate_capacity()
         if load > capacity and worker_load.admitted_count:
             return self._describe_full_cpu(load, capacity)
-        return self._find_shared_refusal(allocation.rate_mbps)
+        return self._find_shared_refusal(allocation.rate_mbps, allocation.channel)
 
     def _find_full_cpu_reason(self, load: float, capacity: float) -> Refusal | None:
         required_load = load + load / max(len(self._allocations), 1)
@@ -228,11 +243,13 @@ class ViewerCapacity:
             return plateau_mbps - (plateau_mbps - self._relieved_mbps) * (1 - age_s / _NETWORK_RECOVERY_DURATION_S) ** 3
         return plateau_mbps * (1 + ((age_s - _NETWORK_RECOVERY_DURATION_S) / _NETWORK_DOUBLING_DURATION_S) ** 3)
 
-    def _find_shared_refusal(self, rate_mbps: float) -> Refusal | None:
-        required_mbps = self.admitted_mbps + rate_mbps
-        for resource, limit_mbps in (
-            ("viewer_egress_mbps", self._get_declared_limit_mbps()),
-            ("congested viewer network", self._compute_network_limit_mbps()),
+    def _find_shared_refusal(self, rate_mbps: float, channel: int = -1) -> Refusal | None:
+        """`rate_mbps` is added to the streams, and includes one viewer of `channel`, if that is given."""
+        planned_mbps = self.admitted_mbps + rate_mbps
+        received_mbps = planned_mbps + self._excess_mbps + self._channel_excess_mbps.get(channel, 0.0)
+        for resource, required_mbps, limit_mbps in (
+            ("viewer_egress_mbps", max(planned_mbps, received_mbps), self._get_declared_limit_mbps()),
+            ("congested viewer network", planned_mbps, self._compute_network_limit_mbps()),
         ):
             if required_mbps > limit_mbps or limit_mbps <= 0:
                 return self._describe_full_rate(resource, required_mbps, limit_mbps)

@@ -28,6 +28,7 @@ from relaytree.node.timing import (
 from relaytree.node.viewers.admission import Admission, compute_next_deadline_s
 from relaytree.node.viewers.liveness import MAX_PATH_DELAY_S, LivenessEstimator
 from relaytree.node.viewers.ordering import Gap, ReorderBuffer
+from relaytree.node.viewers.rate_meter import RateMeter
 from relaytree.node.viewers.viewer import Clock, Cohort, SinkGroup, Viewer
 
 # From the last frame before a failure: its detection, the path of the requests, and their displacement.
@@ -47,6 +48,7 @@ class ChannelFeed:
         self._streaming: dict[Viewer, Cohort] = {}
         self._cohorts: list[Cohort] = []  # One, unless viewers started while it was behind.
         self._viewer_count = 0
+        self.rate_meter = RateMeter()
         self._is_watched = False
         self._grace_end_s = -math.inf
         self._liveness = LivenessEstimator()
@@ -71,7 +73,7 @@ class ChannelFeed:
         viewer.request_time_s = now_s if request_time_s is None else request_time_s
         viewer.arrival_time_s = now_s
         if not self._is_watched:
-            self._is_watched = True
+            self._is_watched, self.rate_meter = True, RateMeter()
             self._data_plane.watch_channel(self._channel, self)
             self._admission = Admission(self._channel, self._data_plane, self._liveness)
             definition = self._data_plane.plan.directory.channels[self._channel]
@@ -126,6 +128,7 @@ class ChannelFeed:
         is_newest = sequence > admission.last_sequence
         if is_newest:
             (origin_time_us,) = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)
+            self.rate_meter.record_frame(frame, origin_time_us)
             wall_delay_s = self._clock.get_wall_time_s() - origin_time_us / 1e6
             is_late = wall_delay_s > self._delay_bound_s and bool(self._data_plane.check_measured_delay(self._channel))
             self._liveness.record_frame(

@@ -1,0 +1,17 @@
+# K7: an overloaded edge left requests unanswered (partly fixed)
+
+**Found by:** the project's own runs.
+
+**Symptom:** Above about 1,000 refusals a second, 41,468 requests got no answer on virtual machines.
+
+**Cause:** Requests get only leftover CPU time, and one per loop iteration if iterations are long.
+
+**Fix:** A request for a stream that has waited 1.3 s is refused without being parsed, and such requests get 5 ms of each batch.
+The whole time in the queue now counts toward a request's deadline. On one machine, 1,800 refusals a second at an edge that shared
+one core with two busy loops did not show the bug: all were answered within 1.7 s, before and after. TLS handshakes still wait in
+the workers without a limit, and cannot be refused before they end.
+
+**Cost:** A burst that takes the relay process over 1.3 s has its rest refused instead of served late.
+
+**Test:** `tests/node/viewers/test_edge_limits.py::test_requests_are_answered_while_forwarding_leaves_no_cpu_time`; the open part
+is in `test_known_limits.py`
