@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import time
 from contextlib import aclosing, asynccontextmanager
 
 import msgspec
@@ -122,6 +123,21 @@ async def test_next_edge_is_asked_before_a_silent_stream_times_out(first_stream_
 
     async with follow_scripted_edge(send_first_stream, send_second_stream, silence_timeout_s=2.5) as records:
         assert [(await anext(records)).sequence for _ in range(2)] == [1, 2]
+
+
+@pytest.mark.xfail(reason="K31", strict=True)
+async def test_single_subscription_learns_of_a_silent_edge_in_time_to_resume_within_2_s():
+    async def send_one_frame(request):
+        await start_stream(request, encode_frames(1))
+        await asyncio.Future()
+
+    async with RawTestServer(send_one_frame) as server, Client("token") as client:
+        start_time_s = time.monotonic()
+        with pytest.raises(TimeoutError):
+            async with client.subscribe(f"http://{server.host}:{server.port}", "news") as subscription:
+                while await subscription.read_records():
+                    pass
+        assert time.monotonic() - start_time_s < 2
 
 
 async def test_request_leaves_the_viewer_count_to_the_token():
