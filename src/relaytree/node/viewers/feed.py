@@ -56,6 +56,7 @@ class ChannelFeed:
         self._timer_deadline_s = self._delay_bound_s = math.inf
         self._cancel_timer: Callable[[], None] | None = None
         self._admission = Admission(channel, data_plane, self._liveness)
+        data_plane.plan.directory_callbacks.append(self._update_limits)
 
     @property
     def is_blocked_by_capacity(self) -> bool:
@@ -76,9 +77,7 @@ class ChannelFeed:
             self._is_watched, self.rate_meter = True, RateMeter()
             self._data_plane.watch_channel(self._channel, self)
             self._admission = Admission(self._channel, self._data_plane, self._liveness)
-            definition = self._data_plane.plan.directory.channels[self._channel]
-            arrival_interval_s = min(1 / definition.fps, KEEPALIVE_INTERVAL_S)
-            self._delay_bound_s = definition.delay_bound_ms / 1000
+            self._delay_bound_s, arrival_interval_s = self._get_limits_s()
             self._liveness.start_subscription(self._delay_bound_s, arrival_interval_s)
         self._waiting[viewer] = None
         self._add_demand(viewer.viewer_count)
@@ -182,6 +181,16 @@ class ChannelFeed:
         self.handle_refusal(refusal)
         for viewer in list(self._streaming):
             self._close_viewer(viewer, refusal)
+
+    def _get_limits_s(self) -> tuple[float, float]:
+        """Return the channel's delay bound, and the interval between its frames or keepalives."""
+        definition = self._data_plane.plan.directory.channels[self._channel]
+        return definition.delay_bound_ms / 1000, min(1 / definition.fps, KEEPALIVE_INTERVAL_S)
+
+    def _update_limits(self) -> None:
+        if self._is_watched:
+            self._delay_bound_s, arrival_interval_s = self._get_limits_s()
+            self._liveness.set_limits(self._delay_bound_s, arrival_interval_s)
 
     def _handle_timer(self) -> None:
         self._timer_deadline_s, self._cancel_timer = math.inf, None

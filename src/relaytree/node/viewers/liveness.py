@@ -103,10 +103,13 @@ class LivenessEstimator:
 
     def start_subscription(self, delay_bound_s: float, arrival_interval_s: float) -> None:
         """The estimate is kept, so that a backlog is late also for a viewer that arrives after a pause."""
+        self.set_limits(delay_bound_s, arrival_interval_s)
+        self._arrival_time_s, self._resynchronization_time_s = math.inf, None
+
+    def set_limits(self, delay_bound_s: float, arrival_interval_s: float) -> None:
         self._late_delay_s = max(delay_bound_s, MAX_PATH_DELAY_S) + _LATENESS_TOLERANCE_S
         self._delay_bound_s = delay_bound_s
         self._max_silence_s = arrival_interval_s + _OUTAGE_SILENCE_S
-        self._arrival_time_s, self._resynchronization_time_s = math.inf, None
 
     def is_fresh(self, now_s: float) -> bool:
         return now_s - self.live_time_s < PARENT_TIMEOUT_S
