@@ -132,3 +132,10 @@ def test_catch_up_stays_within_a_network_that_has_less_than_the_granted_rate():
     chain.network.call_later(2.05, lambda: chain.network.throttle_path((1, 2), 1.5, 20.0))
     run_beside_other_channels(chain, add_stall(create_pictures(VIDEO, 9), 2.1, 3.0), 12)
     chain.assert_complete_delivery()
+
+
+@pytest.mark.xfail(reason="F8", strict=True)
+def test_takeover_behind_a_full_link_meets_the_bound_again_within_two_seconds():
+    chain = RelayChain(2, FULL)
+    run_beside_other_channels(chain, add_stall(create_pictures(VIDEO, 8), 1.99, 1.3), 10)
+    assert chain.get_max_delay_s(0, 5.3) < DELAY_BOUND_S
