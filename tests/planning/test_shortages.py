@@ -9,6 +9,7 @@ from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.testbed.video.settings import VideoSettings
 from tests.support.forwarding.checks import RECOVERY_BOUND_S
 from tests.support.forwarding.cluster import SimulatedCluster
+from tests.support.forwarding.overloads import run_slowdown
 from tests.support.forwarding.small_clusters import limit_rate, limit_trunk_rate, list_late_times_s, start_cluster
 from tests.support.planning import create_channel, create_topology, create_trunk
 
@@ -57,14 +58,29 @@ def test_paused_edge_writes_a_record_within_half_a_second(pause_s, is_path_cut):
     assert (sinks[0].refusal is not None, sinks[0].frame_time_s > resume_time_s) == (is_path_cut, not is_path_cut)
 
 
+def exceed_capacity(capacity_kbps, interval_s):
+    cluster = start_cluster([2], create_chain(1), channel_count=10, bitrate_kbps=2000)
+    limit_trunk_rate(cluster, 0, 1, capacity_kbps)
+    for channel in range(10):
+        cluster.add_viewers(channel, 1, delay_s=interval_s * channel)
+    cluster.network.run_for(10 * interval_s + 4.0)
+    return cluster
+
+
+@pytest.mark.parametrize(("capacity_kbps", "interval_s"), [(9000, 0.5), (9000, 1.0), (11_000, 1.0)])
+def test_join_that_has_moved_to_its_primary_parent_displaces_no_older_stream(capacity_kbps, interval_s):
+    cluster = exceed_capacity(capacity_kbps, interval_s)
+    assert [cluster.sinks[channel, 1][0].refusal for channel in range(4)] == [None] * 4
+
+
 @pytest.mark.xfail(reason="K2")
 def test_joins_above_the_real_capacity_are_refused_before_they_start():
-    cluster = start_cluster([2], create_chain(1), channel_count=10, bitrate_kbps=2000)
-    limit_trunk_rate(cluster, 0, 1, 10_000)
-    for channel in range(10):
-        cluster.add_viewers(channel, 1, delay_s=0.3 * channel)
-    cluster.network.run_for(7.0)
-    assert count_ended_streams(cluster) == 0
+    assert count_ended_streams(exceed_capacity(10_000, interval_s=0.3)) == 0
+
+
+@pytest.mark.xfail(reason="K3")
+def test_throttled_relay_ends_no_stream_that_has_another_path():
+    run_slowdown(75)
 
 
 @pytest.mark.xfail(reason="K5")

@@ -5,9 +5,7 @@ import pytest
 from tests.node.forwarding.test_overload import start_overlay
 
 
-@pytest.mark.parametrize(
-    ("duration_s", "level"), [(0.7, 0.4), (1.2, 0.4), pytest.param(0.8, 0.2, marks=pytest.mark.xfail(reason="K3"))]
-)
+@pytest.mark.parametrize(("duration_s", "level"), [(0.7, 0.4), (1.2, 0.4)])
 def test_short_loss_of_capacity_on_two_paths_ends_no_stream(duration_s, level):
     relays = dict.fromkeys((1, 2, 3), (0, 0))
     overlay = start_overlay(relays | {4: (1, 3)}, 12, 40_000)

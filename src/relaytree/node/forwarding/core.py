@@ -417,6 +417,7 @@ class ForwardingCore:
         self._downstreams.answer_requests(channel)
         active = channel.active
         if active is not None:
+            self._shedder.record_upstream(active)
             is_detoured = active.link.source != channel.parents[0]
             if is_detoured and not channel.is_detoured and channel.candidate is None:
                 node.report_callback()

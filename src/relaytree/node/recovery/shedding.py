@@ -38,6 +38,11 @@ class LoadShedder:
         self._node, self._upstreams, self._downstreams = node, upstreams, downstreams
         self._is_ingress_full = False  # The present queue is that of the node's interface or process.
         self._shed_times_s: dict[int, float] = {}  # By source: when its link last lost running streams.
+        self._join_times_s: dict[int, float] = {}  # By channel: when its latest join was granted.
+
+    def record_upstream(self, active: Upstream) -> None:
+        if active.kind is RequestKind.JOIN:
+            self._join_times_s[active.channel.index] = active.grant_time_s
 
     def list_shed_sources(self, now_s: float) -> tuple[int, ...]:
         return tuple(source for source, time_s in self._shed_times_s.items() if now_s < time_s + RECOVERY_BOUND_S)
@@ -53,7 +58,7 @@ class LoadShedder:
             self._shed_excess(overload.ingress, node.incoming_links.values(), now_s)
         for link in queued_links:
             if link.capacity.is_overloaded:
-                for upstream in _sort_upstreams([link], now_s):
+                for upstream in self._sort_upstreams([link], now_s):
                     node.note_slow_path(upstream.channel)
                 if not self._is_ingress_full:
                     self._move_excess(link, now_s)
@@ -62,7 +67,7 @@ class LoadShedder:
         self._check_egress(now_s)
         for link in node.incoming_links.values():
             if link.is_source_slow and not (link.is_silent or overload.is_shortage_widespread(now_s)):
-                for upstream in _sort_upstreams([link], now_s):
+                for upstream in self._sort_upstreams([link], now_s):
                     self._leave_parent(upstream, now_s)
         for channel in node.channels.values() if overload.is_stalling(now_s) else ():
             node.note_slow_path(channel)
@@ -101,7 +106,7 @@ class LoadShedder:
     def _end_failed_trials(self, now_s: float) -> None:
         """With fair queueing at the node's interface, a trial on a thin link makes only the widest link lag."""
         node = self._node
-        for upstream in _sort_upstreams(node.incoming_links.values(), now_s):
+        for upstream in self._sort_upstreams(node.incoming_links.values(), now_s):
             if upstream.is_join_on_trial(now_s):
                 for estimator in list_estimators(node, upstream.link, upstream.kind, now_s):
                     if estimator.has_queue and not estimator.can_carry_load():
@@ -139,26 +144,28 @@ class LoadShedder:
         is_local = capacity.has_collapsed or not overload.has_several_shortages(now_s)
         if is_local and self._has_lost_capacity(link, now_s):
             excess_kbps = math.inf if is_late else _MOVED_EXCESS_FACTOR * capacity.compute_excess_kbps()
-            for upstream in _sort_upstreams([link], now_s):
+            for upstream in self._sort_upstreams([link], now_s):
                 has_failed = not is_late and now_s < upstream.channel.leave_time_s + RECOVERY_BOUND_S
                 if excess_kbps > 0 and (has_failed or self._leave_parent(upstream, now_s)):
                     excess_kbps -= upstream.rate_kbps
 
     def _has_lost_capacity(self, link: IncomingLink, now_s: float) -> bool:
         """Return False if the link's queue is the node's own, or if new joins explain it. Then nothing moves."""
-        joined_kbps = sum(each.rate_kbps for each in _sort_upstreams([link], now_s) if _is_new_join(each, now_s))
+        joined_kbps = sum(
+            each.rate_kbps for each in self._sort_upstreams([link], now_s) if self._is_new_join(each, now_s)
+        )
         is_explained = 0 < link.capacity.compute_excess_kbps() <= joined_kbps and not link.capacity.has_collapsed
         return not (is_explained or self._node.overload.is_ingress_limited(now_s))
 
     def _shed_excess(self, estimator: CapacityEstimator, links: Iterable[IncomingLink], now_s: float) -> None:
         if not estimator.is_overloaded or estimator.queue_duration_s < OVERLAP_DURATION_S:
             return
-        node, upstreams, excess_kbps = self._node, _sort_upstreams(links, now_s), estimator.compute_excess_kbps()
+        node, upstreams, excess_kbps = self._node, self._sort_upstreams(links, now_s), estimator.compute_excess_kbps()
         if not estimator.has_collapsed:  # Older streams go only if the queue still grows without the new ones.
-            upstreams = [each for each in upstreams if _is_new_join(each, now_s)] or upstreams
+            upstreams = [each for each in upstreams if self._is_new_join(each, now_s)] or upstreams
         selection = _select_upstreams(upstreams, excess_kbps)
         for upstream, refusal in [(each, describe_shortage(node, each.link, estimator)) for each in selection]:
-            if not _is_new_join(upstream, now_s):
+            if not self._is_new_join(upstream, now_s):
                 self._record_capacity_loss(upstream.link, now_s)
             self._shed_channel(upstream, refusal)
         for each in (node.overload.ingress, *(link.capacity for link in links)) if selection else ():
@@ -209,24 +216,38 @@ class LoadShedder:
         if self._is_ingress_full or (len(paths) > 1 and overload.ingress.is_overloaded):
             overload.ingress_limit_time_s = now_s
 
+    def _sort_upstreams(self, links: Iterable[IncomingLink], now_s: float) -> list[Upstream]:
+        """Return the active upstreams on `links`, in the order in which they are removed."""
+
+        def compute_rank(upstream: Upstream) -> tuple[float, ...]:
+            join_time_s = self._get_join_time_s(upstream)
+            if _is_new(upstream, now_s):
+                age_rank = -(upstream.grant_time_s // MAX_RETRY_DELAY_S)
+            else:
+                age_rank = -(join_time_s // MAX_RETRY_DELAY_S) if self._is_new_join(upstream, now_s) else math.inf
+            return age_rank, upstream.channel.total_viewer_count, -upstream.rate_kbps, -join_time_s
+
+        upstreams = (each for link in links for each in link.upstreams.values())
+        return sorted(
+            (each for each in upstreams if each is each.channel.active and not _is_replaced(each, now_s)),
+            key=compute_rank,
+        )
+
+    def _is_new_join(self, upstream: Upstream, now_s: float) -> bool:
+        """A join stays new when it moves from the headroom of its backup link to its primary parent."""
+        is_recent = (
+            min(now_s, upstream.link.capacity.queue_start_s) < self._get_join_time_s(upstream) + RECOVERY_BOUND_S
+        )
+        return is_recent or (upstream.kind is RequestKind.JOIN and _is_new(upstream, now_s))
+
+    def _get_join_time_s(self, upstream: Upstream) -> float:
+        return self._join_times_s.get(upstream.channel.index, -math.inf)
+
 
 def _is_replaced(upstream: Upstream, now_s: float) -> bool:
     """Return whether another subscription is about to take the place of `upstream`."""
     channel = upstream.channel
     return upstream is channel.previous or (upstream.is_leaving and now_s < channel.leave_time_s + OVERLAP_DURATION_S)
-
-
-def _sort_upstreams(links: Iterable[IncomingLink], now_s: float) -> list[Upstream]:
-    """Return the active upstreams on `links`, in the order in which they are removed."""
-    upstreams = (each for link in links for each in link.upstreams.values())
-    return sorted(
-        (each for each in upstreams if each is each.channel.active and not _is_replaced(each, now_s)),
-        key=lambda each: (
-            -(each.grant_time_s // MAX_RETRY_DELAY_S) if _is_new(each, now_s) else math.inf,
-            each.channel.total_viewer_count,
-            -each.rate_kbps,
-        ),
-    )
 
 
 def _select_upstreams(upstreams: list[Upstream], excess_kbps: float) -> list[Upstream]:
@@ -241,10 +262,6 @@ def _select_upstreams(upstreams: list[Upstream], excess_kbps: float) -> list[Ups
             selection.remove(upstream)
             excess_kbps += upstream.rate_kbps
     return selection
-
-
-def _is_new_join(upstream: Upstream, now_s: float) -> bool:
-    return upstream.kind is RequestKind.JOIN and _is_new(upstream, now_s)
 
 
 def _is_new(upstream: Upstream, now_s: float) -> bool:
