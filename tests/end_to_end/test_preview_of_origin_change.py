@@ -4,8 +4,6 @@ import asyncio
 import contextlib
 from pathlib import Path
 
-import pytest
-
 from relaytree.model.records import RecordKind
 from tests.support.operator import Deployment
 from tests.support.small_network import SmallNetwork, publish_at_rate, record_stream
@@ -35,7 +33,6 @@ async def assert_preview_names_ended_viewers(deployment: Deployment, scenario_di
     assert preview["ended_viewer_count"] == 150 * is_ended, preview
 
 
-@pytest.mark.xfail(reason="M7")
 async def test_preview_names_viewers_that_a_new_origin_cannot_serve(deployment: Deployment) -> None:
     scenario_directory = NETWORK.write_scenario_files(deployment, channels=["film,origin-2,4000,25,1,1"])
     await assert_preview_names_ended_viewers(deployment, scenario_directory)

@@ -57,7 +57,9 @@ class SmallNetwork:
 
 
 @contextlib.asynccontextmanager
-async def publish_at_rate(deployment: Deployment, channel: str, bitrate_kbps: int) -> AsyncIterator[None]:
+async def publish_at_rate(
+    deployment: Deployment, channel: str, bitrate_kbps: int, origin: str = "origin"
+) -> AsyncIterator[None]:
     """Publish 25 equal keyframes per second."""
 
     async def generate_frames() -> AsyncIterator[Frame]:
@@ -68,7 +70,7 @@ async def publish_at_rate(deployment: Deployment, channel: str, bitrate_kbps: in
             await asyncio.sleep(send_time_s - time.monotonic())
 
     async with Client(deployment.tokens.publish) as client, asyncio.TaskGroup() as tasks:
-        task = tasks.create_task(client.publish(deployment.get_url("origin"), channel, generate_frames()))
+        task = tasks.create_task(client.publish(deployment.get_url(origin), channel, generate_frames()))
         await asyncio.sleep(1)
         yield
         task.cancel()

@@ -68,6 +68,26 @@ def test_resume_before_a_handover_gets_a_gap_only_after_its_frames_have_expired(
     assert (sink.refusal and sink.refusal.reason, len(sink.gaps)) == expected
 
 
+def test_new_origin_numbers_its_retained_frames_only_for_a_child_or_after_a_timeout():
+    for has_viewer in (True, False):
+        overlay = HandoverOverlay()
+        sinks = [overlay.add_viewer(EDGES[0])] if has_viewer else []
+        overlay.network.run_for(1.5)
+        backup, overlay.is_silent = overlay.get_process(BACKUP), True
+        backup.core.set_publisher_state(0, True)
+        backup.core.report_input(0, backup.core.plan.get_descriptor(0), is_flowing=True)
+        overlay.draw_adoption_delay_s = lambda node: 0.01 if node == BACKUP else 0.1
+        overlay.assign_origin(OriginAssignment(BACKUP, overlay.epoch + 1))
+        overlay.network.run_for(0.02)
+        for index in range(10):
+            overlay.send_frame(backup, 0, is_keyframe=index == 0)
+        overlay.network.run_for(0.05)
+        assert not overlay.sources[0].numbering_times_s
+        overlay.network.run_for(1.5)
+        assert len(overlay.sources[0].numbering_times_s) == 10
+        assert all(sink.refusal is None and len(sink.gaps) == 1 for sink in sinks)
+
+
 def test_planner_has_time_to_fail_over_a_stream_with_rare_frames():
     overlay = HandoverOverlay()
     sink = overlay.add_viewer(EDGES[0])

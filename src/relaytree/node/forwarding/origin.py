@@ -47,6 +47,8 @@ FAILOVER_TIMEOUT_S = 0.8 * RECOVERY_BOUND_S
 MIN_FAILOVER_WAIT_S = RECOVERY_BOUND_S / 4
 # The same from the report of a silence, which is late if frames are rare, and from that of a final sequence number.
 FAILOVER_EPOCH_TIMEOUT_S, HANDOVER_EPOCH_TIMEOUT_S = 0.4 * RECOVERY_BOUND_S, 0.6 * RECOVERY_BOUND_S
+# A new active origin waits this long for its first child, which would otherwise have to request the retained GOP.
+FIRST_CHILD_TIMEOUT_S = RECOVERY_BOUND_S / 4
 # A handover that began later than this after its acceptance would miss the keyframe.
 ACCEPTANCE_DURATION_S = RECOVERY_BOUND_S / 4
 
@@ -70,7 +72,12 @@ class _Stream:
     stale_end_s: float = 0.0  # Equals `backdating_end_s` after a long stall, until the first frame that is not stale.
     assignment_epoch: int | None = None  # Of the latest assignment to this node, for which the counters are set.
     handover_end_s: float = math.inf  # When the last frame before a handover has reached every edge.
+    first_child_deadline_s: float = -math.inf
     has_unannounced_limit: bool = False  # The children do not know yet that the latest frames have expired.
+
+
+def _is_awaiting_child(stream: _Stream, now_s: float) -> bool:
+    return now_s < stream.first_child_deadline_s and not stream.channel.queues
 
 
 def _estimate_socket_wait_s(stream: _Stream, source: FrameSource, now_s: float) -> float:
@@ -241,7 +248,8 @@ class Origin:
             self._number_frame(stream, frame, origin_time_us, is_live=False)
             return sequence
         stream.stale_end_s = 0.0  # Streams may start on this frame, so no later frame may be stale.
-        if not (channel.queues or pacer.frames) or pacer.admit_frame(size, now_s):
+        is_unused = not (channel.queues or pacer.frames)
+        if not _is_awaiting_child(stream, now_s) and (is_unused or pacer.admit_frame(size, now_s)):
             self._number_frame(stream, frame, origin_time_us, is_live=True)
         else:
             self._node.counters.excess_frame_count += 1
@@ -271,7 +279,8 @@ class Origin:
                 self.set_publisher_state(index, False)
             if not pacer.requested_kbps:
                 del self._paced_streams[index]
-            delay_s = min(delay_s, pacer.compute_wait_s())
+            if not _is_awaiting_child(stream, now_s):
+                delay_s = min(delay_s, pacer.compute_wait_s())
         return delay_s
 
     def _police_peak_rate(self, stream: _Stream, source: FrameSource, size: int, now_s: float) -> Refusal | None:
@@ -296,7 +305,7 @@ class Origin:
         elif pacer.frames and now_s > pacer.frames[0].arrival_time_s + MAX_WAIT_S:
             self._node.note_slow_path(channel)
             self._withhold_waiting_frames(stream, origin_time_us)
-        while pacer.frames:
+        while pacer.frames and not _is_awaiting_child(stream, now_s):
             # A frame that is partly sent is completed before a handover, or the next origin would reuse its number.
             frame = pacer.frames[0]
             size = pacer.consume_tokens() if can_publish and channel.queues else frame.unsent_size
@@ -388,6 +397,8 @@ class Origin:
             if assignment.node != plan.index:
                 return
             stream.assignment_epoch = assignment.epoch
+            if channel.index in self.flowing_channels and start.epoch < assignment.epoch:
+                stream.first_child_deadline_s = self._node.clock() + FIRST_CHILD_TIMEOUT_S
             # A channel that is added again after a loss of epochs must not repeat its earlier numbers.
             first_epoch = max(start.epoch, assignment.epoch, plan.channel_epochs.get(channel.index, 0))
             channel.watermark = channel.keepalive_watermark = first_epoch << EPOCH_SHIFT
