@@ -12,3 +12,6 @@ nobody: they get a failover if nobody is served, and else a handover if that los
 of 0.08 s, and refuses no pair instead of 62,904 (one run, 4 vCPUs). The first version examined every channel in each pass, which tripled a drain's epochs.
 
 **Tests.** `tests/planning/test_origin_selection.py`, and the cut in `tests/end_to_end/test_origin_faults.py`.
+
+The live test later failed in 3 of 12 runs, with a verdict after 1.5 s. A node shared one probe between an investigation and a routine trunk check,
+whose timeout is three times as long. It now shares only probes with equal timeouts, and 14 of 14 runs stalled for at most 0.92 s.

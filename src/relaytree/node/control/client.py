@@ -111,7 +111,7 @@ class ControlClient:
         self._previous_encoded_state = b""
         self._urgent_report_timer: asyncio.TimerHandle | None = None
         self._next_urgent_report_time_s = 0.0
-        self._peer_probes: dict[int, asyncio.Task[bool]] = {}
+        self._peer_probes: dict[tuple[int, float], asyncio.Task[bool]] = {}
         self._is_verification_due = asyncio.Event()
         self._cut_sites: tuple[str, ...] = ()
         self._cut_sites_expiry_s = 0.0
@@ -277,7 +277,8 @@ class ControlClient:
         if peer is None:
             send_result(self._node.plan.epoch is not None)
         elif peer < self.get_node_count():
-            if peer not in self._peer_probes:
-                self._peer_probes[peer] = self._tasks.create_task(self._node.probe_peer(peer, probe.timeout_s))
-                self._loop.call_later(PROBE_SHARING_DURATION_S, self._peer_probes.pop, peer)
-            self._tasks.create_task(await_result(self._peer_probes[peer]))
+            # An investigation must not wait for the longer timeout of a routine check.
+            if (key := (peer, probe.timeout_s)) not in self._peer_probes:
+                self._peer_probes[key] = self._tasks.create_task(self._node.probe_peer(peer, probe.timeout_s))
+                self._loop.call_later(PROBE_SHARING_DURATION_S, self._peer_probes.pop, key)
+            self._tasks.create_task(await_result(self._peer_probes[key]))
