@@ -29,6 +29,7 @@ class Cluster:
         self.unmanaged_nodes: set[int] = set()  # Only their control connections are silent.
         self.silent_frontends: set[str] = set()
         self.cut_trunks: set[frozenset[int]] = set()
+        self.cut_links: set[frozenset[int]] = set()
         self.answer_delay_s = 0.02
         self.control_delays_s: dict[int, float] = {}  # By node: the round trip to the leader.
         self.leader_contact_time_s: float | None = None  # None while the detector's own replica leads.
@@ -84,7 +85,11 @@ class Cluster:
             return ProbeOutcome.NO_ANSWER if is_expired else None
         if probe.peer is not None:
             sites = frozenset(TOPOLOGY.nodes[node].site for node in (probe.node, probe.peer))
-            if probe.peer in self.silent_nodes or sites in self.cut_trunks:
+            if (
+                probe.peer in self.silent_nodes
+                or sites in self.cut_trunks
+                or {probe.node, probe.peer} in self.cut_links
+            ):
                 return ProbeOutcome.FAILURE if elapsed_s >= probe.timeout_s + 0.02 else None
         return ProbeOutcome.SUCCESS if elapsed_s >= self.answer_delay_s else None
 
@@ -120,6 +125,24 @@ def test_trunk_checks_blame_nothing_for_paused_nodes(paused_nodes):
     cluster.silent_nodes.update(paused_nodes)
     cluster.run_for(60)
     cluster.assert_verdicts()
+
+
+def test_blocked_edge_is_partitioned_only_while_its_live_parent_is_unreachable():
+    cluster, (parent, paused_parent, edge) = Cluster(), SITE_1
+    cluster.silent_nodes.add(paused_parent)
+    cluster.detector.set_suspicions(edge, [parent, paused_parent], is_blocked=True)
+    for _ in range(80):
+        cluster.run_for(STEP_S)
+        assert not cluster.detector.partitioned_nodes
+    cluster.cut_links.add(frozenset({parent, edge}))
+    for duration_s in (0.8, 5):
+        cluster.run_for(duration_s)
+        assert cluster.detector.partitioned_nodes == {edge}
+        cluster.detector.set_suspicions(edge, [])
+    cluster.cut_links.clear()
+    cluster.run_for(0.6)
+    assert not cluster.detector.partitioned_nodes
+    cluster.assert_verdicts(([paused_parent], []))
 
 
 def test_trunk_verdict_waits_for_no_ping_or_witness():

@@ -2,7 +2,6 @@
 
 import asyncio
 
-import pytest
 from msgspec.structs import replace
 
 from tests.support.data_proxy import start_proxied_cluster
@@ -29,7 +28,6 @@ async def assert_no_later_loss(load: RecordedLoad, viewers: list[ViewerHistory])
     )
 
 
-@pytest.mark.xfail(reason="N7")
 async def test_no_stream_moves_onto_a_trunk_whose_delay_has_risen(tmp_path) -> None:
     def is_trunk(sender: str, receiver: str) -> bool:
         return {sender[:2], receiver[:2]} == {"a-", "b-"}

@@ -1,8 +1,6 @@
-"""An edge that cannot reach its own site is served over a trunk, or at least reported (ORDER-7, DELAY-5, MON-1)."""
+"""An edge that cannot reach its own site is served over a trunk, and reported (ORDER-7, DELAY-5, MON-1)."""
 
 import asyncio
-
-import pytest
 
 from tests.support.data_proxy import start_proxied_cluster
 from tests.support.recorded_load import create_topology, record_load
@@ -13,7 +11,6 @@ TOPOLOGY = create_topology(
 SITE_EDGES = {"a-0", "a-1", "a-2", "a-3"}
 
 
-@pytest.mark.xfail(reason="N2")
 async def test_edge_without_local_parents_is_served_over_a_trunk(tmp_path) -> None:
     async with (
         start_proxied_cluster(TOPOLOGY, tmp_path) as cluster,
@@ -30,3 +27,4 @@ async def test_edge_without_local_parents_is_served_over_a_trunk(tmp_path) -> No
         silence_s = load.get_time_s() - viewer.frames[-1].time_s
         state = (await cluster.deployment.operator.run_command("status")).splitlines()[0].split()[-1]
         assert not viewer.ends and silence_s < 2, f"no frame for {silence_s:.1f} s, state={state}: {viewer}"
+        assert state != "healthy"

@@ -90,6 +90,7 @@ class PlanningEngine:
         self._lost_nodes, self._lost_trunks = saved_plan.lost_nodes, saved_plan.lost_trunks
         self._directives = saved_plan.directives
         self._draining_nodes: set[int] = set()
+        self._partitioned_nodes: frozenset[int] = frozenset()
         self._incarnations: dict[int, int] = {}
         self._floor_kbps: dict[int, dict[int, int]] = {}
         self._temporary_rates = TemporaryRates()
@@ -198,6 +199,12 @@ class PlanningEngine:
         """Replace the lost nodes and the lost (source_site, target_site) trunks. The caller decides what is lost."""
         if (nodes, trunks) != (self._lost_nodes, self._lost_trunks):
             self._lost_nodes, self._lost_trunks = nodes, trunks
+            self._invalidate_availability()
+
+    def set_partitioned_nodes(self, nodes: frozenset[int]) -> None:
+        """Replace the edges that cannot reach a parent in their own site, and so require their own trunk branches."""
+        if nodes != self._partitioned_nodes:
+            self._partitioned_nodes = nodes
             self._invalidate_availability()
 
     def set_descriptors(self, descriptors: dict[int, Descriptor], conforming_channels: Sequence[int] = ()) -> None:
@@ -475,6 +482,7 @@ class PlanningEngine:
             planner.update_availability(
                 self._lost_nodes, impaired_nodes, self._lost_trunks, impaired_trunks, directives
             )
+            planner.set_partitioned_nodes(self._partitioned_nodes)
             self._is_availability_stale, self._is_headroom_stale = False, True
             self._repair_end_s = now_s + _REPAIR_DURATION_S
         elif self._repair_end_s is not None and now_s >= self._repair_end_s:

@@ -39,7 +39,17 @@ from relaytree.planning.tables.links import relax_queue_delays
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.route_tables import decode_routes
 from relaytree.planning.tables.saved_state import decode_state, encode_state
-from relaytree.planning.tables.state import DRAINED, EXPECTED, PINNED, REQUESTED, STALE, STANDBY, UNUSABLE, Records
+from relaytree.planning.tables.state import (
+    ACTIVE,
+    DRAINED,
+    EXPECTED,
+    PINNED,
+    REQUESTED,
+    STALE,
+    STANDBY,
+    UNUSABLE,
+    Records,
+)
 
 # A first plan chooses every relay again, as often as this budget allows. Many pairs balance in a single pass.
 _MAX_REFINEMENT_COUNT, _REFINED_PAIR_BUDGET = 2, 200_000
@@ -139,6 +149,26 @@ class Planner:
             self._evacuated = self.drains.evacuated
             self.editor.complete_routes(self._all_channels)
         self.evacuation.restart_passes()
+
+    def set_partitioned_nodes(self, partitioned_nodes: frozenset[int]) -> None:
+        """Give these edges their own trunk branches, and return the others to the local trees."""
+        state = self.network.state
+        is_partitioned = np.isin(np.arange(len(state.nodes)), list(partitioned_nodes))
+        is_changed = is_partitioned != state.nodes["is_partitioned"]
+        if not is_changed.any():
+            return
+        state.nodes["is_partitioned"] = is_partitioned
+        state.hops["is_partitioned"][state.hop_indexes.diagonal()] = self.network.sum_by_site(is_partitioned) > 0
+        state.route_states[:, state.nodes["site"][is_changed]] = STALE
+        damaged_channels, healed_channels = (
+            np.flatnonzero(
+                (state.flags[:, np.flatnonzero(is_changed & is_selected)] & (ACTIVE | REQUESTED)).any(axis=1)
+            )
+            for is_selected in (is_partitioned, ~is_partitioned)
+        )
+        self.router.serve_channels(damaged_channels, is_damaged=True)
+        self.router.refine_relays(healed_channels, is_rebuilding=True)
+        self.editor.complete_routes(self._all_channels)
 
     def _select_trunks(self, site_pairs: frozenset[tuple[int, int]]) -> NDArray[np.bool_]:
         state = self.network.state

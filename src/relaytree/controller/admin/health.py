@@ -57,6 +57,7 @@ class ProblemKind(StrEnum):
     OVERLOADED_NODES = "overloaded_nodes"
     LOST_NODES = "lost_nodes"
     LOST_TRUNKS = "lost_trunks"
+    PARTITIONED_NODES = "partitioned_nodes"
     DISCONNECTED_NODES = "disconnected_nodes"
     SLOW_RESOURCES = "slow_resources"
     REPLICA_DOWN = "replica_down"
@@ -231,6 +232,10 @@ class HealthMonitor:
         viewer_count = int(demand.viewer_counts.sum()) if is_known else None
         yield _Finding(ProblemKind.LOST_NODES, "nodes lost", lost_names, viewer_count)
         yield _Finding(ProblemKind.LOST_TRUNKS, "trunks lost", list(map(topology.format_trunk, plan.lost_trunks)))
+        nodes = list(serving_nodes & self._replica.planning.partitioned_nodes)
+        yield _Finding(
+            ProblemKind.PARTITIONED_NODES, "edges separated from their site", [names[node] for node in nodes]
+        )
         nodes = [node for node in serving_nodes & reports.keys() if reports[node].is_overloaded]
         yield _Finding(ProblemKind.OVERLOADED_NODES, "nodes overloaded", [names[node] for node in nodes])
         slow_names = {

@@ -23,6 +23,7 @@ from functools import partial
 from typing import NamedTuple
 
 from relaytree.controller.failure_detection.probe_router import ProbeRouter, ProbeState
+from relaytree.controller.failure_detection.site_partitions import SitePartitions
 from relaytree.controller.failure_detection.timeout_scales import SitePair, TimeoutScales
 from relaytree.controller.timing import (
     DATA_PROBE_TIMEOUT_S,
@@ -108,6 +109,8 @@ class FailureDetector:
         self._trunk_return_times_s: dict[SitePair, float] = {}
         self._cut_report_times_s: dict[SitePair, float] = {}
         self._suspicions: dict[int, list[int]] = {}  # Sources by reporter.
+        self._blocked_reporters: set[int] = set()
+        self._partitions = SitePartitions(self._start_data_probe, self._choose_remote_witness, self._is_in_service)
         self._has_new_suspicion = False
         self._first_connection_deadlines_s: dict[int, float] = {}
         self._investigations: dict[int, _Investigation] = {}
@@ -119,6 +122,10 @@ class FailureDetector:
         self._check_investigations: dict[SitePair, _Investigation] = {}
         self._unchecked_trunks: list[SitePair] = []  # The rest of the current round.
         self._next_scan_time_s = self._next_check_time_s = 0.0
+
+    @property
+    def partitioned_nodes(self) -> frozenset[int]:
+        return frozenset(self._partitions.unreachable_parents)
 
     @property
     def timeout_scale(self) -> float:
@@ -152,7 +159,10 @@ class FailureDetector:
                 if self._topology.sites[neighbor].name in site_names:
                     self._cut_report_times_s[site, neighbor] = now_s
 
-    def set_suspicions(self, reporter: int, sources: list[int]) -> None:
+    def set_suspicions(self, reporter: int, sources: list[int], is_blocked: bool = False) -> None:
+        """`is_blocked`: the reporter has viewers of a channel that no parent has admitted."""
+        self._has_new_suspicion |= bool(is_blocked and sources) and reporter not in self._blocked_reporters
+        (self._blocked_reporters.add if is_blocked and sources else self._blocked_reporters.discard)(reporter)
         if sources:
             self._has_new_suspicion |= sources != self._suspicions.get(reporter)
             self._suspicions[reporter] = sources
@@ -177,6 +187,7 @@ class FailureDetector:
         else:
             for probes in (self._investigations, self._return_pings, self._return_probes):
                 probes.clear()
+            self._partitions.clear_verdicts()
             self._check_probes.clear()
             self._check_investigations.clear()
 
@@ -185,6 +196,7 @@ class FailureDetector:
         self._router.abandon_silent_frontends(now_s)
         self._evaluate_return_probes(now_s)
         self._apply_cut_reports(now_s)
+        self._partitions.evaluate_checks(now_s)
         for node in filter(self._router.is_connected, self.lost_nodes - self._return_pings.keys()):
             self._return_pings[node] = self._start_ping(node, now_s)
         for site, investigation in list(self._investigations.items()):
@@ -208,6 +220,22 @@ class FailureDetector:
         if is_scan_due or self._has_new_suspicion:
             self._has_new_suspicion = False
             self._start_investigations(now_s)
+            self._partitions.start_checks(self._list_local_suspicions(), now_s)
+
+    def _list_local_suspicions(self) -> list[tuple[int, int]]:
+        nodes = self._topology.nodes
+        pairs = [
+            (reporter, source)
+            for reporter in filter(self._is_available, self._blocked_reporters)
+            for source in filter(self._is_available, self._suspicions[reporter])
+            if nodes[source].site == nodes[reporter].site
+        ]
+        return self._random.sample(pairs, len(pairs))
+
+    def _choose_remote_witness(self, node: int) -> int | None:
+        site = self._topology.nodes[node].site
+        witness = self._choose_witness(site, excluded_site=site)
+        return None if witness is None or self._topology.nodes[witness].site == site else witness
 
     def _apply_cut_reports(self, now_s: float) -> None:
         """A report is kept for the duration of an election, which the same cuts may have caused."""

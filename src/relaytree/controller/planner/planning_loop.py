@@ -59,6 +59,7 @@ class PlanningLoop:
         self._is_engine_running = False
         self._stopped_engine_count = 0
         self._new_reports = ReportTable()
+        self.partitioned_nodes: frozenset[int] = frozenset()  # Empty on a follower.
         self._lost: Lost = (frozenset(), frozenset())
         self._origin_incarnations: dict[int, int] = {}
         self._epoch_requests: list[asyncio.Future[int | None]] = []
@@ -112,6 +113,12 @@ class PlanningLoop:
             self._lost = lost
             self._has_input.set()
 
+    def set_partitioned_nodes(self, nodes: frozenset[int]) -> None:
+        if nodes != self.partitioned_nodes:
+            _logger.info("partitioned_nodes_changed", nodes=sorted(nodes))
+            self.partitioned_nodes = nodes
+            self._has_input.set()
+
     def set_verdict_likely(self, is_verdict_likely: bool) -> None:
         if self._is_verdict_likely and not is_verdict_likely:
             self._has_input.set()
@@ -126,6 +133,7 @@ class PlanningLoop:
         else:
             _resolve_requests(self._epoch_requests, None)
             self._origin_incarnations.clear()
+            self.partitioned_nodes = frozenset()
         self._has_input.set()
 
     def notify_saved_epoch(self) -> None:
@@ -272,6 +280,7 @@ class PlanningLoop:
                     bool(self._epoch_requests),
                     self._is_verdict_likely,
                     self.credentials,
+                    partitioned_nodes=self.partitioned_nodes,
                 )
                 included_requests += self._epoch_requests
                 self._origin_incarnations, self._epoch_requests = {}, []

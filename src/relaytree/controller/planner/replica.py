@@ -154,7 +154,8 @@ class PlannerReplica:
         for report in state.reports:
             if self.planning.add_report(report):
                 self.received_report_count += 1
-                self._detector.set_suspicions(report.state.node, report.state.suspected_sources)
+                is_blocked = bool(report.state.blocked_channels)
+                self._detector.set_suspicions(report.state.node, report.state.suspected_sources, is_blocked)
                 if report.cut_sites:
                     self._detector.record_cut_sites(report.state.node, report.cut_sites, self._clock.get_time_s())
         if state.delay_frame_counts:
@@ -175,6 +176,7 @@ class PlannerReplica:
     def _publish_verdicts(self, now_s: float) -> None:
         detector = self._detector
         self.planning.set_verdict_likely(detector.is_verdict_likely(now_s))
+        self.planning.set_partitioned_nodes(detector.partitioned_nodes)
         lost = detector.lost_nodes, detector.lost_trunks
         if lost != self._published_lost:
             _logger.info(

@@ -46,6 +46,7 @@ class PlanningInputs:
     is_epoch_required: bool = False
     is_verdict_likely: bool = False
     credentials: tuple[Credential, ...] = ()
+    partitioned_nodes: frozenset[int] = frozenset()
 
 
 class StepResult(NamedTuple):
@@ -104,6 +105,7 @@ class WorkerState:
         engine.add_credentials(inputs.credentials)
         if inputs.lost is not None:
             engine.set_lost(*inputs.lost)
+        engine.set_partitioned_nodes(inputs.partitioned_nodes)
         for node, incarnation in inputs.origin_incarnations.items():
             engine.register_origin(node, incarnation)
         if inputs.is_epoch_required:

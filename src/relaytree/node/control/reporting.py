@@ -50,6 +50,8 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
             report.suspected_sources.append(source)
         if (delay_ms := _measure_delay_ms(link)) > compute_typical_delay_ms(link.row):
             report.slow_sources_ms[source] = delay_ms
+        if now_s < link.move_hold_time_s + RECOVERY_BOUND_S and link.unplanned_delay_ms:
+            report.slow_sources_ms[source] = link.row.hop_delay_ms + link.unplanned_delay_ms
     if not overload.is_ingress_limited(now_s):
         links = node.incoming_links.values()
         report.lagging_sources = tuple(

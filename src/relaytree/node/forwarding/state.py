@@ -49,6 +49,7 @@ from relaytree.node.timing import (
 
 NO_RATE_REQUEST: RateRequest = (0, 0, 0)
 ROUND_TRIP_SAMPLE_COUNT = 3
+MIN_UNPLANNED_DELAY_MS = 60.0  # Above the least excess that the planner allows for.
 
 
 def has_count_changed(old_count: int, new_count: int) -> bool:
@@ -92,6 +93,7 @@ class IncomingLink:
     ping_time_s: float = 0.0
     min_round_trip_ms: float = math.inf
     round_trips_ms: deque[float] = field(default_factory=lambda: deque(maxlen=ROUND_TRIP_SAMPLE_COUNT))
+    move_hold_time_s: float = -math.inf  # When a move last waited because of `unplanned_delay_ms`.
     lag: LagMeter = field(default_factory=LagMeter)
     capacity: CapacityEstimator = field(default_factory=CapacityEstimator)
     delay: ExcessDelayMeter = field(default_factory=ExcessDelayMeter)
@@ -112,6 +114,12 @@ class IncomingLink:
     def answer_delay_s(self) -> float:
         """The time from a request to the first byte of its answer; a handshake adds two round trips."""
         return compute_typical_delay_ms(self.row) / 1000 * (6 if self.connection is None else 2)
+
+    @property
+    def unplanned_delay_ms(self) -> float:
+        """How far the latest ping exceeded the planned delay each way, or 0 if the plan leaves time for that."""
+        excess_ms = self.round_trips_ms[-1] / 2 - self.row.fixed_delay_ms if self.round_trips_ms else 0.0
+        return excess_ms if excess_ms > max(self.row.queue_delay_ms, MIN_UNPLANNED_DELAY_MS) else 0.0
 
     def is_slow(self, now_s: float) -> bool:
         return now_s < min(self.avoidance_end_s, self.slow_time_s + AVOIDANCE_DURATION_S)

@@ -204,6 +204,8 @@ class UpstreamManager:
         ]
         if channel.candidate is not None and not channel.is_healthy:
             deadlines_s.append(channel.candidate.probe_time_s)
+        if channel.candidate is not None and channel.candidate.phase is Phase.READY:
+            deadlines_s.append(now_s + timing.HEARTBEAT_INTERVAL_S)
         if channel.is_shed or channel.is_held:
             deadlines_s.append(now_s + timing.CHECK_INTERVAL_S)
         elif channel.missing_ranges:
@@ -322,7 +324,7 @@ class UpstreamManager:
         if candidate is not None:
             if candidate.kind is RequestKind.MOVE and candidate.link.source == primary:
                 if candidate.phase is Phase.READY:
-                    self._send_subscribe(candidate, 0, now_s)
+                    self._subscribe_if_timely(candidate, 0, now_s)
                 return
             if self._is_repair_required(candidate, now_s):
                 return
@@ -386,7 +388,7 @@ class UpstreamManager:
         if candidate is not None and self._is_candidate_obsolete(candidate, demand):
             self.close_upstream(candidate)
         elif candidate is not None and candidate.phase is Phase.READY:
-            self._send_subscribe(candidate, demand.hop_count, now_s)
+            self._subscribe_if_timely(candidate, demand.hop_count, now_s)
         elif candidate is not None and now_s >= candidate.probe_time_s:
             candidate.probe_time_s = now_s + timing.CYCLE_PROBE_INTERVAL_S
             if channel.downstreams:
@@ -483,11 +485,21 @@ class UpstreamManager:
         upstream.rate_kbps = node.plan.get_descriptor(channel.index).mean_kbps
         trials.add_load(node, upstream, now_s)
         if demand.kind is RequestKind.MOVE:
+            if len(link.upstreams) == 1:  # The answer precedes `Ready`.
+                node.send_to_parent(link, Ping(int(now_s * 1000)))
             prepare = Prepare(channel.index, upstream.subscription_id, demand.hop_count, node.plan.epoch or 0)
             node.send_to_parent(link, prepare)
         else:
             upstream.has_alternative = has_alternative(node, channel, link.source, demand)
             self._send_subscribe(upstream, demand.hop_count, now_s)
+
+    def _subscribe_if_timely(self, upstream: Upstream, hop_count: int, now_s: float) -> None:
+        """A move waits while its link is much slower than planned. It is reported, so an epoch corrects the plan."""
+        link = upstream.link
+        if link.unplanned_delay_ms:
+            link.move_hold_time_s, link.ping_time_s = now_s, min(link.ping_time_s, now_s + timing.HEARTBEAT_INTERVAL_S)
+        else:
+            self._send_subscribe(upstream, hop_count, now_s)
 
     def _send_subscribe(self, upstream: Upstream, hop_count: int, now_s: float) -> None:
         channel = upstream.channel

@@ -373,6 +373,18 @@ def _write_local_defaults(state: State, channel_index: int, site: int, relay: in
 
 
 @inline_kernel
+def _feed_partitioned_edges(state: State, channel_index: int, site: int, sender: int) -> None:
+    """Replace the local parent of each inactive, partitioned edge of `site` by `sender`."""
+    if sender == NO_NODE or not state.hops[state.hop_indexes[site, site]].is_partitioned:
+        return
+    for edge in state.site_edges[state.site_offsets[site] : state.site_offsets[site + 1]]:
+        parent = state.parents[channel_index, edge]
+        has_local_parent = parent != NO_NODE and state.nodes[parent].site == site
+        if has_local_parent and state.nodes[edge].is_partitioned and not state.flags[channel_index, edge] & ACTIVE:
+            state.parents[channel_index, edge] = sender
+
+
+@inline_kernel
 def _is_off_lane(state: State, channel_index: int, site: int, gateway: int) -> bool:
     """Return whether an active branch below `gateway` is not that of the channel's lane."""
     lane_parents, is_off_lane = state.lane_parents[state.channels[channel_index].lane], False
@@ -402,6 +414,7 @@ def propose_relays(state: State, channel_index: int, site_tree: Indexes, relays:
         if options.is_incremental and relay != sites[site].relay:
             state.parents[channel_index, relay], state.route_states[channel_index, site] = sender, STALE
             _write_local_defaults(state, channel_index, site, relay)
+            _feed_partitioned_edges(state, channel_index, site, sender)
         elif not (is_changed or options.is_incremental) and is_gateway(state, channel, site, relay):
             is_changed = _is_off_lane(state, channel_index, site, relay)
         relays[site] = channel.origin if relay == NO_NODE else relay
@@ -420,6 +433,7 @@ def mark_fixed_sites(state: State, channel_index: int, site_tree: Indexes, optio
     for site, item in enumerate(sites):
         is_fed = is_keeping and item.relay != NO_NODE and site_tree[site] != NO_INDEX
         item.is_fixed = is_fed and nodes[item.relay].rank <= RESERVE_RELAY
+        item.is_fixed &= not state.hops[state.hop_indexes[site, site]].is_partitioned
         has_fixed_site |= item.is_fixed
     if not has_fixed_site:
         return False
@@ -448,7 +462,8 @@ def place_channel(state: State, channel_index: int, site_tree: Indexes, relays: 
     sites, channel, nodes = state.site_work, state.channels[channel_index], state.nodes
     branch_kbps = _estimate_branch_kbps(state, channel, options)
     sites[nodes[channel.origin].site].sender = channel.origin
-    for position in range(_index_sites(state, channel_index, site_tree)):
+    site_count = _index_sites(state, channel_index, site_tree)
+    for position in range(site_count):
         site = to_int(sites[position].order)
         item, relay = sites[site], to_int(relays[site])
         child_count = item.edge_count + item.child_count
@@ -470,6 +485,9 @@ def place_channel(state: State, channel_index: int, site_tree: Indexes, relays: 
             if follow_lane(state, channel_index, site, site_tree, is_fixed):
                 continue
         _build_local_tree(state, channel_index, site, relay, math.inf if is_late else branch_kbps, is_kept)
+    for position in range(site_count):
+        site = to_int(sites[position].order)
+        _feed_partitioned_edges(state, channel_index, site, to_int(sites[site].sender))
 
 
 @kernel
@@ -482,6 +500,8 @@ def find_ingresses(state: State, channel_index: int) -> None:
     for position in range(list_flagged_nodes(state, channel_index, ACTIVE)):
         node = state.flagged_nodes[position]
         parent, site = to_int(state.parents[channel_index, node]), state.nodes[node].site
+        if state.nodes[node].is_partitioned and sites[site].sender != NO_NODE:
+            continue
         if state.nodes[parent].site != site:
             sites[site].relay, sites[site].sender = node, parent
         elif parent == origin:
@@ -506,4 +526,5 @@ def write_default_routes(state: State, channel_index: int) -> None:
             _write_local_defaults(state, channel_index, site, to_int(local_source))
         else:
             write_join_routes(state, channel_index, site)
+        _feed_partitioned_edges(state, channel_index, site, to_int(item.sender))
     state.channels[channel_index].is_changed = True

@@ -95,6 +95,7 @@ NODE_DTYPE = create_dtype(
     is_closed="?",  # It is safe to stop, so it gets no child.
     is_edge="?",
     has_slow_link="?",
+    is_partitioned="?",  # It cannot reach a parent in its own site.
 )
 HOP_DTYPE = create_dtype(
     price="f8",
@@ -109,6 +110,7 @@ HOP_DTYPE = create_dtype(
     is_usable="?",
     drain_level="i1",
     is_closed="?",  # It is safe to stop, so it gets no branch.
+    is_partitioned="?",  # The local hop of a site that has a partitioned edge.
 )
 LINK_DTYPE = create_dtype(
     **_LOAD_COLUMNS,
