@@ -137,3 +137,22 @@ def test_stopping_relay_is_relieved_in_time_on_full_trunks(capacity_mbps: float,
     inspector = driver.settle(0)
     assert relay not in list_senders(inspector) and not inspector.refused_pairs
     assert max(map(len, cutovers)) == has_cutovers
+
+
+def test_unchanged_credentials_do_not_restart_the_moves_of_a_drain() -> None:
+    driver = EngineDriver(create_diamond(), [(0, 3)])
+    set_drains(driver, nodes=[1])
+    driver.engine.add_credentials(())
+    assert driver.engine.get_deadline_s() > driver.now_s
+    assert driver.engine.get_drain_progress().settled_epoch == driver.plan.epoch
+
+
+@pytest.mark.xfail(reason="D6", strict=True)
+def test_stopping_relay_with_many_channels_on_full_trunks_is_relieved_in_time() -> None:
+    trunks = [create_trunk(0, 1, capacity_mbps=25), create_trunk(1, 2)]
+    topology = create_topology([2, 1], trunks, map(create_channel, range(24)))
+    driver = EngineDriver(topology, [(channel, 3) for channel in range(24)])
+    (relay,) = list_senders(driver.settle()) - {0}
+    driver.engine.handle_report(NodeReport(relay, 0, driver.plan.epoch, is_draining=True))
+    driver.run_for(10)
+    assert relay not in list_senders(PlanInspector(driver.plan, driver.pairs))

@@ -244,7 +244,8 @@ class PlanningEngine:
         return DrainProgress(self._planner.drains.evacuated_epoch, None if is_moving else self.plan.epoch)
 
     def add_credentials(self, credentials: tuple[Credential, ...]) -> None:
-        self.set_directives(self._directives.add_credentials(credentials))
+        if (directives := self._directives.add_credentials(credentials)) != self._directives:
+            self.set_directives(directives)
 
     def set_unix_time_offset(self, offset_s: float) -> None:
         """Set the Unix time at `now_s` = 0. It changes when the wall clock is stepped, in either direction."""
