@@ -86,6 +86,7 @@ async def test_restarted_origin_waits_for_a_majority_and_gets_a_later_start_epoc
 
 async def test_stream_of_blocked_joins_is_served_at_a_bounded_epoch_rate(control_plane):
     node, channel_count = control_plane.nodes[EDGE], len(control_plane.topology.channels)
+    await asyncio.sleep(0.5)  # Another frontend's request for the nodes' start may still be waiting for its epoch.
     first_epoch, start_time_s = (await control_plane.wait_for_leader())[1]["saved_epoch"], time.monotonic()
     for channel in range(channel_count):
         request_channel(control_plane, EDGE, channel)
