@@ -1,6 +1,7 @@
 """The plan follows what the nodes have admitted. The planner and the nodes' forwarding code run together."""
 
 import itertools
+import random
 
 import pytest
 from msgspec.structs import replace
@@ -90,3 +91,15 @@ def test_link_of_a_blocked_pair_also_gets_the_rate_of_its_detours():
     driver.engine.handle_report(NodeReport(2, 0, driver.plan.epoch, blocked_channels=[0], detour_parents=detours))
     inspectors = [PlanInspector(result.plan, driver.pairs) for result in driver.run_for(1.0)]
     assert any(inspector.can_admit((0, 2), detours) for inspector in inspectors)
+
+
+@pytest.mark.parametrize("seed", [7, 21])
+def test_simultaneous_joins_that_cross_a_trunk_twice_leave_room_for_every_channel(seed):
+    trunks = [create_trunk(0, 1, 0.5, capacity_mbps=3.6)]
+    trunks += [create_trunk(*sites, capacity_mbps=3.6) for sites in ((1, 2), (2, 1))]
+    cluster = start_cluster(create_topology([3, 3], trunks, [create_channel(index, 500) for index in range(6)]), seed)
+    generator = random.Random(seed)
+    for edge, channel in itertools.product(range(1, 7), range(6)):
+        cluster.add_viewers(channel, edge, delay_s=0.03 * generator.random())
+    cluster.network.run_for(6)
+    assert all(map(is_served, cluster.sinks.values()))

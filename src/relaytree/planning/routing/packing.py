@@ -113,8 +113,28 @@ class Packer:
             self._search_pending_routes()
             self._remaining_search_count = self._remaining_search_count - 1 if self._pending_routes else 0
             self._move_channels(overlap_expiry_s)
+        has_unserved_pair = self._network.state.channels["unserved_count"][self._searched_channels].any()
+        if has_unserved_pair and self._editor.now_s >= self._overlap_expiry_s:
+            self._pending_routes = self._merge_trunk_branches(self._searched_channels)
+            self._move_channels(overlap_expiry_s)
         if self._editor.now_s >= self._overlap_expiry_s:
             self._pending_routes = {}
+
+    def _merge_trunk_branches(self, channels: NDArray[np.intp]) -> dict[int, _Routes]:
+        """Return routes with one trunk branch per site, for those of `channels` that have several on a full trunk."""
+        state, resources, merged_routes = self._network.state, self._create_resources(), {}
+        sites, routes = state.nodes["site"], self._network.copy_active_routes(channels)
+        is_full = resources["initial_free_kbps"] < (1 - _FULL_UTILIZATION) * resources["capacity_kbps"]
+        rows, nodes = np.nonzero((routes != NO_NODE) & (sites.take(routes, mode="clip") != sites))
+        keys, counts = np.unique(np.column_stack([rows, sites[nodes]]), axis=0, return_counts=True)
+        for row, site in keys[counts > 1].tolist():
+            ingresses = nodes[(rows == row) & (sites[nodes] == site)]
+            relay, source = ingresses[resources["initial_free_kbps"][ingresses].argmax()], routes[row, ingresses[0]]
+            is_required = is_full[source] or is_full[len(sites) + state.hop_indexes[sites[source], site]]
+            if is_required and state.nodes["rank"][relay] < DRAINED:
+                routes[row, ingresses[ingresses != relay]] = relay
+                merged_routes[int(channels[row])] = routes[row]
+        return merged_routes
 
     def _search_pending_routes(self) -> None:
         network, self._pending_routes, self._was_drained = self._network, {}, self._find_drained_resources()
