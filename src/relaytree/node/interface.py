@@ -249,5 +249,8 @@ class DataPlane(Protocol):
     def set_leader_contact(self, has_leader: bool) -> None:
         """Record whether a leading planner receives the reports. Only then do the plan's refusals bind the node."""
 
-    async def probe_peer(self, node: int, timeout_s: float) -> bool:
-        """Return whether `node` answers on a new connection to its data address. No link is affected."""
+    async def probe_peer(self, node: int, timeout_s: float) -> bool | None:
+        """Return whether `node` answers on a new connection to its data address. No link is affected.
+
+        None: no name server has answered for that address, so the path was not tested.
+        """

@@ -15,17 +15,25 @@ _REFRESH_TIMEOUT_S = 0.05
 class _Lookup:
     addresses: list[Any] = field(default_factory=list)  # Of the latest lookup that succeeded.
     error: str = ""
+    is_answered: bool = False  # A name server has returned addresses, or has said that there are none.
     task: asyncio.Task[None] | None = None
 
     async def refresh_addresses(self, host: str, port: int, family: int) -> None:
         try:
             results = await asyncio.get_running_loop().getaddrinfo(host, port, family=family, type=socket.SOCK_STREAM)
             self.addresses = [result[4] for result in results]
+            self.is_answered = True
         except OSError as error:
             self.error = str(error)
+            self.is_answered |= error.errno != socket.EAI_AGAIN
 
 
 _lookups: dict[tuple[str, int, int], _Lookup] = {}
+
+
+def is_lookup_unanswered(host: str, port: int, family: int) -> bool:
+    lookup = _lookups.get((host, port, family))
+    return lookup is not None and not lookup.is_answered
 
 
 async def resolve_host(host: str, port: int, family: int = socket.AF_UNSPEC) -> list[Any]:

@@ -221,6 +221,21 @@ async def test_only_a_host_name_is_resolved(addresses, monkeypatch):
     assert set(resolved_hosts) == {"relay.invalid"}
 
 
+@pytest.mark.parametrize(
+    ("delay_s", "error_number", "expected"),
+    [(0, socket.EAI_AGAIN, None), (30, socket.EAI_AGAIN, None), (0, socket.EAI_NONAME, False)],
+)
+async def test_probe_without_a_name_server_has_no_result(addresses, monkeypatch, delay_s, error_number, expected):
+    async def fail_lookup(*_arguments, **_options):
+        await asyncio.sleep(delay_s)
+        raise socket.gaierror(error_number, "the lookup failed")
+
+    monkeypatch.setattr(asyncio.get_running_loop(), "getaddrinfo", fail_lookup)
+    monkeypatch.setattr("relaytree.runtime.resolver._lookups", {})
+    async with serve_nodes([create_node(0, addresses)], [addresses[0], "relay.invalid:1", addresses[2]]) as (origin,):
+        assert await origin.probe_peer(1, 0.5) is expected
+
+
 async def test_probe_reaches_a_node_that_has_no_epoch(addresses):
     async with (
         serve_nodes([create_node(0, addresses)], addresses) as (origin,),

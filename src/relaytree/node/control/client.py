@@ -60,7 +60,7 @@ class ControlledNode(Protocol):
 
     def set_leader_contact(self, has_leader: bool) -> None: ...
 
-    async def probe_peer(self, node: int, timeout_s: float) -> bool: ...
+    async def probe_peer(self, node: int, timeout_s: float) -> bool | None: ...
 
 
 async def run_control_connection(
@@ -111,7 +111,7 @@ class ControlClient:
         self._previous_encoded_state = b""
         self._urgent_report_timer: asyncio.TimerHandle | None = None
         self._next_urgent_report_time_s = 0.0
-        self._peer_probes: dict[tuple[int, float], asyncio.Task[bool]] = {}
+        self._peer_probes: dict[tuple[int, float], asyncio.Task[bool | None]] = {}
         self._is_verification_due = asyncio.Event()
         self._cut_sites: tuple[str, ...] = ()
         self._cut_sites_expiry_s = 0.0
@@ -270,8 +270,9 @@ class ControlClient:
             outcome = ProbeOutcome.SUCCESS if is_successful else ProbeOutcome.FAILURE
             session.connection.send(ProbeResult(probe.probe_id, outcome))
 
-        async def await_result(peer_probe: asyncio.Task[bool]) -> None:
-            send_result(await peer_probe)
+        async def await_result(peer_probe: asyncio.Task[bool | None]) -> None:
+            if (is_successful := await peer_probe) is not None:
+                send_result(is_successful)
 
         peer = probe.peer
         if peer is None:

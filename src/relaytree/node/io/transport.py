@@ -31,7 +31,7 @@ from relaytree.node.links.wire import LinkProtocolError
 from relaytree.runtime.config import ProcessOptions
 from relaytree.runtime.limits import count_available_cpus
 from relaytree.runtime.logs import EventLog
-from relaytree.runtime.resolver import resolve_host
+from relaytree.runtime.resolver import is_lookup_unanswered, resolve_host
 from relaytree.runtime.tls import Identity
 
 if TYPE_CHECKING:
@@ -84,8 +84,13 @@ class NetworkNode(ForwardingCore):
                     task.cancel()
                 await asyncio.wait(self._tasks)
 
-    async def probe_peer(self, node: int, timeout_s: float) -> bool:
-        return await self._send_probe(node, timeout_s) is not None
+    async def probe_peer(self, node: int, timeout_s: float) -> bool | None:
+        if await self._send_probe(node, timeout_s) is not None:
+            return True
+        if (address := self._get_node_address(node)) is None:
+            return False
+        host, port = split_address(address)
+        return None if is_lookup_unanswered(host, port, _get_address_family(host)) else False
 
     def has_leader_contact(self) -> bool:
         return self.state.has_leader
@@ -139,9 +144,12 @@ class NetworkNode(ForwardingCore):
         if not task.cancelled():
             task.result()  # An unexpected exception reaches the loop's handler, which stops the process.
 
-    async def _open_connection(self, node: int) -> PlainConnection:
+    def _get_node_address(self, node: int) -> str | None:
         nodes = self.plan.directory.nodes
-        address = nodes[node].address if node < len(nodes) else None
+        return nodes[node].address if node < len(nodes) else None
+
+    async def _open_connection(self, node: int) -> PlainConnection:
+        address = self._get_node_address(node)
         if address is None:
             raise ConnectionError(f"node {self.state.get_node_name(node)!r} has no address")
         family, socket_address = await _resolve_address(address)
