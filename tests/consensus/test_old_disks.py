@@ -83,6 +83,20 @@ def test_second_recovery_from_a_later_disk_skips_the_first_recovery_without_a_wi
     assert simulation.save_epochs(1)[0][0] > used_epoch
 
 
+def test_recovery_without_a_witness_skips_an_earlier_one_with_a_witness():
+    simulation = RollbackSimulation(0, 3)
+    simulation.save_epochs(2)
+    disks = simulation.copy_disks()
+    simulation.restart_replicas(disks)
+    witnessed_epoch = simulation.save_epochs(2)[-1][0]
+    simulation.restart_replicas(disks, downtime_s=5)
+    for replica in simulation.replicas:
+        replica.handle_witnessed_epoch(witnessed_epoch, simulation.now_s)
+    used_epoch = simulation.save_epochs(2)[-1][0]
+    simulation.restart_replicas(disks, downtime_s=5)
+    assert simulation.save_epochs(1)[0][0] > used_epoch > witnessed_epoch
+
+
 def test_witness_shows_which_epochs_are_lost():
     simulation, witnesses = RollbackSimulation(0, 3), Witnesses()
     kept_epochs, disks = simulation.save_epochs(2), simulation.copy_disks()

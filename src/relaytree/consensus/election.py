@@ -83,15 +83,16 @@ def compute_skip_epoch(log: Log, witnessed_epoch: int, time_s: float) -> int:
     """Return the number of a skip entry at the Unix time `time_s`.
 
     The margin for clock offsets counts once for successive skips. Otherwise they would exceed `MAX_EPOCHS_PER_S`, and a
-    disk from before them would not skip past them.
+    disk from before them would not skip past them. For the same reason, `witnessed_epoch` counts only if the clock
+    does not put the skip well above it.
     """
     last = log.last
-    epoch = compute_unused_epoch(max(last.epoch, witnessed_epoch), time_s - last.time_s)
-    if witnessed_epoch > last.epoch:
-        return epoch
     excess_counts = (
         last.epoch - earlier_epoch - MAX_EPOCHS_PER_S * max(last.time_s - earlier_time_s, 0)
         for earlier_epoch, earlier_time_s in log.list_epoch_times()
     )
     used_margin = min(int(max(excess_counts, default=0)), MAX_EPOCHS_PER_S * MAX_CLOCK_OFFSET_S)
-    return max(epoch - used_margin, last.epoch + 1)
+    epoch = max(compute_unused_epoch(last.epoch, time_s - last.time_s) - used_margin, last.epoch + 1)
+    if witnessed_epoch > max(last.epoch, epoch - MAX_EPOCHS_PER_S):
+        return compute_unused_epoch(witnessed_epoch, time_s - last.time_s)
+    return epoch
