@@ -271,6 +271,8 @@ class Replica:
         return self.leader is None and not self.is_disk_stalled and self._now_s >= self._election_time_s + delay_s
 
     def _handle_probe(self, sender: int, probe: Probe) -> None:
+        if self.is_disk_stalled:
+            return  # The candidate asks only the first quorum that answers, and would wait for this replica's promise.
         has_other_leader = self._has_other_leader(sender)
         self._send_message(sender, ProbeReply(self._create_vote(), has_other_leader))
         if has_other_leader or self._has_yielded or isinstance(self._election, Preparing):
