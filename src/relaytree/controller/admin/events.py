@@ -55,6 +55,17 @@ def create_running_event(event: AudienceEvent) -> AudienceEvent:
     return replace(event, start_time_s=-math.inf, end_time_s=math.inf)
 
 
+def find_confirmed_edges(directives: Directives, event: AudienceEvent) -> set[int]:
+    """Return the edges of the saved event that `event` replaces, if it has the same channel and covers its period."""
+    return {
+        edge
+        for other in directives.events
+        if (other.name, other.channel) == (event.name, event.channel)
+        and other.start_time_s <= event.start_time_s <= event.end_time_s <= other.end_time_s
+        for edge in other.edges
+    }
+
+
 def list_simultaneous_events(directives: Directives, event: AudienceEvent, now_s: float) -> list[list[AudienceEvent]]:
     """Return the maximal sets of other events whose reservations coincide with each other and with that of `event`.
 

@@ -245,7 +245,8 @@ class AdminApi:
             topology, epoch = base.topology, None
             event = events.create_event(topology, request.match_info["name"], body, time.time())
             preview, refusals = await self._estimate_event(base, demand, event)
-            served_edges = tuple(np.setdiff1d(event.edges, refusals["edge"]).tolist())
+            omitted_edges = set(refusals["edge"].tolist()) - events.find_confirmed_edges(base.directives, event)
+            served_edges = tuple(edge for edge in event.edges if edge not in omitted_edges)
 
             def create_change(plan: Plan) -> tuple[Topology, Directives]:
                 if not set(plan.directives.events) <= set(base.directives.events):
