@@ -3,7 +3,7 @@
 import asyncio
 import socket
 import time
-from contextlib import aclosing, asynccontextmanager
+from contextlib import AsyncExitStack, aclosing, asynccontextmanager
 
 import msgspec
 import pytest
@@ -42,6 +42,16 @@ async def follow_scripted_edge(*handlers, silence_timeout_s=None):
         asyncio.timeout(20),
     ):
         yield records
+
+
+@asynccontextmanager
+async def follow_scripted_edges(*handlers):
+    """Yield `follow_channel` with one server for each of `handlers`."""
+    async with AsyncExitStack() as stack, asyncio.timeout(20):
+        servers = [await stack.enter_async_context(RawTestServer(handler)) for handler in handlers]
+        urls = [f"http://{server.host}:{server.port}" for server in servers]
+        async with Client("token") as client, aclosing(client.follow_channel(urls, "news", is_steered=True)) as records:
+            yield records
 
 
 @pytest.mark.parametrize("status", [500, 502, 504])
@@ -125,6 +135,40 @@ async def test_next_edge_is_asked_before_a_silent_stream_times_out(first_stream_
         assert [(await anext(records)).sequence for _ in range(2)] == [1, 2]
 
 
+async def test_second_silence_is_also_followed_by_a_request_to_another_edge():
+    failover_requests = asyncio.Queue()
+
+    async def send_stream(request):
+        if "after" not in request.query:
+            response = await start_stream(request, encode_frames(1))
+            await failover_requests.get()
+            await response.write(encode_frames(2))
+            await asyncio.Future()
+        return await start_stream(request, encode_frames(100))
+
+    async def answer_second_failover(request):
+        failover_requests.put_nowait(request)
+        return await (asyncio.Future() if request.query["after"] == "1" else start_stream(request, encode_frames(3)))
+
+    async with follow_scripted_edges(send_stream, answer_second_failover) as records:
+        assert [(await anext(records)).sequence for _ in range(3)] == [1, 2, 3]
+
+
+async def test_move_asks_the_other_edges_if_the_next_one_is_down():
+    async def invite_viewer(request):
+        response = await start_stream(request, encode_frames(1) + MOVE_RECORD)
+        while True:
+            await asyncio.sleep(0.02)
+            await response.write(encode_record(RecordKind.KEEPALIVE))
+
+    async def send_proxy_error(_request):
+        return web.Response(status=502)
+
+    handlers = invite_viewer, send_proxy_error, lambda request: start_stream(request, encode_frames(2))
+    async with follow_scripted_edges(*handlers) as records:
+        assert [(await anext(records)).sequence for _ in range(2)] == [1, 2]
+
+
 @pytest.mark.xfail(reason="K31", strict=True)
 async def test_single_subscription_learns_of_a_silent_edge_in_time_to_resume_within_2_s():
     async def send_one_frame(request):
@@ -189,3 +233,27 @@ async def test_resumption_at_the_metro_name_avoids_the_address_of_the_failed_str
     ):
         assert [(await anext(records)).sequence for _ in range(2)] == [2, 3]
     assert asked_addresses == [*addresses, addresses[0]]
+
+
+@pytest.mark.parametrize("is_round_robin", [False, True])
+async def test_retry_at_the_metro_name_uses_the_other_address(monkeypatch, is_round_robin):
+    addresses, resolve_host = ["127.0.0.1", "127.0.0.2"], socket.getaddrinfo
+
+    def resolve_metro_host(host, *arguments, **options):
+        hosts = list(addresses) if host == "metro.localhost" else [host]
+        if is_round_robin and host == "metro.localhost":
+            addresses.reverse()
+        return [result for each in hosts for result in resolve_host(each, *arguments, **options)]
+
+    async def refuse_request(_request):
+        return web.Response(status=503)
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_metro_host)
+    async with (
+        RawTestServer(refuse_request, host=addresses[0]) as server,
+        RawTestServer(lambda request: start_stream(request, encode_frames(1)), host=addresses[1], port=server.port),
+        Client("token") as client,
+        aclosing(client.follow_channel([f"http://metro.localhost:{server.port}"], "news")) as records,
+        asyncio.timeout(10),
+    ):
+        assert (await anext(records)).sequence == 1

@@ -13,7 +13,7 @@ import itertools
 import socket
 import ssl
 import time
-from collections import Counter, deque
+from collections import deque
 from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import aclosing, asynccontextmanager, closing, suppress
 from functools import partial
@@ -69,13 +69,13 @@ def decode_end(record: Record) -> Refusal:
 
 
 class _EdgeResolver(aiohttp.ThreadedResolver):
-    """Orders the addresses of a metro's name: each connection starts at the next, and those that failed are last."""
+    """Orders the addresses of a metro's name: the least recently used is first, and those that failed are last."""
 
     def __init__(self) -> None:
         super().__init__()
         self.address_counts: dict[str | None, int] = {}  # By host name.
         self._avoidance_end_times_s: dict[str | None, float] = {}  # By address.
-        self._lookup_counts: Counter[str] = Counter()
+        self._use_times_s: dict[str, float] = {}  # By address. A DNS server may change the order in each answer.
 
     def record_failure(self, address: str | None) -> None:
         self._avoidance_end_times_s[address] = time.monotonic() + _AVOIDANCE_DURATION_S
@@ -83,11 +83,12 @@ class _EdgeResolver(aiohttp.ThreadedResolver):
     async def resolve(
         self, host: str, port: int = 0, family: socket.AddressFamily = socket.AF_INET
     ) -> list[ResolveResult]:
-        results, now_s = deque(await super().resolve(host, port, family)), time.monotonic()
-        results.rotate(-self._lookup_counts[host])
-        self._lookup_counts[host] += 1
+        results, now_s = await super().resolve(host, port, family), time.monotonic()
         self.address_counts[host] = len(results)
-        return sorted(results, key=lambda result: now_s < self._avoidance_end_times_s.get(result["host"], 0))
+        results.sort(key=lambda result: self._use_times_s.get(result["host"], 0))
+        results.sort(key=lambda result: now_s < self._avoidance_end_times_s.get(result["host"], 0))
+        self._use_times_s.update((result["host"], now_s) for result in results[:1])
+        return results
 
 
 class _Response(aiohttp.ClientResponse):
@@ -267,14 +268,16 @@ class _ChannelFollower:
     ) -> None:
         self._open_subscription, self._resolver, self._after = open_subscription, resolver, after
         self._edge_urls, self._failover_delay_s = itertools.cycle(edge_urls), failover_delay_s
+        self._edge_count = len(edge_urls)
         self._redirect_target_url: str | None = None  # Of the latest request.
+        self._failed_url: str | None = None  # Of the stream that has just ended or is silent.
         self._move_task: asyncio.Task[Subscription] | None = None  # Opens the next stream beside the present one.
 
     async def generate_records(self) -> AsyncGenerator[Record, None]:
         try:
             while True:
                 subscription = await self._finish_move() or await self._retry_requests()
-                has_progressed = False
+                has_progressed, self._failed_url = False, None
                 with closing(subscription), suppress(*_NETWORK_ERRORS):
                     while records := await self._read_records(subscription):
                         for new_record in filter(None, map(self._accept_record, records)):
@@ -282,7 +285,7 @@ class _ChannelFollower:
                             yield new_record
                         if self._check_move(any(record.kind == RecordKind.MOVE for record in records)):
                             break
-                self._resolver.record_failure(subscription.peer_address)
+                self._record_failure(subscription)
                 if not has_progressed:
                     await asyncio.sleep(_RETRY_INTERVAL_S)
         finally:
@@ -301,11 +304,12 @@ class _ChannelFollower:
                     raise
             else:
                 if is_suspected and records and records[-1].kind != RecordKind.END:
+                    self._failed_url = None
                     await self._cancel_move()
                 return records
             if subscription.received_bytes == received_bytes:
                 is_suspected = True
-                self._resolver.record_failure(subscription.peer_address)
+                self._record_failure(subscription)
                 if self._check_move(should_start=self._move_task is None):
                     return []
                 timeout_s = _RETRY_INTERVAL_S if self._move_task is None else _FAILOVER_CHECK_INTERVAL_S
@@ -323,13 +327,13 @@ class _ChannelFollower:
         return record
 
     def _check_move(self, should_start: bool) -> bool:
-        """Start a move if `should_start`, and return whether its stream is open. A refused move is abandoned."""
+        """Start a move if `should_start`, and return whether its stream is open. A move asks each edge once."""
         if self._move_task is not None and self._move_task.done():
             if self._move_task.exception() is None:
                 return True
             self._move_task = None
         if should_start and self._move_task is None:
-            self._move_task = asyncio.create_task(self._request_next_edge())
+            self._move_task = asyncio.create_task(self._request_each_edge())
         return False
 
     async def _cancel_move(self) -> None:
@@ -355,12 +359,25 @@ class _ChannelFollower:
                 pass
             await asyncio.sleep(_RETRY_INTERVAL_S)
 
+    async def _request_each_edge(self) -> Subscription:
+        for _ in range(self._edge_count - 1):
+            with suppress(RequestError, *_NETWORK_ERRORS):
+                return await self._request_next_edge()
+            await asyncio.sleep(_RETRY_INTERVAL_S)
+        return await self._request_next_edge()
+
     async def _request_next_edge(self) -> Subscription:
-        """Skip the edge to which the previous request was redirected, because it has just failed or refused."""
-        if (edge_url := next(self._edge_urls)) == self._redirect_target_url:
+        """Skip the edge whose stream has just failed, and the one to which the previous request was redirected."""
+        if (edge_url := next(self._edge_urls)) in (self._failed_url, self._redirect_target_url):
             edge_url = next(self._edge_urls)
-        self._redirect_target_url = None
+        if edge_url == self._failed_url:
+            edge_url = next(self._edge_urls)
+        self._failed_url = self._redirect_target_url = None
         return await self._open_subscription(edge_url, self._after, self._record_redirect)
+
+    def _record_failure(self, subscription: Subscription) -> None:
+        self._failed_url = subscription.edge_url
+        self._resolver.record_failure(subscription.peer_address)
 
     def _record_redirect(self, edge_url: str) -> None:
         self._redirect_target_url = edge_url
