@@ -143,6 +143,17 @@ async def test_audience_of_a_channel_without_publisher_takes_no_cpu_capacity() -
         assert max(admitted_counts) <= 1
 
 
+async def test_audience_of_an_unreachable_channel_leaves_the_egress_open_to_steering() -> None:
+    async with serve_fake_node(FakeDataPlane("edge-1")) as node:
+        set_viewer_egress(node, 10)
+        assert await fetch_statuses(node, PLAYER_TARGET, 1) == [503]
+        requests = asyncio.create_task(fetch_statuses(node, PLAYER_TARGET, 3))
+        await wait_until(lambda: node.data_plane.viewer_count == 3)
+        free_share = node.data_plane.viewer_load.get_free_share()
+        assert await requests == [503] * 3
+        assert free_share > 0.9
+
+
 async def test_player_with_an_expired_after_is_refused_if_no_keyframe_comes(monkeypatch) -> None:
     monkeypatch.setattr(subscriptions, "PLAYER_KEYFRAME_TIMEOUT_S", 2)
     async with serve_live_edge() as edge, aiohttp.ClientSession(edge.node.url) as session, asyncio.timeout(10):

@@ -55,6 +55,7 @@ class Allocation:
     rate_mbps: float
     time_s: float  # Of the request.
     is_streaming: bool = False
+    is_start_expected: bool = True  # Constant while the allocation is held.
 
 
 @dataclass(order=True, slots=True)
@@ -73,7 +74,7 @@ class ViewerCapacity:
         self._stream_counts: Counter[int] = Counter()  # By channel.
         self._rate_time_s = -math.inf
         self.admitted_mbps = 0.0  # Of the streams.
-        self._pending_mbps = 0.0  # Of the other allocations.
+        self._pending_mbps = 0.0  # Of the other allocations with `is_start_expected`.
         self._channel_allocations: dict[int, set[Allocation]] = {}
         self._rate_epoch: int | None = None  # The allocations have the rates of this epoch.
         self._allocations: dict[Allocation, None] = {}  # Oldest first.
@@ -164,7 +165,7 @@ class ViewerCapacity:
             self.admitted_mbps = round(self.admitted_mbps + sign * allocation.rate_mbps, 9)
             self._excess_mbps += sign * self._channel_excess_mbps.get(allocation.channel, 0.0)
             self._stream_counts[allocation.channel] += sign
-        else:
+        elif allocation.is_start_expected:
             self._pending_mbps = round(self._pending_mbps + sign * allocation.rate_mbps, 9)
 
     def _compute_costs(self, channel: int) -> tuple[float, float]:

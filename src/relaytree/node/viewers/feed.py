@@ -49,6 +49,7 @@ class ChannelFeed:
         self._cohorts: list[Cohort] = []  # One, unless viewers started while it was behind.
         self._viewer_count = 0
         self.rate_meter = RateMeter()
+        self.is_unavailable = False  # A request was refused while no stream was open, and none has started since.
         self._is_watched = False
         self._grace_end_s = -math.inf
         self._liveness = LivenessEstimator()
@@ -206,6 +207,7 @@ class ChannelFeed:
             self._admit_viewers(self._waiting, now_s)
         for viewer in list(self._waiting):
             if (refusal := self._admission.find_refusal(viewer, now_s)) is not None:
+                self.is_unavailable = not self._streaming
                 self._close_viewer(viewer, refusal)
         for cohort in list(self._cohorts):
             if now_s >= cohort.stall_deadline_s:  # A second fault has interrupted its recovery from the first.
@@ -259,6 +261,7 @@ class ChannelFeed:
         frames, end_sequence = self._data_plane.get_buffered_frames(self._channel), self._admission.last_sequence + 1
         for viewer, first_sequence, first_frame in self._admission.select_starts(viewers, now_s, live_sequence):
             del self._waiting[viewer]
+            self.is_unavailable = False
             self._streaming[viewer] = cohort = self._find_cohort(end_sequence)
             cohort.group.add_sink(viewer.sink)
             if first_sequence < first_frame:

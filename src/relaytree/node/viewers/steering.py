@@ -76,8 +76,10 @@ class Router:
         return random.choices(edges, [shares[edge] or 0 for edge in edges])[0] if edges else None
 
     async def can_reach_source(self, channel: int) -> bool:
-        """Return whether the origin of `channel`, or a node from which the site receives it, answers a probe."""
-        sources = {self.plan.directory.channels[channel].origin, *self.plan.get_sources(channel)}
+        """Return whether any origin, or a node from which the site receives `channel`, answers a probe."""
+        nodes = self.plan.directory.nodes
+        origins = [index for index, node in enumerate(nodes) if node.role == "origin" and not node.is_removed]
+        sources = {*origins, *self.plan.get_sources(channel)}
         probes = [asyncio.shield(self._start_probe(node)) for node in sources - {NO_NODE, self.plan.index}]
         for probe in asyncio.as_completed(probes):
             if await probe is not None:
