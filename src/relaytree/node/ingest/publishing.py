@@ -20,7 +20,7 @@ from relaytree.model.sizing import compute_envelope
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.ingest.channel_input import ChannelInput, Publisher, Role
 from relaytree.node.ingest.mpegts import NULL_PACKET, Segment, TransportStreamSegmenter
-from relaytree.node.ingest.stream_meter import StreamMeter
+from relaytree.node.ingest.stream_meter import InitialDescriptors, StreamMeter
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import resolve_channel
 from relaytree.node.timing import CHECK_INTERVAL_S
@@ -81,6 +81,7 @@ class PublishingService:
         self._replacements: dict[tuple[int, Role], Publication] = {}
         self._data_plane = data_plane
         self._inputs: dict[int, ChannelInput] = {}
+        self._initial_descriptors = InitialDescriptors()
         self._timers: dict[int, asyncio.TimerHandle] = {}
         data_plane.plan.stale_index_callbacks.append(self._discard_channels)
         data_plane.plan.directory_callbacks.append(self._update_idle_inputs)
@@ -126,7 +127,8 @@ class PublishingService:
         if channel not in self._inputs:
             self._inputs[channel] = ChannelInput(self._data_plane, channel)
         channel_input, definition = self._inputs[channel], plan.directory.channels[channel]
-        meter = StreamMeter(definition, plan.get_descriptor(channel))
+        descriptor = self._initial_descriptors.select_descriptor(channel, definition, plan.get_descriptor(channel))
+        meter = StreamMeter(definition, descriptor)
         publication = Publication(channel_input, role, meter, is_transport_stream=read_body is _read_transport_stream)
         publication.source.start_time_s = _read_earliest_request_time_s(request)
         self._abort_replacement(channel, role, _create_replaced_error(definition.name))

@@ -31,6 +31,20 @@ _PADDED_RATE_MARGIN = 1.03
 _PADDED_BURST_FRAME_COUNT = 3.0  # Replaces `keyframe_ratio`, and is added again after each restart.
 
 
+class InitialDescriptors:
+    """A new stream starts with the plan's descriptor, unless that was measured under another declaration."""
+
+    def __init__(self) -> None:
+        self._declared: dict[int, Descriptor] = {}  # By channel, when its latest stream started.
+        self._outdated: dict[int, Descriptor] = {}
+
+    def select_descriptor(self, index: int, channel: Channel, planned: Descriptor) -> Descriptor:
+        declared = compute_declared_descriptor(channel)
+        if self._declared.setdefault(index, declared) != declared:
+            self._declared[index], self._outdated[index] = declared, planned
+        return declared if planned == self._outdated.get(index) else planned
+
+
 class StreamMeter:
     """`descriptor` is the one that the stream requires; it starts as the plan's."""
 
