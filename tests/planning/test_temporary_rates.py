@@ -35,6 +35,19 @@ def test_all_purposes_together_get_a_bounded_share_of_the_bill() -> None:
     assert max(bills) == pytest.approx(1 + MAX_TOTAL_SHARE, abs=0.01) == bills[-1]
 
 
+def test_requests_of_many_links_share_the_budget() -> None:
+    sites = range(1, 9)
+    topology = create_topology([1] * 8, [create_trunk(0, site) for site in sites], map(create_channel, range(4)))
+    driver = EngineDriver(topology, [(channel, edge) for channel in range(4) for edge in sites])
+    driver.settle(35.0)
+    standing_bill = compute_bill(driver.plan.topology, driver.plan.links).total
+    requests = dict.fromkeys(sites, (EXCESSIVE_KBPS, 0, 0))
+    driver.engine.handle_report(NodeReport(ORIGIN, 0, driver.plan.epoch, rate_requests=requests))
+    driver.run_for(0.5)
+    bill = compute_bill(driver.plan.topology, driver.plan.links).total
+    assert bill / standing_bill == pytest.approx(1 + MAX_TOTAL_SHARE, abs=0.01)
+
+
 def test_share_is_larger_only_while_streams_catch_up_after_the_loss_of_a_trunk() -> None:
     driver = create_driver()
     driver.engine.set_lost(frozenset(), frozenset([(1, 0)]))

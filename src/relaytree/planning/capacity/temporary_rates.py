@@ -19,7 +19,7 @@ _GRANT_DURATION_S = 1.0
 # A cluster with few channels may exceed the shares, or it could not replay even one: its budget is that of a standing
 # bill of this many times its most expensive requested branch.
 _MIN_BRANCH_COUNT = 20
-# Running streams get that minimum for each of this many links, because a frame waits for the slowest one of its path.
+# Its running streams get that minimum for each of this many links, because a frame waits for the slowest of its path.
 _PATH_LINK_COUNT = 8
 
 
@@ -67,13 +67,14 @@ class TemporaryRates:
         rows = state.link_indexes[tuple(np.array(list(requests)).T)]
         ledger, row_prices = state.ledger[rows], prices[rows]
         min_rate_kbps = _MIN_BRANCH_COUNT * float(np.median(state.channels["rate_kbps"]))
-        standing_bill = max(
-            float((prices * state.ledger["lease_kbps"][: len(links)]).sum()), min_rate_kbps * float(row_prices.max())
-        )
+        lease_bill = float((prices * state.ledger["lease_kbps"][: len(links)]).sum())
+        standing_bill = max(lease_bill, min_rate_kbps * float(row_prices.max()))
         limits_kbps = np.array(list(requests.values()), np.float64) * (rows != NO_LINK)[:, None]
         max_share = MAX_UNPROTECTED_SHARE if is_loss_unprotected else MAX_TOTAL_SHARE
-        path_price = float(np.sort(row_prices[limits_kbps[:, Purpose.LIVE] > 0])[-_PATH_LINK_COUNT:].sum())
-        budget = max(max_share * standing_bill, MAX_TOTAL_SHARE * min_rate_kbps * path_price)
+        budget = max_share * standing_bill
+        if lease_bill < standing_bill:
+            path_price = float(np.sort(row_prices[limits_kbps[:, Purpose.LIVE] > 0])[-_PATH_LINK_COUNT:].sum())
+            budget = max(budget, MAX_TOTAL_SHARE * min_rate_kbps * path_price)
         granted_kbps = self._divide_budget(limits_kbps, ledger["lease_kbps"], row_prices, standing_bill, budget)
         unreleased_kbps = ledger["reserved_kbps"] - ledger["lease_kbps"] - granted_kbps[:, Purpose.LIVE]
         viewer_kbps = np.minimum([self._viewer_kbps.get(key, 0.0) for key in requests], unreleased_kbps)
