@@ -102,7 +102,7 @@ def test_handover_ends_shortly_before_a_keyframe(fps, keyframe_times_s):
     origin.set_assignment(OriginAssignment(OTHER_NODE, is_offered=True))
     origin.run_until(15, fps, keyframe_times_s)
     waits_s = [time_s - origin.acceptance_time_s for time_s in keyframe_times_s if time_s > origin.acceptance_time_s]
-    assert waits_s and 0.85 < waits_s[0] < 1.05
+    assert waits_s and 0.75 < waits_s[0] < 0.95
 
 
 @pytest.mark.parametrize(

@@ -29,7 +29,7 @@ DESCRIPTOR_RETENTION_S = 3 * PUBLISHER_IDLE_TIMEOUT_S
 # A takeover waits for a keyframe that is due within this time. A replay from the previous one would take as long.
 MAX_KEYFRAME_WAIT_S = RECOVERY_BOUND_S / 4
 # A handover takes the channel's delay bound and two epochs. This allows for the epochs.
-HANDOVER_LEAD_S = 0.3 * RECOVERY_BOUND_S
+HANDOVER_LEAD_S = RECOVERY_BOUND_S / 4
 # The same as `MAX_KEYFRAME_WAIT_S` after a handover, which can end a whole lead before its keyframe.
 MAX_HANDOVER_KEYFRAME_WAIT_S = HANDOVER_LEAD_S + MAX_KEYFRAME_WAIT_S
 # The successor may accept a handover up to this much later than that lead requires.
@@ -218,7 +218,7 @@ class ChannelInput:
             )
             duration_s = assignment.get_handover_delay_s(plan.directory.channels[self._channel]) + HANDOVER_LEAD_S
             if (lateness_s := (age_s + duration_s) % interval_s) >= ACCEPTANCE_WINDOW_S:
-                return now_s + interval_s - lateness_s
+                return now_s + interval_s - lateness_s + ACCEPTANCE_WINDOW_S / 10
         self._data_plane.accept_handover(self._channel)
         return math.inf
 
