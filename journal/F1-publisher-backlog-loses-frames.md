@@ -21,6 +21,7 @@ schedules; a link that lags now reports no spare. With the request queued behind
 
 **Cost.** The slowest link sets the pace for all viewers of the channel, also new ones: 1 s of backlog takes 20 s at 5% spare.
 `origin_time_us` of such a frame is the end of its wait, so delay metrics omit the wait. After 10 s, the streams behind that link end.
+[Q1](Q1-full-link-delays-all-viewers.md) limits this cost.
 
 **Tests.** `tests/node/forwarding/test_pacing.py`. The chaos schedules required that excess frames be discarded so that a viewer is live within 2 s.
 After such an excess they now count those 2 s from the numbering; the 8 s limit still counts from the publisher.

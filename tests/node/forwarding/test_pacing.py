@@ -84,6 +84,33 @@ def test_stream_that_a_link_can_never_carry_ends_only_behind_that_link():
     assert chain.get_max_delay_s(1) < DELAY_BOUND_S
 
 
+@pytest.mark.parametrize("capacity_factor", [1.0, 1.03])
+@pytest.mark.parametrize("stall_s", [1.5, 3.0])
+def test_full_link_does_not_keep_the_viewers_of_other_paths_late(stall_s, capacity_factor):
+    chain = RelayChain(2, [20.0, 20.0, capacity_factor, 20.0])
+    near_sink = chain.overlay.add_viewer(2)
+    run_beside_other_channels(chain, add_stall(create_pictures(VIDEO, 11), 2.1, stall_s), 12)
+    assert (chain.sinks[0].gaps, chain.sinks[0].refusal.reason) == ([], "capacity")
+    chain.sinks[0] = near_sink
+    chain.assert_complete_delivery()
+    assert max(chain.get_max_delay_s(0, 2.1 + stall_s + 1.5), chain.get_max_delay_s(1)) < DELAY_BOUND_S
+
+
+@pytest.mark.xfail(reason="Q1", strict=True)
+def test_documented_stall_is_on_time_before_a_full_link():
+    chain = RelayChain(2, FULL)
+    chain.sinks[0] = chain.overlay.add_viewer(2)
+    run_beside_other_channels(chain, add_stall(create_pictures(VIDEO, 6), 2.1, 0.7), 7)
+    assert chain.get_max_delay_s(0) < DELAY_BOUND_S
+
+
+def test_stream_that_stays_late_behind_a_full_link_ends():
+    chain = RelayChain(2, [20.0, 1.0])
+    run_beside_other_channels(chain, add_stall(create_pictures(VIDEO, 18), 2.1, 3.0), 18)
+    assert (chain.sinks[0].gaps, chain.sinks[0].refusal.reason) == ([], "capacity")
+    assert chain.sinks[1].refusal is None and chain.get_max_delay_s(1) < DELAY_BOUND_S
+
+
 def test_rejected_publisher_leaves_its_successor_no_debt():
     chain, flooding, backup = RelayChain(1, [1.0]), FrameSource(), FrameSource()
     core = chain.origin.core

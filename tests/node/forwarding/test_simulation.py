@@ -14,7 +14,7 @@ from relaytree.node.links.wire import LinkProtocolError
 from relaytree.node.recovery import missing_frames, replays
 from tests.support.forwarding.checks import ViolationError
 from tests.support.forwarding.outages import VARIABLE_SIZE_DEVIATION, run_outages
-from tests.support.forwarding.schedules import run_schedule, run_tight_moves
+from tests.support.forwarding.schedules import Schedule, run_schedule, run_tight_moves
 
 SCHEDULE_COUNT = 500
 OUTAGE_SCHEDULE_COUNT = 40
@@ -30,6 +30,12 @@ def remove_queue_allowance(monkeypatch):
 def test_random_schedules_keep_every_promise():
     for seed in range(SCHEDULE_COUNT):
         run_schedule(seed)
+
+
+@pytest.mark.xfail(reason="Q1", raises=ViolationError, strict=True)
+def test_new_viewers_are_live_within_two_seconds_despite_a_backlog_at_the_origin(monkeypatch):
+    monkeypatch.setattr(Schedule, "_compute_backlog_duration_s", lambda _: 0.0)
+    run_schedule(44)
 
 
 @pytest.mark.parametrize("size_deviation", [0.0, VARIABLE_SIZE_DEVIATION], ids=["periodic", "variable"])

@@ -12,6 +12,7 @@ from functools import partial
 import msgspec
 
 from relaytree.model.node_plan import NO_NODE
+from relaytree.model.sizing import KBIT_PER_BYTE
 from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S, RecordingSink, require
 from tests.support.forwarding.outages import VARIABLE_SIZE_DEVIATION, run_outages
 from tests.support.forwarding.overlay import (
@@ -106,8 +107,11 @@ class Schedule:
         self.network.run_until(max(self.network.now_s, self._fault_end_time_s))
         self._set_valid_plan()
         self.network.run_for(0.01)
-        self._wait_until(self._are_edges_serving, RECOVERY_BOUND_S, "new viewers get no frame")
-        self._wait_until(self._are_viewers_live, RESUME_TIMEOUT_S, "viewers are not live")
+        if backlog_duration_s := self._compute_backlog_duration_s():
+            self._check_catch_up(backlog_duration_s)
+        else:
+            self._wait_until(self._are_edges_serving, RECOVERY_BOUND_S, "new viewers get no frame")
+            self._wait_until(self._are_viewers_live, RESUME_TIMEOUT_S, "viewers are not live")
 
     def run_reservation_changes(self) -> None:
         """Limits rise and fall on saturated links, with late adopters, broken connections and restarts."""
@@ -179,16 +183,36 @@ class Schedule:
         process = self.network.processes[node]
         return process is not None and process.resume_time_s <= self.network.now_s and process.core.is_ready()
 
-    def _are_edges_serving(self) -> bool:
+    def _compute_backlog_duration_s(self) -> float:
+        """Return how long a link needs for what a publisher above its envelope has left at the origin, without loss."""
+        if not self._has_exceeded_envelope:
+            return 0.0
+        last_sequence = max(self.overlay.sources[0].numbering_times_s)
+        size = sum(len(frame[1]) for sequence, frame in self.overlay.published[0].items() if sequence > last_sequence)
+        return size * KBIT_PER_BYTE / (CHANNEL_LIMIT_KBPS - DEFAULT_CHANNEL.bitrate_kbps) / len(self.overlay.channels)
+
+    def _check_catch_up(self, backlog_duration_s: float) -> None:
+        """New viewers start in time, and are live once the planned links have had `backlog_duration_s` more."""
+        network, deadline_s = self.network, self.network.now_s + RECOVERY_BOUND_S
+        are_edges_serving = partial(self._are_edges_serving, self._has_recently_numbered_frame)
+        self._wait_until(are_edges_serving, RECOVERY_BOUND_S, "new viewers get no frame")
+        resume_deadline_s = network.now_s + RESUME_TIMEOUT_S
+        self._wait_until(lambda: self._are_edges_serving() or self._is_on_primary_parents(), 4.0, "nodes still move")
+        timeout_s = max(deadline_s - network.now_s, DELAY_BOUND_S) + backlog_duration_s
+        self._wait_until(self._are_edges_serving, timeout_s, "new viewers get no live frame")
+        self._wait_until(self._are_viewers_live, resume_deadline_s - network.now_s, "viewers are not live")
+
+    def _are_edges_serving(self, is_served: Callable[[int, RecordingSink], bool] | None = None) -> bool:
+        is_served = is_served or self._is_live
         self._are_viewers_live()
         for pair in self._sinks:
             if (pair not in self._probes or self._probes[pair].refusal is not None) and self._is_serving(pair[0]):
                 self._probes[pair] = self.overlay.add_viewer(*pair)
-        return all(pair in self._probes and self._is_served(pair[1], self._probes[pair]) for pair in self._sinks)
+        return all(pair in self._probes and is_served(pair[1], self._probes[pair]) for pair in self._sinks)
 
-    def _is_served(self, channel: int, sink: RecordingSink) -> bool:
-        """A publisher above its envelope delays its own frames at the origin. `_are_viewers_live` limits that wait."""
-        if channel or not self._has_exceeded_envelope:
+    def _has_recently_numbered_frame(self, channel: int, sink: RecordingSink) -> bool:
+        """The same as `_is_live`, except that the wait of channel 0 at its origin does not count."""
+        if channel:
             return self._is_live(channel, sink)
         time_s = self.overlay.sources[channel].numbering_times_s.get((sink.next_sequence or 0) - 1)
         return sink.refusal is None and time_s is not None and self.network.now_s - time_s < DELAY_BOUND_S

@@ -64,6 +64,7 @@ class DownstreamManager:
             _set_viewer_count(downstream, message.viewer_count)
             self._node.note_viewer_count(downstream.channel)
             downstream.spare_kbps, self._node.due_spare_polls[downstream.channel] = message.spare_kbps, None
+            downstream.widest_spare_kbps = message.widest_spare_kbps
             if message.has_alternative != downstream.has_alternative:
                 downstream.has_alternative = message.has_alternative
                 self._node.mark_changed(downstream.channel)

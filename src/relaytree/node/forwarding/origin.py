@@ -38,8 +38,10 @@ BACKDATING_DURATION_S = 0.25
 # Edges count their timeouts from origin times, so the error of a shorter stall must fit the timeouts' slack.
 MIN_BACKDATED_STALL_S = 0.15
 INTERVAL_SMOOTHING_FACTOR = 0.05
-# If a frame has waited this long, some link cannot carry the stream. The streams behind that link end.
+# If frames arrive behind late ones for this long, some link cannot carry the stream. The streams behind it end.
 MAX_WAIT_S = 5 * RECOVERY_BOUND_S
+# They end once a frame has waited this long, if a full link delays the viewers of other paths.
+MAX_FULL_LINK_WAIT_S = RECOVERY_BOUND_S / 2
 PEAK_BURST_BYTES = 4 * MAX_FRAME_MESSAGE_SIZE
 # A failover is overdue this long after the last frame. The rest of the bound is for the path to the viewers.
 FAILOVER_TIMEOUT_S = 0.8 * RECOVERY_BOUND_S
@@ -65,6 +67,8 @@ class _Stream:
     source: FrameSource = field(default_factory=FrameSource)  # Of the latest frame.
     is_end_pending: bool = False  # The publisher has left, and its last frames wait.
     release_time_s: float = -math.inf  # When the latest frame that waited was numbered.
+    timely_time_s: float = 0.0  # When the oldest waiting frame was last within the delay bound.
+    unused_spare_kbps: int = 0  # The most by which the widest path has exceeded the slowest, since frames wait.
     wall_clock_offset_us: int = 0  # The latest frame's origin time minus its arrival time.
     frame_time_s: float = -math.inf  # When the latest frame reached the machine.
     frame_interval_s: float = 0.0  # A moving average.
@@ -253,6 +257,8 @@ class Origin:
             self._number_frame(stream, frame, origin_time_us, is_live=True)
         else:
             self._node.counters.excess_frame_count += 1
+            if not pacer.frames:
+                stream.timely_time_s, stream.unused_spare_kbps = now_s, 0
             pacer.add_frame(frame)
             self._paced_streams[index] = stream
         return sequence
@@ -270,7 +276,9 @@ class Origin:
         delay_s = math.inf
         for index, stream in list(self._paced_streams.items()):
             channel, pacer, previous_kbps = stream.channel, stream.pacer, stream.pacer.requested_kbps
-            pacer.update_rate(spare_rates.get_spare_kbps(self._node, channel), now_s)
+            spare_kbps, widest_spare_kbps = spare_rates.get_spare_rates_kbps(self._node, channel)
+            stream.unused_spare_kbps = max(stream.unused_spare_kbps, widest_spare_kbps - max(spare_kbps, 0))
+            pacer.update_rate(spare_kbps, now_s)
             if now_s >= stream.poll_time_s or pacer.requested_kbps != previous_kbps:
                 stream.poll_time_s = now_s + spare_rates.POLL_INTERVAL_S
                 self.send_keepalive(channel, is_idle=False)  # Behind the frames, it would wait for their tokens.
@@ -302,7 +310,7 @@ class Origin:
         origin_time_us = max(0, stream.wall_clock_offset_us + int(now_s * 1e6))
         if not (can_publish := self._node.plan.can_publish(channel.index)):
             self.discard_waiting_frames(channel.index, None)
-        elif pacer.frames and now_s > pacer.frames[0].arrival_time_s + MAX_WAIT_S:
+        elif pacer.frames and self._check_catch_up_timeout(stream, now_s):
             self._node.note_slow_path(channel)
             self._withhold_waiting_frames(stream, origin_time_us)
         while pacer.frames and not _is_awaiting_child(stream, now_s):
@@ -317,6 +325,15 @@ class Origin:
             self._number_frame(stream, pacer.pop_frame(), origin_time_us, is_live=True)
             if not pacer.frames and channel.index not in self.flowing_channels:
                 self._node.report_callback()
+
+    def _check_catch_up_timeout(self, stream: _Stream, now_s: float) -> bool:
+        """Return whether the waiting frames must leave as a replay, which ends the streams that cannot get it."""
+        wait_s = now_s - stream.pacer.frames[0].arrival_time_s
+        if wait_s < self._node.plan.directory.channels[stream.channel.index].delay_bound_ms / 1000:
+            stream.timely_time_s = now_s
+        elif wait_s > MAX_FULL_LINK_WAIT_S and stream.pacer.is_limited_by_full_link(stream.unused_spare_kbps, now_s):
+            return True
+        return max(wait_s, stream.frame_time_s - stream.timely_time_s) > MAX_WAIT_S
 
     def _withhold_waiting_frames(self, stream: _Stream, origin_time_us: int) -> None:
         while stream.pacer.frames:

@@ -34,6 +34,8 @@ _MIN_REQUEST_SHARE, _MAX_SLOWDOWN_SHARE = 0.1, 0.5
 _REQUEST_STEP = 1.5
 # Once the planner has had time to answer, a request is at most this multiple of what the slowest link provides.
 _MAX_REQUEST_FACTOR = 4
+# A link is *full* if its spare rate stays below this share of the mean rate. The planner's budget provides more.
+_FULL_LINK_SHARE, _FULL_LINK_DURATION_S = 0.25, PARENT_TIMEOUT_S / 2
 
 
 @dataclass(slots=True, eq=False)
@@ -62,6 +64,7 @@ class FramePacer:
         self._burst_bytes = 0.0  # What the links can take at once. `_envelope_bytes` also covers a whole scene.
         self._credit_bytes = self._credit_end_s = 0.0
         self._catch_up_start_s = 0.0
+        self._spare_time_s = 0.0  # When the slowest link was last not known to be full.
 
     def set_descriptor(self, descriptor: Descriptor, fps: float, now_s: float) -> None:
         envelope, previous_bytes = compute_envelope(descriptor), self._envelope_bytes
@@ -127,6 +130,11 @@ class FramePacer:
     def compute_wait_s(self) -> float:
         return self._bucket.compute_wait_s(self._compute_min_size() + FRAME_HEADER_SIZE) if self.frames else math.inf
 
+    def is_limited_by_full_link(self, widest_spare_kbps: float, now_s: float) -> bool:
+        """Return whether a full link delays frames that a path with `widest_spare_kbps` could replay in time."""
+        is_replayable = self._unsent_size * KBIT_PER_BYTE < widest_spare_kbps * PARENT_TIMEOUT_S
+        return is_replayable and now_s > self._spare_time_s + _FULL_LINK_DURATION_S
+
     def update_rate(self, spare_kbps: float, now_s: float) -> None:
         """Start, continue or end a catch-up. `spare_kbps` is negative if a link has a backlog."""
         mean_kbps, bucket = self._descriptor.mean_kbps, self._bucket
@@ -136,6 +144,8 @@ class FramePacer:
             return
         if not self.requested_kbps:
             self._catch_up_start_s = now_s
+        if abs(spare_kbps) >= _FULL_LINK_SHARE * mean_kbps:  # A link's backlog hides its spare rate.
+            self._spare_time_s = now_s
         is_new = now_s < self._catch_up_start_s + PARENT_TIMEOUT_S
         self._update_request(math.inf if is_new else _MAX_REQUEST_FACTOR * spare_kbps)
         # Only at first is a link's backlog the burst that preceded this catch-up.

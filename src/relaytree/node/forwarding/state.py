@@ -197,7 +197,7 @@ class Upstream:
     probe_time_s: float = math.inf  # Of the next `CycleProbe`, while the request is pending.
     has_alternative: bool = True  # As last told to the parent.
     viewer_count: int = 0  # As last told to the parent.
-    spare_kbps: int | None = None  # As last told to the parent.
+    spare_rates_kbps: tuple[int | None, int] = None, 0  # The least and the widest, as last told to the parent.
     requested_ranges: list[FrameRange] = field(default_factory=list)  # As last told to the parent.
     grant_time_s: float = math.inf
     grant_sequence: int = 0  # The parent sends the frames above this one as live frames.
@@ -240,6 +240,7 @@ class Downstream:
     viewer_count: int = 0  # At the child and below it.
     has_alternative: bool = True
     spare_kbps: int | None = None  # Of the links below the child.
+    widest_spare_kbps: int = 0  # Of the widest path from the child to a viewer.
     is_backup: bool = False
     grant_sequence: int = 0  # The child expects the frames above this one as live frames.
     watermark: int = 0
@@ -267,6 +268,7 @@ class SparePoll:
     end_s: float = math.inf
     requested_kbps: int = 0
     spare_kbps: int = 0  # Of the links below the node.
+    widest_spare_kbps: int = 0  # Of the widest path from the node to a viewer.
 
 
 @dataclass(slots=True, eq=False)

@@ -526,5 +526,5 @@ class UpstreamManager:
             has_changed = is_available != upstream.has_alternative or has_count_changed(upstream.viewer_count, count)
             if has_changed and upstream.phase in (Phase.PENDING, Phase.GRANTED):
                 upstream.has_alternative, upstream.viewer_count = is_available, count
-                update = UpdateDemand(channel.index, is_available, count, upstream.spare_kbps)
+                update = UpdateDemand(channel.index, is_available, count, *upstream.spare_rates_kbps)
                 self._node.send_to_parent(upstream.link, update)

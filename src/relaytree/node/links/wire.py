@@ -98,6 +98,8 @@ class UpdateDemand(Message, tag=2):
     viewer_count: ViewerCount
     # While keepalives arrive: the rate above the channel's mean that all links below the child can carry.
     spare_kbps: Annotated[int, msgspec.Meta(ge=-MAX_RATE_KBPS, le=MAX_RATE_KBPS)] | None = None
+    # The same for the widest path from the child to a viewer.
+    widest_spare_kbps: Annotated[int, msgspec.Meta(ge=0, le=MAX_RATE_KBPS)] = 0
 
 
 class RequestedRange(Message):

@@ -30,9 +30,10 @@ def record_poll(node: NodeState, channel: Channel, requested_kbps: int) -> None:
         downstream.link.set_poll(channel.index, requested_kbps)
 
 
-def get_spare_kbps(node: NodeState, channel: Channel) -> int:
+def get_spare_rates_kbps(node: NodeState, channel: Channel) -> tuple[int, int]:
+    """Return the least spare rate of the links below the node, and that of the widest path to a viewer."""
     poll = node.spare_polls.get(channel)
-    return 0 if poll is None else poll.spare_kbps
+    return (0, 0) if poll is None else (poll.spare_kbps, poll.widest_spare_kbps)
 
 
 def expire_polls(node: NodeState, now_s: float) -> None:
@@ -40,7 +41,7 @@ def expire_polls(node: NodeState, now_s: float) -> None:
         del node.spare_polls[channel]
         for downstream in channel.downstreams.values():
             downstream.link.remove_poll(channel.index)
-        _report_spare_rate(node, channel, None)
+        _report_spare_rate(node, channel, (None, 0))
 
 
 def answer_polls(node: NodeState, now_s: float) -> None:
@@ -51,15 +52,17 @@ def answer_polls(node: NodeState, now_s: float) -> None:
             continue
         # A child that does not answer in time has failed, and must not delay the viewers of the others.
         unreported_kbps = 0 if now_s < poll.start_s + PARENT_TIMEOUT_S else MAX_RATE_KBPS
-        poll.spare_kbps = MAX_RATE_KBPS
+        poll.spare_kbps, poll.widest_spare_kbps = MAX_RATE_KBPS, MAX_RATE_KBPS if channel.viewer_count else 0
         for downstream in channel.get_granted_downstreams():
             if (link := downstream.link) not in links_kbps:
                 links_kbps[link] = _compute_link_spare_kbps(link, now_s)
                 request_catch_up_rate(node, link, now_s)
             channel_count = len(link.catch_up_rates_kbps if poll.requested_kbps else link.polled_channels)
             child_kbps = unreported_kbps if downstream.spare_kbps is None else downstream.spare_kbps
-            poll.spare_kbps = min(poll.spare_kbps, int(links_kbps[link] / max(channel_count, 1)), child_kbps)
-        _report_spare_rate(node, channel, poll.spare_kbps)
+            link_kbps = int(links_kbps[link] / max(channel_count, 1))
+            poll.spare_kbps = min(poll.spare_kbps, link_kbps, child_kbps)
+            poll.widest_spare_kbps = max(poll.widest_spare_kbps, min(link_kbps, downstream.widest_spare_kbps))
+        _report_spare_rate(node, channel, (poll.spare_kbps, poll.widest_spare_kbps))
 
 
 def _compute_link_spare_kbps(link: OutgoingLink, now_s: float) -> float:
@@ -73,11 +76,11 @@ def _compute_link_spare_kbps(link: OutgoingLink, now_s: float) -> float:
     return _SURPLUS_SHARE * (shaper.rate_kbps - RATE_MARGIN * link.load[0]) + balance_kbit / _BALANCE_DURATION_S
 
 
-def _report_spare_rate(node: NodeState, channel: Channel, spare_kbps: int | None) -> None:
+def _report_spare_rate(node: NodeState, channel: Channel, rates_kbps: tuple[int | None, int]) -> None:
     for upstream in channel.get_upstreams():
-        if upstream.phase is Phase.GRANTED and _has_rate_changed(upstream.spare_kbps, spare_kbps):
-            upstream.spare_kbps = spare_kbps
-            demand = UpdateDemand(channel.index, upstream.has_alternative, upstream.viewer_count, spare_kbps)
+        if upstream.phase is Phase.GRANTED and any(map(_has_rate_changed, upstream.spare_rates_kbps, rates_kbps)):
+            upstream.spare_rates_kbps = rates_kbps
+            demand = UpdateDemand(channel.index, upstream.has_alternative, upstream.viewer_count, *rates_kbps)
             node.send_to_parent(upstream.link, demand)
 
 
