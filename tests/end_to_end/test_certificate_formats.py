@@ -10,7 +10,7 @@ from tests.end_to_end import test_credentials
 deployment = test_credentials.deployment
 
 
-@pytest.mark.parametrize("options", [pytest.param(["-trustout"], marks=pytest.mark.xfail(reason="L10")), []])
+@pytest.mark.parametrize("options", [["-trustout"], []])
 async def test_metrics_are_served_after_a_certificate_change(deployment, tmp_path, options) -> None:
     command = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=localhost -keyout key.pem -out certificate.pem"
     subprocess.run(command.split(), cwd=tmp_path, check=True, capture_output=True)
