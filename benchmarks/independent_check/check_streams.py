@@ -6,6 +6,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from .record import END, FRAME, GAP, KEEPALIVE, SLOWDOWN_ACTIONS, Fault, Record, Request, Violation
+from .reserved_paths import has_reserved_path
 from .timeline import DEADLINE_S, SIGNAL_LAG_S, Timeline
 from .workload import SLOW_READER_PAUSE_S
 
@@ -15,7 +16,7 @@ PUBLISHER_SILENCE_S = 0.2
 FRAME_JITTER_S = 0.05
 MAX_RELAY_STALL_S = 0.3
 JOIN_HORIZON_S = 20.0
-MAX_REFUSED_JOIN_SHARE = 0.05
+MAX_REFUSED_JOIN_SHARE = 0.035
 
 
 def create_violation(kind: str, time_s: float, request: Request, message: str) -> Violation:
@@ -325,6 +326,8 @@ def needs_absent_planner(request: Request, timeline: Timeline) -> bool:
             endpoints = {request.edge, *timeline.network.channels[request.channel].origins}
             is_restarted = any(fault.action == "kill" and endpoints.intersection(fault.processes) for fault in faults)
             needs_plan = len(faults) > 1 or any(len(fault.processes) != 1 for fault in faults)
+            if needs_plan and request.outcome == "ended":
+                needs_plan = not has_reserved_path(request, timeline, faults)
             if (request.error.get("reason") == "delay" and faults) or is_restarted or needs_plan:
                 return True
     return needs_absent_failover(request, timeline)

@@ -20,7 +20,6 @@ class Timeline:
     def __init__(self, record: Record) -> None:
         self.network = record.network
         self.faults = record.observations.faults
-        self.cpu_samples = record.observations.cpu_samples
         self.publications = {publication.channel: publication for publication in record.observations.publications}
         self.events: dict[str, list[dict]] = defaultdict(list)
         for event in record.events:
@@ -67,10 +66,6 @@ class Timeline:
         for fault in self.faults:
             if (fault.trunk or self.planners.intersection(fault.processes)) and fault.start_time_s < limit_s:
                 limit_s = max(limit_s, fault.end_time_s + MAX_RECOVERY_S)
-        # A start is CPU-bound, so time in which the test machine had no idle core does not count.
-        for sample in self.cpu_samples:
-            if kill.end_time_s < sample.time_s < limit_s and sample.idle_core_count < 1:
-                limit_s += sample.duration_s
         # A replica logs its old epochs again while it applies them.
         epoch = max(epoch for epoch, time_s in self.save_times_s.items() if time_s < kill.start_time_s)
         events = (event for event in self.events[kind] if event["process"] == planner)
