@@ -131,6 +131,26 @@ async def test_frame_that_a_pause_interrupts_in_the_feed_is_not_written(origin, 
     assert kinds == [RecordKind.END]
 
 
+@pytest.mark.xfail(reason="K29")
+@pytest.mark.parametrize("edge", [0], ids=["one_process"], indirect=True)
+async def test_frame_that_a_pause_interrupts_before_writev_is_not_written(origin, edge, monkeypatch) -> None:
+    writev = os.writev
+
+    def write_after_pause(descriptor: int, buffers) -> int:
+        if b"stale-payload" in b"".join(buffers):
+            time.sleep(STALL_TIMEOUT_S + 1)
+        return writev(descriptor, buffers)
+
+    monkeypatch.setattr(os, "writev", write_after_pause)
+    viewer = Client("view-token", silence_timeout_s=30)
+    async with viewer, open_publisher(origin), viewer.subscribe(edge.url, "channel-1") as subscription:
+        await subscription.read_records()
+        send_time_s = time.monotonic()
+        origin.data_plane.publish_frame(0, b"stale-payload", 0, time.time_ns() // 1000)
+        kind = await anext(record.kind async for record in subscription if record.kind != RecordKind.KEEPALIVE)
+        assert kind != RecordKind.FRAME or time.monotonic() - send_time_s < 2
+
+
 async def test_viewer_counts_are_summed_and_a_disconnect_releases_the_channel(origin, edge, viewer) -> None:
     async with open_publisher(origin), viewer.subscribe(edge.url, "channel-1", viewer_count=10) as first:
         async with viewer.subscribe(edge.url, "channel-1") as second:

@@ -3,6 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from relaytree.testbed.history.manifest import CpuWait
+from relaytree.testbed.report import create_report
+
 
 @pytest.mark.xfail(reason="C6, K38", strict=True)
 def test_without_planners_an_unrelated_fault_excuses_no_refusal(history):
@@ -34,3 +37,11 @@ def test_short_cut_of_the_other_path_does_not_excuse_the_rest_of_a_slowdown(hist
     history.add_fault("cut", "trunk:east/west", 3, 0.1)
     history.east.hold_frames(13.2, 14.5)
     assert "delay" in history.check()
+
+
+@pytest.mark.xfail(reason="K40", strict=True)
+def test_run_that_loses_frames_while_only_its_nodes_wait_for_a_cpu_is_failed(history):
+    """The timers of the load and the emulators are on time, as when the nodes' own retries saturate the CPUs."""
+    history.manifest = replace(history.manifest, peak_cpu_wait=CpuWait(0.8, history.manifest.start_time_s + 10))
+    history.west.lose_frames(10.5, 11)
+    assert create_report(history.write()).verdict == "failed"

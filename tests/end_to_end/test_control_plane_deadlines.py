@@ -1,0 +1,67 @@
+"""Deadlines that the control plane does not meet yet."""
+
+import asyncio
+import itertools
+import signal
+import time
+
+import pytest
+
+from relaytree.testbed.cluster.launcher import start_cluster
+from relaytree.testbed.cluster.provisioning import ClusterSettings
+from relaytree.testbed.emulator.network import NetworkFaults
+from tests.support.recorded_load import create_topology
+from tests.support.waiting import wait_until
+
+
+async def wait_for_leader(cluster) -> str:
+    async def find_leader():
+        statuses = await cluster.fetch_statuses(process.name for process in cluster.file.select_processes("planner"))
+        return next((name for name, status in statuses.items() if status["role"] == "leader"), None)
+
+    return await wait_until(find_leader)
+
+
+@pytest.mark.xfail(reason="K33")
+async def test_restarted_replica_can_plan_within_two_seconds(cluster) -> None:
+    follower = min({"planner-1", "planner-2"} - {await wait_for_leader(cluster)})
+
+    async def is_follower_ready() -> bool:
+        return await cluster.fetch_unready_reason(follower) is None
+
+    cluster.signal_process(follower, signal.SIGKILL)
+    await cluster.start_process(follower)
+    start_time_s = time.monotonic()
+    await wait_until(is_follower_ready, 20)
+    assert time.monotonic() - start_time_s < 2
+
+
+async def measure_adoption_duration_s(cluster, leader: str) -> float:
+    """Save an epoch, and return the time until every edge has adopted it."""
+    async with cluster.session.delete(f"{cluster.urls[leader]}/v1/drains/node:s5-0") as response:
+        epoch = (await response.json())["epoch"]
+    start_time_s, edges = time.monotonic(), [process.name for process in cluster.file.select_processes("edge")]
+
+    async def is_epoch_adopted() -> bool:
+        statuses = await cluster.fetch_statuses(edges)
+        return sum(status["epoch"] >= epoch for status in statuses.values()) == len(edges)
+
+    await wait_until(is_epoch_adopted, 5)
+    return time.monotonic() - start_time_s
+
+
+@pytest.mark.xfail(reason="H7")
+async def test_epoch_that_is_saved_as_two_frontends_lose_the_leader_is_adopted_in_time(tmp_path) -> None:
+    """The documented limit is 0.4 s. The status requests get 0.2 s more."""
+    sites = [f"s{index}" for index in range(6)]
+    trunks = [(*pair, 5, 0.1) for pair in itertools.combinations(["cloud", *sites], 2)]
+    topology = create_topology(dict.fromkeys(sites, 2), trunks, channel_count=1)
+    async with start_cluster(topology, tmp_path / "cluster", ClusterSettings(planner_count=5)) as cluster:
+        leader = await wait_for_leader(cluster)
+        leader_site = cluster.file.get_process(leader).site
+        other_sites = sorted({process.site for process in cluster.file.select_processes("planner")} - {leader_site})
+        for cut_sites in itertools.combinations(other_sites, 2):
+            await asyncio.sleep(3)  # Every frontend connects to the leader.
+            await cluster.set_network_faults(NetworkFaults(cut_trunks=tuple((leader_site, site) for site in cut_sites)))
+            assert await measure_adoption_duration_s(cluster, leader) < 0.6
+            await cluster.set_network_faults(NetworkFaults())
