@@ -12,13 +12,13 @@ from tests.end_to_end.test_viewer_api import read_frames, run_publisher
 from tests.support.cluster import create_scenario
 
 
-@pytest.fixture
-def scenario():
-    """Houston's trunks carry 1.4 times the declared rate of the first channel."""
+@pytest.fixture(params=[1.4, pytest.param(2, marks=pytest.mark.xfail(reason="C11: depends on timing"))])
+def scenario(request):
+    """Houston's trunks carry `request.param` times the declared rate of the first channel."""
     scenario = create_scenario(origin_site_count=1)
     topology = scenario.topology
     trunks = tuple(
-        msgspec.structs.replace(trunk, capacity_mbps=1.4 * topology.channels[0].bitrate_kbps / 1000)
+        msgspec.structs.replace(trunk, capacity_mbps=request.param * topology.channels[0].bitrate_kbps / 1000)
         if topology.sites[trunk.target_site].name == "houston"
         else trunk
         for trunk in topology.trunks

@@ -48,7 +48,7 @@ def compute_refused_fraction(seed: int) -> float:
 
 
 def test_running_cluster_migrates_to_serve_new_pairs_and_displaces_none() -> None:
-    assert np.mean([compute_refused_fraction(seed) for seed in range(1000, 1008)]) < 0.01
+    assert [compute_refused_fraction(seed) for seed in range(1000, 1008)] == [0] * 8
 
 
 def test_first_viewer_on_an_edge_without_egress_does_not_block_the_rest_of_its_site() -> None:
@@ -66,6 +66,13 @@ def test_running_cluster_with_half_as_much_slack_as_load_rarely_refuses_even_bri
         refused_count += count_running_refusals(topology, np.random.default_rng(seed).permutation(pairs))[0]
         pair_count += len(pairs)
     assert refused_count < 0.002 * pair_count
+
+
+@pytest.mark.xfail(reason="K10")
+@pytest.mark.parametrize("seed", [1013, 1018, 1025])
+def test_running_cluster_with_half_as_much_slack_as_load_never_refuses(seed: int) -> None:
+    topology, pairs = create_network(seed, 1.5)
+    assert count_running_refusals(topology, np.random.default_rng(seed).permutation(pairs))[0] == 0
 
 
 def test_pair_that_is_refused_between_two_reliefs_does_not_wait_for_a_full_plan() -> None:

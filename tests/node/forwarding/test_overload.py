@@ -1,10 +1,13 @@
 """Slow relays, a general loss of capacity and excess demand stay local, on the simulated network."""
 
+import itertools
+
 import msgspec
 import pytest
 
+from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.node.timing import AVOIDANCE_DURATION_S
-from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S
+from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S, RecordingSink
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, compute_limit_kbps
 from tests.support.forwarding.overloads import Metros
 
@@ -111,22 +114,65 @@ def test_one_stall_of_a_relay_ends_nothing_and_asks_for_no_drain(stall_s):
     assert metros.find_defects(start_s + 1.0, network.now_s) == {}
 
 
-@pytest.mark.parametrize("level", [0.17, 0.5])
-@pytest.mark.parametrize("action", ["slow", "throttle"])
-def test_slowdown_of_the_origin_causes_no_gap_after_two_seconds(action, level):
+def slow_origin(action: str, level: float) -> tuple[Metros, float, dict[RecordingSink, float]]:
+    """Return the metros after 8 s of the slowdown, its start time, and the time of each request during it."""
     metros = start_metros(channel_count=8, size_deviation=0.4)
-    network, start_s = metros.network, metros.network.now_s
+    network, start_s, add_viewer = metros.network, metros.network.now_s, metros.overlay.add_viewer
+    request_times_s = {}
+
+    def record_request(*arguments) -> RecordingSink:
+        sink = add_viewer(*arguments)
+        request_times_s[sink] = network.now_s
+        return sink
+
+    metros.overlay.add_viewer = record_request
     if action == "slow":
         network.slow_process(0, level, period_s=1.0, duration_s=8.0)
     else:
         network.throttle_path((0, None), level, duration_s=8.0, is_fair=True)
     network.run_for(8.0)
+    return metros, start_s, request_times_s
+
+
+@pytest.mark.parametrize("level", [0.17, 0.5])
+@pytest.mark.parametrize("action", ["slow", "throttle"])
+def test_slowdown_of_the_origin_causes_no_gap_after_two_seconds(action, level):
+    metros, start_s, request_times_s = slow_origin(action, level)
+    for (_, channel), sinks in metros.sinks.items():
+        for sink in sinks:
+            for index, (gap, (time_s, _)) in enumerate(zip(sink.gaps, sink.gap_records, strict=True)):
+                if time_s >= start_s + RECOVERY_BOUND_S:  # Only the first record of an expired resume is exempt.
+                    after_time_s, _ = metros.overlay.published[channel][gap.first_sequence - 1]
+                    assert index == 0 and all(time_s <= frame_time_s for frame_time_s, _ in sink.frame_times_s)
+                    assert request_times_s[sink] - after_time_s > REPLAY_DURATION_S
+
+
+@pytest.mark.parametrize("level", [0.17, 0.5])
+@pytest.mark.parametrize("action", ["slow", "throttle"])
+def test_stream_of_a_slow_origin_has_a_live_frame_or_ends_within_two_seconds(action, level):
+    metros, start_s, request_times_s = slow_origin(action, level)
+    for sink in itertools.chain(*metros.sinks.values()):
+        live_times_s = [time_s for time_s, send_s in sink.frame_times_s if time_s - send_s < DELAY_BOUND_S]
+        times_s = [request_times_s.get(sink, start_s), *live_times_s, min(sink.close_time_s, metros.network.now_s)]
+        assert max(end_s - begin_s for begin_s, end_s in itertools.pairwise(sorted(times_s))) < RECOVERY_BOUND_S
+
+
+@pytest.mark.parametrize(
+    ("action", "level", "max_delay_s"),
+    [
+        ("slow", 0.17, DELAY_BOUND_S),
+        ("slow", 0.5, DELAY_BOUND_S),
+        ("throttle", 0.17, DELAY_BOUND_S),
+        ("throttle", 0.5, 1.25 * DELAY_BOUND_S),
+        pytest.param("throttle", 0.5, DELAY_BOUND_S, marks=pytest.mark.xfail(reason="C5")),
+    ],
+)
+def test_no_stream_of_a_slow_origin_has_only_late_frames(action, level, max_delay_s):
+    """A failed trial leaves such frames in the buffer."""
+    metros, _, _ = slow_origin(action, level)
     sinks = [sink for sinks in metros.sinks.values() for sink in sinks if sink.frame_count]
-    gap_times_s = [time_s for sink in sinks for time_s, reason in sink.gap_records if reason != "not_buffered"]
-    assert max(gap_times_s, default=0.0) < start_s + RECOVERY_BOUND_S
-    # No stream consists only of the frames that a failed trial has left in the buffer.
     min_delays_s = [min(time_s - send_s for time_s, send_s in sink.frame_times_s) for sink in sinks]
-    assert max(min_delays_s) < 1.25 * DELAY_BOUND_S
+    assert max(min_delays_s) < max_delay_s
 
 
 def test_slow_link_without_an_alternative_does_not_keep_joins_from_other_links():
@@ -158,12 +204,13 @@ def test_relay_without_viewers_serves_again_after_a_heal_although_it_avoids_its_
     assert all(sink.frame_count and sink.refusal is None for sink in new_sinks)
 
 
-def test_sender_that_waits_for_its_socket_asks_for_no_rate():
+@pytest.mark.parametrize("buffer_divisor", [1, 2])
+def test_sender_that_waits_for_its_socket_asks_for_no_rate(buffer_divisor):
     overlay = start_overlay({1: (0, 0)}, 8, compute_limit_kbps(DEFAULT_CHANNEL, 8))
     for channel in range(8):
         overlay.add_viewer(1, channel)
     overlay.network.run_for(3.0)
-    overlay.network.socket_buffer_bytes //= 2  # It fills before the receiver sheds.
+    overlay.network.socket_buffer_bytes //= buffer_divisor  # Half of it fills before the receiver sheds.
     overlay.network.throttle_path((0, 1), level=0.3, duration_s=9.0)
     sender, receiver, queued_sizes = overlay.get_process(0).core, overlay.get_process(1).core, []
     for _ in range(20):

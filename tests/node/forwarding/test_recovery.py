@@ -121,19 +121,27 @@ def start_overlay(routes: list[Parents], channels: list[Channel], limit_kbps: in
     return overlay
 
 
-def test_repair_gets_the_frames_that_its_parent_learns_of_after_the_request():
+@pytest.mark.parametrize(
+    ("bitrate_kbps", "delays_s", "cut_duration_s", "has_last_hop_delay"),
+    [(400, (0.02, 0.02), 0.04, False), (4000, (0.06, 0.1), 0.15, True)],
+    ids=["short paths", "long paths"],
+)
+def test_repair_gets_the_frames_that_its_parent_learns_of_after_the_request(
+    bitrate_kbps, delays_s, cut_duration_s, has_last_hop_delay
+):
     """Standby 2 grants before it suspects relay 1. Standby 3 reads that grant together with the notice of the loss."""
-    channel = msgspec.structs.replace(CHANNEL, bitrate_kbps=400)
+    channel = msgspec.structs.replace(CHANNEL, bitrate_kbps=bitrate_kbps)
     overlay = start_overlay([{1: (0, 0), 2: (1, 0), 3: (2, 2), EDGE: (1, 3)}], [channel], AMPLE_KBPS)
     network = overlay.network
-    network.tick_s, network.delays_s[1, 2], network.delays_s[0, 2] = 0.005, 0.02, 0.02
+    network.tick_s, network.delays_s[1, 2], network.delays_s[0, 2] = 0.005, *delays_s
     sink, _ = overlay.add_viewer(EDGE), overlay.add_viewer(2)
     network.run_for(2.0)
     network.pause_process(1, 9.0)
     while not overlay.get_process(3).core.get_status().channels:
         network.run_for(0.001)
-    network.cut_path(2, 3, 0.04)
-    network.delays_s[2, 3] = 0.0
+    network.cut_path(2, 3, cut_duration_s)
+    if not has_last_hop_delay:
+        network.delays_s[2, 3] = 0.0
     network.run_for(2.0)
     assert (sink.gaps, sink.refusal) == ([], None)
 
@@ -153,6 +161,20 @@ def test_move_gets_the_overlap_that_its_previous_parent_receives_by_a_replay(mov
     overlay.network.kill_process(1)
     overlay.network.run_for(1.0)
     assert_live(overlay, sink)
+
+
+def test_probe_of_a_backup_link_that_was_last_used_long_ago_reports_no_lag():
+    parents = {1: (0, 0), 2: (0, 0), 3: (1, 2), EDGE: (3, 2)}
+    overlay = start_overlay([parents | {3: (2, 1)}], [CHANNEL], AMPLE_KBPS)
+    overlay.network.delays_s[2, 3] = 0.06
+    sink = overlay.add_viewer(EDGE)
+    overlay.network.run_for(1.0)
+    overlay.set_plan([parents], AMPLE_KBPS)
+    overlay.network.run_for(3.0)
+    overlay.network.kill_process(1)
+    overlay.network.run_for(0.5)
+    assert_live(overlay, sink)
+    assert not overlay.get_process(3).core.create_report(is_snapshot=True).lagging_sources
 
 
 def test_repair_on_a_full_link_does_not_delay_its_other_channel():

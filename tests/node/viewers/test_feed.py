@@ -711,7 +711,8 @@ def test_pause_of_the_publisher_does_not_expire_a_buffered_resume(pauses_s, repl
 
 
 @pytest.mark.parametrize("declared_fps", [5, 25, 100])
-def test_resumption_expires_by_the_measured_frame_rate(declared_fps: int) -> None:
+@pytest.mark.parametrize("max_duration_s", [1.45, pytest.param(1.35, marks=pytest.mark.xfail(reason="K41"))])
+def test_resumption_expires_by_the_measured_frame_rate(declared_fps: int, max_duration_s: float) -> None:
     edge = Edge()
     plan = edge.data_plane.plan
     channel = msgspec.structs.replace(plan.directory.channels[0], fps=declared_fps)
@@ -724,7 +725,7 @@ def test_resumption_expires_by_the_measured_frame_rate(declared_fps: int) -> Non
     assert (sink.items, sink.refusal.reason) == ([], "capacity")
     sink = edge.add_viewer(after=BASE - 1)
     assert sink.items == [Gap(missed[0], missed[-1]), *live]
-    assert 1.2 < sink.times_s[0] - request_time_s < 1.45
+    assert 1.2 < sink.times_s[0] - request_time_s < max_duration_s
 
 
 @pytest.mark.parametrize(("expired_count", "was_buffered"), [(1, True), (8, True), (30, False), (60, False)])
