@@ -305,3 +305,11 @@ async def test_full_disks_save_nothing_and_recover_when_space_returns(group: Rep
     await group.wait_for_convergence(entry.epoch)
     assert len({tuple(application.payloads) for application in group.applications.values()}) == 1
     assert group.applications[0].payloads[0] == b"first"
+
+
+async def test_leader_that_awaits_its_first_sync_has_the_whole_log_for_a_backup(group: ReplicaGroup) -> None:
+    leader, _, _ = await get_leader_and_followers(group)
+    entry, service = await group.save_payload(b"second"), group.services[leader]
+    service._replica.is_recovering = True  # As when the followers have synced a new ballot before the leader.
+    assert service.is_leader
+    assert service.get_saved_log().last.epoch == entry.epoch

@@ -122,7 +122,7 @@ class ReplicaGroup:
             if entry := await self.services[leader].propose(application.epoch + 1, payload):
                 return entry
         # The followers can acknowledge before the leader's own disk does. Until then it is recovering, and has no log.
-        return (await wait_until(lambda: self.services[leader].get_saved_log().entries))[-1]
+        return self.services[leader].get_saved_log().entries[-1]
 
     async def _run_replica(self, options: ProcessOptions, service: ReplicaService) -> None:
         credentials = load_credentials(options.config_directory, options.name)

@@ -205,7 +205,8 @@ class ReplicaService:
         return recovered_epoch is not None and self._applied.epoch >= min(recovered_epoch, replica.state.log.last.epoch)
 
     def _get_log(self) -> Log:
-        is_current = self._replica is not None and not self._replica.is_recovering
+        # A leader is recovering until its own disk has synced, but a majority already holds its log.
+        is_current = self._replica is not None and (not self._replica.is_recovering or self.is_leader)
         return self._replica.state.log if self._replica is not None and is_current else self._initial_log
 
     def _get_leadership(self) -> tuple[Replica, int] | None:

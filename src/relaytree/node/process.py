@@ -16,7 +16,7 @@ from relaytree.node.control.standby_publishers import StandbyPublishers
 from relaytree.node.io.transport import NetworkNode
 from relaytree.node.server import serve_api
 from relaytree.runtime.config import ProcessOptions, load_config, load_process_config
-from relaytree.runtime.logs import EventLog, configure_logging
+from relaytree.runtime.logs import EventLog, configure_logging, flush_logs
 
 # Net allocations between collections. Frames are tracked objects that expire in batches; below the size of a batch,
 # the collector would traverse the whole replay buffer every few seconds and find nothing.
@@ -80,4 +80,5 @@ def _handle_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, A
     """Stop the process if a callback raised an exception: the state is then unknown, and children repair a crash."""
     loop.default_exception_handler(context)
     if "handle" in context:
+        flush_logs()
         os._exit(1)

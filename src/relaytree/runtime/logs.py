@@ -36,7 +36,7 @@ class _LogOutput(io.TextIOBase):
         self._wait_budget = TokenBucket(time.monotonic(), _MAX_WAIT_S)
         self._wait_budget.rate = _MAX_WAIT_SHARE
         threading.Thread(target=self._write_records, name="log-output", daemon=True).start()
-        atexit.register(self._wait_for_output, _EXIT_TIMEOUT_S)
+        _outputs.append(self)
 
     def write(self, text: str) -> int:
         with self._condition:
@@ -61,6 +61,16 @@ class _LogOutput(io.TextIOBase):
             with self._condition:
                 self._records.popleft()
                 self._condition.notify_all()
+
+
+_outputs: list[_LogOutput] = []
+
+
+@atexit.register
+def flush_logs() -> None:
+    """Wait a limited time for the queued records. `os._exit` would lose them."""
+    for output in _outputs:
+        output._wait_for_output(_EXIT_TIMEOUT_S)
 
 
 def _write_or_discard(descriptor: int, record: bytes) -> None:
