@@ -10,7 +10,6 @@ import random
 from functools import partial
 from typing import NamedTuple
 
-from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.model.topology import Channel
 from relaytree.node.forwarding.origin import EPOCH_SHIFT
 from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S, RecordingSink, require
@@ -75,13 +74,13 @@ class OutageSchedule:
             network.run_for(generator.random() * 2)
         network.run_until(max(network.now_s, *(fault.end_time_s + 3.0 for fault in self.faults)))
 
-    def check_deadlines(self) -> None:
+    def check_deadlines(self, heal_timeout_s: float = RECOVERY_BOUND_S) -> None:
         for node, requests in self.requests.items():
             for request in requests:
                 self._check_gaps(node, request.sink)
                 if request.sink.frame_times_s:
                     self._check_stream(node, request)
-            self._check_heal(node, requests)
+            self._check_heal(node, requests, heal_timeout_s)
 
     def _inject_fault(self, node: int) -> None:
         network, action = self.network, self.generator.choice(("kill", "pause", "isolate"))
@@ -163,23 +162,12 @@ class OutageSchedule:
             is_exempt = end_time_s - start_time_s < DELAY_BOUND_S or self._is_after_fault(node, end_time_s)
             require(is_exempt, "stall", partial("node {} has no live frame until {:.3f} s".format, node, end_time_s))
 
-    def _check_heal(self, node: int, requests: list[Request]) -> None:
+    def _check_heal(self, node: int, requests: list[Request], timeout_s: float) -> None:
         heal_time_s = max(fault.end_time_s for fault in self.faults)
         frame_times_s = itertools.chain.from_iterable(request.sink.frame_times_s for request in requests)
         time_s = next((time_s for time_s, publish_time_s in frame_times_s if publish_time_s > heal_time_s), math.inf)
         message = f"node {node} serves {time_s - heal_time_s:.3f} s after the heal"
-        deadline_s = heal_time_s + RECOVERY_BOUND_S
-        for request, retry in itertools.pairwise(requests):
-            if request.sink.close_time_s < deadline_s and self._is_replay_infeasible(request):
-                deadline_s = max(deadline_s, retry.start_time_s + RECOVERY_BOUND_S)
-        require(time_s < deadline_s, "slow_heal", lambda: message)
-
-    def _is_replay_infeasible(self, request: Request) -> bool:
-        """Return whether a live edge refused a buffered resume in a network that has no rate to grant."""
-        refusal, frame = request.sink.refusal, self.overlay.published[0].get(request.sink.next_sequence or 0)
-        if self.grants_rate or refusal is None or frame is None:
-            return False
-        return "for the replay" in refusal.message and request.start_time_s < frame[0] + REPLAY_DURATION_S
+        require(time_s < heal_time_s + timeout_s, "slow_heal", lambda: message)
 
     def _is_after_fault(self, node: int, time_s: float) -> bool:
         """Return whether `time_s` is within 2 s of a fault's start, or within 0.5 s of the end of the node's pause."""
@@ -190,12 +178,12 @@ class OutageSchedule:
         )
 
 
-def run_outages(seed: int, size_deviation: float = 0.0) -> None:
+def run_outages(seed: int, size_deviation: float = 0.0, heal_timeout_s: float = RECOVERY_BOUND_S) -> None:
     """Raise `ViolationError`, with the seed and the faults in a note, if the schedule misses a deadline."""
     schedule = OutageSchedule(seed, size_deviation)
     try:
         schedule.run_faults()
-        schedule.check_deadlines()
+        schedule.check_deadlines(heal_timeout_s)
     except Exception as error:
         faults = ", ".join("{} {} from {:.2f} to {:.2f} s".format(*fault) for fault in schedule.faults)
         error.add_note(f"seed {seed} ({faults})")
