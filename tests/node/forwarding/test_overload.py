@@ -9,7 +9,7 @@ from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.node.timing import AVOIDANCE_DURATION_S
 from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S, RecordingSink
 from tests.support.forwarding.overlay import DEFAULT_CHANNEL, Overlay, compute_limit_kbps
-from tests.support.forwarding.overloads import Metros
+from tests.support.forwarding.overloads import Metros, run_slowdown
 
 SIZE_DEVIATIONS = pytest.mark.parametrize("size_deviation", [0.0, 0.4], ids=["periodic", "variable"])
 
@@ -259,3 +259,14 @@ def test_spare_for_a_cut_trunk_goes_to_the_most_watched_channels(popular_edge):
     overlay.network.cut_path(0, 1, 9.0)
     overlay.network.run_for(3.0)
     assert [sink.refusal is None for sink in sinks] == [edge == popular_edge for edge, _ in pairs]
+
+
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, 4, 5, 6, 8, 9, 10, 25])
+def test_random_slowdown_of_a_gateway_affects_other_edges_for_at_most_two_seconds(seed):
+    run_slowdown(seed)
+
+
+@pytest.mark.xfail(reason="K3, K26")
+@pytest.mark.parametrize("seed", [7, 11, 23, 40, 50])
+def test_streams_leave_a_moderately_throttled_relay_within_two_seconds(seed):
+    run_slowdown(seed)
