@@ -1,6 +1,7 @@
 """The reservation of a link whose two ends are lost."""
 
 import pytest
+from msgspec.structs import replace
 
 from relaytree.model.reports import NodeReport
 from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
@@ -46,3 +47,19 @@ def test_link_of_a_lost_site_stays_reserved(driver: EngineDriver, site_edges: ra
     link = max(rates_kbps, key=rates_kbps.get)
     run_without_nodes(driver, {*link, *site_edges}, 5)
     assert get_trunk_rates_kbps(driver, "reserved_kbps")[link] == rates_kbps[link]
+
+
+def test_link_that_a_lost_origin_may_still_feed_stays_reserved() -> None:
+    trunks = [create_trunk(0, 1), create_trunk(1, 2, capacity_mbps=7)]
+    channels = [create_channel(0, bitrate_kbps=4000), replace(create_channel(1, bitrate_kbps=4000), origin=9)]
+    topology = create_topology([4, 4], trunks, channels)
+    topology = replace(topology, nodes=(*topology.nodes, replace(topology.nodes[0], name="other-origin")))
+    driver = EngineDriver(topology, [(0, edge) for edge in (*SOURCE_EDGES, *TARGET_EDGES)])
+    driver.settle()
+    rates_kbps = get_trunk_rates_kbps(driver, "reserved_kbps")
+    link = max(rates_kbps, key=rates_kbps.get)
+    lost_nodes = {0, *link}
+    run_without_nodes(driver, lost_nodes, 0.1)
+    driver.set_viewers([(1, min(set(TARGET_EDGES) - lost_nodes))], 1)
+    run_without_nodes(driver, lost_nodes, 70)
+    assert get_trunk_rates_kbps(driver, "reserved_kbps").get(link) == rates_kbps[link]

@@ -106,6 +106,7 @@ def release_reservations(
 
     Neither end of an *abandoned* link can confirm anything: both are lost, although their trunk and sites work. It is
     released if a raise waits. The nodes of a lost site may still reach each other, so their links stay reserved.
+    So do the links of lost nodes that an origin may still supply, because it can be in the same partition.
     """
     state, links = network.state, network.links
     ledger = state.ledger[: len(links)]
@@ -124,6 +125,8 @@ def release_reservations(
     promised_kbps[is_silent & network.is_node_removed[sources]] = 0
     is_abandoned = is_silent & is_raise_waiting & (promised_kbps > 0) & _select_working_trunk_links(network, rows)
     is_abandoned &= ledger["limit_kbps"][rows] == 0
+    if is_abandoned.any():
+        is_abandoned &= ~_select_supplied_nodes(network)[sources]
     promised_kbps[is_abandoned] = 0
     reserved_kbps, refill_times_s = ledger["reserved_kbps"][rows], ledger["refill_time_s"][rows]
     promised_kbps = promised_kbps.clip(ledger["limit_kbps"][rows], reserved_kbps)
@@ -136,6 +139,17 @@ def release_reservations(
     ledger["reserved_kbps"][rows] = np.where(is_refilling, reserved_kbps, promised_kbps)
     ledger["refill_time_s"][rows] = refill_times_s * is_refilling
     return float(refill_times_s[is_refilling].min(initial=math.inf))
+
+
+def _select_supplied_nodes(network: Network) -> NDArray[np.bool_]:
+    """Return whether each node is an origin, or has a path of reserved links from one through lost nodes only."""
+    nodes, links = network.state.nodes, network.links
+    is_reserved = network.state.ledger["reserved_kbps"][: len(links)] > 0
+    rows = np.flatnonzero(is_reserved & (nodes["rank"][links["target"]] == UNUSABLE))
+    sources, targets, is_supplied = links["source"][rows], links["target"][rows], ~nodes["is_edge"]
+    while (is_new := is_supplied[sources] & ~is_supplied[targets]).any():
+        is_supplied[targets[is_new]] = True
+    return np.asarray(is_supplied)
 
 
 def _select_working_trunk_links(network: Network, rows: Positions) -> NDArray[np.bool_]:
