@@ -96,6 +96,14 @@ def test_full_link_does_not_keep_the_viewers_of_other_paths_late(stall_s, capaci
     assert max(chain.get_max_delay_s(0, 2.1 + stall_s + 1.5), chain.get_max_delay_s(1)) < DELAY_BOUND_S
 
 
+def test_catch_up_without_a_leader_ends_no_stream():
+    chain = RelayChain(2, [20.0, 20.0, 1.0])
+    chain.origin.core.state.has_leader = False
+    chain.overlay.add_viewer(2)
+    run_beside_other_channels(chain, add_stall(create_pictures(VIDEO, 17), 2.1, 3.0), 21)
+    chain.assert_complete_delivery()
+
+
 @pytest.mark.xfail(reason="Q1", strict=True)
 def test_documented_stall_is_on_time_before_a_full_link():
     chain = RelayChain(2, FULL)

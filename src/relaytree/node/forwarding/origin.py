@@ -68,6 +68,7 @@ class _Stream:
     is_end_pending: bool = False  # The publisher has left, and its last frames wait.
     release_time_s: float = -math.inf  # When the latest frame that waited was numbered.
     timely_time_s: float = 0.0  # When the oldest waiting frame was last within the delay bound.
+    leaderless_time_s: float = -math.inf  # When frames last waited while no planner could grant rate.
     unused_spare_kbps: int = 0  # The most by which the widest path has exceeded the slowest, since frames wait.
     wall_clock_offset_us: int = 0  # The latest frame's origin time minus its arrival time.
     frame_time_s: float = -math.inf  # When the latest frame reached the machine.
@@ -328,10 +329,13 @@ class Origin:
 
     def _check_catch_up_timeout(self, stream: _Stream, now_s: float) -> bool:
         """Return whether the waiting frames must leave as a replay, which ends the streams that cannot get it."""
+        if not self._node.has_leader:  # Then a link without spare rate need not be full.
+            stream.leaderless_time_s = stream.timely_time_s = now_s
         wait_s = now_s - stream.pacer.frames[0].arrival_time_s
+        is_grant_overdue = min(wait_s, now_s - stream.leaderless_time_s) > MAX_FULL_LINK_WAIT_S
         if wait_s < self._node.plan.directory.channels[stream.channel.index].delay_bound_ms / 1000:
             stream.timely_time_s = now_s
-        elif wait_s > MAX_FULL_LINK_WAIT_S and stream.pacer.is_limited_by_full_link(stream.unused_spare_kbps, now_s):
+        elif is_grant_overdue and stream.pacer.is_limited_by_full_link(stream.unused_spare_kbps, now_s):
             return True
         return max(wait_s, stream.frame_time_s - stream.timely_time_s) > MAX_WAIT_S
 
