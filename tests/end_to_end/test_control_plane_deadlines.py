@@ -23,17 +23,20 @@ async def wait_for_leader(cluster) -> str:
 
 
 @pytest.mark.xfail(reason="K33")
-async def test_restarted_replica_can_plan_within_two_seconds(cluster) -> None:
-    follower = min({"planner-1", "planner-2"} - {await wait_for_leader(cluster)})
+async def test_restarted_replicas_can_plan_within_two_seconds(cluster) -> None:
+    async def measure_start_duration_s(name: str) -> float:
+        async def is_ready() -> bool:
+            return await cluster.fetch_unready_reason(name) is None
 
-    async def is_follower_ready() -> bool:
-        return await cluster.fetch_unready_reason(follower) is None
+        await cluster.start_process(name)
+        start_time_s = time.monotonic()
+        await wait_until(is_ready, 20)
+        return time.monotonic() - start_time_s
 
-    cluster.signal_process(follower, signal.SIGKILL)
-    await cluster.start_process(follower)
-    start_time_s = time.monotonic()
-    await wait_until(is_follower_ready, 20)
-    assert time.monotonic() - start_time_s < 2
+    planners = [process.name for process in cluster.file.select_processes("planner")]
+    for name in planners:
+        cluster.signal_process(name, signal.SIGKILL)
+    assert max(await asyncio.gather(*map(measure_start_duration_s, planners))) < 2
 
 
 async def measure_adoption_duration_s(cluster, leader: str) -> float:
@@ -52,7 +55,7 @@ async def measure_adoption_duration_s(cluster, leader: str) -> float:
 
 @pytest.mark.xfail(reason="H7")
 async def test_epoch_that_is_saved_as_two_frontends_lose_the_leader_is_adopted_in_time(tmp_path) -> None:
-    """The documented limit is 0.4 s. The status requests get 0.2 s more."""
+    """The documented limit is 0.4 s. The status requests get 0.05 s more."""
     sites = [f"s{index}" for index in range(6)]
     trunks = [(*pair, 5, 0.1) for pair in itertools.combinations(["cloud", *sites], 2)]
     topology = create_topology(dict.fromkeys(sites, 2), trunks, channel_count=1)
@@ -63,5 +66,5 @@ async def test_epoch_that_is_saved_as_two_frontends_lose_the_leader_is_adopted_i
         for cut_sites in itertools.combinations(other_sites, 2):
             await asyncio.sleep(3)  # Every frontend connects to the leader.
             await cluster.set_network_faults(NetworkFaults(cut_trunks=tuple((leader_site, site) for site in cut_sites)))
-            assert await measure_adoption_duration_s(cluster, leader) < 0.6
+            assert await measure_adoption_duration_s(cluster, leader) < 0.45
             await cluster.set_network_faults(NetworkFaults())
