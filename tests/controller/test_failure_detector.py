@@ -5,6 +5,7 @@ import random
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from relaytree.controller.failure_detection.detector import FailureDetector
 from relaytree.controller.failure_detection.probe_router import ProbeRouter
@@ -412,3 +413,18 @@ def test_site_behind_two_cuts_is_not_lost_although_it_answers_no_ping(seed):
     cluster.detector.set_suspicions(SITE_2[0], [SITE_1[0]])
     cluster.run_for(0.6)
     cluster.assert_verdicts(([], [(1, 2), (2, 1)]))
+
+
+def test_one_way_trunk_is_checked_from_its_target_site(monkeypatch):
+    cluster = Cluster()
+    trunks = tuple(trunk for trunk in TOPOLOGY.trunks if trunk.target_site != TOPOLOGY.nodes[ORIGIN].site)
+    cluster.detector.set_topology(replace(TOPOLOGY, trunks=trunks), 0.0)
+    get_outcome = cluster._get_outcome
+
+    def fail_probes_from_origin(probe, elapsed_s):
+        is_blocked = probe.node == ORIGIN and probe.peer is not None
+        return ProbeOutcome.FAILURE if is_blocked else get_outcome(probe, elapsed_s)
+
+    monkeypatch.setattr(cluster, "_get_outcome", fail_probes_from_origin)
+    cluster.run_for(20)
+    cluster.assert_verdicts()

@@ -357,7 +357,9 @@ class FailureDetector:
 
     def _start_trunk_check(self, trunk: SitePair, now_s: float) -> None:
         """The peer requires no control connection: the cut may have left its site without any."""
-        for site, prober_site in self._random.sample([trunk, trunk[::-1]], 2):
+        directions = self._random.sample([trunk, trunk[::-1]], 2)
+        # A child opens each link, so a one-way trunk works even if its source site can open no connection.
+        for site, prober_site in sorted(directions, key=lambda direction: direction not in self._trunk_delays_s):
             prober, peers = self._choose_node(prober_site), list(filter(self._is_in_service, self._site_nodes[site]))
             if prober is not None and peers:
                 probe = self._start_data_probe(prober, self._random.choice(peers), now_s, TRUNK_CHECK_TIMEOUT_S)
