@@ -4,6 +4,7 @@ import asyncio
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+import pytest
 from cryptography import x509
 
 from relaytree.client import Client
@@ -86,3 +87,21 @@ async def test_removed_edge_ends_its_streams_and_releases_its_trunk(deployment: 
         async with asyncio.timeout(10):
             records = [record async for record in subscription]
         assert records[-1].kind == RecordKind.END and b"not in the topology" in records[-1].payload
+
+
+@pytest.mark.parametrize("bitrate_kbps", [200, pytest.param(1200, marks=pytest.mark.xfail(reason="T5", strict=False))])
+async def test_child_leaves_a_removed_relay(deployment: Deployment, tmp_path: Path, bitrate_kbps: int) -> None:
+    edit_file(tmp_path / "scenario/channels.csv", "news,origin,200", f"news,origin,{bitrate_kbps}")
+    await deployment.operator.run_command("apply", tmp_path / "scenario")
+
+    async def fetch_parents() -> list[str]:
+        return (await deployment.fetch_document("far-1", "/v1/status"))["channels"]["news"]["parents"]
+
+    async def has_left_relay() -> bool:
+        return relay not in await fetch_parents()
+
+    async with deployment.publish_frames("origin", "news"), deployment.watch_without_gaps("far-1", "news"):
+        relay, path = (await fetch_parents())[0], tmp_path / "scenario/nodes.csv"
+        path.write_text("".join(line for line in path.read_text().splitlines(True) if not line.startswith(f"{relay},")))
+        await deployment.operator.run_command("apply", path.parent)
+        await wait_until(has_left_relay, 10)
