@@ -8,4 +8,4 @@
 
 **Fix.** None of its own. It has not reproduced since O9's fix.
 
-**Test.** ``.
+**Test.** `tests/end_to_end/test_move_with_batching_publisher.py`. It is probabilistic, and the cause is unconfirmed, so it keeps its mark.

@@ -118,11 +118,9 @@ class ReplicaGroup:
             leader = await self.wait_for_leader()
             application = self.applications[leader]
             if application.payloads[-1:] == [payload]:  # An interrupted attempt was saved by the next leader.
-                break
+                return self.services[leader].get_saved_log().entries[-1]
             if entry := await self.services[leader].propose(application.epoch + 1, payload):
                 return entry
-        # The followers can acknowledge before the leader's own disk does. Until then it is recovering, and has no log.
-        return self.services[leader].get_saved_log().entries[-1]
 
     async def _run_replica(self, options: ProcessOptions, service: ReplicaService) -> None:
         credentials = load_credentials(options.config_directory, options.name)
