@@ -9,6 +9,7 @@ a trunk of 2.12 Mbit/s and one behind 1 Gbit/s. After a publisher's stall of 1.5
 that path could carry the backlog, the origin sends it as a replay. The 10 s now count from the first late frame. The viewer on the idle trunk is on time within 2 s.
 
 **Failed attempt.** A link that was still sending an earlier burst counted as full, and 2 of 1,000 random schedules failed.
+Without planners every link seemed full, and a stall ended a stream on an idle trunk, so both new rules now need a leader.
 
 **Cost.** The viewers behind the full link get `end` with `capacity` instead of every frame late. Release 679ea37 gave them a gap.
 
