@@ -14,10 +14,24 @@ frontend did. Two numbers got a second hash, and a confirmed drain vanished with
 Frontends and nodes report their epoch with its hash. The planners compare them with the log, skip if necessary, and save a certain loss for
 `status`. A frontend checks the previous hash of each delta, and sends a snapshot to a node whose hash it does not know.
 
-**Not fixed.** A skip is relative to the surviving log, so a second recovery from a *later* copy of the first history starts below the
+**Remainder of the first fix.** A skip is relative to the surviving log, so a second recovery from a *later* copy of the first history starts below the
 numbers of the first recovery. A running frontend or node corrects that; without one, the log can reach them. Numbers that follow the
 wall clock alone would exclude it, but at 100 a second the 31 bits last 248 days.
 
+**Second fix.** On real planners with no other process, a first start, two restores and another first start ended at epochs 2, 8,805, 7,581
+and 1. All of these replace only the data directory, so each planner now records its highest saved epoch in its process directory. The file is a
+witness, and votes carry it to the candidate, so one surviving file suffices. It costs one synced write of 128 bytes per epoch, which no
+epoch waits for.
+
+A restart's skip also used up the clock margin of a following restore, which then skipped about 100 numbers where 679ea37 documented 6,000.
+A restore, a majority of empty disks and a later witness now always get the whole margin. The cap is half of the numbers below 2^31, which for
+a young log is 679ea37's quarter of those below 2^32.
+
+**No fix exists** if every file and process is lost. The second recovery then knows only its log and the clock, and must exceed a recovery from
+the cluster's first backup: 100 numbers for each second of the cluster's age, or all of them after 248 days. A lower slope would have to limit the
+rate of epochs during repairs.
+
 **Cost.** Each restart of a majority uses about 6,000 numbers plus 100 a second of outage, and sends every node a snapshot.
 
-**Tests.** tests/consensus/test_old_disks.py, tests/controller/test_lost_history.py.
+**Tests.** tests/consensus/test_old_disks.py, tests/controller/test_lost_history.py, `test_second_recovery_*` in tests/consensus/test_service.py,
+`test_recoveries_without_a_running_frontend_*` in tests/end_to_end/test_restores.py.

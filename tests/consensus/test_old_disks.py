@@ -6,6 +6,7 @@ import random
 import pytest
 
 from relaytree.consensus.election import USABLE_EPOCH_LIMIT, compute_unused_epoch
+from relaytree.consensus.protocol import RESTORED_BALLOT
 from relaytree.consensus.witnesses import Witnesses
 from tests.support.epoch_log_simulation import SafetyChecker, Simulation
 
@@ -95,6 +96,16 @@ def test_recovery_without_a_witness_skips_an_earlier_one_with_a_witness():
     used_epoch = simulation.save_epochs(2)[-1][0]
     simulation.restart_replicas(disks, downtime_s=5)
     assert simulation.save_epochs(1)[0][0] > used_epoch > witnessed_epoch
+
+
+def test_restart_leaves_the_clock_margin_to_a_recovery_from_lost_disks():
+    simulation = RollbackSimulation(0, 3)
+    simulation.restart_replicas(simulation.copy_disks())
+    last_epoch = simulation.save_epochs(2)[-1][0]
+    simulation.restart_replicas(simulation.copy_disks())
+    for replica in simulation.replicas:
+        replica.state.accepted_ballot = RESTORED_BALLOT
+    assert simulation.save_epochs(1)[0][0] > last_epoch + 6000
 
 
 def test_witness_shows_which_epochs_are_lost():

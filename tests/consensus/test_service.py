@@ -247,6 +247,53 @@ async def test_leader_skips_past_an_epoch_that_only_a_witness_holds(group: Repli
     assert group.applications[leader].leadership_changes[-3:] == [True, False, True]
 
 
+async def replace_data_directories(group: ReplicaGroup, copy_name: str | None) -> None:
+    """Restart every replica from its copy `copy_name`, or with an empty disk and `--first-start`."""
+    await group.stop_replicas(*group.tasks)
+    for index in range(3):
+        shutil.rmtree(group.get_data_directory(index))
+        if copy_name is not None:
+            shutil.copytree(group.directory / f"{copy_name}-{index}", group.get_data_directory(index))
+    group.start_replicas(0, 1, 2, is_first_start=copy_name is None)
+
+
+@pytest.mark.parametrize("kept_index", range(3))
+@pytest.mark.parametrize("second_copy_name", ["later", None])
+async def test_second_recovery_reuses_no_number_if_one_planner_keeps_its_process_directory(
+    group: ReplicaGroup, monkeypatch: pytest.MonkeyPatch, second_copy_name: str | None, kept_index: int
+) -> None:
+    get_time_s = time.time
+    for copy_name, offset_s in (("earlier", 0), ("later", 3600)):
+        monkeypatch.setattr(time, "time", lambda offset_s=offset_s: get_time_s() + offset_s)
+        await group.stop_replicas(*group.tasks)
+        group.start_replicas(0, 1, 2)
+        await group.wait_for_convergence((await group.save_payload(copy_name.encode())).epoch)
+        await group.stop_replicas(0, 1, 2)
+        for index in range(3):
+            shutil.copytree(group.get_data_directory(index), group.directory / f"{copy_name}-{index}")
+    monkeypatch.setattr(time, "time", lambda: get_time_s() + 3650)  # Within the permitted clock offset.
+    await replace_data_directories(group, "earlier")
+    used_epoch = (await group.save_payload(b"first recovery")).epoch
+    await group.wait_for_convergence(used_epoch)
+    await asyncio.sleep(0.2)
+    await group.stop_replicas(0, 1, 2)
+    for index in {0, 1, 2} - {kept_index}:
+        (group.config_directory / f"processes/planner-{index}/highest-epoch.json").write_bytes(b"damaged")
+    monkeypatch.setattr(time, "time", lambda: get_time_s() + 3600)
+    await replace_data_directories(group, second_copy_name)
+    assert (await group.save_payload(b"second recovery")).epoch > used_epoch
+
+
+async def test_unwritable_record_of_the_highest_epoch_stops_nothing(tmp_path: Path) -> None:
+    group = ReplicaGroup(tmp_path)
+    for planner in group.planners:
+        (group.config_directory / "processes" / planner.name / "highest-epoch.json").mkdir()
+    group.start_replicas(0, 1, 2, is_first_start=True)
+    for payload in (b"first", b"second"):
+        await group.wait_for_convergence((await group.save_payload(payload)).epoch)
+    await group.stop_replicas(0, 1, 2)
+
+
 async def test_first_start_is_refused_on_an_existing_log(group: ReplicaGroup) -> None:
     await group.stop_replicas(0)
     group.start_replicas(0, is_first_start=True)

@@ -263,6 +263,28 @@ async def test_first_start_beside_running_processes_continues_above_their_epoch(
         assert (await run.operator.fetch_json("bill", "--backup", run.backups[0][0]))["total"] > 0
 
 
+async def test_recoveries_without_a_running_frontend_or_node_continue_above_every_used_epoch(tmp_path):
+    with contextlib.closing(Deployment(tmp_path)) as deployment:
+        operator, epochs = deployment.operator, []
+        await deployment.initialize(RecoveryRun(deployment, None, None).write_scenario())
+        for backup_name in (None, "earlier", "later", None):
+            if backup_name is not None:
+                data_directory = deployment.get_data_directory("planner-1")
+                await operator.run_command("restore", tmp_path / backup_name, "--data-directory", data_directory)
+            for name in deployment.planners:
+                deployment.start_process(name, *["--first-start"] * (backup_name is None))
+            await deployment.wait_until_ready(*deployment.planners)
+            if not epochs:
+                await operator.run_command("backup", tmp_path / "earlier")
+                await asyncio.sleep(15)  # Longer than a recovery, so the earlier backup's skip is the higher one.
+                await operator.run_command("undrain", "node:hub-1")
+                await operator.run_command("backup", tmp_path / "later")
+            epochs.append((await operator.fetch_json("status"))["saved_epoch"])
+            deployment.close()
+            shutil.rmtree(tmp_path / "data")
+        assert epochs == sorted(set(epochs))
+
+
 @pytest.mark.parametrize("restarted_frontends", [(), FRONTENDS], ids=["running frontends", "restarted frontends"])
 async def test_viewers_that_joined_after_the_backup_lose_no_frame(tmp_path, restarted_frontends):
     async with start_run(tmp_path, 0) as run:

@@ -356,14 +356,13 @@ class Replica:
             self._abandon_ballot()
 
     def _start_term(self, preparing: Preparing) -> None:
-        log, skip_entries = self.state.log, []
-        is_behind_witness = self._witnessed_epoch > log.last.epoch
-        may_have_lost = election.may_have_lost_epochs(
-            preparing.votes.values(), self.replica_count, self._is_first_start
-        )
-        if is_behind_witness or may_have_lost or self._is_skip_required:
+        log, skip_entries, votes = self.state.log, [], preparing.votes.values()
+        witnessed_epoch = max(self._witnessed_epoch, *(vote.witnessed_epoch for vote in votes))
+        may_have_lost = election.may_have_lost_epochs(votes, self.replica_count, self._is_first_start)
+        if witnessed_epoch > log.last.epoch or may_have_lost or self._is_skip_required:
             time_s, self._is_skip_required = self._get_unix_time_s(), False
-            epoch = election.compute_skip_epoch(log, self._witnessed_epoch, time_s)
+            is_majority_replaced = election.has_replaced_majority(votes, self.replica_count)
+            epoch = election.compute_skip_epoch(log, witnessed_epoch, time_s, is_majority_replaced)
             skip_entries.append(log.create_entry(epoch, time_s, b""))
             self.resignation_count += 1
         start_epoch = skip_entries[0].epoch if skip_entries else log.last.epoch
@@ -388,8 +387,8 @@ class Replica:
 
     def _create_vote(self) -> Vote:
         has_lost_disk = self.state.accepted_ballot == EMPTY_BALLOT and not self._is_first_start
-        position = self.state.position
-        return Vote(self.incarnation, self.state.promised_ballot, position, self.is_recovering, has_lost_disk)
+        ballot, position = self.state.promised_ballot, self.state.position
+        return Vote(self.incarnation, ballot, position, self.is_recovering, has_lost_disk, self._witnessed_epoch)
 
     # Follower.
 

@@ -20,10 +20,11 @@ from relaytree.consensus.state import DurableState
 from relaytree.consensus.storage import DamagedStorageError, Storage
 from relaytree.consensus.timing import COMPACTION_DELAY_S, QUORUM_TIMEOUT_S, TICK_INTERVAL_S
 from relaytree.consensus.transport import PROTOCOL, Transport
+from relaytree.consensus.witness_file import WitnessFile
 from relaytree.consensus.witnesses import Witnesses
 from relaytree.model.errors import InputError, unwrap_expected_errors
 from relaytree.model.lost_epochs import EpochLoss
-from relaytree.runtime.config import ProcessOptions, load_config
+from relaytree.runtime.config import ProcessOptions, get_process_directory, load_config
 from relaytree.runtime.logs import EventLog
 from relaytree.runtime.messages import Handler, MessageProtocol
 
@@ -106,6 +107,7 @@ class ReplicaService:
         self._last_entry_time_s: float | None = None
         self._changed = asyncio.Event()
         self._witnesses = Witnesses()
+        self._witness_file = WitnessFile(get_process_directory(options.config_directory, options.name))
         self.handle_epoch_loss: Callable[[EpochLoss], None] = lambda _loss: None
         self.handlers: dict[MessageProtocol[Any, Any], Handler] = {PROTOCOL: self._transport.handle_connection}
 
@@ -126,6 +128,7 @@ class ReplicaService:
                     tasks.create_task(self._run_ticks())
                     tasks.create_task(self._run_incarnations())
                     tasks.create_task(self._deliver_epochs(tasks))
+                    tasks.create_task(self._store_highest_epochs())
         finally:
             self._replica = None
             self._notify_change()
@@ -280,10 +283,13 @@ class ReplicaService:
             if self._replica is not None:
                 self._replica.stall_share = stall_share
                 self._replica.is_ready_to_lead = self._application.is_ready_to_lead()
-                for loss in self._witnesses.check_epochs(self._replica, time.monotonic()):
-                    self.handle_epoch_loss(loss)
+                self._check_witnesses(self._replica)
                 self._replica.handle_tick(time.monotonic())
                 self._flush_output()
+
+    def _check_witnesses(self, replica: Replica) -> None:
+        for loss in self._witnesses.check_epochs(replica, time.monotonic()):
+            self.handle_epoch_loss(loss)
 
     def _flush_output(self) -> None:
         assert self._replica is not None
@@ -317,6 +323,8 @@ class ReplicaService:
                     self._index, len(self._names), state, self._is_first_start, generator, time.time, time.monotonic()
                 )
                 self._is_first_start = False
+                self._witnesses.add_epoch(self._witness_file.epoch, self._witness_file.epoch_hash)
+                self._check_witnesses(self._replica)  # Before its first vote.
                 await self._store_writes(self._replica)
             except OSError as error:
                 _logger.error("epoch_log_unavailable", error=str(error))
@@ -357,6 +365,11 @@ class ReplicaService:
             self._record_stored_epochs([entry for write in writes for entry in write.entries])
             replica.complete_writes(len(writes), time.monotonic())
             self._flush_output()
+
+    async def _store_highest_epochs(self) -> None:
+        while True:
+            await self._wait_until(lambda: self._applied.epoch > self._witness_file.epoch)
+            await asyncio.to_thread(self._witness_file.store_epoch, self._applied.epoch, self._applied.epoch_hash)
 
     def _record_stored_epochs(self, entries: list[Entry]) -> None:
         for entry in entries:

@@ -139,10 +139,14 @@ class CsvTable:
 
     def _parse_rows(self) -> Any:
         names = [str(index) for index in range(len(self._header))]
+        # A thread of pyarrow that releases a Python object while the interpreter exits aborts the process. So pyarrow
+        # owns the buffer that its I/O thread reads, and only this thread holds `invalid_row_handler`.
+        buffer = pa.BufferOutputStream()
+        buffer.writelines((self._content, b"\n"))
         try:
             table = pyarrow.csv.read_csv(
-                pa.py_buffer(self._content + b"\n"),
-                pyarrow.csv.ReadOptions(skip_rows=self._header_line - 1, column_names=names),
+                buffer.getvalue(),
+                pyarrow.csv.ReadOptions(use_threads=False, skip_rows=self._header_line - 1, column_names=names),
                 pyarrow.csv.ParseOptions(
                     delimiter=self._delimiter,
                     newlines_in_values=b'"' in self._content,

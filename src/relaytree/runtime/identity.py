@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.kdf.hkdf import HKDF
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from msgspec.structs import replace
 
-from relaytree.model.addresses import add_port_offset, split_address
+from relaytree.model.addresses import add_port_offset, is_valid_address, split_address
 from relaytree.model.credentials import Credential, TokenRole
 from relaytree.model.errors import InputError
 from relaytree.model.json_files import format_json, read_json_file
@@ -104,7 +104,8 @@ def create_endpoint(name: str, site: str, address: str) -> Endpoint:
 def check_unique_addresses(endpoints: Sequence[Endpoint], nodes: Sequence[Node]) -> None:
     addresses = [address for endpoint in endpoints for address in (endpoint.address, endpoint.http_address)]
     for address, count in collections.Counter([*addresses, *(node.address for node in nodes if node.address)]).items():
-        split_address(address)
+        if not is_valid_address(address, min_port=1):
+            raise InputError(f"address {address!r} is invalid; expected HOST:PORT with a port from 1 to 65535")
         if count > 1:
             raise InputError(f"address {address} is used by {count} listeners; expected one")
 
