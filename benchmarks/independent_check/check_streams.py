@@ -6,7 +6,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from .record import END, FRAME, GAP, KEEPALIVE, SLOWDOWN_ACTIONS, Fault, Record, Request, Violation
-from .reserved_paths import has_reserved_path
+from .reserved_paths import has_reserved_path, is_on_reserved_path
 from .timeline import DEADLINE_S, SIGNAL_LAG_S, Timeline
 from .workload import SLOW_READER_PAUSE_S
 
@@ -266,16 +266,9 @@ def classify_refusal(request: Request, timeline: Timeline) -> str | None:
         send_times_s = timeline.select_keyframe_times(channel, time_s)
         if not ((time_s - REPLAY_BUFFER_S < send_times_s) & (send_times_s < time_s - 0.4)).any():
             return "no_keyframe"
-    sites = timeline.network.node_sites
-    site_edges = [edge for edge in timeline.network.edges if sites[edge] == sites[request.edge]]
-    for fault in select_changed_faults(timeline, time_s - DEADLINE_S, time_s):
-        # A join follows the channel's path into the site. If there is none yet, any fault may be on it.
-        if any(fault in timeline.get_upstream_faults(channel, edge) for edge in site_edges) or not any(
-            grant_time_s < fault.start_time_s <= close_time_s
-            for edge in site_edges
-            for _, grant_time_s, close_time_s in timeline.subscriptions.get((channel, edge), [])
-        ):
-            return "within_2_s_of_fault_or_heal"
+    faults = select_changed_faults(timeline, time_s - DEADLINE_S, time_s)
+    if any(is_on_join_path(request, timeline, fault) for fault in faults):
+        return "within_2_s_of_fault_or_heal"
     if (
         reason == "capacity"
         and timeline.has_outage(time_s - DEADLINE_S, time_s)
@@ -283,6 +276,19 @@ def classify_refusal(request: Request, timeline: Timeline) -> str | None:
     ):
         return "no_join_headroom"
     return "no_planner_majority" if needs_absent_planner(request, timeline) else None
+
+
+def is_on_join_path(request: Request, timeline: Timeline, fault: Fault) -> bool:
+    """A join follows the channel's path into the site. If there is none yet, it can take any reserved path."""
+    channel, sites = request.channel, timeline.network.node_sites
+    site_edges = [edge for edge in timeline.network.edges if sites[edge] == sites[request.edge]]
+    if any(fault in timeline.get_upstream_faults(channel, edge) for edge in site_edges):
+        return True
+    return not any(
+        grant_time_s < fault.start_time_s <= close_time_s
+        for edge in site_edges
+        for _, grant_time_s, close_time_s in timeline.subscriptions.get((channel, edge), [])
+    ) and is_on_reserved_path(request.edge, timeline, fault)
 
 
 def needs_reservation(request: Request, timeline: Timeline) -> bool:
@@ -325,9 +331,15 @@ def needs_absent_planner(request: Request, timeline: Timeline) -> bool:
             faults = [fault for fault in faults if fault.action == "kill" or heal_s <= fault.end_time_s]
             endpoints = {request.edge, *timeline.network.channels[request.channel].origins}
             is_restarted = any(fault.action == "kill" and endpoints.intersection(fault.processes) for fault in faults)
+            join_faults = [fault for fault in faults if is_on_join_path(request, timeline, fault)]
+            faults = [
+                each for each in faults if each in join_faults or is_on_reserved_path(request.edge, timeline, each)
+            ]
             needs_plan = len(faults) > 1 or any(len(fault.processes) != 1 for fault in faults)
             if needs_plan and request.outcome == "ended":
                 needs_plan = not has_reserved_path(request, timeline, faults)
+            elif needs_plan:
+                needs_plan = bool(join_faults)
             if (request.error.get("reason") == "delay" and faults) or is_restarted or needs_plan:
                 return True
     return needs_absent_failover(request, timeline)

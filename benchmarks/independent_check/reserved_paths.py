@@ -1,5 +1,6 @@
 """Whether the reservations of the latest saved epoch could carry a repair without a planner."""
 
+import functools
 from collections import defaultdict
 
 from .check_cluster import replay_reservations
@@ -50,3 +51,24 @@ def has_reserved_path(request: Request, timeline: Timeline, unplanned_faults: li
     for node in nodes:
         nodes.extend(set(children[node]) - failed_nodes - set(nodes))
     return request.edge in nodes
+
+
+@functools.lru_cache(maxsize=1 << 16)
+def is_on_reserved_path(edge: str, timeline: Timeline, fault: Fault) -> bool:
+    """Return whether `fault` hit a path to `edge` whose links were reserved at some time of its first DEADLINE_S."""
+    rates_kbps: dict[tuple[str, str], int] = {}
+    for event, changes in replay_reservations(timeline):
+        if event["time_s"] <= fault.start_time_s:
+            rates_kbps |= changes
+        elif event["time_s"] <= fault.start_time_s + DEADLINE_S:
+            rates_kbps |= {link: rate_kbps for link, rate_kbps in changes.items() if rate_kbps}
+    parents = defaultdict(set)
+    for (parent, child), rate_kbps in rates_kbps.items():
+        if rate_kbps:
+            parents[child].add(parent)
+    nodes, sites = [edge], timeline.network.node_sites
+    for node in nodes:
+        nodes.extend(parents[node] - set(nodes))
+    return not set(nodes).isdisjoint(fault.processes) or any(
+        {sites[parent], sites[node]} == set(fault.trunk or ()) for node in nodes for parent in parents[node]
+    )

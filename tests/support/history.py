@@ -80,6 +80,13 @@ class Viewing:
         self.request.gaps.append(GapRecord(START_TIME_S + end_time_s, start, *sequences, "lost"))
         del self.frames[start:end]
 
+    def skip_to_sequence(self, start_time_s, end_time_s, first_sequence):
+        """Lose the frames of an interval, and number the later ones from `first_sequence`."""
+        self.lose_frames(start_time_s, end_time_s)
+        gap = self.request.gaps[-1] = msgspec.structs.replace(self.request.gaps[-1], last_sequence=first_sequence - 1)
+        for index, frame in enumerate(self.frames[gap.frame_count :]):
+            frame.sequence = first_sequence + index
+
     def end(self, last_frame_time_s, end_time_s, outcome="ended"):
         del self.frames[self.get_index(last_frame_time_s) :]
         self.request.end_time_s, self.request.outcome = START_TIME_S + end_time_s, outcome

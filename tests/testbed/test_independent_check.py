@@ -6,7 +6,7 @@ import itertools
 import numpy as np
 import pytest
 
-from benchmarks.independent_check.check_streams import check_join_headroom, check_outcome
+from benchmarks.independent_check.check_streams import check_join_headroom, check_outcome, classify_refusal
 from benchmarks.independent_check.network import Channel, Network
 from benchmarks.independent_check.record import (
     SENT_ROW,
@@ -84,3 +84,22 @@ def test_share_of_refused_joins_without_planners_is_limited(refusal_count, expec
     requests = [create_request("c", 15, 16, "refused" if index < refusal_count else "left") for index in range(200)]
     record = create_record([Fault("pause", "planner:all", PLANNERS, None, 10, 30)], requests)
     assert [violation.kind for violation in check_join_headroom(record, Timeline(record))] == expected_kinds
+
+
+@pytest.mark.parametrize(("site", "expected"), [("c", "no_planner_majority"), ("a", None)])
+def test_without_planners_only_a_cut_on_the_path_of_a_join_excuses_its_refusal(site, expected):
+    faults = [Fault("pause", "planner:all", PLANNERS, None, 10, 30), Fault("cut", "trunk", [], ("cloud", site), 12, 40)]
+    request = dataclasses.replace(create_request("c", 16, 17, "refused"), error={"reason": "unreachable"})
+    assert classify_refusal(request, Timeline(create_record(faults, [request]))) == expected
+
+
+@pytest.mark.parametrize(("site", "expected_kinds"), [("b", []), ("c", ["interruption"])])
+def test_unrelated_cut_does_not_excuse_an_end_after_the_loss_of_one_relay(site, expected_kinds):
+    faults = [
+        Fault("pause", "planner:all", PLANNERS, None, 10, 30),
+        Fault("cut", "trunk", [], ("cloud", site), 12, 40),
+        Fault("kill", "edge", ["b"], None, 16, 40),
+    ]
+    record = create_record(faults, [create_request("a", 1, 17, "ended")], detour_kbps=4000)
+    record.events[1]["parent"] = "b"
+    assert find_outcome_violations(record) == expected_kinds

@@ -13,6 +13,8 @@ DEMAND_DTYPE = np.dtype([("time_s", "f8"), ("channel", "i4"), ("edge", "i4"), ("
 
 FaultAction = Literal["kill", "kill_wipe", "kill_rollback", "pause", "isolate", "cut", "slow", "throttle"]
 SLOWDOWN_ACTIONS = ("slow", "throttle")
+# The period of a Linux CPU quota.
+DEFAULT_SLOW_PERIOD_S = 0.1
 
 
 class Fault(msgspec.Struct, frozen=True):

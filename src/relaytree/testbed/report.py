@@ -16,9 +16,9 @@ from relaytree.planning.bill import Bill, LinkPricing, create_bill
 from relaytree.planning.steiner.lower_bound import compute_average_lower_bound
 from relaytree.testbed.checker.observations import Observations
 from relaytree.testbed.checker.promises.delay import compute_p99
-from relaytree.testbed.checker.promises.overload import read_lag_samples
+from relaytree.testbed.checker.promises.overload import is_saturated_by_nodes, read_lag_samples
 from relaytree.testbed.checker.runner import check_run
-from relaytree.testbed.checker.violations import Kind, Violation
+from relaytree.testbed.checker.violations import SAFETY_KINDS, Kind, Violation
 from relaytree.testbed.history.manifest import LoadSettings
 from relaytree.testbed.history.run import read_run_history
 from relaytree.testbed.simulation.metro_bound import compute_metro_lower_bound
@@ -98,8 +98,13 @@ def create_report(directory: Path) -> Report:
     played_scenario = Scenario(observations.topology, manifest.load.select_played_demand(history.scenario))
     node_cpu_time_s = sum(manifest.cpu_time_s_by_role.get(role, 0.0) for role in ("origin", "edge"))
     timed_frame_count = int(viewers.frames_by_second.sum())  # Like the CPU time, it excludes the warm-up.
+    overload_count = violation_counts[Kind.OVERLOAD] - is_saturated_by_nodes(observations, viewers.frames_by_second)
     report = Report(
-        verdict="invalid" if Kind.OVERLOAD in violation_counts else "failed" if violations else "passed",
+        verdict="invalid"
+        if overload_count and SAFETY_KINDS.isdisjoint(violation_counts)
+        else "failed"
+        if violations
+        else "passed",
         duration_s=round(duration_s, 3),
         bill=create_bill(costs_by_second.sum(axis=0) / duration_s),
         lower_bound=compute_average_lower_bound(played_scenario, duration_s),

@@ -241,3 +241,35 @@ def test_after_two_seconds_slowdown_excuses_delay_only_without_another_path(hist
     history.add_fault(action, target, 2, 15, level=0.5)
     history.east.hold_frames(5.2, 6.5)
     assert history.check() == expected
+
+
+@pytest.mark.parametrize(("cut_time_s", "expected"), [(3, {"delay"}), (12.8, set())])
+def test_cut_of_the_other_path_excuses_delay_below_a_slowdown_only_until_its_heal(history, cut_time_s, expected):
+    history.add_fault("throttle", "trunk:source/east", 2, 17, level=0.5)
+    history.add_fault("cut", "trunk:east/west", cut_time_s, 0.1)
+    history.east.hold_frames(13.2, 14.5)
+    assert history.check() == expected
+
+
+@pytest.mark.parametrize(("has_repair", "expected"), [(False, {"feasible_refusal"}), (True, set())])
+def test_without_planner_majority_fault_excuses_refusal_only_if_its_repair_took_headroom(history, has_repair, expected):
+    history.add_channel("sport", bitrate_kbps=100)
+    history.add_channel("concert", bitrate_kbps=2000)
+    history.subscribe("origin", "west-1", -2, 6.1, channel="sport")
+    history.add_fault("pause", "planner:all", 5, 10)
+    history.add_fault("cut", "trunk:source/west", 6, 1)
+    if has_repair:
+        history.subscribe("origin", "east-1", 6.2, channel="sport")
+        history.subscribe("east-1", "west-1", 6.3, channel="sport")
+    history.refuse("east-1", 10).request.channel = history.add_channel("film")
+    assert history.check() - {"missing_evidence"} == expected
+
+
+@pytest.mark.parametrize(("size_bytes", "expected"), [(200_000, {"feasible_refusal"}), (400_000, set()), (0, set())])
+def test_rate_of_video_follows_its_largest_recorded_frame(history, size_bytes, expected):
+    history.manifest = replace(history.manifest, load=replace(history.manifest.load, kind="vbr"))
+    trunks = tuple(replace(trunk, capacity_mbps=26) for trunk in history.topology.trunks)
+    history.topology = replace(history.topology, trunks=trunks)
+    history.refuse("east-1", 10).request.channel = history.add_channel("film", bitrate_kbps=4000)
+    history.connections[-1].max_frame_size_bytes = size_bytes
+    assert history.check() - {"missing_evidence"} == expected

@@ -391,10 +391,17 @@ def test_slowdown_is_a_fault_that_begins_with_it(history, action, target, gap_ti
 
 
 @pytest.mark.parametrize(
-    ("action", "stall_s", "expected"), [("slow", 3, set()), ("slow", 5, {"stall"}), ("throttle", 3, {"stall"})]
+    ("action", "period_s", "stall_s", "expected"),
+    [
+        ("slow", 0.6, 2.5, set()),
+        ("slow", 0.6, 2.7, {"stall"}),
+        ("slow", None, 2.5, {"stall"}),
+        ("throttle", None, 2.1, {"stall"}),
+    ],
 )
-def test_slowed_edge_has_two_seconds_of_its_running_time(history, action, stall_s, expected):
+def test_slowed_edge_has_two_seconds_and_one_period(history, action, period_s, stall_s, expected):
     history.add_fault(action, "node:east-2", 5, 12, level=0.5)
+    history.scenario_faults[0] = replace(history.scenario_faults[0], period_s=period_s)
     history.east.hold_frames(8, 8 + stall_s)
     assert history.check() == expected
 
@@ -433,3 +440,18 @@ def test_only_the_lack_of_a_majority_limits_a_repair_to_reservations(history, ta
     history.add_fault("pause", target, time_s, 2)
     end_stream_beside_unreserved_path(history)
     assert history.check() == expected
+
+
+@pytest.mark.parametrize(("is_cut", "expected"), [(False, {"stall"}), (True, set())])
+def test_short_pause_has_half_a_second_unless_another_fault_withholds_frames(history, is_cut, expected):
+    history.add_fault("pause", "node:east-2", 5, 0.4)
+    if is_cut:
+        history.add_fault("cut", "trunk:source/east", 5.2, 1)
+    history.east.hold_frames(5, 6.5)
+    assert history.check() == expected
+
+
+def test_origin_restart_exempts_no_later_marker(history):
+    for viewing in restart_origin(history, 2 << 32):
+        viewing.skip_to_sequence(15, 15.5, 3 << 32)
+    assert "gap" in history.check()

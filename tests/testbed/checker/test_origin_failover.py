@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from relaytree.model.topology import Node
-from tests.support.history import TOPOLOGY
+from tests.support.history import START_TIME_S, TOPOLOGY
 
 
 @pytest.fixture
@@ -24,10 +24,7 @@ def history(history):
 
 
 def switch_to_backup(viewing, first_sequence=2 << 32):
-    viewing.lose_frames(5, 6)
-    gap = viewing.request.gaps[0] = replace(viewing.request.gaps[0], last_sequence=first_sequence - 1)
-    for index, frame in enumerate(viewing.frames[gap.frame_count :]):
-        frame.sequence = first_sequence + index
+    viewing.skip_to_sequence(5, 6, first_sequence)
 
 
 def test_failover_is_one_gap_marker(history):
@@ -79,3 +76,13 @@ def test_frames_for_the_idle_origin_have_no_sequence(history):
             frame.sequence -= frame.frame_number > 60
         switch_to_backup(viewing)
     assert history.check() == set()
+
+
+def test_fault_of_the_replaced_origin_excuses_no_delay(history):
+    switch_to_backup(history.east)
+    switch_to_backup(history.west)
+    grants = [event for event in history.events if event.parent == "origin"]
+    history.events += [replace(each, event="subscription_closed", time_s=START_TIME_S + 5.5) for each in grants]
+    history.add_fault("pause", "node:origin", 13.2, 1)
+    history.east.hold_frames(13.2, 14.5)
+    assert history.check() == {"delay"}

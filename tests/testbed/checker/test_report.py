@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from relaytree.cli.main import main
+from relaytree.testbed.history.manifest import CpuWait, ReportedBill
 from relaytree.testbed.report import create_report
 from tests.support.history import DELAY_S
 
@@ -61,6 +62,33 @@ def test_overloaded_run_is_invalid_and_never_passed(history, monkeypatch):
     history.lag_samples.append((10, 1.0))
     assert run_verify(history.write(), monkeypatch) == 1
     assert json.loads((history.directory / "report.json").read_text())["verdict"] == "invalid"
+
+
+@pytest.mark.parametrize(("cpu_time_ratio", "expected"), [(1.1, "invalid"), (3, "failed")])
+def test_run_fails_if_the_nodes_own_work_saturates_the_machine(history, cpu_time_ratio, expected):
+    peak = CpuWait(0.8, history.manifest.start_time_s + 10, cpu_time_ratio)
+    history.manifest = replace(history.manifest, peak_cpu_wait=peak)
+    history.west.lose_frames(10.5, 11)
+    assert create_report(history.write()).verdict == expected
+
+
+def test_run_is_invalid_if_a_surge_of_viewers_saturates_the_machine(history):
+    history.manifest = replace(history.manifest, peak_cpu_wait=CpuWait(0.8, history.manifest.start_time_s + 17, 2))
+    history.watch("east-1", 16)
+    assert create_report(history.write()).verdict == "invalid"
+
+
+def test_overload_does_not_hide_a_changed_payload(history):
+    history.lag_samples.append((10, 1.0))
+    history.west.frames[100].checksum += 1
+    assert create_report(history.write()).verdict == "failed"
+
+
+@pytest.mark.parametrize(("total", "expected"), [(6.2, set()), (6.0, {"capacity"})])
+def test_leaders_bill_includes_every_reservation_of_its_epoch(history, total, expected):
+    history.save_epoch(2, 10, {("origin", "east-1"): 5000})
+    history.manifest = replace(history.manifest, reported_bills=(ReportedBill(1, total),))
+    assert history.check() == expected
 
 
 def test_verify_exits_with_2_for_directory_without_run(tmp_path, monkeypatch):

@@ -7,7 +7,7 @@ a plan exists, and the absence of one shows nothing.
 import heapq
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection
 from enum import Enum, auto
 from functools import lru_cache
 
@@ -21,6 +21,8 @@ _QUEUE_DELAY_SHARE = 0.25  # Of the delay bound. Relays forward fragments at onc
 _RATE_MARGIN = 1.1
 # For real video, relative to its mean rate: the duration of the largest burst, and the peak rate above the mean.
 _VIDEO_BURST_S, _VIDEO_RATE_EXCESS = 1.5, 1.5
+# Times a channel's largest recorded frame. A reservation must also cover the frames that a short run did not play.
+_RECORDED_BURST_MARGIN = 2.0
 
 
 class Capacity(Enum):
@@ -118,7 +120,7 @@ def find_feasible_path(
     return None
 
 
-def _compute_required_kbps(observations: Observations, channel_indexes: Iterable[int]) -> int:
+def _compute_required_kbps(observations: Observations, channel_indexes: Collection[int]) -> int:
     """Return a reservation that suffices for one link with these channels."""
     load, channels = observations.manifest.load, [observations.topology.channels[each] for each in channel_indexes]
     if not channels:
@@ -132,9 +134,16 @@ def _compute_required_kbps(observations: Observations, channel_indexes: Iterable
     if load.is_periodic:
         burst_kbit = add_peaks([channel.keyframe_size_bytes / BYTES_PER_KBIT for channel in channels])
     else:
-        burst_kbit = _VIDEO_BURST_S * add_peaks(rates_kbps)
+        burst_kbit = add_peaks([_compute_video_burst_kbit(observations, each) for each in channel_indexes])
         steady_kbps += _VIDEO_RATE_EXCESS * add_peaks(rates_kbps)
     factor = max(1.0, load.bitrate_factor)
     drain_time_s = BURST_DURATION_S + _QUEUE_DELAY_SHARE * min(each.delay_bound_ms for each in channels) / 1000
     burst_kbps = (factor * burst_kbit - BURST_SIZE_BYTES / BYTES_PER_KBIT) / drain_time_s
     return math.ceil(max(factor * steady_kbps, burst_kbps))
+
+
+def _compute_video_burst_kbit(observations: Observations, channel: int) -> float:
+    size_bytes = max((each.max_frame_size_bytes for each in observations.publications[channel].connections), default=0)
+    recorded_kbit = size_bytes / BYTES_PER_KBIT / observations.manifest.load.frame_size_scale
+    max_kbit = _VIDEO_BURST_S * observations.topology.channels[channel].bitrate_kbps
+    return min(max_kbit, _RECORDED_BURST_MARGIN * recorded_kbit) or max_kbit

@@ -6,6 +6,7 @@ from relaytree.testbed.checker.feasibility import Capacity, find_feasible_path
 from relaytree.testbed.checker.observations import Observations
 from relaytree.testbed.checker.promises.answers import RESOURCE_REASONS
 from relaytree.testbed.checker.streams import Pair, Stream
+from relaytree.testbed.checker.timelines.epochs import LinkKey
 from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S, Outage
 
 # Standing reservations cover the joins that are forecast for this time.
@@ -44,8 +45,9 @@ def _find_standing_obligation(stream: Stream, outages: tuple[Outage, ...], plan_
         return None
     if stream.was_admitted and (evidence := _describe_path(stream, outages, Capacity.RESERVED)):
         return evidence
-    is_one_edge = len({outage.nodes for outage in changes}) <= 1 and all(
-        len(outage.nodes) == 1 and not outage.trunks for outage in changes
+    losses = [each for each in changes if _is_join_downstream(pair, each) or _is_on_reserved_path(pair, each)]
+    is_one_edge = len({outage.nodes for outage in losses}) <= 1 and all(
+        len(outage.nodes) == 1 and not outage.trunks for outage in losses
     )
     if not is_one_edge and any(_is_join_downstream(pair, outage) for outage in changes):
         return None
@@ -55,7 +57,9 @@ def _find_standing_obligation(stream: Stream, outages: tuple[Outage, ...], plan_
         return f"an admitted viewer must survive the failure of one edge without a planner, and {evidence}"
     if stream.request.reason not in RESOURCE_REASONS:
         return f"running nodes must join without a planner, and {evidence}"
-    if not changes and _is_join_forecast(pair, plan_time_s, time_s):
+    if any(_is_join_downstream(pair, each) or _has_repair_on_join_path(pair, each, time_s) for each in changes):
+        return None
+    if _is_join_forecast(pair, plan_time_s, time_s):
         return f"the joins since the last epoch were within those of the {JOIN_HORIZON_S:g} s before it, and {evidence}"
     return None
 
@@ -77,19 +81,51 @@ def _select_changes(pair: Pair, first_time_s: float, last_time_s: float) -> list
 
 def _is_join_downstream(pair: Pair, outage: Outage) -> bool:
     """A refused join logs no path. It follows the channel's subscriptions into the site, or else any reserved link."""
-    observations, nodes = pair.observations, pair.observations.topology.nodes
-    subscriptions, time_s = observations.subscriptions, outage.start_time_s
-    site_edges = observations.faults.site_edges[nodes[pair.edge].site]
-    if any(subscriptions.is_downstream(pair.channel, edge, outage) for edge in site_edges):
+    subscriptions = pair.observations.subscriptions
+    if any(subscriptions.is_downstream(pair.channel, edge, outage) for edge in _list_site_edges(pair)):
         return True
-    if any(subscriptions.select_upstream(pair.channel, edge, time_s, time_s) for edge in site_edges):
-        return False
-    links = [link for link in observations.epochs.link_changes if observations.epochs.get_reserved_kbps(link, time_s)]
+    return not _is_channel_in_site(pair, outage.start_time_s) and _is_on_reserved_path(pair, outage)
+
+
+def _list_site_edges(pair: Pair) -> list[int]:
+    return pair.observations.faults.site_edges[pair.observations.topology.nodes[pair.edge].site]
+
+
+def _is_channel_in_site(pair: Pair, time_s: float) -> bool:
+    subscriptions = pair.observations.subscriptions
+    return any(subscriptions.select_upstream(pair.channel, edge, time_s, time_s) for edge in _list_site_edges(pair))
+
+
+def _find_reserved_links(pair: Pair, time_s: float) -> set[LinkKey]:
+    """Return the links of all reserved paths that end at the pair's edge."""
+    epochs = pair.observations.epochs
+    links = [link for link in epochs.link_changes if epochs.get_reserved_kbps(link, time_s)]
     ancestors = {pair.edge}
     while new_ancestors := {source for source, target in links if target in ancestors} - ancestors:
         ancestors |= new_ancestors
-    return any(nodes[node].role == "edge" for node in ancestors & outage.nodes) or any(
-        target in ancestors and (nodes[source].site, nodes[target].site) in outage.trunks for source, target in links
+    return {link for link in links if link[1] in ancestors}
+
+
+def _is_on_reserved_path(pair: Pair, outage: Outage) -> bool:
+    nodes = pair.observations.topology.nodes
+    return any(
+        (source in outage.nodes and nodes[source].role == "edge")
+        or (nodes[source].site, nodes[target].site) in outage.trunks
+        for source, target in _find_reserved_links(pair, outage.start_time_s)
+    )
+
+
+def _has_repair_on_join_path(pair: Pair, outage: Outage, time_s: float) -> bool:
+    """Return whether a repair after `outage` occupied, at `time_s`, a link that the pair's join can need."""
+    subscriptions, links = pair.observations.subscriptions, _find_reserved_links(pair, time_s)
+    if _is_channel_in_site(pair, time_s):
+        links = {link for link in links if link[1] in _list_site_edges(pair)}
+    return any(
+        (link.parent, link.child) in links and outage.start_time_s <= link.grant_time_s
+        for each in subscriptions.subscriptions
+        if outage.start_time_s <= each.grant_time_s <= time_s
+        and subscriptions.is_downstream(each.channel, each.child, outage)
+        for link in subscriptions.select_upstream(each.channel, each.child, time_s - RECOVERY_LIMIT_S, time_s)
     )
 
 
@@ -102,11 +138,10 @@ def _is_join_forecast(pair: Pair, plan_time_s: float, time_s: float) -> bool:
     # The joins of the warm-up are a snapshot, and no rate of arrivals.
     first_time_s = max(plan_time_s - JOIN_HORIZON_S, observations.manifest.start_time_s)
     largest_kbps = max(channel.bitrate_kbps for channel in topology.channels)
-    site_edges = observations.faults.site_edges[topology.nodes[pair.edge].site]
     return all(
         _sum_joined_kbps(observations, edges, plan_time_s, time_s) + topology.channels[pair.channel].bitrate_kbps
         <= max(largest_kbps, _sum_joined_kbps(observations, edges, first_time_s, plan_time_s))
-        for edges in ({pair.edge}, set(site_edges), range(len(topology.nodes)))
+        for edges in ({pair.edge}, set(_list_site_edges(pair)), range(len(topology.nodes)))
     )
 
 

@@ -40,6 +40,7 @@ _RUN_CHECKS = (
     epochs.check_saved_epochs,
     epochs.check_adoptions,
     capacity.check_capacities,
+    capacity.check_bills,
     loops.check_loops,
     publishers.check_connections,
     evidence.check_logs,

@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 from typing import Any, NamedTuple
 
 import msgspec
@@ -37,9 +38,10 @@ class Pair:
         self.frame_period_s = observations.manifest.load.get_frame_period_s(specification)
         self.publication = observations.publications[channel]
         self.pauses = observations.faults.select_pauses(edge)
-        self.slowdowns = [each for each in observations.faults.outages if each.is_slowdown and self._depends_on(each)]
+        slowdowns = [each for each in observations.faults.outages if each.is_slowdown]
+        self.slowdown_intervals_s = [interval_s for each in slowdowns for interval_s in self._find_dependencies_s(each)]
         # A slow edge pauses in every period.
-        self.own_slowdowns = [each for each in self.slowdowns if each.fault.action == "slow" and edge in each.nodes]
+        self.own_slowdowns = [each for each in slowdowns if each.fault.action == "slow" and edge in each.nodes]
         self.upstream_outages = [
             each
             for each in observations.faults.outages
@@ -47,25 +49,22 @@ class Pair:
         ]
         self.streams: list[Stream] = []
 
-    def _depends_on(self, slowdown: Outage) -> bool:
-        """Return whether, at some time during `slowdown`, no path avoided both it and the other faults."""
+    def _find_dependencies_s(self, slowdown: Outage) -> Iterator[tuple[float, float]]:
+        """Yield the intervals of `slowdown` in which no path avoided both it and the other faults."""
         faults, (first_time_s, last_time_s) = self.observations.faults, (slowdown.start_time_s, slowdown.end_time_s)
-        for each in faults.select_outages(first_time_s, last_time_s):
-            time_s = max(first_time_s, each.start_time_s)
-            outages = faults.select_outages(time_s, time_s)
-            if faults.is_cut_off(self.channel, self.edge, outages) and self.observations.subscriptions.is_downstream(
-                self.channel, self.edge, slowdown, last_time_s
-            ):
-                return True
-        return False
+        if not self.observations.subscriptions.is_downstream(self.channel, self.edge, slowdown, last_time_s):
+            return
+        outages = faults.select_outages(first_time_s, last_time_s)
+        times_s = {time_s for each in outages for time_s in (each.start_time_s, each.end_time_s)}
+        for start_s, end_s in pairwise(sorted(each for each in times_s if first_time_s <= each <= last_time_s)):
+            active_outages = tuple(each for each in outages if each.start_time_s <= start_s < each.end_time_s)
+            if faults.is_cut_off(self.channel, self.edge, active_outages):
+                yield start_s, end_s
 
-    def extend_deadline_s(self, start_time_s: float, deadline_s: float) -> float:
-        """Return `deadline_s` in the running time of a slow edge, which ends at most 2 s after its slowdown."""
-        for slowdown in self.own_slowdowns:
-            if slowdown.overlaps(start_time_s, deadline_s):
-                scaled_deadline_s = start_time_s + (deadline_s - start_time_s) / (slowdown.fault.level or 1)
-                deadline_s = max(deadline_s, min(scaled_deadline_s, slowdown.end_time_s + RECOVERY_LIMIT_S))
-        return deadline_s
+    def extend_deadline_s(self, deadline_s: float) -> float:
+        """A slow edge may be stopped at `deadline_s`, and then cannot write until its next period."""
+        slowdowns = (each for each in self.own_slowdowns if each.overlaps(deadline_s, deadline_s))
+        return deadline_s + sum(map(self.observations.faults.find_slow_period_s, slowdowns))
 
     def get_recovery_window_s(self, outage: Outage) -> tuple[float, float]:
         """Return the interval in which one of `upstream_outages` may affect the pair's viewers."""

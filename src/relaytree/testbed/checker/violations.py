@@ -37,6 +37,21 @@ class Kind(StrEnum):
     OVERLOAD = "overload"
 
 
+# No shortage of CPU time excuses these.
+SAFETY_KINDS = frozenset(
+    {
+        Kind.ORDER,
+        Kind.PAYLOAD,
+        Kind.NUMBERING,
+        Kind.EPOCH_CONFLICT,
+        Kind.UNSAVED_EPOCH,
+        Kind.EPOCH_ORDER,
+        Kind.CAPACITY,
+        Kind.LOOP,
+    }
+)
+
+
 class Violation(msgspec.Struct, frozen=True):
     kind: Kind
     time_s: float  # Checks use Unix time; a report has scenario time.

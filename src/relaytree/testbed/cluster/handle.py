@@ -16,6 +16,7 @@ from relaytree.testbed.cluster.layout import StateDirectory
 from relaytree.testbed.cluster.supervisor_protocol import send_request
 from relaytree.testbed.cluster_file import read_cluster_file
 from relaytree.testbed.emulator.network import NetworkFaults
+from relaytree.testbed.history.manifest import ReportedBill
 
 REQUEST_TIMEOUT_S = 10
 LOG_TAIL_LINE_COUNT = 12
@@ -49,6 +50,20 @@ class LocalCluster:
         names = list(names)
         statuses = await asyncio.gather(*(self.fetch_status(name, timeout_s) for name in names))
         return {name: status for name, status in zip(names, statuses, strict=True) if status is not None}
+
+    async def fetch_bills(self, timeout_s: float = 1.0) -> tuple[ReportedBill, ...]:
+        """Return the bill in `GET /v1/cluster` of each planner that answers as the leader."""
+
+        async def fetch_bill(url: str) -> ReportedBill | None:
+            with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+                async with asyncio.timeout(timeout_s), self.session.get(url, allow_redirects=False) as response:
+                    if response.status == 200:
+                        status = await response.json()
+                        return ReportedBill(status["saved_epoch"], status["bill"]["total"])
+            return None
+
+        urls = [f"{process.http_url}/v1/cluster" for process in self.file.select_processes("planner")]
+        return tuple(filter(None, await asyncio.gather(*map(fetch_bill, urls))))
 
     async def fetch_unready_reason(self, name: str) -> str | None:
         try:

@@ -8,7 +8,7 @@ import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from relaytree.model.scenario import FaultAction
+from relaytree.model.scenario import DEFAULT_SLOW_PERIOD_S, FaultAction
 from relaytree.testbed.cluster.handle import LocalCluster
 from relaytree.testbed.emulator.network import NetworkFaults
 from relaytree.testbed.emulator.rate_limits import RateLimit
@@ -18,8 +18,6 @@ from relaytree.testbed.history.manifest import AppliedFault
 
 KILL_ACTIONS = ("kill", "kill_wipe", "kill_rollback")
 NETWORK_ACTIONS = ("isolate", "cut", "throttle")
-# The period of a Linux CPU quota.
-DEFAULT_SLOW_PERIOD_S = 0.1
 _SIGNAL_DELIVERY_TIME_S = 0.01
 
 

@@ -50,6 +50,7 @@ class PublisherConnection(msgspec.Struct, gc=False):
     end_time_s: float = 0.0
     error: str = ""  # Empty if the publisher closed it at the end of the run.
     is_backup: bool = False  # It went to the channel's backup origin.
+    max_frame_size_bytes: int = 0  # 0 if it sent no frame, and in the histories of earlier releases.
 
 
 class WorkerHistory(msgspec.Struct):

@@ -58,6 +58,12 @@ class CpuWait(msgspec.Struct, frozen=True):
 
     share: float = 0.0
     start_time_s: float = 0.0
+    cpu_time_ratio: float = 1.0  # The nodes' CPU time in that window, divided by the median of all windows.
+
+
+class ReportedBill(msgspec.Struct, frozen=True):
+    epoch: int
+    total: float
 
 
 class RunManifest(msgspec.Struct, frozen=True):
@@ -70,6 +76,7 @@ class RunManifest(msgspec.Struct, frozen=True):
     unexpected_exits: tuple[str, ...] = ()  # A description of each process exit that no fault caused.
     cpu_time_s_by_role: dict[str, float] = {}  # Used by the cluster's processes while the load ran.
     peak_cpu_wait: CpuWait = CpuWait()  # Measured only in a local cluster.
+    reported_bills: tuple[ReportedBill, ...] = ()  # From each planner that led at the end of the run.
     format_version: int = FORMAT_VERSION
 
 

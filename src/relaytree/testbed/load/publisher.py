@@ -44,7 +44,9 @@ class Publisher:
             )
             self._history.publisher_connections.append(connection)
             try:
-                await client.publish(job.origin_url, self._channel_name, self._generate_frames(start_time_s))
+                await client.publish(
+                    job.origin_url, self._channel_name, self._generate_frames(connection, start_time_s)
+                )
                 connection.error = "the origin completed the request before the end of its body"
             except (RequestError, aiohttp.ClientError, OSError) as error:
                 connection.error = f"{type(error).__name__}: {error}"
@@ -52,7 +54,7 @@ class Publisher:
                 connection.end_time_s = time.time()
             await asyncio.sleep(RETRY_INTERVAL_S)
 
-    async def _generate_frames(self, start_time_s: float) -> AsyncIterator[Frame]:
+    async def _generate_frames(self, connection: PublisherConnection, start_time_s: float) -> AsyncIterator[Frame]:
         channel_index, stream = self._job.channel_index, self._stream
         frame_index = stream.get_next_index(time.time() - start_time_s)
         while True:
@@ -64,6 +66,7 @@ class Publisher:
             size_bytes, is_keyframe = stream.get_frame(frame_index)
             frame_number, flags = self._frame_counts[channel_index], is_keyframe | BACKUP_FLAG * self._job.is_backup
             payload = create_payload(channel_index, frame_number, size_bytes)
+            connection.max_frame_size_bytes = max(connection.max_frame_size_bytes, len(payload))
             row = (channel_index, frame_number, zlib.crc32(payload), flags, time.time())
             self._file.write(PUBLISHED_FRAMES.pack_row(*row))
             self._frame_counts[channel_index] += 1

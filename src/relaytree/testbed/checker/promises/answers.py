@@ -23,7 +23,7 @@ def check_answer_time(stream: Stream) -> Iterator[Violation]:
     for pause in pair.pauses:
         if pause.overlaps(request.start_time_s, deadline_s):
             deadline_s = pair.get_recovery_window_s(pause)[1]
-    deadline_s = pair.extend_deadline_s(request.start_time_s, deadline_s)
+    deadline_s = pair.extend_deadline_s(deadline_s)
     if min([answer_time_s, *stream.get_idle_keepalive_times_s()]) > deadline_s:
         message = (
             f"no live frame or refusal for {answer_time_s - stream.arrival_time_s:.3f} s after the request "

@@ -1,5 +1,6 @@
-"""In every saved epoch, reservations fit the capacity of each trunk and the egress of each node."""
+"""In every saved epoch, reservations fit the capacity of each trunk and the egress of each node, and are billed."""
 
+import math
 from collections import Counter
 from collections.abc import Iterator
 
@@ -40,3 +41,22 @@ def check_capacities(observations: Observations) -> Iterator[Violation]:
                     f"the capacity is {capacity_mbps:g} Mbit/s",
                     f"events/{epoch.event.process}.jsonl, epoch_saved {epoch.number}",
                 )
+
+
+def check_bills(observations: Observations) -> Iterator[Violation]:
+    """Price the reservations without the planner's code, whose errors would otherwise confirm themselves."""
+    topology = observations.topology
+    prices_per_mbps = {(index, index): site.local_price_per_mbps for index, site in enumerate(topology.sites)}
+    prices_per_mbps |= {(trunk.source_site, trunk.target_site): trunk.price_per_mbps for trunk in topology.trunks}
+    for bill in observations.manifest.reported_bills:
+        link_kbps: dict[LinkKey, int] = {}
+        for epoch in observations.epochs.saved_epochs:
+            if epoch.number <= bill.epoch:
+                link_kbps |= epoch.changed_links_kbps
+        expected_total = sum(
+            rate_kbps / 1000 * prices_per_mbps.get((topology.nodes[source].site, topology.nodes[target].site), 0.0)
+            for (source, target), rate_kbps in link_kbps.items()
+        )
+        if not math.isclose(bill.total, expected_total, rel_tol=1e-6):
+            message = f"the bill of epoch {bill.epoch} is {bill.total:.4f}; its reservations cost {expected_total:.4f}"
+            yield Violation(Kind.CAPACITY, observations.manifest.end_time_s, message, "run.json")

@@ -63,6 +63,6 @@ def _is_bound_applicable(stream: Stream) -> NDArray[np.bool_]:
         mask &= ~is_cached | (times_s > stream.first_frame_time_s + RECOVERY_LIMIT_S)
     for first_time_s, last_time_s in map(stream.pair.get_recovery_window_s, stream.pair.upstream_outages):
         mask &= (times_s < first_time_s) | (last_time_s < times_s)
-    for slowdown in stream.pair.slowdowns:
-        mask &= (times_s < slowdown.start_time_s) | (slowdown.end_time_s + RECOVERY_LIMIT_S < times_s)
+    for start_time_s, end_time_s in stream.pair.slowdown_intervals_s:
+        mask &= (times_s < start_time_s) | (end_time_s + RECOVERY_LIMIT_S < times_s)
     return mask

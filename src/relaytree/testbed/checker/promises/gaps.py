@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from relaytree.testbed.checker.streams import REPLAY_BUFFER_S, Stream
+from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S
 from relaytree.testbed.checker.violations import Kind, Violation
 from relaytree.testbed.history.clients import GapRecord
 
@@ -34,9 +35,16 @@ def _spans_origin_change(stream: Stream, gap: GapRecord) -> bool:
     may_fail_over = len(origins) > 1 and (
         stream.pair.is_recovering(gap.time_s) or not stream.is_live[: gap.frame_count].any()
     )
+    # A fault explains only the marker that spans it, and a restart only one that follows the killed origin's frame.
+    first_time_s, previous_origins = stream.request.start_time_s - REPLAY_BUFFER_S, origins
+    previous_frame, publication = stream.get_frame_before(gap.frame_count), stream.pair.publication
+    if previous_frame is not None and previous_frame.frame_number < len(publication.send_times_s):
+        first_time_s = publication.send_times_s[previous_frame.frame_number]
+        previous_origins = origins[-1:] if publication.is_backup[previous_frame.frame_number] else origins[:1]
     has_changed = any(
-        each.start_time_s < gap.time_s and each.nodes.intersection(origins) and (each.is_kill or may_fail_over)
-        for each in faults.outages
+        (may_fail_over and each.nodes.intersection(origins))
+        or (each.is_kill and first_time_s < each.end_time_s and each.nodes.intersection(previous_origins))
+        for each in faults.select_outages(first_time_s - RECOVERY_LIMIT_S, gap.time_s)
     )
     return has_changed and (gap.first_sequence - 1) >> INCARNATION_SHIFT < (gap.last_sequence + 1) >> INCARNATION_SHIFT
 

@@ -17,6 +17,8 @@ MAX_P99_LAG_S = 0.1
 MAX_LAG_S = 0.4
 # Runs kept every promise at up to 0.45, and had late frames from 0.68. See journal/independent-check.md.
 MAX_CPU_WAIT_SHARE = 0.6
+# Nodes that wait handle frames in larger batches, so more load or less CPU lowers their CPU time per frame.
+_MAX_CPU_TIME_RATIO = 1.5
 
 
 def read_lag_samples(observations: Observations) -> dict[str, NDArray[Any]]:
@@ -50,3 +52,12 @@ def check_cpu_wait(observations: Observations) -> Iterator[Violation]:
             f"the limit is {MAX_CPU_WAIT_SHARE:.0%}"
         )
         yield Violation(Kind.OVERLOAD, peak.start_time_s, message, "run.json")
+
+
+def is_saturated_by_nodes(observations: Observations, frames_by_second: NDArray[Any]) -> bool:
+    """Return whether the nodes waited because their own CPU time rose beyond the rise of the delivered frames."""
+    peak = observations.manifest.peak_cpu_wait
+    second = max(0, round(peak.start_time_s - observations.manifest.start_time_s))
+    frame_count = frames_by_second[second : second + round(CPU_WAIT_WINDOW_S)].max(initial=0)
+    load_ratio = max(1.0, float(frame_count / max(1.0, np.median(frames_by_second))))
+    return peak.share > MAX_CPU_WAIT_SHARE and peak.cpu_time_ratio > _MAX_CPU_TIME_RATIO * load_ratio

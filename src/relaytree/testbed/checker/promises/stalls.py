@@ -6,7 +6,7 @@ import numpy as np
 
 from relaytree.testbed.checker.obligations import find_obligation
 from relaytree.testbed.checker.streams import Pair, Stream
-from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S
+from relaytree.testbed.checker.timelines.faults import RECOVERY_LIMIT_S, Outage
 from relaytree.testbed.checker.violations import Kind, Violation
 
 # The reading of "as soon as it resumes".
@@ -58,7 +58,7 @@ def _compute_deadline_s(pair: Pair, send_time_s: float, receive_time_s: float) -
         first_time_s, last_time_s = pair.get_recovery_window_s(pause)
         if send_time_s < pause.end_time_s and first_time_s <= deadline_s:
             deadline_s = max(deadline_s, last_time_s + extension_s)
-    return pair.extend_deadline_s(receive_time_s, deadline_s)
+    return pair.extend_deadline_s(deadline_s)
 
 
 def check_interruption(stream: Stream) -> Iterator[Violation]:
@@ -87,6 +87,18 @@ def check_interruption(stream: Stream) -> Iterator[Violation]:
         yield stream.create_violation(Kind.INTERRUPTION, time_s, message)
 
 
+def _compute_resume_deadline_s(pair: Pair, pause: Outage) -> float:
+    """While another fault upstream withholds the frames, no record is due until 2 s after the earlier of the two."""
+    start_times_s = [
+        min(pause.start_time_s, each.start_time_s)
+        for each in pair.upstream_outages
+        if each is not pause and each.overlaps(pause.end_time_s, pause.end_time_s + _PAUSE_ONSET_S)
+    ]
+    next_frame_time_s = max(pause.end_time_s, pause.start_time_s + pair.frame_period_s)
+    deadline_s = max([next_frame_time_s + RESUME_LIMIT_S, *(each + RECOVERY_LIMIT_S for each in start_times_s)])
+    return deadline_s + pair.observations.clock_offset_s
+
+
 def check_resumption(stream: Stream) -> Iterator[Violation]:
     request = stream.request
     for pause in stream.pair.pauses:
@@ -104,17 +116,15 @@ def check_resumption(stream: Stream) -> Iterator[Violation]:
                     f"that were up to {stream.delays_s[is_stale].max():.3f} s old"
                 )
                 yield stream.create_violation(Kind.STALE_BACKLOG, pause.end_time_s, message)
-        deadline_s = max(pause.end_time_s + RESUME_LIMIT_S, pause.start_time_s + RECOVERY_LIMIT_S)
-        deadline_s += stream.pair.observations.clock_offset_s
+        deadline_s = _compute_resume_deadline_s(stream.pair, pause)
         if stream.first_frame_time_s < pause.start_time_s and request.end_time_s > deadline_s:
             times_s = np.append(stream.receive_times_s, [gap.time_s for gap in request.gaps])
             times_s = np.append(times_s, stream.get_idle_keepalive_times_s())
             is_paused_again = any(
                 each is not pause and each.overlaps(deadline_s, deadline_s) for each in stream.pair.pauses
             )
-            if (
-                not is_paused_again
-                and not ((pause.end_time_s - RESUME_LIMIT_S < times_s) & (times_s <= deadline_s)).any()
-            ):
+            # The end of a pause is recorded after the signal, so a record can precede it.
+            first_time_s = max(pause.end_time_s - RESUME_LIMIT_S, pause.start_time_s + _PAUSE_ONSET_S)
+            if not is_paused_again and not ((first_time_s < times_s) & (times_s <= deadline_s)).any():
                 message = f"no frame, gap marker or end record within {RESUME_LIMIT_S} s of the end of the edge's pause"
                 yield stream.create_violation(Kind.STALL, deadline_s, message)

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from functools import cache, cached_property
 from itertools import pairwise
 
-from relaytree.model.scenario import SLOWDOWN_ACTIONS
+from relaytree.model.scenario import DEFAULT_SLOW_PERIOD_S, SLOWDOWN_ACTIONS
 from relaytree.testbed.history.manifest import AppliedFault
 from relaytree.testbed.history.run import RunHistory
 
@@ -75,6 +75,16 @@ class FaultTimeline:
 
     def select_kills(self, node: int) -> list[Outage]:
         return [outage for outage in self.outages if outage.is_kill and node in outage.nodes]
+
+    def find_slow_period_s(self, outage: Outage) -> float:
+        """Return the `period_s` of the scenario's nearest row for this `slow` fault."""
+        fault, time_s = outage.fault, outage.start_time_s - self._history.manifest.start_time_s
+        periods_s = (
+            each.period_s
+            for each in sorted(self._history.scenario.faults, key=lambda each: abs(each.time_s - time_s))
+            if (each.action, each.target) == (fault.action, fault.target)
+        )
+        return next(periods_s, None) or DEFAULT_SLOW_PERIOD_S
 
     def has_planner_majority(self, outages: tuple[Outage, ...]) -> bool:
         planners = self._history.manifest.planners

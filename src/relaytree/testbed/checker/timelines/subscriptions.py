@@ -31,8 +31,11 @@ class SubscriptionTimeline:
         self._topology, self._clock_offset_s = history.scenario.topology, history.manifest.clock_offset_s
         self.subscriptions = _read_subscriptions(history)
         self._by_child: dict[tuple[int, int], list[Subscription]] = defaultdict(list)
+        self._from_origins: dict[int, list[Subscription]] = defaultdict(list)  # By channel.
         for subscription in self.subscriptions:
             self._by_child[subscription.channel, subscription.child].append(subscription)
+            if self._topology.nodes[subscription.parent].role == "origin":
+                self._from_origins[subscription.channel].append(subscription)
 
     def select_upstream(self, channel: int, node: int, first_time_s: float, last_time_s: float) -> list[Subscription]:
         """Return the subscriptions above `node`, at any distance, that were active at some time of the interval."""
@@ -50,9 +53,10 @@ class SubscriptionTimeline:
         """Return whether the pair's frames passed the fault's target in its first 2 s or until `last_time_s`."""
         if outage.is_planner_fault:
             return False
-        if edge in outage.nodes or self._topology.channels[channel].origin in outage.nodes:
-            return True
         nodes, fault_time_s = self._topology.nodes, outage.start_time_s
+        is_origin_fault = self._topology.channels[channel].origin in outage.nodes
+        if edge in outage.nodes or (is_origin_fault and not self._is_backup_active(channel, fault_time_s)):
+            return True
         upstream = self.select_upstream(
             channel, edge, fault_time_s - self._clock_offset_s, max(last_time_s, fault_time_s + RECOVERY_LIMIT_S)
         )
@@ -60,6 +64,16 @@ class SubscriptionTimeline:
             each.parent in outage.nodes or (nodes[each.parent].site, nodes[each.child].site) in outage.trunks
             for each in upstream
         )
+
+    def _is_backup_active(self, channel: int, time_s: float) -> bool:
+        """Return whether the backup origin granted the latest of the origins' subscriptions that were active."""
+        parents = (
+            each.parent
+            for each in reversed(self._from_origins[channel])
+            if each.grant_time_s <= time_s <= each.close_time_s
+        )
+        origin = self._topology.channels[channel].origin
+        return next(parents, origin) != origin
 
 
 def _read_subscriptions(history: RunHistory) -> list[Subscription]:
