@@ -16,6 +16,18 @@ edges, weighted by free share. An edge that may have capacity within the probe's
 **Test:** `tests/node/viewers/test_edge_limits.py::test_excess_of_a_burst_is_redirected`, and
 `test_burst_is_not_redirected_beyond_the_probed_capacity_of_an_edge` in `test_steering.py`
 
-**Still open:** a request cannot return to the edge that redirected it. So in a burst that needs the site's last free edge, requests that
-began there are refused: 15 of 384 in bursts of 96 for a capacity of 100, and none in bursts of 60. A delay of 0.1 s and fresh probes before
-the third redirect gave 19 of 384, and were dropped. A return as the last resort would contradict the documented rule for `via`.
+## Bursts that need the last free edge
+
+A request cannot return to the edge that redirected it, so those that began at the last free edge were refused.
+
+| attempt, with five edges for 20 viewers each | refused in bursts of 96 | of 100 |
+| --- | --- | --- |
+| none | 10, 13 and 15 of 384 | 15 of 400 |
+| a delay of 0.1 s and fresh probes before the third redirect | 19 of 384 | |
+| an edge that can serve sends a candidate only its own share, and then waits for a new probe (kept) | 0 and 0 of 384 | 0 of 400 |
+
+The requests that search for the last capacity then come only from full edges. The cost is 0.25 s for the waiting requests, and such a burst
+uses every edge at which it arrived. `test_edge_keeps_its_requests_if_the_other_edges_fill_the_home` shows it.
+
+**Remains.** A request is refused if, during its redirect, other viewers take the last capacity of all edges but the one that it asked.
+Only a return could serve it, and the documented rule for `via` forbids that.

@@ -89,6 +89,19 @@ async def test_burst_is_not_redirected_beyond_the_probed_capacity_of_an_edge() -
     assert list(Counter(URL(location).host for location in locations).values()) == [10] * 5
 
 
+@pytest.mark.parametrize(("later_share", "expected_count"), [(0.0, 3), (0.9, 20)])
+async def test_edge_keeps_its_requests_if_the_other_edges_fill_the_home(later_share, expected_count) -> None:
+    """The home has capacity for 50 viewers, so 2.5 of each edge."""
+    shares = {HOME: 1.0}
+    router = create_router(4, shares)
+    nodes = tuple(msgspec.structs.replace(node, viewer_egress_mbps=201) for node in NODES)
+    router.plan.directory = msgspec.structs.replace(router.plan.directory, nodes=nodes)
+    asyncio.get_running_loop().call_later(0.2, shares.update, {HOME: later_share})
+    requests = [SteeredRequest(router, URL("/v1/watch/a/frames"), 0, time.monotonic()) for _ in range(20)]
+    locations = await asyncio.gather(*(request.find_redirect(can_serve_here=True) for request in requests))
+    assert [URL(location).host for location in locations if location] == [f"edge-{HOME}"] * expected_count
+
+
 @pytest.mark.xfail(reason="V3", strict=True)
 async def test_request_is_served_if_its_target_has_filled_and_only_the_asked_edge_has_capacity() -> None:
     router = create_router(HOME, dict.fromkeys(EDGES, 0) | {STANDBY: 1.0})

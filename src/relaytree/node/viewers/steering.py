@@ -86,6 +86,18 @@ class Router:
                 return True
         return False
 
+    async def confirm_capacity(self, channel: int, edge: int) -> bool:
+        """Return whether the selected `edge` has capacity although the site's other edges redirect to it too.
+
+        If it would be full had each of them sent as much as this one, only its next probe can tell.
+        """
+        probe = self._probes.get(edge)
+        share = probe.result() if probe is not None and probe.done() else None
+        if self._redirected_shares.get(edge, 0.0) * len(self.plan.site_edges) <= (share or 0.0):
+            return True
+        await asyncio.sleep(PROBE_TIMEOUT_S)
+        return await self._find_free_edge(channel, [edge], 0.0, {}) is not None
+
     def record_redirect(self, channel: int, edge: int) -> None:
         self.redirect_count += 1
         if edge in self._probes:
@@ -169,6 +181,9 @@ class SteeredRequest:
         is_last_redirect = len(visited_edges) == MAX_REDIRECT_COUNT - 1
         edge = await self._router.select_edge(self._channel, excluded_edges, is_last_redirect)
         if edge is None or edge == plan.index or edge not in plan.site_edges:
+            return None
+        # The request cannot return, so it would be refused if a burst filled all the other edges.
+        if can_serve_here and not await self._router.confirm_capacity(self._channel, edge):
             return None
         url, waited_ms = self._url, round((time.monotonic() - self._arrival_time_s) * 1000)
         query = "&".join(filter(None, [url.raw_query_string, f"via={plan.index}", f"waited_ms={waited_ms}"]))
