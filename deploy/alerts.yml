@@ -11,7 +11,7 @@ groups:
         expr: (max(relaytree_planner_is_leader) or vector(0)) == 0
         for: 15s
         labels: {severity: page}
-        annotations: {summary: "No planner leads. Running nodes keep serving, but a lost site or trunk is not repaired."}
+        annotations: {summary: "No planner leads. Running nodes keep serving, but repair only within their reservations."}
       - alert: RelaytreeReplicaDown
         expr: max(relaytree_planner_problems{kind="replica_down"}) > 0
         for: 2m
