@@ -35,6 +35,7 @@ def test_demo_passes_with_its_faults(tmp_path, options, min_frame_count):
     assert report["violations"] == []
     assert [fault["action"] for fault in report["faults"]] == ["kill", "kill", "cut"]
     assert report["frame_count"] > min_frame_count
+    assert json.loads((tmp_path / "run.json").read_text())["reported_bills"]
     assert run_command("verify", tmp_path).returncode == 0
 
 

@@ -87,7 +87,8 @@ async def record_run(
             unexpected_exits=tuple(await cluster.describe_unexpected_exits()),
             cpu_time_s_by_role=dict(monitor.cpu_time_s_by_role),
             peak_cpu_wait=wait_monitor.peak,
-            reported_bills=await cluster.fetch_bills(),
+            # A script can apply other prices than the scenario's, which the history would lack.
+            reported_bills=() if script else await cluster.fetch_bills(),
         )
         manifest.write_manifest(directory, run_manifest)
         progress.show_status("Stopping the cluster")
