@@ -68,7 +68,6 @@ def test_running_cluster_with_half_as_much_slack_as_load_rarely_refuses_even_bri
     assert refused_count < 0.002 * pair_count
 
 
-@pytest.mark.xfail(reason="K10")
 @pytest.mark.parametrize("seed", [1013, 1018, 1025])
 def test_running_cluster_with_half_as_much_slack_as_load_never_refuses(seed: int) -> None:
     topology, pairs = create_network(seed, 1.5)

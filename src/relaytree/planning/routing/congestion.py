@@ -44,6 +44,10 @@ class CongestionResolver:
         self._rng = np.random.default_rng(_SEED)
         self._packer = Packer(network, graph, demand, editor, np.random.default_rng(_SEED))
 
+    @property
+    def pair_count(self) -> int:
+        return self._demand.pair_count
+
     def route_around_full_resources(self, channels: NDArray[Any]) -> None:
         """Route each of `channels` that lacks only capacity over the resources that have capacity for it."""
         channels = self.find_congested_channels(channels)
@@ -124,6 +128,13 @@ class CongestionResolver:
         if len(channels := self._demand.sort_by_value(self.find_congested_channels())):
             self._packer.pack_channels(channels)
 
+    def migrate_channels(self) -> bool:
+        """Start a migration to routes that serve more edges, and return whether any branch moved."""
+        channels, moved_count = self._demand.sort_by_value(self.find_congested_channels()), self._editor.moved_count
+        if len(channels):
+            self._packer.start_migration(channels, self._editor.now_s + _RELIEF_OVERLAP_DURATION_S)
+        return self._editor.moved_count > moved_count
+
     def relieve_congestion(self) -> bool:
         """Move live channels off the resources that unserved edges require, and return whether any branch moved.
 
@@ -133,8 +144,7 @@ class CongestionResolver:
         if len(channels) == 0:
             return False
         expiry_s = self._editor.now_s + _RELIEF_OVERLAP_DURATION_S
-        self._packer.start_migration(channels, expiry_s)
-        if self._editor.moved_count > moved_count:
+        if self.migrate_channels():
             return True
         rerouted = self._select_rerouted_channels(
             channels[:_MAX_RELIEVED_CHANNEL_COUNT], _MAX_RELIEVED_CHANNEL_COUNT, 20.0

@@ -12,14 +12,17 @@ from relaytree.planning.routing.refusals import count_unserved_viewers
 from relaytree.planning.routing.replanning import OPTIONS_DTYPE, update_channels
 from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.routing.tree_editor import TreeEditor
-from relaytree.planning.tables.links import relax_queue_delays
+from relaytree.planning.tables.links import relax_queue_delays, remove_overlaps
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import DRAINED, REQUESTED, ROWS_PER_NODE, Records
 
 # A step of `apply_moves` takes 2 to 4 ns. In a running cluster, viewers wait for the search.
 _MAX_FIRST_PLAN_STEP_COUNT, _MAX_MIGRATION_STEP_COUNT, _MAX_EXTENSION_STEP_COUNT = 2_000_000_000, 20_000_000, 500_000
 _STEPS_PER_ROUND = 30_000
-_MAX_SEARCHES_PER_MIGRATION = 4
+_MAX_SEARCHES_PER_MIGRATION, _MAX_PACKINGS_PER_SEARCH = 4, 20
+# After a migration that cannot finish, the next packings leave this multiple of a blocked channel's mean rate free.
+_BRANCH_RATE_FACTOR, _SPARE_RETENTION_PROBABILITY = 1.05, 0.7
+_TIMELY_ROUND_COUNT = 2  # Of a migration's rounds of moves. A pair that these serve is never refused.
 # The steps suffice for channels with this many branches. Those that use resources above this utilization come first.
 _SEARCHED_BRANCH_COUNT, _FULL_UTILIZATION = 6000, 0.7
 _MAX_COMPETITOR_BRANCH_COUNT = 500  # One move of a larger tree can take all steps.
@@ -57,12 +60,13 @@ class Packer:
         self._searched_channels: NDArray[np.intp] = np.empty(0, np.intp)  # Those that it may move.
         self._was_drained = self._find_drained_resources()  # When that migration was planned.
         self._remaining_search_count, self._overlap_expiry_s = 0, -np.inf  # The time is that of its latest moves.
+        self._step_count = 0  # Of all searches and moves.
 
     def extend_trees(self, channels: NDArray[Any]) -> None:
         """Serve more edges of `channels` over any nodes and links that have capacity, without moving a branch."""
         resources = self._create_resources()
-        resources["penalty"] = _MAX_PENALTY
         moves = self._draw_moves(channels, np.arange(len(channels)), resources)
+        resources["penalty"] = _MAX_PENALTY  # After `_draw_moves`, or `delay_price` would outweigh all other prices.
         moves["is_extension"], moves["moved_branch_cost"] = True, 0
         # The call without moves lets `compile_kernels` compile this kernel too.
         self._apply_moves(
@@ -137,15 +141,60 @@ class Packer:
         return merged_routes
 
     def _search_pending_routes(self) -> None:
+        """Of several packings, select the one whose migration serves the most pairs soonest."""
         network, self._pending_routes, self._was_drained = self._network, {}, self._find_drained_resources()
         channels, records = self._searched_channels, network.state.channels[self._searched_channels]
-        if records["unserved_count"].any():
-            snapshot, old_routes = network.create_snapshot(channels), network.copy_active_routes(channels)
-            routes, is_packed = self._search_routes(channels, _MAX_MIGRATION_STEP_COUNT)
-            is_better = network.state.channels["served_count"][channels].sum() > records["served_count"].sum()
+        old_routes, best_counts = network.copy_active_routes(channels), (0, 0)
+        end_step_count = self._step_count + _MAX_MIGRATION_STEP_COUNT
+        node_count, spare_kbps = len(network.state.nodes), np.zeros(len(self._was_drained))
+        for _ in range(_MAX_PACKINGS_PER_SEARCH * bool(records["unserved_count"].any())):
+            snapshot = network.create_snapshot(channels)
+            network.state.nodes["egress_kbps"] -= spare_kbps[:node_count]
+            network.state.hops["capacity_kbps"] -= spare_kbps[node_count:]
+            routes, is_packed = self._search_routes(channels, end_step_count - self._step_count)
+            packed_count = self._count_served_pairs()
             network.restore_snapshot(snapshot)
-            is_moved = is_packed & is_better & (routes != old_routes).any(axis=1)
-            self._pending_routes = dict(zip(channels[is_moved].tolist(), routes[is_moved], strict=True))
+            if not is_packed or packed_count <= records["served_count"].sum():
+                return
+            is_moved = (routes != old_routes).any(axis=1)
+            pending_routes = dict(zip(channels[is_moved].tolist(), routes[is_moved], strict=True))
+            counts = self._simulate_migration(pending_routes)
+            spare_kbps *= self._rng.random(len(spare_kbps)) < _SPARE_RETENTION_PROBABILITY
+            spare_kbps = np.maximum(spare_kbps, self._find_blocking_resource(pending_routes))
+            network.restore_snapshot(snapshot)
+            if counts >= best_counts:
+                self._pending_routes, best_counts = pending_routes, counts
+            if min(counts) >= packed_count or self._step_count >= end_step_count:
+                return
+
+    def _count_served_pairs(self) -> int:
+        return int(self._network.state.channels["served_count"][self._searched_channels].sum())
+
+    def _simulate_migration(self, routes: dict[int, _Routes]) -> tuple[int, int]:
+        """Apply all rounds of moves. Return the served pairs after the last, and after `_TIMELY_ROUND_COUNT`."""
+        network, editor, first_overlap, served_counts = self._network, self._editor, len(self._network.overlaps), []
+        old_counts, moved_count = (editor.moved_count, editor.moved_trunk_count), -1
+        while moved_count < editor.moved_count:
+            moved_count = editor.moved_count
+            routes = {channel: row for channel, row in routes.items() if not self.move_channel(channel, row, 0.0)}
+            remove_overlaps(network.state, first_overlap, np.inf)
+            served_counts.append(self._count_served_pairs())
+        editor.moved_count, editor.moved_trunk_count = old_counts
+        return served_counts[-1], served_counts[:_TIMELY_ROUND_COUNT][-1]
+
+    def _find_blocking_resource(self, pending_routes: dict[int, _Routes]) -> NDArray[np.float64]:
+        """Return, by resource, the rate of one unfinished move on one resource that lacks it, and 0 for the others."""
+        state, resources, shortages = self._network.state, self._create_resources(), []
+        sites, rates_kbps = state.nodes["site"], np.zeros(len(resources))
+        for channel, routes in pending_routes.items():
+            nodes = np.flatnonzero((self._network.copy_active_routes(channel) != routes) & (routes != NO_NODE))
+            indexes = np.append(routes[nodes], len(sites) + state.hop_indexes[sites[routes[nodes]], sites[nodes]])
+            rate_kbps = _BRANCH_RATE_FACTOR * state.channels["rate_kbps"][channel]
+            shortages += [(index, rate_kbps) for index in indexes[resources["initial_free_kbps"][indexes] < rate_kbps]]
+        if shortages:
+            index, rate_kbps = shortages[self._rng.integers(len(shortages))]
+            rates_kbps[index] = min(rate_kbps, resources["capacity_kbps"][index])
+        return rates_kbps
 
     def _move_channels(self, overlap_expiry_s: float) -> None:
         moved_count = self._editor.moved_count
@@ -179,6 +228,7 @@ class Packer:
         rows = routes[None].astype(np.int32)
         update_channels(network.state, channels, rows, rows, np.ones(1, np.bool_), options)
         self._editor.complete_routes(channels)
+        self._step_count += _STEPS_PER_ROUND
         self._editor.moved_count += int(options["moved_count"][0])
         self._editor.moved_trunk_count += int(options["moved_trunk_count"][0])
 
@@ -237,6 +287,7 @@ class Packer:
             if penalties.max() > _MAX_PENALTY:
                 penalties[:], reset_count = 1, reset_count + 1
             resources["price"] = prices_per_penalty * penalties
+        self._step_count += step_count
         return best_routes, best_overload_kbps
 
     def _select_channels(self, congested_channels: NDArray[Any]) -> NDArray[np.intp]:
