@@ -18,7 +18,7 @@ def test_variable_stream_within_its_declaration_is_served_where_that_fits(is_vie
     assert driver.settle().served_pairs == {(0, 1)}
 
 
-@pytest.mark.parametrize("delay_ms", [347, pytest.param(365, marks=pytest.mark.xfail(reason="T4", strict=True))])
+@pytest.mark.parametrize("delay_ms", [347, 365, 377])
 def test_two_idle_hops_within_the_delay_bound_are_served(delay_ms: float) -> None:
     trunks = [create_trunk(0, 1), create_trunk(1, 2, delay_ms=delay_ms)]
     assert EngineDriver(create_topology([1, 1], trunks), [(0, 2)]).settle().served_pairs == {(0, 2)}

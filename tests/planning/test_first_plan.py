@@ -110,7 +110,7 @@ def test_expensive_path_is_taken_only_if_the_cheap_one_is_too_slow(
 
 
 def test_bound_without_time_for_a_local_hop_gives_each_edge_a_trunk_branch() -> None:
-    topology = create_topology([4], [create_trunk(0, 1, delay_ms=20)], [create_channel(delay_bound_ms=40)])
+    topology = create_topology([4], [create_trunk(0, 1, delay_ms=20)], [create_channel(delay_bound_ms=30)])
     inspector = EngineDriver(topology, [(0, 1), (0, 2), (0, 3)]).settle(0)
     assert sorted(inspector.paths.values()) == [[1, ORIGIN], [2, ORIGIN], [3, ORIGIN]]
 

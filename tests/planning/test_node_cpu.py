@@ -28,9 +28,9 @@ def compute_scheduling_delays_ms(links) -> tuple[int, int]:
 
 
 def test_ingest_viewers_and_tls_each_add_delay() -> None:
-    assert compute_scheduling_delays_ms(plan_links(1, 1, 2, 100)) == (8, 8)
-    assert compute_scheduling_delays_ms(plan_links(300, 1, 2, 100)) == (14, 8)
-    assert compute_scheduling_delays_ms(plan_links(300, 300, 2, 100)) == (14, 10)
+    assert compute_scheduling_delays_ms(plan_links(1, 1, 2, 100)) == (8, 10)
+    assert compute_scheduling_delays_ms(plan_links(300, 1, 2, 100)) == (14, 10)
+    assert compute_scheduling_delays_ms(plan_links(300, 300, 2, 100)) == (14, 12)
     plain_ms, tls_ms = (compute_scheduling_delays_ms(plan_links(40, 40, 4, 50_000, each)) for each in (False, True))
     assert tls_ms[0] > plain_ms[0] and tls_ms[1] > plain_ms[1]
 

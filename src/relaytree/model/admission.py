@@ -10,7 +10,6 @@ RATE_TOLERANCE_KBPS = 1.0
 DELAY_TOLERANCE_MS = 0.01
 # Only the frames behind a large burst wait for the whole queue delay of a link.
 TYPICAL_QUEUE_DELAY_MS = 30.0
-_ENDPOINT_DELAY_MS, _MAX_ENDPOINT_SHARE = 20.0, 0.25
 NO_LOAD: Load = (0.0, 0.0, 0.0)
 
 
@@ -45,16 +44,11 @@ def compute_typical_delay_ms(link: Link) -> float:
     return min(link.hop_delay_ms, link.fixed_delay_ms + TYPICAL_QUEUE_DELAY_MS)
 
 
-def compute_path_bound_ms(delay_bound_ms: float) -> float:
-    """Return the part of a channel's bound that its hops may take. The rest is for ingest and the viewer's edge."""
-    return delay_bound_ms - min(_ENDPOINT_DELAY_MS, _MAX_ENDPOINT_SHARE * delay_bound_ms)
-
-
 def is_within_delay_bound(link: Link, load: Load, path_delay_ms: float, delay_bound_ms: float) -> bool:
     """Return whether a cold join may use `link`, whose `load` includes it.
 
     `path_delay_ms` is the summed `fixed_delay_ms` from the origin to the link's target. Queue delays do not add up, so
     the rest of the bound must cover only this link's queue, which is shorter than planned if the link has spare rate.
     """
-    slack_ms = compute_path_bound_ms(delay_bound_ms) + DELAY_TOLERANCE_MS - path_delay_ms
+    slack_ms = delay_bound_ms + DELAY_TOLERANCE_MS - path_delay_ms
     return slack_ms >= link.queue_delay_ms or (slack_ms >= 0 and is_admissible(*load, slack_ms, link.limit_kbps))

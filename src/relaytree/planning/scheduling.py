@@ -9,6 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 IDLE_SCHEDULING_DELAY_MS = 8.0
+# An edge also receives the frame from a link. See journal/T4-delay-margin-refuses-feasible-pair.md.
+RECEIVE_DELAY_MS = 2.0
 _DELAY_MS_PER_CORE = 7.0  # Of the relay process.
 _DELAY_MS_PER_CHILD = 0.015
 _CORES_PER_OUTPUT_GBPS = 0.05

@@ -79,9 +79,9 @@ def test_refused_pair_gets_the_capacity_that_another_leaves(has_planner):
     assert is_served(sinks)
 
 
-@pytest.mark.parametrize(("edge", "backup_delay_ms"), [(2, 400), (3, 370)])
+@pytest.mark.parametrize(("edge", "backup_delay_ms"), [(2, 401), (3, 390)])
 def test_stream_does_not_continue_on_a_backup_path_that_is_predicted_to_be_late(edge, backup_delay_ms):
-    """Node 2 repairs from the origin. With 370 ms, only its child 3 is late."""
+    """Node 2 repairs from the origin. With 390 ms, only its child 3 is late."""
     overlay = Overlay(4, [DEFAULT_CHANNEL])
     overlay.set_plan([{1: (0, NO_NODE), 2: (1, 0), 3: (2, NO_NODE)}], 20_000)
     link = overlay.links[0, 2]

@@ -102,7 +102,7 @@ def test_blocked_join_succeeds_when_an_epoch_raises_the_limit():
 
 
 def test_join_beyond_the_delay_bound_is_refused():
-    channel = msgspec.structs.replace(DEFAULT_CHANNEL, delay_bound_ms=3 * HOP_DELAY_MS)
+    channel = msgspec.structs.replace(DEFAULT_CHANNEL, delay_bound_ms=2 * HOP_DELAY_MS)
     overlay = create_overlay({node: (node - 1, NO_NODE) for node in (1, 2, 3)}, channels=[channel])
     near_sink, far_sink = add_viewers(overlay, [(2, 0), (3, 0)])
     assert_uninterrupted(overlay, [near_sink])

@@ -327,7 +327,7 @@ class DownstreamManager:
 
     def _compute_slack_ms(self, downstream: Downstream) -> float:
         bound_ms = self._node.plan.directory.channels[downstream.channel.index].delay_bound_ms
-        return admission.compute_path_bound_ms(bound_ms) + admission.DELAY_TOLERANCE_MS - downstream.notified_delay_ms
+        return bound_ms + admission.DELAY_TOLERANCE_MS - downstream.notified_delay_ms
 
     def _handle_frame_request(self, downstream: Downstream, request: RequestFrames) -> None:
         channel, now_s = downstream.channel, self._node.clock()

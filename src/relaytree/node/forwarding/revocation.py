@@ -2,7 +2,7 @@
 
 import math
 
-from relaytree.model.admission import DELAY_TOLERANCE_MS, compute_path_bound_ms
+from relaytree.model.admission import DELAY_TOLERANCE_MS
 from relaytree.model.refusal import Refusal
 from relaytree.node.forwarding.state import Channel, NodeState
 from relaytree.node.timing import REVOCATION_TIMEOUT_S
@@ -11,9 +11,9 @@ from relaytree.node.timing import REVOCATION_TIMEOUT_S
 def check_path_delay(node: NodeState, channel: Channel, extra_delay_ms: float = 0.0) -> Refusal | None:
     """Return a refusal if the predicted delay of the channel's present path exceeds its bound even without a queue."""
     bound_ms = node.plan.directory.channels[channel.index].delay_bound_ms
-    if (excess_ms := channel.delay_ms + extra_delay_ms - compute_path_bound_ms(bound_ms)) <= DELAY_TOLERANCE_MS:
+    if (delay_ms := channel.delay_ms + extra_delay_ms) <= bound_ms + DELAY_TOLERANCE_MS:
         return None
-    message = f"the path to {node.plan.name} takes {bound_ms + excess_ms:.1f} ms; delay_bound_ms is {bound_ms:g}"
+    message = f"the path to {node.plan.name} takes {delay_ms:.1f} ms; delay_bound_ms is {bound_ms:g}"
     return Refusal("delay", message)
 
 

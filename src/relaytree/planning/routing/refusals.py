@@ -117,10 +117,10 @@ def create_refusals(
     refusals["channel"], refusals["edge"] = channels, edges
     is_late = np.isfinite(fastest_ms) & (fastest_ms > records["delay_bound_ms"])
     refusals["resource"] = np.where(is_late, Resource.DELAY, Resource.PATH)
-    late_channels, late_rows = np.unique(channels[is_late], return_inverse=True)
-    bounds_ms = np.array([network.topology.channels[channel].delay_bound_ms for channel in late_channels])[late_rows]
-    refusals["required"][is_late] = bounds_ms + (fastest_ms - records["delay_bound_ms"])[is_late]
-    refusals["available"][is_late] = bounds_ms
+    refusals["required"][is_late], refusals["available"][is_late] = (
+        fastest_ms[is_late],
+        records["delay_bound_ms"][is_late],
+    )
     is_full = fastest_ms <= records["delay_bound_ms"]
     for origin in np.unique(records["origin"][is_full]):
         arcs, site_count = np.flatnonzero(np.isfinite(graph.prices)), len(network.topology.sites)

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.admission import TYPICAL_QUEUE_DELAY_MS, compute_path_bound_ms
+from relaytree.model.admission import TYPICAL_QUEUE_DELAY_MS
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Table
 from relaytree.model.sizing import LOAD_FIELDS, Descriptor, compute_channel_load, compute_declared_descriptor
@@ -14,6 +14,7 @@ from relaytree.model.topology import Topology
 from relaytree.planning.jit.parallel import MAX_THREAD_COUNT, count_threads, create_filled_array, run_threads
 from relaytree.planning.scheduling import (
     IDLE_SCHEDULING_DELAY_MS,
+    RECEIVE_DELAY_MS,
     compute_input_cores,
     compute_preferred_outputs_kbps,
     compute_scheduling_delays_ms,
@@ -46,9 +47,14 @@ def _create_nodes(topology: Topology) -> Records:
     nodes["egress_kbps"] = np.floor([node.egress_mbps * 1000 for node in topology.nodes])
     nodes["site"] = [node.site for node in topology.nodes]
     nodes["is_edge"] = [node.role == "edge" for node in topology.nodes]
-    nodes["scheduling_ms"], nodes["local_backup"] = IDLE_SCHEDULING_DELAY_MS, NO_NODE
-    nodes["join_relay"] = NO_NODE
+    nodes["scheduling_ms"] = IDLE_SCHEDULING_DELAY_MS + _compute_receive_delays_ms(nodes)
+    nodes["local_backup"] = nodes["join_relay"] = NO_NODE
     return nodes
+
+
+def _compute_receive_delays_ms(nodes: Records) -> NDArray[np.float64]:
+    """Delays depend on sites only, so an origin in a site with edges gets theirs."""
+    return np.where(np.isin(nodes["site"], nodes["site"][nodes["is_edge"]]), RECEIVE_DELAY_MS, 0.0)
 
 
 def _create_hops(topology: Topology) -> Records:
@@ -95,8 +101,8 @@ class Network:
         nodes["local_row"][site_edges] = np.cumsum(row_lengths) - row_lengths
         flag_words = create_filled_array((channel_count, node_count // layout.FLAGS_PER_WORD + 1), 0, np.int64)
         channels = np.zeros(channel_count, layout.CHANNEL_DTYPE)
-        channels["origin"] = [channel.origin for channel in topology.channels]
-        channels["delay_bound_ms"] = [compute_path_bound_ms(channel.delay_bound_ms) for channel in topology.channels]
+        for field in ("origin", "delay_bound_ms"):
+            channels[field] = [getattr(channel, field) for channel in topology.channels]
         self.origins = np.flatnonzero(~nodes["is_edge"]).astype(np.int32)
         channels["origin_slot"] = np.searchsorted(self.origins, channels["origin"])
         channels["lane"] = np.arange(channel_count) % layout.MAX_LANE_COUNT
@@ -271,7 +277,7 @@ class Network:
         tls_kbps = self._has_data_tls * (input_kbps + output_kbps)
         delays_ms = compute_scheduling_delays_ms(input_cores, output_kbps, tls_kbps, child_counts)
         nodes["preferred_kbps"] = compute_preferred_outputs_kbps(input_cores, input_kbps, self._has_data_tls)
-        nodes["scheduling_ms"] = self.find_max_by_site(delays_ms)[nodes["site"]]
+        nodes["scheduling_ms"] = self.find_max_by_site(delays_ms)[nodes["site"]] + _compute_receive_delays_ms(nodes)
 
     def restore_scheduling_delays(self, saved_links: Table) -> None:
         """Predict the delays from the saved plan's links, because the demand may not be known yet."""
@@ -280,11 +286,11 @@ class Network:
         propagation_ms = self.state.hops["delay_ms"][
             self.state.hop_indexes[nodes["site"][sources], nodes["site"][saved_links["target"]]]
         ]
-        saved_ms = np.full(len(self.topology.sites), np.inf)
+        saved_ms, receive_ms = np.full(len(self.topology.sites), np.inf), _compute_receive_delays_ms(nodes)
         np.minimum.at(
             saved_ms,
             nodes["site"][sources],
-            saved_links["hop_delay_ms"] - saved_links["queue_delay_ms"] - propagation_ms,
+            saved_links["hop_delay_ms"] - saved_links["queue_delay_ms"] - propagation_ms - receive_ms[sources],
         )
         # A changed or slow trunk makes the saved value wrong, so it must lie between the idle and the reserved load's.
         input_cores = self._estimate_input_cores(nodes["is_edge"] * len(self.topology.channels))
@@ -294,7 +300,7 @@ class Network:
             np.bincount(sources, minlength=len(nodes)),
         )
         max_ms = self.find_max_by_site(compute_scheduling_delays_ms(input_cores, output_kbps, tls_kbps, child_counts))
-        nodes["scheduling_ms"] = saved_ms.round().clip(IDLE_SCHEDULING_DELAY_MS, max_ms)[nodes["site"]]
+        nodes["scheduling_ms"] = saved_ms.round().clip(IDLE_SCHEDULING_DELAY_MS, max_ms)[nodes["site"]] + receive_ms
 
     def _estimate_input_cores(self, received_channel_counts: NDArray[Any]) -> NDArray[np.float64]:
         """Assume that every channel has a publisher, and that an edge receives channels of the mean frame rate."""

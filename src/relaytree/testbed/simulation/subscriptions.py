@@ -248,7 +248,7 @@ def compute_join_requirements_kbps(overlay: Overlay, pairs: NDArray[np.int64]) -
             parent = to_int(overlay.subscriptions[channel, node].parent)
             path[length] = _find_link(overlay.links, overlay.link_offsets, parent, node)
             node, length = parent, length + 1
-        slack_ms = admission.compute_path_bound_ms(parameters.delay_bound_ms) + admission.DELAY_TOLERANCE_MS
+        slack_ms = parameters.delay_bound_ms + admission.DELAY_TOLERANCE_MS
         for index in path[:length][::-1]:
             link, load = overlay.links[index], _get_load(overlay.loads[index])
             slack_ms -= link.hop_delay_ms - link.queue_delay_ms
