@@ -12,3 +12,26 @@ such cutover, and still ran out of time in 2 of 11 restarts. The final one lost 
 field `cutover_channels`.
 
 **Tests.** tests/planning/test_drains.py, tests/end_to_end/test_restart_on_full_trunks.py.
+
+## More than 16 channels
+
+Three causes remained: a timer paced the steps, the edge exited after 10 s while its children were still leaving, and another link's failure spare
+held the trunk's only free rate, so that a replay got none. With 25 ms trunks the last one caused gaps with only six channels.
+
+**Failed.** Dividing the remaining time by the remaining channels ran ahead of the nodes. Their refused moves backed off, and 39 channels took 23 s or
+lost frames. Cutovers in batches cannot work: 24 channels that pause for 0.2 s need 9.6 s to replay over half a channel of spare.
+
+**Fix.** A step starts when the old reservation is released, the raise is granted, and the cutover's repair and replay have ended. The cutover's
+links get the spare of their full resources. The edge waits beyond 10 s while children keep leaving.
+
+| channels on the relay, trunk load, trunk delay; one run each | stop | gaps | worst delay |
+| --- | ---: | ---: | ---: |
+| 40, 96% with room for one copy, 5 ms | 9.5 s | 0 | 0.06 s |
+| 23, 98%, 5 ms | 8.9 s | 0 | 0.46 s |
+| 39, 98.5%, 5 ms | 17.4 s | 0 | 0.65 s |
+| 6, 96%, 25 ms | 4.1 s | 0 | 0.68 s |
+
+**Cost.** Such a stop can exceed 10 s, saves up to 20 epochs a second, and leaves the full trunks without failure spare meanwhile. The frames of each
+pause can be late.
+
+**Tests.** tests/planning/test_drains.py, tests/node/test_stop_timeout.py.

@@ -6,6 +6,14 @@ viewer. The children never moved, SIGTERM waited its whole 10 s, and other edges
 **Cause,** from the code. The move needs capacity for both branches. The cutover of D6 applies only to planned branches of a stopping
 edge, and the plan has none for a removed one.
 
-**Still open.** Stop the edge with SIGTERM before removing it.
+A removed node also has no control session, so it cannot release a reservation in parts.
 
-**Test.** tests/end_to_end/test_confirmed_changes.py::test_child_leaves_a_removed_relay, expected to fail on the full trunk.
+**Fix.** If a second copy of its links does not fit, a removed relay is *retiring*, like a removed origin. The planner treats it as stopping, and removes
+it when no further channel can move. With 12 and 24 channels on trunks at 96%, `apply` took 9 s and no frame was lost.
+
+**Cost.** Its own viewers end that much later, and the topology is planned twice.
+
+**Still open.** The relay does not retire if the same `apply` reuses its address or lowers a reserved capacity, for which its viewers would compete
+with those that stay. Use two `apply` commands.
+
+**Tests.** `test_child_leaves_a_removed_relay` in tests/end_to_end/test_confirmed_changes.py, and tests/planning/test_drains.py.

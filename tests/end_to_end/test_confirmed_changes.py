@@ -89,7 +89,7 @@ async def test_removed_edge_ends_its_streams_and_releases_its_trunk(deployment: 
         assert records[-1].kind == RecordKind.END and b"not in the topology" in records[-1].payload
 
 
-@pytest.mark.parametrize("bitrate_kbps", [200, pytest.param(1200, marks=pytest.mark.xfail(reason="T5", strict=False))])
+@pytest.mark.parametrize("bitrate_kbps", [200, 1200])
 async def test_child_leaves_a_removed_relay(deployment: Deployment, tmp_path: Path, bitrate_kbps: int) -> None:
     edit_file(tmp_path / "scenario/channels.csv", "news,origin,200", f"news,origin,{bitrate_kbps}")
     await deployment.operator.run_command("apply", tmp_path / "scenario")

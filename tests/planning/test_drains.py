@@ -147,7 +147,6 @@ def test_unchanged_credentials_do_not_restart_the_moves_of_a_drain() -> None:
     assert driver.engine.get_drain_progress().settled_epoch == driver.plan.epoch
 
 
-@pytest.mark.xfail(reason="D6", strict=True)
 def test_stopping_relay_with_many_channels_on_full_trunks_is_relieved_in_time() -> None:
     trunks = [create_trunk(0, 1, capacity_mbps=25), create_trunk(1, 2)]
     topology = create_topology([2, 1], trunks, map(create_channel, range(24)))
@@ -156,3 +155,50 @@ def test_stopping_relay_with_many_channels_on_full_trunks_is_relieved_in_time() 
     driver.engine.handle_report(NodeReport(relay, 0, driver.plan.epoch, is_draining=True))
     driver.run_for(10)
     assert relay not in list_senders(PlanInspector(driver.plan, driver.pairs))
+
+
+def start_full_chain(channel_count: int) -> tuple[EngineDriver, int]:
+    """Return the driver, and the relay behind a trunk that cannot hold one more channel."""
+    trunks = [create_trunk(0, 1, capacity_mbps=channel_count + 0.9), create_trunk(1, 2)]
+    topology = create_topology([2, 1], trunks, map(create_channel, range(channel_count)))
+    driver = EngineDriver(topology, [(channel, 3) for channel in range(channel_count)])
+    return driver, min(list_senders(driver.settle()) - {0})
+
+
+def test_cutover_gets_the_spare_of_its_trunk_and_the_next_one_waits_for_its_repair() -> None:
+    driver, relay = start_full_chain(8)
+    driver.engine.handle_report(NodeReport(relay, 0, driver.plan.epoch, is_draining=True))
+    driver.run_for(0.01)
+    cutover_channels, links = driver.plan.directives.cutover_channels, driver.plan.links
+    new_link = links[(links["source"] == 0) & (links["target"] == 3 - relay)][0]
+    assert len(cutover_channels) == 1 and new_link["limit_kbps"] > new_link["join_limit_kbps"] + 500
+    driver.engine.handle_report(NodeReport(3, 0, driver.plan.epoch, unserved_channels=cutover_channels))
+    driver.run_for(1)
+    assert driver.plan.directives.cutover_channels == cutover_channels
+    driver.engine.handle_report(NodeReport(3, 0, driver.plan.epoch))
+    driver.run_for(0.1)
+    assert driver.plan.directives.cutover_channels not in (cutover_channels, ())
+
+
+@pytest.mark.xfail(reason="T5", strict=True)
+def test_relay_that_is_removed_together_with_capacity_hands_over() -> None:
+    driver, relay = start_full_chain(8)
+    topology = driver.plan.topology
+    nodes = tuple(replace(node, is_removed=index == relay) for index, node in enumerate(topology.nodes))
+    trunks = create_trunk(0, 1, capacity_mbps=8.5), topology.trunks[1]
+    driver.engine.set_topology(replace(topology, nodes=nodes, trunks=trunks))
+    assert any(result.plan.directives.cutover_channels for result in driver.run_for(10))
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_removed_relay_on_a_full_trunk_hands_over_before_it_leaves_the_topology(has_new_leader: bool) -> None:
+    driver, relay = start_full_chain(8)
+    topology = driver.plan.topology
+    nodes = tuple(replace(node, is_removed=index == relay) for index, node in enumerate(topology.nodes))
+    driver.engine.set_topology(replace(topology, nodes=nodes))
+    driver.run_for(0.01)
+    assert driver.plan.topology.nodes[relay].is_retiring and driver.plan.directives.cutover_channels
+    if has_new_leader:
+        driver = EngineDriver(driver.plan, driver.pairs)
+    assert not any(len(result.plan.refusals) for result in driver.run_for(10))
+    assert driver.plan.topology.nodes == nodes and relay not in list_senders(driver.settle())

@@ -47,8 +47,9 @@ from relaytree.planning.topology_transition import (
     compute_target_topology,
     create_transition,
     list_exceeded_resources,
-    list_retiring_origins,
+    list_retiring_nodes,
     retain_active_origins,
+    retain_loaded_relays,
 )
 
 # Time budgets of the headroom sizing, in branches. An epoch waits for this much of it; more runs in the background.
@@ -82,6 +83,7 @@ class PlanningEngine:
         self.plan = saved_plan
         self._settings, self._strategy = settings or PlannerSettings(), strategy or Strategy()
         self._failover = OriginFailover(saved_plan.origin_assignments)
+        self._retired_edges: set[int] = set()  # Retiring in the plan, and no further channel can leave them.
         self._planner = self._create_planner(compute_target_topology(saved_plan))
         self._topology_epoch = saved_plan.epoch  # The first epoch of the planner's topology, or a later one.
         self._unix_time_offset_s = 0.0
@@ -306,6 +308,7 @@ class PlanningEngine:
         Background work, such as a full plan, takes several calls, each of which does a short step and returns None.
         """
         self._remove_retired_origins(now_s)
+        self._remove_retired_edges(now_s)
         planner = self._planner
         planner.editor.now_s = now_s = float(now_s)
         if self._follower is not None:
@@ -338,6 +341,7 @@ class PlanningEngine:
         if is_renewing:
             self._renewed_pair_count, self._is_renewal_due = planner.demand.pair_count, False
             self._surge_moved_count = 0
+        self._is_headroom_stale |= planner.evacuation.assign_replay_spare()
         result = self._create_result(causes, is_full, is_renewing)
         self._close_evacuated_resources()
         return result
@@ -350,16 +354,29 @@ class PlanningEngine:
             and now_s >= (self._repair_end_s or now_s)
         ):
             target = compute_target_topology(self.plan)
-            if list_retiring_origins(retain_active_origins(target, self.plan)) != self._retiring_origins:
+            if list_retiring_nodes(retain_active_origins(target, self.plan), "origin") != self._retiring_origins:
                 self.set_topology(target)
+
+    def _get_retirement_time_s(self) -> float | None:
+        """Return when the retiring edges leave the topology, or None while channels are moving off them."""
+        evacuation = self._planner.evacuation
+        if not self._retiring_edges or self._is_availability_stale or evacuation.deadline_s is not None:
+            return None
+        return evacuation.last_step_s + OVERLAP_DURATION_S
+
+    def _remove_retired_edges(self, now_s: float) -> None:
+        if (time_s := self._get_retirement_time_s()) is not None and now_s >= time_s:
+            self._retired_edges = self._retiring_edges
+            self.set_topology(compute_target_topology(self.plan))
 
     def _close_evacuated_resources(self) -> None:
         if self._planner.drains.close_evacuated(self.plan):
             self._invalidate_availability()
 
     def _create_planner(self, topology: Topology) -> Planner:
-        topology = retain_active_origins(topology, self.plan)
-        self._retiring_origins = list_retiring_origins(topology)
+        topology = retain_loaded_relays(retain_active_origins(topology, self.plan), self.plan, self._retired_edges)
+        self._retiring_origins = list_retiring_nodes(topology, "origin")
+        self._retiring_edges, self._retired_edges = list_retiring_nodes(topology, "edge"), set()
         planner = Planner(topology, self.plan, self._settings, self._strategy)
         set_active_origins(planner.network, {key: each.node for key, each in self._failover.assignments.items()})
         planner.demand.viewer_edges.restore_tables(self.plan)
@@ -376,11 +393,13 @@ class PlanningEngine:
         yield self._refill_s, self._get_release_cause()
         yield self._repair_end_s, Cause.RELEASE
         yield self._event_s, Cause.DEMAND
+        yield self._get_retirement_time_s(), Cause.REQUEST
         yield self._surge_s, Cause.DEMAND
         yield planner.demand.viewer_edges.get_deadline_s(), Cause.DEMAND
         yield planner.lost_origins.get_deadline_s(), Cause.RELEASE
         yield planner.disconnected_pairs.get_deadline_s(), Cause.RELEASE
-        yield planner.evacuation.deadline_s, Cause.BLOCKED
+        is_handover = planner.evacuation.is_handover_running()
+        yield planner.evacuation.deadline_s, Cause.AVAILABILITY if is_handover else Cause.BLOCKED
         yield self._relief.get_deadline_s(), Cause.BLOCKED
         yield self._unadmitted_pairs.get_deadline_s(), Cause.BLOCKED
         yield planner.slow_links.get_deadline_s(), Cause.AVAILABILITY
@@ -425,6 +444,8 @@ class PlanningEngine:
     def _get_release_cause(self) -> Cause:
         if not self._is_raise_waiting:
             return Cause.RELEASE
+        if self._planner.evacuation.is_handover_running():  # A running stream pauses until the raise.
+            return Cause.AVAILABILITY
         return Cause.BLOCKED if self._waiting_epoch >= self.plan.epoch else Cause.RATE
 
     def _update_events(self, now_s: float) -> None:
@@ -455,12 +476,12 @@ class PlanningEngine:
             self._schedule.add_cause(Cause.DEMAND)  # The blocked viewers come first.
             self._review_refusals()
         if Cause.INTERVAL not in causes:  # These moves have no limit, so they are no part of a full plan.
-            self._is_headroom_stale |= planner.evacuation.move_channels(self._draining_nodes)
+            self._is_headroom_stale |= self._evacuate_channels(now_s)
             planner.floors.displace_channels()
             self._settle_surges(now_s)
         expired_pairs = self._unadmitted_pairs.pop_expired(now_s, len(planner.network.state.channels))
         is_overdue = any(planner.network.state.flags[pair] & ACTIVE for pair in expired_pairs)
-        if not planner.evacuation.list_cutover_channels():  # Their old branches are about to end.
+        if not planner.evacuation.is_handover_running():
             self._is_headroom_stale |= planner.reconciler.reconcile_routes(self._reported_routes, self.plan, is_overdue)
         for pairs, is_largest_added in ((self._new_blocked_pairs, False), (expired_pairs, True)):
             rows = np.array(pairs, np.intp).reshape(-1, 2)
@@ -470,6 +491,18 @@ class PlanningEngine:
         if planner.demand.viewer_edges.update_tables(self.plan, planner.demand.site_viewers, now_s):
             planner.update_heal_headroom()
 
+    def _evacuate_channels(self, now_s: float) -> bool:
+        network, evacuation, is_waiting = self._planner.network, self._planner.evacuation, self._is_raise_waiting
+        if evacuation.is_handover_running():  # The next handover takes what this one frees, before any headroom does.
+            release_reservations(network, self._acknowledgements, now_s, self._is_raise_waiting)
+        for channel in evacuation.list_cutover_channels():
+            channels, _, parents = self._reported_routes.list_differences(*network.state.parents.shape)
+            is_waiting |= channel in channels[parents == NO_NODE]
+            for source, limits_kbps in self._temporary_rates.list_live_requests().items():
+                targets = [target for target, limit_kbps in limits_kbps.items() if limit_kbps]
+                is_waiting |= source in network.state.parents[channel, targets]
+        return evacuation.move_channels(self._draining_nodes | self._retiring_edges, is_waiting)
+
     def _update_availability(self, now_s: float) -> None:
         planner, directives, is_stale = self._planner, self._directives, self._is_availability_stale
         if (slowed_channels := planner.slow_links.update_delays(now_s)) is not None:
@@ -478,8 +511,8 @@ class PlanningEngine:
         if is_stale:
             self._failover.replace_failed_origins(self._get_origin_inputs())
         if planner.lost_origins.update_origins(self._lost_nodes, now_s) or is_stale:
-            slowness = planner.slow_links.slowness
-            impaired_nodes, impaired_trunks = frozenset(slowness.nodes | self._draining_nodes), slowness.trunks
+            slowness, stopping_nodes = planner.slow_links.slowness, self._draining_nodes | self._retiring_edges
+            impaired_nodes, impaired_trunks = frozenset(slowness.nodes | stopping_nodes), slowness.trunks
             planner.update_availability(
                 self._lost_nodes, impaired_nodes, self._lost_trunks, impaired_trunks, directives
             )

@@ -9,7 +9,8 @@ from msgspec.structs import replace
 
 from relaytree.model.directives import CapacityChange
 from relaytree.model.plan import Plan, Table
-from relaytree.model.topology import Topology
+from relaytree.model.route_senders import find_route_senders
+from relaytree.model.topology import NodeRole, Topology
 
 
 def create_transition(current: Topology, target: Topology) -> tuple[Topology, CapacityChange]:
@@ -32,8 +33,8 @@ def create_transition(current: Topology, target: Topology) -> tuple[Topology, Ca
 def compute_target_topology(plan: Plan) -> Topology:
     """Return the topology that the operator applied last."""
     topology, change = plan.topology, plan.directives.capacity_change
-    if retiring_origins := list_retiring_origins(topology):
-        topology = _replace_nodes(topology, retiring_origins, is_retiring=False, is_removed=True)
+    if retiring_nodes := list_retiring_nodes(topology, "origin", "edge"):
+        topology = _replace_nodes(topology, retiring_nodes, is_retiring=False, is_removed=True)
     if change is None:
         return topology
     trunks, nodes = list(topology.trunks[: len(topology.trunks) - change.removed_trunk_count]), list(topology.nodes)
@@ -44,23 +45,45 @@ def compute_target_topology(plan: Plan) -> Topology:
     return replace(topology, nodes=tuple(nodes), trunks=tuple(trunks))
 
 
-def list_retiring_origins(topology: Topology) -> set[int]:
-    return {index for index, node in enumerate(topology.nodes) if node.is_retiring}
+def list_retiring_nodes(topology: Topology, *roles: NodeRole) -> set[int]:
+    return {index for index, node in enumerate(topology.nodes) if node.is_retiring and node.role in roles}
 
 
 def retain_active_origins(target: Topology, plan: Plan) -> Topology:
     """Return `target`, in which each removed origin that is still active in `plan` is only retiring."""
     indexes = (index for index in range(len(plan.topology.channels)) if not target.channels[index].is_removed)
-    addresses = {node.address for node in target.nodes if not node.is_removed} - {None}
-    origins = {
-        node
-        for node in set(map(plan.get_active_origin, indexes)) - plan.lost_nodes
-        if target.nodes[node].is_removed
-        and not (plan.topology.nodes[node].is_removed or target.nodes[node].address in addresses)
-    }
-    if not origins:
+    return _retain_nodes(target, plan, set(map(plan.get_active_origin, indexes)) & _list_removed_nodes(target, plan))
+
+
+def retain_loaded_relays(target: Topology, plan: Plan, retired_edges: set[int]) -> Topology:
+    """Return `target`, in which the removed relays are only retiring if a second copy of their links does not fit.
+
+    Their channels must then move in steps, and each step waits for the relays to release capacity.
+    """
+    nodes, links = plan.topology.nodes, plan.links
+    edges = {node for node in _list_removed_nodes(target, plan) - retired_edges if nodes[node].role == "edge"}
+    if not edges or list_exceeded_resources(target, links):  # Their viewers must not compete for a lowered capacity.
         return target
-    topology = _replace_nodes(target, origins, is_retiring=True, is_removed=False)
+    relays = list(edges.intersection(np.flatnonzero(find_route_senders(plan).any(axis=0)).tolist()))
+    relay_links = links[np.isin(links["source"], relays) | np.isin(links["target"], relays)]
+    is_full = bool(list_exceeded_resources(plan.topology, np.concatenate([links, relay_links])))
+    return _retain_nodes(target, plan, {node for node in edges if nodes[node].is_retiring}.union(relays * is_full))
+
+
+def _list_removed_nodes(target: Topology, plan: Plan) -> set[int]:
+    """Return the nodes that run in `plan` and that `target` removes, unless it reuses their address."""
+    addresses = {node.address for node in target.nodes if not node.is_removed} - {None}
+    return {
+        index
+        for index, (old, new) in enumerate(zip(plan.topology.nodes, target.nodes, strict=False))
+        if new.is_removed and not (old.is_removed or new.address in addresses or index in plan.lost_nodes)
+    }
+
+
+def _retain_nodes(target: Topology, plan: Plan, indexes: set[int]) -> Topology:
+    if not indexes:
+        return target
+    topology = _replace_nodes(target, indexes, is_retiring=True, is_removed=False)
     return plan.topology if topology == plan.topology else topology
 
 

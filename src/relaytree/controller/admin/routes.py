@@ -40,7 +40,7 @@ from relaytree.model.refusal import describe_refusal
 from relaytree.model.topology import Topology
 from relaytree.planning.result import DrainProgress
 from relaytree.planning.settings import PlannerSettings
-from relaytree.planning.topology_transition import compute_target_topology, list_exceeded_resources
+from relaytree.planning.topology_transition import compute_target_topology, list_exceeded_resources, list_retiring_nodes
 from relaytree.runtime.authorization import list_initial_credentials
 from relaytree.runtime.config import ClusterConfig
 from relaytree.runtime.http import HttpError, HttpServer, create_json_response, read_json_body
@@ -225,9 +225,13 @@ class AdminApi:
     async def _wait_for_release(self) -> list[str]:
         """Wait until an epoch has the applied topology. After `RELEASE_TIMEOUT_S`, return what prevents that."""
         deadline_s = time.monotonic() + RELEASE_TIMEOUT_S
-        while (plan := self._replica.saved.plan) is not None and plan.directives.capacity_change is not None:
+        while (plan := self._replica.saved.plan) is not None:
+            relays = [plan.topology.nodes[node].name for node in list_retiring_nodes(plan.topology, "edge")]
+            if plan.directives.capacity_change is None and not relays:
+                break
             if time.monotonic() > deadline_s:
-                return list_exceeded_resources(compute_target_topology(plan), plan.links)
+                resources = list_exceeded_resources(compute_target_topology(plan), plan.links)
+                return resources + [f"relay {name}" for name in sorted(relays)]
             await asyncio.sleep(RELEASE_POLL_INTERVAL_S)
         return []
 

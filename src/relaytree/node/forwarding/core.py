@@ -394,6 +394,7 @@ class ForwardingCore:
         node = self.state
         channel.leave_hot_path()
         node.channel_deadlines_s.pop(channel, None)
+        was_off_primary = channel in node.off_primary_channels
         node.off_primary_channels.pop(channel, None)
         if channel.is_origin:
             channel.buffer.take_new_holes()
@@ -424,6 +425,8 @@ class ForwardingCore:
             channel.is_detoured = is_detoured
         if channel.is_detoured or not channel.is_healthy:
             node.off_primary_channels[channel] = None
+        elif was_off_primary and channel.index in node.plan.cutover_channels:
+            node.report_callback()  # The next cutover waits for this one.
         self._notify_watcher(channel)
         self._report_slow_join(channel, now_s)
         is_settled = not (channel.is_frozen or channel.waiting_downstreams or channel.stale_times_us)

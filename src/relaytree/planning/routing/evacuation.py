@@ -5,6 +5,8 @@ channel's delay bound, and repeat when the overlaps of earlier moves have freed 
 
 A stopping edge cannot wait for capacity that holds both branches of a move. Its remaining channels take a *cutover*,
 one at a time: the nodes leave their old parents first, and the new ones replay the frames in between.
+
+Each step for a stopping edge is a *handover*. The next one starts as soon as the nodes have completed it.
 """
 
 import math
@@ -30,7 +32,9 @@ _START_COUNT, _NODE_SEARCH_COUNT = 2, 3
 _SEED = 1
 _FULL_RATE_FACTOR = 2  # A hop with less than this multiple of a channel's mean rate free may not hold its bursts.
 _PASS_INTERVAL_S = 0.5  # The overlaps of a step last this long. A stopping edge must have time for many passes.
-_CUTOVER_DURATION_S = 0.6  # For a release, a raise and the replay.
+# A handover's old limit falls after this time. Its sender keeps the reservation until the child has really left.
+_HANDOVER_INTERVAL_S = 0.05
+_HANDOVER_TIMEOUT_S = 1.5
 
 
 class Evacuation:
@@ -40,7 +44,9 @@ class Evacuation:
         self.deadline_s: float | None = None  # Of the next step. None: no further channel can move.
         self._pending_channels: list[int] = []  # The rest of the current pass.
         self._failure_count, self._last_pass_s = 0, -math.inf  # No pass starts after the first one from this time on.
-        self._cutover_channel, self._cutover_end_s = 0, -math.inf
+        self._cutover_channels: tuple[int, ...] = ()
+        self._stopping_nodes: list[int] = []
+        self.last_step_s = self._last_call_s = self._handover_start_s = -math.inf
 
     def restart_passes(self) -> None:
         """Try every channel again. Passes repeat at least until the present overlaps have expired."""
@@ -48,16 +54,26 @@ class Evacuation:
         self.deadline_s = -math.inf if self._graph.avoidances else None
 
     def list_cutover_channels(self) -> tuple[int, ...]:
-        return (self._cutover_channel,) if self._editor.now_s < self._cutover_end_s else ()
+        return self._cutover_channels if self.is_handover_running() else ()
 
-    def move_channels(self, stopping_nodes: Set[int]) -> bool:
-        """Run a step if one is due, and return whether a channel moved."""
+    def is_handover_running(self) -> bool:
+        return self._editor.now_s < self._handover_start_s + _HANDOVER_TIMEOUT_S
+
+    def move_channels(self, stopping_nodes: Set[int], is_stream_waiting: bool) -> bool:
+        """Run a step if one is due, and return whether a channel moved.
+
+        `is_stream_waiting` is whether a raise, or the repair or replay of a cutover, is outstanding.
+        """
         now_s, has_moved = self._editor.now_s, False
-        if self.deadline_s is None or now_s < self.deadline_s:
+        has_lowered_limits = self._last_call_s >= self._handover_start_s + _HANDOVER_INTERVAL_S
+        self._stopping_nodes, self._last_call_s = list(stopping_nodes), now_s
+        if self.is_handover_running():
+            if is_stream_waiting or not has_lowered_limits or self._has_old_branches():
+                self.deadline_s = now_s + _HANDOVER_INTERVAL_S
+                return False
+        elif self.deadline_s is None or now_s < self.deadline_s:
             return False
-        if now_s < self._cutover_end_s:
-            self.deadline_s = self._cutover_end_s
-            return False
+        self.last_step_s, self._handover_start_s, self._cutover_channels = now_s, -math.inf, ()
         if not self._pending_channels:
             self._pending_channels, self._failure_count = self._list_movable_channels(), 0
         for channel in (channels := self._pending_channels[:_CHANNELS_PER_STEP]):
@@ -66,18 +82,54 @@ class Evacuation:
         del self._pending_channels[: _CHANNELS_PER_STEP if self._failure_count < _MAX_FAILURE_COUNT else None]
         if has_moved:
             self._last_pass_s = max(self._last_pass_s, now_s + _PASS_INTERVAL_S)
-        elif stopping_nodes and any(self._start_cutover(channel, stopping_nodes) for channel in channels):
-            self.deadline_s = self._cutover_end_s
+        if stopping_nodes and channels and self._start_handover([] if has_moved else channels):
+            self._handover_start_s, self.deadline_s = now_s, now_s + _HANDOVER_INTERVAL_S
+            self._last_pass_s = max(self._last_pass_s, now_s + _HANDOVER_TIMEOUT_S + _PASS_INTERVAL_S)
             return True
         if not self._pending_channels:
             self.deadline_s = now_s + _PASS_INTERVAL_S if channels and now_s < self._last_pass_s else None
         return has_moved
 
-    def _start_cutover(self, channel: int, stopping_nodes: Set[int]) -> bool:
-        """Move `channel` off `stopping_nodes` without an overlap, and return whether that was possible."""
+    def assign_replay_spare(self) -> bool:
+        """Give a cutover's links the spare of their full trunks and senders. Returns whether there is a cutover."""
+        network, state, links = self._network, self._network.state, self._network.links
+        for channel in self.list_cutover_channels():
+            routes, rate_kbps = network.copy_active_routes(channel), state.channels["rate_kbps"][channel]
+            rows = state.link_indexes[routes[routes != NO_NODE], np.flatnonzero(routes != NO_NODE)]
+            spare_kbps, is_full = state.headrooms["protection_kbps"][: len(links)], np.zeros(len(links), np.bool_)
+            for column, free_kbps in (
+                ("hop", state.hops["capacity_kbps"] - state.hops["used_kbps"]),
+                ("source", state.nodes["egress_kbps"] - state.nodes["used_kbps"]),
+            ):
+                is_scarce = free_kbps[links[column]] < _FULL_RATE_FACTOR * rate_kbps
+                is_full |= is_scarce & np.isin(links[column], links[column][rows])
+            spare_kbps[is_full] = 0
+            spare_kbps[rows[is_full[rows]]] = rate_kbps
+        return bool(self.list_cutover_channels())
+
+    def _select_stopping_links(self) -> NDArray[np.bool_]:
+        links = self._network.links
+        return np.isin(links["source"], self._stopping_nodes) | np.isin(links["target"], self._stopping_nodes)
+
+    def _has_old_branches(self) -> bool:
+        """Return whether a link of a stopping node has an overlap, or a reservation that is not yet released."""
+        network, is_stopping = self._network, self._select_stopping_links()
+        ledger = network.state.ledger[: network.link_count]
+        is_unreleased = (ledger["reserved_kbps"] > ledger["limit_kbps"]) & (ledger["refill_time_s"] == 0)
+        return bool(is_stopping[network.overlaps["link"]].any() or (is_stopping & is_unreleased).any())
+
+    def _start_handover(self, unmoved_channels: list[int]) -> bool:
+        """Shorten the stopping nodes' overlaps, or without any, start one cutover. Returns whether it did either."""
+        expiries_s = self._network.overlaps["expiry_s"]
+        is_stopping = self._select_stopping_links()[self._network.overlaps["link"]]
+        expiries_s[is_stopping] = expiries_s[is_stopping].clip(max=self._editor.now_s + _HANDOVER_INTERVAL_S)
+        return bool(is_stopping.any()) or any(map(self._start_cutover, unmoved_channels))
+
+    def _start_cutover(self, channel: int) -> bool:
+        """Move `channel` off the stopping nodes without an overlap, and return whether that was possible."""
         network, now_s = self._network, self._editor.now_s
         senders, hops = self._list_branches(network.copy_active_routes(channel))
-        if not np.isin(senders, list(stopping_nodes)).any():
+        if not np.isin(senders, self._stopping_nodes).any():
             return False
         free_kbps = (network.state.hops["capacity_kbps"] - network.state.hops["used_kbps"])[hops]
         full_hops = hops[free_kbps < _FULL_RATE_FACTOR * network.state.channels["rate_kbps"][channel]]
@@ -90,7 +142,7 @@ class Evacuation:
             network.restore_snapshot(snapshot)
             return False
         network.state.channels["is_live"][channel] = True
-        self._cutover_channel, self._cutover_end_s = channel, now_s + _CUTOVER_DURATION_S
+        self._cutover_channels = (channel,)
         return True
 
     def _list_movable_channels(self) -> list[int]:
