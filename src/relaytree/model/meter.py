@@ -61,7 +61,7 @@ _VARIABLE_COUNT_DECAY, _MIN_VARIABLE_COUNT = 0.25, -3.0
     HAS_EXCEEDED_DECLARATION,
     _DECLARED_KBPS,
     _DECLARED_BURST_KBIT,
-    _MIN_PICTURE_KBIT,
+    _DECLARED_PICTURE_KBIT,
     _DECLARED_BACKLOG_KBIT,
     _VARIABLE_COUNT,
     _PICTURE_KBIT,
@@ -79,10 +79,11 @@ _VARIABLE_COUNT_DECAY, _MIN_VARIABLE_COUNT = 0.25, -3.0
     _PRIOR_KBPS,
     _PEAK_BACKLOG_KBIT,
     _OUTLIER_TIMEOUT_S,
+    _SURPLUS_TIMEOUT_S,
     _STEP_BINS,
     _RECENT_KBPS,
     _FIRST_BIN,
-) = range(27)
+) = range(28)
 METER_FIELD_COUNT = _FIRST_BIN + _BIN_COUNT
 
 
@@ -96,7 +97,7 @@ def create_meter(channel: Channel, descriptor: Descriptor | None = None) -> list
     descriptor = descriptor or declared
     meter[:3] = descriptor.mean_kbps, descriptor.burst_kbit, descriptor.deviation_kbps
     meter[_DECLARED_KBPS], meter[_DECLARED_BURST_KBIT] = declared.mean_kbps, declared.burst_kbit
-    meter[_PRIOR_KBPS], meter[_MIN_PICTURE_KBIT] = declared.mean_kbps, declared.mean_kbps / channel.fps / 10
+    meter[_PRIOR_KBPS], meter[_DECLARED_PICTURE_KBIT] = declared.mean_kbps, declared.mean_kbps / channel.fps
     meter[_RECENT_KBPS] = declared.mean_kbps
     # The offset keeps the pictures of common frame rates off the boundaries of the bins.
     meter[_PRIOR_S], meter[_BIN_ELAPSED_S] = _PRIOR_WEIGHT_S, 0.001
@@ -127,18 +128,26 @@ def record_frame(meter: MutableSequence[float], size_kbit: float, interval_s: fl
     if picture_kbit > _OUTLIER_FACTOR * max(meter[BURST_KBIT], meter[MEAN_KBPS]):
         picture_kbit, was_keyframe = picture_kbit * (meter[_OUTLIER_TIMEOUT_S] > 0), True
         meter[_OUTLIER_TIMEOUT_S] = _OUTLIER_INTERVAL_S
+    is_variable = was_variable = meter[_VARIABLE_COUNT] >= _VARIABLE_PICTURE_COUNT
+    # In a periodic stream, a smaller outlier counts with its declared size. The next picture shows any growth.
+    declared_kbit = declared_burst_kbit if was_keyframe else meter[_DECLARED_PICTURE_KBIT]
+    meter[_SURPLUS_TIMEOUT_S] -= interval_s
+    if not was_variable and picture_kbit > declared_kbit + declared_kbps * _CONFORMANCE_TOLERANCE_S / 2:
+        if meter[_SURPLUS_TIMEOUT_S] <= 0:
+            picture_kbit, was_keyframe = declared_kbit, True
+        meter[_SURPLUS_TIMEOUT_S] = _OUTLIER_INTERVAL_S
     backlog_kbit = meter[_DECLARED_BACKLOG_KBIT] + picture_kbit
     if backlog_kbit > declared_burst_kbit + declared_kbps * _CONFORMANCE_TOLERANCE_S:
         meter[HAS_EXCEEDED_DECLARATION] = 1.0
     meter[_DECLARED_BACKLOG_KBIT] = max(backlog_kbit - declared_kbps * RATE_MARGIN * interval_s, 0.0)
-    is_variable = was_variable = meter[_VARIABLE_COUNT] >= _VARIABLE_PICTURE_COUNT
     if not was_variable:
         if not was_keyframe:
+            min_picture_kbit = meter[_DECLARED_PICTURE_KBIT] / 10
             previous_kbit, meter[_PREVIOUS_PICTURE_KBIT] = meter[_PREVIOUS_PICTURE_KBIT], picture_kbit
-            threshold_kbit = max(_VARIABLE_SIZE_RATIO * min(picture_kbit, previous_kbit), meter[_MIN_PICTURE_KBIT])
+            threshold_kbit = max(_VARIABLE_SIZE_RATIO * min(picture_kbit, previous_kbit), min_picture_kbit)
             if previous_kbit > 0 and max(picture_kbit, previous_kbit) > threshold_kbit:
                 meter[_VARIABLE_COUNT] += 1
-            elif meter[_BIN_INDEX] >= _BIN_COUNT and picture_kbit > meter[_MIN_PICTURE_KBIT]:
+            elif meter[_BIN_INDEX] >= _BIN_COUNT and picture_kbit > min_picture_kbit:
                 meter[_VARIABLE_COUNT] = max(meter[_VARIABLE_COUNT] - _VARIABLE_COUNT_DECAY, _MIN_VARIABLE_COUNT)
         if meter[HAS_EXCEEDED_DECLARATION]:
             meter[_VARIABLE_COUNT] = _VARIABLE_PICTURE_COUNT
