@@ -6,9 +6,7 @@ from relaytree.model.sizing import Descriptor
 from tests.support.planning import EngineDriver, create_topology, create_trunk
 
 
-@pytest.mark.parametrize(
-    "is_viewer_first", [True, pytest.param(False, marks=pytest.mark.xfail(reason="T3", strict=True))]
-)
+@pytest.mark.parametrize("is_viewer_first", [True, False])
 def test_variable_stream_within_its_declaration_is_served_where_that_fits(is_viewer_first: bool) -> None:
     driver = EngineDriver(create_topology([1], [create_trunk(0, 1, capacity_mbps=2)]), [(0, 1)] * is_viewer_first)
     driver.settle()

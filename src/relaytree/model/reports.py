@@ -48,7 +48,7 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     short_sources: tuple[int, ...] = ()
     # Origins only: the descriptors that the meters have published, where they differ from the plan's.
     descriptors: dict[int, Descriptor] = {}
-    # Those of `descriptors` whose traffic still fits the declared one. Their streams do not end if a link cannot grow.
+    # Origins only: variable streams that still fit their declared descriptors, which apply if a link cannot grow.
     conforming_channels: tuple[int, ...] = ()
     # Origins only: the channels that have a working publisher, which may stand by.
     published_channels: list[int] = []

@@ -148,10 +148,11 @@ class PlanningEngine:
             self._draining_nodes ^= {node}
             self._invalidate_availability()
         self.set_floors(node, {target: rate for target, rate in report.floor_kbps.items() if 0 <= target < node_count})
-        if report.descriptors:
+        if not state.nodes["is_edge"][node]:
             own_channels = set(np.flatnonzero(state.channels["origin"] == node).tolist())
             descriptors = {key: value for key, value in report.descriptors.items() if key in own_channels}
-            self.set_descriptors(descriptors, report.conforming_channels)
+            self._planner.descriptors.conforming_channels -= own_channels
+            self.set_descriptors(descriptors, list(own_channels.intersection(report.conforming_channels)))
 
     def update_demand(self, channels: NDArray[Any], edges: NDArray[Any], viewer_counts: NDArray[Any]) -> None:
         """Set the viewer count of each (channel, edge) pair; the last row of a pair wins."""
@@ -469,6 +470,7 @@ class PlanningEngine:
         self._update_availability(now_s)
         planner.descriptors.adopt_pending()
         planner.serve_changed_demand()
+        planner.descriptors.restore_declarations(is_retry_due=Cause.INTERVAL in causes)
         self._update_origins(causes, now_s)
         if has_expired_overlaps or (Cause.DEMAND in causes and Cause.BLOCKED not in causes):
             planner.resolver.retry_congested_channels()

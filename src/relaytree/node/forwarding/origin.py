@@ -205,7 +205,8 @@ class Origin:
             descriptor = Descriptor(measured.mean_kbps, measured.burst_kbit, measured.deviation_kbps)
             if descriptor != plan.get_descriptor(index) and plan.can_publish(index):
                 report.descriptors[index] = descriptor
-                report.conforming_channels += (index,) * isinstance(measured, PrecautionaryDescriptor)
+            if isinstance(measured, PrecautionaryDescriptor) and plan.can_publish(index):
+                report.conforming_channels += (index,)
 
     def handle_own_stall(self, stall_s: float) -> None:
         now_s = self._node.clock()

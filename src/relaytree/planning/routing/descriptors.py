@@ -51,11 +51,12 @@ class ChannelDescriptors:
         self._network, self._demand, self._editor, self._router = network, demand, editor, router
         self.adopted = adopted  # Replaced, never modified, because plans share it.
         self.pending: dict[int, Descriptor] = {}
-        self._conforming_channels: set[int] = set()  # From `NodeReport.conforming_channels`.
+        self.conforming_channels: set[int] = set()  # From `NodeReport.conforming_channels`.
+        self._unserved_counts: dict[int, int] = {}  # By channel, after its latest trial of the declared descriptor.
 
     def record_descriptors(self, descriptors: Mapping[int, Descriptor], conforming_channels: Collection[int]) -> bool:
         """Keep the valid descriptors that are new for `adopt_pending`, and return whether any is pending."""
-        self._conforming_channels = (self._conforming_channels - descriptors.keys()).union(conforming_channels)
+        self.conforming_channels = (self.conforming_channels - descriptors.keys()).union(conforming_channels)
         for channel, descriptor in descriptors.items():
             is_valid = 0 < descriptor.mean_kbps < _MAX_VALUE and 0 < descriptor.burst_kbit < _MAX_VALUE
             if self.adopted.get(channel) == descriptor:
@@ -72,7 +73,7 @@ class ChannelDescriptors:
         network, descriptors, self.pending = self._network, self.pending, {}
         while descriptors:
             channels, old_descriptors = np.array(list(descriptors)), self.adopted
-            is_optional = np.isin(channels, list(self._conforming_channels))
+            is_optional = np.isin(channels, list(self.conforming_channels))
             is_optional &= network.state.channels["variance"][channels] == 0
             if not is_optional.any():
                 self._adopt_descriptors(descriptors)
@@ -85,6 +86,27 @@ class ChannelDescriptors:
             network.restore_snapshot(snapshot)
             is_omitted, self.adopted = is_optional & (has_loss | ~has_loss[is_optional].any()), old_descriptors
             descriptors = {channel: descriptors[channel] for channel in channels[~is_omitted].tolist()}
+
+    def restore_declarations(self, is_retry_due: bool) -> None:
+        """Return each conforming channel to its declared descriptor if that serves more of its pairs."""
+        network, channels = self._network, np.array(sorted(self.conforming_channels), np.intp)
+        records = network.state.channels[channels]
+        counts = dict(
+            zip(channels.tolist(), (records["unserved_count"] * (records["variance"] > 0)).tolist(), strict=True)
+        )
+        old_counts, self._unserved_counts = {} if is_retry_due else self._unserved_counts, counts
+        channels = np.array([each for each, count in counts.items() if count > old_counts.get(each, 0)], np.intp)
+        while len(channels):
+            snapshot, old_descriptors = network.create_snapshot(channels), self.adopted
+            was_served, definitions = self._check_served(channels), network.topology.channels
+            self._adopt_descriptors(
+                {each: compute_declared_descriptor(definitions[each]) for each in channels.tolist()}
+            )
+            has_gain = self._check_served(channels).sum(axis=1) > was_served.sum(axis=1)
+            if has_gain.all():
+                return
+            network.restore_snapshot(snapshot)
+            channels, self.adopted = channels[has_gain], old_descriptors
 
     def _check_served(self, channels: NDArray[np.intp]) -> NDArray[np.bool_]:
         flags = self._network.state.flags[channels]
