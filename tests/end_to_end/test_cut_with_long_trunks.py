@@ -2,14 +2,11 @@
 
 import asyncio
 
-import pytest
-
 from relaytree.testbed.cluster.launcher import start_cluster
 from relaytree.testbed.emulator.network import NetworkFaults
 from tests.support.recorded_load import create_topology, record_load
 
 
-@pytest.mark.xfail(reason="R2")
 async def test_streams_survive_a_cut_whose_detour_takes_270_ms(tmp_path) -> None:
     trunks = [("cloud", "a", 10, 0.5), ("cloud", "b", 90, 0.5), ("b", "c", 90, 0.1), ("c", "a", 90, 0.1)]
     topology = create_topology({"a": 2, "b": 2, "c": 2}, trunks, channel_count=1)

@@ -6,8 +6,6 @@ import itertools
 from collections.abc import AsyncIterator
 from pathlib import Path
 
-import pytest
-
 from relaytree.testbed.cluster.launcher import start_cluster
 from relaytree.testbed.emulator.network import NetworkFaults
 from tests.support.recorded_load import RecordedLoad, ViewerHistory, create_topology, record_load
@@ -47,9 +45,15 @@ async def test_site_beyond_the_hop_limit_does_not_block_the_repair_of_others(tmp
         assert not silent_edges - {"t6-0"}, f"20 s after the cut, {sorted(silent_edges)} have no frames"
 
 
-@pytest.mark.xfail(reason="N5")
 async def test_streams_survive_a_cut_that_requires_a_tunnel_of_three_hops(tmp_path) -> None:
     async with cut_ring(tmp_path, 4, 14) as (_, viewers):
         await asyncio.sleep(5)
         ends = [end for viewer in viewers for end in viewer.ends]
         assert not ends, f"{len(ends)} streams ended; the first: {ends[0]}"
+
+
+async def test_streams_survive_a_cut_that_requires_a_tunnel_of_five_hops(tmp_path) -> None:
+    async with cut_ring(tmp_path, 6, 5) as (_, viewers):
+        await asyncio.sleep(10)
+        assert [end for viewer in viewers for end in viewer.ends] == []
+        assert "tunnel_opened" in (tmp_path / "cluster/logs/t6-0.log").read_text()

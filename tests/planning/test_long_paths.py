@@ -34,7 +34,7 @@ def test_join_waits_for_the_round_trip_of_a_long_path(delays_ms):
 
 @pytest.mark.parametrize(
     ("delay_ms", "edge_count", "watched_count"),
-    [(200, 2, 4), (250, 2, 4), (250, 3, 6), (250, 4, 8), pytest.param(320, 4, 0, marks=pytest.mark.xfail(reason="R3"))],
+    [(200, 2, 4), (250, 2, 4), (250, 3, 6), (250, 4, 8), (320, 4, 0), (190, 2, 0), (135, 3, 0)],
 )
 def test_distant_joins_beyond_the_headroom_are_served(delay_ms, edge_count, watched_count):
     cluster = start_cluster([edge_count], [create_trunk(0, 1, delay_ms=delay_ms)], channel_count=24)

@@ -100,7 +100,6 @@ def test_repair_that_saturates_the_standby_ends_no_stream():
     assert count_ended_streams(cluster) == 0
 
 
-@pytest.mark.xfail(reason="K19")
 def test_failure_in_a_ring_of_single_edges_ends_no_stream_without_a_planner():
     rows = [(11, 0.07), (7, 0.08), (12, 0.26), (6, 0.06), (8, 0.07), (9, 0.28), (5, 0.08)]
     trunks = [create_trunk(0, 1, 0.55, 10), create_trunk(0, 4, 0.55, 3)]

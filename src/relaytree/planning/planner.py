@@ -9,9 +9,10 @@ from relaytree.model.directives import Directives
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.plan import Plan
 from relaytree.model.topology import Topology
+from relaytree.planning.capacity.bypasses import BypassSpare
 from relaytree.planning.capacity.deputies import size_deputy_spare
 from relaytree.planning.capacity.heals import size_heal_headroom
-from relaytree.planning.capacity.joins import iterate_join_headroom
+from relaytree.planning.capacity.joins import add_distant_arrivals, iterate_join_headroom
 from relaytree.planning.capacity.protection import iterate_protection, set_standby_queue_delay
 from relaytree.planning.capacity.reservations import find_short_links, restore_reservations
 from relaytree.planning.demand.demand import Demand
@@ -86,6 +87,7 @@ class Planner:
         self.lanes = LaneLayout(self.network, self.graph, self.editor, settings, strategy, self._saved_state.lanes)
         self._lane_descriptors = self.descriptors.adopted  # Those that `update_lanes` has seen.
         self.floors = LinkFloors(self.network, self.editor, self.router, self.lanes)
+        self._bypasses = BypassSpare(self.network, self.graph)
         self.unprotected_pair_count = 0
         self._is_sizing_outdated = self._has_events = False
         self._all_channels = np.arange(len(topology.channels), dtype=np.int32)
@@ -319,22 +321,28 @@ class Planner:
             yield
             branches = add_idle_branches(self.network, list_branches(self.network))
             is_short = yield from self._iterate_protection(branches, None, step_count)
+        lacks_backup = branches["is_unprotected"].copy()
+        if self._settings.protection != Protection.NONE:
+            yield from self._bypasses.iterate_spare(branches, lacks_backup, step_count)
         if is_short.any():
             yield from self._iterate_protection(branches, is_short, step_count)
-        if self._settings.protection != Protection.NONE:
-            self.unprotected_pair_count = int(np.count_nonzero(branches["is_unprotected"]))
-        else:
-            self.unprotected_pair_count = int(self.network.state.channels["served_count"].sum())
         links = self.network.links
         spare_kbps = np.bincount(
             links["hop"], self.network.state.headrooms["protection_kbps"][: len(links)], len(self.network.state.hops)
         )
         self.graph.trunk_spare_kbps = spare_kbps[: len(self.network.trunks)].astype(np.float64)
         arrivals = self.demand.forecast_arrivals(self._settings.join_horizon_s, self.editor.now_s)
+        if self._settings.join_horizon_s:
+            add_distant_arrivals(self.network, self.graph, arrivals)
         self.editor.session_duration_s = self.demand.session_duration_s
         yield from iterate_join_headroom(self.network, arrivals, step_count)
         if self._settings.protection != Protection.NONE:
             size_deputy_spare(self.network, branches, self._is_pinned)
+            if not self._bypasses.reserve_spare():
+                branches["is_unprotected"] |= lacks_backup
+            self.unprotected_pair_count = int(np.count_nonzero(branches["is_unprotected"]))
+        else:
+            self.unprotected_pair_count = int(self.network.state.channels["served_count"].sum())
         self.update_heal_headroom()
 
     def update_heal_headroom(self) -> None:

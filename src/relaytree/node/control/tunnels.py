@@ -23,7 +23,7 @@ from relaytree.runtime.messages import MessageConnection, start_client_session
 from relaytree.runtime.streams import Streams, forward_streams, open_streams
 from relaytree.runtime.tls import Credentials, Identity
 
-MAX_HOP_COUNT = 4
+MAX_HOP_COUNT = 32  # A path within the default delay bound has no more.
 MAX_SERVED_TUNNEL_COUNT = 256
 NEIGHBOR_BATCH_SIZE = 6  # This many more neighbors are asked in each RESPONSE_CHECK_INTERVAL_S.
 

@@ -9,6 +9,7 @@ from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Load, compute_channel_load
 from relaytree.node.forwarding import frames
 from relaytree.node.forwarding.origin import Origin
+from relaytree.node.forwarding.parent_selection import find_fallback_parents
 from relaytree.node.forwarding.state import Channel, Downstream, NodeState, OutgoingLink, Phase
 from relaytree.node.forwarding.upstream import MAX_HOP_COUNT, UpstreamManager
 from relaytree.node.links.wire import (
@@ -30,7 +31,7 @@ from relaytree.node.links.wire import (
 )
 from relaytree.node.recovery import missing_frames, replays
 from relaytree.node.recovery.ranges import decode_range
-from relaytree.node.timing import AVOIDANCE_DURATION_S, DISPLACEMENT_DURATION_S, RECOVERY_BOUND_S
+from relaytree.node.timing import AVOIDANCE_DURATION_S, CHECK_INTERVAL_S, DISPLACEMENT_DURATION_S, RECOVERY_BOUND_S
 
 # Smaller changes of the predicted delay are not passed on. A stale value that is too high could refuse a feasible join.
 DELAY_DECREASE_THRESHOLD_MS = 0.005
@@ -272,7 +273,11 @@ class DownstreamManager:
         active = downstream.channel.active
         if active is None or active.path_state is not PathState.LOST:
             return False
-        return not downstream.has_alternative and downstream.link.target != active.link.source
+        plan, child = self._node.plan, downstream.link.target
+        is_remote = plan.directory.nodes[child].site != plan.directory.nodes[plan.index].site
+        if is_remote and child in find_fallback_parents(self._node, downstream.channel):
+            return False  # A bypass may lead through the child.
+        return not downstream.has_alternative and child != active.link.source
 
     def _would_block_link(self, downstream: Downstream) -> bool:
         """Return whether the child would begin with so much of an outsized frame that the other channels are late."""
@@ -331,10 +336,12 @@ class DownstreamManager:
 
     def _handle_frame_request(self, downstream: Downstream, request: RequestFrames) -> None:
         channel, now_s = downstream.channel, self._node.clock()
-        downstream.requested_ranges = [decode_range(each, now_s) for each in request.ranges]
+        # The timeouts are the child's, so they include the round trip. Their margin covers that of a short link.
+        start_s = now_s - max(0.0, 2 * downstream.link.row.fixed_delay_ms / 1000 - CHECK_INTERVAL_S)
+        downstream.requested_ranges = [decode_range(each, start_s) for each in request.ranges]
         if not channel.is_origin:
             for each in request.ranges:
-                missing_frames.require_frames(channel, decode_range(each, now_s), now_s)
+                missing_frames.require_frames(channel, decode_range(each, start_s), now_s)
         if downstream.phase is Phase.GRANTED:
             replays.serve_requests(self._node, downstream)
         if channel.missing_ranges:

@@ -69,6 +69,8 @@ def select_parent(
         parents = [primary, backup]
     if demand.requires_backup and demand.kind is RequestKind.REPAIR:
         parents += find_fallback_parents(node, channel)
+        if _is_primary_path_reversed(node, channel):
+            parents.sort(key=lambda parent: parent == primary or parent in node.plan.site_edges)
     avoided_link, now_s = None, node.clock()
     for parent in (each for each in parents if each not in excluded_parents):
         if not _depends_on_node(channel, parent) and (link := get_usable_link(node, channel, parent)) is not None:
@@ -133,29 +135,48 @@ def _has_fallback_request(channel: Channel) -> bool:
     )
 
 
+def _is_primary_path_reversed(node: NodeState, channel: Channel) -> bool:
+    """Return whether this node is a main standby on a bypass into the site of its primary source."""
+    nodes, (source, backup_source) = node.plan.directory.nodes, node.plan.get_sources(channel.index)
+    return (
+        source != NO_NODE
+        and channel.parents[1] == backup_source
+        and _has_fallback_request(channel)
+        and any(nodes[child].site == nodes[source].site for child in channel.waiting_downstreams)
+    )
+
+
 def _has_failure_spare(row: Link) -> bool:
     return row.join_limit_kbps < row.limit_kbps
 
 
-def find_fallback_parents(node: NodeState, channel: Channel) -> list[int]:
-    """Return the sources of the other links with failure spare, which stand in for a standby that has failed."""
-    plan, links = node.plan, node.incoming_links
+def requires_fallback(node: NodeState, channel: Channel) -> bool:
+    """Return whether a repair has found a parent unusable, at this node or at a child."""
+    links = node.incoming_links
     is_cut_off = any(_is_parent_cut_off(channel, links[parent]) for parent in channel.parents if parent in links)
-    if not (is_cut_off or _has_fallback_request(channel)):
+    return is_cut_off or bool(channel.tried_parents) or _has_fallback_request(channel)
+
+
+def find_fallback_parents(node: NodeState, channel: Channel) -> list[int]:
+    """Return the sources of the other links with failure spare: deputies of a failed standby, and then bypasses."""
+    plan, links = node.plan, node.incoming_links
+    if not requires_fallback(node, channel):
         return []
-    nodes, origin = plan.directory.nodes, plan.directory.channels[channel.index].origin
+    nodes, origin = plan.directory.nodes, plan.get_assignment(channel.index).node
     sites = [nodes[each].site for each in (plan.index, *reversed(plan.get_sources(channel.index))) if each != NO_NODE]
     sources = [
         source
         for source, link in links.items()
         if _has_failure_spare(link.row)
         and source not in channel.parents
-        and nodes[source].site in sites
         and (nodes[source].role == "edge" or source == origin)
     ]
     sources.sort(key=lambda source: source == origin)  # The origin's spare is for the channels that no edge receives.
+    deputies = [source for source in sources if nodes[source].site in sites]
     # A deputy has a source in another site. Its local ones are relays, whose spare is for their own channels.
-    return [source for source in sources if nodes[source].site != sites[0]] or sources
+    deputies = [source for source in deputies if nodes[source].site != sites[0]] or deputies
+    bypasses = [source for source in sources if nodes[source].site not in sites]
+    return deputies + sorted(bypasses, key=lambda source: (source != origin, links[source].row.fixed_delay_ms))
 
 
 def _has_failed_primary_path(channel: Channel) -> bool:

@@ -21,6 +21,7 @@ from relaytree.node.forwarding.parent_selection import (
     has_alternative,
     is_new_load,
     is_replacing_failed_relay,
+    requires_fallback,
     select_parent,
 )
 from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Phase, Upstream, has_count_changed
@@ -90,10 +91,21 @@ class UpstreamManager:
         if channel.is_healthy or upstream is None or probe.hop_count > MAX_HOP_COUNT:
             return
         if probe.initiator != node.plan.index:
-            node.send_to_parent(upstream.link, CycleProbe(channel.index, probe.initiator, probe.hop_count + 1))
-        elif upstream is channel.candidate:
+            self._send_cycle_probe(upstream, probe)
+        elif upstream is channel.candidate and probe.subscription_id in (None, upstream.subscription_id):
             name = node.get_node_name(upstream.link.source)
             self.fail_upstream(upstream, Refusal("unreachable", f"{name} waits for {node.plan.name}"))
+
+    def _send_cycle_probe(self, upstream: Upstream, received_probe: CycleProbe | None = None) -> None:
+        """The first node with another parent becomes `initiator`. Any other would end all requests of the cycle."""
+        node, channel = self._node, upstream.channel
+        can_leave = upstream is channel.candidate and select_parent(node, channel, compute_demand(channel)) is not None
+        probe = CycleProbe(channel.index, node.plan.index, 0, can_leave, upstream.subscription_id)
+        if received_probe is not None:
+            if received_probe.has_alternative or not can_leave:
+                probe = received_probe
+            probe.hop_count = received_probe.hop_count + 1
+        node.send_to_parent(upstream.link, probe)
 
     def close_upstream(self, upstream: Upstream, is_known_to_parent: bool = False) -> None:
         """End a subscription at once: its frames are discarded from now on, so no acknowledgement is required."""
@@ -392,7 +404,7 @@ class UpstreamManager:
         elif candidate is not None and now_s >= candidate.probe_time_s:
             candidate.probe_time_s = now_s + timing.CYCLE_PROBE_INTERVAL_S
             if channel.downstreams:
-                node.send_to_parent(candidate.link, CycleProbe(channel.index, node.plan.index, 0))
+                self._send_cycle_probe(candidate)
         is_repaired_above = (
             active is not None
             and active.path_state is PathState.LOST
@@ -492,6 +504,8 @@ class UpstreamManager:
         else:
             upstream.has_alternative = has_alternative(node, channel, link.source, demand)
             self._send_subscribe(upstream, demand.hop_count, now_s)
+            if demand.kind is RequestKind.REPAIR and channel.downstreams and requires_fallback(node, channel):
+                self._send_cycle_probe(upstream)
 
     def _subscribe_if_timely(self, upstream: Upstream, hop_count: int, now_s: float) -> None:
         """A move waits while its link is much slower than planned. It is reported, so an epoch corrects the plan."""

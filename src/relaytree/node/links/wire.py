@@ -198,6 +198,8 @@ class CycleProbe(Message, tag=14):
     channel: ChannelIndex
     initiator: Counter
     hop_count: Counter
+    has_alternative: bool = False  # `initiator` can leave the cycle for another parent.
+    subscription_id: int | None = None  # Of the request of `initiator`. Earlier releases do not pass it on.
 
 
 ChildMessage: TypeAlias = (

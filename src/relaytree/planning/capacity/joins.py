@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from relaytree.model.node_plan import INGRESS, NO_NODE
 from relaytree.model.sizing import LOAD_FIELDS
 from relaytree.planning.capacity.protection import clear_headroom, prepare_link, reserve_backup_links, size_with_failure
+from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import (
     ACTIVE,
@@ -38,6 +39,9 @@ _SPARE_SHARE, _MAX_EXTRA_JOIN_COUNT = 0.05, 2
 _SITES_PER_BLOCK = 64
 # Joins are summed in this many groups of channels, so that rounding does not depend on the number of threads.
 _JOIN_GROUP_COUNT = 8
+# A join that needs an epoch crosses its path up to ten times, so beyond this delay the answer would take over 1.65 s.
+# Such a site has standing headroom for a burst of this many viewers. See journal/R3-distant-joins-are-refused.md.
+_MAX_EPOCH_JOIN_DELAY_MS, _DISTANT_ARRIVAL_COUNT = 140.0, 32
 
 _WORST_JOINS_DTYPE = create_dtype(rate_kbps="f8", total="f8", density="f8")
 _EDGE_JOINS_DTYPE = create_dtype(**dict.fromkeys((*JOIN_SUM_FIELDS, *JOIN_MAX_FIELDS, "arrival_share"), "f4"))
@@ -63,6 +67,15 @@ def _get_load(channel: Record) -> tuple[Any, Any, Any]:
         np.float32(channel.burst_power / channel.rate_kbps),
         np.float32(channel.variance / channel.rate_kbps),
     )
+
+
+def add_distant_arrivals(network: Network, graph: SiteGraph, arrivals: Rates) -> None:
+    """Raise `arrivals` where an epoch would admit a join too late."""
+    channels, is_distant = network.state.channels, graph.compute_propagation_ms() > _MAX_EPOCH_JOIN_DELAY_MS
+    for site in np.flatnonzero(is_distant.any(axis=0)):
+        is_feasible = graph.fastest_ms[channels["origin_slot"], site] <= channels["delay_bound_ms"]
+        rows = np.flatnonzero(is_distant[channels["origin_slot"], site] & is_feasible & ~network.is_channel_removed)
+        arrivals[rows, site] = arrivals[rows, site].clip(0) + _DISTANT_ARRIVAL_COUNT / max(len(rows), 1)
 
 
 def iterate_join_headroom(network: Network, arrivals: Rates, step_count: int) -> Iterator[None]:

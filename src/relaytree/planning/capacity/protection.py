@@ -85,7 +85,7 @@ def iterate_protection(
     # By [origin slot, site]: the link from `standby_sources`. The index of a missing link is never read.
     sources, standbys = (indexes.clip(max=len(nodes) - 1) for indexes in (state.standby_sources, state.main_standbys))
     trunk_links = headrooms["backup_index"][state.link_indexes[sources, standbys]]
-    (offsets, top_branches), results = _list_failures(network, branches, has_trunk_cuts), []
+    (offsets, top_branches), results = list_failures(network, branches, has_trunk_cuts), []
 
     def simulate_failures(failures: Positions, positions: Positions) -> None:
         results.append(private_links := links.copy())
@@ -116,7 +116,7 @@ def set_standby_queue_delay(network: Network, fastest_ms: NDArray[np.float64]) -
     ).round(-1)
 
 
-def _list_failures(network: Network, branches: Records, has_trunk_cuts: bool) -> tuple[Positions, Indexes]:
+def list_failures(network: Network, branches: Records, has_trunk_cuts: bool) -> tuple[Positions, Indexes]:
     """Return offsets and rows of `branches`: failure n interrupts the subtrees of `rows[offsets[n] : offsets[n + 1]]`.
 
     The failures are those of the nodes, and then the cuts of the trunks, which affect both directions.
@@ -247,7 +247,7 @@ def _simulate_failures(
     path: Indexes,
     touched_links: Indexes,
 ) -> None:
-    """Write the worst loads of `links`. `offsets` and `top_branches` are the result of `_list_failures`."""
+    """Write the worst loads of `links`. `offsets` and `top_branches` are the result of `list_failures`."""
     stamp = -1
     for failure in failures:
         is_cut = failure >= len(nodes)

@@ -114,6 +114,14 @@ class SiteGraph:
         fastest_ms[network.state.nodes["rank"][network.origins] == UNUSABLE] = np.inf
         return fastest_ms
 
+    def compute_propagation_ms(self) -> Floats:
+        """Return the least sum of trunk delays by [origin slot, site], or 0 if there is no path."""
+        site_count, delays_ms = len(self.site_surcharges), self._network.trunks["delay_ms"]
+        graph = create_graph(site_count, self.sources, self.targets, self.prices, delays_ms)
+        arrivals_ms = {root: compute_fastest_arrivals_ms(graph, root) for root in set(self.roots.tolist())}
+        table_ms: Floats = np.reshape([arrivals_ms[root] for root in self.roots], self.fastest_ms.shape)
+        return np.nan_to_num(table_ms, posinf=0)
+
     def create_graph(self, costs: Floats, hop_margin_ms: float = 0.0) -> Graph:
         return create_graph(
             len(self.site_surcharges), self.sources, self.targets, costs, self.delays_ms + hop_margin_ms
