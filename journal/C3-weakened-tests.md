@@ -15,4 +15,6 @@
 | expiry of a resume | 1.35 s | Takes 1.40 s, which is within the promise. Both limits run. |
 | random slowdowns | 16 seeds in the suite | 6 of 100 fail, each behind a relay throttled to 58 to 93%. 679ea37 also fails 6: seed 25 instead of 23. |
 
-**Remains.** No job draws new Hypothesis examples. The live random faults have two seeds, and none combines periodic video with slowdowns.
+`.ci/run` draws new Hypothesis examples for each version of the source. A random seed would make its result unrepeatable.
+
+**Remains.** The live random faults have two seeds, and none combines periodic video with slowdowns.

@@ -3,8 +3,11 @@
 import os
 
 import pytest
+from hypothesis import settings
 
 CPUS_PER_WORKER = 4
+
+settings.register_profile("seeded", settings.get_profile("ci"), derandomize=False)  # For --hypothesis-seed.
 
 
 def pytest_xdist_auto_num_workers() -> int:
