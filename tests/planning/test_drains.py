@@ -139,6 +139,17 @@ def test_stopping_relay_is_relieved_in_time_on_full_trunks(capacity_mbps: float,
     assert max(map(len, cutovers)) == has_cutovers
 
 
+@pytest.mark.parametrize(("delay_ms", "expected_relay"), [(200.0, 2), (500.0, 1)])
+def test_trunk_that_is_slower_than_declared_is_an_alternative_within_the_bound(delay_ms, expected_relay) -> None:
+    trunks = [create_trunk(0, 1), create_trunk(0, 2), create_trunk(1, 3), create_trunk(2, 3, 0.5)]
+    driver = EngineDriver(create_topology([1, 1, 1], trunks), [(0, 1), (0, 2), (0, 3)])
+    driver.settle()
+    driver.engine.handle_report(NodeReport(3, 0, driver.plan.epoch, slow_sources_ms={2: delay_ms}))
+    assert driver.settle(5).paths[0, 3] == [3, 1, 0]
+    driver.engine.set_directives(Directives(drained_trunks=frozenset({(1, 3)})))
+    assert driver.settle(5).paths[0, 3] == [3, expected_relay, 0]
+
+
 def test_unchanged_credentials_do_not_restart_the_moves_of_a_drain() -> None:
     driver = EngineDriver(create_diamond(), [(0, 3)])
     set_drains(driver, nodes=[1])

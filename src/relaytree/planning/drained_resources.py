@@ -10,6 +10,7 @@ from relaytree.model.directives import Directives
 from relaytree.model.plan import Plan
 from relaytree.model.route_senders import find_route_senders
 from relaytree.model.topology import Topology
+from relaytree.planning.failures.slow_links import MIN_EXCESS_MS
 from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import DRAINING, EVACUATED, IMPAIRED
@@ -60,12 +61,23 @@ class DrainedResources:
     def _write_levels(self) -> None:
         state = self._network.state
         state.nodes["drain_level"] = state.hops["drain_level"] = state.nodes["is_closed"] = state.hops["is_closed"] = 0
-        for resources, level in ((self._drained, DRAINING), (self.evacuated, EVACUATED), (self._impaired, IMPAIRED)):
+        # The plan allows for a trunk's measured delay, so a drain ranks above that. It ranks below a lack of capacity.
+        delayed = self._list_delayed_trunks() - self._drained if self._drained else frozenset()
+        for resources, level, is_closed in (
+            (delayed, DRAINING, False),
+            (self._drained, EVACUATED if delayed else DRAINING, False),
+            (self.evacuated, EVACUATED, not self._is_reopened),
+            (self._impaired - delayed, IMPAIRED, False),
+        ):
             nodes = [each for each in resources if not isinstance(each, tuple) and state.nodes["is_edge"][each]]
             hops = [state.hop_indexes[each] for each in resources if isinstance(each, tuple)]
             for table, rows in ((state.nodes, nodes), (state.hops, hops)):
                 table["drain_level"][rows] = level
-                table["is_closed"][rows] |= level == EVACUATED and not self._is_reopened
+                table["is_closed"][rows] |= is_closed
+
+    def _list_delayed_trunks(self) -> _Resources:
+        trunks = zip(self._network.topology.trunks, self._network.trunks["delay_ms"].tolist(), strict=True)
+        return frozenset(trunk.sites for trunk, delay_ms in trunks if delay_ms > trunk.delay_ms + MIN_EXCESS_MS)
 
 
 def _list_drained(directives: Directives) -> _Resources:
