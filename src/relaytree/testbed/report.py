@@ -21,6 +21,7 @@ from relaytree.testbed.checker.runner import check_run
 from relaytree.testbed.checker.violations import SAFETY_KINDS, Kind, Violation
 from relaytree.testbed.history.manifest import LoadSettings
 from relaytree.testbed.history.run import read_run_history
+from relaytree.testbed.served_demand import remove_refused_periods
 from relaytree.testbed.simulation.metro_bound import compute_metro_lower_bound
 from relaytree.testbed.viewer_statistics import FaultEffect, ViewerStatistics
 
@@ -95,7 +96,8 @@ def create_report(directory: Path) -> Report:
     ]
     boundaries_s = np.append(np.arange(viewers.second_count), duration_s)
     costs_by_second = np.diff(_integrate_costs(observations, save_times_s, boundaries_s), axis=0)
-    played_scenario = Scenario(observations.topology, manifest.load.select_played_demand(history.scenario))
+    played_demand = manifest.load.select_played_demand(history.scenario)
+    served_scenario = Scenario(observations.topology, remove_refused_periods(played_demand, viewers.refused_periods_s))
     node_cpu_time_s = sum(manifest.cpu_time_s_by_role.get(role, 0.0) for role in ("origin", "edge"))
     timed_frame_count = int(viewers.frames_by_second.sum())  # Like the CPU time, it excludes the warm-up.
     overload_count = violation_counts[Kind.OVERLOAD] - is_saturated_by_nodes(observations, viewers.frames_by_second)
@@ -107,8 +109,8 @@ def create_report(directory: Path) -> Report:
         else "passed",
         duration_s=round(duration_s, 3),
         bill=create_bill(costs_by_second.sum(axis=0) / duration_s),
-        lower_bound=compute_average_lower_bound(played_scenario, duration_s),
-        metro_lower_bound=compute_metro_lower_bound(played_scenario, duration_s) if manifest.load.is_steered else None,
+        lower_bound=compute_average_lower_bound(served_scenario, duration_s),
+        metro_lower_bound=compute_metro_lower_bound(served_scenario, duration_s) if manifest.load.is_steered else None,
         request_count=int(viewers.requests_by_second.sum()),
         retry_count=viewers.retry_count,
         redirected_request_count=viewers.redirected_request_count,

@@ -51,6 +51,7 @@ class ViewerStatistics:
         self.redirected_request_count = self.twice_redirected_request_count = 0
         self.worst_p99_delay_s = self.worst_keyframe_p99_delay_s = self.max_stall_s = 0.0
         self.requested_pair_time_s = self.unserved_pair_time_s = 0.0
+        self.refused_periods_s: dict[tuple[int, int], list[tuple[float, float]]] = {}  # As `served_demand.Periods`.
         self.fault_effects = [self._create_fault_effect(outage) for outage in observations.faults.outages]
 
     def measure_pair(self, pair: Pair, samples: DelaySamples) -> None:
@@ -66,6 +67,7 @@ class ViewerStatistics:
             if not stream.is_continued:
                 self._measure_service_time(pair, streams := stream.list_viewer_streams())
                 self._measure_fault_effects(streams)
+                self._record_refused_periods(streams)
         # Several steered viewers share a pair, and each of its frames counts once.
         indexes = np.unique(np.concatenate([stream.sequences for stream in pair.streams]), return_index=True)[1]
         times_s = np.concatenate([stream.receive_times_s for stream in pair.streams])[indexes]
@@ -107,6 +109,14 @@ class ViewerStatistics:
         is_unserved = np.diff(times_s) > pair.delay_bound_s + pair.frame_period_s
         self.requested_pair_time_s += float(intervals_s.sum())
         self.unserved_pair_time_s += float(intervals_s[is_unserved].sum())
+
+    def _record_refused_periods(self, streams: list[Stream]) -> None:
+        """A refusal lasts from its request until the viewer's next one."""
+        end_times_s = [*(stream.request.start_time_s for stream in streams[1:]), streams[-1].request.end_time_s]
+        for stream, end_time_s in zip(streams, end_times_s, strict=True):
+            if stream.is_refused:
+                period_s = stream.request.start_time_s - self._start_time_s, end_time_s - self._start_time_s
+                self.refused_periods_s.setdefault(stream.request.get_demand_pair(), []).append(period_s)
 
     def _measure_fault_effects(self, streams: list[Stream]) -> None:
         faults, end_time_s = self._observations.faults, streams[-1].request.end_time_s

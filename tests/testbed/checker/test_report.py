@@ -132,3 +132,9 @@ def test_late_frames_are_no_live_video(history):
     for frame in history.east.frames[history.east.get_index(10) :]:
         frame.time_s += 0.5
     assert create_report(history.write()).unserved_share == pytest.approx(0.25, abs=0.002)
+
+
+def test_lower_bound_omits_a_viewer_while_it_is_refused(history):
+    history.west.end(-0.5, 10, "refused")
+    history.watch("west-1", 10)
+    assert create_report(history.write()).lower_bound == pytest.approx((2.5 + 0.9) / 2, abs=0.1)

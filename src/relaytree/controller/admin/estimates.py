@@ -205,6 +205,7 @@ def _estimate_in_worker(
     _state: WorkerState, plan: Plan, demand: DemandRows, change: Change, settings: PlannerSettings
 ) -> _Estimate:
     cluster, old_topology = _VirtualCluster(plan, demand, settings), compute_target_topology(plan)
+    old_refusals = cluster.engine.plan.refusals  # `plan` omits those of new viewers, and all new ones during a relief.
     cluster.apply_change(change)
     outcome = cluster.run_until_settled(_FULL_PLAN_COUNT)
     settled_plan, unchanged_outcomes = cluster.engine.plan, []
@@ -216,7 +217,8 @@ def _estimate_in_worker(
         topology = change.topology and merge_topology(settled_plan.topology, old_topology)
         reverted.apply_change(Change(topology, plan.directives))
         unchanged_outcomes.append(reverted.run_until_settled(full_plan_count=1))
-    return _Estimate(outcome, cluster.engine.plan, unchanged_outcomes, cluster.enforced_refusals)
+    is_old = select_rows(old_refusals, compute_table_keys(cluster.enforced_refusals))[1]
+    return _Estimate(outcome, cluster.engine.plan, unchanged_outcomes, cluster.enforced_refusals[~is_old])
 
 
 def _is_at_least_as_capable(topology: Topology, other: Topology) -> bool:
