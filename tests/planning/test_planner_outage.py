@@ -199,6 +199,19 @@ def test_edges_that_an_epoch_declared_lost_join_after_the_heal(
     assert_pairs_join_after_heal(driver, pairs, lost_nodes, lost_trunks, is_epoch_delivered)
 
 
+def test_heal_headroom_precedes_the_unused_rate_of_departed_channels() -> None:
+    channels = [create_channel(index) for index in range(8)]
+    topology = create_topology([1, 1], [create_trunk(0, 1), create_trunk(0, 2)], channels, {ORIGIN: 17.0})
+    pairs = list(product(range(8), (1, 2)))
+    driver = EngineDriver(topology, pairs, PlannerSettings(protection=Protection.NONE, join_horizon_s=0.0))
+    driver.settle(0)
+    driver.engine.set_lost(frozenset([2]), frozenset())
+    driver.set_viewers([(channel, 1) for channel in range(1, 8)], 0)
+    driver.run_for(5.0)
+    healed_pairs = [(channel, 2) for channel in range(8)]
+    assert list(request_pairs(start_overlay(PlanInspector(driver.plan, ())), healed_pairs)) == healed_pairs
+
+
 @pytest.mark.xfail(reason="K20", strict=True)
 def test_lost_main_standby_joins_after_the_heal_with_its_old_epoch() -> None:
     driver = create_random_demand(random.Random(0))

@@ -43,7 +43,6 @@ def test_all_joins_of_20_s_need_no_planner(outage):
     assert outage.served_join_count == outage.join_count
 
 
-@pytest.mark.xfail(reason="A8, K22", strict=True)
 def test_scene_change_that_doubles_the_frame_sizes_delays_no_keyframe(tmp_path):
     """Every 400 s, a scene of 6 s has twice the frame sizes, and its first keyframe is larger still."""
     generator, rows = np.random.default_rng(1), ["time_s,size_bytes,keyframe"]

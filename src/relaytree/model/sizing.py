@@ -42,13 +42,13 @@ _TAIL_DEVIATION_SHARE, _TAIL_MEAN_SHARE = 0.4, 0.02
 # only on the slowest link, and the links of a path rarely have long queues at the same time.
 _QUEUE_SLACK_FRACTION, _MAX_QUEUE_DELAY_MS, _QUEUE_DELAY_STEP_MS = 0.46, 150.0, 10.0
 # Bursts count in this unit, and up to this size, so that their fourth powers sum to an exact integer below 2^53.
-_BURST_UNIT_KBIT, _MAX_BURST_KBIT = 32.0, 65536.0
+BURST_UNIT_KBIT, _MAX_BURST_KBIT = 32.0, 65536.0
 # A stream's rate rarely stays more than this many deviations above its mean.
 PEAK_DEVIATION_COUNT = 4.0
 # Policing allows this many deviations above the mean rate. Above the burst, it allows the smaller of these times at one
 # deviation and at the mean rate, which covers the scene changes of recorded streams.
 _POLICED_DEVIATION_COUNT = 8.0
-_POLICED_DEVIATION_S, _POLICED_MEAN_S = 24.0, 5.0
+_POLICED_DEVIATION_S, _POLICED_MEAN_S = 24.0, 8.0
 
 # The mean rate in kbit/s, the fourth power of the burst, and the variance of the rate. The last two are integers:
 # otherwise the rounding error that a large channel leaves when it is subtracted could exceed a small channel's value.
@@ -92,13 +92,13 @@ def compute_envelope(descriptor: Descriptor) -> Envelope:
 def compute_channel_load(descriptor: Descriptor) -> Load:
     periodic_kbit = _PERIODIC_BURST_FACTOR * descriptor.burst_kbit - _VARIABLE_BURST_S * descriptor.deviation_kbps
     burst_kbit = max(descriptor.burst_kbit, periodic_kbit)
-    burst_power = math.ceil((min(burst_kbit, _MAX_BURST_KBIT) / _BURST_UNIT_KBIT) ** 4)
+    burst_power = math.ceil((min(burst_kbit, _MAX_BURST_KBIT) / BURST_UNIT_KBIT) ** 4)
     return descriptor.mean_kbps, float(burst_power), float(math.ceil(descriptor.deviation_kbps**2))
 
 
 def compute_burst_kbit(load: Load) -> float:
     """Return the most that independent channels with this summed `load` are expected to send at once."""
-    burst_kbit = _BURST_UNIT_KBIT * math.sqrt(math.sqrt(load[1]))
+    burst_kbit = BURST_UNIT_KBIT * math.sqrt(math.sqrt(load[1]))
     return min(burst_kbit, (burst_kbit + _VARIABLE_BURST_S * math.sqrt(load[2])) / _PERIODIC_BURST_FACTOR)
 
 
@@ -108,7 +108,7 @@ def compute_required_kbps(rate_kbps: float, burst_power: float, variance: float,
     The limit holds for one periodic channel, and statistically for independent ones. The result never falls when a
     channel is added or `queue_delay_ms` is lowered. journal/link-sizing.md has the calibration.
     """
-    burst_kbit = _BURST_UNIT_KBIT * math.sqrt(math.sqrt(max(burst_power, 0.0)))
+    burst_kbit = BURST_UNIT_KBIT * math.sqrt(math.sqrt(max(burst_power, 0.0)))
     deviation_kbps, rate_kbps = math.sqrt(max(variance, 0.0)), max(rate_kbps, 0.0)
     buffer_s = BURST_DURATION_S + queue_delay_ms / 1000
     buffer_kbit = _BURST_SIZE_KBIT + rate_kbps * buffer_s

@@ -45,7 +45,7 @@ class LinkFloors:
     def __init__(self, network: Network, editor: TreeEditor, router: Router, lanes: LaneLayout) -> None:
         self._network, self._editor, self._router, self._lanes = network, editor, router, lanes
         self.common_share = 0.0  # The least floor share of every link.
-        self._round_end_s = self._retry_time_s = -math.inf
+        self._round_end_s = self._retry_time_s = self._trunk_round_s = -math.inf
         self._is_unrelieved = np.zeros(len(network.floor_kbps), np.bool_)  # By resource: the last round moved nothing.
         self._rng = np.random.default_rng(0)
 
@@ -82,6 +82,9 @@ class LinkFloors:
         network, editor = self._network, self._editor
         if editor.now_s < self._round_end_s:
             return
+        if editor.now_s >= self._trunk_round_s and self.common_share == 0:
+            has_failed = not self._router.leave_full_trunks(self._rng, editor.now_s + _ROUND_DURATION_S)
+            self._trunk_round_s = editor.now_s + (_RETRY_INTERVAL_S if has_failed else _ROUND_DURATION_S)
         network.are_floors_held, kept_shares = True, self._compute_kept_shares()
         if not ((kept_shares < 1) & ~(self._is_unrelieved & (editor.now_s < self._retry_time_s))).any():
             return

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.sizing import BURST_DURATION_S
+from relaytree.model.sizing import BURST_DURATION_S, BURST_UNIT_KBIT
 from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.links import compute_hop_delay_ms
 from relaytree.planning.tables.state import (
@@ -21,21 +21,26 @@ from relaytree.planning.tables.state import (
     create_dtype,
     entry_kernel,
     inline_kernel,
+    size_link,
     to_float,
     to_int,
 )
 
-# The stages up to `_RESUME` divide the capacities among the limits, and the others divide them again among the
+# The stages up to `_SCENE` divide the capacities among the limits, and the others divide them again among the
 # reservations. The requests of `REQUIRED` and `RESERVED` are granted already.
-STAGE_COUNT = 17
-REQUIRED, _FLOOR, _PROTECTION, _MIN_REPLAY, _JOIN, _PEAK_FLOOR, _DEPUTY, _LEASE, _REPLAY, _HEAL, _RESUME = range(11)
-RESERVED, _RAISE, _HEADROOM, _SHORTER_QUEUE, _HEAL_RESERVATION, _RESUME_RESERVATION = range(_RESUME + 1, STAGE_COUNT)
+STAGE_COUNT = 19
+REQUIRED, _FLOOR, _PROTECTION, _MIN_REPLAY, _JOIN, _PEAK_FLOOR, _DEPUTY, _REPLAY, _HEAL, _LEASE, _RESUME = range(11)
+_SCENE, RESERVED, _RAISE, _HEADROOM, _SHORTER_QUEUE = range(11, 16)
+_HEAL_RESERVATION, _RESUME_RESERVATION, _SCENE_RESERVATION = range(16, STAGE_COUNT)
+# A busy scene precedes its descriptor, so a link's scene headroom lets this many channels double their variability.
+_BUSY_CHANNEL_COUNT, _BUSY_FACTOR = 8, 2.0
+_BUSY_DEVIATION_S = 4.0  # A burst grows by at most this long at one deviation, so periodic streams get no headroom.
 # Routing provides the capacity for floors that add up to this multiple of a link's mean rate, which covers aligned
 # keyframes. A higher floor is for the rare peaks of copies, and gets the capacity that remains after the headroom.
 MAX_ROUTED_FLOOR_SHARE = 1.25
 # A viewer waits for a replay, so up to this multiple of a link's traffic, it precedes the other links' join headroom.
 _MIN_REPLAY_FACTOR = 2.0
-# Headroom for a heal leaves the rest of a resource free, so that most raises need not wait for its release.
+# Heal and scene headroom leave the rest of a resource free, so that most raises need not wait for its release.
 MAX_HEAL_UTILIZATION = 0.95
 MAX_OPTIONAL_UTILIZATION = 0.99  # Floors, joins, deputies and leases leave the rest to a descriptor that grows.
 # One end of a link must acknowledge a release, so a link between two lost nodes grows only to this share of its trunk.
@@ -73,6 +78,8 @@ class RateInputs(NamedTuple):
 class _LinkRates(NamedTuple):
     required_kbps: float
     floor_kbps: float
+    scene_kbps: float
+    scene_limit_kbps: float
     protection_kbps: float
     overlap_kbps: float
     lease_kbps: float
@@ -91,6 +98,19 @@ def _grant_rate(inputs: RateInputs, link: Record, requests_kbps: Floats, stage: 
     if inputs.resources[link.source].is_full or inputs.resources[hop].is_full:
         rate_kbps *= min(inputs.shares[link.source, stage], inputs.shares[hop, stage])
     return to_float(np.floor(rate_kbps))
+
+
+@inline_kernel
+def _compute_scene_limit_kbps(link: Record) -> float:
+    """Return the limit that `link` requires in a busy scene, or 0 if its streams are periodic."""
+    if link.variance <= 0:
+        return 0.0
+    burst_kbit = BURST_UNIT_KBIT * math.sqrt(math.sqrt(max(link.burst_power, 1.0)))
+    factor = min(1 + _BUSY_DEVIATION_S * math.sqrt(link.variance) / burst_kbit, _BUSY_FACTOR)
+    busy_share = _BUSY_CHANNEL_COUNT / max(link.branch_count, _BUSY_CHANNEL_COUNT)
+    burst_power = link.burst_power * (1 + busy_share * (factor**4 - 1))
+    variance = link.variance * (1 + busy_share * (factor**2 - 1))
+    return to_float(np.floor(size_link(link.rate_kbps, burst_power, variance, to_float(link.queue_delay_ms))))
 
 
 @inline_kernel
@@ -124,18 +144,25 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     target_kbps = required_kbps + floor_kbps + protection_kbps + join_kbps
     lease_kbps = np.floor(target_kbps - overlap_kbps - floor_kbps * (max_floor_kbps == 0))
     lease_kbps = max(lease_kbps, ledger.lease_kbps * (is_usable and not inputs.is_renewing))
-    unused_kbps = _grant_rate(inputs, link, requests_kbps, _LEASE, lease_kbps - target_kbps)
+    scene_limit_kbps = _compute_scene_limit_kbps(link) * is_usable
+    scene_limit_kbps = max(scene_limit_kbps, ledger.scene_limit_kbps * (required_kbps > 0 and not inputs.is_renewing))
+    # A lease within the link's own scene headroom must not precede that of other links.
+    unused_kbps = max(lease_kbps - target_kbps, 0.0) * (lease_kbps > scene_limit_kbps)
+    temporary_kbps = min(min_replay_kbps, max(replay_kbps - target_kbps, 0.0))
+    temporary_kbps += _grant_rate(inputs, link, requests_kbps, _REPLAY, replay_kbps - target_kbps - temporary_kbps)
+    missing_kbps = unused_kbps - temporary_kbps
+    unused_kbps = min(unused_kbps, temporary_kbps) + _grant_rate(inputs, link, requests_kbps, _LEASE, missing_kbps)
     target_kbps += unused_kbps
     join_limit_kbps = target_kbps  # Without failure spare, joins may use all but the temporary rate for replay.
     # The failure spare for a join relay covers only the planned joins, which must not also fill its burst headroom.
     has_spare = protection_kbps + floor_kbps > 0 or inputs.nodes[link.source].join_relay == link.target
+    has_spare |= scene_limit_kbps > required_kbps
     planned_rate_kbps = np.ceil(link.rate_kbps + (join_kbps + 1) / (full_join_kbps + 1) * headroom.join_rate_kbps)
     if has_spare:
         # On a deputy's link, joins may use what departed channels have left.
         usable_share = link.rate_kbps / max(required_kbps, 1.0) * (protection_kbps + floor_kbps == deputy_kbps)
         join_limit_kbps = planned_rate_kbps + np.floor(usable_share * unused_kbps)
-    target_kbps += min(min_replay_kbps, max(replay_kbps - target_kbps, 0.0))
-    target_kbps += _grant_rate(inputs, link, requests_kbps, _REPLAY, replay_kbps - target_kbps)
+    target_kbps += max(temporary_kbps - unused_kbps, 0.0)
     max_heal_kbps = math.inf if is_joinable else 0.0
     if not (source.is_usable or target.is_usable):
         share_kbps = _MAX_UNRELEASABLE_SHARE * inputs.hops[link.hop].capacity_kbps
@@ -145,6 +172,8 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     # A replay has low priority, so it can use the link's other headroom too.
     resume_kbps = (link.rate_kbps + inputs.resume_kbps[row] - target_kbps) * (inputs.resume_kbps[row] > 0)
     resume_kbps = _grant_rate(inputs, link, requests_kbps, _RESUME, min(resume_kbps, max_heal_kbps) - heal_kbps)
+    missing_kbps = scene_limit_kbps - target_kbps - heal_kbps - resume_kbps
+    scene_kbps = _grant_rate(inputs, link, requests_kbps, _SCENE, missing_kbps)
 
     requests_kbps[RESERVED] = reserved_kbps = ledger.reserved_kbps
     reserved_kbps += _grant_rate(inputs, link, requests_kbps, _RAISE, admitted_kbps - reserved_kbps)
@@ -173,9 +202,14 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     target_kbps += resume_kbps
     missing_kbps = min(target_kbps - reserved_kbps, resume_kbps)
     reserved_kbps += _grant_rate(inputs, link, requests_kbps, _RESUME_RESERVATION, missing_kbps)
+    target_kbps += scene_kbps
+    missing_kbps = min(target_kbps - reserved_kbps, scene_kbps)
+    reserved_kbps += _grant_rate(inputs, link, requests_kbps, _SCENE_RESERVATION, missing_kbps)
     return _LinkRates(
         required_kbps,
         floor_kbps,
+        scene_kbps,
+        scene_limit_kbps,
         protection_kbps,
         overlap_kbps,
         lease_kbps,
@@ -222,7 +256,7 @@ def divide_capacities(
                 granted_kbps[resource] += previous_kbps
                 requested_kbps[resource] += requests_kbps[stage]
         utilization = MAX_OPTIONAL_UTILIZATION if stage in (_FLOOR, _JOIN, _PEAK_FLOOR, _DEPUTY, _LEASE) else 1.0
-        utilization = MAX_HEAL_UTILIZATION if stage in (_HEAL, _RESUME) else utilization
+        utilization = MAX_HEAL_UTILIZATION if stage in (_HEAL, _RESUME, _SCENE) else utilization
         for resource, capacity_kbps in enumerate(capacities_kbps):
             free_kbps = max(utilization * capacity_kbps - granted_kbps[resource], 0.0)
             if requested_kbps[resource] > free_kbps:
@@ -251,6 +285,7 @@ def write_rates(
             ledger.lowered_epoch, ledger.refill_time_s = epoch, 0.0
         ledger.reserved_kbps, ledger.limit_kbps = rates.reserved_kbps, limit_kbps
         ledger.lease_kbps, ledger.queue_delay_ms = rates.lease_kbps, rates.queue_delay_ms
+        ledger.scene_limit_kbps = rates.scene_limit_kbps
         if positions[row] < 0:
             continue
         item = table[positions[row]]
@@ -265,7 +300,7 @@ def write_rates(
 @inline_kernel
 def _write_components(rates: _LinkRates, rate_kbps: float, components_kbps: Rates) -> None:
     traffic_kbps, lower_kbps = max(rate_kbps - rates.overlap_kbps, 0.0), 0.0
-    steady_kbps = max(rates.required_kbps + rates.floor_kbps - rates.overlap_kbps, traffic_kbps)
+    steady_kbps = max(rates.required_kbps + rates.floor_kbps + rates.scene_kbps - rates.overlap_kbps, traffic_kbps)
     # A lease above the current requirement is headroom for joins. The remainder waits for a move or a release.
     protected_kbps, leased_kbps = steady_kbps + rates.protection_kbps, rates.target_kbps - rates.overlap_kbps
     for column, level_kbps in enumerate((traffic_kbps, steady_kbps, protected_kbps, leased_kbps, rates.reserved_kbps)):

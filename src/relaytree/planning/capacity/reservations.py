@@ -16,7 +16,6 @@ from relaytree.model.plan_delta import select_rows
 from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES
 from relaytree.planning.capacity.link_rates import (
     MAX_HEAL_UTILIZATION,
-    MAX_OPTIONAL_UTILIZATION,
     RESOURCE_DTYPE,
     ROW_BITS,
     STAGE_COUNT,
@@ -245,9 +244,7 @@ def issue_reservations(
         sum_rates(inputs, rows, np.empty(STAGE_COUNT), sums_kbps := np.zeros(len(capacities_kbps)), keys)
         return sums_kbps
 
-    thresholds_kbps = capacities_kbps * (
-        MAX_HEAL_UTILIZATION if network.has_heal_headroom else MAX_OPTIONAL_UTILIZATION
-    )
+    thresholds_kbps = capacities_kbps * MAX_HEAL_UTILIZATION
     inputs.resources["is_full"] = sum(map_blocks(sum_block, all_rows, _MIN_LINKS_PER_THREAD)) > thresholds_kbps
     count = divide_capacities(
         inputs, capacities_kbps, np.empty(STAGE_COUNT), np.empty((2, len(capacities_kbps))), positions

@@ -11,8 +11,8 @@ from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import RESERVE_RELAY, STANDBY, State
 
 # A local tree is built for the first utilization of its relays' egress, and again when one exceeds the second. It loses
-# a relay when the others would stay below the third. The rest of an egress is for joins, moves and replay.
-TARGET_UTILIZATION, _MAX_UTILIZATION, _MERGE_UTILIZATION = 0.8, 0.92, 0.65
+# a relay when the others would stay below the third. The rest of an egress is for busy scenes, joins, moves and replay.
+TARGET_UTILIZATION, _MAX_UTILIZATION, _MERGE_UTILIZATION = 0.72, 0.82, 0.6
 # A node relays a lane only if it can send this multiple of what it receives, or if no node of its site can.
 _MIN_FAN_OUT = 2.0
 

@@ -23,7 +23,7 @@ _MAX_RETRY_COUNT = 12
 _TYPICAL_QUEUE_DELAY_MS = 130.0
 # This many congested channels are first routed together, for as long as each round leaves at most this share of them.
 _MIN_BATCH_SIZE, _MAX_REMAINING_FRACTION = 16, 0.9
-_FULL_COST_FACTOR = 100.0  # Of the highest trunk price.
+FULL_COST_FACTOR = 100.0  # Of the highest trunk price.
 # Each round adds this share of the highest trunk price to the resources that an unserved channel would require.
 _SURCHARGE_FRACTION = 0.15
 _MAX_ROUND_COUNT, _MAX_IDLE_ROUND_COUNT = 300, 80
@@ -165,7 +165,7 @@ class CongestionResolver:
         has_capacity, has_egress = self._find_open_resources(largest_channel, _CAUTIOUS)
         # A finite cost keeps the branches that the trees have on full trunks.
         is_full = ~(has_capacity & has_egress[graph.sources])
-        costs = graph.update_costs() + is_full * _FULL_COST_FACTOR * graph.price_scale
+        costs = graph.update_costs() + is_full * FULL_COST_FACTOR * graph.price_scale
         self._editor.apply_trees(channels, self._editor.solve_trees(costs, batch, 0)[0], is_gain_required=True)
 
     def _shorten_trees(self, channels: NDArray[Any]) -> None:

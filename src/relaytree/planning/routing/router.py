@@ -6,8 +6,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.admission import TYPICAL_QUEUE_DELAY_MS
+from relaytree.model.sizing import LOAD_FIELDS, compute_required_kbps
 from relaytree.planning.demand.demand import Demand
-from relaytree.planning.routing.congestion import CongestionResolver
+from relaytree.planning.routing.congestion import FULL_COST_FACTOR, CongestionResolver
 from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.routing.tree_editor import Batch, TreeEditor
 from relaytree.planning.steiner.graph import NO_ARC, Tree
@@ -31,6 +33,8 @@ _SURGE_MOVE_THRESHOLD = 0.03
 # Other epochs wait for a surge's, so it has a limit on its branches, and this share of a pass's tree searches.
 # A move also needs capacity for both branches.
 _MAX_SURGE_SHARE, _SURGE_BRANCH_COUNTS, _SURGE_SEARCH_DIVISOR = 0.15, (1000, 600_000), 8
+# Variable streams leave a trunk above the first utilization for trunks that stay below the second, in batches.
+_MAX_VARIABLE_UTILIZATION, _MAX_DETOUR_UTILIZATION, _DETOUR_BATCH_SIZE = 0.86, 0.8, 100
 
 
 def _check_small_extensions(batch: Batch, trees: Tree) -> NDArray[np.bool_]:
@@ -121,6 +125,39 @@ class Router:
             batch, self._compute_move_cost(_SURGE_MOVE_THRESHOLD), min(self._graph.start_count, 1)
         )
 
+    def leave_full_trunks(self, rng: np.random.Generator, overlap_expiry_s: float) -> bool:
+        """Move some variable streams off the trunks that lack capacity for their growth. Return False if none can."""
+        network, editor, graph, trunks = self._network, self._editor, self._graph, self._network.trunks
+        records, moved_count = network.state.channels, editor.moved_count
+        excess_kbps = (trunks["used_kbps"] - _MAX_VARIABLE_UTILIZATION * trunks["capacity_kbps"]).clip(0)
+        if not excess_kbps.any():
+            return True
+        channels = network.find_channels_on(np.empty(0, np.intp), np.flatnonzero(excess_kbps))
+        channels = rng.permutation(channels[records["variance"][channels] > 0])[:_DETOUR_BATCH_SIZE]
+        channels = channels[: np.searchsorted(np.cumsum(records["rate_kbps"][channels]), 2 * excess_kbps.sum()) + 1]
+        if len(channels) == 0:
+            return False
+        rate_kbps, burst_power, variance = (records[field][channels].sum() for field in LOAD_FIELDS)
+        added_kbps = compute_required_kbps(rate_kbps, burst_power, variance, TYPICAL_QUEUE_DELAY_MS)
+        is_full = trunks["used_kbps"] + added_kbps > _MAX_DETOUR_UTILIZATION * trunks["capacity_kbps"]
+        batch = editor.describe_channels(channels)
+        trees = editor.solve_trees(graph.update_costs() + FULL_COST_FACTOR * graph.price_scale * is_full, batch, 1)[0]
+        is_changed = trees != batch.trees
+        is_moved = (is_changed & np.append(excess_kbps > 0, False)[batch.trees]).any(axis=1)
+        is_moved &= ~(is_changed & np.append(is_full | graph.is_avoided, False)[trees]).any(axis=1)
+        editor.apply_trees(batch.channels[is_moved], trees[is_moved], overlap_expiry_s=overlap_expiry_s)
+        return editor.moved_count > moved_count
+
+    def _reject_moves_to_full_trunks(self, batch: Batch, trees: Tree) -> None:
+        """Restore those of `trees` whose move `leave_full_trunks` would undo."""
+        records, trunks = self._network.state.channels[batch.channels], self._network.trunks
+        added_trunks = np.where((trees != batch.trees) & (records["variance"] > 0)[:, None], trees, NO_ARC)
+        for trunk in np.unique(added_trunks[added_trunks != NO_ARC]):
+            rows = np.flatnonzero((added_trunks == trunk).any(axis=1))
+            free_kbps = _MAX_DETOUR_UTILIZATION * trunks["capacity_kbps"][trunk] - trunks["used_kbps"][trunk]
+            rows = rows[np.cumsum(records["rate_kbps"][rows]) > free_kbps]
+            trees[rows] = batch.trees[rows]
+
     def optimize_trees(self, channels: NDArray[Any], max_moved_fraction: float) -> Iterator[None]:
         """Move branches to lower the bill, within the move limit. Yields after each step; admits every channel."""
         editor, records = self._editor, self._network.state.channels
@@ -144,6 +181,7 @@ class Router:
                 batch.bounds_ms[is_deep] = self._graph.compute_tree_bounds_ms(rows.channels, rows.is_terminal)[1]
                 trees = batch.trees.copy()
                 trees[is_searched] = self._improve_trees(batch.select_rows(is_searched), move_cost, start_count)
+                self._reject_moves_to_full_trunks(batch, trees)
                 # These moves are reported with the full plan, even if an urgent epoch carries them.
                 old_counts = editor.moved_count, editor.moved_trunk_count
                 result = editor.apply_trees(

@@ -148,6 +148,7 @@ HEADROOM_DTYPE = create_dtype(
 LEDGER_DTYPE = create_dtype(
     reserved_kbps="f8",
     limit_kbps="f8",
+    scene_limit_kbps="f8",  # The highest limit for a busy scene since the last renewal.
     lease_kbps="f8",  # The highest limit, without overlap, since the last full plan.
     excess_kbps="f8",  # The sender's `NodeReport.excess_kbps`.
     refill_time_s="f8",  # When the token bucket of a link that has ended is full again; 0 until it has ended.
