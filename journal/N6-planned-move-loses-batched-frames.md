@@ -4,8 +4,10 @@
 
 **Symptom.** A move from a 240 ms path to a short one turned up to 7 frames into a gap, with frames sent in batches every 0.21 s.
 
-**Cause.** Probably that of O9: the edge took the publisher's pauses for outages.
+**Cause.** That of [O9](O9-second-gap-with-mpegts.md): the edge took the publisher's pauses for outages. The gap deadline of the move's overlap
+counted from such an outage, and could pass before the old path had delivered.
 
-**Fix.** None of its own. It has not reproduced since O9's fix.
+**Fix.** O9's, in commit 8f727a3. With only its condition in `LivenessEstimator.record_frame` undone, the first test below fails in every run.
+The live test passed 3 of 3 runs even then, so it is the weaker one.
 
-**Test.** `tests/end_to_end/test_move_with_batching_publisher.py`. It is probabilistic, and the cause is unconfirmed, so it keeps its mark.
+**Tests.** `tests/node/forwarding/test_moves_with_irregular_publishers.py::test_move_to_a_shorter_path_*`, `tests/end_to_end/test_move_with_batching_publisher.py`.

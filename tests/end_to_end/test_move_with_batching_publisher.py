@@ -10,7 +10,7 @@ from tests.support.operator import Operator
 from tests.support.recorded_load import create_topology, record_load
 
 
-@pytest.mark.parametrize("batch_interval_s", [0, pytest.param(0.21, marks=pytest.mark.xfail(reason="N6"))])
+@pytest.mark.parametrize("batch_interval_s", [0, 0.21])
 async def test_move_to_a_shorter_path_causes_no_gap(tmp_path, batch_interval_s) -> None:
     def get_send_time_s(channel: int, time_s: float) -> float:
         """Each channel begins to batch at another time, after the viewers have started."""

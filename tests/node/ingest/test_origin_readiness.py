@@ -75,6 +75,17 @@ def test_silence_counts_from_the_measured_frame_interval(active_node, declared_f
     assert not origin.data_plane.is_flowing
 
 
+def test_stall_of_both_encoders_is_reported_first_by_the_inactive_origin():
+    active, inactive = OriginInput(OWN_NODE), OriginInput(OTHER_NODE)
+    active.run_until(3.01, fps=30)
+    inactive.run_until(3.08, fps=30)  # It gets two more frames.
+    for tick in range(round(3.1 * TICKS_PER_S), 4 * TICKS_PER_S):
+        for origin in active, inactive:
+            origin.run_until(tick / TICKS_PER_S)
+        assert active.data_plane.is_flowing or not inactive.data_plane.is_flowing
+    assert not active.data_plane.is_flowing
+
+
 def test_recovered_encoder_of_the_inactive_main_origin_stands_by_and_keeps_its_timeout():
     origin = OriginInput(OTHER_NODE)
     origin.run_until(3, fps=30)

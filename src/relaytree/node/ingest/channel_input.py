@@ -20,6 +20,9 @@ Frame = tuple[bytes, int, int]  # Payload, flags and origin time.
 
 # A publisher whose next frame is this late yields to one that stands by. Encoders stall for up to 0.5 s.
 TAKEOVER_TIMEOUT_S = 0.3 * RECOVERY_BOUND_S
+# With two origins, the inactive one reports a silence this much earlier and the active one this much later. So a stall
+# of the source that both encoders share causes no failover.
+_INACTIVE_SILENCE_LEAD_S, _ACTIVE_SILENCE_DELAY_S = 0.04, 0.06
 # An inactive origin offers a publisher after this long, so that the active one stays active if both start together.
 BACKUP_START_DELAY_S = 2 * TAKEOVER_TIMEOUT_S
 # A publisher that sends no frame for this long counts as absent until its next frame. It is not disconnected.
@@ -112,7 +115,7 @@ class ChannelInput:
         """Publish or retain a frame that arrived at the wall-clock time `time_us`. A refusal ends the publisher."""
         if publisher.frame_count:
             publisher.frame_intervals.record_interval(now_s - publisher.frame_time_s)
-        if now_s > publisher.frame_time_s + self._get_silence_timeout_s(publisher) or not publisher.frame_count:
+        if now_s > self._get_report_deadline_s(publisher) or not self.is_sending(publisher, now_s):
             publisher.flow_start_s = now_s
         if publisher is not self._selected and self._can_take_over(publisher, now_s):
             self._selected = publisher
@@ -167,7 +170,7 @@ class ChannelInput:
         if has_publisher != self._has_publisher:
             self._has_publisher = has_publisher
             self._data_plane.set_publisher_state(self._channel, has_publisher)
-        silence_times_s = {each: each.frame_time_s + self._get_silence_timeout_s(each) for each in publishers}
+        silence_times_s = {each: self._get_report_deadline_s(each) for each in publishers}
         flowing = [each for each in publishers if now_s < silence_times_s[each]]
         is_active = plan.index == active_origin
         start_delay_s = 0.0 if is_active or definition.backup_origin is None else BACKUP_START_DELAY_S
@@ -194,6 +197,13 @@ class ChannelInput:
         measured_s, declared_s = publisher.frame_intervals.interval_s, self._declared_interval_s
         interval_s = declared_s if measured_s is None else max(measured_s, min(declared_s, _MIN_PAUSE_S))
         return TAKEOVER_TIMEOUT_S + interval_s
+
+    def _get_report_deadline_s(self, publisher: Publisher) -> float:
+        """Return when the planner is told that `publisher` is silent, unless it sends a frame."""
+        plan = self._data_plane.plan
+        is_active = plan.get_assignment(self._channel).node == plan.index
+        offset_s = _ACTIVE_SILENCE_DELAY_S if is_active else -_INACTIVE_SILENCE_LEAD_S
+        return publisher.frame_time_s + self._get_silence_timeout_s(publisher) + offset_s
 
     def _accept_timely_handover(self, publisher: Publisher, now_s: float) -> float:
         """Accept an offered handover if it would end just before a keyframe, so that no frame is replayed or late.
