@@ -6,8 +6,7 @@
 
 **Fix.** It runs once for each maximal set of events that coincide with the new one, lead times included. Calls are serialized.
 
-Still open (D13): a viewer who joins before the lead time can take the capacity. Holding it from the confirmation would refuse feasible
-viewers, possibly for weeks, and taking it back would end admitted ones.
+Joins before the lead time are [D13](D13-joins-take-event-capacity.md).
 
 **Cost.** `event add` uses a third process, and up to 16 more estimates.
 

@@ -45,14 +45,11 @@ async def test_repeated_event_keeps_its_confirmed_edges(deployment: Deployment, 
         await deployment.operator.run_command("event", "add", "final", *options, expected_status=expected_status)
         return (await deployment.operator.fetch_json("event", "list"))["events"][0]["edge_count"]
 
-    async def is_viewer_reported() -> bool:
-        return (await deployment.operator.fetch_json("explain", "news", "far-1"))["viewer_count"] > 0
-
     assert await count_saved_edges(3600, expected_status=0) == 3
-    async with deployment.publish_frames("origin", "news"), deployment.watch_without_gaps("far-1", "news"):
-        await wait_until(is_viewer_reported, 60)
-        assert await count_saved_edges(3600, expected_status=1) == 3
-        assert await count_saved_edges(7200, expected_status=1) == 2
+    edit_file(tmp_path / "scenario/channels.csv", "film,origin,1200", "film,origin,5000")  # No join can refuse an edge.
+    await deployment.operator.run_command("apply", tmp_path / "scenario")
+    assert await count_saved_edges(3600, expected_status=1) == 3
+    assert await count_saved_edges(7200, expected_status=1) == 2
 
 
 async def test_node_restarts_with_its_applied_address_and_url(deployment: Deployment, tmp_path: Path) -> None:

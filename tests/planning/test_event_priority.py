@@ -1,6 +1,7 @@
 """An audience event never takes the capacity of an admitted viewer, and keeps its own."""
 
 import math
+import random
 
 import pytest
 from msgspec.structs import replace
@@ -29,7 +30,6 @@ def test_unserved_edges_of_an_event_displace_no_viewer_when_the_routes_are_resto
     assert validate_plan(driver.plan, event_paths).paths == event_paths
 
 
-@pytest.mark.xfail(reason="D13", strict=True)
 def test_confirmed_event_has_its_capacity_after_a_join_before_its_lead_time() -> None:
     topology = create_topology([1], [create_trunk(0, 1, capacity_mbps=1.8)], map(create_channel, range(2)))
     driver = EngineDriver(topology)
@@ -39,3 +39,42 @@ def test_confirmed_event_has_its_capacity_after_a_join_before_its_lead_time() ->
     driver.settle(100)
     driver.set_viewers([(0, 1)], 9, is_blocked=True)
     assert (0, 1) in driver.settle().served_pairs
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_event_keeps_its_capacity_through_joins_leaders_and_price_changes(seed: int) -> None:
+    generator, edges = random.Random(seed), (1, 2, 3, 4)
+    trunks = [create_trunk(0, 1, capacity_mbps=generator.choice([8, 30])), create_trunk(1, 2, capacity_mbps=25)]
+    topology = create_topology([2, 2], trunks, map(create_channel, range(60)))
+    driver = EngineDriver(topology, [(1, 1)])
+    driver.engine.set_directives(Directives(events=(AudienceEvent("final", 0, edges, 9, 1000, math.inf),)))
+    served_pairs = set(driver.settle().served_pairs)
+    for _ in range(6):
+        pairs = {(generator.randrange(1, 60), generator.choice(edges)) for _ in range(generator.choice([3, 100]))}
+        driver.set_viewers(pairs, 500, is_blocked=True)
+        driver.settle(10)
+        if generator.random() < 0.5:
+            driver = EngineDriver(driver.plan, driver.pairs)
+        else:
+            trunks[0] = replace(trunks[0], price_per_mbps=generator.random())
+            driver.engine.set_topology(replace(topology, trunks=tuple(trunks)))
+        assert served_pairs <= (served_pairs := set(driver.settle(10).served_pairs))
+    driver.engine.set_unix_time_offset(1000)
+    driver.set_viewers([(0, edge) for edge in edges], 1, is_blocked=True)
+    assert served_pairs | {(0, edge) for edge in edges} <= set(driver.settle().served_pairs) < driver.pairs
+
+
+@pytest.mark.parametrize("has_remaining_viewer", [False, pytest.param(True, marks=pytest.mark.xfail(reason="D13"))])
+def test_successive_events_share_a_trunk_before_a_waiting_viewer(has_remaining_viewer: bool) -> None:
+    topology = create_topology([1], [create_trunk(0, 1, capacity_mbps=1.8)], map(create_channel, range(3)))
+    events = AudienceEvent("later", 0, (1,), 9, 300, 400), AudienceEvent("earlier", 1, (1,), 9, 100, 200)
+    driver = EngineDriver(topology)
+    for count in (1, 2):
+        driver.engine.set_directives(Directives(events=events[:count]))
+        driver.settle()
+    driver.set_viewers([(2, 1)], 500, is_blocked=True)
+    for event in reversed(events):
+        driver.settle(event.start_time_s - driver.now_s)
+        driver.set_viewers([(event.channel, 1)], 9, is_blocked=True)
+        assert (event.channel, 1) in driver.settle().served_pairs
+        driver.set_viewers([(event.channel, 1)], has_remaining_viewer)

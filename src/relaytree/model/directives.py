@@ -36,6 +36,7 @@ class Directives(msgspec.Struct, frozen=True):
     capacity_change: CapacityChange | None = None  # Set by the planner; see planning.topology_transition.
     # Set by the planner: these channels leave a stopping edge break-before-make; see planning.routing.evacuation.
     cutover_channels: tuple[int, ...] = ()
+    are_events_early: bool = False  # Set by the planner; see planning.event_capacity.
     credentials: tuple[Credential, ...] = ()  # Empty: the tokens of config.json.
 
     def add_credentials(self, credentials: tuple[Credential, ...]) -> "Directives":

@@ -113,6 +113,7 @@ class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     compressed_site: bytes | None = None  # Replaces a large `site`, if the node's hello allows that.
     is_drained: bool = False  # By the operator.
     cutover_channels: tuple[int, ...] = ()  # A node leaves its old parent for these before the new one has the rate.
+    event_channels: tuple[int, ...] = ()  # Join limits do not apply to these, because they exclude idle event branches.
     is_topology_changing: bool = False  # Refusals also end the streams that were admitted earlier.
     credentials: tuple[Credential, ...] = ()
     viewer_edges: bytes | None = None  # The whole table of `Plan.viewer_edges` for the site; omitted if unchanged.
@@ -154,6 +155,7 @@ class NodePlan:
         self.credentials: tuple[Credential, ...] = ()
         self.directory_callbacks: list[Callable[[], None]] = []  # Called after an update that has a directory.
         self.cutover_channels: tuple[int, ...] = ()
+        self.event_channels: tuple[int, ...] = ()
         self.site_edges: list[int] = []
         self._site_nodes: list[int] = []
         self._viewer_edges: dict[int, list[int]] = {}
@@ -197,7 +199,7 @@ class NodePlan:
         self.origin_start = update.origin_start or self.origin_start
         self.is_drained, self.is_topology_changing = update.is_drained, update.is_topology_changing
         self.credentials = merge_credentials(update.credentials, self.credentials)
-        self.cutover_channels = update.cutover_channels
+        self.cutover_channels, self.event_channels = update.cutover_channels, update.event_channels
         self.epoch, self.epoch_hash = update.epoch, update.epoch_hash
         for callback in self.directory_callbacks if update.directory is not None else ():
             callback()

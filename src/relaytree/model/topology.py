@@ -34,7 +34,7 @@ class Node(msgspec.Struct, frozen=True, gc=False):
     is_removed: bool = False
     http_url: str | None = None  # Where viewers reach the node. Without it, no viewer is redirected there.
     viewer_egress_mbps: float | None = None  # The most that the node sends to viewers. None: no declared limit.
-    is_retiring: bool = False  # An origin that `apply` has removed. It runs until it has handed over its channels.
+    is_retiring: bool = False  # `apply` has removed it. It runs until it has handed over its channels.
 
 
 class Trunk(msgspec.Struct, frozen=True, gc=False):

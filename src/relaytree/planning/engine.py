@@ -236,7 +236,7 @@ class PlanningEngine:
             self._schedule.add_cause(Cause.RELEASE)
 
     def set_directives(self, directives: Directives) -> None:
-        """Replace the operator's directives. Their `capacity_change` and `cutover_channels` are ignored."""
+        """Replace the operator's directives. The fields that the planner sets are ignored."""
         if directives != self._directives:
             self._directives = directives
             self._invalidate_availability()
@@ -451,7 +451,7 @@ class PlanningEngine:
 
     def _update_events(self, now_s: float) -> None:
         offset_s = self._unix_time_offset_s
-        self._event_s = self._planner.demand.update_events(self._directives.events, now_s + offset_s) - offset_s
+        self._event_s = self._planner.events.update_events(self._directives.events, now_s + offset_s) - offset_s
 
     def _update_routes(self, causes: set[Cause], now_s: float) -> None:
         planner = self._planner
@@ -629,6 +629,7 @@ class PlanningEngine:
             resume_kbps,
             planner.floors.compute_floors_kbps(self._floor_kbps),
         )
+        planner.events.lower_join_limits(links)
         self._has_unreleased_links = bool((links["reserved_kbps"] > links["limit_kbps"]).any())
         base = old_plan if epoch > self._topology_epoch else create_empty_plan(topology)
         routes, local_trees = encode_routes(state, base, np.flatnonzero(state.channels["is_changed"]).astype(np.int32))
@@ -652,6 +653,7 @@ class PlanningEngine:
                 self._directives,
                 capacity_change=capacity_change,
                 cutover_channels=planner.evacuation.list_cutover_channels(),
+                are_events_early=planner.events.is_early,
             ),
             planner.encode_state(),
             self._failover.assignments,

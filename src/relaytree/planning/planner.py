@@ -17,6 +17,7 @@ from relaytree.planning.capacity.protection import iterate_protection, set_stand
 from relaytree.planning.capacity.reservations import find_short_links, restore_reservations
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.drained_resources import DrainedResources
+from relaytree.planning.event_capacity import EventCapacity
 from relaytree.planning.failures.disconnected_pairs import DisconnectedPairs, HealDemand
 from relaytree.planning.failures.heal_routes import retain_routes
 from relaytree.planning.failures.join_sources import add_idle_branches, update_join_relays
@@ -73,6 +74,7 @@ class Planner:
         self.editor = TreeEditor(self.network, self.graph, settings, strategy)
         self.resolver = CongestionResolver(self.network, self.graph, self.demand, self.editor)
         self.router = Router(self.network, self.graph, self.demand, self.editor, self.resolver)
+        self.events = EventCapacity(self.network, self.demand, self.editor, self.router)
         self.drains = DrainedResources(self.network, self.graph, saved_plan)
         self._evacuated = self.drains.evacuated  # Those that the backup routes avoid.
         self.evacuation = Evacuation(self.network, self.graph, self.demand, self.editor)
@@ -256,7 +258,9 @@ class Planner:
     def serve_changed_demand(self) -> None:
         self.update_lanes()
         channels, is_incremental = self.demand.pop_changed_channels()
-        self.router.serve_channels(channels, is_incremental=is_incremental)
+        self.events.serve_after_events(
+            channels, lambda: self.router.serve_channels(channels, is_incremental=is_incremental)
+        )
 
     def refine_first_plan(self) -> None:
         """Improve channels that no epoch has carried, so that moves are free."""

@@ -182,9 +182,8 @@ def compute_channel_shares(plan: Plan, demand: DemandRows) -> NDArray[np.float32
 
 def _add_event_pairs(plan: Plan, demand: DemandRows, now_s: float) -> DemandRows:
     """Return `demand` and the pairs for which an event reserves a branch at `now_s`."""
-    events = [
-        each for each in plan.directives.events if each.start_time_s - EVENT_LEAD_TIME_S <= now_s < each.end_time_s
-    ]
+    lead_time_s = np.inf if plan.directives.are_events_early else EVENT_LEAD_TIME_S
+    events = [each for each in plan.directives.events if each.start_time_s - lead_time_s <= now_s < each.end_time_s]
     rows = [create_first_viewers(demand, event.channel, list(event.edges)) for event in events]
     return DemandRows(*map(np.concatenate, zip(demand, *rows, strict=True)))
 

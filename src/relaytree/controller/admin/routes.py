@@ -250,6 +250,11 @@ class AdminApi:
             event = events.create_event(topology, request.match_info["name"], body, time.time())
             preview, refusals = await self._estimate_event(base, demand, event)
             omitted_edges = set(refusals["edge"].tolist()) - events.find_confirmed_edges(base.directives, event)
+            if omitted_edges and (base.directives.drained_nodes or base.directives.drained_trunks):
+                # Those that only a drain refuses stay in the event, and get their branches after `undrain`.
+                directives = Directives(events=base.directives.events, capacity_change=base.directives.capacity_change)
+                undrained_plan = dataclasses.replace(base, directives=directives)
+                omitted_edges &= set((await self._estimate_event(undrained_plan, demand, event))[1]["edge"].tolist())
             served_edges = tuple(edge for edge in event.edges if edge not in omitted_edges)
 
             def create_change(plan: Plan) -> tuple[Topology, Directives]:

@@ -115,6 +115,7 @@ class UpdateBuilder:
             origin_start=plan.origin_starts.get(node),
             is_drained=node in plan.directives.drained_nodes,
             cutover_channels=plan.directives.cutover_channels,
+            event_channels=changes.event_channels,
             is_topology_changing=plan.directives.capacity_change is not None,
         )
 
@@ -133,6 +134,7 @@ class _Changes:
 
     def __init__(self, plan: Plan, history: list[_ChangedKeys] | None) -> None:
         self._plan, self._history = plan, history
+        self.event_channels = tuple({event.channel for event in plan.directives.events})
         self._site_updates: dict[int, SiteUpdate | None] = {}
         self._compressed_site_updates: dict[int, bytes | None] = {}
         if history is None:

@@ -189,7 +189,8 @@ class DownstreamManager:
         if isinstance(request, Subscribe) and kind is RequestKind.REPAIR:
             self._displace_repairs(link, load, request.viewer_count)
         total_load = admission.add_load(link.load, load)
-        if (refusal := self._check_capacity(link, total_load, kind)) is not None:
+        limit_kind = RequestKind.REPAIR if request.channel in node.plan.event_channels else kind
+        if (refusal := self._check_capacity(link, total_load, limit_kind)) is not None:
             self._send_refusal(link, request.channel, request.subscription_id, refusal)
             return None
         channel = node.get_or_create_channel(request.channel)

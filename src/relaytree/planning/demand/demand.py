@@ -60,7 +60,7 @@ class Demand:
         channel_count, site_count = network.state.backup_sources.shape
         self._forecast = Forecast(self._node_sites, channel_count)
         self.viewer_edges = ViewerEdges(network)
-        self._active_events: tuple[AudienceEvent, ...] = ()
+        self.active_events: tuple[AudienceEvent, ...] = ()
         self.site_viewers = np.zeros((channel_count, site_count), np.int32)
         self.is_changed = np.zeros(channel_count, np.bool_)  # The channel's whole tree must be admitted again.
         self.has_toggled_pairs = np.zeros(channel_count, np.bool_)
@@ -109,15 +109,17 @@ class Demand:
         self.is_changed[:] = self.has_toggled_pairs[:] = False
         return channels, is_incremental
 
-    def update_events(self, events: tuple[AudienceEvent, ...], now_s: float) -> float:
-        """Flag the edges of the events that are active at `now_s`, and return the time of the next change."""
+    def update_events(self, events: tuple[AudienceEvent, ...], now_s: float, is_early: bool) -> float:
+        """Flag the edges of the events in their lead time, or with `is_early` of all. Returns the next change's time."""
         state = self._network.state
         periods_s = [(event.start_time_s - EVENT_LEAD_TIME_S, event.end_time_s) for event in events]
         active_events = tuple(
-            event for event, (start_s, end_s) in zip(events, periods_s, strict=True) if start_s <= now_s < end_s
+            event
+            for event, (start_s, end_s) in zip(events, periods_s, strict=True)
+            if (is_early or start_s <= now_s) and now_s < end_s
         )
-        if active_events != self._active_events:
-            for event in self._active_events:
+        if active_events != self.active_events:
+            for event in self.active_events:
                 state.flags[event.channel] &= ~np.uint8(EXPECTED | ADMITTED)
                 self.is_changed[event.channel] = True
             for event in active_events:
@@ -126,8 +128,8 @@ class Demand:
                         EXPECTED
                     )
                     self.is_changed[event.channel] = True
-            self.changed_pair_count += sum(len(event.edges) for event in {*active_events} ^ {*self._active_events})
-            self._active_events = active_events
+            self.changed_pair_count += sum(len(event.edges) for event in {*active_events} ^ {*self.active_events})
+            self.active_events = active_events
         return min((time_s for period_s in periods_s for time_s in period_s if time_s > now_s), default=np.inf)
 
     def forecast_arrivals(self, horizon_s: float, now_s: float) -> NDArray[np.float32]:

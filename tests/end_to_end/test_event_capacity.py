@@ -1,0 +1,33 @@
+"""An event far in the future, behind a trunk that holds one of two channels."""
+
+import asyncio
+
+import pytest
+
+from relaytree.client import Client, RequestError
+from tests.support.operator import Deployment
+from tests.support.small_network import SmallNetwork, publish_at_rate
+
+NODES = ["origin,studio,origin,100", "hub-1,hub,edge,100", "far-1,far,edge,100"]
+TRUNKS = ["studio,far,5,1,1.8", "studio,hub,5,1,50", "hub,far,5,1,0.5"]
+CHANNELS = ["film,origin,1000,25,1,1", "news,origin,1000,25,1,1"]
+OPTIONS = ("--channel", "film", "--viewers", 1000, "--start", "2999-01-01T20:00Z", "--duration-s", 600)
+deployment = SmallNetwork(NODES, TRUNKS, CHANNELS).create_fixture()
+
+
+async def test_event_added_during_a_drain_keeps_its_edges_and_then_their_capacity(deployment: Deployment) -> None:
+    operator = deployment.operator
+    await operator.run_command("drain", "trunk:studio/far")
+    result = await operator.fetch_json("event", "add", "final", *OPTIONS, expected_status=1)
+    assert list(result["refusals"]) == ["far-1"]
+    await operator.run_command("undrain", "trunk:studio/far")
+    assert (await operator.fetch_json("event", "list"))["events"][0]["edge_count"] == 2
+    async with publish_at_rate(deployment, "news", 1000), Client(deployment.tokens.view) as client:
+        await asyncio.sleep(1)
+        with pytest.raises(RequestError, match="capacity"):
+            async with client.subscribe(deployment.get_url("far-1"), "news"):
+                pass
+        await operator.run_command("event", "remove", "final")
+        await asyncio.sleep(1)
+        async with deployment.watch_without_gaps("far-1", "news"):
+            pass
