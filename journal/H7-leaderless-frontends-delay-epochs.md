@@ -12,3 +12,11 @@ tester's case, because the silence must first be detected.
 
 **Tests.** `test_frontend_that_hears_only_a_follower_tells_its_nodes` in tests/controller/test_lost_history.py, and
 `test_node_opens_a_tunnel_if_its_frontend_is_cut_off_from_the_leader` in tests/controller/test_control_tunnels.py.
+
+**Second fix.** A frontend to which the leader has been silent for 0.15 s asks every follower for its saved epochs. Asking only one gained nothing,
+because it could be cut off too. In 24 cuts of two trunks, 21 epochs reached every edge within 0.35 s. A frontend can get an entry more than once.
+
+**Still open.** The others took up to 1.0 s. In the five that were traced, the cuts had separated an edge from both of its frontends, which an idle
+node notices only at its next report. Meeting 0.4 s would take about five times as many heartbeats from every node.
+
+**Test.** tests/end_to_end/test_control_plane_deadlines.py.

@@ -7,6 +7,6 @@
 **Fix.** While a drain is in force, a trunk with a measured extra delay costs less than the drained resources. One that only lacks capacity still
 costs more.
 
-**Cost.** Meanwhile a repair does not prefer a draining resource to an evacuated one.
+**Cost.** Meanwhile a draining resource ranks like an evacuated one, so it gets no backup routes either.
 
 **Test.** `test_trunk_that_is_slower_than_declared_is_an_alternative_within_the_bound` in tests/planning/test_drains.py.

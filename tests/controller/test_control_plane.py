@@ -7,8 +7,12 @@ from contextlib import suppress
 import psutil
 import pytest
 
+from relaytree.controller.planner import planning_loop
+from relaytree.controller.planner.worker import WorkerState
+from relaytree.controller.planner.worker_process import WorkerProcess
 from relaytree.model.node_plan import NO_NODE
 from relaytree.planning.schedule import PACINGS, Cause
+from tests.controller.test_worker import use_cpu
 from tests.support.control_plane import START_TIMEOUT_S, ControlPlane, create_control_plane
 from tests.support.plans import create_topology
 from tests.support.waiting import wait_until
@@ -97,6 +101,39 @@ async def test_stream_of_blocked_joins_is_served_at_a_bounded_epoch_rate(control
     assert status["saved_epoch"] - first_epoch <= max_epoch_count
     await control_plane.wait_for_adoption(status["saved_epoch"])
     assert all(node.plan.get_parents(channel)[0] != NO_NODE for channel in range(channel_count))
+
+
+async def start_endless_planning_step(control_plane: ControlPlane, monkeypatch) -> None:
+    call, has_started = WorkerProcess.call, asyncio.Event()
+
+    async def call_after_spinning(worker, function, *arguments):
+        if function is WorkerState.run_step and not has_started.is_set():
+            has_started.set()
+            await call(worker, use_cpu, 600)
+        return await call(worker, function, *arguments)
+
+    monkeypatch.setattr(WorkerProcess, "call", call_after_spinning)
+    await has_started.wait()
+    request_channel(control_plane, EDGE + 1, channel=2)
+
+
+async def test_edge_starts_twice_during_a_long_planning_step_and_its_last_report_counts(control_plane, monkeypatch):
+    await start_endless_planning_step(control_plane, monkeypatch)
+    for channels in ([3, 4, 5], [6]):
+        node = await restart_node(control_plane, EDGE)
+        await wait_until(lambda node=node: node.plan.epoch, 10)
+        for channel in channels:
+            request_channel(control_plane, EDGE, channel)
+            await asyncio.sleep(0.2)
+    for worker in find_workers():
+        worker.kill()
+    await control_plane.wait_for_leader(has_pair_count(2), timeout_s=60)
+
+
+async def test_worker_that_spins_without_end_is_replaced(control_plane, monkeypatch):
+    await start_endless_planning_step(control_plane, monkeypatch)
+    monkeypatch.setattr(planning_loop, "WORKER_CPU_LIMIT_S", 2.0, raising=False)
+    await control_plane.wait_for_leader(has_pair_count(1), timeout_s=40)
 
 
 def find_workers() -> list[psutil.Process]:

@@ -1,4 +1,4 @@
-"""Deadlines that the control plane does not meet yet."""
+"""Deadlines of the control plane."""
 
 import asyncio
 import itertools
@@ -39,11 +39,11 @@ async def test_restarted_replicas_can_plan_within_two_seconds(cluster) -> None:
     assert max(await asyncio.gather(*map(measure_start_duration_s, planners))) < 2
 
 
-async def measure_adoption_duration_s(cluster, leader: str) -> float:
-    """Save an epoch, and return the time until every edge has adopted it."""
+async def measure_adoption_duration_s(cluster, leader: str, edges: list[str]) -> float:
+    """Save an epoch, and return the time until each of `edges` has adopted it."""
     async with cluster.session.delete(f"{cluster.urls[leader]}/v1/drains/node:s5-0") as response:
         epoch = (await response.json())["epoch"]
-    start_time_s, edges = time.monotonic(), [process.name for process in cluster.file.select_processes("edge")]
+    start_time_s = time.monotonic()
 
     async def is_epoch_adopted() -> bool:
         statuses = await cluster.fetch_statuses(edges)
@@ -53,9 +53,11 @@ async def measure_adoption_duration_s(cluster, leader: str) -> float:
     return time.monotonic() - start_time_s
 
 
-@pytest.mark.xfail(reason="H7")
-async def test_epoch_that_is_saved_as_two_frontends_lose_the_leader_is_adopted_in_time(tmp_path) -> None:
-    """The documented limit is 0.4 s. The status requests get 0.05 s more."""
+@pytest.mark.parametrize("has_leader_site", [False, pytest.param(True, marks=pytest.mark.xfail(reason="H7"))])
+async def test_epoch_that_is_saved_as_two_frontends_lose_the_leader_is_adopted_in_time(
+    tmp_path, has_leader_site: bool
+) -> None:
+    """The limit is 0.4 s, plus 0.05 s for the requests. The cuts can take both frontends from the leader's site."""
     sites = [f"s{index}" for index in range(6)]
     trunks = [(*pair, 5, 0.1) for pair in itertools.combinations(["cloud", *sites], 2)]
     topology = create_topology(dict.fromkeys(sites, 2), trunks, channel_count=1)
@@ -63,8 +65,10 @@ async def test_epoch_that_is_saved_as_two_frontends_lose_the_leader_is_adopted_i
         leader = await wait_for_leader(cluster)
         leader_site = cluster.file.get_process(leader).site
         other_sites = sorted({process.site for process in cluster.file.select_processes("planner")} - {leader_site})
+        processes = cluster.file.select_processes("edge")
+        edges = [process.name for process in processes if has_leader_site or process.site != leader_site]
         for cut_sites in itertools.combinations(other_sites, 2):
             await asyncio.sleep(3)  # Every frontend connects to the leader.
             await cluster.set_network_faults(NetworkFaults(cut_trunks=tuple((leader_site, site) for site in cut_sites)))
-            assert await measure_adoption_duration_s(cluster, leader) < 0.45
+            assert await measure_adoption_duration_s(cluster, leader, edges) < 0.45
             await cluster.set_network_faults(NetworkFaults())

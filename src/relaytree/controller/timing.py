@@ -12,6 +12,9 @@ BATCH_DELAY_S = TICK_INTERVAL_S / 6
 # A replica whose planning worker has made no progress for the first time cannot lead. After the second it replaces it.
 WORKER_STALL_TIMEOUT_S = ELECTION_TIMEOUT_S
 WORKER_KILL_TIMEOUT_S = 10 * WORKER_STALL_TIMEOUT_S
+# It also replaces one whose call exceeds this CPU time, plus the second value for each (channel, node) route. That is
+# over ten times the longest measured step, and doubles with each such replacement.
+WORKER_CPU_LIMIT_S, WORKER_CPU_LIMIT_PER_ROUTE_S = 30.0, 50e-6
 
 # Between a frontend and a planner.
 
@@ -22,6 +25,10 @@ PLANNER_CONNECT_TIMEOUT_S = 3 * LEADER_SILENCE_TIMEOUT_S
 PLANNER_SILENCE_TIMEOUT_S = PLANNER_CONNECT_TIMEOUT_S + LEADER_SILENCE_TIMEOUT_S
 # While many nodes start, this many seconds of one frontend's requests share an epoch.
 START_GRANT_INTERVAL_S = 1.5 * PLANNER_HEARTBEAT_INTERVAL_S
+# A start that waits this long for a planning step gets the latest saved epoch instead, confirmed by a majority.
+START_PLANNING_TIMEOUT_S = LEADER_SILENCE_TIMEOUT_S
+# A frontend that has missed a heartbeat of the leader takes the saved epochs from the followers.
+FOLLOWER_FALLBACK_TIMEOUT_S = 1.5 * PLANNER_HEARTBEAT_INTERVAL_S
 # Nodes that an epoch does not affect learn its number in a pass over all nodes, which runs at most at this interval.
 FULL_PASS_INTERVAL_S = 0.4 * REPORT_INTERVAL_S
 

@@ -105,6 +105,7 @@ class FrontendState(_Message):
     delay_frame_counts: list[Counter] = []  # The sum of the nodes' delay reports.
     credentials: tuple[Credential, ...] = ()  # In a connection's first message: the latest that were saved.
     held_epochs: list[tuple[Counter, str]] = []  # The epoch and hash of the frontend, or a node, when it connected.
+    requires_epochs: bool = False  # The leader is silent, so this planner sends saved epochs even as a follower.
 
 
 class StartRequest(_Message):

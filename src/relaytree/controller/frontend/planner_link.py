@@ -9,6 +9,7 @@ import structlog
 from relaytree.controller.clock import StallAwareClock
 from relaytree.controller.timing import (
     CUT_OFF_TIMEOUT_S,
+    FOLLOWER_FALLBACK_TIMEOUT_S,
     LEADER_SILENCE_TIMEOUT_S,
     PLANNER_CONNECT_TIMEOUT_S,
     PLANNER_SILENCE_TIMEOUT_S,
@@ -57,6 +58,7 @@ class PlannerLink:
         self.name = name
         self.connection: MessageConnection[PlannerMessage] | None = None
         self.pending = FrontendState(0)
+        self._requires_epochs = False
         self._connect, self._listener, self._clock = connect, listener, clock
         self._is_leader = False
         self._last_message_time_s = self._next_heartbeat_time_s = 0.0
@@ -69,6 +71,17 @@ class PlannerLink:
 
     def is_leader(self, now_s: float) -> bool:
         return self._is_leader and now_s - self._last_message_time_s < LEADER_SILENCE_TIMEOUT_S
+
+    def is_silent(self, now_s: float) -> bool:
+        return self.connection is None or now_s - self._last_message_time_s > FOLLOWER_FALLBACK_TIMEOUT_S
+
+    def is_following(self, leader: "PlannerLink") -> bool:
+        return self._leader_name == leader.name
+
+    def set_epochs_required(self, requires_epochs: bool) -> None:
+        if requires_epochs != self._requires_epochs:
+            self._requires_epochs = requires_epochs
+            self.flush_pending()
 
     async def run(self) -> None:
         while True:
@@ -90,11 +103,11 @@ class PlannerLink:
         state, self.pending = self.pending, FrontendState(0)
         self._next_heartbeat_time_s = self._clock.get_time_s() + PLANNER_HEARTBEAT_INTERVAL_S
         if self.connection is not None:
-            state.epoch = self._listener.get_epoch()
+            state.epoch, state.requires_epochs = self._listener.get_epoch(), self._requires_epochs
             state.reports, *other_batches = _split_reports(state.reports)
             self.connection.send(state)
             for reports in other_batches:
-                self.connection.send(FrontendState(state.epoch, reports=reports))
+                self.connection.send(FrontendState(state.epoch, reports=reports, requires_epochs=state.requires_epochs))
 
     async def _run_connection(self) -> None:
         connection = self.connection = await self._connect(PLANNER_CONNECT_TIMEOUT_S)

@@ -252,6 +252,9 @@ class Frontend:
 
     def _update_leader_contact(self, now_s: float) -> None:
         self.has_leader = any(link.is_leader(now_s) for link in self.links)
+        silent_links = [link for link in self.links if link.is_silent(now_s) and self.distributor.epoch]
+        for link in self.links:  # Every follower, because some may be cut off too and not know it yet.
+            link.set_epochs_required(any(map(link.is_following, silent_links)))
         was_cut_off = self._is_cut_off
         self._is_cut_off = any(link.is_cut_off_leader(other, now_s) for link in self.links for other in self.links)
         acknowledgement = Acknowledgement(self.has_leader and not self._is_cut_off, self._is_cut_off)

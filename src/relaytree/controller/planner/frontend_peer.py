@@ -6,7 +6,7 @@ from collections.abc import Callable
 from relaytree.controller.clock import StallAwareClock
 from relaytree.controller.planner.planning_loop import PlanningLoop
 from relaytree.controller.planner.saved_epochs import SavedEntry, SavedEpochs
-from relaytree.controller.timing import PLANNER_SILENCE_TIMEOUT_S, START_GRANT_INTERVAL_S
+from relaytree.controller.timing import PLANNER_SILENCE_TIMEOUT_S, START_GRANT_INTERVAL_S, START_PLANNING_TIMEOUT_S
 from relaytree.model.control_messages import (
     PLANNER_HEARTBEAT_INTERVAL_S,
     EntryChunk,
@@ -35,6 +35,7 @@ class FrontendPeer:
         self.epoch: int | None = None  # The latest epoch that the frontend holds or was sent.
         self._saved, self._planning, self._clock = saved, planning, clock
         self._start_request: StartRequest | None = None
+        self._requires_epochs = False
         self._last_message_time_s = clock.get_time_s()
         self._next_heartbeat_time_s = 0.0
         self._may_send_entries, self._may_grant_start = asyncio.Event(), asyncio.Event()
@@ -73,7 +74,8 @@ class FrontendPeer:
                 self._start_request = message if message.node_count else None
                 self._may_grant_start.set()
                 continue
-            if self.epoch is None:
+            self._requires_epochs = message.requires_epochs
+            if self.epoch is None or message.requires_epochs:
                 self._may_send_entries.set()
             self.epoch = max(self.epoch or 0, message.epoch)
             handle_state(message)
@@ -83,7 +85,7 @@ class FrontendPeer:
         while True:
             await self._may_send_entries.wait()
             self._may_send_entries.clear()
-            if self._planning.is_leader and self.epoch is not None:
+            if (self._planning.is_leader or self._requires_epochs) and self.epoch is not None:
                 for entry in await self._saved.get_entries_after(self.epoch):
                     await self._send_entry(entry)
                     self.epoch = max(self.epoch, entry.epoch)
@@ -109,7 +111,11 @@ class FrontendPeer:
                 if request.requires_demand:
                     await self._planning.wait_for_demand()
                     request = self._start_request or request
-                epoch = await self._planning.request_epoch(request.origin_incarnations)
+                try:
+                    async with asyncio.timeout(None if request.requires_demand else START_PLANNING_TIMEOUT_S):
+                        epoch = await self._planning.request_epoch(request.origin_incarnations)
+                except TimeoutError:  # The frontend asks again for each origin that this epoch does not name.
+                    epoch = await self._planning.confirm_epoch() or None
                 if epoch is not None:
                     self.connection.send(StartGrant(request.request_id, epoch))
                     if self._start_request is request:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import nullcontext, suppress
 from typing import Protocol, TypeVar
 
@@ -13,7 +13,12 @@ from relaytree.controller.planner.report_table import ReportList, ReportTable, r
 from relaytree.controller.planner.saved_epochs import SavedEpochs
 from relaytree.controller.planner.worker import PlanningInputs, WorkerState
 from relaytree.controller.planner.worker_process import WorkerError, WorkerProcess, start_worker
-from relaytree.controller.timing import BATCH_DELAY_S, TICK_INTERVAL_S
+from relaytree.controller.timing import (
+    BATCH_DELAY_S,
+    TICK_INTERVAL_S,
+    WORKER_CPU_LIMIT_PER_ROUTE_S,
+    WORKER_CPU_LIMIT_S,
+)
 from relaytree.model.control_messages import REPORT_INTERVAL_S, SequencedReport
 from relaytree.model.credentials import Credential, merge_credentials
 from relaytree.model.errors import OperationError
@@ -51,7 +56,8 @@ class PlanningLoop:
         self.is_leader = False
         self._is_worker_initialized = False
         self.first_worker: WorkerProcess | None = None  # Started by the caller.
-        self.worker_start_count = 0
+        self.confirm_epoch: Callable[[], Awaitable[int | None]] = self.request_epoch  # The log's needs no planning.
+        self.worker_start_count = self._cpu_limit_count = 0
         self.planning_time_s = 0.0
         self._saved, self._initial_topology, self._settings = saved, initial_topology, settings
         self._worker: WorkerProcess | None = None
@@ -185,6 +191,7 @@ class PlanningLoop:
                         await self._drive_worker(self._worker, log)
                     except WorkerError as error:
                         _logger.error("worker_failed", error=str(error))
+                        self._cpu_limit_count += self._worker.has_exceeded_cpu_limit
                     finally:
                         self._worker, self._is_worker_initialized = None, False
                         self._is_direct_epoch_due.set()
@@ -226,7 +233,7 @@ class PlanningLoop:
 
     async def _drive_worker(self, worker: WorkerProcess, log: EpochLog) -> None:
         await worker.call(WorkerState.initialize, self._settings)
-        self._is_worker_initialized = True
+        self._is_worker_initialized, worker.get_cpu_limit_s = True, self._compute_cpu_limit_s
         self._event_log.record_event("worker_ready")
         worker_epoch, has_engine, rebuild_time_s = 0, False, time.monotonic() + FOLLOWER_REBUILD_DELAY_S
         while worker.process.returncode is None:
@@ -248,6 +255,11 @@ class PlanningLoop:
             else:
                 await self._wait_for_input(FOLLOWER_REBUILD_DELAY_S)
         raise worker.create_error(f"with status {worker.process.returncode}")
+
+    def _compute_cpu_limit_s(self) -> float:
+        topology = self._initial_topology if self._saved.plan is None else self._saved.plan.topology
+        limit_s = WORKER_CPU_LIMIT_S + WORKER_CPU_LIMIT_PER_ROUTE_S * len(topology.channels) * len(topology.nodes)
+        return limit_s * 2.0**self._cpu_limit_count
 
     def _has_all_reports(self) -> bool:
         plan = self._saved.plan

@@ -1,6 +1,7 @@
 """A planner replica's handle on its worker process."""
 
 import asyncio
+import math
 import multiprocessing
 import os
 import pickle
@@ -29,22 +30,27 @@ class WorkerProcess:
         self.process = process
         self._connection, self._thread = connection, thread
         self._is_answer_pending = False
-        self._stall_duration_s = 0.0
+        self._stall_duration_s = self._call_cpu_time_s = 0.0
+        self.get_cpu_limit_s: Callable[[], float] = lambda: math.inf  # For one call; parallel threads count once.
+        self.has_exceeded_cpu_limit = False
 
     @property
     def is_stalled(self) -> bool:
         return self._stall_duration_s > WORKER_STALL_TIMEOUT_S
 
     async def monitor_progress(self) -> None:
-        """Kill the worker if it stays stopped, or neither runs nor waits for a CPU during a call."""
+        """Kill the worker if it stays stopped, or during a call is blocked or exceeds its CPU limit."""
         clock, progress_time_s, cpu_time_s = StallAwareClock(), 0.0, 0.0
         with suppress(psutil.NoSuchProcess):
             process = psutil.Process(self.process.pid)
-            while self._stall_duration_s < WORKER_KILL_TIMEOUT_S:
+            while self._stall_duration_s < WORKER_KILL_TIMEOUT_S and not self.has_exceeded_cpu_limit:
                 await asyncio.sleep(2 * TICK_INTERVAL_S)
                 with process.oneshot():
                     status, cpu_times = process.status(), process.cpu_times()
                 previous_cpu_time_s, cpu_time_s = cpu_time_s, cpu_times.user + cpu_times.system
+                if self._is_answer_pending:
+                    self._call_cpu_time_s += min(cpu_time_s - previous_cpu_time_s, 2 * TICK_INTERVAL_S)
+                    self.has_exceeded_cpu_limit = self._call_cpu_time_s > self.get_cpu_limit_s()
                 is_idle = not self._is_answer_pending and status == psutil.STATUS_SLEEPING
                 now_s = clock.get_time_s()
                 if is_idle or status == psutil.STATUS_RUNNING or cpu_time_s > previous_cpu_time_s:
@@ -54,6 +60,8 @@ class WorkerProcess:
 
     def create_error(self, context: str) -> WorkerError:
         stall = f", after {self._stall_duration_s:.1f} s without progress" if self.is_stalled else ""
+        if self.has_exceeded_cpu_limit:
+            stall = f", after {self._call_cpu_time_s:.0f} s of CPU time in one call"
         return WorkerError(f"the planning worker ended {context}{stall}")
 
     async def call(self, function: Callable[..., _Result], *arguments: object) -> _Result:
@@ -64,7 +72,7 @@ class WorkerProcess:
 
     def _exchange(self, function: Callable[..., Any], arguments: tuple[object, ...]) -> Any:
         request = pickle.dumps((function, arguments))
-        self._is_answer_pending = True
+        self._call_cpu_time_s, self._is_answer_pending = 0.0, True
         try:
             self._connection.send_bytes(request)
             answer = self._connection.recv_bytes()

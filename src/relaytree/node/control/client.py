@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import time
 from array import array
 from collections.abc import Callable
 from functools import partial
@@ -107,7 +108,8 @@ class ControlClient:
         self._pool = SessionPool(node.plan.name, site, frontends, connect_frontend, self, open_tunnel)
         self._loop = asyncio.get_running_loop()
         self._tasks = asyncio.TaskGroup()
-        self._start_epoch = self._sequence = 0
+        self._start_epoch = 0
+        self._sequence = time.time_ns() // 1000  # Two processes of the node can start in the same epoch.
         self._previous_encoded_state = b""
         self._urgent_report_timer: asyncio.TimerHandle | None = None
         self._next_urgent_report_time_s = 0.0

@@ -110,7 +110,7 @@ class Demand:
         return channels, is_incremental
 
     def update_events(self, events: tuple[AudienceEvent, ...], now_s: float, is_early: bool) -> float:
-        """Flag the edges of the events in their lead time, or with `is_early` of all. Returns the next change's time."""
+        """Flag the events in their lead time, or with `is_early` all of them. Returns the next change's time."""
         state = self._network.state
         periods_s = [(event.start_time_s - EVENT_LEAD_TIME_S, event.end_time_s) for event in events]
         active_events = tuple(
