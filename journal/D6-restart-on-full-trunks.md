@@ -20,6 +20,7 @@ held the trunk's only free rate, so that a replay got none. With 25 ms trunks th
 
 **Failed.** Dividing the remaining time by the remaining channels ran ahead of the nodes. Their refused moves backed off, and 39 channels took 23 s or
 lost frames. Cutovers in batches cannot work: 24 channels that pause for 0.2 s need 9.6 s to replay over half a channel of spare.
+Lowering the old limit 0.05 s after each move deadlocked with three relays: a standby's spare took the rate back before the raise was granted.
 
 **Fix.** A step starts when the old reservation is released, the raise is granted, and the cutover's repair and replay have ended. The cutover's
 links get the spare of their full resources. The edge waits beyond 10 s while children keep leaving.

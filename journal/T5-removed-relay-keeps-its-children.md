@@ -11,9 +11,8 @@ A removed node also has no control session, so it cannot release a reservation i
 **Fix.** If a second copy of its links does not fit, a removed relay is *retiring*, like a removed origin. The planner treats it as stopping, and removes
 it when no further channel can move. With 12 and 24 channels on trunks at 96%, `apply` took 9 s and no frame was lost.
 
-**Cost.** Its own viewers end that much later, and the topology is planned twice.
+**Cost.** `apply` waits for the handover, and the topology is planned twice. The relay's own viewers still end at once.
 
-**Still open.** The relay does not retire if the same `apply` reuses its address or lowers a reserved capacity, for which its viewers would compete
-with those that stay. Use two `apply` commands.
+**Still open.** The relay does not retire if the same `apply` reuses its address, which two nodes cannot share. Use two `apply` commands.
 
 **Tests.** `test_child_leaves_a_removed_relay` in tests/end_to_end/test_confirmed_changes.py, and tests/planning/test_drains.py.

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from relaytree.model.directives import Directives
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import Node, Topology
+from relaytree.runtime.config import assign_node_addresses
 from tests.support.plan_validation import PlanInspector
 from tests.support.planning import EngineDriver, create_channel, create_topology, create_trunk
 
@@ -191,7 +192,6 @@ def test_cutover_gets_the_spare_of_its_trunk_and_the_next_one_waits_for_its_repa
     assert driver.plan.directives.cutover_channels not in (cutover_channels, ())
 
 
-@pytest.mark.xfail(reason="T5", strict=True)
 def test_relay_that_is_removed_together_with_capacity_hands_over() -> None:
     driver, relay = start_full_chain(8)
     topology = driver.plan.topology
@@ -199,6 +199,7 @@ def test_relay_that_is_removed_together_with_capacity_hands_over() -> None:
     trunks = create_trunk(0, 1, capacity_mbps=8.5), topology.trunks[1]
     driver.engine.set_topology(replace(topology, nodes=nodes, trunks=trunks))
     assert any(result.plan.directives.cutover_channels for result in driver.run_for(10))
+    assert driver.plan.topology == replace(topology, nodes=nodes, trunks=trunks) and not driver.settle().refused_pairs
 
 
 @pytest.mark.parametrize("has_new_leader", [False, True])
@@ -213,3 +214,31 @@ def test_removed_relay_on_a_full_trunk_hands_over_before_it_leaves_the_topology(
         driver = EngineDriver(driver.plan, driver.pairs)
     assert not any(len(result.plan.refusals) for result in driver.run_for(10))
     assert driver.plan.topology.nodes == nodes and relay not in list_senders(driver.settle())
+
+
+def test_move_off_a_stopping_relay_takes_the_standbys_spare_although_its_release_is_slow() -> None:
+    topology = create_topology(
+        [3, 1], [create_trunk(0, 1, capacity_mbps=9.6), create_trunk(1, 2)], map(create_channel, range(8))
+    )
+    driver = EngineDriver(topology, [(channel, 4) for channel in range(8)])
+    relay = min(list_senders(driver.settle()) - {0})
+
+    def get_relay_limit_kbps() -> int:
+        links = driver.plan.links
+        return links["limit_kbps"][(links["source"] == 0) & (links["target"] == relay)][0]
+
+    old_limit_kbps = get_relay_limit_kbps()
+    driver.engine.handle_report(NodeReport(relay, 0, driver.plan.epoch, is_draining=True))
+    assert driver.run_for(0.4, is_acknowledging=False)[0].statistics.moved_branch_count
+    assert get_relay_limit_kbps() > old_limit_kbps - 500  # Otherwise the standby would get that rate back.
+
+
+@pytest.mark.xfail(reason="T5", strict=True)
+def test_removed_relay_whose_address_is_reused_hands_over() -> None:
+    driver, relay = start_full_chain(8)
+    topology = assign_node_addresses(driver.plan.topology)
+    driver.engine.set_topology(topology)
+    driver.settle()
+    nodes = [replace(node, is_removed=index == relay) for index, node in enumerate(topology.nodes)]
+    driver.engine.set_topology(replace(topology, nodes=(*nodes, replace(topology.nodes[relay], name="successor"))))
+    assert any(result.plan.directives.cutover_channels for result in driver.run_for(10))

@@ -1,13 +1,20 @@
 """Checks that viewers' and publishers' requests share."""
 
+from relaytree.model.node_plan import NodePlan
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import DataPlane
 from relaytree.runtime.http import HttpError
 
 
+def is_out_of_service(plan: NodePlan) -> bool:
+    """Return whether `apply` has ended the node's service to clients. A retiring origin still has its publishers."""
+    node = plan.directory.nodes[plan.index]
+    return node.is_removed or (node.is_retiring and node.role == "edge")
+
+
 def get_unready_reason(data_plane: DataPlane) -> Refusal | None:
     plan = data_plane.plan
-    if plan.epoch is not None and plan.directory.nodes[plan.index].is_removed:
+    if plan.epoch is not None and is_out_of_service(plan):
         return Refusal("not_ready", f"{plan.name} is not in the topology of epoch {plan.epoch}")
     if data_plane.is_ready():
         return None

@@ -62,7 +62,7 @@ def retain_loaded_relays(target: Topology, plan: Plan, retired_edges: set[int]) 
     """
     nodes, links = plan.topology.nodes, plan.links
     edges = {node for node in _list_removed_nodes(target, plan) - retired_edges if nodes[node].role == "edge"}
-    if not edges or list_exceeded_resources(target, links):  # Their viewers must not compete for a lowered capacity.
+    if not edges:
         return target
     relays = list(edges.intersection(np.flatnonzero(find_route_senders(plan).any(axis=0)).tolist()))
     relay_links = links[np.isin(links["source"], relays) | np.isin(links["target"], relays)]

@@ -15,7 +15,7 @@ from relaytree.model.errors import InputError
 from relaytree.model.node_plan import BACKUP_TREE, PRIMARY_TREE, StaleIndexes
 from relaytree.model.refusal import Refusal
 from relaytree.node.interface import DataPlane
-from relaytree.node.requests import get_drain_reason, resolve_channel
+from relaytree.node.requests import get_drain_reason, is_out_of_service, resolve_channel
 from relaytree.node.timing import ADMISSION_TIMEOUT_S, MIN_RETRY_DELAY_S, RESPONSE_MARGIN_S
 from relaytree.node.viewers.capacity import Allocation, ViewerCapacity
 from relaytree.node.viewers.feed import ChannelFeed
@@ -151,7 +151,7 @@ class SubscriptionService:
     def _end_streams_if_removed(self) -> None:
         """A removed edge still relays until its children have moved."""
         plan = self._data_plane.plan
-        for feed in list(self._feeds.values()) if plan.directory.nodes[plan.index].is_removed else ():
+        for feed in list(self._feeds.values()) if is_out_of_service(plan) else ():
             feed.discard_viewers(Refusal("unreachable", f"{plan.name} is not in the topology of epoch {plan.epoch}"))
 
     def _discard_channels(self, stale: StaleIndexes) -> None:

@@ -58,6 +58,7 @@ class Demand:
         self._network = network
         self._node_sites = network.state.nodes["site"].copy()
         channel_count, site_count = network.state.backup_sources.shape
+        self._is_out_of_service = network.is_node_removed | [node.is_retiring for node in network.topology.nodes]
         self._forecast = Forecast(self._node_sites, channel_count)
         self.viewer_edges = ViewerEdges(network)
         self.active_events: tuple[AudienceEvent, ...] = ()
@@ -79,7 +80,7 @@ class Demand:
         is_valid[is_valid] = (
             state.nodes["is_edge"][edges[is_valid]] & ~self._network.is_channel_removed[channels[is_valid]]
         )
-        is_valid[is_valid] = ~self._network.is_node_removed[edges[is_valid]]
+        is_valid[is_valid] = ~self._is_out_of_service[edges[is_valid]]
         channels, edges = channels[is_valid].astype(np.int32), edges[is_valid].astype(np.int32)
         new_counts = viewer_counts[is_valid].astype(np.int64).clip(0, _MAX_VIEWER_COUNT).astype(np.int32)
         old_counts = np.empty_like(new_counts)

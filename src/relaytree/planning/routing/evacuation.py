@@ -23,6 +23,7 @@ from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.routing.tree_editor import TreeEditor
 from relaytree.planning.steiner.graph import NO_ARC
 from relaytree.planning.steiner.solver import compute_fastest_arrivals_ms
+from relaytree.planning.tables.links import remove_overlaps
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import DRAINED, RESERVE_RELAY
 
@@ -32,8 +33,7 @@ _START_COUNT, _NODE_SEARCH_COUNT = 2, 3
 _SEED = 1
 _FULL_RATE_FACTOR = 2  # A hop with less than this multiple of a channel's mean rate free may not hold its bursts.
 _PASS_INTERVAL_S = 0.5  # The overlaps of a step last this long. A stopping edge must have time for many passes.
-# A handover's old limit falls after this time. Its sender keeps the reservation until the child has really left.
-_HANDOVER_INTERVAL_S = 0.05
+_HANDOVER_INTERVAL_S = 0.05  # Between two checks of a handover's progress.
 _HANDOVER_TIMEOUT_S = 1.5
 
 
@@ -46,7 +46,7 @@ class Evacuation:
         self._failure_count, self._last_pass_s = 0, -math.inf  # No pass starts after the first one from this time on.
         self._cutover_channels: tuple[int, ...] = ()
         self._stopping_nodes: list[int] = []
-        self.last_step_s = self._last_call_s = self._handover_start_s = -math.inf
+        self.last_step_s = self._handover_start_s = -math.inf
 
     def restart_passes(self) -> None:
         """Try every channel again. Passes repeat at least until the present overlaps have expired."""
@@ -65,12 +65,14 @@ class Evacuation:
         `is_stream_waiting` is whether a raise, or the repair or replay of a cutover, is outstanding.
         """
         now_s, has_moved = self._editor.now_s, False
-        has_lowered_limits = self._last_call_s >= self._handover_start_s + _HANDOVER_INTERVAL_S
-        self._stopping_nodes, self._last_call_s = list(stopping_nodes), now_s
+        self._stopping_nodes = list(stopping_nodes)
         if self.is_handover_running():
-            if is_stream_waiting or not has_lowered_limits or self._has_old_branches():
+            if is_stream_waiting or self._end_old_branches():
                 self.deadline_s = now_s + _HANDOVER_INTERVAL_S
                 return False
+        elif self._handover_start_s > -math.inf:  # It has timed out, so the real routes are compared first.
+            self._handover_start_s, self.deadline_s = -math.inf, now_s + _HANDOVER_INTERVAL_S
+            return False
         elif self.deadline_s is None or now_s < self.deadline_s:
             return False
         self.last_step_s, self._handover_start_s, self._cutover_channels = now_s, -math.inf, ()
@@ -111,18 +113,23 @@ class Evacuation:
         links = self._network.links
         return np.isin(links["source"], self._stopping_nodes) | np.isin(links["target"], self._stopping_nodes)
 
-    def _has_old_branches(self) -> bool:
-        """Return whether a link of a stopping node has an overlap, or a reservation that is not yet released."""
+    def _end_old_branches(self) -> bool:
+        """End the stopping nodes' overlaps, and return whether they had one, or have an unreleased reservation.
+
+        A sender keeps its reservation until the child has left. Before the raise, the freed rate would go to headroom.
+        """
         network, is_stopping = self._network, self._select_stopping_links()
         ledger = network.state.ledger[: network.link_count]
         is_unreleased = (ledger["reserved_kbps"] > ledger["limit_kbps"]) & (ledger["refill_time_s"] == 0)
-        return bool(is_stopping[network.overlaps["link"]].any() or (is_stopping & is_unreleased).any())
+        is_ended = is_stopping[network.overlaps["link"]]
+        network.overlaps["expiry_s"][is_ended] = -math.inf
+        remove_overlaps(network.state, 0, -math.inf)
+        return bool(is_ended.any() or (is_stopping & is_unreleased).any())
 
     def _start_handover(self, unmoved_channels: list[int]) -> bool:
-        """Shorten the stopping nodes' overlaps, or without any, start one cutover. Returns whether it did either."""
-        expiries_s = self._network.overlaps["expiry_s"]
+        """Hold the stopping nodes' overlaps, or without any, start one cutover. Returns whether it did either."""
         is_stopping = self._select_stopping_links()[self._network.overlaps["link"]]
-        expiries_s[is_stopping] = expiries_s[is_stopping].clip(max=self._editor.now_s + _HANDOVER_INTERVAL_S)
+        self._network.overlaps["expiry_s"][is_stopping] = self._editor.now_s + _HANDOVER_TIMEOUT_S
         return bool(is_stopping.any()) or any(map(self._start_cutover, unmoved_channels))
 
     def _start_cutover(self, channel: int) -> bool:
