@@ -38,9 +38,15 @@ def test_nearly_all_joins_of_20_s_need_no_planner(outage):
     assert outage.served_join_count >= 0.99 * outage.join_count
 
 
-@pytest.mark.xfail(reason="K17")
 def test_all_joins_of_20_s_need_no_planner(outage):
     assert outage.served_join_count == outage.join_count
+
+
+def test_all_joins_of_20_s_need_no_planner_where_each_link_expects_less_than_one():
+    settings = SimulationSettings(20, outage_start_s=0.01, outage_duration_s=20, delay_check_count=0)
+    for seed in range(21, 29):
+        outage = simulate_scenario(load_scenario("curlew-300", seed), settings).outage
+        assert outage.served_join_count == outage.join_count > 0
 
 
 def test_scene_change_that_doubles_the_frame_sizes_delays_no_keyframe(tmp_path):

@@ -340,6 +340,10 @@ class Planner:
             add_distant_arrivals(self.network, self.graph, arrivals)
         self.editor.session_duration_s = self.demand.session_duration_s
         yield from iterate_join_headroom(self.network, arrivals, step_count)
+        if is_full and self.standby_plane.add_standbys_for_joins():
+            self._update_roles(self._rank_trunks(), is_optimizing=False)
+            yield from self._iterate_sizing_attempt(is_full=False, step_count=step_count)
+            return
         if self._settings.protection != Protection.NONE:
             size_deputy_spare(self.network, branches, self._is_pinned)
             if not self._bypasses.reserve_spare():

@@ -30,7 +30,9 @@ from relaytree.planning.tables.state import (
     to_int,
 )
 
-_JOIN_DEVIATIONS = 3.0
+_JOIN_DEVIATIONS = 4.0
+# Few joins have a longer tail than a normal distribution. It adds the largest channel, up to this many deviations.
+_MAX_TAIL_DEVIATIONS = 8.0
 # A link into an edge admits its largest channel beside this many times its forecast joins, up to a second such channel.
 _EDGE_FORECAST_FACTOR = 1.0
 # A link with few forecast joins often gets twice as many. Beside a large failure spare, more headroom costs little, so
@@ -200,6 +202,7 @@ def _size_join_headroom(link: Record, headroom: Record, is_edge_backup: bool, wo
     """Any channels with a summed rate of `join_rate_kbps` fit beside the worst failure, and share its replay rate."""
     rate_kbps = to_float(headroom.join_mean_kbps) + _JOIN_DEVIATIONS * math.sqrt(headroom.join_variance)
     max_rate_kbps = to_float(headroom.join_max_rate_kbps)
+    rate_kbps += min(max_rate_kbps, _MAX_TAIL_DEVIATIONS * math.sqrt(headroom.join_variance))
     if is_edge_backup:
         rate_kbps = max(rate_kbps, max_rate_kbps + min(_EDGE_FORECAST_FACTOR * headroom.join_mean_kbps, max_rate_kbps))
     else:

@@ -401,6 +401,21 @@ class StandbyPlane:
             self._min_standby_counts[site] = max(count + 1, math.ceil(min_count))
         return bool(sites) or not np.array_equal(old_trees, self._trees), bool(np.isin(short_trunks, self._trees).any())
 
+    def add_standbys_for_joins(self) -> bool:
+        """Give a further standby to each site where one lacks egress for its join headroom. Return whether any has."""
+        network, state, links = self._network, self._network.state, self._network.links
+        headrooms, nodes = state.headrooms[: len(links)], state.nodes
+        rates_kbps = links["required_kbps"] + headrooms["protection_kbps"] + headrooms["join_kbps"]
+        is_group = (links["hop"] >= len(network.trunks)) & (nodes["rank"][links["target"]] != STANDBY)
+        node_kbps, group_kbps = (np.bincount(links["source"], rates_kbps * each, len(nodes)) for each in (1, is_group))
+        # A further standby takes only a part of the group of edges.
+        is_short = (nodes["rank"] == STANDBY) & (node_kbps > nodes["egress_kbps"]) & (2 * group_kbps > node_kbps)
+        counts = np.array([len(standbys) for standbys in self._standbys])
+        sites = np.flatnonzero((network.sum_by_site(is_short) > 0) & (4 * (counts + 1) <= np.diff(state.site_offsets)))
+        for site in sites:
+            self._min_standby_counts[site] = int(counts[site]) + 1
+        return len(sites) > 0
+
     def _detach_subtrees(self, is_overloaded: NDArray[np.bool_], trunk_kbps: Floats) -> None:
         """Remove one trunk of each overloaded site from the trees, once. `update_trees` builds other subtrees."""
         is_open = (self._cost_factors < _MAX_COST_FACTOR) & np.isin(np.arange(len(trunk_kbps)), self._trees)
