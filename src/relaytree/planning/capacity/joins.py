@@ -14,9 +14,11 @@ from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import (
     ACTIVE,
+    DRAINED,
     JOIN_MAX_FIELDS,
     JOIN_SUM_FIELDS,
     LINK_COUNT,
+    UNUSABLE,
     Positions,
     Rates,
     Record,
@@ -39,7 +41,7 @@ _EDGE_FORECAST_FACTOR = 1.0
 # a link into a standby gets this share of that spare in addition, up to this many of its largest channel.
 _SPARE_SHARE, _MAX_EXTRA_JOIN_COUNT = 0.05, 2
 _SITES_PER_BLOCK = 64
-# Joins are summed in this many groups of channels, so that rounding does not depend on the number of threads.
+# Joins are summed in this many groups of channels, so that rounding does not depend on the number of threads or steps.
 _JOIN_GROUP_COUNT = 8
 # A join that needs an epoch crosses its path up to ten times, so beyond this delay the answer would take over 1.65 s.
 # Such a site has standing headroom for a burst of this many viewers. See journal/R3-distant-joins-are-refused.md.
@@ -88,15 +90,29 @@ def iterate_join_headroom(network: Network, arrivals: Rates, step_count: int) ->
     state, sources = network.state, np.empty(arrivals.shape, np.uint16)
     joins = np.zeros((_JOIN_GROUP_COUNT, len(state.site_edges)), _EDGE_JOINS_DTYPE)
     joins["arrival_share"] = state.nodes["arrival_share"][state.site_edges]
-    for channels in np.array_split(np.arange(len(arrivals)), step_count):
+    step_offsets = np.arange(1, step_count) * len(arrivals) // (step_count * _JOIN_GROUP_COUNT) * _JOIN_GROUP_COUNT
+    for channels in np.split(np.arange(len(arrivals)), step_offsets):
         arguments, group_size = (channels, arrivals, sources, joins), len(channels) // _JOIN_GROUP_COUNT
         network.run_kernel(_sum_joins, _JOIN_GROUP_COUNT, *arguments, channels_per_item=group_size)
         yield
     for field in JOIN_SUM_FIELDS + JOIN_MAX_FIELDS:
         joins[field][0] = joins[field].sum(axis=0) if field in JOIN_SUM_FIELDS else joins[field].max(axis=0)
+    rows = _find_former_standby_links(network)
     clear_headroom(network, (*JOIN_MAX_FIELDS, *JOIN_SUM_FIELDS, "join_rate_kbps", "join_kbps"))
+    offsets = network.state.nodes["edge_offset"][network.links["target"][rows]]
+    for field in JOIN_SUM_FIELDS + JOIN_MAX_FIELDS:
+        network.state.headrooms[field][rows] = joins[field][0, offsets]
     reserve_backup_links(network)
     _size_joins(network.state, arrivals, sources, joins[0], tabulate_worst_joins(state.channels))
+
+
+def _find_former_standby_links(network: Network) -> Positions:
+    """Return the trunk links of lost main standbys that were replaced. Such an edge may return with its old epoch."""
+    nodes, rows = network.state.nodes, np.flatnonzero(network.state.headrooms["join_rate_kbps"][: network.link_count])
+    sources, targets = nodes[network.links["source"][rows]], nodes[network.links["target"][rows]]
+    is_replaced = (targets["rank"] == UNUSABLE) & (targets["local_backup"] < INGRESS)
+    is_open = (sources["rank"] < DRAINED) & (network.state.hops["drain_level"][network.links["hop"][rows]] == 0)
+    return np.asarray(rows[is_replaced & is_open & (sources["site"] != targets["site"])])
 
 
 def tabulate_worst_joins(channels: Records) -> Records:
