@@ -49,7 +49,8 @@ def test_link_of_a_lost_site_stays_reserved(driver: EngineDriver, site_edges: ra
     assert get_trunk_rates_kbps(driver, "reserved_kbps")[link] == rates_kbps[link]
 
 
-def test_link_that_a_lost_origin_may_still_feed_stays_reserved() -> None:
+@pytest.mark.parametrize("crashed_index", [None, 0, 1, 2], ids=["silent", "origin", "sender", "receiver"])
+def test_link_that_a_lost_origin_may_still_feed_stays_reserved(crashed_index) -> None:
     trunks = [create_trunk(0, 1), create_trunk(1, 2, capacity_mbps=7)]
     channels = [create_channel(0, bitrate_kbps=4000), replace(create_channel(1, bitrate_kbps=4000), origin=9)]
     topology = create_topology([4, 4], trunks, channels)
@@ -63,3 +64,7 @@ def test_link_that_a_lost_origin_may_still_feed_stays_reserved() -> None:
     driver.set_viewers([(1, min(set(TARGET_EDGES) - lost_nodes))], 1)
     run_without_nodes(driver, lost_nodes, 70)
     assert get_trunk_rates_kbps(driver, "reserved_kbps").get(link) == rates_kbps[link]
+    if crashed_index is not None:
+        driver.engine.set_crashed_nodes(frozenset({(0, *link)[crashed_index]}))
+        run_without_nodes(driver, lost_nodes, 1.5)
+        assert link not in get_trunk_rates_kbps(driver, "reserved_kbps")

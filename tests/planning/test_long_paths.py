@@ -2,13 +2,14 @@
 
 import pytest
 
+from relaytree.node.timing import STALL_TIMEOUT_S
 from tests.support.forwarding.small_clusters import list_late_times_s, start_cluster
 from tests.support.planning import create_trunk
 
 
 @pytest.mark.parametrize(
     ("delay_ms", "bound_ms", "clock_offset_s"),
-    [(327, 400, 0), (345, 400, 0), (120, 180, 0), pytest.param(327, 400, 5, marks=pytest.mark.xfail(reason="K35"))],
+    [(327, 400, 0), (345, 400, 0), (120, 180, 0), (327, 400, 5), (327, 400, 0.1), (327, 400, -5), (120, 180, 5)],
 )
 def test_move_to_a_path_near_the_bound_ends_no_stream(delay_ms, bound_ms, clock_offset_s):
     trunks = [create_trunk(0, 1), create_trunk(0, 2, delay_ms=delay_ms), create_trunk(2, 1, 0.9, 3)]
@@ -47,3 +48,17 @@ def test_distant_joins_beyond_the_headroom_are_served(delay_ms, edge_count, watc
     sinks = [sink for sinks in requests for sink in sinks]
     assert [(sink.refusal, sink.frame_count > 50) for sink in sinks] == [(None, True)] * 12
     assert list_late_times_s(sinks) == []
+
+
+@pytest.mark.parametrize("clock_offset_s", [-5, 0.3, 5])
+@pytest.mark.parametrize("delay_ms", [5, 300])
+def test_time_of_the_end_does_not_depend_on_the_wall_clock(delay_ms, clock_offset_s):
+    cluster = start_cluster([1], [create_trunk(0, 1, delay_ms=delay_ms)])
+    cluster.network.processes[1].wall_clock_offset_s += clock_offset_s
+    sinks = cluster.add_viewers(0, 1)
+    cluster.network.run_for(5.0)
+    cut_time_s = cluster.network.now_s
+    cluster.partition_network((), [(0, 1), (1, 0)], 100)
+    cluster.network.run_for(3.0)
+    assert sinks[0].close_time_s - sinks[0].frame_times_s[-1][1] == pytest.approx(STALL_TIMEOUT_S, abs=0.05)
+    assert sinks[0].close_time_s > cut_time_s

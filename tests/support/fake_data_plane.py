@@ -132,6 +132,9 @@ class FakeDataPlane:
 
     get_loss_cause = get_overload
 
+    def get_path_delay_s(self, channel: int) -> float:
+        return self.plan.directory.channels[channel].delay_bound_ms / 1000
+
     def check_measured_delay(self, channel: int) -> None:
         """No link is slower than planned."""
 

@@ -82,8 +82,11 @@ class RecordedLoad:
     async def start_publishers(self, get_send_time_s: Pacing = lambda channel, time_s: time_s) -> None:
         """Publish every channel as declared, with keyframes that are not aligned."""
         for index, channel in enumerate(self._topology.channels):
-            url = self._urls[self._topology.nodes[channel.origin].name]
-            self.start_task(self._publisher.publish(url, channel.name, self._generate_frames(index, get_send_time_s)))
+            for origin in {channel.origin, channel.backup_origin} - {None}:
+                url = self._urls[self._topology.nodes[origin].name]
+                self.start_task(
+                    self._publisher.publish(url, channel.name, self._generate_frames(index, get_send_time_s))
+                )
         await asyncio.sleep(1)
 
     def start_viewer(self, edge: str, channel: str) -> ViewerHistory:

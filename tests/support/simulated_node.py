@@ -53,5 +53,8 @@ class SimulatedNode:
     def set_report_callback(self, callback: Callable[[], None]) -> None:
         self.request_report = callback
 
+    def is_peer_refusing(self, node: int) -> bool:
+        return False
+
     async def probe_peer(self, node: int, timeout_s: float) -> bool:
         return self._is_reachable(node)

@@ -93,6 +93,7 @@ class ProbeOutcome(IntEnum):
 class ProbeResult(_Message):
     probe_id: Counter
     outcome: ProbeOutcome
+    is_refused: bool = False  # With `FAILURE`: the peer's host refused or closed the connection.
 
 
 class FrontendState(_Message):

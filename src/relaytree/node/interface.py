@@ -207,6 +207,9 @@ class DataPlane(Protocol):
     def get_loss_cause(self, channel: int) -> Refusal | None:
         """Return the overload on the present path of `channel`, if any, that explains its late or missing frames."""
 
+    def get_path_delay_s(self, channel: int) -> float:
+        """Return the delay of the present path of `channel` without its queues, which depends on no wall clock."""
+
     def check_measured_delay(self, channel: int) -> Refusal | None:
         """Return a refusal if the links of the present path of `channel` are measured to exceed its delay bound."""
 
@@ -248,6 +251,9 @@ class DataPlane(Protocol):
 
     def set_leader_contact(self, has_leader: bool) -> None:
         """Record whether a leading planner receives the reports. Only then do the plan's refusals bind the node."""
+
+    def is_peer_refusing(self, node: int) -> bool:
+        """Return whether the host of `node` refused or closed the connection of the latest probe."""
 
     async def probe_peer(self, node: int, timeout_s: float) -> bool | None:
         """Return whether `node` answers on a new connection to its data address. No link is affected.

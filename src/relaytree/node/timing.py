@@ -35,6 +35,8 @@ PAUSE_RECOVERY_TIMEOUT_S = RECOVERY_BOUND_S / 5
 GAP_TIMEOUT_S = STALL_TIMEOUT_S - SUSPICION_TIMEOUT_S
 # The deadline of a request for those frames, from the detection of the loss.
 REPAIR_DURATION_S = GAP_TIMEOUT_S - SUSPICION_TIMEOUT_S
+# In this last part of that time, the epoch of a repair is overdue, and every link with capacity is asked.
+PATH_SEARCH_DURATION_S = REPAIR_DURATION_S - RECOVERY_BOUND_S / 4
 # How long a node keeps a working parent after the grant of another, and waits before it returns to its primary parent.
 OVERLAP_DURATION_S = RECOVERY_BOUND_S / 4
 # A channel stays watched this long after a refusal or an end, so that a retry continues the join or the repair.

@@ -210,6 +210,12 @@ class PlanningEngine:
             self._partitioned_nodes = nodes
             self._invalidate_availability()
 
+    def set_crashed_nodes(self, nodes: frozenset[int]) -> None:
+        """Replace the lost nodes whose process is known to have exited, and so supplies no link."""
+        if nodes != self._acknowledgements.crashed_nodes:
+            self._acknowledgements.crashed_nodes = nodes
+            self._note_acknowledgement()
+
     def set_descriptors(self, descriptors: dict[int, Descriptor], conforming_channels: Sequence[int] = ()) -> None:
         """Record what the origins' meters have published, by channel."""
         if self._planner.descriptors.record_descriptors(descriptors, conforming_channels):

@@ -8,7 +8,7 @@ import pytest
 from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Channel
 from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S, RecordingSink
-from tests.support.forwarding.overlay import Overlay, Parents, compute_limit_kbps
+from tests.support.forwarding.overlay import Overlay, Parents, compute_limit_kbps, get_route_links
 
 CHANNEL = Channel("video", 0, bitrate_kbps=4000, fps=60, keyframe_interval_s=1, keyframe_ratio=2)
 # Relay 3 feeds edge 4. Its path through node 1 is several frames longer than that through node 2.
@@ -218,7 +218,7 @@ def test_stream_whose_repair_is_displaced_ends_within_two_seconds_of_the_fault(r
     """The link to standby 2 has room for one channel. The request for the more watched one arrives late."""
     channels = [msgspec.structs.replace(CHANNEL, name=f"video-{index}", bitrate_kbps=400) for index in range(2)]
     overlay = start_overlay([{1: (0, 0), 2: (1, 0), 3: (1, 2), EDGE: (1, 2)}] * 2, channels, AMPLE_KBPS)
-    overlay.set_plan(overlay.routes, dict.fromkeys(overlay.links, AMPLE_KBPS) | {(0, 2): 700})
+    overlay.set_plan(overlay.routes, dict.fromkeys(get_route_links(overlay.routes), AMPLE_KBPS) | {(0, 2): 700})
     sinks = [overlay.add_viewer(3, 0), overlay.add_viewer(EDGE, 1, viewer_count=9)]
     overlay.network.run_for(2.0)
     fault_time_s = overlay.network.now_s
@@ -227,3 +227,18 @@ def test_stream_whose_repair_is_displaced_ends_within_two_seconds_of_the_fault(r
     overlay.network.run_for(3.0)
     assert sorted(sink.refusal is None for sink in sinks) == [False, True]
     assert min(sink.close_time_s for sink in sinks) < fault_time_s + RECOVERY_BOUND_S
+
+
+@pytest.mark.parametrize("other_links", [[(0, EDGE)], [(0, 3), (3, EDGE)], [(0, 3), (3, 2)]], ids=str)
+def test_repair_without_an_epoch_uses_a_reserved_path_that_no_route_names(other_links):
+    overlay = start_overlay([{1: (0, 0), 2: (0, 0), 3: (1, 1), EDGE: (1, 2)}], [CHANNEL], AMPLE_KBPS)
+    links = [*get_route_links(overlay.routes), *other_links]
+    overlay.set_plan(overlay.routes, dict.fromkeys(links, AMPLE_KBPS) | {(0, 2): 10})
+    sink = overlay.add_viewer(EDGE)
+    overlay.network.run_for(2.0)
+    overlay.network.isolate_node(1, 9.0)
+    overlay.network.run_for(RECOVERY_BOUND_S)
+    gaps = list(sink.gaps)
+    overlay.network.run_for(1.0)
+    assert (sink.refusal, sink.gaps) == (None, gaps)
+    assert sink.frame_time_s > overlay.network.now_s - 0.2

@@ -244,6 +244,13 @@ async def test_probe_reaches_a_node_that_has_no_epoch(addresses):
         assert [await origin.probe_peer(node, 1.0) for node in (1, 2, 3)] == [False, True, False]
 
 
+async def test_probe_distinguishes_a_closed_port_from_a_silent_process(addresses):
+    async with serve_nodes([create_node(0, addresses)], addresses) as (origin,):
+        assert (await origin.probe_peer(1, 1.0), origin.is_peer_refusing(1)) == (False, True)
+        with socket.create_server(split_address(addresses[1])):
+            assert (await origin.probe_peer(1, 0.1), origin.is_peer_refusing(1)) == (False, False)
+
+
 async def test_restarts_of_a_child_leak_no_descriptor_or_task(addresses):
     async def run_child():
         async with serve_nodes([create_node(1, addresses)], addresses) as (child,):

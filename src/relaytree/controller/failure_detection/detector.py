@@ -20,8 +20,10 @@ import random
 from collections.abc import Collection
 from dataclasses import dataclass
 from functools import partial
+from itertools import filterfalse
 from typing import NamedTuple
 
+from relaytree.controller.failure_detection.crash_checks import CrashChecks
 from relaytree.controller.failure_detection.probe_router import ProbeRouter, ProbeState
 from relaytree.controller.failure_detection.site_partitions import SitePartitions
 from relaytree.controller.failure_detection.timeout_scales import SitePair, TimeoutScales
@@ -47,6 +49,7 @@ DATA_PROBE_ROUND_TRIP_COUNT = 3  # TCP, TLS and the probe itself.
 MAX_SUSPECTS_PER_INVESTIGATION = 4
 EXTRA_WITNESS_COUNT = 3
 MAX_TRUNK_CHECKS_PER_SCAN = 10
+MAX_DETOUR_TRUNK_COUNT = 10
 
 _SUCCESS = ProbeOutcome.SUCCESS
 _ANSWERED_OUTCOMES = (ProbeOutcome.SUCCESS, ProbeOutcome.FAILURE)
@@ -106,11 +109,13 @@ class FailureDetector:
         self._site_nodes: list[list[int]] = []
         self._trunk_delays_s: dict[SitePair, float] = {}
         self._neighbor_sites: list[list[int]] = []
+        self._source_sites: list[list[int]] = []  # By target site, the cheapest trunk's first.
         self._trunk_return_times_s: dict[SitePair, float] = {}
         self._cut_report_times_s: dict[SitePair, float] = {}
         self._suspicions: dict[int, list[int]] = {}  # Sources by reporter.
         self._blocked_reporters: set[int] = set()
         self._partitions = SitePartitions(self._start_data_probe, self._choose_remote_witness, self._is_in_service)
+        self.crash_checks = CrashChecks(self._start_witness_probe)
         self._has_new_suspicion = False
         self._first_connection_deadlines_s: dict[int, float] = {}
         self._investigations: dict[int, _Investigation] = {}
@@ -120,6 +125,8 @@ class FailureDetector:
         # By (the peer's site, the prober's site): a check's first probe, and the investigation after its failure.
         self._check_probes: dict[SitePair, ProbeState] = {}
         self._check_investigations: dict[SitePair, _Investigation] = {}
+        # By suspected trunk: the investigations of the trunks that its repair may use, with their source sites.
+        self._detour_checks: dict[SitePair, list[tuple[int, _Investigation]]] = {}
         self._unchecked_trunks: list[SitePair] = []  # The rest of the current round.
         self._next_scan_time_s = self._next_check_time_s = 0.0
 
@@ -136,6 +143,10 @@ class FailureDetector:
             self._first_connection_deadlines_s[node] = now_s + FIRST_CONNECTION_TIMEOUT_S
         self._topology = topology
         self._unchecked_trunks, self._check_probes, self._check_investigations = [], {}, {}
+        self._detour_checks = {}
+        self._source_sites = [[] for _ in topology.sites]
+        for trunk in sorted(topology.trunks, key=lambda trunk: trunk.price_per_mbps):
+            self._source_sites[trunk.target_site].append(trunk.source_site)
         self._site_nodes = [
             [node for node in nodes if not topology.nodes[node].is_removed] for nodes in topology.group_nodes_by_site()
         ]
@@ -188,6 +199,8 @@ class FailureDetector:
             for probes in (self._investigations, self._return_pings, self._return_probes):
                 probes.clear()
             self._partitions.clear_verdicts()
+            self.crash_checks.check_nodes(frozenset(), now_s)
+            self._detour_checks.clear()
             self._check_probes.clear()
             self._check_investigations.clear()
 
@@ -207,9 +220,11 @@ class FailureDetector:
                 investigation.pings |= {
                     node: self._start_ping(node, now_s) for node in filter(self._is_in_service, nodes)
                 }
+            self._start_detour_checks(site, investigation, now_s)
             self._evaluate_trunks(site, investigation, now_s)
             if investigation.is_complete:
                 self._evaluate_nodes(self._investigations.pop(site), now_s)
+        self._evaluate_detour_checks(now_s)
         is_scan_due = now_s >= self._next_scan_time_s
         if is_scan_due:
             self._next_scan_time_s = now_s + SCAN_INTERVAL_S * self.timeout_scale
@@ -217,6 +232,7 @@ class FailureDetector:
             self._evaluate_trunk_checks(now_s)
             self._start_trunk_checks(now_s)
             self._start_return_probes(now_s)
+            self.crash_checks.check_nodes(set(filterfalse(self._router.is_connected, self.lost_nodes)), now_s)
         if is_scan_due or self._has_new_suspicion:
             self._has_new_suspicion = False
             self._start_investigations(now_s)
@@ -376,6 +392,44 @@ class FailureDetector:
         for trunk in [trunk for trunk, each in self._check_investigations.items() if each.is_complete]:
             self._evaluate_trunks(trunk[0], self._check_investigations.pop(trunk), now_s)
 
+    def _start_detour_checks(self, site: int, investigation: _Investigation, now_s: float) -> None:
+        """Probe the trunks toward a reporter whose trunk seems cut, because no time is left for a second repair."""
+        for probe, trunk_probe, _ in investigation.cases:
+            trunk = site, self._topology.nodes[probe.node].site
+            if trunk_probe is None or probe.peer is None or trunk in self._detour_checks or trunk in self.lost_trunks:
+                continue
+            # A probe takes two round trips.
+            is_overdue = now_s >= investigation.start_time_s + SCAN_INTERVAL_S + 4 * self._trunk_delays_s.get(trunk, 0)
+            is_serving = investigation.pings[probe.peer].outcome == _SUCCESS
+            if is_overdue and is_serving and _SUCCESS not in (probe.outcome, trunk_probe.outcome):
+                checks = self._detour_checks[trunk] = []
+                for source_site, target_site in self._list_detour_trunks(trunk):
+                    peer, prober = self._choose_node(source_site), self._choose_node(target_site)
+                    if peer is not None and prober is not None:
+                        pings, case = {peer: self._start_ping(peer, now_s)}, self._start_case(prober, peer, now_s)
+                        checks.append((source_site, _Investigation(now_s, pings, [case], [], [])))
+
+    def _list_detour_trunks(self, trunk: SitePair) -> list[SitePair]:
+        """Return the first trunks of a breadth-first search backward from the target of `trunk`."""
+        sites, trunks = [trunk[1]], [trunk]
+        for target_site in sites:
+            for source_site in self._source_sites[target_site]:
+                directions = {(source_site, target_site), (target_site, source_site)}
+                if len(trunks) <= MAX_DETOUR_TRUNK_COUNT and directions.isdisjoint((*trunks, *self.lost_trunks)):
+                    trunks.append((source_site, target_site))
+                    sites.append(source_site)
+        return trunks[1:]
+
+    def _evaluate_detour_checks(self, now_s: float) -> None:
+        """They count only beside the suspected trunk's verdict and a working trunk, which rule out a general stall."""
+        for trunk, checks in list(self._detour_checks.items()):
+            if trunk in self.lost_trunks and any(each.cases[0].probe.outcome == _SUCCESS for _, each in checks):
+                for site, investigation in checks:
+                    self._evaluate_trunks(site, investigation, now_s)
+            is_decided = trunk in self.lost_trunks or trunk[0] not in self._investigations
+            if is_decided and all(each.is_complete for _, each in checks):
+                del self._detour_checks[trunk]
+
     def _start_return_probes(self, now_s: float) -> None:
         for source_site, target_site in self.lost_trunks:
             if not {(source_site, target_site), (target_site, source_site)} & self._return_probes.keys():
@@ -396,6 +450,10 @@ class FailureDetector:
 
     def _start_ping(self, node: int, now_s: float) -> ProbeState:
         return self._router.start_probe(node, None, PING_TIMEOUT_S * self._scales.get_scale(node), now_s)
+
+    def _start_witness_probe(self, peer: int, now_s: float) -> ProbeState | None:
+        witness = self._choose_witness(self._topology.nodes[peer].site, excluded_site=None)
+        return None if witness is None else self._start_data_probe(witness, peer, now_s)
 
     def _start_data_probe(
         self, node: int, peer: int, now_s: float, timeout_s: float = DATA_PROBE_TIMEOUT_S

@@ -14,6 +14,7 @@ class ProbeState:
     awaited_frontends: set[str]
     # Final when `awaited_frontends` is empty. The node's own answer through one frontend decides it at once.
     outcome: ProbeOutcome = ProbeOutcome.NOT_CONNECTED
+    is_refused: bool = False
 
     @property
     def is_complete(self) -> bool:
@@ -67,6 +68,7 @@ class ProbeRouter:
             probe = frontend.awaited_probes.pop(result.probe_id, None)
             if probe is not None and not probe.is_complete:
                 probe.outcome = min(probe.outcome, result.outcome)
+                probe.is_refused = result.is_refused
                 probe.awaited_frontends.discard(name)
                 if result.outcome <= ProbeOutcome.FAILURE:
                     probe.awaited_frontends.clear()

@@ -288,12 +288,12 @@ class Frontend:
         if probe is not None and probe.session is session:
             elapsed_s = self._clock.get_time_s() - probe.start_time_s
             session.round_trip_s = min(elapsed_s, session.round_trip_s or PING_TIMEOUT_S)
-            self._complete_probe(result.probe_id, result.outcome)
+            self._complete_probe(result.probe_id, result.outcome, result.is_refused)
 
-    def _complete_probe(self, probe_id: int, outcome: ProbeOutcome) -> None:
+    def _complete_probe(self, probe_id: int, outcome: ProbeOutcome, is_refused: bool = False) -> None:
         requester = self._probes.pop(probe_id).requester
         if requester is not None:
             link, connection, planner_probe_id = requester
             if link.connection is connection:  # A restarted planner reuses its identifiers.
-                link.pending.probe_results.append(ProbeResult(planner_probe_id, outcome))
+                link.pending.probe_results.append(ProbeResult(planner_probe_id, outcome, is_refused))
                 self._schedule_flush()

@@ -66,6 +66,7 @@ class PlanningLoop:
         self._stopped_engine_count = 0
         self._new_reports = ReportTable()
         self.partitioned_nodes: frozenset[int] = frozenset()  # Empty on a follower.
+        self._crashed_nodes: frozenset[int] = frozenset()
         self._lost: Lost = (frozenset(), frozenset())
         self._origin_incarnations: dict[int, int] = {}
         self._epoch_requests: list[asyncio.Future[int | None]] = []
@@ -125,6 +126,11 @@ class PlanningLoop:
             self.partitioned_nodes = nodes
             self._has_input.set()
 
+    def set_crashed_nodes(self, nodes: frozenset[int]) -> None:
+        if nodes != self._crashed_nodes:
+            self._crashed_nodes = nodes
+            self._has_input.set()
+
     def set_verdict_likely(self, is_verdict_likely: bool) -> None:
         if self._is_verdict_likely and not is_verdict_likely:
             self._has_input.set()
@@ -139,7 +145,7 @@ class PlanningLoop:
         else:
             _resolve_requests(self._epoch_requests, None)
             self._origin_incarnations.clear()
-            self.partitioned_nodes = frozenset()
+            self.partitioned_nodes = self._crashed_nodes = frozenset()
         self._has_input.set()
 
     def notify_saved_epoch(self) -> None:
@@ -293,6 +299,7 @@ class PlanningLoop:
                     self._is_verdict_likely,
                     self.credentials,
                     partitioned_nodes=self.partitioned_nodes,
+                    crashed_nodes=self._crashed_nodes,
                 )
                 included_requests += self._epoch_requests
                 self._origin_incarnations, self._epoch_requests = {}, []

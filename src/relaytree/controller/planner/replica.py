@@ -177,6 +177,7 @@ class PlannerReplica:
         detector = self._detector
         self.planning.set_verdict_likely(detector.is_verdict_likely(now_s))
         self.planning.set_partitioned_nodes(detector.partitioned_nodes)
+        self.planning.set_crashed_nodes(detector.crash_checks.crashed_nodes)
         lost = detector.lost_nodes, detector.lost_trunks
         if lost != self._published_lost:
             _logger.info(

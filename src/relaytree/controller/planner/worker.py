@@ -47,6 +47,7 @@ class PlanningInputs:
     is_verdict_likely: bool = False
     credentials: tuple[Credential, ...] = ()
     partitioned_nodes: frozenset[int] = frozenset()
+    crashed_nodes: frozenset[int] = frozenset()
 
 
 class StepResult(NamedTuple):
@@ -105,6 +106,7 @@ class WorkerState:
         engine.add_credentials(inputs.credentials)
         if inputs.lost is not None:
             engine.set_lost(*inputs.lost)
+        engine.set_crashed_nodes(inputs.crashed_nodes)
         engine.set_partitioned_nodes(inputs.partitioned_nodes)
         for node, incarnation in inputs.origin_incarnations.items():
             engine.register_origin(node, incarnation)

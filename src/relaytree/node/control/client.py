@@ -63,6 +63,8 @@ class ControlledNode(Protocol):
 
     async def probe_peer(self, node: int, timeout_s: float) -> bool | None: ...
 
+    def is_peer_refusing(self, node: int) -> bool: ...
+
 
 async def run_control_connection(
     data_plane: ControlledNode,
@@ -270,7 +272,8 @@ class ControlClient:
     def _answer_probe(self, session: Session, probe: Probe) -> None:
         def send_result(is_successful: bool) -> None:
             outcome = ProbeOutcome.SUCCESS if is_successful else ProbeOutcome.FAILURE
-            session.connection.send(ProbeResult(probe.probe_id, outcome))
+            is_refused = probe.peer is not None and not is_successful and self._node.is_peer_refusing(probe.peer)
+            session.connection.send(ProbeResult(probe.probe_id, outcome, is_refused))
 
         async def await_result(peer_probe: asyncio.Task[bool | None]) -> None:
             if (is_successful := await peer_probe) is not None:

@@ -216,6 +216,10 @@ class ForwardingCore:
         message = f"a node or link on the path to {self.plan.name} delays frames by over {1000 * MAX_LAG_S:.0f} ms"
         return self.get_overload(channel) or Refusal("capacity", message)
 
+    def get_path_delay_s(self, channel: int) -> float:
+        state = self.state.channels[channel]
+        return (state.delay_ms + state.excess_delay_ms) / 1000
+
     def check_measured_delay(self, channel: int) -> Refusal | None:
         state = self.state.channels[channel]
         return revocation.check_path_delay(self.state, state, state.excess_delay_ms)

@@ -31,7 +31,13 @@ from relaytree.node.links.wire import (
 )
 from relaytree.node.recovery import missing_frames, replays
 from relaytree.node.recovery.ranges import decode_range
-from relaytree.node.timing import AVOIDANCE_DURATION_S, CHECK_INTERVAL_S, DISPLACEMENT_DURATION_S, RECOVERY_BOUND_S
+from relaytree.node.timing import (
+    AVOIDANCE_DURATION_S,
+    CHECK_INTERVAL_S,
+    DISPLACEMENT_DURATION_S,
+    OVERLAP_DURATION_S,
+    RECOVERY_BOUND_S,
+)
 
 # Smaller changes of the predicted delay are not passed on. A stale value that is too high could refuse a feasible join.
 DELAY_DECREASE_THRESHOLD_MS = 0.005
@@ -313,6 +319,8 @@ class DownstreamManager:
             return
         if is_join:
             link.join_slack_ms = min(link.join_slack_ms, slack_ms)
+        if not any(each.purpose is Purpose.LIVE for each in downstream.requested_ranges):
+            downstream.repair_time_s -= DISPLACEMENT_DURATION_S  # New streams start on it, so it is not displaced.
         self._record_event("subscription_granted", downstream)
         node.counters.granted_subscription_count += 1
         downstream.phase = Phase.GRANTED
@@ -339,7 +347,13 @@ class DownstreamManager:
         channel, now_s = downstream.channel, self._node.clock()
         # The timeouts are the child's, so they include the round trip. Their margin covers that of a short link.
         start_s = now_s - max(0.0, 2 * downstream.link.row.fixed_delay_ms / 1000 - CHECK_INTERVAL_S)
-        downstream.requested_ranges = [decode_range(each, start_s) for each in request.ranges]
+        # A replay that starts too late to finish would only take rate from those that can.
+        is_new = downstream.phase is Phase.PENDING and not downstream.requested_ranges
+        downstream.requested_ranges = [
+            decode_range(each, start_s)
+            for each in request.ranges
+            if not (is_new and each.purpose is Purpose.LIVE and each.timeout_ms < 1000 * OVERLAP_DURATION_S)
+        ]
         if not channel.is_origin:
             for each in request.ranges:
                 missing_frames.require_frames(channel, decode_range(each, start_s), now_s)

@@ -1,12 +1,17 @@
 """Which parent a node asks for a channel that it does not receive. The planner's link sizing mirrors these rules."""
 
+import math
 from collections.abc import Container
 from typing import NamedTuple
 
+from relaytree.model.admission import add_load, can_admit_load
 from relaytree.model.node_plan import NO_NODE, Link
+from relaytree.model.rate_requests import Purpose
+from relaytree.model.sizing import compute_channel_load
 from relaytree.node.forwarding.revocation import check_planned_capacity
 from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Phase
 from relaytree.node.links.wire import PathState, RequestKind
+from relaytree.node.timing import PATH_SEARCH_DURATION_S, SUSPICION_TIMEOUT_S
 
 
 class Demand(NamedTuple):
@@ -71,6 +76,8 @@ def select_parent(
         parents += find_fallback_parents(node, channel)
         if _is_primary_path_reversed(node, channel):
             parents.sort(key=lambda parent: parent == primary or parent in node.plan.site_edges)
+        if is_epoch_overdue(node, channel) and not channel.is_path_slow(node.clock()):
+            parents += _find_parents_with_capacity(node, channel)
     avoided_link, now_s = None, node.clock()
     for parent in (each for each in parents if each not in excluded_parents):
         if not _depends_on_node(channel, parent) and (link := get_usable_link(node, channel, parent)) is not None:
@@ -110,7 +117,11 @@ def has_alternative(node: NodeState, channel: Channel, parent: int, demand: Dema
     primary, backup = channel.parents
     if parent == backup:
         return False
-    if channel.candidate is not None and channel.candidate.link.source != parent:
+    if (
+        channel.candidate is not None
+        and channel.candidate.link.source != parent
+        and backup not in channel.tried_parents
+    ):
         return True
     return any(
         not _depends_on_node(channel, other) and get_usable_link(node, channel, other) is not None
@@ -150,11 +161,17 @@ def _has_failure_spare(row: Link) -> bool:
     return row.join_limit_kbps < row.limit_kbps
 
 
+def _get_repair_deadline_s(channel: Channel) -> float:
+    """Return infinity if no running stream waits, here or below. The retries of ended ones search no bypass."""
+    return min((each.deadline_s for each in channel.missing_ranges if each.purpose is Purpose.LIVE), default=math.inf)
+
+
 def requires_fallback(node: NodeState, channel: Channel) -> bool:
     """Return whether a repair has found a parent unusable, at this node or at a child."""
     links = node.incoming_links
     is_cut_off = any(_is_parent_cut_off(channel, links[parent]) for parent in channel.parents if parent in links)
-    return is_cut_off or bool(channel.tried_parents) or _has_fallback_request(channel)
+    is_refused = bool(channel.tried_parents) and _get_repair_deadline_s(channel) < math.inf
+    return is_cut_off or is_refused or _has_fallback_request(channel)
 
 
 def find_fallback_parents(node: NodeState, channel: Channel) -> list[int]:
@@ -175,8 +192,30 @@ def find_fallback_parents(node: NodeState, channel: Channel) -> list[int]:
     deputies = [source for source in sources if nodes[source].site in sites]
     # A deputy has a source in another site. Its local ones are relays, whose spare is for their own channels.
     deputies = [source for source in deputies if nodes[source].site != sites[0]] or deputies
+    if _get_repair_deadline_s(channel) == math.inf:
+        return deputies
     bypasses = [source for source in sources if nodes[source].site not in sites]
     return deputies + sorted(bypasses, key=lambda source: (source != origin, links[source].row.fixed_delay_ms))
+
+
+def is_epoch_overdue(node: NodeState, channel: Channel) -> bool:
+    """Return whether a stream here or below is about to end, and no recent epoch has given free rate a purpose."""
+    start_time_s = _get_repair_deadline_s(channel) - PATH_SEARCH_DURATION_S
+    return node.clock() > max(start_time_s, node.epoch_time_s + SUSPICION_TIMEOUT_S)
+
+
+def _find_parents_with_capacity(node: NodeState, channel: Channel) -> list[int]:
+    """Return the sources of all links that would admit `channel`: the origin, then other sites, widest link first."""
+    plan, nodes, links = node.plan, node.plan.directory.nodes, node.incoming_links
+    origin, load = plan.get_assignment(channel.index).node, compute_channel_load(plan.get_descriptor(channel.index))
+    sources = [
+        source
+        for source, link in links.items()
+        if (nodes[source].role == "edge" or source == origin)
+        and source not in channel.tried_parents
+        and can_admit_load(link.row, add_load(load, (sum(each.rate_kbps for each in link.upstreams.values()), 0, 0)))
+    ]
+    return sorted(sources, key=lambda each: (each != origin, each in plan.site_edges, -links[each].row.limit_kbps))
 
 
 def _has_failed_primary_path(channel: Channel) -> bool:

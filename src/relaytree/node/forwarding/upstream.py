@@ -19,6 +19,7 @@ from relaytree.node.forwarding.parent_selection import (
     find_fallback_parents,
     get_usable_link,
     has_alternative,
+    is_epoch_overdue,
     is_new_load,
     is_replacing_failed_relay,
     requires_fallback,
@@ -466,7 +467,9 @@ class UpstreamManager:
         if candidate.kind is RequestKind.MOVE and demand.kind is not RequestKind.MOVE:
             return True
         source, channel = candidate.link.source, candidate.channel
-        return source not in channel.parents and source not in find_fallback_parents(self._node, channel)
+        if source in channel.parents or (candidate.is_repair and is_epoch_overdue(self._node, channel)):
+            return False
+        return source not in find_fallback_parents(self._node, channel)
 
     def _block_channel(self, channel: Channel, now_s: float) -> None:
         node = self._node

@@ -64,6 +64,7 @@ class NetworkNode(ForwardingCore):
             self._offload = LinkOffload(count_available_cpus())
         self._tasks: set[asyncio.Task[None]] = set()
         self._pending_handshake_count = 0
+        self._refusing_peers: set[int] = set()
         self._viewer_load: ViewerLoad | None = None
         self._congestion_control: bytes | None = None  # The system's default, unless the listener has it.
 
@@ -91,6 +92,9 @@ class NetworkNode(ForwardingCore):
             return False
         host, port = split_address(address)
         return None if is_lookup_unanswered(host, port, _get_address_family(host)) else False
+
+    def is_peer_refusing(self, node: int) -> bool:
+        return node in self._refusing_peers
 
     def has_leader_contact(self) -> bool:
         return self.state.has_leader
@@ -120,9 +124,12 @@ class NetworkNode(ForwardingCore):
                     exchange = Handshake(self._link_secret, self.state.get_node_name(node))
                     await connection.write_all(exchange.create_hello(Hello(True, self.plan.index, 0)))
                     max_size = len(handshake.NOT_READY_ANSWER)
-                    return await asyncio.get_running_loop().sock_recv(connection.socket, max_size) or None
-        except OSError:
-            return None
+                    answer = await asyncio.get_running_loop().sock_recv(connection.socket, max_size)
+            is_refused = not answer
+        except OSError as error:
+            answer, is_refused = b"", isinstance(error, ConnectionRefusedError | ConnectionResetError)
+        (self._refusing_peers.add if is_refused else self._refusing_peers.discard)(node)
+        return answer or None
 
     def connect_to_source(self, source: int, epoch: int) -> None:
         timeout_s = CONNECT_TIMEOUT_S + 2 * self.state.incoming_links[source].answer_delay_s

@@ -116,5 +116,7 @@ def _is_request_useful(node: NodeState, upstream: Upstream, frame_range: FrameRa
     previous = upstream.channel.previous
     if previous is not None and previous.is_healthy and _is_overlapped(upstream, frame_range):
         return upstream.is_repair or previous.link.capacity.is_overloaded  # Otherwise the previous parent sends them.
+    if upstream.phase is Phase.PENDING and upstream.is_repair:
+        return True  # It tells the parent that a stream waits, which widens its search for a path.
     # A replay that starts too late to finish would only take rate from those that can.
     return frame_range in upstream.requested_ranges or frame_range.deadline_s - now_s >= OVERLAP_DURATION_S

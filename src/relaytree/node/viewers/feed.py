@@ -131,6 +131,7 @@ class ChannelFeed:
             self.rate_meter.record_frame(frame, origin_time_us)
             wall_delay_s = self._clock.get_wall_time_s() - origin_time_us / 1e6
             is_late = wall_delay_s > self._delay_bound_s and bool(self._data_plane.check_measured_delay(self._channel))
+            self._liveness.planned_delay_s = self._data_plane.get_path_delay_s(self._channel)
             self._liveness.record_frame(
                 origin_time_us, wall_delay_s, now_s, sequence == self._live_sequence + 1, is_late
             )

@@ -45,18 +45,29 @@ class _DelayBaseline:
         self._baseline_s = self._previous_delay_s = 0.0
         self._reset_time_s = -math.inf
 
-    def record_delay(self, wall_delay_s: float, limit_s: float, silence_s: float, now_s: float) -> bool:
-        """Return whether `wall_delay_s` exceeds `limit_s` for another reason than the clocks' offset."""
+    def record_delay(
+        self, wall_delay_s: float, limit_s: float, silence_s: float, added_delay_s: float, now_s: float
+    ) -> bool:
+        """Return whether `wall_delay_s` exceeds `limit_s` beyond the clocks' offset and `added_delay_s`."""
         self._baseline_s += silence_s * _MAX_CLOCK_DRIFT
         # Only a clock step raises the delay by more than the time since the previous arrival.
         is_step = wall_delay_s - self._previous_delay_s > silence_s + _MIN_CLOCK_STEP_S
         if is_step or wall_delay_s < self._baseline_s or now_s >= self._reset_time_s:
             self._baseline_s = wall_delay_s
         self._previous_delay_s = wall_delay_s
-        if wall_delay_s > limit_s and wall_delay_s > self._baseline_s + _RECOVERY_MARGIN_S:
+        if wall_delay_s > limit_s and wall_delay_s > self._baseline_s + added_delay_s + _RECOVERY_MARGIN_S:
             return True
         self._reset_time_s = now_s + RECOVERY_BOUND_S
         return False
+
+    def add_path_delay(self, delay_s: float) -> None:
+        """Follow a change of the path's planned delay, as far as the latest frame confirms it."""
+        self._baseline_s = min(self._baseline_s + max(delay_s, 0.0), self._previous_delay_s)
+
+    def estimate_clock_offset_s(self, planned_delay_s: float) -> float:
+        """Return how far this node's wall clock is ahead of the origin's, or 0 if the path explains the baseline."""
+        is_plausible = -_MIN_CLOCK_STEP_S <= self._baseline_s <= planned_delay_s + _RECOVERY_MARGIN_S
+        return 0.0 if is_plausible else self._baseline_s - planned_delay_s
 
 
 class LivenessEstimator:
@@ -73,6 +84,7 @@ class LivenessEstimator:
         "_fault_end_s",
         "_late_delay_s",
         "_live_clock_offset_s",
+        "_live_planned_delay_s",
         "_max_silence_s",
         "_origin_time_us",
         "_outage_end_s",
@@ -83,6 +95,7 @@ class LivenessEstimator:
         "_send_time_s",
         "is_late",
         "live_time_s",
+        "planned_delay_s",
         "silence_deadline_s",
         "timely_time_s",
     )
@@ -95,6 +108,8 @@ class LivenessEstimator:
         self._origin_time_us: int | None = None
         self._path_delay_s = self._late_delay_s = self._delay_bound_s = 0.0
         self.is_late = False
+        # Of the present path, as the caller sets it before each frame, and of the path of the latest live frame.
+        self.planned_delay_s = self._live_planned_delay_s = MAX_PATH_DELAY_S
         # The monotonic arrival time minus the origin time of the latest live frame, also of an earlier subscription.
         # Unlike a wall-clock delay, it is not changed by a step of this node's wall clock.
         self._live_clock_offset_s: float | None = None
@@ -134,7 +149,14 @@ class LivenessEstimator:
             if not is_contiguous or silence_s > min(pause_s, KEEPALIVE_INTERVAL_S) + _OUTAGE_SILENCE_S:
                 self._record_outage(now_s)
         self._arrival_time_s = now_s
-        self._path_delay_s = min(max(wall_delay_s, 0.0), MAX_PATH_DELAY_S)
+        limit_s = self._delay_bound_s - _CONNECTION_DELAY_S
+        if self._live_clock_offset_s is None:
+            self._live_planned_delay_s = self.planned_delay_s
+        # A longer path explains this much more delay, whatever the clocks' offset.
+        added_delay_s = max(0.0, min(self.planned_delay_s, limit_s - _RECOVERY_MARGIN_S) - self._live_planned_delay_s)
+        is_over_bound = self._baseline.record_delay(wall_delay_s, limit_s, silence_s, added_delay_s, now_s)
+        offset_s = self._baseline.estimate_clock_offset_s(self._live_planned_delay_s)
+        self._path_delay_s = min(max(wall_delay_s - offset_s, 0.0), MAX_PATH_DELAY_S)
         send_time_s = now_s - self._path_delay_s
         if self._resynchronization_time_s is None:
             self._resynchronization_time_s = now_s + _MAX_BACKLOG_DURATION_S
@@ -152,19 +174,23 @@ class LivenessEstimator:
             self._live_clock_offset_s = clock_offset_s  # The origin's clock has stepped back.
         self._origin_time_us = origin_time_us
         self._send_time_s = send_time_s = max(self._send_time_s, send_time_s)
-        limit_s = self._delay_bound_s - _CONNECTION_DELAY_S
-        is_over_bound = self._baseline.record_delay(wall_delay_s, limit_s, silence_s, now_s)
         if is_path_late:
             self.live_time_s = self.timely_time_s
         self.is_late = (
             is_path_late
             or now_s - send_time_s >= self._late_delay_s
-            or (now_s < self._recovery_end_s and self._exceeds_recovery_delay(wall_delay_s, clock_offset_s))
+            or (
+                now_s < self._recovery_end_s
+                and self._exceeds_recovery_delay(wall_delay_s, clock_offset_s - added_delay_s)
+            )
             or (is_over_bound and now_s < self._fault_end_s)
         )
         if not self.is_late:
             self.live_time_s, self._resynchronization_time_s = send_time_s, math.inf
             self._recovery_end_s, self._live_clock_offset_s = -math.inf, clock_offset_s
+            if self.planned_delay_s != self._live_planned_delay_s:
+                self._baseline.add_path_delay(self.planned_delay_s - self._live_planned_delay_s)
+                self._live_planned_delay_s = self.planned_delay_s
             if is_over_bound:
                 self.silence_deadline_s = now_s + self._max_silence_s
             else:

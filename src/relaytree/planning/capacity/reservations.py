@@ -45,6 +45,7 @@ class Acknowledgements:
     epochs: dict[int, int] = field(default_factory=dict)  # By node.
     excess_kbps: dict[int, dict[int, int]] = field(default_factory=dict)  # By source, then by target.
     closed_sources: dict[int, list[int]] = field(default_factory=dict)  # By target.
+    crashed_nodes: frozenset[int] = frozenset()
 
     def record_report(self, node: int, epoch: int, excess_kbps: dict[int, int], closed_sources: list[int]) -> bool:
         """Replace the promises of `node`, and return whether they changed."""
@@ -125,7 +126,8 @@ def release_reservations(
     is_abandoned = is_silent & is_raise_waiting & (promised_kbps > 0) & _select_working_trunk_links(network, rows)
     is_abandoned &= ledger["limit_kbps"][rows] == 0
     if is_abandoned.any():
-        is_abandoned &= ~_select_supplied_nodes(network)[sources]
+        is_supplied = _select_supplied_nodes(network, acknowledgements.crashed_nodes)
+        is_abandoned &= ~(is_supplied[sources] & is_supplied[targets])
     promised_kbps[is_abandoned] = 0
     reserved_kbps, refill_times_s = ledger["reserved_kbps"][rows], ledger["refill_time_s"][rows]
     promised_kbps = promised_kbps.clip(ledger["limit_kbps"][rows], reserved_kbps)
@@ -140,12 +142,13 @@ def release_reservations(
     return float(refill_times_s[is_refilling].min(initial=math.inf))
 
 
-def _select_supplied_nodes(network: Network) -> NDArray[np.bool_]:
+def _select_supplied_nodes(network: Network, crashed_nodes: frozenset[int]) -> NDArray[np.bool_]:
     """Return whether each node is an origin, or has a path of reserved links from one through lost nodes only."""
     nodes, links = network.state.nodes, network.links
     is_reserved = network.state.ledger["reserved_kbps"][: len(links)] > 0
-    rows = np.flatnonzero(is_reserved & (nodes["rank"][links["target"]] == UNUSABLE))
-    sources, targets, is_supplied = links["source"][rows], links["target"][rows], ~nodes["is_edge"]
+    may_run = ~np.isin(np.arange(len(nodes)), list(crashed_nodes))
+    rows = np.flatnonzero(is_reserved & (may_run & (nodes["rank"] == UNUSABLE))[links["target"]])
+    sources, targets, is_supplied = links["source"][rows], links["target"][rows], may_run & ~nodes["is_edge"]
     while (is_new := is_supplied[sources] & ~is_supplied[targets]).any():
         is_supplied[targets[is_new]] = True
     return np.asarray(is_supplied)
