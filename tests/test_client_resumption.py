@@ -12,6 +12,7 @@ from aiohttp.test_utils import RawTestServer
 
 from relaytree.client import Client, RequestError
 from relaytree.model.records import GapPayload, RecordKind, encode_record
+from tests.support.waiting import wait_until
 
 MOVE_RECORD = encode_record(RecordKind.MOVE)
 
@@ -257,3 +258,52 @@ async def test_retry_at_the_metro_name_uses_the_other_address(monkeypatch, is_ro
         asyncio.timeout(10),
     ):
         assert (await anext(records)).sequence == 1
+
+
+async def test_unanswered_resume_is_hedged_and_then_closed():
+    silent_transports = []
+
+    async def withhold_response(request):
+        silent_transports.append(request.transport)
+        await asyncio.Future()
+
+    async def send_second_stream(request):
+        if silent_transports[0].is_closing():  # The client has waited for its timeout.
+            return web.Response(status=400)
+        return await start_stream(request, encode_frames(2))
+
+    handlers = lambda request: start_stream(request, encode_frames(1)), withhold_response, send_second_stream
+    async with follow_scripted_edges(*handlers) as records:
+        assert [(await anext(records)).sequence for _ in range(2)] == [1, 2]
+        await wait_until(silent_transports[0].is_closing)
+
+
+async def test_redirected_request_is_not_hedged():
+    async def answer_late_after_redirect(request):
+        if "via" not in request.query:
+            return web.Response(status=307, headers={"Location": f"{request.path}?via=1"})
+        await asyncio.sleep(1)
+        return await start_stream(request, encode_frames(1))
+
+    handlers = answer_late_after_redirect, lambda request: start_stream(request, encode_frames(2))
+    async with follow_scripted_edges(*handlers) as records:
+        assert (await anext(records)).sequence == 1
+
+
+async def test_concurrent_requests_share_one_lookup(monkeypatch):
+    hosts, resolve_host = [], socket.getaddrinfo
+
+    def record_lookup(host, *arguments, **options):
+        hosts.append(host)
+        time.sleep(0.1)
+        return resolve_host("127.0.0.1", *arguments, **options)
+
+    async with RawTestServer(lambda request: start_stream(request, b"")) as server, Client("token") as client:
+
+        async def open_stream():
+            async with client.subscribe(f"http://metro.localhost:{server.port}", "news"):
+                pass
+
+        monkeypatch.setattr(socket, "getaddrinfo", record_lookup)
+        await asyncio.gather(*(open_stream() for _ in range(20)))
+    assert hosts == ["metro.localhost"]

@@ -34,6 +34,9 @@ DEFAULT_SILENCE_TIMEOUT_S = 2.5
 # After this share of the timeout, `follow_channel` also asks the next edge, so that it is live again within 2 s.
 _FAILOVER_SILENCE_SHARE = 0.4
 _FAILOVER_CHECK_INTERVAL_S = 0.05
+# A request without any response for this share of the failover delay is hedged by one to the next edge.
+_HEDGE_DELAY_SHARE = 0.75
+_MAX_HEDGE_COUNT = 3  # Per resume or move, which bounds the load that slow edges cause.
 _RETRY_INTERVAL_S = 0.2
 _MAX_REDIRECT_COUNT = 10
 _AVOIDANCE_DURATION_S = 3.0  # After a stream has failed, its address is the last of its host name for this long.
@@ -76,6 +79,7 @@ class _EdgeResolver(aiohttp.ThreadedResolver):
         self.address_counts: dict[str | None, int] = {}  # By host name.
         self._avoidance_end_times_s: dict[str | None, float] = {}  # By address.
         self._use_times_s: dict[str, float] = {}  # By address. A DNS server may change the order in each answer.
+        self._lookups: dict[tuple[str, int, int], asyncio.Task[list[ResolveResult]]] = {}  # In progress.
 
     def record_failure(self, address: str | None) -> None:
         self._avoidance_end_times_s[address] = time.monotonic() + _AVOIDANCE_DURATION_S
@@ -83,12 +87,20 @@ class _EdgeResolver(aiohttp.ThreadedResolver):
     async def resolve(
         self, host: str, port: int = 0, family: socket.AddressFamily = socket.AF_INET
     ) -> list[ResolveResult]:
-        results, now_s = await super().resolve(host, port, family), time.monotonic()
+        if (key := (host, port, family)) not in self._lookups:  # Concurrent lookups would queue for the few threads.
+            self._lookups[key] = asyncio.create_task(super().resolve(host, port, family))
+            self._lookups[key].add_done_callback(partial(self._remove_lookup, key))
+        results, now_s = list(await asyncio.shield(self._lookups[key])), time.monotonic()
         self.address_counts[host] = len(results)
         results.sort(key=lambda result: self._use_times_s.get(result["host"], 0))
         results.sort(key=lambda result: now_s < self._avoidance_end_times_s.get(result["host"], 0))
         self._use_times_s.update((result["host"], now_s) for result in results[:1])
         return results
+
+    def _remove_lookup(self, key: tuple[str, int, int], lookup: asyncio.Task[list[ResolveResult]]) -> None:
+        del self._lookups[key]
+        if not lookup.cancelled():
+            lookup.exception()  # Otherwise asyncio logs an error whose requests were all cancelled.
 
 
 class _Response(aiohttp.ClientResponse):
@@ -268,7 +280,8 @@ class _ChannelFollower:
     ) -> None:
         self._open_subscription, self._resolver, self._after = open_subscription, resolver, after
         self._edge_urls, self._failover_delay_s = itertools.cycle(edge_urls), failover_delay_s
-        self._edge_count = len(edge_urls)
+        self._edge_count, self._hosts = len(edge_urls), [URL(url).raw_host for url in set(edge_urls)]
+        self._hedge_count = 0  # Of the present resume or move.
         self._redirect_target_url: str | None = None  # Of the latest request.
         self._failed_url: str | None = None  # Of the stream that has just ended or is silent.
         self._move_task: asyncio.Task[Subscription] | None = None  # Opens the next stream beside the present one.
@@ -349,9 +362,10 @@ class _ChannelFollower:
         return None
 
     async def _retry_requests(self) -> Subscription:
+        self._hedge_count = 0
         while True:
             try:
-                return await self._request_next_edge()
+                return await self._send_hedged_request()
             except RequestError as error:
                 if error.status not in (408, 429) and error.status < 500:  # A proxy answers 502 or 504 for a dead edge.
                     raise
@@ -360,11 +374,37 @@ class _ChannelFollower:
             await asyncio.sleep(_RETRY_INTERVAL_S)
 
     async def _request_each_edge(self) -> Subscription:
+        self._hedge_count = 0
         for _ in range(self._edge_count - 1):
             with suppress(RequestError, *_NETWORK_ERRORS):
-                return await self._request_next_edge()
+                return await self._send_hedged_request()
             await asyncio.sleep(_RETRY_INTERVAL_S)
-        return await self._request_next_edge()
+        return await self._send_hedged_request()
+
+    async def _send_hedged_request(self) -> Subscription:
+        """Ask the next edge, and further ones while none responds. Return the first stream, or raise the last error."""
+        delay_s = None if self._failover_delay_s is None else _HEDGE_DELAY_SHARE * self._failover_delay_s
+        requests = {asyncio.create_task(self._request_next_edge())}
+        try:
+            while True:
+                finished, _ = await asyncio.wait(requests, timeout=delay_s, return_when=asyncio.FIRST_COMPLETED)
+                for request in finished:
+                    requests.remove(request)
+                    if request.exception() is None or not requests:
+                        return request.result()
+                if not finished and self._can_hedge(len(requests)):
+                    self._hedge_count += 1
+                    requests.add(asyncio.create_task(self._request_next_edge()))
+        finally:
+            for request in requests:
+                if not request.cancel() and not request.cancelled() and request.exception() is None:
+                    request.result().close()
+
+    def _can_hedge(self, pending_count: int) -> bool:
+        """The target of a redirect has just answered a probe, and another edge would redirect there too."""
+        address_count = sum(self._resolver.address_counts.get(host, 1) for host in self._hosts)
+        is_redirected = self._redirect_target_url is not None
+        return not is_redirected and pending_count < address_count and self._hedge_count < _MAX_HEDGE_COUNT
 
     async def _request_next_edge(self) -> Subscription:
         """Skip the edge whose stream has just failed, and the one to which the previous request was redirected."""
