@@ -46,7 +46,7 @@ class OriginInput:
             if now_s >= self.input.deadline_s:
                 self.input.update_state(now_s)
             if fps and self.tick % round(TICKS_PER_S / fps) == 0:
-                frame = b"frame", self.tick in keyframe_ticks, True, now_s, round(now_s * 1e6)
+                frame = b"tick=%d" % self.tick, self.tick in keyframe_ticks, True, now_s, round(now_s * 1e6)
                 assert self.input.receive_frame(self.input.publishers["main"], *frame) is None
             if self.data_plane.is_handover_accepted:
                 self.acceptance_time_s = min(self.acceptance_time_s, now_s)
@@ -125,4 +125,12 @@ def test_handover_continues_with_a_keyframe_that_is_on_time(end_time_s, expected
     origin.run_until(end_time_s, fps=30)
     origin.set_assignment(OriginAssignment(OWN_NODE, epoch=9, last_sequence=77))
     origin.run_until(7, fps=30)
-    assert read_origin_time_us(next(iter(origin.data_plane.child.frames.values()))) == expected_time_s * 1e6
+    assert next(iter(origin.data_plane.child.frames.values())).endswith(b"tick=%d" % (expected_time_s * TICKS_PER_S))
+
+
+def test_retained_frames_are_not_older_than_their_time_in_the_buffers():
+    origin = OriginInput(OTHER_NODE)
+    origin.run_until(4.05, fps=30)
+    origin.set_assignment(OriginAssignment(OWN_NODE, epoch=9, last_sequence=77))
+    origin.run_until(4.09, fps=30)
+    assert list(map(read_origin_time_us, origin.data_plane.child.frames.values())) == [4_066_667] * 3

@@ -16,7 +16,7 @@ from relaytree.node.interface import DataPlane, FrameSource
 from relaytree.node.timing import RECOVERY_BOUND_S
 
 Role = Literal["main", "backup"]
-Frame = tuple[bytes, int, int]  # Payload, flags and origin time.
+Frame = tuple[bytes, int]  # Payload and flags.
 
 # A publisher whose next frame is this late yields to one that stands by. Encoders stall for up to 0.5 s.
 TAKEOVER_TIMEOUT_S = 0.3 * RECOVERY_BOUND_S
@@ -134,7 +134,7 @@ class ChannelInput:
             if publisher.keyframe_time_s > -math.inf:
                 publisher.keyframe_intervals_s.append(now_s - publisher.keyframe_time_s)
             publisher.keyframe_time_s = now_s
-        frames = [(payload, flags, time_us)]
+        frames = [(payload, flags)]
         if not is_published:
             publisher.is_standing_by = True
             publisher.retain_frame(frames[0], now_s)
@@ -146,8 +146,9 @@ class ChannelInput:
             publisher.retain_frame(frames[0], now_s)
             frames = self._select_first_frames(publisher, frames[0], now_s)
             publisher.is_standing_by, publisher.retained_frames = not frames, []
+        # Retained frames get the present time too, because edges infer from it when a frame leaves the buffers.
         for frame in frames:
-            result = self._data_plane.publish_frame(self._channel, *frame, publisher.source)
+            result = self._data_plane.publish_frame(self._channel, *frame, time_us, publisher.source)
             if isinstance(result, Refusal):
                 return result
             self._was_origin_inactive = False
