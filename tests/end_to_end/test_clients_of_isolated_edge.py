@@ -4,6 +4,7 @@ import asyncio
 import time
 from contextlib import aclosing
 
+import aiohttp
 import pytest
 
 from relaytree.client import Client, decode_gap
@@ -53,3 +54,16 @@ async def test_isolated_edge_does_not_reject_the_current_token(cluster, tmp_path
             aclosing(client.follow_channel(urls, channel.name, is_steered=True)) as stream,
         ):
             assert (await asyncio.wait_for(anext(stream), 10)).kind == RecordKind.FRAME
+
+
+async def test_isolated_edge_answers_an_unknown_token_with_503(cluster) -> None:
+    url = f"{cluster.urls[METRO_EDGES[0]]}/v1/channels/{cluster.topology.channels[0].name}/frames?token=unknown"
+
+    async def fetch_status(method: str) -> int:
+        async with aiohttp.request(method, url) as response:
+            return response.status
+
+    assert [await fetch_status(method) for method in ("GET", "HEAD")] == [401, 401]
+    await cluster.set_network_faults(NetworkFaults(isolated_groups=(frozenset(METRO_EDGES[:1]),)))
+    await asyncio.sleep(10)
+    assert [await fetch_status(method) for method in ("GET", "HEAD")] == [503, 503]

@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager
 from functools import partial
 
 import msgspec
-from aiohttp import web
+from aiohttp import hdrs, web
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, HistogramMetricFamily, Metric
 
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
@@ -19,7 +19,7 @@ from relaytree.node.viewers.subscriptions import SubscriptionService
 from relaytree.node.workers.pool import WorkerPool
 from relaytree.runtime.authorization import Authorizer
 from relaytree.runtime.config import ClusterConfig, ProcessOptions, load_process_config
-from relaytree.runtime.http import HttpError, HttpServer, create_json_response
+from relaytree.runtime.http import HttpError, HttpServer, create_json_response, read_token
 from relaytree.runtime.limits import count_available_cpus
 from relaytree.runtime.metrics import METRIC_PREFIX
 
@@ -40,7 +40,7 @@ class NodeApi:
         server.add_route("PUT", frames_path, "publish", publishing.put_frames)
         server.add_route("PUT", stream_path, "publish", publishing.put_transport_stream)
         server.add_route("POST", stream_path, "publish", publishing.put_transport_stream)  # The default of ffmpeg.
-        server.add_route("GET", STREAM_ROUTE, "view", self._get_stream)
+        server.add_route("GET", STREAM_ROUTE, "view", self._get_stream, self._raise_if_cut_off)
         server.add_route("PATCH", "/v1/subscriptions/{id}", "view", subscriptions.patch_subscription)
         server.add_status_route(self._get_status, {"epoch": None, "channels": {}, "links": []})
         server.add_readiness_check(self._find_full_reason)
@@ -76,6 +76,10 @@ class NodeApi:
             message = f"{self._data_plane.plan.name} is an origin; expected a request to an edge"
             raise HttpError(409, "wrong_node", message)
         return await self._create_protocol().adopt_request(request)
+
+    async def _raise_if_cut_off(self, request: web.Request, error: HttpError) -> None:
+        token = read_token(request.headers.get(hdrs.AUTHORIZATION, ""), request.rel_url)
+        await self._subscriptions.raise_if_cut_off(request.match_info["channel"], token, error)
 
     async def _get_status(self, request: web.Request) -> web.Response:
         publishers = {

@@ -159,15 +159,28 @@ class HttpServer:
         self.metrics.add_gauge("http_connections", "Open HTTP connections.", lambda: self._count_connections())
         self.metrics.add_labeled_counter("http_errors", "HTTP error responses.", "reason", lambda: self._error_counts)
 
-    def add_route(self, method: str, path: str, role: TokenRole | None, handler: Handler) -> None:
+    def add_route(
+        self,
+        method: str,
+        path: str,
+        role: TokenRole | None,
+        handler: Handler,
+        check_error: Callable[[web.Request, HttpError], Awaitable[None]] | None = None,
+    ) -> None:
         """Serve `path` to the holders of the token of `role`, or to everybody if `role` is None.
 
         Public and `view` handlers of GET also receive HEAD. `view` routes allow cross-origin requests.
+        `check_error` may raise another error instead of one from the authorization or from `handler`.
         """
 
         async def authorize_and_handle(request: web.Request) -> web.StreamResponse:
-            self._authorize(request, role)
-            return await handler(request)
+            try:
+                self._authorize(request, role)
+                return await handler(request)
+            except HttpError as error:
+                if check_error is not None:
+                    await check_error(request, error)
+                raise
 
         router = self._application.router
         routes = [router.add_route(method, path, authorize_and_handle)]

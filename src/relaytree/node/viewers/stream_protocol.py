@@ -84,7 +84,10 @@ class StreamProtocol(asyncio.Protocol):
     )
 
     def __init__(
-        self, server: HttpServer, open_stream: OpenStream, raise_if_cut_off: Callable[[str], Awaitable[None]]
+        self,
+        server: HttpServer,
+        open_stream: OpenStream,
+        raise_if_cut_off: Callable[[str, str, HttpError], Awaitable[None]],
     ) -> None:
         self._server, self._open_stream, self._raise_if_cut_off = server, open_stream, raise_if_cut_off
         self.handle_disconnect: Callable[[], None] | None = (
@@ -174,8 +177,7 @@ class StreamProtocol(asyncio.Protocol):
             permission = permission or self._server.authorize_token(token, "view", request.channel_name)
             return await self._open_stream(request, permission, self)
         except HttpError as error:
-            if token and error.reason in ("unauthorized", "unknown_channel"):  # A client does not retry after these.
-                await self._raise_if_cut_off(request.channel_name)
+            await self._raise_if_cut_off(request.channel_name, token, error)
             raise
 
     def _answer_request(

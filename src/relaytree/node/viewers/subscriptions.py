@@ -112,8 +112,10 @@ class SubscriptionService:
                 raise
             return location
 
-    async def raise_if_cut_off(self, channel_name: str) -> None:
+    async def raise_if_cut_off(self, channel_name: str, token: str, error: HttpError) -> None:
         """An edge that reaches no planner and no source may lack a token or a channel that the other edges know."""
+        if not token or error.reason not in ("unauthorized", "unknown_channel"):  # A client does not retry after these.
+            return
         plan = self._data_plane.plan
         if self._data_plane.has_leader_contact() or not plan.channel_indexes:
             return
