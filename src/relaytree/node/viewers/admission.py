@@ -89,6 +89,14 @@ class Admission:
                 self._data_plane.request_replay(self._channel, sequence, purpose)
         return starts
 
+    def find_gap_start(self, viewer: Viewer, sequence: int, first_frame: int, now_s: float) -> int:
+        """Return the first missing frame of a start at `sequence` with a gap. Buffered frames can precede a loss."""
+        frames = self._data_plane.get_buffered_frames(self._channel)
+        if self._compute_age_s(sequence, is_extrapolated=False) <= REPLAY_DURATION_S + now_s - viewer.request_time_s:
+            while sequence + 1 < first_frame and sequence in frames:
+                sequence += 1
+        return sequence
+
     def find_refusal(self, viewer: Viewer, now_s: float) -> Refusal | None:
         """Return the answer for a viewer that could not start, or None if it waits on."""
         request_time_s = viewer.request_time_s

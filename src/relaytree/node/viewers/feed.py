@@ -266,7 +266,9 @@ class ChannelFeed:
             self._streaming[viewer] = cohort = self._find_cohort(end_sequence)
             cohort.group.add_sink(viewer.sink)
             if first_sequence < first_frame:
-                gap = Gap(first_sequence, first_frame - 1)
+                gap = Gap(self._admission.find_gap_start(viewer, first_sequence, first_frame, now_s), first_frame - 1)
+                for sequence in range(first_sequence, gap.first_sequence):
+                    viewer.sink.write_frame(frames[sequence])
                 viewer.sink.write_gap(gap, _get_gap_reason(gap, "not_buffered"))
             cohort.group.write_cached_frames(viewer.sink, frames, range(first_frame, end_sequence))
         has_expired = any(viewer.was_expired_at_request is False and viewer in self._waiting for viewer in viewers)
