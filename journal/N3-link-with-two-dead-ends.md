@@ -15,3 +15,12 @@ connections have closed is investigated at once.
 each other could exceed it.
 
 **Test.** `tests/end_to_end/test_link_with_two_dead_ends.py` and `tests/planning/test_abandoned_links.py`.
+
+## With a lost origin
+
+`U6-released-link-still-carries-traffic.md` kept the link if a lost origin might supply it, so the backup origin found the trunk full. A
+probe's result now says whether the peer's host refused or closed the connection, and the leader probes each lost, disconnected node every
+2 s until it does. Such a node supplies nothing. The same two test files cover it.
+
+A firewall that rejects connections instead of dropping them looks like a crash. If every node of the path is silent, no fix exists: a
+partition gives the leader the same evidence, its streams continue, and two copies of 4 Mbit/s exceed the test's trunk of 7.

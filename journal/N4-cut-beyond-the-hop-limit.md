@@ -7,6 +7,6 @@
 **Cause.** Only the direct child reports a silent link, and it was five hops from a frontend.
 
 **Fix.** The periodic trunk checks of `N11-idle-cuts-undetected.md` need a control connection at one end only. They take up to 5
-s, so these streams still end before they are served again, as in `N5-tunnels-open-too-slowly.md`.
+s, so the streams survive on the bypass of `R2-cut-with-long-trunks.md`. A tunnel may have 32 hops instead of 4.
 
 **Test.** `tests/end_to_end/test_ring_cut_with_control_tunnels.py`.

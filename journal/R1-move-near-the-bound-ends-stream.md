@@ -4,5 +4,5 @@
 - **Cause.** After a silence, a frame counted as live only if it was 80 ms within the bound, or about as fast as before.
   The planner admits paths up to 20 ms below the bound.
 - **Fix.** The edge uses the planner's margin of 20 ms.
-- **Remains.** The comparison uses the wall clocks. An edge whose clock is ahead by more than the new path's slack still ends the stream (K35).
+- **Wall clocks.** See `K35-forwarding-uses-wall-clocks.md`.
 - **Test.** `tests/planning/test_long_paths.py::test_move_to_a_path_near_the_bound_ends_no_stream`.

@@ -1,4 +1,4 @@
-# R2: a cut on long trunks ends streams (open)
+# R2: a cut on long trunks ends streams
 
 **Found by** an independent tester (a model).
 
@@ -7,10 +7,28 @@
 **Cause.** The report, the probes and their results, the majority's acknowledgement, the epoch, the new links and the
 subscriptions cross the long trunks one after another.
 
-**Fix.** Attempted. A trunk's verdict no longer waits for distant witnesses or other pings, but both streams still end. By
+**Failed attempt.** A trunk's verdict no longer waits for distant witnesses or other pings, but both streams still end. By
 estimate, a verdict without any probe would hardly suffice either: the suspicion takes 0.2 s, the report, the majority and the
 epoch 0.18 s each, a new link 0.36 s and the subscriptions 0.54 s, which leaves 0.06 of 1.7 s. The detour probably has to be
 reserved before the cut.
 
-**Test.** `tests/end_to_end/test_cut_with_long_trunks.py`, expected to fail; `test_trunk_verdict_waits_for_no_ping_or_witness`
-passes.
+**Fix.** The planner reserves a *bypass* for each trunk whose shortest cycle takes over 90 ms, with 12 ms added per hop, or that is over
+90 ms from an origin. No route names it, so the plan's format is unchanged: a repair asks every link with failure spare while its stream
+still runs. Simulated rings of 3 to 9 sites and up to 270 ms, without a planner, with each change added to the previous ones:
+
+| change | cuts that ended a stream |
+| --- | ---: |
+| the reservation | 17 of 60 |
+| repairs ask any link with spare | 7 of 60 |
+| a cycle of requests is broken by a node that has another parent; a standby asks its own site last if the requester's site feeds that | 9 of 240 |
+| spare for every standby on the backup path; an immediate cycle probe that names its request | 5 of 240 |
+| a node without a path refuses a child that may lead to a bypass; a replay's deadline counts long round trips | 0 of 240 |
+
+Asking the least failed parent first changed nothing on those seeds, and was dropped. With it, 1 of 250 other cuts still ended a stream, so
+the search is not complete. On real processes, a replay on a thin bypass kept frames late until the `end` in 1 of 5 runs. A bypass now has
+half a channel of further rate, and the case passed 4 of 4.
+
+**Cost.** The first plans of curlew, curlew-300 and curlew-24 are unchanged. With curlew's demand, the bill rises by 16% on the bellcanada
+and janos-us-ca backbones, and not on germany50. Their headroom takes up to 0.09 s longer to size.
+
+**Test.** `tests/end_to_end/test_cut_with_long_trunks.py` and `tests/planning/test_bypasses.py`.

@@ -8,7 +8,10 @@
 - **Cost.** Such a join causes an epoch, and 1.5 s of extra rate, even if the headroom admits it.
 - **Failed attempt.** The same report in a site without viewers raised the refusals from 5 to 11. The epoch replaced the headroom on the
   open backup link with a primary link that first needed its handshake.
-- **Remains.** A join that needs a new link takes the epoch's round trip, two for the handshake and one for the request, which exceeds
-  1.65 s from about 190 ms. Over a 510 ms path, the epoch and the request alone take about 2 s. Only standing reservations for every channel
-  would avoid that. Temporary rate on the open backup links would help in between, and was not built.
-- **Test.** `tests/planning/test_long_paths.py::test_distant_joins_beyond_the_headroom_are_served`.
+- **Second fix.** A new link takes the epoch's round trip, two for the handshake and one for the request, which exceeds 1.65 s from about
+  190 ms. A site that is over 140 ms from a channel's origin now has standing headroom for a burst of 32 viewers. Both cases then refused
+  none (local clusters, one run each).
+- **Its cost.** Such a site pays for up to about 50 channels on its join path, even when it is idle. Curlew has none.
+- **Remains.** A larger burst is refused once. Over a 510 ms path, the epoch and the request take 2 x 1.02 s, so only a standing
+  reservation for every channel would serve it. Between 190 and about 380 ms, temporary rate on the open backup links would; it was not built.
+- **Test.** `test_distant_joins_beyond_the_headroom_are_served` in `tests/planning/test_long_paths.py`, and an expected failure for the rest.

@@ -8,6 +8,6 @@
 
 **Fix:** A link stays reserved while its sender has a path of reserved links from an origin through lost nodes.
 
-**Cost:** If such an origin has really crashed together with both ends, the trunk stays full until one of them returns or is removed.
+**Cost:** If the hosts of such an origin and of both ends all go silent, the trunk stays full until one of them returns or is removed.
 
 **Test:** `tests/planning/test_abandoned_links.py::test_link_that_a_lost_origin_may_still_feed_stays_reserved`

@@ -62,3 +62,24 @@ def test_time_of_the_end_does_not_depend_on_the_wall_clock(delay_ms, clock_offse
     cluster.network.run_for(3.0)
     assert sinks[0].close_time_s - sinks[0].frame_times_s[-1][1] == pytest.approx(STALL_TIMEOUT_S, abs=0.05)
     assert sinks[0].close_time_s > cut_time_s
+
+
+@pytest.mark.xfail(reason="K35", strict=True)
+def test_small_step_back_of_the_origin_clock_during_an_outage_ends_no_stream():
+    cluster = start_cluster([1, 1], [create_trunk(0, 1), create_trunk(0, 2, 0.9), create_trunk(2, 1, 0.9)])
+    sinks = cluster.add_viewers(0, 1)
+    cluster.network.run_for(3.0)
+    cluster.partition_network((), [(0, 1), (1, 0)], 100)
+    cluster.network.run_for(0.3)
+    cluster.network.processes[0].wall_clock_offset_s -= 0.5
+    cluster.network.run_for(3.0)
+    assert [sink.refusal for sink in sinks] == [None]
+
+
+@pytest.mark.xfail(reason="R3", strict=True)
+def test_distant_burst_beyond_the_standing_headroom_is_served():
+    cluster = start_cluster([2], [create_trunk(0, 1, delay_ms=320)], channel_count=64, bitrate_kbps=200)
+    cluster.control_delays_s[1:] = [0.32] * 2
+    requests = [cluster.add_viewers(channel, 1 + channel % 2) for channel in range(64)]
+    cluster.network.run_for(3.0)
+    assert not any(sink.refusal for sinks in requests for sink in sinks)

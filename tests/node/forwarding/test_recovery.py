@@ -242,3 +242,19 @@ def test_repair_without_an_epoch_uses_a_reserved_path_that_no_route_names(other_
     overlay.network.run_for(1.0)
     assert (sink.refusal, sink.gaps) == (None, gaps)
     assert sink.frame_time_s > overlay.network.now_s - 0.2
+
+
+def test_retry_of_an_ended_stream_is_not_displaced_after_its_grant():
+    channels = [msgspec.structs.replace(CHANNEL, name=f"video-{index}", bitrate_kbps=400) for index in range(2)]
+    overlay = start_overlay([{1: (0, 0), 2: (0, 0), 3: (1, 2), EDGE: (1, 2)}] * 2, channels, AMPLE_KBPS)
+    network, limits_kbps = overlay.network, dict.fromkeys(get_route_links(overlay.routes), AMPLE_KBPS)
+    overlay.set_plan(overlay.routes, limits_kbps | {(0, 2): 10})
+    overlay.add_viewer(3, 0), overlay.add_viewer(EDGE, 1, viewer_count=9)
+    network.run_for(2.0)
+    network.isolate_node(1, 9.0)
+    network.run_for(1.9)
+    sink, _ = overlay.add_viewer(3, 0), overlay.add_viewer(EDGE, 1, viewer_count=9)
+    network.pause_process(EDGE, 0.15)
+    overlay.set_plan(overlay.routes, limits_kbps | {(0, 2): 700})
+    network.run_for(3.0)
+    assert sink.refusal is None and sink.frame_count > 50
