@@ -20,6 +20,7 @@ from relaytree.planning.bill import LOCAL, LinkPricing
 INTERVAL_S = 60
 MAX_INTERVAL_COUNT = 35 * 24 * 60
 MAX_MONTH_COUNT = 3
+MAX_STORED_MONTH_COUNT = 24  # With those that only a wrong wall clock has charged.
 
 LINK_USAGE_DTYPE = np.dtype([("source", "<u2"), ("target", "<u2"), ("kbps_s", "<f8"), ("cost_s", "<f8")])
 TRUNK_PEAK_DTYPE = np.dtype([("source_site", "<u2"), ("target_site", "<u2"), ("peak_kbps", "<f8")])
@@ -83,7 +84,9 @@ class Ledger:
             self._charge_month(month, end_s - self.time_s, plan, costs)
             _update_trunk_peaks(month, plan, pricing.node_sites)
             self.time_s = end_s
-        self.months = dict(list(self.months.items())[-MAX_MONTH_COUNT:])
+        expired_names = set(filter(self._is_expired, list(self.months)[:-MAX_MONTH_COUNT]))
+        names = [name for name in self.months if name not in expired_names]
+        self.months = {name: self.months[name] for name in names[-MAX_STORED_MONTH_COUNT:]}
 
     def encode(self) -> bytes:
         months = {
@@ -106,6 +109,13 @@ class Ledger:
         for name, peaks in encoded.trunk_peaks.items():
             ledger.months[name].trunk_peaks = np.frombuffer(peaks, TRUNK_PEAK_DTYPE).copy()
         return ledger
+
+    def _is_expired(self, name: str) -> bool:
+        """The age of the month `name` is the time charged to later ones, which no step of the wall clock increases."""
+        next_month = np.datetime64(name) + 1
+        start, end = np.array([next_month, next_month + MAX_MONTH_COUNT - 1]).astype("datetime64[s]")
+        age_s = sum(month.duration_s for other_name, month in self.months.items() if other_name > name)
+        return bool(age_s > (end - start) / np.timedelta64(1, "s"))
 
     def _charge_intervals(self, start_s: float, end_s: float, epoch: int, category_costs: NDArray[Any]) -> None:
         last_number = int(end_s // INTERVAL_S)
