@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import math
 import os
 import time
 from dataclasses import dataclass
@@ -112,7 +113,7 @@ class _VirtualCluster:
 
         os.nice(max(0, _NICENESS - os.nice(0)))
         self.engine, self._now_s = PlanningEngine(plan, settings), time.time()
-        self.enforced_refusals = plan.refusals[:0]
+        self.enforced_refusals, self._enforcement_end_s = plan.refusals[:0], -math.inf
         self.engine.update_demand(*demand)
         self.run_until_settled(full_plan_count=0)
 
@@ -154,8 +155,10 @@ class _VirtualCluster:
             if result.statistics.is_full and full_plan_count > 0:
                 full_plan_count, end_time_s = full_plan_count - 1, self._now_s + _RELEASE_DURATION_S
             if result.plan.directives.capacity_change is not None:
-                refusals = np.concatenate([self.enforced_refusals, result.plan.refusals])
-                self.enforced_refusals = refusals[np.unique(compute_table_keys(refusals), return_index=True)[1]]
+                # Real senders release capacity only after the refusals, which are withheld while channels move.
+                self._enforcement_end_s = self._now_s + _JOIN_DURATION_S
+            if self._now_s <= self._enforcement_end_s:
+                self.enforced_refusals = _merge_refusals(self.enforced_refusals, result.plan.refusals)
         return _describe_outcome(last_result)
 
 
@@ -217,8 +220,26 @@ def _estimate_in_worker(
         topology = change.topology and merge_topology(settled_plan.topology, old_topology)
         reverted.apply_change(Change(topology, plan.directives))
         unchanged_outcomes.append(reverted.run_until_settled(full_plan_count=1))
-    is_old = select_rows(old_refusals, compute_table_keys(cluster.enforced_refusals))[1]
-    return _Estimate(outcome, cluster.engine.plan, unchanged_outcomes, cluster.enforced_refusals[~is_old])
+    refusals = cluster.enforced_refusals
+    if added_nodes := _list_added_nodes(plan.topology, settled_plan.topology):
+        # They can start only after the change, which issues their certificates.
+        incomplete = _VirtualCluster(plan, demand, settings)
+        incomplete.engine.set_lost(plan.lost_nodes | added_nodes, plan.lost_trunks)
+        incomplete.apply_change(change)
+        incomplete.run_until_settled(full_plan_count=0)
+        refusals = _merge_refusals(incomplete.enforced_refusals, refusals)
+    is_old = select_rows(old_refusals, compute_table_keys(refusals))[1]
+    return _Estimate(outcome, cluster.engine.plan, unchanged_outcomes, refusals[~is_old])
+
+
+def _list_added_nodes(old_topology: Topology, topology: Topology) -> set[int]:
+    old_names = {node.name for node in old_topology.nodes if not node.is_removed}
+    return {index for index, node in enumerate(topology.nodes) if not (node.is_removed or node.name in old_names)}
+
+
+def _merge_refusals(preferred: Table, other: Table) -> Table:
+    refusals = np.concatenate([preferred, other])
+    return np.take(refusals, np.unique(compute_table_keys(refusals), return_index=True)[1])
 
 
 def _is_at_least_as_capable(topology: Topology, other: Topology) -> bool:
