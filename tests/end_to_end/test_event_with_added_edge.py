@@ -44,3 +44,12 @@ async def test_event_covers_an_edge_that_is_added_earlier(deployment: Deployment
     await add_edge(deployment)
     await add_events(deployment)
     await assert_events_are_reserved(deployment)
+
+
+async def test_event_covers_an_edge_that_is_added_during_its_estimate(deployment: Deployment) -> None:
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(add_edge(deployment))
+        await asyncio.sleep(1)  # The estimate of `apply` is running, and that of the event follows it.
+        options = ("--channel", "a", "--viewers", 1000, "--start", "now", "--duration-s", 600)
+        await deployment.operator.run_command("event", "add", "a", *options)
+    assert (await deployment.operator.fetch_json("event", "list"))["events"][0]["edge_count"] == 4

@@ -260,7 +260,11 @@ class AdminApi:
             def create_change(plan: Plan) -> tuple[Topology, Directives]:
                 if not set(plan.directives.events) <= set(base.directives.events):
                     raise HttpError(503, "unavailable", f"the events changed after epoch {base.epoch}; try again")
-                served_event = msgspec.structs.replace(event, edges=served_edges)
+                # An `apply` during the estimate has the same effect on the event as one after it.
+                latest_topology = compute_target_topology(plan)
+                names.find_channel(latest_topology, body.channel)
+                estimated = Directives(events=(msgspec.structs.replace(event, edges=served_edges),))
+                (served_event,) = events.add_new_edges(estimated, topology, latest_topology).events
                 return plan.topology, events.add_event(plan.directives, served_event, time.time())
 
             if not is_dry_run:
