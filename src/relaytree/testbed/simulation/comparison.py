@@ -2,6 +2,7 @@
 
 import dataclasses
 import multiprocessing
+import os
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from functools import partial
@@ -14,6 +15,7 @@ from relaytree.model.scenario import Scenario
 from relaytree.planning.bill import compute_bill
 from relaytree.planning.engine import PlanningEngine, compile_kernels
 from relaytree.planning.settings import PlannerSettings
+from relaytree.runtime.process_control import set_parent_death_signal
 from relaytree.testbed.simulation.baselines import Variant, create_variants, list_policy_names
 from relaytree.testbed.simulation.origins import Origins
 from relaytree.testbed.simulation.report import SimulationReport
@@ -57,13 +59,21 @@ def compare_policies(
     report_progress(0)
     names = list_policy_names(settings.is_steered)
     scenario = add_viewer_capacities(scenario) if settings.is_steered else scenario
-    with ProcessPoolExecutor(min(process_count, len(names)), multiprocessing.get_context("spawn")) as executor:
+    context = multiprocessing.get_context("spawn")
+    with ProcessPoolExecutor(min(process_count, len(names)), context, _bind_to_parent, (os.getpid(),)) as executor:
         futures = [executor.submit(evaluate_policy, scenario, name, settings, planner_settings) for name in names]
         for finished_count, _ in enumerate(as_completed(futures), 1):
             report_progress(finished_count)
     policies = [future.result() for future in futures]
     cheapest = min(policies, key=lambda policy: (policy.simulation.refusal_count, policy.simulation.bill.total))
     return Comparison(policies, cheapest.name)
+
+
+def _bind_to_parent(parent_pid: int) -> None:
+    """End this worker with the process `parent_pid`, also if that has exited during the worker's imports."""
+    set_parent_death_signal()
+    if os.getppid() != parent_pid:
+        os._exit(1)
 
 
 def evaluate_policy(
