@@ -26,7 +26,13 @@ from relaytree.consensus.timing import (
     SILENCE_TIMEOUT_S,
 )
 from relaytree.consensus.tunnel import TUNNEL_PROTOCOL, select_tunnel_frontends
-from relaytree.runtime.config import ClusterConfig, Endpoint, ProcessOptions, load_planner_address
+from relaytree.runtime.config import (
+    ClusterConfig,
+    Endpoint,
+    ProcessOptions,
+    load_current_endpoint,
+    load_planner_address,
+)
 from relaytree.runtime.messages import MessageConnection, MessageError, MessageProtocol, connect
 from relaytree.runtime.tls import Identity, load_credentials
 
@@ -140,6 +146,7 @@ class Transport:
         if frontend is None:
             address = load_planner_address(self._options.config_directory, replica)
             return await connect(address, self._credentials, PROTOCOL, identity, source_host)
+        frontend = load_current_endpoint(self._options.config_directory, frontend)
         frontend_identity = Identity("frontend", frontend.name)
         tunnel = await connect(frontend.address, self._credentials, TUNNEL_PROTOCOL, frontend_identity, source_host)
         try:

@@ -109,13 +109,17 @@ def load_config(config_directory: Path) -> ClusterConfig:
     return read_json_file(config_directory / CONFIG_FILE, ClusterConfig, "init", FORMAT_VERSION)
 
 
-def load_planner_address(config_directory: Path, planner: Endpoint) -> str:
-    """Return the address that config.json has now, so that a replaced planner is found without a restart."""
+def load_current_endpoint(config_directory: Path, endpoint: Endpoint) -> Endpoint:
+    """Return `endpoint` as config.json has it now, so that a replaced process is found without a restart."""
     try:
-        planners = load_config(config_directory).planners
+        config = load_config(config_directory)
     except InputError:  # The file is being replaced.
-        planners = []
-    return next((current.address for current in planners if current.name == planner.name), planner.address)
+        return endpoint
+    return next((each for each in (*config.planners, *config.frontends) if each.name == endpoint.name), endpoint)
+
+
+def load_planner_address(config_directory: Path, planner: Endpoint) -> str:
+    return load_current_endpoint(config_directory, planner).address
 
 
 def load_process_config(config_directory: Path, name: str) -> ProcessConfig:

@@ -30,7 +30,7 @@ from relaytree.node.control.peers import PeerService, TunnelRequest
 from relaytree.node.control.sessions import RESPONSE_CHECK_INTERVAL_S, Connect, Route, Session, SessionPool
 from relaytree.node.control.tunnels import Tunnels
 from relaytree.node.timing import PARENT_TIMEOUT_S
-from relaytree.runtime.config import ClusterConfig, Endpoint, ProcessOptions, load_process_config
+from relaytree.runtime.config import ClusterConfig, Endpoint, ProcessOptions, load_current_endpoint, load_process_config
 from relaytree.runtime.control_protocols import NODE_PROTOCOL
 from relaytree.runtime.messages import MessageConnection, MessageError, connect, encode_message
 from relaytree.runtime.tls import Credentials, Identity, load_credentials
@@ -75,14 +75,22 @@ async def run_control_connection(
 ) -> None:
     """Run until cancelled. Without `peers`, the node neither uses nor offers tunnels."""
     credentials = load_credentials(options.config_directory, options.name)
-    connect_frontend = partial(open_frontend_connection, credentials, options.source_host)
+
+    async def connect_frontend(frontend: Endpoint, timeout_s: float) -> MessageConnection[MessageToNode]:
+        frontend = load_current_endpoint(options.config_directory, frontend)
+        return await open_frontend_connection(credentials, options.source_host, frontend, timeout_s)
+
+    async def find_current_route(site: str) -> Route:
+        route = await client.find_route(site)
+        return load_current_endpoint(options.config_directory, route) if isinstance(route, Endpoint) else route
+
     process, tunnels = load_process_config(options.config_directory, options.name), None
     if peers is not None:
         tunnels = Tunnels(peers, credentials, process.site, config.frontends)
         tunnels.neighbors = process.neighbors
     client = ControlClient(data_plane, process.site, config.frontends, connect_frontend, take_delay_histogram, tunnels)
     if peers is not None and tunnels is not None:
-        peers.handlers[TunnelRequest] = partial(tunnels.serve_tunnel, client.find_route)
+        peers.handlers[TunnelRequest] = partial(tunnels.serve_tunnel, find_current_route)
     await client.run()
 
 
