@@ -65,5 +65,5 @@ async def test_isolated_edge_answers_an_unknown_token_with_503(cluster) -> None:
 
     assert [await fetch_status(method) for method in ("GET", "HEAD")] == [401, 401]
     await cluster.set_network_faults(NetworkFaults(isolated_groups=(frozenset(METRO_EDGES[:1]),)))
-    await asyncio.sleep(10)
+    await asyncio.sleep(2)
     assert [await fetch_status(method) for method in ("GET", "HEAD")] == [503, 503]

@@ -72,6 +72,7 @@ async def run_control_connection(
     options: ProcessOptions,
     take_delay_histogram: Callable[[], list[int]] = list,
     peers: PeerService | None = None,
+    set_leader_check: Callable[[Callable[[], bool]], None] = lambda _check: None,
 ) -> None:
     """Run until cancelled. Without `peers`, the node neither uses nor offers tunnels."""
     credentials = load_credentials(options.config_directory, options.name)
@@ -91,6 +92,7 @@ async def run_control_connection(
     client = ControlClient(data_plane, process.site, config.frontends, connect_frontend, take_delay_histogram, tunnels)
     if peers is not None and tunnels is not None:
         peers.handlers[TunnelRequest] = partial(tunnels.serve_tunnel, find_current_route)
+    set_leader_check(client.has_responsive_leader)
     await client.run()
 
 
@@ -116,6 +118,7 @@ class ControlClient:
             None if tunnels is None else partial(self._open_tunnel, tunnels, {each.site for each in frontends})
         )
         self._pool = SessionPool(node.plan.name, site, frontends, connect_frontend, self, open_tunnel)
+        self.has_responsive_leader = self._pool.has_responsive_leader
         self._loop = asyncio.get_running_loop()
         self._tasks = asyncio.TaskGroup()
         self._start_epoch = 0

@@ -137,6 +137,10 @@ class SessionPool:
     def get_sessions(self) -> list[Session]:
         return [session for session in (*self._sessions, *self._tunnels) if session is not None]
 
+    def has_responsive_leader(self) -> bool:
+        """A session stays open for several seconds after its path is cut."""
+        return any(session.has_leader and self._is_responsive(session) for session in self.get_sessions())
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._run_slot(0))
