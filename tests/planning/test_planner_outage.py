@@ -127,6 +127,16 @@ def test_standby_failure_after_any_number_of_cold_joins_ends_no_stream(seed: int
         assert edge == standby or (sink.gaps, sink.refusal) == ([], None), f"channel {channel} at edge {edge}"
 
 
+@pytest.mark.parametrize(
+    ("keyframe_ratio", "seed", "site"),
+    [(10, 20, 1), (10, 25, 2), pytest.param(8, 31, 2, marks=pytest.mark.xfail(reason="K18"))],
+)
+def test_standby_failure_ends_no_stream_with_large_keyframes(monkeypatch, keyframe_ratio, seed, site) -> None:
+    channel = msgspec.structs.replace(DEFAULT_CHANNEL, keyframe_ratio=keyframe_ratio, keyframe_interval_s=2.0)
+    monkeypatch.setitem(globals(), "DEFAULT_CHANNEL", channel)
+    test_standby_failure_after_any_number_of_cold_joins_ends_no_stream(seed, site, is_variable=False)
+
+
 def test_cut_of_a_trunk_with_full_protection_ends_no_stream() -> None:
     trunks = [create_trunk(0, 1, 0.5), create_trunk(0, 2, 0.6), create_trunk(1, 2), create_trunk(2, 1)]
     channels = [msgspec.structs.replace(DEFAULT_CHANNEL, name=f"channel-{index}") for index in range(6)]

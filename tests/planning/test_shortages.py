@@ -116,7 +116,6 @@ def test_failure_in_a_ring_of_single_edges_ends_no_stream_without_a_planner():
     assert count_ended_streams(cluster) == 0
 
 
-@pytest.mark.xfail(reason="K21")
 def test_keyframes_that_become_aligned_are_on_time():
     channels = [replace(create_channel(index, 2000), keyframe_ratio=20) for index in range(16)]
     scenario = Scenario(create_topology([1, 1], create_chain(2, 20), channels), np.empty(0, DEMAND_DTYPE))

@@ -149,7 +149,7 @@ def test_frames_meet_bound_again_within_4_s_of_correlation(tmp_path, onset_s, op
     arguments = "simulate", tmp_path, "--video", "vbr", "--duration", 60, "--delay-checks", 60, *options
     CliRunner().invoke(create_application(("simulate",)), [*map(str, arguments), "--output", f"{tmp_path}/result.json"])
     output = json.loads((tmp_path / "result.json").read_text())
-    assert output["floor_raise_count"] > 0
+    assert output["floor_raise_count" if onset_s else "policed_frame_count"] > 0
     assert not any(check["late_frame_count"] for check in output["delay_checks"][onset_s + 4 :])
 
 

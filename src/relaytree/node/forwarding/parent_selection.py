@@ -174,6 +174,13 @@ def requires_fallback(node: NodeState, channel: Channel) -> bool:
     return is_cut_off or is_refused or _has_fallback_request(channel)
 
 
+def _is_deputy_or_standby(node: NodeState, channel: Channel) -> bool:
+    """A deputy has a link with failure spare to its standby."""
+    backup = channel.parents[1]
+    link = node.outgoing_links.get(backup)
+    return backup not in node.plan.site_edges or (link is not None and _has_failure_spare(link.row))
+
+
 def find_fallback_parents(node: NodeState, channel: Channel) -> list[int]:
     """Return the sources of the other links with failure spare: deputies of a failed standby, and then bypasses."""
     plan, links = node.plan, node.incoming_links
@@ -191,7 +198,10 @@ def find_fallback_parents(node: NodeState, channel: Channel) -> list[int]:
     sources.sort(key=lambda source: source == origin)  # The origin's spare is for the channels that no edge receives.
     deputies = [source for source in sources if nodes[source].site in sites]
     # A deputy has a source in another site. Its local ones are relays, whose spare is for their own channels.
-    deputies = [source for source in deputies if nodes[source].site != sites[0]] or deputies
+    if _is_deputy_or_standby(node, channel):
+        deputies = [source for source in deputies if nodes[source].site != sites[0]] or deputies
+    else:  # The spare of a link from another site may be only scene headroom or a floor.
+        deputies.sort(key=lambda source: nodes[source].site != sites[0])
     if _get_repair_deadline_s(channel) == math.inf:
         return deputies
     bypasses = [source for source in sources if nodes[source].site not in sites]

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.sizing import BURST_DURATION_S, BURST_UNIT_KBIT
+from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, BURST_UNIT_KBIT, KBIT_PER_BYTE
 from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.links import compute_hop_delay_ms
 from relaytree.planning.tables.state import (
@@ -34,7 +34,7 @@ _SCENE, RESERVED, _RAISE, _HEADROOM, _SHORTER_QUEUE = range(11, 16)
 _HEAL_RESERVATION, _RESUME_RESERVATION, _SCENE_RESERVATION = range(16, STAGE_COUNT)
 # A busy scene precedes its descriptor, so a link's scene headroom lets this many channels double their variability.
 _BUSY_CHANNEL_COUNT, _BUSY_FACTOR = 8, 2.0
-_BUSY_DEVIATION_S = 4.0  # A burst grows by at most this long at one deviation, so periodic streams get no headroom.
+_BUSY_DEVIATION_S = 4.0  # A burst grows by at most this long at one deviation.
 # Routing provides the capacity for floors that add up to this multiple of a link's mean rate, which covers aligned
 # keyframes. A higher floor is for the rare peaks of copies, and gets the capacity that remains after the headroom.
 MAX_ROUTED_FLOOR_SHARE = 1.25
@@ -54,6 +54,7 @@ RESOURCE_DTYPE = create_dtype(
 )
 ROW_BITS = 31
 _BURST_DURATION_MS = 1000 * BURST_DURATION_S
+_BURST_SIZE_KBIT = BURST_SIZE_BYTES * KBIT_PER_BYTE
 
 
 class RateInputs(NamedTuple):
@@ -102,15 +103,18 @@ def _grant_rate(inputs: RateInputs, link: Record, requests_kbps: Floats, stage: 
 
 @inline_kernel
 def _compute_scene_limit_kbps(link: Record) -> float:
-    """Return the limit that `link` requires in a busy scene, or 0 if its streams are periodic."""
+    """Return the limit that `link` requires in a busy scene, or if the keyframes of its periodic streams coincide."""
+    aligned_kbps = (link.keyframe_kbit - _BURST_SIZE_KBIT) / (BURST_DURATION_S + link.queue_delay_ms / 1000)
+    aligned_kbps = to_float(np.floor(min(aligned_kbps, _BUSY_FACTOR * link.rate_kbps)))
     if link.variance <= 0:
-        return 0.0
+        return aligned_kbps
     burst_kbit = BURST_UNIT_KBIT * math.sqrt(math.sqrt(max(link.burst_power, 1.0)))
     factor = min(1 + _BUSY_DEVIATION_S * math.sqrt(link.variance) / burst_kbit, _BUSY_FACTOR)
     busy_share = _BUSY_CHANNEL_COUNT / max(link.branch_count, _BUSY_CHANNEL_COUNT)
     burst_power = link.burst_power * (1 + busy_share * (factor**4 - 1))
     variance = link.variance * (1 + busy_share * (factor**2 - 1))
-    return to_float(np.floor(size_link(link.rate_kbps, burst_power, variance, to_float(link.queue_delay_ms))))
+    busy_kbps = np.floor(size_link(link.rate_kbps, burst_power, variance, to_float(link.queue_delay_ms)))
+    return max(to_float(busy_kbps), aligned_kbps)
 
 
 @inline_kernel
@@ -144,7 +148,8 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     target_kbps = required_kbps + floor_kbps + protection_kbps + join_kbps
     lease_kbps = np.floor(target_kbps - overlap_kbps - floor_kbps * (max_floor_kbps == 0))
     lease_kbps = max(lease_kbps, ledger.lease_kbps * (is_usable and not inputs.is_renewing))
-    scene_limit_kbps = _compute_scene_limit_kbps(link) * is_usable
+    scene_limit_kbps = _compute_scene_limit_kbps(link)
+    scene_limit_kbps *= is_usable and scene_limit_kbps > required_kbps
     scene_limit_kbps = max(scene_limit_kbps, ledger.scene_limit_kbps * (required_kbps > 0 and not inputs.is_renewing))
     # A lease within the link's own scene headroom must not precede that of other links.
     unused_kbps = max(lease_kbps - target_kbps, 0.0) * (lease_kbps > scene_limit_kbps)

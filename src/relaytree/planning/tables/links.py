@@ -137,6 +137,8 @@ def change_exposure(state: State, channel_index: int, node: int, site: int, sign
 def change_branch(state: State, channel_index: int, source: int, target: int, sign: int) -> None:
     channel = state.channels[channel_index]
     change_load(state, state.link_indexes[source, target], channel, sign)
+    if channel.variance == 0:
+        state.links[state.link_indexes[source, target]].keyframe_kbit += sign * math.ceil(channel.burst_kbit)
     channel.branch_count += sign
     state.route_states[channel_index, state.nodes[target].site] = STALE
     if state.nodes[source].site != state.nodes[target].site:

@@ -115,6 +115,7 @@ HOP_DTYPE = create_dtype(
 LINK_DTYPE = create_dtype(
     **_LOAD_COLUMNS,
     required_kbps="f8",
+    keyframe_kbit="f8",  # The summed bursts of its periodic channels, without overlaps.
     queue_delay_ms="f4",
     allowance_ms="f4",  # The smallest queue allowance of its branches. `queue_delay_ms` is at most twice as long.
     allowed_queue_ms="f4",  # The smallest allowance of the branches that the current full plan has visited.
