@@ -186,7 +186,8 @@ class ForwardingCore:
     def get_keyframe_sequence(self, channel: int) -> int | None:
         state = self.state.channels[channel]
         sequence = state.buffer.keyframe_sequence or 0
-        return sequence if sequence > max(state.ended_sequence, state.buffer.expired_sequence) else None
+        is_available = sequence >= state.buffer.replay_limit or sequence in state.buffer
+        return sequence if is_available and sequence > state.ended_sequence else None
 
     def get_replay_limit(self, channel: int) -> int:
         return self.state.channels[channel].buffer.replay_limit

@@ -315,6 +315,8 @@ class Channel:
     slow_path_time_s: float = -math.inf  # When it last learned that its present path is slow.
     overload: Refusal | None = None  # An overload, here or upstream, has ended or refused it since it was last healthy.
     is_shed: bool = False  # An overload has removed its parent, and its viewers and children are not yet ended.
+    # The former origin has served it until a failover's late adoption, so the new one's earlier frames are repetitions.
+    has_missed_failover: bool = False
     is_held: bool = False  # The node's own overload keeps it from asking any parent.
     refusal: Refusal | None = None  # Why the last request failed.
     is_blocked: bool = False  # Every parent was tried since the channel was last healthy.

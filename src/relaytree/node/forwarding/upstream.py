@@ -180,6 +180,11 @@ class UpstreamManager:
         watermark = assignment.epoch << EPOCH_SHIFT
         if channel.watermark > watermark:
             return
+        is_late = not self._node.has_leader and self._node.plan.epoch != assignment.epoch
+        # The former origin or a parent may have adopted the epoch first, and closed the subscription.
+        loss_age_s = 0.0 if channel.loss_time_s is None else self._node.clock() - channel.loss_time_s
+        was_served = channel.last_parent != NO_NODE and loss_age_s < timing.OVERLAP_DURATION_S
+        channel.has_missed_failover = is_late and was_served and not assignment.last_sequence
         for upstream in reversed(channel.get_upstreams()):
             self.close_upstream(upstream)
         channel.watermark, channel.loss_time_s = watermark, None
@@ -262,7 +267,9 @@ class UpstreamManager:
         if channel.listener is None and not channel.queues:  # No stream lacks the frames before the grant.
             channel.buffer.take_new_holes()
         if previous is None or not previous.is_healthy:
-            channel.buffer.abandon_frames_before(grant.replay_limit)
+            replay_limit = live_sequence + 1 if channel.has_missed_failover else grant.replay_limit
+            channel.has_missed_failover = False
+            channel.buffer.abandon_frames_before(replay_limit)
             replays.forward_replay_limit(node, channel)
         channel.tried_parents.clear()
         channel.retry_time_s, channel.retry_count = now_s + timing.OVERLAP_DURATION_S, 0

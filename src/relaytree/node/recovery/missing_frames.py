@@ -70,7 +70,7 @@ def is_frame_missing(channel: Channel, last_sequence: int, purpose: Purpose = Pu
 def request_frames(node: NodeState, channel: Channel, now_s: float) -> None:
     """Send the channel's ranges to its parent if they have changed. The request replaces the previous one."""
     upstream = channel.active if channel.is_healthy else channel.candidate
-    if upstream is None or upstream.phase in (Phase.PREPARING, Phase.READY):
+    if upstream is None or upstream.phase in (Phase.PREPARING, Phase.READY) or channel.has_missed_failover:
         return
     ranges = [each for each in channel.missing_ranges if _is_request_useful(node, upstream, each, now_s)]
     _send_request(node, upstream, ranges, now_s)

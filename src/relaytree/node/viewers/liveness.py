@@ -146,7 +146,8 @@ class LivenessEstimator:
         if silence_s > self._max_silence_s:
             # A pause of the publisher is no outage. Only a longer one than `KEEPALIVE_INTERVAL_S` has keepalives.
             pause_s = math.inf if self._origin_time_us is None else (origin_time_us - self._origin_time_us) / 1e6
-            if not is_contiguous or silence_s > min(pause_s, KEEPALIVE_INTERVAL_S) + _OUTAGE_SILENCE_S:
+            move_s = max(0.0, self.planned_delay_s - self._live_planned_delay_s)  # Nor is a move to a longer path.
+            if not is_contiguous or silence_s > min(pause_s, KEEPALIVE_INTERVAL_S) + move_s + _OUTAGE_SILENCE_S:
                 self._record_outage(now_s)
         self._arrival_time_s = now_s
         limit_s = self._delay_bound_s - _CONNECTION_DELAY_S

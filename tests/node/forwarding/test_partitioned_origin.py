@@ -1,0 +1,61 @@
+"""Changes of origin during which the active origin has no contact with a leader."""
+
+import pytest
+
+from relaytree.model.node_plan import NO_NODE
+from relaytree.model.origin_assignment import OriginAssignment
+from tests.node.forwarding.test_handovers import BACKUP, MAIN, HandoverOverlay
+from tests.node.forwarding.test_origin_changes import LIMIT_KBPS
+from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S
+
+PARTITIONED_EDGES = 1, 2, 3
+
+
+def run_missed_failover(duration_s, has_leader=False):
+    """`MAIN` and its edges adopt a failover `duration_s` late. Return their sinks and the time of the failover."""
+    overlay = HandoverOverlay()
+    network = overlay.network
+    overlay.assignments[overlay.epoch + 1] = OriginAssignment(MAIN)
+    overlay.set_plan([{edge: (edge - 1, NO_NODE) for edge in PARTITIONED_EDGES}], LIMIT_KBPS)
+    network.run_for(0.5)
+    sinks = [overlay.add_viewer(edge) for edge in PARTITIONED_EDGES]
+    network.run_for(1)
+    for edge in PARTITIONED_EDGES:
+        overlay.get_process(edge).core.set_leader_contact(has_leader)
+    overlay.draw_adoption_delay_s = lambda node: 100 if node in (MAIN, *PARTITIONED_EDGES) else 0.005
+    assignment, failover_time_s = OriginAssignment(BACKUP, overlay.epoch + 1), network.now_s
+    overlay.assign_origin(assignment)
+    network.run_for(duration_s)
+    overlay.draw_adoption_delay_s = lambda _node: overlay.generator.uniform(0, 0.1)
+    overlay.assign_origin(assignment)
+    network.run_for(3)
+    assert all((sink.refusal, len(sink.gaps)) == (None, 1) for sink in sinks)
+    assert all(sink.frame_time_s > network.now_s - DELAY_BOUND_S for sink in sinks)
+    return sinks, failover_time_s
+
+
+@pytest.mark.parametrize("duration_s", [2.5, 6])
+def test_edges_that_missed_a_failover_continue_with_live_frames(duration_s):
+    sinks, _ = run_missed_failover(duration_s)
+    assert max(sink.max_delay_s for sink in sinks) < DELAY_BOUND_S
+
+
+def test_edges_that_only_skip_the_epoch_of_a_failover_get_its_first_frame():
+    sinks, _ = run_missed_failover(0.2, has_leader=True)
+    assert all((sink.gaps[0].last_sequence + 1) % 2**32 == 0 for sink in sinks)
+
+
+@pytest.mark.xfail(reason="B1", strict=True)
+def test_gap_of_a_missed_failover_is_within_the_recovery_bound():
+    sinks, failover_time_s = run_missed_failover(6)
+    assert all(sink.gap_records[0][0] < failover_time_s + RECOVERY_BOUND_S for sink in sinks)
+
+
+@pytest.mark.xfail(reason="B5", strict=True)
+def test_stream_continues_if_no_epoch_completes_its_handover():
+    overlay = HandoverOverlay()
+    sink = overlay.add_viewer(1)
+    overlay.network.run_for(1)
+    overlay.assign_origin(OriginAssignment(MAIN, handover_epoch=overlay.epoch + 1))
+    overlay.network.run_for(5)
+    assert sink.refusal is None and sink.frame_time_s > overlay.network.now_s - DELAY_BOUND_S
