@@ -1,0 +1,18 @@
+# B1: a heal replayed 3 s of the backup origin to live viewers
+
+**Finder.** An independent tester (a model), on real processes.
+
+**Symptom.** A metro that held the active origin was isolated for 6 s. Its viewers stayed live while the other sites failed over. At the heal
+each got a gap marker and 94 frames of the backup origin, up to 3.0 s late, whose content it had seen.
+
+**Cause.** An edge that adopts a failover requests every frame of the new origin, however late it adopts it.
+
+**Fix.** An edge continues at the new origin's live frame if it had no leader contact, skipped the failover's epoch, and was served until the last 0.5 s.
+Requiring a healthy path at the adoption failed, because the former origin may adopt first and close it. Three live runs then had no late frame.
+
+**Cost.** MPEG-TS viewers there wait for the next keyframe, and that edge cannot serve a resume from the skipped frames.
+
+**Open.** The gap marker still comes at the heal. The numbers must jump, and the only alternative is to end working streams during the partition.
+Leader contact is sampled each second, so a shorter partition can still replay its frames.
+
+**Test.** `tests/node/forwarding/test_partitioned_origin.py`.
