@@ -12,3 +12,5 @@ Found by an independent tester (a model).
 traces, and 0.6% with periodic frames.
 
 **Test.** `tests/planning/test_first_plan.py::test_bound_must_leave_time_for_ingest_and_the_last_edge`
+
+That constant caused [T4](T4-delay-margin-refuses-feasible-pair.md), whose fix replaced it by 2 ms for each relay.

@@ -23,3 +23,27 @@ unserved of 7,032 joins.
 | three deviations | 1.256, 28 | 1.595, 0 | 1.617 |
 | K18 | 1.257, 28 | 1.596, 0 | 1.635 |
 | A11 | 1.265, 5 | 1.601, 0 | 1.630 |
+
+## Second attempt
+
+**Cause.** Most links of curlew-300 expect less than one join, and three deviations then cover only the first. On curlew, the standbys
+of large sites lacked the egress for their headroom, because their number followed the failure spare alone.
+
+**Fix.** Four deviations and the largest channel. A full plan adds a standby where the headroom does not fit.
+
+**Cost.** Bill / bound with periodic frames, and the unserved joins of a 20 s outage. This promise is why
+`tests/planning/test_first_plan.py` allows 1.86 for curlew-300 instead of 1.53.
+
+| version | curlew-300, seeds 21 to 60, of 1,839 | curlew, seeds 4 to 6, of 21,484 |
+| --- | --- | --- |
+| 679ea37 | 1.525, 102 | |
+| three deviations | 1.613, 60 | 1.263, 216 |
+| three deviations and 1.5 largest channels | 1.851, 0 | |
+| **four deviations and the largest channel** | 1.826, 0 | 1.294, 0 |
+
+Three deviations and the largest channel cost 1.76, and left 3 of 948 joins on seeds 1 to 20.
+
+**Still open.** The forecast learns from departures, so it does not cover an audience that grows.
+
+**Tests.** `test_all_joins_of_20_s_need_no_planner` and its variant for curlew-300 pass. `test_joins_of_a_growing_audience_need_no_planner`
+is expected to fail.

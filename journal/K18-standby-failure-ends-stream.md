@@ -13,3 +13,6 @@ neither.
 **Cost.** 0.1% of curlew's bill, and 1.1% of curlew-300's.
 
 **Test.** `tests/planning/test_planner_outage.py::test_standby_failure_after_any_number_of_cold_joins_ends_no_stream`, seed 11
+
+**Still open.** With a `keyframe_ratio` of 8, one of 48 cases ends a standby's own stream: its deputy's link lacks 10 kbit/s. This is not traced.
+`test_standby_failure_ends_no_stream_with_large_keyframes` has the case.

@@ -222,6 +222,15 @@ def test_heal_headroom_precedes_the_unused_rate_of_departed_channels() -> None:
     assert list(request_pairs(start_overlay(PlanInspector(driver.plan, ())), healed_pairs)) == healed_pairs
 
 
+@pytest.mark.xfail(reason="K20", strict=True)
+def test_lost_main_standby_regains_every_pair_with_its_old_epoch() -> None:
+    driver = create_random_demand(random.Random(0))
+    standby = int(driver.settle(0).backup_parents[0, 5])
+    driver.set_viewers(pairs := [(channel, standby) for channel in range(CHANNEL_COUNT)], 1)
+    driver.settle()
+    assert_pairs_join_after_heal(driver, pairs, [standby], [], is_epoch_delivered=False)
+
+
 def test_lost_main_standby_joins_after_the_heal_with_its_old_epoch() -> None:
     driver = create_random_demand(random.Random(0))
     standby = int(driver.settle(0).backup_parents[0, 5])

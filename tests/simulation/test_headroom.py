@@ -60,3 +60,22 @@ def test_scene_change_that_doubles_the_frame_sizes_delays_no_keyframe(tmp_path):
     scenario = Scenario(topology, np.array([(0, 0, 1, 1)], DEMAND_DTYPE))
     settings = SimulationSettings(400, video=VideoSettings(trace_directory=str(tmp_path)))
     assert simulate_scenario(scenario, settings).late_frame_pair_count == 0
+
+
+@pytest.mark.xfail(reason="K21", strict=True)
+def test_streams_that_cut_their_gops_short_together_are_on_time():
+    channels = [Channel(f"c{index}", 0, 4000, 25, 2, 20) for index in range(80)]
+    topology = create_topology([1], [create_trunk(0, 1, delay_ms=100, capacity_mbps=10_000)], channels, {0: 10_000})
+    scenario = Scenario(topology, np.array([(0, index, 1, 1) for index in range(80)], DEMAND_DTYPE))
+    settings = SimulationSettings(10, video=VideoSettings(has_aligned_keyframes=True, correlation_start_s=4.0))
+    assert simulate_scenario(scenario, settings).late_frame_pair_count == 0
+
+
+@pytest.mark.xfail(reason="K17", strict=True)
+def test_joins_of_a_growing_audience_need_no_planner():
+    channels = [Channel(f"c{index}", 0, 1000, 25, 2, 5) for index in range(40)]
+    demand = np.array([(index, index, 1, 1) for index in range(40)], DEMAND_DTYPE)
+    scenario = Scenario(create_topology([2], [create_trunk(0, 1)], channels), demand)
+    settings = SimulationSettings(40, outage_start_s=20, outage_duration_s=20, delay_check_count=0)
+    outage = simulate_scenario(scenario, settings).outage
+    assert outage.served_join_count == outage.join_count
