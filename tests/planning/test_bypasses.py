@@ -1,5 +1,7 @@
 """Nodes repair over reserved bypasses where an epoch would be too late, on the virtual clock and without a planner."""
 
+import random
+
 import pytest
 
 from relaytree.planning.settings import PlannerSettings
@@ -25,9 +27,9 @@ def start_watched_cluster(edge_counts, trunks):
 def assert_streams_continue(cluster, failed_node=None):
     fault_time_s = cluster.network.now_s
     sinks = [sink for (_, edge), sinks in cluster.sinks.items() if edge != failed_node for sink in sinks]
-    cluster.network.run_for(3.0)
+    cluster.network.run_for(4.0)
     assert [sink.refusal for sink in sinks if sink.refusal] == []
-    assert min(sink.frame_time_s for sink in sinks) > fault_time_s + 2.5
+    assert min(sink.frame_time_s for sink in sinks) > fault_time_s + 3.5
     assert max(list_late_times_s(sinks), default=0) < fault_time_s + 2
 
 
@@ -52,3 +54,52 @@ def test_bypass_is_reserved_only_if_it_is_required_and_within_the_delay_bound(de
     topology = create_topology([1] * 3, [create_trunk(0, 1), *create_ring(3, delay_ms)])
     inspector = EngineDriver(topology, [(0, 2)], PlannerSettings(join_horizon_s=0)).settle()
     assert ((3, 2) in inspector.links) == has_bypass
+
+
+def start_random_ring(seed, is_cut):
+    """Return a ring with one feed for a cut, or with two feeds and chords for a kill."""
+    generator = random.Random(seed)
+    site_count = generator.randint(3, 9)
+    sites = range(1, site_count + 1)
+    delay_ms = min(generator.choice([15, 20, 40, 90] if is_cut else [5, 10, 20]), 270 / site_count)
+    pairs = {(site, site % site_count + 1) for site in sites}
+    for _ in range(generator.choice([0, 0, 1, 2])):
+        source, target = generator.sample(sites, 2)
+        if (target, source) not in pairs and (not is_cut or delay_ms >= 27):  # A short cycle has no bypass.
+            pairs.add((source, target))
+    trunks = [create_trunk(0, site, 0.5, generator.uniform(3, 10)) for site in generator.sample(sites, 2 - is_cut)]
+    for pair in sorted(pairs):
+        trunk_delay_ms, price = delay_ms * generator.uniform(0.7, 1), generator.uniform(0.05, 0.3)
+        trunks += [create_trunk(*each, price, trunk_delay_ms) for each in (pair, pair[::-1])]
+    sizes = generator.choice([[1], [2], [1, 2, 3], [3, 4]] if is_cut else [[1], [1, 1, 2]])
+    edge_counts, channel_count = [generator.choice(sizes) for _ in sites], generator.choice([1, 3, 8])
+    cluster = start_cluster(edge_counts, trunks, channel_count, seed, bitrate_kbps=500)
+    for channel in range(channel_count):
+        for edge in range(1, 1 + sum(edge_counts)):
+            if generator.random() < 0.4:
+                cluster.add_viewers(channel, edge)
+    cluster.network.run_for(6.0)
+    cluster.is_planner_running = False
+    return cluster
+
+
+@pytest.mark.parametrize(
+    ("seed", "trunk"),
+    [
+        (498, (1, 6)),
+        (930, (6, 7)),
+        (3110, (9, 8)),
+        (3210, (2, 1)),
+        pytest.param(3368, (4, 3), marks=pytest.mark.xfail(reason="R2")),
+    ],
+)
+def test_cut_of_an_irregular_ring_ends_no_stream(seed, trunk):
+    cluster = start_random_ring(seed, is_cut=True)
+    cluster.partition_network((), [trunk, trunk[::-1]], 100)
+    assert_streams_continue(cluster)
+
+
+def test_cycle_of_requests_is_left_toward_another_site():
+    cluster = start_random_ring(3509, is_cut=False)
+    cluster.kill_nodes([6])
+    assert_streams_continue(cluster, 6)

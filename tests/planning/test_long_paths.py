@@ -64,14 +64,14 @@ def test_time_of_the_end_does_not_depend_on_the_wall_clock(delay_ms, clock_offse
     assert sinks[0].close_time_s > cut_time_s
 
 
-@pytest.mark.xfail(reason="K35", strict=True)
-def test_small_step_back_of_the_origin_clock_during_an_outage_ends_no_stream():
+@pytest.mark.parametrize(("node", "step_s"), [(0, -0.5), (1, 0.5)])
+def test_small_step_of_a_wall_clock_during_an_outage_ends_no_stream(node, step_s):
     cluster = start_cluster([1, 1], [create_trunk(0, 1), create_trunk(0, 2, 0.9), create_trunk(2, 1, 0.9)])
     sinks = cluster.add_viewers(0, 1)
     cluster.network.run_for(3.0)
     cluster.partition_network((), [(0, 1), (1, 0)], 100)
     cluster.network.run_for(0.3)
-    cluster.network.processes[0].wall_clock_offset_s -= 0.5
+    cluster.network.processes[node].wall_clock_offset_s += step_s
     cluster.network.run_for(3.0)
     assert [sink.refusal for sink in sinks] == [None]
 

@@ -98,9 +98,10 @@ class UpstreamManager:
             self.fail_upstream(upstream, Refusal("unreachable", f"{name} waits for {node.plan.name}"))
 
     def _send_cycle_probe(self, upstream: Upstream, received_probe: CycleProbe | None = None) -> None:
-        """The first node with another parent becomes `initiator`. Any other would end all requests of the cycle."""
+        """The first node that can ask another site becomes `initiator`. Any other may end all requests of the cycle."""
         node, channel = self._node, upstream.channel
-        can_leave = upstream is channel.candidate and select_parent(node, channel, compute_demand(channel)) is not None
+        other_link = select_parent(node, channel, compute_demand(channel), excluded_parents=node.plan.site_edges)
+        can_leave = upstream is channel.candidate and other_link is not None
         probe = CycleProbe(channel.index, node.plan.index, 0, can_leave, upstream.subscription_id)
         if received_probe is not None:
             if received_probe.has_alternative or not can_leave:
@@ -319,6 +320,7 @@ class UpstreamManager:
             or not active.is_healthy
             # A suspected parent may still deliver the missing frames, but a relay must not stay frozen for them.
             or (not previous.is_healthy and channel.downstreams)
+            or previous.notified_state is PathState.FAILED  # It may need this node as its parent.
         ):
             self.close_upstream(previous)
 
@@ -475,6 +477,9 @@ class UpstreamManager:
             return True
         source, channel = candidate.link.source, candidate.channel
         if source in channel.parents or (candidate.is_repair and is_epoch_overdue(self._node, channel)):
+            return False
+        has_usable_parent = any(get_usable_link(self._node, channel, parent) for parent in channel.parents)
+        if candidate.is_repair and not has_usable_parent:
             return False
         return source not in find_fallback_parents(self._node, channel)
 

@@ -137,6 +137,11 @@ class ChannelFeed:
             )
             self._live_sequence = sequence
             admission.last_sequence, admission.has_publisher = sequence, True
+        elif (self._liveness.is_late or sequence > self._live_sequence) and any(
+            sequence >= cohort.buffer.next_sequence for cohort in self._cohorts
+        ):
+            previous_frame = self._data_plane.get_buffered_frames(self._channel).get(sequence - 1, frame)
+            self._liveness.record_missed_frame(read_origin_time_us(frame) - read_origin_time_us(previous_frame), now_s)
         for cohort in self._cohorts:
             if is_newest and cohort.buffer.next_sequence == sequence and cohort.gap_deadline_s == math.inf:
                 cohort.buffer.next_sequence = sequence + 1

@@ -60,6 +60,10 @@ class _DelayBaseline:
         self._reset_time_s = now_s + RECOVERY_BOUND_S
         return False
 
+    def add_clock_step(self, step_s: float) -> None:
+        self._baseline_s += step_s
+        self._previous_delay_s = max(self._previous_delay_s, self._baseline_s)
+
     def add_path_delay(self, delay_s: float) -> None:
         """Follow a change of the path's planned delay, as far as the latest frame confirms it."""
         self._baseline_s = min(self._baseline_s + max(delay_s, 0.0), self._previous_delay_s)
@@ -93,6 +97,7 @@ class LivenessEstimator:
         "_recovery_end_s",
         "_resynchronization_time_s",
         "_send_time_s",
+        "_wall_offset_s",
         "is_late",
         "live_time_s",
         "planned_delay_s",
@@ -108,6 +113,7 @@ class LivenessEstimator:
         self._origin_time_us: int | None = None
         self._path_delay_s = self._late_delay_s = self._delay_bound_s = 0.0
         self.is_late = False
+        self._wall_offset_s = math.inf  # This node's wall clock minus its monotonic one, at the latest frame.
         # Of the present path, as the caller sets it before each frame, and of the path of the latest live frame.
         self.planned_delay_s = self._live_planned_delay_s = MAX_PATH_DELAY_S
         # The monotonic arrival time minus the origin time of the latest live frame, also of an earlier subscription.
@@ -153,6 +159,10 @@ class LivenessEstimator:
         limit_s = self._delay_bound_s - _CONNECTION_DELAY_S
         if self._live_clock_offset_s is None:
             self._live_planned_delay_s = self.planned_delay_s
+        wall_offset_s = wall_delay_s + origin_time_us / 1e6 - now_s
+        if wall_offset_s > self._wall_offset_s + _MIN_CLOCK_STEP_S:
+            self._baseline.add_clock_step(wall_offset_s - self._wall_offset_s)
+        self._wall_offset_s = wall_offset_s
         # A longer path explains this much more delay, whatever the clocks' offset.
         added_delay_s = max(0.0, min(self.planned_delay_s, limit_s - _RECOVERY_MARGIN_S) - self._live_planned_delay_s)
         is_over_bound = self._baseline.record_delay(wall_delay_s, limit_s, silence_s, added_delay_s, now_s)
@@ -196,6 +206,14 @@ class LivenessEstimator:
                 self.silence_deadline_s = now_s + self._max_silence_s
             else:
                 self.timely_time_s, self.silence_deadline_s = send_time_s, math.inf
+
+    def record_missed_frame(self, interval_us: int, now_s: float) -> None:
+        """A negative `interval_us` after its predecessor shows that the origin's clock stepped back in the outage."""
+        if self._live_clock_offset_s is not None and -interval_us / 1e6 > _MIN_CLOCK_STEP_S:
+            step_s = self._max_silence_s - _OUTAGE_SILENCE_S - interval_us / 1e6
+            self._baseline.add_clock_step(step_s)
+            self._live_clock_offset_s += step_s
+            self._send_time_s = min(self._send_time_s + step_s, now_s - self._path_delay_s)
 
     def record_fault(self, now_s: float) -> None:
         """Account for a silence or a repair: the frames over the bound, before and after it, are no progress."""

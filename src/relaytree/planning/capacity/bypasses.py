@@ -260,8 +260,6 @@ def _size_bypasses(
             if sites[site].arrival_ms > channel.delay_bound_ms or state.main_standbys[site] == failure:
                 branches[index].is_unprotected |= not is_cut
                 continue
-            if not branches[index].is_requested:
-                node = to_int(state.main_standbys[site])
             # The request first climbs the backup path, and each standby on that can find its own bypass.
             for _ in range(len(sites)):
                 touched_count = _add_path(
