@@ -89,6 +89,37 @@ async def test_revocation_survives_the_restore_of_an_earlier_backup(deployment, 
         assert await fetch_status_codes(deployment, name, *revoked_tokens, *current_tokens) == [401, 401, 200, 403]
 
 
+@pytest.mark.parametrize("source", ["planner-1", "planner-3", "far-1"])
+async def test_revocation_survives_a_restore_in_one_planner_file_or_one_running_node(deployment, tmp_path, source):
+    async def has_current_credentials(name):
+        return await fetch_status_codes(deployment, name, *tokens) == [401, 200]
+
+    operator, config_path = deployment.operator, deployment.config_directory / "config.json"
+    await operator.run_command("backup", tmp_path / "log.backup")
+    old_config = config_path.read_bytes()
+    await operator.run_command("token", "rotate", "admin", "--overlap-s", 0)
+    tokens = deployment.tokens.admin, load_tokens(deployment.config_directory).admin
+    await wait_until(lambda: has_current_credentials("far-1"))
+
+    names = [*deployment.planners, "frontend-1", *(name for name in test_credentials.NODES if name != source)]
+    for name in names:
+        deployment.kill_process(name)
+        if name != source:
+            (deployment.config_directory / "processes" / name / "credentials.json").unlink(missing_ok=True)
+    shutil.rmtree(tmp_path / "data")
+    config_path.write_bytes(old_config)
+    await operator.run_command(
+        "restore", tmp_path / "log.backup", "--data-directory", deployment.get_data_directory("planner-1")
+    )
+    for name in names:
+        deployment.start_process(name)
+    await deployment.wait_until_ready(*names)
+    for name in names:
+        if source == "far-1":
+            await wait_until(lambda name=name: has_current_credentials(name))
+        assert await has_current_credentials(name)
+
+
 async def test_concurrent_rotations_leave_valid_tokens_in_the_file(deployment):
     tokens_path, processes = deployment.config_directory / TOKENS_FILE, []
     command = [*RELAYTREE_COMMAND, "token", "rotate", "admin", "--overlap-s", "0"]

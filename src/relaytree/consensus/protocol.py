@@ -5,6 +5,7 @@ from typing import NamedTuple
 import msgspec
 
 from relaytree.consensus.log import Entry, Epoch, EpochHash, Snapshot
+from relaytree.model.credentials import Credential
 
 
 class Ballot(NamedTuple):
@@ -43,11 +44,13 @@ class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 class Probe(_Message, frozen=True):
     position: LogPosition
+    credentials: tuple[Credential, ...] = ()  # The sender's latest, which every log may lack.
 
 
 class ProbeReply(_Message, frozen=True):
     vote: Vote
     has_other_leader: bool
+    credentials: tuple[Credential, ...] = ()  # As in `Probe`.
 
 
 class FetchLog(_Message, frozen=True):

@@ -14,7 +14,7 @@ import structlog
 
 from relaytree.consensus.arrival_time import load_arrival_time_s, store_arrival_time
 from relaytree.consensus.log import Entry, EpochRecord, Log, create_initial_snapshot
-from relaytree.consensus.protocol import EMPTY_BALLOT, Ballot, Heartbeat, Message, Write
+from relaytree.consensus.protocol import EMPTY_BALLOT, Ballot, Heartbeat, Message, Probe, ProbeReply, Write
 from relaytree.consensus.replica import Replica
 from relaytree.consensus.state import DurableState
 from relaytree.consensus.storage import DamagedStorageError, Storage
@@ -22,6 +22,7 @@ from relaytree.consensus.timing import COMPACTION_DELAY_S, QUORUM_TIMEOUT_S, TIC
 from relaytree.consensus.transport import PROTOCOL, Transport
 from relaytree.consensus.witness_file import WitnessFile
 from relaytree.consensus.witnesses import Witnesses
+from relaytree.model.credentials import Credential
 from relaytree.model.errors import InputError, unwrap_expected_errors
 from relaytree.model.lost_epochs import EpochLoss
 from relaytree.runtime.config import ProcessOptions, get_process_directory, load_config
@@ -109,6 +110,8 @@ class ReplicaService:
         self._witnesses = Witnesses()
         self._witness_file = WitnessFile(get_process_directory(options.config_directory, options.name))
         self.handle_epoch_loss: Callable[[EpochLoss], None] = lambda _loss: None
+        self.get_credentials: Callable[[], tuple[Credential, ...]] = tuple
+        self.add_credentials: Callable[[tuple[Credential, ...]], None] = lambda _credentials: None
         self.handlers: dict[MessageProtocol[Any, Any], Handler] = {PROTOCOL: self._transport.handle_connection}
 
     @property
@@ -250,6 +253,8 @@ class ReplicaService:
     # Network.
 
     def _handle_message(self, peer: int, message: Message) -> None:
+        if isinstance(message, Probe | ProbeReply) and message.credentials:
+            self.add_credentials(message.credentials)
         if self._replica is not None:
             self._replica.handle_message(peer, message, time.monotonic())
             self._flush_output()
@@ -296,6 +301,8 @@ class ReplicaService:
         for peer, message in self._replica.outbox:
             if isinstance(message, Heartbeat):
                 message = msgspec.structs.replace(message, last_entry_age_s=self.get_last_entry_age_s())
+            elif isinstance(message, Probe | ProbeReply):
+                message = msgspec.structs.replace(message, credentials=self.get_credentials())
             self._transport.send_message(peer, message)
         self._replica.outbox.clear()
         if self._recovered_epoch is None and not self._replica.is_recovering:

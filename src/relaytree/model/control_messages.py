@@ -9,7 +9,7 @@ from typing import Annotated
 
 import msgspec
 
-from relaytree.model.credentials import Credential
+from relaytree.model.credentials import Credential, SignedCredentials
 from relaytree.model.delay_histogram import DELAY_BUCKET_COUNT
 from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.node_plan import NodeUpdate
@@ -43,6 +43,7 @@ class NodeHello(_Message):
     accepts_compressed_site: bool = False  # See `NodeUpdate.compressed_site`, which earlier releases ignore.
     epoch_hash: Annotated[str, msgspec.Meta(max_length=64)] = ""  # Empty: unknown.
     reports_publishers: bool = False  # False: an absent `NodeReport.published_channels` need not be empty.
+    signed_credentials: SignedCredentials | None = None  # The latest that the node has received.
 
 
 class SequencedReport(_Message, gc=False):
@@ -139,6 +140,7 @@ class EntryChunk(_Message):
     epoch_hash: str | None = None  # Set in the last chunk, like the following fields.
     previous_hash: str | None = None  # Of the epoch that an entry follows.
     skip: EpochSkip | None = None  # The latest one in the log.
+    signed_credentials: SignedCredentials | None = None  # Set when they are new to this connection.
 
 
 NodeMessage = NodeHello | SequencedReport | Heartbeat | DelayReport | ProbeResult

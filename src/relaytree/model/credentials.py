@@ -27,6 +27,17 @@ class Credential(msgspec.Struct, frozen=True):
         return self.expiry_time_s is None or time_s < self.expiry_time_s
 
 
+class SignedCredentials(msgspec.Struct, frozen=True):
+    credentials: tuple[Credential, ...]
+    certificate: bytes  # The signing planner's, in DER.
+    signature: bytes
+
+
+def has_later_rotation(credentials: tuple[Credential, ...], other: tuple[Credential, ...]) -> bool:
+    """Return whether `credentials` has a later rotation than `other`, of any kind."""
+    return merge_credentials(other, credentials) != other
+
+
 def merge_credentials(preferred: tuple[Credential, ...], other: tuple[Credential, ...]) -> tuple[Credential, ...]:
     """Return `preferred`, except for the kinds of which `other` has a later rotation."""
     kinds = {kind for kind in get_args(CredentialKind) if _get_version(other, kind) > _get_version(preferred, kind)}

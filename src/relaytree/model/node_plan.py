@@ -15,7 +15,7 @@ from typing import NamedTuple
 import msgspec
 import zstandard
 
-from relaytree.model.credentials import Credential, merge_credentials
+from relaytree.model.credentials import Credential, SignedCredentials, merge_credentials
 from relaytree.model.neighbors import Neighbor
 from relaytree.model.origin_assignment import OriginAssignment
 from relaytree.model.refusal import Refusal
@@ -116,6 +116,7 @@ class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     event_channels: tuple[int, ...] = ()  # Join limits do not apply to these, because they exclude idle event branches.
     is_topology_changing: bool = False  # Refusals also end the streams that were admitted earlier.
     credentials: tuple[Credential, ...] = ()
+    signed_credentials: SignedCredentials | None = None  # Set when they are new to this connection.
     viewer_edges: bytes | None = None  # The whole table of `Plan.viewer_edges` for the site; omitted if unchanged.
     neighbors: tuple[Neighbor, ...] | None = None  # Accompanies `directory`.
 

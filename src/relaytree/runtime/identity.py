@@ -1,4 +1,4 @@
-"""Creating a cluster's identity, tokens and certificates. Only operator commands import this module."""
+"""Creating a cluster's identity, tokens and certificates. No node imports this module."""
 
 import collections
 import datetime
@@ -152,8 +152,12 @@ def _read_process_name(identity_path: Path) -> str:
         certificate = x509.load_pem_x509_certificate(identity_path.read_bytes())
     except ValueError as error:
         raise InputError(f"{identity_path}: cannot load the certificate: {error}") from error
+    return get_certificate_identity(certificate).name
+
+
+def get_certificate_identity(certificate: x509.Certificate) -> Identity:
     names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
-    return parse_identity_uri(names.get_values_for_type(x509.UniformResourceIdentifier)[0]).name
+    return parse_identity_uri(names.get_values_for_type(x509.UniformResourceIdentifier)[0])
 
 
 def _write_process_directories(directory: Path, authority: Authority, processes: Mapping[str, ProcessConfig]) -> None:

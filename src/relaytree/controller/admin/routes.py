@@ -29,6 +29,7 @@ from relaytree.controller.admin.explanation import explain_pair
 from relaytree.controller.admin.export import create_scenario_archive
 from relaytree.controller.admin.health import HealthMonitor, find_published_channels
 from relaytree.controller.admin.live_demand import get_live_demand
+from relaytree.controller.planner.credential_file import CredentialFile
 from relaytree.controller.planner.replica import PlannerReplica
 from relaytree.controller.planner.report_table import DemandRows
 from relaytree.controller.planner.worker import WorkerState
@@ -60,6 +61,7 @@ class AdminApi:
         service: ReplicaService,
         health_monitor: HealthMonitor,
     ) -> None:
+        self.credential_file: CredentialFile | None = None
         self._health_monitor = health_monitor
         self._config, self._settings = config, settings
         self._replica, self._billed_log, self._service = replica, billed_log, service
@@ -316,6 +318,8 @@ class AdminApi:
             return plan.topology, msgspec.structs.replace(plan.directives, credentials=rotated)
 
         epoch = await self._save_change(request, create_change)
+        if self.credential_file is not None:
+            await self.credential_file.wait_for_writes()
         return create_json_response({"epoch": epoch, "credentials": self._get_credentials()})
 
     async def _get_bill(self, request: web.Request) -> web.Response:

@@ -4,9 +4,12 @@ import asyncio
 import time
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from relaytree.controller.frontend.update_builder import UpdateBuilder
 from relaytree.controller.timing import BATCH_DELAY_S, FULL_PASS_INTERVAL_S, TICK_INTERVAL_S
 from relaytree.model.control_messages import NodeMessage, ReportRequest, StartRequest
+from relaytree.model.credentials import SignedCredentials
 from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.plan_delta import PlanDelta, PlanDeltaError
 from relaytree.runtime.messages import MessageConnection
@@ -28,6 +31,7 @@ class NodeSession:
     accepts_compressed_site: bool = False
     held_epoch: tuple[int, str] = (0, "")  # The epoch and the hash in the node's hello.
     has_received_update: bool = False
+    sent_credentials: SignedCredentials | None = None
 
 
 class Distributor:
@@ -42,6 +46,7 @@ class Distributor:
     def __init__(self) -> None:
         self.builder: UpdateBuilder | None = None
         self.skip = EpochSkip()  # The latest one up to `epoch`.
+        self.signed_credentials: SignedCredentials | None = None
         self.sessions: dict[int, NodeSession] = {}
         self.waiting_nodes: set[int] = set()  # Nodes that retry something with each epoch.
         self.start_request = StartRequest(0, 0, {})
@@ -159,6 +164,9 @@ class Distributor:
         is_base_valid = session.has_received_update or not session.held_epoch[1]
         base_epoch = session.epoch if is_base_valid or self.builder.has_recent_epoch(*session.held_epoch) else None
         update = self.builder.create_update(session.node, base_epoch, session.accepts_compressed_site)
+        if session.sent_credentials is not self.signed_credentials:
+            update = replace(update, signed_credentials=self.signed_credentials)
+            session.sent_credentials = self.signed_credentials
         session.connection.send(update)
         session.epoch, session.has_received_update = update.epoch, True
         self.sent_update_count += 1

@@ -15,6 +15,7 @@ from relaytree.runtime import messages
 from relaytree.runtime.authorization import Authorizer
 from relaytree.runtime.config import Endpoint, ProcessOptions, load_config, load_planner_address
 from relaytree.runtime.control_protocols import FRONTEND_PROTOCOL, NODE_PROTOCOL
+from relaytree.runtime.credential_signatures import CredentialVerifier
 from relaytree.runtime.http import HttpServer, create_json_response
 from relaytree.runtime.logs import configure_logging
 from relaytree.runtime.metrics import Metrics
@@ -56,6 +57,7 @@ async def serve_frontend(options: ProcessOptions) -> None:
         )
 
     frontend = Frontend(config.planners, connect_planner)
+    frontend.is_signed_by_planner = CredentialVerifier(options.config_directory).is_signed_by_planner
     authorizer = Authorizer(config.token_roles, lambda: frontend.credentials)
     http_server = HttpServer(authorizer, get_unready_reason)
     http_server.add_status_route(get_status, {"role": "frontend", "epoch": None, "epoch_hash": None})

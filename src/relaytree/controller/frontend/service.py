@@ -30,7 +30,7 @@ from relaytree.model.control_messages import (
     SequencedReport,
     StartGrant,
 )
-from relaytree.model.credentials import Credential, merge_credentials
+from relaytree.model.credentials import Credential, SignedCredentials, has_later_rotation, merge_credentials
 from relaytree.model.delay_histogram import add_histograms
 from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.plan_delta import PlanDelta, PlanDeltaError
@@ -57,6 +57,8 @@ class Frontend:
         self.has_leader = self._is_cut_off = False
         self._encoded_acknowledgement = encode_message(Acknowledgement(has_leader=False))
         self.credentials: tuple[Credential, ...] | None = None  # The latest that were saved; None without an epoch.
+        self._node_credentials: tuple[Credential, ...] = ()  # The latest that nodes have returned.
+        self.is_signed_by_planner: Callable[[SignedCredentials], bool] = lambda _signed: False
         self.received_report_count = 0
         self._clock = StallAwareClock()
         self.links = [
@@ -91,6 +93,8 @@ class Frontend:
         session.held_epoch = hello.epoch or 0, hello.epoch_hash
         for link in self.links:
             link.pending.held_epochs.append(session.held_epoch)
+        if hello.signed_credentials is not None:
+            self._add_node_credentials(name, hello.signed_credentials)
         if name in self._sessions:
             self._remove_session(self._sessions[name])
         self._sessions[name] = session
@@ -107,6 +111,22 @@ class Frontend:
                 self._handle_node_message(session, message)
         finally:
             self._remove_session(session)
+
+    def _add_node_credentials(self, name: str, signed: SignedCredentials) -> None:
+        if not has_later_rotation(signed.credentials, self._get_latest_credentials()):
+            return
+        if not self.is_signed_by_planner(signed):
+            _logger.warning("credential_signature_invalid", node=name)
+            return
+        self._node_credentials = merge_credentials(self._get_latest_credentials(), signed.credentials)
+        if self.credentials is not None:
+            self.credentials = self._node_credentials
+        for link in self.links:
+            link.pending.credentials = self._node_credentials
+        self._schedule_flush()
+
+    def _get_latest_credentials(self) -> tuple[Credential, ...]:
+        return self.credentials or self._node_credentials
 
     def _admit_session(self, session: NodeSession) -> None:
         builder = self.distributor.builder
@@ -196,7 +216,7 @@ class Frontend:
     def handle_planner_connection(self, link: PlannerLink) -> None:
         assert link.connection is not None
         link.pending.connections = dict.fromkeys(self.distributor.sessions, True)
-        link.pending.credentials = self.credentials or ()
+        link.pending.credentials = self._get_latest_credentials()
         link.pending.reports = list(self._reports.reports.values())
         link.pending.held_epochs = list({session.held_epoch for session in self._sessions.values()})
         if (builder := self.distributor.builder) is not None:
@@ -212,7 +232,10 @@ class Frontend:
             raise PlanDeltaError(f"epoch {delta.epoch} follows hash {previous_hash}; expected {builder.epoch_hash}")
         self.distributor.apply_delta(delta, last_chunk.epoch_hash or "")
         credentials = delta.directives.credentials if delta.directives else ()
-        self.credentials = merge_credentials(credentials, self.credentials or ())
+        if (signed := last_chunk.signed_credentials) is not None:
+            self.distributor.signed_credentials = signed
+            credentials = merge_credentials(credentials, signed.credentials)
+        self.credentials = merge_credentials(credentials, self._get_latest_credentials())
         self.distributor.skip = last_chunk.skip or EpochSkip()
         if delta.is_snapshot and (builder := self.distributor.builder) is not None:
             for name, session in list(self._sessions.items()):

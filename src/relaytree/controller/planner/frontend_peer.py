@@ -16,6 +16,7 @@ from relaytree.model.control_messages import (
     StartGrant,
     StartRequest,
 )
+from relaytree.model.credentials import SignedCredentials
 from relaytree.runtime.messages import MessageConnection
 
 CHUNK_SIZE_BYTES = 256 << 10
@@ -36,6 +37,7 @@ class FrontendPeer:
         self._saved, self._planning, self._clock = saved, planning, clock
         self._start_request: StartRequest | None = None
         self._requires_epochs = False
+        self._sent_credentials: SignedCredentials | None = None
         self._last_message_time_s = clock.get_time_s()
         self._next_heartbeat_time_s = 0.0
         self._may_send_entries, self._may_grant_start = asyncio.Event(), asyncio.Event()
@@ -96,6 +98,8 @@ class FrontendPeer:
             chunk = EntryChunk(entry.data[offset : offset + CHUNK_SIZE_BYTES])
             if is_last:
                 chunk.epoch_hash, chunk.previous_hash, chunk.skip = entry.epoch_hash, entry.previous_hash, entry.skip
+                if self._sent_credentials is not self._planning.signed_credentials:
+                    chunk.signed_credentials = self._sent_credentials = self._planning.signed_credentials
             self.connection.send(chunk)
             if self.connection.is_closed:
                 raise ConnectionResetError("the connection was closed")

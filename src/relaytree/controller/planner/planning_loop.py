@@ -20,7 +20,7 @@ from relaytree.controller.timing import (
     WORKER_CPU_LIMIT_S,
 )
 from relaytree.model.control_messages import REPORT_INTERVAL_S, SequencedReport
-from relaytree.model.credentials import Credential, merge_credentials
+from relaytree.model.credentials import Credential, SignedCredentials, merge_credentials
 from relaytree.model.errors import OperationError
 from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.node_plan import OriginStart
@@ -53,6 +53,8 @@ class PlanningLoop:
         self._event_log = event_log
         self.reports = ReportTable()  # The whole state of every node that this replica has heard from.
         self.credentials: tuple[Credential, ...] = ()  # The latest that were saved, also in an epoch that is lost.
+        self.signed_credentials: SignedCredentials | None = None
+        self.handle_new_credentials: Callable[[], None] = lambda: None
         self.is_leader = False
         self._is_worker_initialized = False
         self.first_worker: WorkerProcess | None = None  # Started by the caller.
@@ -112,7 +114,10 @@ class PlanningLoop:
     def add_credentials(self, credentials: tuple[Credential, ...]) -> None:
         """Take credentials that an epoch has had. If the saved plan's are older, the leader saves them again."""
         saved_credentials = self._saved.plan.directives.credentials if self._saved.plan else ()
-        self.credentials = merge_credentials(saved_credentials, merge_credentials(self.credentials, credentials))
+        credentials = merge_credentials(saved_credentials, merge_credentials(self.credentials, credentials))
+        if credentials != self.credentials:
+            self.credentials = credentials
+            self.handle_new_credentials()
         self._has_input.set()
 
     def set_lost(self, lost: Lost) -> None:

@@ -14,14 +14,23 @@ from relaytree.controller.admin.billed_log import BilledLog
 from relaytree.controller.admin.health import HealthMonitor, ProblemKind
 from relaytree.controller.admin.routes import AdminApi
 from relaytree.controller.dashboard.routes import Dashboard
+from relaytree.controller.planner.credential_file import CredentialFile
+from relaytree.controller.planner.planning_loop import PlanningLoop
 from relaytree.controller.planner.replica import RECOVERING_MESSAGE, PlannerReplica
 from relaytree.controller.planner.worker_process import WorkerProcess
 from relaytree.model.refusal import Refusal
 from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime import messages
 from relaytree.runtime.authorization import Authorizer
-from relaytree.runtime.config import ProcessOptions, load_config, load_initial_topology, load_restored_credentials
+from relaytree.runtime.config import (
+    ProcessOptions,
+    get_process_directory,
+    load_config,
+    load_initial_topology,
+    load_restored_credentials,
+)
 from relaytree.runtime.control_protocols import FRONTEND_PROTOCOL
+from relaytree.runtime.credential_signatures import CredentialSigner
 from relaytree.runtime.http import HttpError, HttpServer, create_json_response, parse_integer
 from relaytree.runtime.logs import EventLog
 from relaytree.runtime.metrics import Metrics
@@ -54,6 +63,7 @@ async def serve_planner(
         replica.get_leader_silence_s = service.get_leader_silence_s
         replica.get_leader_name = lambda: service.get_status().leader_name
 
+        credential_file = _connect_credential_file(options, replica.planning, service)
         replica.planning.add_credentials(config.credentials)
         replica.planning.add_credentials(load_restored_credentials(data_directory))
         authorizer = Authorizer(
@@ -62,7 +72,9 @@ async def serve_planner(
         http_server = HttpServer(authorizer, lambda: _get_unready_reason(replica, service))
         _add_routes(http_server, replica, service)
         health_monitor = HealthMonitor(options.name, config, replica, service)
-        AdminApi(config, settings, replica, billed_log, service, health_monitor).add_routes(http_server)
+        admin_api = AdminApi(config, settings, replica, billed_log, service, health_monitor)
+        admin_api.credential_file = credential_file
+        admin_api.add_routes(http_server)
         dashboard = Dashboard(replica, service, health_monitor)
         dashboard.add_routes(http_server)
         _add_metrics(http_server.metrics, replica, service, health_monitor)
@@ -76,6 +88,24 @@ async def serve_planner(
             tasks.create_task(health_monitor.run())
             tasks.create_task(dashboard.run())
             tasks.create_task(billed_log.run(service))
+            tasks.create_task(credential_file.run())
+
+
+def _connect_credential_file(
+    options: ProcessOptions, planning: PlanningLoop, service: ReplicaService
+) -> CredentialFile:
+    """Load the stored credentials, store and sign each later version, and exchange them in elections."""
+    credential_file = CredentialFile(get_process_directory(options.config_directory, options.name))
+    signer = CredentialSigner(options.config_directory, options.name)
+
+    def handle_new_credentials() -> None:
+        credential_file.set_credentials(planning.credentials)
+        planning.signed_credentials = signer.sign_credentials(planning.credentials)
+
+    planning.handle_new_credentials = handle_new_credentials
+    planning.add_credentials(credential_file.credentials)
+    service.get_credentials, service.add_credentials = lambda: planning.credentials, planning.add_credentials
+    return credential_file
 
 
 def _get_unready_reason(replica: PlannerReplica, service: ReplicaService) -> Refusal | None:

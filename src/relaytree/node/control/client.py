@@ -23,6 +23,7 @@ from relaytree.model.control_messages import (
     ReportRequest,
     SequencedReport,
 )
+from relaytree.model.credentials import SignedCredentials, has_later_rotation
 from relaytree.model.neighbors import Neighbor
 from relaytree.model.node_plan import NodePlan, NodeUpdate, StaleIndexes, decompress_update
 from relaytree.model.reports import NodeReport
@@ -131,6 +132,7 @@ class ControlClient:
         self._cut_sites: tuple[str, ...] = ()
         self._cut_sites_expiry_s = 0.0
         self._are_reports_stale = False
+        self._signed_credentials: SignedCredentials | None = None
         node.plan.stale_index_callbacks.append(self._invalidate_reports)
 
     async def run(self) -> None:
@@ -160,6 +162,7 @@ class ControlClient:
             accepts_compressed_site=True,
             epoch_hash=plan.epoch_hash,
             reports_publishers=True,
+            signed_credentials=self._signed_credentials,
         )
         self._pool.send_request(session, encode_message(hello))
 
@@ -175,7 +178,9 @@ class ControlClient:
             raise MessageError(f"{type(message).__name__} is unexpected at epoch {self._node.plan.epoch}")
 
     def _adopt_update(self, update: NodeUpdate) -> None:
-        plan = self._node.plan
+        plan, held, received = self._node.plan, self._signed_credentials, update.signed_credentials
+        if received is not None and (held is None or not has_later_rotation(held.credentials, received.credentials)):
+            self._signed_credentials = received
         if plan.epoch is not None and update.epoch <= plan.epoch:
             return  # The other frontend was faster.
         if update.base_epoch is not None:
