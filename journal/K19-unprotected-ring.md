@@ -6,7 +6,7 @@
 
 **Cause.** A node has one backup parent, but the right direction around the ring depends on which edge fails.
 
-**Fix.** Each such failure gets a bypass, as in `R2-cut-with-long-trunks.md`. No stream ended in 240 simulated failures in random rings.
+**Fix.** Each such failure gets a bypass, as in `R2-cut-with-long-trunks.md`. No stream ended in 300 simulated failures in random rings.
 
 **Cost.** Spare for the pairs that were unprotected. Curlew has none.
 

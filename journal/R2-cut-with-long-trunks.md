@@ -24,11 +24,12 @@ still runs. Simulated rings of 3 to 9 sites and up to 270 ms, without a planner,
 | spare for every standby on the backup path; an immediate cycle probe that names its request | 5 of 240 |
 | a node without a path refuses a child that may lead to a bypass; a replay's deadline counts long round trips | 0 of 240 |
 
-Asking the least failed parent first changed nothing on those seeds, and was dropped. With it, 1 of 250 other cuts still ended a stream, so
-the search is not complete. On real processes, a replay on a thin bypass kept frames late until the `end` in 1 of 5 runs. A bypass now has
+Asking the least failed parent first changed nothing on those seeds, and was dropped. Other seeds showed that a retry above cancelled a
+request for the bypass, that a repaired node kept its failed parent, and that relays without viewers needed spare too. After those fixes, 1 of
+those 300 cuts ended a stream: its path was planned at 432 ms. That is open, with an expected failure. On real processes, a replay on a thin bypass kept frames late until the `end` in one run. A bypass now has
 half a channel of further rate, and the case passed 4 of 4.
 
-**Cost.** The first plans of curlew, curlew-300 and curlew-24 are unchanged. With curlew's demand, the bill rises by 16% on the bellcanada
+**Cost.** The first plans of curlew, curlew-300 and curlew-24 are unchanged. With curlew's demand, the bill rises by 14 to 15% on the bellcanada
 and janos-us-ca backbones, and not on germany50. Their headroom takes up to 0.09 s longer to size.
 
 **Test.** `tests/end_to_end/test_cut_with_long_trunks.py` and `tests/planning/test_bypasses.py`.
