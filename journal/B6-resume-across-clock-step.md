@@ -6,6 +6,8 @@
 
 **Cause.** `Admission._compute_age_s` takes the difference of two origin times for an age.
 
-**Fix.** Not attempted. From origin times alone, a step looks like a publisher's pause, so the age must come from arrival times or from the parent.
+**Fix.** A step looks like a publisher's pause, so the age omits the longest pause. The parent's replay limit still reveals frames that have expired.
 
-**Test.** `tests/node/forwarding/test_request_starts.py`, expected to fail.
+**Cost.** An expired resume across a real pause gets its gap a round trip later.
+
+**Test.** `tests/node/forwarding/test_request_starts.py`.

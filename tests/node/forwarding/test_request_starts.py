@@ -28,7 +28,7 @@ def test_keyframe_that_has_expired_upstream_is_not_requested(age_s, expected_rea
     assert (sink.refusal and sink.refusal.reason) == expected_reason
 
 
-@pytest.mark.parametrize("step_s", [0, pytest.param(5, marks=pytest.mark.xfail(reason="B6", strict=True))])
+@pytest.mark.parametrize("step_s", [0, 2, 5])
 def test_resume_across_a_step_of_the_origin_clock_loses_no_frame(step_s):
     overlay = create_overlay()
     origin, sequence = overlay.get_process(0), max(overlay.published[0])

@@ -216,7 +216,11 @@ class Admission:
         if (index := bisect_left(times_s, (sequence, -math.inf))) == len(times_s):
             return 0.0
         buffered_sequence, time_s = times_s[index]
-        return times_s[-1][1] - time_s + is_extrapolated * (buffered_sequence - sequence) * self._frame_interval_s
+        interval_s = self._frame_interval_s
+        pauses_s = (new[1] - old[1] - (new[0] - old[0]) * interval_s for old, new in pairwise(times_s[index:]))
+        # The longest pause is omitted, because it may be a step of the origin's wall clock.
+        age_s = times_s[-1][1] - time_s - max((0.0, *pauses_s))
+        return age_s + is_extrapolated * (buffered_sequence - sequence) * interval_s
 
     def _describe_missing_start(self, viewer: Viewer, timeout_s: float) -> Refusal:
         name, sequence = self._definition.name, self._get_first_sequence(viewer, None)
