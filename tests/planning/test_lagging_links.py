@@ -20,7 +20,9 @@ def count_slow_resources(plan):
         (0.5, 0.3, 0),
         (5.0, 0.3, 1),
         (5.0, 0.7, 1),
-        pytest.param(0.9, 0.05, 0, marks=pytest.mark.xfail(reason="K4")),
+        (0.9, 0.05, 0),
+        (0.7, 0.3, 0),
+        (1.3, 0.1, 0),
     ],
 )
 def test_only_a_lasting_shortage_of_a_wide_link_drains_its_sender(duration_s, level, expected_count):

@@ -7,10 +7,17 @@ from msgspec.structs import replace
 from relaytree.model.refusal import Refusal
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.testbed.video.settings import VideoSettings
+from tests.planning.test_drains import create_ring
 from tests.support.forwarding.checks import RECOVERY_BOUND_S
 from tests.support.forwarding.cluster import SimulatedCluster
 from tests.support.forwarding.overloads import run_slowdown
-from tests.support.forwarding.small_clusters import limit_rate, limit_trunk_rate, list_late_times_s, start_cluster
+from tests.support.forwarding.small_clusters import (
+    limit_rate,
+    limit_trunk_rate,
+    list_late_times_s,
+    list_trunk_paths,
+    start_cluster,
+)
 from tests.support.planning import create_channel, create_topology, create_trunk
 
 
@@ -33,7 +40,7 @@ def throttle_only_path(level):
     return [sinks[0].close_time_s - start_time_s for sinks in requests if sinks[0].refusal]
 
 
-@pytest.mark.parametrize("level", [0.3, pytest.param(0.75, marks=pytest.mark.xfail(reason="K26"))])
+@pytest.mark.parametrize("level", [0.3, 0.6, 0.75])
 def test_end_behind_a_throttle_comes_within_two_seconds(level):
     assert max(throttle_only_path(level)) < RECOVERY_BOUND_S
 
@@ -41,6 +48,17 @@ def test_end_behind_a_throttle_comes_within_two_seconds(level):
 @pytest.mark.xfail(reason="K8")
 def test_shortage_of_a_sixth_ends_at_most_a_third_of_the_streams():
     assert len(throttle_only_path(0.85)) <= 2
+
+
+@pytest.mark.parametrize(("level", "seed", "is_fair"), [(0.2, 3, False), (0.5, 1, True), (0.85, 1, True)])
+def test_throttled_trunk_of_a_ring_ends_no_stream(level, seed, is_fair):
+    cluster = start_cluster([2] * 9, create_ring(9).trunks, channel_count=6, seed=seed, bitrate_kbps=2000)
+    for channel in range(6):
+        cluster.add_viewers(channel, 3)
+    cluster.network.run_for(4.0 + 0.37 * seed % 1)
+    limit_rate(cluster, list_trunk_paths(cluster, 1, 2), 12_000 * level, is_fair)
+    cluster.network.run_for(4.0)
+    assert count_ended_streams(cluster) == 0
 
 
 @pytest.mark.parametrize("is_path_cut", [True, False])
@@ -78,7 +96,6 @@ def test_joins_above_the_real_capacity_are_refused_before_they_start():
     assert count_ended_streams(exceed_capacity(10_000, interval_s=0.3)) == 0
 
 
-@pytest.mark.xfail(reason="K3")
 def test_throttled_relay_ends_no_stream_that_has_another_path():
     run_slowdown(75)
 

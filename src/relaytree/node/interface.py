@@ -57,6 +57,9 @@ class ChannelListener(Protocol):
     def handle_refusal(self, refusal: Refusal) -> None:
         """No parent provides the channel. This is not final: the node retries until `unwatch_channel`."""
 
+    def handle_slowdown_deadline(self, refusal: Refusal | None, is_gap_due: bool) -> None:
+        """With `refusal`, the path is still slow and streams that are not live end. No later gap would be in time."""
+
     def handle_end(self, refusal: Refusal) -> None:
         """An overload has removed the channel, so every stream ends now. `handle_grant` precedes any further frame."""
 
@@ -176,6 +179,9 @@ class DataPlane(Protocol):
 
         Only then does the node obtain every later frame. It may give up those that preceded a recovery.
         """
+
+    def is_moving(self, channel: int) -> bool:
+        """Return whether a working former parent still sends the frames that precede those of the new one."""
 
     def is_frame_demoted(self, channel: int, sequence: int) -> bool:
         """Return whether frame `sequence` is buffered and is stale or excess, so that it has low priority on links."""

@@ -63,6 +63,8 @@ MIN_QUEUE_DURATION_S = 1.25 * HEARTBEAT_INTERVAL_S
 # is added to such load needs only the second duration.
 TRIAL_DURATION_S = 0.4 * RECOVERY_BOUND_S
 MIN_TRIAL_DURATION_S = TRIAL_DURATION_S / 2
+# From the detection of a slowdown to the repair on the route of the next epoch.
+REROUTING_DURATION_S = 0.4 * RECOVERY_BOUND_S
 # How long a node avoids a link that it has left, and applies a measured capacity to joins.
 AVOIDANCE_DURATION_S = 5 * RECOVERY_BOUND_S
 

@@ -164,7 +164,7 @@ def test_stream_of_a_slow_origin_has_a_live_frame_or_ends_within_two_seconds(act
         ("slow", 0.5, DELAY_BOUND_S),
         ("throttle", 0.17, DELAY_BOUND_S),
         ("throttle", 0.5, 1.25 * DELAY_BOUND_S),
-        pytest.param("throttle", 0.5, DELAY_BOUND_S, marks=pytest.mark.xfail(reason="C5")),
+        ("throttle", 0.5, DELAY_BOUND_S),
     ],
 )
 def test_no_stream_of_a_slow_origin_has_only_late_frames(action, level, max_delay_s):
@@ -266,7 +266,6 @@ def test_random_slowdown_of_a_gateway_affects_other_edges_for_at_most_two_second
     run_slowdown(seed)
 
 
-@pytest.mark.xfail(reason="K3, K26")
-@pytest.mark.parametrize("seed", [7, 11, 23, 40, 50])
+@pytest.mark.parametrize("seed", [7, 11, 23, 40, 50, 109, 110])
 def test_streams_leave_a_moderately_throttled_relay_within_two_seconds(seed):
     run_slowdown(seed)

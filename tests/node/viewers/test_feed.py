@@ -361,6 +361,19 @@ def test_stream_survives_an_outage_whatever_the_offset_of_the_wall_clocks(clock_
     assert (sink.items, sink.refusal) == (expected[13 if clock_offset_s > 0 else 0 :], None)
 
 
+def test_move_soon_after_an_outage_loses_no_frame() -> None:
+    edge = Edge()
+    sink = edge.add_viewer()
+    expected = edge.create_frames(5) + edge.create_frames(20, is_delivered=False)
+    edge.deliver_frames(expected[5:])
+    expected += edge.create_frames(20)
+    edge.data_plane.is_moving = lambda _: True
+    reordered = edge.create_frames(1, is_delivered=False)
+    expected += reordered + edge.create_frames(3)
+    edge.deliver_frames(reordered)
+    assert (sink.items, sink.refusal) == (expected, None)
+
+
 def test_first_subscription_does_not_start_inside_a_stale_burst() -> None:
     edge = Edge()
     sink = edge.add_viewer()

@@ -39,8 +39,8 @@ def limit_trunk_rate(cluster: SimulatedCluster, source_site: int, target_site: i
     limit_rate(cluster, list_trunk_paths(cluster, source_site, target_site), rate_kbps)
 
 
-def limit_rate(cluster: SimulatedCluster, paths: Iterable[Path], rate_kbps: float) -> None:
-    bottleneck = Bottleneck(125 * rate_kbps, False, cluster.network.call_later)
+def limit_rate(cluster: SimulatedCluster, paths: Iterable[Path], rate_kbps: float, is_fair: bool = False) -> None:
+    bottleneck = Bottleneck(125 * rate_kbps, is_fair, cluster.network.call_later)
     cluster.network.bottlenecks |= dict.fromkeys(paths, bottleneck)
 
 

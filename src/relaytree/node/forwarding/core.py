@@ -48,6 +48,7 @@ from relaytree.node.timing import (
     PARENT_TIMEOUT_S,
     PAUSE_RECOVERY_TIMEOUT_S,
     REPAIR_DURATION_S,
+    STALL_TIMEOUT_S,
 )
 
 # Each check trims the replay buffers of a share of the channels, so that all are visited within this time.
@@ -176,6 +177,10 @@ class ForwardingCore:
     def is_newest_sequence(self, channel: int, sequence: int) -> bool:
         state = self.state.channels[channel]
         return state.is_healthy and state.loss_time_s is None and sequence >= state.buffer.last_sequence
+
+    def is_moving(self, channel: int) -> bool:
+        previous = self.state.channels[channel].previous
+        return previous is not None and previous.is_healthy
 
     def is_frame_demoted(self, channel: int, sequence: int) -> bool:
         return self.state.channels[channel].buffer.is_frame_demoted(sequence)
@@ -417,7 +422,10 @@ class ForwardingCore:
                 assert channel.overload is not None
                 self._end_receivers(channel, channel.overload, is_overload=True)
             self._downstreams.notify_children(channel, path_state, is_forced=self._catch_up_watermark(channel))
-            deadline_s = min(self._upstreams.get_deadline_s(channel, now_s), channel.revocation_time_s)
+            if now_s >= channel.slowdown_deadline_s:
+                self._apply_slowdown_deadline(channel)
+            deadline_s = self._upstreams.get_deadline_s(channel, now_s)
+            deadline_s = min(deadline_s, channel.revocation_time_s, channel.slowdown_deadline_s)
             if deadline_s < math.inf:
                 node.channel_deadlines_s[channel] = deadline_s
         self._downstreams.answer_requests(channel)
@@ -456,6 +464,16 @@ class ForwardingCore:
         if overload.is_ingress_limited(now_s) and overload.ingress.queue_duration_s > REPAIR_DURATION_S:
             return True  # The shortage has lasted, and no route avoids this node.
         return channel.loss_time_s is None or now_s >= channel.loss_time_s + REPAIR_DURATION_S
+
+    def _apply_slowdown_deadline(self, channel: Channel) -> None:
+        """The stall timeout counts from the last live frame, which a growing queue delivers long after its start."""
+        active, candidate = channel.active, channel.candidate
+        if (candidate and candidate.is_repair) or (active and active.path_state is PathState.LOST):
+            return
+        is_gap_due = channel.is_healthy and channel.slowdown_deadline_s <= channel.slowdown_start_s + STALL_TIMEOUT_S
+        channel.slowdown_deadline_s = math.inf
+        if channel.listener is not None:
+            channel.listener.handle_slowdown_deadline(self.get_loss_cause(channel.index), is_gap_due)
 
     def _end_receivers(self, channel: Channel, refusal: Refusal, is_overload: bool) -> None:
         """No parent provides a channel that was shed or revoked. What requests it from now on is a join."""

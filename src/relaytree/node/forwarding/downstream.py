@@ -54,6 +54,10 @@ class DownstreamManager:
         if isinstance(message, Ping):
             link.shaper.queue.insert(0, self._node.create_heartbeat(link, message.send_time_ms))
             return
+        if isinstance(message, LagReport) and message.short_trunk_site is not None:
+            if (gateway_link := self._node.incoming_links.get(link.target)) is not None:
+                gateway_link.short_trunk_times_s[message.short_trunk_site] = self._node.clock()
+            return
         if isinstance(message, LagReport):
             link.lag_report, link.lag_report_time_s = message, self._node.clock()
             if message.is_short:
@@ -135,7 +139,10 @@ class DownstreamManager:
             if is_forced or not -DELAY_DECREASE_THRESHOLD_MS < change_ms < DELAY_INCREASE_THRESHOLD_MS:
                 downstream.notified_delay_ms = delay_ms
                 fields = channel.watermark, channel.buffer.last_sequence, delay_ms, channel.buffer.keyframe_sequence
-                slowness = channel.is_path_slow(self._node.clock()), channel.excess_delay_ms
+                now_s, age_ms = self._node.clock(), None
+                if channel.slowdown_deadline_s < math.inf:
+                    age_ms = int(1000 * min(now_s - channel.slowdown_start_s, RECOVERY_BOUND_S))
+                slowness = channel.is_path_slow(now_s), channel.excess_delay_ms, age_ms
                 self._node.send_to_child(downstream.link, PathNotice(channel.index, state, *fields, *slowness))
 
     def answer_requests(self, channel: Channel) -> None:

@@ -45,6 +45,8 @@ from relaytree.node.timing import (
     HEARTBEAT_INTERVAL_S,
     OVERLAP_DURATION_S,
     RECOVERY_BOUND_S,
+    REROUTING_DURATION_S,
+    STALL_TIMEOUT_S,
 )
 
 NO_RATE_REQUEST: RateRequest = (0, 0, 0)
@@ -98,6 +100,7 @@ class IncomingLink:
     capacity: CapacityEstimator = field(default_factory=CapacityEstimator)
     delay: ExcessDelayMeter = field(default_factory=ExcessDelayMeter)
     is_source_slow: bool = False
+    short_trunk_times_s: dict[int, float] = field(default_factory=dict)  # By site: when the source last reported it.
     avoidance_end_s: float = -math.inf  # Until this time, the link is the last resort of a request.
     slow_time_s: float = -math.inf  # When the node last avoided it for its lag or for its source's stalls.
     upstreams: dict[int, "Upstream"] = field(default_factory=dict)  # By channel.
@@ -313,6 +316,8 @@ class Channel:
     move_time_s: float = 0.0
     leave_time_s: float = -math.inf  # When it last began to leave a slow parent.
     slow_path_time_s: float = -math.inf  # When it last learned that its present path is slow.
+    slowdown_start_s: float = -math.inf  # When the queue that makes its path slow began.
+    slowdown_deadline_s: float = math.inf  # Its streams end then if its path is still slow and they are not live.
     overload: Refusal | None = None  # An overload, here or upstream, has ended or refused it since it was last healthy.
     is_shed: bool = False  # An overload has removed its parent, and its viewers and children are not yet ended.
     # The former origin has served it until a failover's late adoption, so the new one's earlier frames are repetitions.
@@ -442,9 +447,15 @@ class NodeState:
         site = nodes[peer].site
         return site, peer if site == nodes[self.plan.index].site else NO_NODE
 
-    def note_slow_path(self, channel: Channel) -> None:
+    def note_slow_path(self, channel: Channel, start_s: float | None = None) -> None:
         """Tell all descendants. They end the streams that lose frames, because one gap would follow another."""
-        if (now_s := self.clock()) > channel.slow_path_time_s + OVERLAP_DURATION_S:
+        now_s = self.clock()
+        if start_s is not None and channel.slowdown_deadline_s == math.inf and not channel.is_path_slow(now_s):
+            channel.slowdown_start_s = start_s
+            # A queue that grows slowly is noticed late, and an epoch must still have time to route around it.
+            channel.slowdown_deadline_s = max(start_s + STALL_TIMEOUT_S, now_s + REROUTING_DURATION_S)
+            self.mark_changed(channel)
+        if now_s > channel.slow_path_time_s + OVERLAP_DURATION_S:
             channel.slow_path_time_s = now_s
             if channel.queues:
                 channel.is_notice_due = True

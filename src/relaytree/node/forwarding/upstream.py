@@ -77,7 +77,7 @@ class UpstreamManager:
             upstream.watermark = max(upstream.watermark, message.watermark)
             channel.is_notice_due |= message.last_sequence > channel.buffer.last_sequence
             if upstream is channel.active:
-                self._adopt_slowness(upstream, message.is_slow)
+                self._adopt_slowness(upstream, message.is_slow, message.slowdown_age_ms)
             channel.buffer.note_sequence(message.last_sequence)
             channel.buffer.note_keyframe(message.keyframe_sequence)
             self._node.mark_changed(channel)
@@ -169,11 +169,21 @@ class UpstreamManager:
         is_overdue = loss_time_s is not None and self._node.clock() >= loss_time_s + timing.MAX_RETRY_DELAY_S
         if is_overdue and candidate is not None and parents[0] not in (channel.parents[0], candidate.link.source):
             self.close_upstream(candidate)
+        if parents[0] != channel.parents[0] and channel.slowdown_deadline_s < math.inf:
+            self._shorten_replay(channel)
         # A repair causes an epoch every 0.15 s. Each permits one retry, and only a new route restarts the backoff.
         retry_count = channel.retry_count if parents == channel.parents and not channel.is_healthy else 0
         channel.parents = parents
         self.allow_retry(channel)
         channel.retry_count = retry_count
+
+    def _shorten_replay(self, channel: Channel) -> None:
+        """Live frames wait for a replay until its deadline, which counts from the loss and not from the slowdown."""
+        min_deadline_s = self._node.clock() + timing.OVERLAP_DURATION_S + timing.SUSPICION_TIMEOUT_S
+        deadline_s = max(channel.slowdown_deadline_s - timing.SUSPICION_TIMEOUT_S, min_deadline_s)
+        for frame_range in channel.missing_ranges if deadline_s < channel.slowdown_deadline_s else ():
+            if frame_range.purpose is Purpose.LIVE:
+                frame_range.deadline_s = min(frame_range.deadline_s, deadline_s)
 
     def leave_former_origin(self, channel: Channel, former_origin: int) -> None:
         """Adopt a new active origin. Only a node that receives from it can exceed the new watermark, and so grant."""
@@ -282,10 +292,10 @@ class UpstreamManager:
             channel.listener = channel.watcher
             channel.listener.handle_grant(live_sequence)
 
-    def _adopt_slowness(self, upstream: Upstream, is_parent_path_slow: bool) -> None:
+    def _adopt_slowness(self, upstream: Upstream, is_parent_path_slow: bool, age_ms: int | None = None) -> None:
         node, link, now_s = self._node, upstream.link, self._node.clock()
         if is_parent_path_slow:
-            node.note_slow_path(upstream.channel)
+            node.note_slow_path(upstream.channel, None if age_ms is None else now_s - age_ms / 1000)
         elif not (link.is_slow(now_s) or link.capacity.is_lagging or node.overload.is_shortage_widespread(now_s)):
             upstream.channel.slow_path_time_s = -math.inf
 
@@ -389,6 +399,7 @@ class UpstreamManager:
         if refusal or self._node.overload.is_ingress_limited(now_s):
             return timing.MAX_RETRY_DELAY_S
         is_replaying = missing_frames.is_frame_missing(channel, active.grant_sequence, Purpose.KEYFRAME)
+        is_replaying &= not channel.is_path_slow(now_s)
         # The backup link has the rate for the replay.
         return timing.MIN_RETRY_DELAY_S if is_replaying and active.link.source == channel.parents[1] else 0.0
 

@@ -29,6 +29,8 @@ _MAX_DRAIN_SHARE = 0.5
 _TRIAL_SHARE = 0.1
 # A rate is that of a bottleneck if this many samples deviate from their mean by less than this share of it.
 _MIN_STEADY_SAMPLE_COUNT, _MAX_STEADY_DEVIATION = 6, 0.08
+_CARRIED_RATE_DECAY = 0.002 * CHECK_INTERVAL_S  # For each sample.
+_RATE_RESOLUTION_KBPS = 160.0  # Two TCP segments in the time of `compute_recent_rate_kbps`.
 
 
 class _Sample(NamedTuple):
@@ -47,10 +49,12 @@ class CapacityEstimator:
         self.capacity_kbps = math.inf
         self._queued_kbps = self._peak_kbps = 0.0  # The rate of the latest queue, and the highest since then.
         self.load_kbps = self.lag_s = self.queue_duration_s = 0.0  # The load is the sum of the channels' mean rates.
+        self._carried_kbps = 0.0  # The highest recent rate over a keyframe interval that left no queue.
         self.has_queue = False
         self.has_recovered = False  # The latest queue ended in a burst above its load, so it was only a stall.
         self._free_share = _DRAIN_SHARE  # What joins leave free. Each overload raises it, because rates vary.
         self.queue_start_s = math.inf  # Since then, every sample has had a lag.
+        self.slowdown_start_s = math.inf  # The estimated start of that queue's cause.
         self.queue_time_s = -math.inf  # The latest time at which `has_queue` held.
         self._shortage_time_s = -math.inf  # The same for `is_short` and `is_lagging` together.
         self._trial_start_s = math.inf  # Of the first trial since then.
@@ -76,9 +80,19 @@ class CapacityEstimator:
         return self.has_queue and self.load_kbps > self.capacity_kbps
 
     @property
+    def has_lasting_shortage(self) -> bool:
+        """Whether channels should move before `is_overloaded` holds, because the lags of several links add up."""
+        return self.is_lagging and self.is_short and self.queue_duration_s > TRIAL_DURATION_S
+
+    @property
     def is_severely_short(self) -> bool:
         """Whether the frames of all channels are late, or will be before a relief takes effect."""
         return self.has_collapsed or (self.is_overloaded and self.lag_s > 2 * MAX_LAG_S)
+
+    @property
+    def has_lost_capacity(self) -> bool:
+        """Whether the path has carried more than it does now. Otherwise its queue results from growing load."""
+        return self.capacity_kbps < (1 - _DRAIN_SHARE) * self._carried_kbps
 
     @property
     def has_collapsed(self) -> bool:
@@ -90,6 +104,8 @@ class CapacityEstimator:
             samples.clear()
         samples.appendleft(sample)
         self.lag_s, self.load_kbps = lag_s, load_kbps
+        if self.queue_start_s == math.inf:
+            self.slowdown_start_s = now_s - lag_s - CHECK_INTERVAL_S
         self.queue_start_s = min(self.queue_start_s, now_s) if lag_s > _MIN_QUEUE_LAG_S else math.inf
         self.queue_duration_s = max(0.0, now_s - self.queue_start_s)
         self.has_queue = self.queue_duration_s > MIN_QUEUE_DURATION_S and len(samples) > 1
@@ -106,6 +122,9 @@ class CapacityEstimator:
             self._free_share = max(self._free_share * (1 - CHECK_INTERVAL_S / AVOIDANCE_DURATION_S), _DRAIN_SHARE)
             self.capacity_kbps = max(self.capacity_kbps, _compute_rate_kbps(sample, samples[-1], MAX_LAG_S))
             self._peak_kbps = max(self._peak_kbps, self.capacity_kbps, self._compute_burst_kbps())
+        self._carried_kbps *= 1 - _CARRIED_RATE_DECAY
+        if not lag_s and len(samples) == samples.maxlen:
+            self._carried_kbps = max(self._carried_kbps, _compute_rate_kbps(sample, samples[-1]))
         if self.is_overloaded:
             self.has_recovered = False
         elif now_s < self.queue_time_s + MIN_QUEUE_DURATION_S:  # Later, a rate limiter has tokens for a burst again.
@@ -155,6 +174,15 @@ class CapacityEstimator:
         """Return the part of `load_kbps` that must go. Requires `has_queue`. A long queue must drain quickly."""
         drain_share = min(_DRAIN_SHARE + max(0.0, self.lag_s - 2 * MAX_LAG_S) / TRIAL_DURATION_S, _MAX_DRAIN_SHARE)
         return self.load_kbps - (1 - drain_share) * self.capacity_kbps / self._compute_activity()
+
+    def compute_recent_rate_kbps(self) -> float:
+        samples = list(islice(self._samples, _TREND_SAMPLE_COUNT - 1))
+        return _compute_rate_kbps(samples[0], samples[-1]) if len(samples) > 1 else 0.0
+
+    def compute_min_rate_kbps(self) -> float:
+        """Return a rate that `compute_recent_rate_kbps` stays above for as long as the queue's cause is unchanged."""
+        count = len(self._list_queued_samples())
+        return self.capacity_kbps - 2 * self._compute_deviation_kbps(count) - _RATE_RESOLUTION_KBPS
 
     def is_part_of(self, total: "CapacityEstimator") -> bool:
         """Return whether this path gets what others leave of the constant rate of `total`, which includes it."""

@@ -71,7 +71,9 @@ class LagMeter:
         """
         self._partial_read_share += _SMOOTHING_FACTOR * (is_inside_message - self._partial_read_share)
         if receive_time_s < now_s - (SUSPICION_TIMEOUT_S if is_inside_message else HEARTBEAT_INTERVAL_S):
-            return 0.0
+            # In a shared FIFO queue, the bytes of other connections can separate those of this one by the whole lag.
+            max_pause_s = min(self._heartbeat_lag_s, 2 * SUSPICION_TIMEOUT_S)
+            return self._previous_lag_s if now_s < receive_time_s + max_pause_s else 0.0
         # Bytes that arrive without a heartbeat between them were all queued within one heartbeat interval.
         max_token_wait_s = (received_size - self._heartbeat_size) * KBIT_PER_BYTE / max(rate_kbps, 1)
         overdue_s = receive_time_s - self._heartbeat_time_s - HEARTBEAT_INTERVAL_S - max_token_wait_s

@@ -120,7 +120,8 @@ class OutgoingLinkManager:
             if link.deferred_frames.deferrals or link.deferred_frames.size_bytes:
                 delay_s = min(delay_s, replays.release_live_frames(self._node, link, now_s))
             if shaper.queue or shaper.has_backlog:
-                if link.heartbeat_time_s <= now_s and shaper.queue:  # The child measures its lag by them.
+                # The child measures its lag by them, so requested frames without one would look like a queue.
+                if link.heartbeat_time_s <= now_s and (shaper.queue or not shaper.backlog_bytes):
                     shaper.queue.insert(0, self._node.create_heartbeat(link))
                 link_delay_s = shaper.flush(now_s)
                 if shaper.backlog_bytes:

@@ -130,6 +130,7 @@ class LagReport(Message, tag=13):
 
     lag_ms: ShortDuration
     is_short: bool  # The link delivers less than its load, although the child has nothing on trial.
+    short_trunk_site: Counter | None = None  # From a gateway to its standby: the trunk from this site is full.
 
 
 class Ready(Message, tag=6):
@@ -177,6 +178,7 @@ class PathNotice(Message, tag=10):
     keyframe_sequence: Counter | None = None  # The child has missed it if the path has just recovered.
     is_slow: bool = False  # A node of the path keeps stalling, or a link lags.
     excess_delay_ms: Delay = 0.0  # Measured above the prediction, from the origin to the parent.
+    slowdown_age_ms: ShortDuration | None = None  # Since `Channel.slowdown_start_s`.
 
 
 class ReplayLimit(Message, tag=11):

@@ -65,7 +65,9 @@ class OverloadState:
 
     def is_slow(self, now_s: float) -> bool:
         """Return whether the node forwards frames so late that its children should leave."""
-        return self.is_stalling(now_s) or (self.is_ingress_limited(now_s) and self.ingress.has_collapsed)
+        is_short = self.ingress.has_lasting_shortage or now_s < self.capacity_loss_time_s + RECOVERY_BOUND_S
+        has_lost_capacity = self.ingress.has_collapsed or (is_short and self.ingress.has_lost_capacity)
+        return self.is_stalling(now_s) or (self.is_ingress_limited(now_s) and has_lost_capacity)
 
     def describe_ingress_shortage(self, extra_kbps: float = 0.0) -> Refusal:
         return self.ingress.describe_shortage(f"ingress of {self._name}", extra_kbps)

@@ -18,6 +18,7 @@ from relaytree.node.forwarding.upstream import UpstreamManager
 from relaytree.node.links.capacity import CapacityEstimator
 from relaytree.node.links.wire import LagReport, RequestKind
 from relaytree.node.recovery.trials import describe_shortage, list_estimators
+from relaytree.node.recovery.trunk_shortages import TrunkShortageDetector, check_shared_trunk
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
     MAX_ADMISSION_LAG_S,
@@ -38,6 +39,7 @@ class LoadShedder:
         self._node, self._upstreams, self._downstreams = node, upstreams, downstreams
         self._is_ingress_full = False  # The present queue is that of the node's interface or process.
         self._shed_times_s: dict[int, float] = {}  # By source: when its link last lost running streams.
+        self._trunks = TrunkShortageDetector(node)
         self._join_times_s: dict[int, float] = {}  # By channel: when its latest join was granted.
 
     def record_upstream(self, active: Upstream) -> None:
@@ -57,9 +59,10 @@ class LoadShedder:
         if self._is_ingress_full:
             self._shed_excess(overload.ingress, node.incoming_links.values(), now_s)
         for link in queued_links:
-            if link.capacity.is_overloaded:
+            self._trunks.check_link(link, now_s)
+            if link.capacity.is_overloaded or (link.capacity.has_lasting_shortage and link.capacity.has_lost_capacity):
                 for upstream in self._sort_upstreams([link], now_s):
-                    node.note_slow_path(upstream.channel)
+                    node.note_slow_path(upstream.channel, link.capacity.slowdown_start_s)
                 if not self._is_ingress_full:
                     self._move_excess(link, now_s)
                     self._shed_excess(link.capacity, [link], now_s)
@@ -69,8 +72,23 @@ class LoadShedder:
             if link.is_source_slow and not (link.is_silent or overload.is_shortage_widespread(now_s)):
                 for upstream in self._sort_upstreams([link], now_s):
                     self._leave_parent(upstream, now_s)
+        self._shed_trunk_detours(now_s)
         for channel in node.channels.values() if overload.is_stalling(now_s) else ():
             node.note_slow_path(channel)
+
+    def _shed_trunk_detours(self, now_s: float) -> None:
+        """Remove what this standby has recently added to a trunk on which a gateway has a queue."""
+        links, min_time_s = self._node.incoming_links.values(), now_s - MIN_QUEUE_DURATION_S
+        if any(time_s > min_time_s for link in links for time_s in link.short_trunk_times_s.values()):
+            for upstream in [each for link in links for each in link.upstreams.values()]:
+                channel = upstream.channel
+                if (refusal := check_shared_trunk(self._node, channel, upstream.link, min_time_s)) is None:
+                    continue
+                if upstream is channel.candidate:
+                    channel.overload = refusal
+                    self._upstreams.fail_upstream(upstream, refusal)
+                elif upstream is channel.active and _is_new(upstream, now_s):
+                    self._shed_channel(upstream, refusal)
 
     def _report_queue(self, link: IncomingLink, now_s: float) -> None:
         node, capacity = self._node, link.capacity
@@ -142,8 +160,10 @@ class LoadShedder:
     def _move_excess(self, link: IncomingLink, now_s: float) -> None:
         capacity, overload, is_late = link.capacity, self._node.overload, link.capacity.is_severely_short
         is_local = capacity.has_collapsed or not overload.has_several_shortages(now_s)
-        if is_local and self._has_lost_capacity(link, now_s):
+        if is_local and self._has_lost_capacity(link, now_s) and self._trunks.can_move(link, now_s):
             excess_kbps = math.inf if is_late else _MOVED_EXCESS_FACTOR * capacity.compute_excess_kbps()
+            if self._trunks.is_first_move(link, now_s) and not capacity.has_collapsed:
+                excess_kbps = capacity.compute_excess_kbps()
             for upstream in self._sort_upstreams([link], now_s):
                 has_failed = not is_late and now_s < upstream.channel.leave_time_s + RECOVERY_BOUND_S
                 if excess_kbps > 0 and (has_failed or self._leave_parent(upstream, now_s)):
@@ -167,6 +187,7 @@ class LoadShedder:
         for upstream, refusal in [(each, describe_shortage(node, each.link, estimator)) for each in selection]:
             if not self._is_new_join(upstream, now_s):
                 self._record_capacity_loss(upstream.link, now_s)
+            node.note_slow_path(upstream.channel, estimator.slowdown_start_s)
             self._shed_channel(upstream, refusal)
         for each in (node.overload.ingress, *(link.capacity for link in links)) if selection else ():
             each.record_relief()
@@ -188,6 +209,7 @@ class LoadShedder:
         if not has_unimpaired_alternative(node, channel, upstream.link.source, now_s):
             return False
         upstream.is_leaving, channel.leave_time_s = True, now_s
+        self._trunks.record_move(upstream, now_s)
         upstream.link.capacity.load_kbps -= upstream.rate_kbps
         node.avoid_link(upstream.link, AVOIDANCE_DURATION_S)
         node.mark_changed(channel)
@@ -209,7 +231,10 @@ class LoadShedder:
         self._is_ingress_full = overload.ingress.has_queue and (
             self._is_ingress_full
             or poll_lag_s > MAX_ADMISSION_LAG_S
-            or any(link.capacity.is_part_of(overload.ingress) for link in queued_links)
+            or any(
+                link.capacity.is_part_of(overload.ingress) and not self._trunks.has_recent_move(link, now_s)
+                for link in queued_links
+            )
         )
         links = (link for link in queued_links if link.capacity.is_lagging and link.capacity.load_kbps)
         paths = {self._node.get_path(link.source) for link in links}

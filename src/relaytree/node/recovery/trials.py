@@ -11,7 +11,8 @@ from relaytree.model.sizing import REPLAY_DURATION_S
 from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Upstream
 from relaytree.node.links.capacity import CapacityEstimator
 from relaytree.node.links.wire import RequestKind
-from relaytree.node.timing import MIN_TRIAL_DURATION_S, TRIAL_DURATION_S
+from relaytree.node.recovery.trunk_shortages import check_shared_trunk
+from relaytree.node.timing import AVOIDANCE_DURATION_S, MIN_TRIAL_DURATION_S, RECOVERY_BOUND_S, TRIAL_DURATION_S
 
 
 def check_admission(
@@ -19,6 +20,8 @@ def check_admission(
 ) -> Refusal | None:
     """Return why `channel` may not be added to the load of `link` now, or None."""
     rate_kbps = node.plan.get_descriptor(channel.index).mean_kbps
+    if (refusal := check_shared_trunk(node, channel, link, now_s - RECOVERY_BOUND_S)) is not None:
+        return refusal
     if kind is RequestKind.REPAIR:  # Running streams cannot wait for a trial.
         is_detour = link.source != channel.parents[0] and not (channel.active and channel.active.is_leaving)
         if is_detour and node.overload.has_several_shortages(now_s):
@@ -51,6 +54,9 @@ def check_replay(
 
 def add_load(node: NodeState, upstream: Upstream, now_s: float) -> None:
     """Count a new request, and put it on trial if it may not fit."""
+    is_trunk_short = check_shared_trunk(node, upstream.channel, upstream.link, now_s - AVOIDANCE_DURATION_S)
+    if is_trunk_short and not upstream.is_repair:
+        upstream.trial_end_s = now_s + TRIAL_DURATION_S
     for estimator in list_estimators(node, upstream.link, upstream.kind, now_s):
         trial_end_s = estimator.add_load(upstream.rate_kbps, now_s)
         if not upstream.is_repair:

@@ -33,6 +33,8 @@ from relaytree.node.viewers.viewer import Clock, Cohort, SinkGroup, Viewer
 
 # From the last frame before a failure: its detection, the path of the requests, and their displacement.
 _MAX_DISPLACEMENT_S = 2 * SUSPICION_TIMEOUT_S + DISPLACEMENT_DURATION_S
+# With offset wall clocks, the send time of a live frame is estimated up to `MAX_PATH_DELAY_S` too early.
+_MIN_STALE_AGE_S = MAX_PATH_DELAY_S + 2 * CHECK_INTERVAL_S
 # Each timer visits every waiting viewer, so many of them share one.
 _TIMER_INTERVAL_PER_VIEWER_S = CHECK_INTERVAL_S / 50
 
@@ -54,6 +56,7 @@ class ChannelFeed:
         self._grace_end_s = -math.inf
         self._liveness = LivenessEstimator()
         self._live_sequence = -1  # Of the newest frame or keepalive, but not of a grant.
+        self._frame_deadline_s = math.inf  # When that frame exceeds the delay bound, by the wall clocks.
         self._timer_deadline_s = self._delay_bound_s = math.inf
         self._cancel_timer: Callable[[], None] | None = None
         self._admission = Admission(channel, data_plane, self._liveness)
@@ -130,6 +133,7 @@ class ChannelFeed:
             (origin_time_us,) = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)
             self.rate_meter.record_frame(frame, origin_time_us)
             wall_delay_s = self._clock.get_wall_time_s() - origin_time_us / 1e6
+            self._frame_deadline_s = now_s + self._delay_bound_s - wall_delay_s
             is_late = wall_delay_s > self._delay_bound_s and bool(self._data_plane.check_measured_delay(self._channel))
             self._liveness.planned_delay_s = self._data_plane.get_path_delay_s(self._channel)
             self._liveness.record_frame(
@@ -160,7 +164,7 @@ class ChannelFeed:
         if last_sequence < self._admission.last_sequence:
             return  # From the slower of two parents.
         self._liveness.record_keepalive(now_s)
-        self._live_sequence = last_sequence
+        self._live_sequence, self._frame_deadline_s = last_sequence, math.inf
         self._admission.last_sequence, self._admission.has_publisher = last_sequence, has_publisher
         if not has_publisher:
             self._admission.ended_sequence = last_sequence
@@ -183,6 +187,17 @@ class ChannelFeed:
 
     def handle_refusal(self, refusal: Refusal) -> None:
         self._admission.upstream_refusal, self._admission.grant_time_s = refusal, math.inf
+
+    def handle_slowdown_deadline(self, refusal: Refusal | None, is_gap_due: bool) -> None:
+        now_s, max_age_s = self._clock.get_time_s(), sum(self._get_limits_s()) + CHECK_INTERVAL_S
+        if refusal is not None and now_s > self._liveness.timely_time_s + max(max_age_s, _MIN_STALE_AGE_S):
+            for viewer in list(self._streaming):
+                self._close_viewer(viewer, refusal)
+        for cohort in self._cohorts if is_gap_due else ():
+            # A hole that has just opened, as in a move, is about to be filled.
+            if cohort.gap_deadline_s < now_s + GAP_TIMEOUT_S - _MIN_STALE_AGE_S:
+                cohort.gap_deadline_s = now_s
+                self._write_output(cohort, now_s, self._liveness.live_time_s, is_gap_permitted=True)
 
     def handle_end(self, refusal: Refusal) -> None:
         self.handle_refusal(refusal)
@@ -264,6 +279,9 @@ class ChannelFeed:
         return self._data_plane.find_contiguous_start(self._channel, self._admission.last_sequence) <= sequence
 
     def _admit_viewers(self, viewers: Collection[Viewer], now_s: float, live_sequence: int | None = None) -> None:
+        # The wall clocks may be offset, so they count only on a path that is known to be slow.
+        if viewers and now_s > self._frame_deadline_s and self._data_plane.get_loss_cause(self._channel):
+            return
         frames, end_sequence = self._data_plane.get_buffered_frames(self._channel), self._admission.last_sequence + 1
         for viewer, first_sequence, first_frame in self._admission.select_starts(viewers, now_s, live_sequence):
             del self._waiting[viewer]
@@ -288,7 +306,9 @@ class ChannelFeed:
         self._cohorts.append(Cohort(ReorderBuffer(next_sequence), self._group_type()))
         return self._cohorts[-1]
 
-    def _write_output(self, cohort: Cohort, now_s: float, live_send_time_s: float) -> None:
+    def _write_output(
+        self, cohort: Cohort, now_s: float, live_send_time_s: float, is_gap_permitted: bool = False
+    ) -> None:
         """Write what is in order or overdue. Before this event, the channel was live until `live_send_time_s`."""
         if cohort.gap_deadline_s == math.inf:
             cohort.gap_deadline_s = self._compute_gap_deadline(live_send_time_s)
@@ -297,7 +317,7 @@ class ChannelFeed:
         is_overdue = now_s >= cohort.gap_deadline_s
         replay_limit = last_sequence + 1 if is_overdue else self._data_plane.get_replay_limit(self._channel)
         is_gap_due = cohort.buffer.next_sequence < replay_limit and cohort.buffer.has_hole(last_sequence)
-        if is_gap_due and self._data_plane.get_loss_cause(self._channel):
+        if is_gap_due and not is_gap_permitted and self._data_plane.get_loss_cause(self._channel):
             cohort.stall_deadline_s = now_s  # An overloaded path would cause one gap after another.
             self._set_timer(now_s)
             return
@@ -322,6 +342,8 @@ class ChannelFeed:
 
     def _compute_gap_deadline(self, live_send_time_s: float) -> float:
         outage_start_s = self._liveness.find_outage_start(live_send_time_s)
+        if self._data_plane.is_moving(self._channel):  # The frames are only reordered, which is no part of an outage.
+            outage_start_s = math.inf
         return min(live_send_time_s + GAP_TIMEOUT_S, outage_start_s + OUTAGE_TIMEOUT_S)
 
     def _end_stalled_viewers(self) -> bool:

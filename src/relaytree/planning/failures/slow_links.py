@@ -18,6 +18,8 @@ MIN_EXCESS_MS = 50.0
 CONFIRMATION_TIME_S = 3.0
 # The same for a shortage of capacity, whose shed streams wait for the epoch.
 SHORTAGE_CONFIRMATION_TIME_S = 0.3
+# The same for a sender whose children have moved to their other parents. They withdraw the report of a stall by then.
+SENDER_CONFIRMATION_TIME_S = 1.5
 # A link that the plan allows for is no longer reported, so its delay expires and is measured again. A resource that is
 # slow again within the longest retention gets twice its previous one.
 MIN_RETENTION_S, _MAX_RETENTION_S = 30.0, 960.0
@@ -63,6 +65,8 @@ class SlowLinks:
         self._first_times_s: dict[tuple[int, int], float] = {}
         self._lagging_sources: dict[int, set[int]] = {}  # By target, also after their confirmation.
         self._short_sources: dict[int, set[int]] = {}  # Those, and the ones that are only nearly full.
+        self._shed_sources: dict[int, tuple[int, ...]] = {}  # Those from which it has recently shed streams.
+        self._postponed_keys: set[tuple[int, int]] = set()  # They wait for `SENDER_CONFIRMATION_TIME_S`.
         self._widespread_end_s = -math.inf
         self._trunks = {trunk.sites for trunk in network.topology.trunks}
         self._extra_delays_ms = {
@@ -103,6 +107,8 @@ class SlowLinks:
             if index != NO_LINK and MIN_EXCESS_MS < excess_ms < math.inf:
                 excesses_ms[source] = float(excess_ms)
         excesses_ms |= dict.fromkeys(self._select_sources(report.lagging_sources, target), 0.0)
+        self._shed_sources[target] = report.shed_sources
+        self._postponed_keys.difference_update((source, target) for source in report.shed_sources)
         if report.is_overloaded:
             excesses_ms = {target: 0.0}
         confirmed_sources = self._lagging_sources.pop(target, set()) - self._reports.get(target, {}).keys()
@@ -118,6 +124,7 @@ class SlowLinks:
         for source in old_excesses_ms.keys() - excesses_ms:
             self._first_times_s.pop((source, target), None)
             self._new_keys.discard((source, target))
+            self._postponed_keys.discard((source, target))
         if excesses_ms:
             self._reports[target] = excesses_ms
         self._new_keys.update((source, target) for source in excesses_ms.keys() - old_excesses_ms)
@@ -125,12 +132,14 @@ class SlowLinks:
     def update_delays(self, now_s: float) -> NDArray[np.intp] | None:
         """Return the channels whose links became slower or faster, or None if no delay changed."""
         keys = list(self._first_times_s)
-        if any(self._get_confirmation_time_s(key) <= now_s for key in keys):
+        if due_keys := [key for key in keys if self._get_confirmation_time_s(key) <= now_s]:
             self._check_spread(now_s)
+            self._postpone_sender_shortages(due_keys)
         confirmed_keys = [key for key in keys if self._get_confirmation_time_s(key) <= now_s]
         excesses_ms = {(source, target): self._reports[target].pop(source) for source, target in confirmed_keys}
         for key in confirmed_keys:
             del self._first_times_s[key]
+            self._postponed_keys.discard(key)
         short_keys = [key for key, excess_ms in excesses_ms.items() if not excess_ms]
         excesses_ms = {key: excess_ms for key, excess_ms in excesses_ms.items() if excess_ms}
         resources = dict.fromkeys(self._select_short_resources(short_keys) if short_keys else (), 0.0)
@@ -153,7 +162,17 @@ class SlowLinks:
             return self._first_times_s[key] + CONFIRMATION_TIME_S
         # A node reports its own overload for some time after one short event, and its children leave it by themselves.
         duration_s = CONFIRMATION_TIME_S if source == target else SHORTAGE_CONFIRMATION_TIME_S
+        if key in self._postponed_keys:
+            duration_s = max(duration_s, SENDER_CONFIRMATION_TIME_S)
         return max(self._first_times_s[key] + duration_s, self._widespread_end_s)
+
+    def _postpone_sender_shortages(self, keys: list[tuple[int, int]]) -> None:
+        """The standby plane avoids every edge but not every trunk, so an edge's drain is urgent only after shedding."""
+        causes, is_edge = self._attribute_shortages(self._lagging_sources), self._network.state.nodes["is_edge"]
+        for source, target in keys:
+            is_sender = causes.get((source, target)) == (ResourceKind.NODE, source, source) and is_edge[source]
+            if is_sender and source not in self._shed_sources[target]:
+                self._postponed_keys.add((source, target))
 
     def _select_short_resources(self, confirmed_keys: list[tuple[int, int]]) -> list[SlowResource]:
         causes, kinds = self._attribute_shortages(self._lagging_sources), {ResourceKind.TRUNK}
