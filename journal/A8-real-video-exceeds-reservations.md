@@ -44,12 +44,13 @@ descriptors had filled.
 | 2.5, 1 | 2.20 | 0 |
 
 `simulate curlew` with the traces passes for 600 s on the new seeds 51 to 55. Their slowest frames take 287 to 349 ms; on seeds 21 and
-22 before the fix, they took 439 and 445 ms. Seed 3 passes with busy minutes too. The traces were not played on a live cluster.
+22 before the fix, they took 439 and 445 ms. With busy minutes, seeds 3 and 62 pass for 90 s, and seed 61 has 7 late pairs.
+The traces were not played on a live cluster.
 
 **Errors on the way.** The unused rate of departed channels preceded the headroom, and took all of it on a relay. Full plans moved
 streams back onto the trunk that they had left. Nodes took the headroom for a deputy's spare; see [K21](K21-aligned-keyframes-are-late.md).
 
-**Cost.** Together with [K17](K17-join-headroom-is-short.md), about 12% of curlew's bill with the traces, and 40% of curlew-300's, whose
+**Cost.** Together with [K17](K17-join-headroom-is-short.md), 10% of curlew's bill with the traces, and 40% of curlew-300's, whose
 links are thin. A link with one variable stream costs nearly twice as much.
 
 **Limit.** No reservation covers every scene. A larger one, or one behind a resource above 95%, can still be late.
