@@ -7,6 +7,10 @@ applies to each of up to 8 links; shared among five, it would have needed 0.3 s 
 
 **Cost.** A cluster with fewer than 20 branches can reserve up to 8 times as much temporary rate as before ([Q2](Q2-stall-multiplies-bill.md)).
 
-**Open.** The rate arrives after a round trip and two epochs, about 260 ms there. On a longer path the keyframe is still late.
+**Second fix.** Since each link has a queue ([Q1](Q1-full-link-delays-all-viewers.md)), the origin sends 0.9 s of the rate without waiting for the round trip.
+Over five simulated hops of 10, 30 and 50 ms, the keyframe takes 0.25, 0.40 and 0.59 s instead of 0.29, 0.62 and 0.89 s.
+
+**Open.** The last link learns of the frame after the path's delay, and then needs an epoch and 0.1 s to send it. On its standing 4.1 Mbit/s, the 600 KB take 1 s.
+Only a standing reservation for frames far above the declaration would remove that on every path.
 
 **Test.** `test_pacing.py::test_large_first_keyframe_meets_the_bound`.

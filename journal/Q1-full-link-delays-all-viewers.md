@@ -1,20 +1,31 @@
-# Q1: one full link kept all viewers of a channel late (partly open)
+# Q1: one full link kept all viewers of a channel late
 
 Found by an independent tester (a model), as a regression from the fix of [F1](F1-publisher-backlog-loses-frames.md). A 2 Mbit/s channel had one viewer behind
 a trunk of 2.12 Mbit/s and one behind 1 Gbit/s. After a publisher's stall of 1.5 s, both were late for 21 s, without an `end`.
 
-**Cause.** The origin sends a backlog at the least spare rate of the tree. Its limit of 10 s applied to one frame's wait, which a shorter backlog never reaches.
+**Cause.** The origin sent a backlog at the least spare rate of the tree. It stamped a frame when it left, so no metric showed the wait.
 
-**Fix.** Nodes also report the spare rate of their widest path to a viewer, in a trailing field of `UpdateDemand`. If a frame has waited 1 s for a full link and
-that path could carry the backlog, the origin sends it as a replay. The 10 s now count from the first late frame. The viewer on the idle trunk is on time within 2 s.
+**First attempt.** After 1 s behind a full link, the origin sent the backlog as a replay, which ended the streams there. A shorter backlog still delayed
+all viewers (6 s after a stall of 0.7 s), and so did one that no path could carry in 1 s.
 
-**Failed attempt.** A link that was still sending an earlier burst counted as full, and 2 of 1,000 random schedules failed.
-Without planners every link seemed full, and a stall ended a stream on an idle trunk, so both new rules now need a leader.
+**Fix.** The origin sends at the rate of the widest path, and each subscription has a queue (`recovery/paced_subscriptions.py`). `origin_time_us` is the arrival
+again. A notice, in trailing fields of `Keepalive`, tells the edge which part of the delay is pacing.
 
-**Cost.** The viewers behind the full link get `end` with `capacity` instead of every frame late. Release 679ea37 gave them a gap.
+**Failed attempts.**
 
-**Open.** A backlog under 1 s still delays all viewers (6 s after a stall of 0.7 s), because ending a stream for it would be worse. So does one that no path
-can carry in 1 s. A full fix needs a queue for each subscription.
+| design | result |
+| --- | --- |
+| A node that is behind does not move. | It stayed on a full link although the plan had a wider one. It now names its next frame in `Subscribe`. |
+| It moves at any time. | Each move restarted a frame of 1.4 MB, and the stream ended (1 of 300 schedules). |
+| The spare rate ignores the new queues. | The origin overran the longest of several queues, which was abandoned (1 of 24). |
+| An edge that is behind refuses new viewers. | The chaos schedules require a start within 2 s, and a publisher may delay its own frames. |
 
-**Tests.** `test_pacing.py::test_full_link_does_not_keep_the_viewers_of_other_paths_late` and `::test_stream_that_stays_late_behind_a_full_link_ends`; two expected failures
-with the reason Q1. The chaos schedules exempt the wait at the origin only if there is a backlog, and only for the time that the planned links need for it.
+**Cost.** During a catch-up, every node handles the channel's frames once more for each child, and a node with a backlog wakes every 5 ms. A move to a parent that is
+behind waits. A repair through a standby that is over 1 s behind fails, and the stream ends. Edges of release 679ea37 take a long catch-up for a fault.
+
+**What remains.** A link with the spare share s needs b / s for a backlog of b seconds: 20 s for 1 s at 5%. Until then its viewers are late or ended,
+because a gap without a fault is not allowed. A new viewer shares the edge's subscription, for which the link has no second copy.
+
+**Tests.** `test_paced_subscriptions.py`, `test_pacing.py::test_documented_stall_is_on_time_before_a_full_link`, `tests/end_to_end/test_stall_beside_full_trunk.py`.
+The chaos schedules give only a channel that has exceeded its envelope more than 2 s to be live: the time that the planned links need for its queues.
+Without that, seed 44 fails, which `test_simulation.py` shows.

@@ -48,6 +48,9 @@ class ChannelListener(Protocol):
     def handle_keepalive(self, last_sequence: int, has_publisher: bool) -> None:
         """The path from the origin works, and the channel has no frame above `last_sequence`."""
 
+    def set_pacing_wait(self, wait_ms: int) -> None:
+        """The next frames have waited for `wait_ms` in a catch-up. That part of their delay is no sign of a fault."""
+
     def handle_overdue_failover(self) -> None:
         """Replaces `handle_keepalive` while a publisher waits too long for an epoch that activates its origin."""
 

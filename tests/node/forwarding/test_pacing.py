@@ -52,7 +52,7 @@ def test_backlogs_of_all_channels_at_once_lose_no_frame(backlog_s):
     chain.assert_complete_delivery()
 
 
-@pytest.mark.parametrize("hop_delay_s", [0.005, pytest.param(0.03, marks=pytest.mark.xfail(reason="K23", strict=True))])
+@pytest.mark.parametrize("hop_delay_s", [0.005, 0.02, pytest.param(0.03, marks=pytest.mark.xfail(reason="K23"))])
 def test_large_first_keyframe_meets_the_bound(hop_delay_s):
     channel = msgspec.structs.replace(VIDEO, bitrate_kbps=4000)
     chain, (keyframe, *pictures) = RelayChain(1, [20.0] * 5, channel), create_pictures(channel, 3)
@@ -98,13 +98,13 @@ def test_full_link_does_not_keep_the_viewers_of_other_paths_late(stall_s, capaci
 
 def test_catch_up_without_a_leader_ends_no_stream():
     chain = RelayChain(2, [20.0, 20.0, 1.0])
-    chain.origin.core.state.has_leader = False
+    for node in range(4):
+        chain.overlay.get_process(node).core.set_leader_contact(False)
     chain.overlay.add_viewer(2)
     run_beside_other_channels(chain, add_stall(create_pictures(VIDEO, 17), 2.1, 3.0), 21)
     chain.assert_complete_delivery()
 
 
-@pytest.mark.xfail(reason="Q1", strict=True)
 def test_documented_stall_is_on_time_before_a_full_link():
     chain = RelayChain(2, FULL)
     chain.sinks[0] = chain.overlay.add_viewer(2)

@@ -81,6 +81,20 @@ def test_stream_that_starts_beside_a_replay_as_its_origin_returns_survives_a_mov
     assert_live(overlay, sink)
 
 
+def test_excess_frames_that_no_link_has_sent_do_not_delay_a_new_viewer():
+    overlay = create_overlay()
+    earlier_sink = overlay.add_viewer(EDGE)
+    for size_factor, duration_s in ((1.0, 1.0), (6.0, 1.2), (1.0, 1.5)):
+        overlay.size_factors[0] = size_factor
+        overlay.network.run_for(duration_s)
+    assert overlay.get_process(0).core.get_status().counters.excess_frame_count > 30
+    sink = overlay.add_viewer(EDGE)
+    overlay.network.run_for(0.5)
+    assert_live(overlay, sink)
+    overlay.network.run_for(RECOVERY_BOUND_S)
+    assert (earlier_sink.gaps, earlier_sink.refusal.reason) == ([], "capacity")
+
+
 def test_excess_frames_reach_the_viewer_and_delay_a_new_one_only_until_the_links_have_sent_them():
     overlay = create_overlay()
     earlier_sink = overlay.add_viewer(EDGE)

@@ -184,12 +184,17 @@ class Schedule:
         return process is not None and process.resume_time_s <= self.network.now_s and process.core.is_ready()
 
     def _compute_backlog_duration_s(self) -> float:
-        """Return how long a link needs for what a publisher above its envelope has left at the origin, without loss."""
+        """Return how long a link needs for what a publisher above its envelope has left in queues, without loss."""
         if not self._has_exceeded_envelope:
             return 0.0
-        last_sequence = max(self.overlay.sources[0].numbering_times_s)
+        last_sequence = min([max(self.overlay.sources[0].numbering_times_s), *self._get_paced_sequences().values()])
         size = sum(len(frame[1]) for sequence, frame in self.overlay.published[0].items() if sequence > last_sequence)
         return size * KBIT_PER_BYTE / (CHANNEL_LIMIT_KBPS - DEFAULT_CHANNEL.bitrate_kbps) / len(self.overlay.channels)
+
+    def _get_paced_sequences(self) -> dict[int, int]:
+        """Return by node the newest frame of channel 0, if later ones wait for the rate of a link of its path."""
+        channels = {each.node: each.core.state.channels.get(0) for each in filter(None, self.network.processes)}
+        return {node: each.buffer.last_sequence for node, each in channels.items() if each and each.pacing_state.lag_ms}
 
     def _check_catch_up(self, backlog_duration_s: float) -> None:
         """New viewers start in time, and are live once the planned links have had `backlog_duration_s` more."""
@@ -211,11 +216,14 @@ class Schedule:
         return all(pair in self._probes and is_served(pair[1], self._probes[pair]) for pair in self._sinks)
 
     def _has_recently_numbered_frame(self, channel: int, sink: RecordingSink) -> bool:
-        """The same as `_is_live`, except that the wait of channel 0 at its origin does not count."""
+        """The same as `_is_live`, except that the wait of channel 0 for rate does not count."""
         if channel:
             return self._is_live(channel, sink)
         time_s = self.overlay.sources[channel].numbering_times_s.get((sink.next_sequence or 0) - 1)
-        return sink.refusal is None and time_s is not None and self.network.now_s - time_s < DELAY_BOUND_S
+        if sink.refusal is not None or time_s is None:
+            return False
+        is_paced = self.overlay.viewers[sink][0].node in self._get_paced_sequences()
+        return self.network.now_s - (sink.frame_time_s if is_paced else time_s) < DELAY_BOUND_S
 
     def _are_viewers_live(self) -> bool:
         """Resume each ended stream with `after`, as a client does."""

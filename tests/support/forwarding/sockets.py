@@ -30,6 +30,9 @@ class RecordingListener:
     def handle_keepalive(self, last_sequence: int, has_publisher: bool) -> None:
         pass
 
+    def set_pacing_wait(self, wait_ms: int) -> None:
+        pass
+
     def handle_replay_limit(self) -> None:
         pass
 

@@ -502,6 +502,8 @@ class ForwardingCore:
         return True
 
     def _notify_watcher(self, channel: Channel) -> None:
+        if channel.watcher is not None:
+            channel.watcher.set_pacing_wait(channel.pacing_state.wait_ms)
         if channel.watcher is not None and channel.is_healthy and channel.listener is None:
             channel.listener = channel.watcher
             channel.listener.handle_grant(channel.buffer.last_sequence)

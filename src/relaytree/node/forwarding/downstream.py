@@ -29,7 +29,7 @@ from relaytree.node.links.wire import (
     Subscribe,
     UpdateDemand,
 )
-from relaytree.node.recovery import missing_frames, replays
+from relaytree.node.recovery import missing_frames, paced_subscriptions, replays
 from relaytree.node.recovery.ranges import decode_range
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
@@ -75,7 +75,6 @@ class DownstreamManager:
             _set_viewer_count(downstream, message.viewer_count)
             self._node.note_viewer_count(downstream.channel)
             downstream.spare_kbps, self._node.due_spare_polls[downstream.channel] = message.spare_kbps, None
-            downstream.widest_spare_kbps = message.widest_spare_kbps
             if message.has_alternative != downstream.has_alternative:
                 downstream.has_alternative = message.has_alternative
                 self._node.mark_changed(downstream.channel)
@@ -111,6 +110,7 @@ class DownstreamManager:
         del channel.downstreams[link.target], link.downstreams[channel.index]
         _set_viewer_count(downstream, 0)
         link.remove_poll(channel.index)
+        link.paced_queues.pop(downstream, None)
         if downstream.phase is Phase.GRANTED:
             self._record_event("subscription_closed", downstream)
             channel.queues = [queue for queue in channel.queues if queue is not downstream.queue]
@@ -139,10 +139,13 @@ class DownstreamManager:
             if is_forced or not -DELAY_DECREASE_THRESHOLD_MS < change_ms < DELAY_INCREASE_THRESHOLD_MS:
                 downstream.notified_delay_ms = delay_ms
                 fields = channel.watermark, channel.buffer.last_sequence, delay_ms, channel.buffer.keyframe_sequence
+                if downstream.paced_queue is not None and (sequence := downstream.paced_queue.find_first_sequence()):
+                    fields = 0, sequence - 1, delay_ms, None  # The frames that the notice overtakes are not missing.
                 now_s, age_ms = self._node.clock(), None
                 if channel.slowdown_deadline_s < math.inf:
                     age_ms = int(1000 * min(now_s - channel.slowdown_start_s, RECOVERY_BOUND_S))
-                slowness = channel.is_path_slow(now_s), channel.excess_delay_ms, age_ms
+                is_slow = channel.is_path_slow(now_s) or now_s < downstream.slow_path_end_s
+                slowness = is_slow, channel.excess_delay_ms, age_ms
                 self._node.send_to_child(downstream.link, PathNotice(channel.index, state, *fields, *slowness))
 
     def answer_requests(self, channel: Channel) -> None:
@@ -151,7 +154,10 @@ class DownstreamManager:
                 if channel.candidate is None and not self._is_ancestor_repairing(downstream):
                     refusal = channel.overload or channel.refusal or self._describe_loss()
                     self.refuse_downstream(downstream, refusal, is_overload=channel.overload is not None)
-            elif downstream.kind is not RequestKind.REPAIR and self._would_block_link(downstream):
+            elif downstream.kind is RequestKind.MOVE and downstream.next_sequence and not _can_continue(downstream):
+                message = f"{self._node.plan.name} cannot continue a catch-up at frame {downstream.next_sequence}"
+                self.refuse_downstream(downstream, Refusal("unreachable", message))
+            elif self._is_awaiting_catch_up(downstream):
                 self._node.channel_deadlines_s[channel] = self._node.clock()
             elif downstream.phase is Phase.PREPARING:
                 self._answer_prepare(downstream)
@@ -185,6 +191,7 @@ class DownstreamManager:
                 return
             downstream.phase, downstream.watermark = Phase.PENDING, request.watermark
             downstream.has_alternative, downstream.is_backup = request.has_alternative, request.is_backup
+            downstream.next_sequence = request.next_sequence
             _set_viewer_count(downstream, request.viewer_count)
             self._node.mark_changed(downstream.channel)
 
@@ -210,6 +217,7 @@ class DownstreamManager:
         if channel.is_origin:
             self._origin.start_channel(channel)
         downstream = Downstream(channel, link, request.subscription_id, kind, Phase.PREPARING, request.hop_count, load)
+        downstream.is_behind_origin = isinstance(request, Prepare) and request.is_behind_origin
         if kind is RequestKind.REPAIR:
             downstream.repair_time_s = node.clock()
         elif kind is RequestKind.JOIN and node.overload.egress.is_valid(node.clock()):
@@ -293,6 +301,12 @@ class DownstreamManager:
             return False  # A bypass may lead through the child.
         return not downstream.has_alternative and child != active.link.source
 
+    def _is_awaiting_catch_up(self, downstream: Downstream) -> bool:
+        if downstream.kind is RequestKind.REPAIR or downstream.is_behind_origin or downstream.next_sequence:
+            return False
+        would_be_late = downstream.kind is RequestKind.MOVE and downstream.channel.is_behind_origin
+        return would_be_late or self._would_block_link(downstream)
+
     def _would_block_link(self, downstream: Downstream) -> bool:
         """Return whether the child would begin with so much of an outsized frame that the other channels are late."""
         channel, link = downstream.channel, downstream.link
@@ -303,7 +317,8 @@ class DownstreamManager:
 
     def _answer_prepare(self, downstream: Downstream) -> None:
         channel, node = downstream.channel, self._node
-        if channel.candidate is not None or channel.previous is not None:
+        is_urgent = downstream.is_behind_origin and not channel.is_behind_origin  # The node's move may be held.
+        if (channel.candidate is not None and not is_urgent) or channel.previous is not None:
             return
         if channel.active is not None and channel.active.link.source == downstream.link.target:
             message = f"{node.plan.name} still receives the channel from {node.get_node_name(downstream.link.target)}"
@@ -334,7 +349,12 @@ class DownstreamManager:
         del channel.waiting_downstreams[link.target]
         channel.queues.append(downstream.queue)
         state, buffer = frames.create_keepalive(channel), channel.buffer
-        fields = downstream.subscription_id, state, buffer.keyframe_sequence, buffer.replay_limit, delay_ms
+        keyframe_sequence = buffer.keyframe_sequence
+        if downstream.next_sequence and _can_continue(downstream):
+            state.last_sequence, keyframe_sequence = downstream.next_sequence - 1, None
+        backlog = [buffer[sequence] for sequence in range(state.last_sequence + 1, buffer.last_sequence + 1)]
+        paced_subscriptions.start_pacing(node, downstream, backlog)
+        fields = downstream.subscription_id, state, keyframe_sequence, buffer.replay_limit, delay_ms
         now_s, trial_end_s = node.clock(), downstream.trial_end_s
         if channel.active is not None and channel.active.is_join_on_trial(now_s):
             trial_end_s = max(trial_end_s, channel.active.trial_end_s)
@@ -393,6 +413,13 @@ class DownstreamManager:
     def _record_event(self, event: str, downstream: Downstream) -> None:
         parent, child = self._node.plan.index, downstream.link.target
         self._node.record_subscription_event(event, downstream.channel.index, parent, child, downstream.subscription_id)
+
+
+def _can_continue(downstream: Downstream) -> bool:
+    """Return whether the node has every frame from the child's `next_sequence` on, and is not behind the child."""
+    buffer = downstream.channel.buffer
+    sequences = range(buffer.find_contiguous_start(buffer.last_sequence), buffer.last_sequence + 2)
+    return (downstream.next_sequence or 0) in sequences
 
 
 def _set_viewer_count(downstream: Downstream, viewer_count: int) -> None:

@@ -19,7 +19,8 @@ from relaytree.node.links.wire import (
     encode_fragment,
     replace_watermark,
 )
-from relaytree.node.recovery import replays, spare_rates
+from relaytree.node.recovery import paced_subscriptions, replays, spare_rates
+from relaytree.node.recovery.paced_queue import PacingState
 from relaytree.node.recovery.stale_frames import check_frame_staleness
 
 Read = tuple[IncomingLink, Buffer, int, int]  # The link received the buffer's bytes from an offset to an end.
@@ -212,8 +213,28 @@ def receive_keepalive(node: NodeState, upstream: Upstream, keepalive: Keepalive)
     channel = upstream.channel
     if not channel.is_steady:
         node.mark_changed(channel)
-    if receive_channel_state(upstream, keepalive):
-        forward_keepalive(node, channel, msgspec.structs.replace(keepalive, watermark=channel.watermark))
+    if keepalive.wait_ms is not None:
+        state = PacingState(keepalive.wait_ms, keepalive.lag_ms, keepalive.requested_kbps)
+        _receive_pacing_notice(node, upstream, state, keepalive.is_idle)
+    elif receive_channel_state(upstream, keepalive):
+        keepalive = msgspec.structs.replace(keepalive, watermark=channel.watermark)
+        if channel.pacing_state.is_delayed:  # The origin's request may have waited in a queue.
+            keepalive.requested_kbps = channel.pacing_state.requested_kbps
+        forward_keepalive(node, channel, keepalive)
+
+
+def _receive_pacing_notice(node: NodeState, upstream: Upstream, state: PacingState, is_idle: bool) -> None:
+    channel = upstream.channel
+    paced_subscriptions.collect_messages(channel, node.clock())
+    was_behind_origin, upstream.pacing_state = channel.is_behind_origin, state
+    if channel.is_behind_origin != was_behind_origin:
+        node.mark_changed(channel)
+    if upstream is channel.active:
+        spare_rates.record_poll(node, channel, state.requested_kbps)
+        if channel.listener is not None:
+            channel.listener.set_pacing_wait(state.wait_ms)
+            if is_idle:
+                channel.listener.handle_keepalive(channel.buffer.last_sequence, channel.has_publisher)
 
 
 def forward_keepalive(node: NodeState, channel: Channel, keepalive: Keepalive) -> None:

@@ -15,7 +15,13 @@ from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import REPLAY_DURATION_S, Descriptor, compute_declared_descriptor
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.forwarding import frames
-from relaytree.node.forwarding.pacing import PEAK_RATE_FACTOR, FramePacer, WaitingFrame
+from relaytree.node.forwarding.pacing import (
+    FULL_LINK_DURATION_S,
+    MAX_WAIT_S,
+    PEAK_RATE_FACTOR,
+    FramePacer,
+    WaitingFrame,
+)
 from relaytree.node.forwarding.state import Channel, NodeState
 from relaytree.node.interface import Buffer, FrameSource
 from relaytree.node.links.fragments import PartialFrame
@@ -27,7 +33,8 @@ from relaytree.node.links.wire import (
     encode_fragment,
     encode_frame,
 )
-from relaytree.node.recovery import replays, spare_rates
+from relaytree.node.recovery import paced_subscriptions, replays, spare_rates
+from relaytree.node.recovery.paced_queue import PacingState
 from relaytree.node.recovery.stale_frames import MAX_LIVE_LATENESS_S, MIN_SILENCE_S
 from relaytree.node.timing import KEEPALIVE_INTERVAL_S, RECOVERY_BOUND_S
 
@@ -38,10 +45,6 @@ BACKDATING_DURATION_S = 0.25
 # Edges count their timeouts from origin times, so the error of a shorter stall must fit the timeouts' slack.
 MIN_BACKDATED_STALL_S = 0.15
 INTERVAL_SMOOTHING_FACTOR = 0.05
-# If frames arrive behind late ones for this long, some link cannot carry the stream. The streams behind it end.
-MAX_WAIT_S = 5 * RECOVERY_BOUND_S
-# They end once a frame has waited this long, if a full link delays the viewers of other paths.
-MAX_FULL_LINK_WAIT_S = RECOVERY_BOUND_S / 2
 PEAK_BURST_BYTES = 4 * MAX_FRAME_MESSAGE_SIZE
 # A failover is overdue this long after the last frame. The rest of the bound is for the path to the viewers.
 FAILOVER_TIMEOUT_S = 0.8 * RECOVERY_BOUND_S
@@ -68,8 +71,7 @@ class _Stream:
     is_end_pending: bool = False  # The publisher has left, and its last frames wait.
     release_time_s: float = -math.inf  # When the latest frame that waited was numbered.
     timely_time_s: float = 0.0  # When the oldest waiting frame was last within the delay bound.
-    leaderless_time_s: float = -math.inf  # When frames last waited while no planner could grant rate.
-    unused_spare_kbps: int = 0  # The most by which the widest path has exceeded the slowest, since frames wait.
+    spare_time_s: float = 0.0  # When the backlog was last not excessive for the widest path.
     wall_clock_offset_us: int = 0  # The latest frame's origin time minus its arrival time.
     frame_time_s: float = -math.inf  # When the latest frame reached the machine.
     frame_interval_s: float = 0.0  # A moving average.
@@ -108,6 +110,11 @@ def _expect_burst(stream: _Stream, stall_s: float, resume_time_s: float) -> None
             stream.frame_time_s = resume_time_s - replay_s
     elif was_flowing and stall_s >= MIN_BACKDATED_STALL_S:
         stream.backdating_end_s = resume_time_s + BACKDATING_DURATION_S
+
+
+def _set_pacing_wait(channel: Channel, wait_s: float, now_s: float) -> None:
+    paced_subscriptions.collect_messages(channel, now_s)
+    channel.own_pacing_state = PacingState(int(1000 * wait_s))
 
 
 def _send_fragment(channel: Channel, frame: WaitingFrame, size: int, origin_time_us: int) -> None:
@@ -260,7 +267,7 @@ class Origin:
         else:
             self._node.counters.excess_frame_count += 1
             if not pacer.frames:
-                stream.timely_time_s, stream.unused_spare_kbps = now_s, 0
+                stream.timely_time_s = now_s
             pacer.add_frame(frame)
             self._paced_streams[index] = stream
         return sequence
@@ -278,13 +285,13 @@ class Origin:
         delay_s = math.inf
         for index, stream in list(self._paced_streams.items()):
             channel, pacer, previous_kbps = stream.channel, stream.pacer, stream.pacer.requested_kbps
-            spare_kbps, widest_spare_kbps = spare_rates.get_spare_rates_kbps(self._node, channel)
-            stream.unused_spare_kbps = max(stream.unused_spare_kbps, widest_spare_kbps - max(spare_kbps, 0))
-            pacer.update_rate(spare_kbps, now_s)
+            pacer.update_rate(spare_rates.get_spare_kbps(self._node, channel), now_s)
             if now_s >= stream.poll_time_s or pacer.requested_kbps != previous_kbps:
                 stream.poll_time_s = now_s + spare_rates.POLL_INTERVAL_S
                 self.send_keepalive(channel, is_idle=False)  # Behind the frames, it would wait for their tokens.
             self._release_frames(stream, now_s)
+            if not pacer.frames:
+                _set_pacing_wait(channel, 0.0, now_s)
             if stream.is_end_pending and not pacer.frames:
                 self.set_publisher_state(index, False)
             if not pacer.requested_kbps:
@@ -319,9 +326,12 @@ class Origin:
             # A frame that is partly sent is completed before a handover, or the next origin would reuse its number.
             frame = pacer.frames[0]
             size = pacer.consume_tokens() if can_publish and channel.queues else frame.unsent_size
+            if not size:
+                return
+            _set_pacing_wait(channel, now_s - frame.arrival_time_s, now_s)
+            origin_time_us = max(0, stream.wall_clock_offset_us + int(frame.arrival_time_s * 1e6))
             if size < frame.unsent_size:
-                if size:
-                    _send_fragment(channel, frame, size, origin_time_us)
+                _send_fragment(channel, frame, size, origin_time_us)
                 return
             stream.release_time_s = now_s
             self._number_frame(stream, pacer.pop_frame(), origin_time_us, is_live=True)
@@ -331,12 +341,14 @@ class Origin:
     def _check_catch_up_timeout(self, stream: _Stream, now_s: float) -> bool:
         """Return whether the waiting frames must leave as a replay, which ends the streams that cannot get it."""
         if not self._node.has_leader:  # Then a link without spare rate need not be full.
-            stream.leaderless_time_s = stream.timely_time_s = now_s
+            stream.timely_time_s = now_s
         wait_s = now_s - stream.pacer.frames[0].arrival_time_s
-        is_grant_overdue = min(wait_s, now_s - stream.leaderless_time_s) > MAX_FULL_LINK_WAIT_S
         if wait_s < self._node.plan.directory.channels[stream.channel.index].delay_bound_ms / 1000:
             stream.timely_time_s = now_s
-        elif is_grant_overdue and stream.pacer.is_limited_by_full_link(stream.unused_spare_kbps, now_s):
+        spare_kbps = spare_rates.get_spare_kbps(self._node, stream.channel)
+        if stream.timely_time_s == now_s or not stream.pacer.is_backlog_excessive(spare_kbps):
+            stream.spare_time_s = now_s
+        elif now_s > stream.spare_time_s + FULL_LINK_DURATION_S:
             return True
         return max(wait_s, stream.frame_time_s - stream.timely_time_s) > MAX_WAIT_S
 

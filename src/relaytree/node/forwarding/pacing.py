@@ -1,8 +1,8 @@
 """The frames that wait at their origin, before they are numbered, and the rate at which they leave (sans-I/O).
 
 A frame within the channel's envelope leaves at once. Any other starts a *catch-up*: it and the later frames wait, and
-leave at the channel's mean rate plus the spare rate of its tree (`recovery.spare_rates`). The catch-up ends when the
-bucket has refilled, because the next keyframe would wait otherwise.
+leave at the channel's mean rate plus the spare rate of its widest path (`recovery.spare_rates`). The catch-up ends when
+the bucket has refilled, because the next keyframe would wait otherwise.
 """
 
 import math
@@ -16,7 +16,7 @@ from relaytree.node.interface import Buffer, FrameSource
 from relaytree.node.links.fragments import PartialFrame
 from relaytree.node.links.shaper import MIN_LIVE_FRAGMENT_BYTES, TOKEN_WAIT_DURATION_S
 from relaytree.node.links.wire import FRAME_HEADER_SIZE
-from relaytree.node.timing import PARENT_TIMEOUT_S
+from relaytree.node.timing import PARENT_TIMEOUT_S, RECOVERY_BOUND_S
 
 # The largest variation of a publisher's delay after which its frames still conform to the envelope.
 MAX_PUBLISHER_JITTER_S = 0.2
@@ -28,14 +28,34 @@ PEAK_RATE_FACTOR = 8
 _BACKLOG_SPEED = 3.0
 # A frame above this multiple of the burst would block a link, even if the envelope's allowance for a scene covers it.
 _MAX_FRAME_FACTOR = 1.5
-# As shares of the mean rate: the least request, and the most by which a backlog on a link slows a catch-up.
-_MIN_REQUEST_SHARE, _MAX_SLOWDOWN_SHARE = 0.1, 0.5
+# The least request, as a share of the mean rate.
+_MIN_REQUEST_SHARE = 0.1
+# In seconds at the mean rate: a new catch-up sends this much without waiting for the round trip of its first poll.
+_INITIAL_WINDOW_S = 0.9
 # A request changes only by this factor or more, because each change can cause an epoch.
 _REQUEST_STEP = 1.5
-# Once the planner has had time to answer, a request is at most this multiple of what the slowest link provides.
+# Once the planner has had time to answer, a request is at most this multiple of what the path provides.
 _MAX_REQUEST_FACTOR = 4
-# A link is *full* if its spare rate stays below this share of the mean rate. The planner's budget provides more.
-_FULL_LINK_SHARE, _FULL_LINK_DURATION_S = 0.25, PARENT_TIMEOUT_S / 2
+# If frames arrive behind late ones for this long, some link cannot carry the stream. The streams behind it end.
+MAX_WAIT_S = 5 * RECOVERY_BOUND_S
+_EXCESSIVE_BACKLOG_S = 0.4 * MAX_WAIT_S  # At the mean rate.
+# A link is *full* if its spare rate stays below this share of the mean rate for this long, although a planner leads.
+FULL_LINK_SHARE, FULL_LINK_DURATION_S = 0.25, RECOVERY_BOUND_S / 2
+
+
+def compute_burst_bytes(descriptor: Descriptor) -> float:
+    """Return how much of a channel the links can take at once."""
+    return descriptor.burst_kbit / KBIT_PER_BYTE + descriptor.mean_kbps * 125 * MAX_PUBLISHER_JITTER_S
+
+
+def update_request_kbps(requested_kbps: int, backlog_bytes: int, descriptor: Descriptor, spare_kbps: float) -> int:
+    """Return the next request for a backlog. `spare_kbps` is infinite until the planner has had time to answer."""
+    min_kbps = _MIN_REQUEST_SHARE * descriptor.mean_kbps
+    peak_kbps = PEAK_RATE_FACTOR * compute_envelope(descriptor).rate_kbps * RATE_MARGIN
+    max_kbps = max(min(_MAX_REQUEST_FACTOR * spare_kbps, peak_kbps), min_kbps)
+    rate_kbps = min(max(backlog_bytes * KBIT_PER_BYTE / TARGET_DURATIONS_S[Purpose.LIVE], min_kbps), max_kbps)
+    is_adequate = rate_kbps / _REQUEST_STEP < requested_kbps < _REQUEST_STEP * max_kbps
+    return requested_kbps if is_adequate else math.ceil(rate_kbps)
 
 
 @dataclass(slots=True, eq=False)
@@ -64,14 +84,14 @@ class FramePacer:
         self._burst_bytes = 0.0  # What the links can take at once. `_envelope_bytes` also covers a whole scene.
         self._credit_bytes = self._credit_end_s = 0.0
         self._catch_up_start_s = 0.0
-        self._spare_time_s = 0.0  # When the slowest link was last not known to be full.
+        self._window_bytes = 0.0  # The unused part of the initial window.
 
     def set_descriptor(self, descriptor: Descriptor, fps: float, now_s: float) -> None:
         envelope, previous_bytes = compute_envelope(descriptor), self._envelope_bytes
         self._descriptor, self._frame_interval_s = descriptor, 1 / fps
         self._envelope_rate = envelope.rate_kbps * 125 * RATE_MARGIN
         self._envelope_bytes = envelope.burst_bytes + envelope.rate_kbps * 125 * MAX_PUBLISHER_JITTER_S
-        self._burst_bytes = descriptor.burst_kbit / KBIT_PER_BYTE + descriptor.mean_kbps * 125 * MAX_PUBLISHER_JITTER_S
+        self._burst_bytes = compute_burst_bytes(descriptor)
         self._picture_bucket.set_rate(now_s, _BACKLOG_SPEED, MAX_PUBLISHER_JITTER_S + 2 / fps)
         if not self.requested_kbps:
             self._bucket.set_rate(now_s, self._envelope_rate, self._envelope_bytes)
@@ -118,22 +138,25 @@ class FramePacer:
 
     def consume_tokens(self) -> int:
         """Charge and return the number of bytes of the oldest frame that may leave. Follows `update_rate`."""
-        size, tokens = self.frames[0].unsent_size, self._bucket.tokens
+        size, tokens = self.frames[0].unsent_size, self._bucket.tokens + self._window_bytes
         if tokens < self._compute_min_size():
             return 0
         if tokens < size:  # The last fragment must not be empty.
             size = max(0, min(int(tokens), size - FRAME_HEADER_SIZE - 1))
             self._unsent_size -= size
-        self._bucket.tokens -= size
+        window_bytes = min(max(size - self._bucket.tokens, 0.0), self._window_bytes)
+        self._window_bytes -= window_bytes
+        self._bucket.tokens -= size - window_bytes
         return size
 
     def compute_wait_s(self) -> float:
         return self._bucket.compute_wait_s(self._compute_min_size() + FRAME_HEADER_SIZE) if self.frames else math.inf
 
-    def is_limited_by_full_link(self, widest_spare_kbps: float, now_s: float) -> bool:
-        """Return whether a full link delays frames that a path with `widest_spare_kbps` could replay in time."""
-        is_replayable = self._unsent_size * KBIT_PER_BYTE < widest_spare_kbps * PARENT_TIMEOUT_S
-        return is_replayable and now_s > self._spare_time_s + _FULL_LINK_DURATION_S
+    def is_backlog_excessive(self, spare_kbps: float) -> bool:
+        """Return whether the frames far exceed the mean rate, which a stall does not cause, and the path is full."""
+        mean_kbps, video_duration_s = self._descriptor.mean_kbps, len(self.frames) * self._frame_interval_s
+        is_long = self._unsent_size * KBIT_PER_BYTE > mean_kbps * max(_EXCESSIVE_BACKLOG_S, 2 * video_duration_s)
+        return is_long and abs(spare_kbps) < FULL_LINK_SHARE * mean_kbps
 
     def update_rate(self, spare_kbps: float, now_s: float) -> None:
         """Start, continue or end a catch-up. `spare_kbps` is negative if a link has a backlog."""
@@ -142,26 +165,21 @@ class FramePacer:
             self.requested_kbps = 0
             bucket.set_rate(now_s, self._envelope_rate, self._envelope_bytes)
             return
+        initial_bytes = mean_kbps * 125 * _INITIAL_WINDOW_S
         if not self.requested_kbps:
-            self._catch_up_start_s = now_s
-        if abs(spare_kbps) >= _FULL_LINK_SHARE * mean_kbps:  # A link's backlog hides its spare rate.
-            self._spare_time_s = now_s
+            self._catch_up_start_s, self._window_bytes = now_s, initial_bytes
         is_new = now_s < self._catch_up_start_s + PARENT_TIMEOUT_S
-        self._update_request(math.inf if is_new else _MAX_REQUEST_FACTOR * spare_kbps)
-        # Only at first is a link's backlog the burst that preceded this catch-up.
-        extra_kbps = min(max(spare_kbps, -_MAX_SLOWDOWN_SHARE * mean_kbps * is_new), self.requested_kbps)
+        self._window_bytes *= is_new
+        backlog_bytes = self._unsent_size + int(initial_bytes - self._window_bytes) * is_new
+        self.requested_kbps = update_request_kbps(
+            self.requested_kbps, backlog_bytes, self._descriptor, math.inf if is_new else abs(spare_kbps)
+        )
+        extra_kbps = min(max(spare_kbps, 0.0), self.requested_kbps)
         if self.frames:
             rate = (mean_kbps * RATE_MARGIN + extra_kbps) * 125
             bucket.set_rate(now_s, rate, self._burst_bytes + rate * TOKEN_WAIT_DURATION_S)
         else:
-            bucket.set_rate(now_s, self._envelope_rate + max(extra_kbps, 0.0) * 125, self._envelope_bytes)
-
-    def _update_request(self, max_kbps: float) -> None:
-        min_kbps = _MIN_REQUEST_SHARE * self._descriptor.mean_kbps
-        max_kbps = max(min(max_kbps, PEAK_RATE_FACTOR * self._envelope_rate * KBIT_PER_BYTE), min_kbps)
-        rate_kbps = min(max(self._unsent_size * KBIT_PER_BYTE / TARGET_DURATIONS_S[Purpose.LIVE], min_kbps), max_kbps)
-        if not rate_kbps / _REQUEST_STEP < self.requested_kbps < _REQUEST_STEP * max_kbps:
-            self.requested_kbps = math.ceil(rate_kbps)
+            bucket.set_rate(now_s, self._envelope_rate + extra_kbps * 125, self._envelope_bytes)
 
     def _compute_min_size(self) -> float:
         return min(self.frames[0].unsent_size, MIN_LIVE_FRAGMENT_BYTES, self._burst_bytes)

@@ -36,6 +36,7 @@ from relaytree.node.links.wire import (
 )
 from relaytree.node.recovery.deferred_frames import DeferredFrames
 from relaytree.node.recovery.overload import OverloadState
+from relaytree.node.recovery.paced_queue import NO_PACING, PacedQueue, PacingState
 from relaytree.node.recovery.ranges import FrameRange
 from relaytree.node.recovery.replay_buffer import ReplayBuffer
 from relaytree.node.recovery.replay_queue import QueuedFrame
@@ -164,13 +165,18 @@ class OutgoingLink:
     rate_request: RateRequest = NO_RATE_REQUEST
     polled_channels: set[int] = field(default_factory=set)  # See `spare_rates`.
     peak_catch_up_kbps: int = 0  # The largest sum of `catch_up_rates_kbps` that `rate_request` includes.
-    catch_up_rates_kbps: dict[int, int] = field(default_factory=dict)  # By channel: what its origin asks for.
+    catch_up_rates_kbps: dict[int, int] = field(default_factory=dict)  # By channel: what its catch-up asks for.
+    paced_queues: dict["Downstream", PacedQueue] = field(default_factory=dict)
     parser: MessageParser = field(default_factory=MessageParser)
 
     def reset_connection(self) -> None:
         self.shaper.set_connection(None)
         self.deferred_prepares, self.deferred_frames, self.parser = {}, DeferredFrames(), MessageParser()
         self.withdraw_rate_request()
+
+    def is_lagging(self, now_s: float) -> bool:
+        """Return whether the network provides less than is reserved."""
+        return self.shaper.is_socket_limited(now_s) or now_s < self.lag_report_time_s + HEARTBEAT_INTERVAL_S
 
     def set_poll(self, channel: int, requested_kbps: int) -> None:
         self.remove_poll(channel)
@@ -200,7 +206,10 @@ class Upstream:
     probe_time_s: float = math.inf  # Of the next `CycleProbe`, while the request is pending.
     has_alternative: bool = True  # As last told to the parent.
     viewer_count: int = 0  # As last told to the parent.
-    spare_rates_kbps: tuple[int | None, int] = None, 0  # The least and the widest, as last told to the parent.
+    spare_kbps: int | None = None  # As last told to the parent.
+    pacing_state: PacingState = NO_PACING  # Of the latest pacing notice.
+    is_behind_origin: bool = False  # As last told to the parent.
+    first_sequence: int = 0  # Of `Ready`.
     requested_ranges: list[FrameRange] = field(default_factory=list)  # As last told to the parent.
     grant_time_s: float = math.inf
     grant_sequence: int = 0  # The parent sends the frames above this one as live frames.
@@ -242,8 +251,11 @@ class Downstream:
     load: Load
     viewer_count: int = 0  # At the child and below it.
     has_alternative: bool = True
-    spare_kbps: int | None = None  # Of the links below the child.
-    widest_spare_kbps: int = 0  # Of the widest path from the child to a viewer.
+    spare_kbps: int | None = None  # Of the widest path from the child to a viewer.
+    is_behind_origin: bool = False  # Of `Prepare`.
+    next_sequence: int | None = None  # Of `Subscribe`.
+    paced_queue: PacedQueue | None = None  # During a catch-up.
+    slow_path_end_s: float = -math.inf  # Until this time its path counts as slow, because its backlog was abandoned.
     is_backup: bool = False
     grant_sequence: int = 0  # The child expects the frames above this one as live frames.
     watermark: int = 0
@@ -251,6 +263,7 @@ class Downstream:
     repair_time_s: float = -math.inf  # When it was admitted, if it is a repair.
     trial_end_s: float = -math.inf  # Of a join that may not fit the node's egress.
     requested_ranges: list[FrameRange] = field(default_factory=list)
+    stale_deadline_s: float = -math.inf  # No running stream waits for a range whose deadline is earlier.
     withheld_sequences: set[int] = field(default_factory=set)  # Frames after the grant that were not sent live.
     # Of the requested frames, by sequence number: those that are queued or sent, and those that the node lacks too.
     queued_frames: dict[int, QueuedFrame] = field(default_factory=dict)
@@ -259,6 +272,11 @@ class Downstream:
     @property
     def queue(self) -> list[Buffer]:
         """Receives the channel's live frames and keepalives."""
+        return self.output_queue if self.paced_queue is None else self.paced_queue.new_messages
+
+    @property
+    def output_queue(self) -> list[Buffer]:
+        """Receives them after `paced_queue`."""
         deferral = self.link.deferred_frames.deferrals.get(self.channel.index)
         return self.link.shaper.queue if deferral is None else deferral.queue
 
@@ -270,8 +288,7 @@ class SparePoll:
     start_s: float
     end_s: float = math.inf
     requested_kbps: int = 0
-    spare_kbps: int = 0  # Of the links below the node.
-    widest_spare_kbps: int = 0  # Of the widest path from the node to a viewer.
+    spare_kbps: int = 0  # Of the widest path from the node to a viewer.
 
 
 @dataclass(slots=True, eq=False)
@@ -307,6 +324,7 @@ class Channel:
     stale_times_us: range = range(0)  # The origin times of the frames that count as stale until `stale_end_s`.
     stale_end_s: float = 0.0
     paced_sequences: range = range(0)  # The frames of the origin's latest catch-up.
+    own_pacing_state: PacingState = NO_PACING  # Of the frames that an origin sends, or of the latest lost upstream.
     request_kind: RequestKind = RequestKind.MOVE  # That of the requests which filled `tried_parents`.
     tried_parents: set[int] = field(default_factory=set)
     cut_off_parent: int = NO_NODE  # The last of them, if it answered that it has no path to the origin.
@@ -365,6 +383,15 @@ class Channel:
     @property
     def excess_delay_ms(self) -> float:
         return 0.0 if self.active is None else self.active.excess_delay_ms + self.active.link.delay.excess_ms
+
+    @property
+    def pacing_state(self) -> PacingState:
+        return self.own_pacing_state if self.active is None else self.active.pacing_state
+
+    @property
+    def is_behind_origin(self) -> bool:
+        """Whether a catch-up keeps the node further behind other paths than the overlap of a move can cover."""
+        return self.pacing_state.lag_ms > 1000 * OVERLAP_DURATION_S / 2
 
     def is_path_slow(self, now_s: float) -> bool:
         return now_s < self.slow_path_time_s + RECOVERY_BOUND_S

@@ -52,6 +52,18 @@ MAX_HOP_COUNT = 64
 ChannelMessage = Ready | Keepalive | Grant | Refuse | PathNotice | ReplayLimit
 
 
+def _is_outdated(candidate: Upstream) -> bool:
+    """Return whether a catch-up has put the channel behind its origin since the request."""
+    return candidate.channel.is_behind_origin and not (candidate.is_behind_origin or candidate.phase is Phase.READY)
+
+
+def _find_next_sequence(channel: Channel) -> int | None:
+    """Return where a catch-up continues. A standby that has no frame yet starts where its children are."""
+    if channel.buffer.last_sequence:
+        return channel.buffer.last_sequence + 1 if channel.is_behind_origin else None
+    return min(filter(None, (each.next_sequence for each in channel.waiting_downstreams.values())), default=None)
+
+
 class UpstreamManager:
     def __init__(self, node: NodeState) -> None:
         self._node = node
@@ -123,6 +135,7 @@ class UpstreamManager:
             channel.previous = None
         else:
             channel.active, channel.previous = channel.previous, None
+            channel.own_pacing_state = upstream.pacing_state
         if not is_known_to_parent:
             node.send_to_parent(link, Unsubscribe(channel.index))
 
@@ -251,10 +264,12 @@ class UpstreamManager:
         elif upstream.phase is not (Phase.PREPARING if isinstance(answer, Ready) else Phase.PENDING):
             raise LinkProtocolError(f"{type(answer).__name__} for channel {answer.channel} in {upstream.phase}")
         elif isinstance(answer, Ready):
-            upstream.phase = Phase.READY
+            upstream.phase, upstream.first_sequence = Phase.READY, answer.first_sequence
         elif answer.trial_ms and upstream.is_repair and upstream.channel.loss_time_s is not None:
             refusal = upstream.channel.overload = upstream.channel.overload or trials.describe_trial(self._node)
             self.fail_upstream(upstream, refusal)
+        elif upstream.kind is RequestKind.MOVE and upstream.channel.is_healthy and _is_outdated(upstream):
+            self.close_upstream(upstream)
         else:
             self._handle_grant(upstream, answer)
 
@@ -317,6 +332,11 @@ class UpstreamManager:
             self.fail_upstream(candidate, Refusal("unreachable", f"{name} does not receive the channel either"))
         if active is None or previous is None:
             return
+        if previous.is_healthy and previous.pacing_state.lag_ms and not active.is_repair:
+            # A catch-up has begun during the move. Only the previous parent is sure to have the frames in between.
+            previous.deadline_s = max(previous.deadline_s, active.grant_time_s + timing.GAP_TIMEOUT_S)
+            if now_s >= active.grant_time_s + timing.PARENT_TIMEOUT_S:
+                self._node.note_slow_path(channel)
         if previous.is_healthy and not active.is_healthy:
             self.close_upstream(active)
         elif previous.is_healthy and now_s < active.trial_end_s:
@@ -354,7 +374,7 @@ class UpstreamManager:
         assert channel.active is not None
         primary = channel.parents[0]
         if candidate is not None:
-            if candidate.kind is RequestKind.MOVE and candidate.link.source == primary:
+            if candidate.kind is RequestKind.MOVE and candidate.link.source == primary and not _is_outdated(candidate):
                 if candidate.phase is Phase.READY:
                     self._subscribe_if_timely(candidate, 0, now_s)
                 return
@@ -526,6 +546,7 @@ class UpstreamManager:
             if len(link.upstreams) == 1:  # The answer precedes `Ready`.
                 node.send_to_parent(link, Ping(int(now_s * 1000)))
             prepare = Prepare(channel.index, upstream.subscription_id, demand.hop_count, node.plan.epoch or 0)
+            prepare.is_behind_origin = upstream.is_behind_origin = channel.is_behind_origin
             node.send_to_parent(link, prepare)
         else:
             upstream.has_alternative = has_alternative(node, channel, link.source, demand)
@@ -538,8 +559,15 @@ class UpstreamManager:
         link = upstream.link
         if link.unplanned_delay_ms:
             link.move_hold_time_s, link.ping_time_s = now_s, min(link.ping_time_s, now_s + timing.HEARTBEAT_INTERVAL_S)
-        else:
+        elif not upstream.channel.is_behind_origin or self._can_move_catch_up(upstream):
             self._send_subscribe(upstream, hop_count, now_s)
+
+    def _can_move_catch_up(self, candidate: Upstream) -> bool:
+        """Return whether the new parent has the next frame, and would not repeat much of an outsized one."""
+        channel = candidate.channel
+        burst_bytes = self._node.plan.get_descriptor(channel.index).burst_kbit * 125
+        is_buffered = channel.buffer.last_sequence + 1 >= candidate.first_sequence
+        return is_buffered and frames.get_forwarded_size(channel) <= burst_bytes
 
     def _send_subscribe(self, upstream: Upstream, hop_count: int, now_s: float) -> None:
         channel = upstream.channel
@@ -551,6 +579,8 @@ class UpstreamManager:
         upstream.viewer_count = channel.total_viewer_count
         name = self._node.plan.directory.channels[channel.index].name
         subscribe = Subscribe(channel.index, *fields, channel.watermark, upstream.viewer_count, name)
+        upstream.is_behind_origin = channel.is_behind_origin
+        subscribe.next_sequence = _find_next_sequence(channel)
         self._node.send_to_parent(upstream.link, subscribe)
 
     def _compute_extra_timeout_s(self, channel: Channel, link: IncomingLink) -> float:
@@ -566,5 +596,5 @@ class UpstreamManager:
             has_changed = is_available != upstream.has_alternative or has_count_changed(upstream.viewer_count, count)
             if has_changed and upstream.phase in (Phase.PENDING, Phase.GRANTED):
                 upstream.has_alternative, upstream.viewer_count = is_available, count
-                update = UpdateDemand(channel.index, is_available, count, *upstream.spare_rates_kbps)
+                update = UpdateDemand(channel.index, is_available, count, upstream.spare_kbps)
                 self._node.send_to_parent(upstream.link, update)

@@ -14,7 +14,7 @@ from relaytree.node.links.wire import (
     Ping,
     decode_child_message,
 )
-from relaytree.node.recovery import rate_requests, replays
+from relaytree.node.recovery import paced_subscriptions, rate_requests, replays
 from relaytree.node.timing import CHILD_TIMEOUT_S
 
 
@@ -117,6 +117,8 @@ class OutgoingLinkManager:
         delay_s = math.inf
         for link in self._node.active_outgoing_links:
             shaper = link.shaper
+            if link.paced_queues:
+                delay_s = min(delay_s, paced_subscriptions.release_messages(self._node, link, now_s))
             if link.deferred_frames.deferrals or link.deferred_frames.size_bytes:
                 delay_s = min(delay_s, replays.release_live_frames(self._node, link, now_s))
             if shaper.queue or shaper.has_backlog:
@@ -153,6 +155,8 @@ class OutgoingLinkManager:
             self._node.counters.link_failure_count += 1
             self.close_link(link)
         else:
+            if link.paced_queues:
+                paced_subscriptions.check_queues(self._node, link, now_s)
             rate_requests.check_backlog(self._node, link, now_s)
             if link.heartbeats.is_heartbeat_due(now_s, shaper.sent_bytes) and shaper.connection is not None:
                 shaper.queue.append(self._node.create_heartbeat(link))

@@ -148,6 +148,11 @@ class Shaper:
     def compute_spare_share(self) -> float:
         return 1 - self._live_rate / self.bucket.rate if self.bucket.rate > self._live_rate else 0.0
 
+    def compute_spare_bytes(self, burst_bytes: float, now_s: float) -> float:
+        """Return the tokens that neither the queued messages nor a burst of `burst_bytes` require."""
+        tokens = self.bucket.refill_tokens(now_s) - self.backlog_bytes - sum(map(len, self.queue))
+        return tokens - self._limit_reserve_bytes(burst_bytes)
+
     def compute_token_wait_s(self, now_s: float) -> float:
         if not (self.backlog_bytes and self.rate_kbps):
             return 0.0
@@ -278,13 +283,16 @@ class Shaper:
         ceiling = self.bucket.capacity - self._unsent_limit - BURST_SIZE_BYTES
         self.bucket.tokens = min(self.bucket.tokens, max(ceiling, MIN_FRAGMENT_BYTES))
 
+    def _limit_reserve_bytes(self, size: float) -> float:
+        return min(size, self.bucket.capacity - self.bucket.rate * SPARE_DURATION_S - SPARE_BYTES)
+
     def _compute_reserve_bytes(self, entry: QueuedFrame, now_s: float) -> float:
         """Return the balance that `entry` leaves in the bucket.
 
         A repair also takes the tokens that the link's spare rate repays within the recovery bound.
         """
         rate = self.bucket.rate
-        reserve_bytes = min(self._live_burst_bytes, self.bucket.capacity - rate * SPARE_DURATION_S - SPARE_BYTES)
+        reserve_bytes = self._limit_reserve_bytes(self._live_burst_bytes)
         if entry.priority is not Purpose.LIVE:
             return reserve_bytes
         keyframe_bytes = min(reserve_bytes, self._typical_burst_bytes) - self.replay_queue.missed_keyframe_bytes

@@ -78,6 +78,7 @@ class Prepare(Message, tag=0):
     subscription_id: Counter
     hop_count: Counter
     epoch: Counter
+    is_behind_origin: bool = False  # In a catch-up. Otherwise `Ready` waits while the parent is.
 
 
 class Subscribe(Message, tag=1):
@@ -90,16 +91,15 @@ class Subscribe(Message, tag=1):
     watermark: Counter
     viewer_count: ViewerCount  # At the child and below it.
     channel_name: str | None = None  # After a loss of epochs, two nodes may give `channel` different names.
+    next_sequence: Counter | None = None  # Where a child continues that is behind the origin in a catch-up.
 
 
 class UpdateDemand(Message, tag=2):
     channel: ChannelIndex
     has_alternative: bool
     viewer_count: ViewerCount
-    # While keepalives arrive: the rate above the channel's mean that all links below the child can carry.
+    # While keepalives arrive: the rate above the channel's mean that the widest path to a viewer can carry.
     spare_kbps: Annotated[int, msgspec.Meta(ge=-MAX_RATE_KBPS, le=MAX_RATE_KBPS)] | None = None
-    # The same for the widest path from the child to a viewer.
-    widest_spare_kbps: Annotated[int, msgspec.Meta(ge=0, le=MAX_RATE_KBPS)] = 0
 
 
 class RequestedRange(Message):
@@ -136,6 +136,7 @@ class LagReport(Message, tag=13):
 class Ready(Message, tag=6):
     channel: ChannelIndex
     subscription_id: Counter
+    first_sequence: Counter = 0  # The parent has every frame from this one on.
 
 
 class Keepalive(Message, tag=7):
@@ -148,6 +149,9 @@ class Keepalive(Message, tag=7):
     is_failover_overdue: bool = False  # The channel is silent although one of its origins has a publisher.
     requested_kbps: Annotated[int, msgspec.Meta(ge=0, le=MAX_RATE_KBPS)] = 0  # Above the mean, for a catch-up.
     is_idle: bool = True  # Otherwise frames are flowing, and viewers get no keepalive record.
+    # Set in a pacing notice (`recovery.paced_subscriptions`). Its counters are 0, so an earlier release ignores it.
+    wait_ms: Counter | None = None
+    lag_ms: Counter = 0
 
 
 class Grant(Message, tag=8):

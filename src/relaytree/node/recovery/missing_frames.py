@@ -115,7 +115,9 @@ def _is_request_useful(node: NodeState, upstream: Upstream, frame_range: FrameRa
         return trials.check_replay(node, upstream.channel, upstream.link, 0.0, now_s) is None
     previous = upstream.channel.previous
     if previous is not None and previous.is_healthy and _is_overlapped(upstream, frame_range):
-        return upstream.is_repair or previous.link.capacity.is_overloaded  # Otherwise the previous parent sends them.
+        # Otherwise the previous parent sends them. If it has dropped them as a backlog, it has no tokens for a replay.
+        is_skipped = previous.last_sequence > frame_range.last_sequence
+        return upstream.is_repair or previous.link.capacity.is_overloaded or is_skipped
     if upstream.phase is Phase.PENDING and upstream.is_repair:
         return True  # It tells the parent that a stream waits, which widens its search for a path.
     # A replay that starts too late to finish would only take rate from those that can.

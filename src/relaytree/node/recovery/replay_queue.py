@@ -30,11 +30,13 @@ class ReplayQueue:
         # The keyframes among the frames of `Purpose.LIVE`, since the queue last had none of those.
         self.missed_keyframe_bytes = 0
 
-    def add_frame(self, frame: Buffer, frame_range: FrameRange, fps: float, sent_size: int = 0) -> QueuedFrame:
+    def add_frame(
+        self, frame: Buffer, frame_range: FrameRange, fps: float, sent_size: int = 0, is_stale: bool = False
+    ) -> QueuedFrame:
         """Running streams advance together, oldest frame first. Viewers' replays complete one after the other."""
         _, _, watermark, flags, _, sequence = FRAME_ROUTING_HEADER.unpack_from(frame)
         priority, due_time_s = frame_range.purpose, frame_range.deadline_s
-        if priority is Purpose.LIVE and watermark == EXCESS_WATERMARK:
+        if priority is Purpose.LIVE and (is_stale or watermark == EXCESS_WATERMARK):
             priority = Purpose.RESUME
         elif priority is Purpose.LIVE:
             due_time_s += (sequence - frame_range.first_sequence) / fps

@@ -2,10 +2,11 @@
 
 from relaytree.model.rate_requests import Purpose
 from relaytree.node.forwarding.state import Channel, Downstream, NodeState, OutgoingLink
-from relaytree.node.interface import Buffer
-from relaytree.node.links.wire import ReplayLimit
+from relaytree.node.interface import Buffer, read_origin_time_us
+from relaytree.node.links.wire import ReplayLimit, RequestKind
 from relaytree.node.recovery.deferred_frames import Deferral
 from relaytree.node.recovery.ranges import FrameRange
+from relaytree.node.timing import MIN_RETRY_DELAY_S, RECOVERY_BOUND_S, SUSPICION_TIMEOUT_S
 
 MAX_RANGE_LENGTH = 4096  # Exceeds the frames of a replay buffer, and bounds the work for one request.
 
@@ -41,7 +42,7 @@ def release_live_frames(node: NodeState, link: OutgoingLink, now_s: float) -> fl
         downstream = link.downstreams[index]
         if (now_s >= deferral.deadline_s or not downstream.requested_ranges) and deferred.is_empty(deferral, now_s):
             del deferred.deferrals[index]
-            _update_queues(node, downstream.channel)
+            update_queues(node, downstream.channel)
     return delay_s
 
 
@@ -76,7 +77,7 @@ def forward_replay_limit(node: NodeState, channel: Channel) -> None:
         channel.listener.handle_replay_limit()
 
 
-def _update_queues(node: NodeState, channel: Channel) -> None:
+def update_queues(node: NodeState, channel: Channel) -> None:
     channel.queues = [downstream.queue for downstream in channel.get_granted_downstreams()]
     node.mark_changed(channel)
 
@@ -115,6 +116,19 @@ def _is_frame_owed(downstream: Downstream, sequence: int) -> bool:
     )
 
 
+def _check_staleness(downstream: Downstream, frame_range: FrameRange) -> bool:
+    """Return whether the streams that lacked `frame_range` have ended, as when its request has outlasted an outage."""
+    buffer = downstream.channel.buffer
+    first_frame, last_frame = buffer.get(frame_range.first_sequence), buffer.get(buffer.last_sequence)
+    if frame_range.purpose is Purpose.LIVE and last_frame is not None:
+        if frame_range.first_sequence <= buffer.expired_sequence:
+            first_frame = buffer.get(buffer.expired_sequence + 1)
+        if read_origin_time_us(last_frame) - read_origin_time_us(first_frame or last_frame) > RECOVERY_BOUND_S * 1e6:
+            # The child repeats the request without the frames that have arrived.
+            downstream.stale_deadline_s = frame_range.deadline_s + MIN_RETRY_DELAY_S
+    return frame_range.deadline_s <= downstream.stale_deadline_s
+
+
 def _queue_frame(
     node: NodeState, downstream: Downstream, sequence: int, frame: Buffer, frame_range: FrameRange
 ) -> None:
@@ -127,8 +141,13 @@ def _queue_frame(
     else:
         entry.frame, sent_size = None, entry.sent_size
     fps = node.plan.directory.channels[downstream.channel.index].fps
-    entry = downstream.queued_frames[sequence] = shaper.replay_queue.add_frame(frame, frame_range, fps, sent_size)
+    entry = shaper.replay_queue.add_frame(frame, frame_range, fps, sent_size, _check_staleness(downstream, frame_range))
+    downstream.queued_frames[sequence] = entry
     shaper.has_backlog, deferrals = True, downstream.link.deferred_frames.deferrals
-    if entry.priority is Purpose.LIVE and downstream.channel.index not in deferrals:
+    # Long after a join or a move, only the repair of one grandchild requests earlier frames. The others must not wait.
+    age_s = (downstream.channel.buffer.last_sequence - downstream.grant_sequence) / fps
+    is_settled = downstream.kind is not RequestKind.REPAIR and age_s > SUSPICION_TIMEOUT_S
+    is_child_waiting = sequence > downstream.grant_sequence or not is_settled
+    if entry.priority is Purpose.LIVE and is_child_waiting and downstream.channel.index not in deferrals:
         deferrals[downstream.channel.index] = Deferral(frame_range.deadline_s)
-        _update_queues(node, downstream.channel)
+        update_queues(node, downstream.channel)

@@ -1,15 +1,23 @@
-"""The rate above its mean that every link of a channel's tree can carry, as feedback for `forwarding.pacing`.
+"""The rate above its mean that the widest path of a channel's tree can carry, as feedback for `forwarding.pacing`.
 
 Each keepalive is a *poll*, and has the rate that the origin asks for. Every link below requests that rate from the
-planner at the same time. Each node reports to its parent the least spare rate of its own links and of its children's
-reports. An idle channel is polled too, so the origin knows the answer when a publisher starts or ends a stall.
+planner at the same time. Each node reports to its parent the spare rate of its widest path to a viewer.
+A negative rate is one that a backlog on the path is using. An idle channel is polled too, so the origin knows the
+answer when a publisher starts or ends a stall.
 """
 
 from relaytree.model.sizing import KBIT_PER_BYTE, RATE_MARGIN, compute_burst_kbit
 from relaytree.node.forwarding.state import Channel, NodeState, OutgoingLink, Phase, SparePoll
 from relaytree.node.links.wire import MAX_RATE_KBPS, UpdateDemand
+from relaytree.node.recovery import paced_subscriptions
 from relaytree.node.recovery.rate_requests import request_catch_up_rate
-from relaytree.node.timing import HEARTBEAT_INTERVAL_S, KEEPALIVE_INTERVAL_S, MAX_RETRY_DELAY_S, PARENT_TIMEOUT_S
+from relaytree.node.timing import (
+    CHECK_INTERVAL_S,
+    HEARTBEAT_INTERVAL_S,
+    KEEPALIVE_INTERVAL_S,
+    MAX_RETRY_DELAY_S,
+    PARENT_TIMEOUT_S,
+)
 
 POLL_INTERVAL_S = HEARTBEAT_INTERVAL_S  # During a catch-up.
 _POLL_TIMEOUT_S = 3 * KEEPALIVE_INTERVAL_S
@@ -27,21 +35,21 @@ def record_poll(node: NodeState, channel: Channel, requested_kbps: int) -> None:
     poll.end_s, poll.requested_kbps = now_s + _POLL_TIMEOUT_S, requested_kbps
     node.due_spare_polls[channel] = None
     for downstream in channel.get_granted_downstreams():
-        downstream.link.set_poll(channel.index, requested_kbps)
+        paced_subscriptions.start_pacing(node, downstream)
+        paced_subscriptions.update_link_poll(node, downstream)
 
 
-def get_spare_rates_kbps(node: NodeState, channel: Channel) -> tuple[int, int]:
-    """Return the least spare rate of the links below the node, and that of the widest path to a viewer."""
+def get_spare_kbps(node: NodeState, channel: Channel) -> int:
     poll = node.spare_polls.get(channel)
-    return (0, 0) if poll is None else (poll.spare_kbps, poll.widest_spare_kbps)
+    return 0 if poll is None else poll.spare_kbps
 
 
 def expire_polls(node: NodeState, now_s: float) -> None:
     for channel in [channel for channel, poll in node.spare_polls.items() if poll.end_s <= now_s]:
         del node.spare_polls[channel]
-        for downstream in channel.downstreams.values():
-            downstream.link.remove_poll(channel.index)
-        _report_spare_rate(node, channel, (None, 0))
+        for downstream in channel.get_granted_downstreams():
+            paced_subscriptions.update_link_poll(node, downstream)
+        _report_spare_rate(node, channel, None)
 
 
 def answer_polls(node: NodeState, now_s: float) -> None:
@@ -52,7 +60,7 @@ def answer_polls(node: NodeState, now_s: float) -> None:
             continue
         # A child that does not answer in time has failed, and must not delay the viewers of the others.
         unreported_kbps = 0 if now_s < poll.start_s + PARENT_TIMEOUT_S else MAX_RATE_KBPS
-        poll.spare_kbps, poll.widest_spare_kbps = MAX_RATE_KBPS, MAX_RATE_KBPS if channel.viewer_count else 0
+        paths_kbps = [MAX_RATE_KBPS] if channel.viewer_count else []
         for downstream in channel.get_granted_downstreams():
             if (link := downstream.link) not in links_kbps:
                 links_kbps[link] = _compute_link_spare_kbps(link, now_s)
@@ -60,27 +68,29 @@ def answer_polls(node: NodeState, now_s: float) -> None:
             channel_count = len(link.catch_up_rates_kbps if poll.requested_kbps else link.polled_channels)
             child_kbps = unreported_kbps if downstream.spare_kbps is None else downstream.spare_kbps
             link_kbps = int(links_kbps[link] / max(channel_count, 1))
-            poll.spare_kbps = min(poll.spare_kbps, link_kbps, child_kbps)
-            poll.widest_spare_kbps = max(poll.widest_spare_kbps, min(link_kbps, downstream.widest_spare_kbps))
-        _report_spare_rate(node, channel, (poll.spare_kbps, poll.widest_spare_kbps))
+            if downstream.paced_queue is not None and downstream.paced_queue.get_wait_s(now_s) > CHECK_INTERVAL_S:
+                link_kbps = -abs(link_kbps)
+            paths_kbps.append(min(link_kbps, child_kbps))
+        poll.spare_kbps = max(paths_kbps, default=MAX_RATE_KBPS)
+        _report_spare_rate(node, channel, poll.spare_kbps)
 
 
 def _compute_link_spare_kbps(link: OutgoingLink, now_s: float) -> float:
     """The tokens for the channels' planned burst count neither as unused nor as missing."""
     shaper, burst_kbit = link.shaper, compute_burst_kbit(link.load)
-    if shaper.is_socket_limited(now_s) or now_s < link.lag_report_time_s + POLL_INTERVAL_S:
-        return -shaper.backlog_bytes * KBIT_PER_BYTE / _BALANCE_DURATION_S  # The network has less than is reserved.
+    if link.is_lagging(now_s):
+        return -shaper.backlog_bytes * KBIT_PER_BYTE / _BALANCE_DURATION_S
     deficit_kbit = shaper.compute_deficit_bytes(now_s) * KBIT_PER_BYTE
     unused_kbit = shaper.bucket.capacity * KBIT_PER_BYTE - burst_kbit - deficit_kbit
     balance_kbit = max(unused_kbit, min(burst_kbit - deficit_kbit, 0.0))
     return _SURPLUS_SHARE * (shaper.rate_kbps - RATE_MARGIN * link.load[0]) + balance_kbit / _BALANCE_DURATION_S
 
 
-def _report_spare_rate(node: NodeState, channel: Channel, rates_kbps: tuple[int | None, int]) -> None:
+def _report_spare_rate(node: NodeState, channel: Channel, spare_kbps: int | None) -> None:
     for upstream in channel.get_upstreams():
-        if upstream.phase is Phase.GRANTED and any(map(_has_rate_changed, upstream.spare_rates_kbps, rates_kbps)):
-            upstream.spare_rates_kbps = rates_kbps
-            demand = UpdateDemand(channel.index, upstream.has_alternative, upstream.viewer_count, *rates_kbps)
+        if upstream.phase is Phase.GRANTED and _has_rate_changed(upstream.spare_kbps, spare_kbps):
+            upstream.spare_kbps = spare_kbps
+            demand = UpdateDemand(channel.index, upstream.has_alternative, upstream.viewer_count, spare_kbps)
             node.send_to_parent(upstream.link, demand)
 
 

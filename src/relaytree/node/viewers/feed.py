@@ -57,6 +57,7 @@ class ChannelFeed:
         self._liveness = LivenessEstimator()
         self._live_sequence = -1  # Of the newest frame or keepalive, but not of a grant.
         self._frame_deadline_s = math.inf  # When that frame exceeds the delay bound, by the wall clocks.
+        self._pacing_wait_us = 0  # Added to origin times.
         self._timer_deadline_s = self._delay_bound_s = math.inf
         self._cancel_timer: Callable[[], None] | None = None
         self._admission = Admission(channel, data_plane, self._liveness)
@@ -131,6 +132,7 @@ class ChannelFeed:
         is_newest = sequence > admission.last_sequence
         if is_newest:
             (origin_time_us,) = ORIGIN_TIME.unpack_from(frame, ORIGIN_TIME_OFFSET)
+            origin_time_us += self._pacing_wait_us
             self.rate_meter.record_frame(frame, origin_time_us)
             wall_delay_s = self._clock.get_wall_time_s() - origin_time_us / 1e6
             self._frame_deadline_s = now_s + self._delay_bound_s - wall_delay_s
@@ -176,6 +178,9 @@ class ChannelFeed:
             self._write_output(cohort, now_s, previous_send_time_s)
             if cohort.buffer.next_sequence > last_sequence:
                 cohort.group.write_keepalive()
+
+    def set_pacing_wait(self, wait_ms: int) -> None:
+        self._pacing_wait_us = 1000 * wait_ms
 
     def handle_overdue_failover(self) -> None:
         message = f"the active origin is silent, and no epoch after {self._data_plane.plan.epoch} has replaced it"
@@ -334,7 +339,7 @@ class ChannelFeed:
             return
         if last_frame is not None:
             # Frames that are reordered but on time keep the cohort live. A slow replay does not.
-            send_time_s = self._liveness.estimate_send_time(read_origin_time_us(last_frame))
+            send_time_s = self._liveness.estimate_send_time(read_origin_time_us(last_frame) + self._pacing_wait_us)
             if now_s - send_time_s < MAX_PATH_DELAY_S:
                 cohort.gap_deadline_s = max(cohort.gap_deadline_s, self._compute_gap_deadline(send_time_s))
                 cohort.stall_deadline_s = max(cohort.stall_deadline_s, send_time_s + STALL_TIMEOUT_S)
