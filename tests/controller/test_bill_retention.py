@@ -4,6 +4,7 @@ from datetime import datetime
 
 import pytest
 
+from relaytree.controller.admin.bill_report import BillQuery, create_bill_report
 from relaytree.controller.admin.ledger import MAX_STORED_MONTH_COUNT, Ledger
 from tests.controller.test_admin import create_plan
 
@@ -26,6 +27,17 @@ def test_wrong_clock_removes_no_month_early(wrong_date):
     assert ledger.months["2031-02"].duration_s == 28 * 86_400
     ledger.charge_until(parse_date("2031-06-02"), PLAN)
     assert min(ledger.months) == "2031-04"
+
+
+def test_long_interval_starts_within_its_month():
+    ledger = Ledger()
+    for date in ("2031-02-20", "2031-03-10"):
+        ledger.charge_until(parse_date(date), PLAN)
+    rows = create_bill_report(ledger, PLAN, BillQuery("interval", interval_s=7 * 86_400)).rows
+    assert [(row["start_time"][:10], row["duration_s"] / 86_400) for row in rows] == [
+        ("2031-03-01", 5),
+        ("2031-03-06", 4),
+    ]
 
 
 def test_number_of_wrong_months_is_bounded():

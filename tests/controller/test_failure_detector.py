@@ -95,6 +95,19 @@ class Cluster:
         return ProbeOutcome.SUCCESS if elapsed_s >= self.answer_delay_s else None
 
 
+def test_node_with_a_new_address_loses_no_trunk_before_its_restart():
+    cluster = Cluster()
+    nodes = replace(TOPOLOGY.nodes[ORIGIN], address="other:1"), *TOPOLOGY.nodes[1:]
+    cluster.detector.set_topology(replace(TOPOLOGY, nodes=nodes), cluster.now_s)
+    cluster.cut_links = {frozenset({ORIGIN, node}) for node in ALL_NODES}
+    cluster.run_for(20)
+    cluster.assert_verdicts()
+    for is_connected, duration_s in ((False, 0.2), (True, 20)):
+        cluster.set_connected(ORIGIN, is_connected)
+        cluster.run_for(duration_s)
+    assert cluster.detector.lost_trunks
+
+
 def test_idle_cluster_sends_only_one_probe_per_trunk_and_interval():
     cluster = Cluster()
     cluster.run_for(2 * FIRST_CONNECTION_TIMEOUT_S)

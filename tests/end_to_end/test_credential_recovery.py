@@ -13,6 +13,7 @@ from relaytree.client import Client
 from relaytree.runtime.config import TOKENS_FILE, hash_token, load_tokens
 from tests.end_to_end import test_credentials
 from tests.support.cluster import RELAYTREE_COMMAND
+from tests.support.operator import Operator
 from tests.support.waiting import wait_until
 
 deployment = test_credentials.deployment
@@ -118,6 +119,19 @@ async def test_revocation_survives_a_restore_in_one_planner_file_or_one_running_
         if source == "far-1":
             await wait_until(lambda name=name: has_current_credentials(name))
         assert await has_current_credentials(name)
+
+
+async def test_renew_issues_the_directories_that_the_operator_has_not_kept(deployment, tmp_path):
+    def read_process_files(directory):
+        return {path.parent.name: path.read_bytes() for path in directory.glob("processes/*/process.json")}
+
+    shutil.copytree(deployment.config_directory, tmp_path / "copy", ignore=shutil.ignore_patterns("processes"))
+    operator = Operator("--config-directory", tmp_path / "copy")
+    await operator.run_command("renew")
+    assert read_process_files(tmp_path / "copy") == read_process_files(deployment.config_directory)
+    deployment.close()
+    shutil.rmtree(tmp_path / "copy" / "processes")
+    assert "renewed 4 processes, but no node" in await operator.run_command("renew", expected_status=1)
 
 
 async def test_concurrent_rotations_leave_valid_tokens_in_the_file(deployment):

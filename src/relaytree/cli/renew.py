@@ -1,15 +1,40 @@
 """`relaytree renew`."""
 
-from relaytree.cli.admin_client import JsonFlag
+import io
+import zipfile
+from pathlib import Path
+from typing import get_args
+
+import msgspec
+
+from relaytree.cli.admin_client import AdminClient, JsonFlag
 from relaytree.cli.admin_output import print_json
 from relaytree.cli.process_options import ConfigDirectory
-from relaytree.runtime.config import CA_CERTIFICATE_FILE, IDENTITY_FILE, load_config
-from relaytree.runtime.identity import renew_certificates
+from relaytree.controller.admin.topology_changes import FileName
+from relaytree.model.errors import OperationError
+from relaytree.model.topology import Topology
+from relaytree.runtime.config import (
+    CA_CERTIFICATE_FILE,
+    IDENTITY_FILE,
+    TOPOLOGY_FILE,
+    ProcessConfig,
+    ProcessRole,
+    get_process_directory,
+    load_config,
+    load_initial_topology,
+)
+from relaytree.runtime.identity import create_node_directories, create_process_directory, renew_certificates
 
 
 def command(config_directory: ConfigDirectory, is_json: JsonFlag = False) -> None:
     """Issue a new key and certificate for every process. Old and new ones accept each other until the old expire."""
-    load_config(config_directory)
+    try:
+        _create_missing_directories(config_directory)
+    except OperationError as error:  # Expired certificates prevent an election.
+        raise OperationError(
+            f"renewed {renew_certificates(config_directory)[0]} processes, but no node that processes/ lacks; "
+            f"`relaytree apply` issues those once a planner leads: {error}"
+        ) from error
     process_count, expiry_time = renew_certificates(config_directory)
     if is_json:
         print_json({"process_count": process_count, "expiry_time": expiry_time})
@@ -17,3 +42,33 @@ def command(config_directory: ConfigDirectory, is_json: JsonFlag = False) -> Non
     print(f"Renewed the certificates of the authority and of {process_count} processes until {expiry_time:%Y-%m-%d}.")
     print(f"1. Copy {CA_CERTIFICATE_FILE} and processes/NAME/{IDENTITY_FILE} to the machine of each process.")
     print(f"2. Restart the processes one at a time, and give {CA_CERTIFICATE_FILE} to HTTPS clients.")
+
+
+def _create_missing_directories(directory: Path) -> None:
+    """The operator may have moved processes/NAME/ to its machine. Only the planners know the present nodes."""
+
+    def is_missing(name: str) -> bool:
+        return not (get_process_directory(directory, name) / IDENTITY_FILE).exists()
+
+    config = load_config(directory)
+    endpoints = [each for each in (*config.planners, *config.frontends) if is_missing(each.name)]
+    for endpoint in endpoints:
+        role: ProcessRole = "planner" if endpoint in config.planners else "frontend"
+        create_process_directory(directory, endpoint.name, ProcessConfig(role, endpoint.address, endpoint.http_address))
+    if (
+        endpoints
+        or not (directory / TOPOLOGY_FILE).exists()
+        or any(is_missing(node.name) for node in load_initial_topology(directory).nodes)
+    ):
+        topology = _fetch_topology(directory)
+        names = {node.name for node in topology.nodes if not node.is_removed and is_missing(node.name)}
+        create_node_directories(directory, topology, names)
+
+
+def _fetch_topology(directory: Path) -> Topology:
+    """Return the topology with the cluster's indexes, which an export lacks."""
+    client = AdminClient(directory, None)
+    with zipfile.ZipFile(io.BytesIO(client.call_leader("GET", "export"))) as archive:
+        files = {name: archive.read(name).decode() for name in get_args(FileName)}
+    result = client.fetch_json("PUT", "topology", query={"dry_run": "true"}, body=files)
+    return msgspec.convert(result["topology"], Topology)

@@ -119,11 +119,12 @@ def _list_intervals(ledger: Ledger, month_name: str, interval_s: int) -> Rows:
     months = ledger.intervals["start_s"].astype("datetime64[s]").astype("datetime64[M]")
     intervals = ledger.intervals[months == np.datetime64(month_name, "M")]
     numbers, offsets = np.unique(intervals["start_s"] // interval_s, return_index=True)
+    month_start_s = int(np.datetime64(month_name, "s").astype(np.int64))
     rows: Rows = []
     for number, group in zip(numbers.tolist(), np.split(intervals, offsets)[1:], strict=True):
         duration_s = float(group["duration_s"].sum())
         costs = (group["costs_s"].sum(axis=0) / duration_s).tolist()
-        start_time = datetime.fromtimestamp(number * interval_s, UTC).isoformat()
+        start_time = datetime.fromtimestamp(max(number * interval_s, month_start_s), UTC).isoformat()
         rows.append(
             (start_time, duration_s, int(group["first_epoch"][0]), int(group["last_epoch"][-1]), *costs, sum(costs))
         )

@@ -117,6 +117,7 @@ class FailureDetector:
         self._partitions = SitePartitions(self._start_data_probe, self._choose_remote_witness, self._is_in_service)
         self.crash_checks = CrashChecks(self._start_witness_probe)
         self._has_new_suspicion = False
+        self._readdressed_nodes: set[int] = set()  # They listen on their old address until they restart.
         self._first_connection_deadlines_s: dict[int, float] = {}
         self._investigations: dict[int, _Investigation] = {}
         self._next_investigation_times_s: dict[int, float] = {}
@@ -141,6 +142,9 @@ class FailureDetector:
     def set_topology(self, topology: Topology, now_s: float) -> None:
         for node in range(len(self._topology.nodes), len(topology.nodes)):
             self._first_connection_deadlines_s[node] = now_s + FIRST_CONNECTION_TIMEOUT_S
+        for node, (old, new) in enumerate(zip(self._topology.nodes, topology.nodes, strict=False)):
+            if old.address != new.address:
+                self._readdressed_nodes.add(node)
         self._topology = topology
         self._unchecked_trunks, self._check_probes, self._check_investigations = [], {}, {}
         self._detour_checks = {}
@@ -383,9 +387,13 @@ class FailureDetector:
                 return
 
     def _evaluate_trunk_checks(self, now_s: float) -> None:
+        self._readdressed_nodes = set(filter(self._router.is_connected, self._readdressed_nodes))
         for trunk in [trunk for trunk, probe in self._check_probes.items() if probe.is_complete]:
             probe = self._check_probes.pop(trunk)
-            if probe.outcome == ProbeOutcome.FAILURE and probe.peer is not None:
+            if probe.peer in self._readdressed_nodes:
+                if probe.outcome == _SUCCESS:
+                    self._readdressed_nodes.remove(probe.peer)
+            elif probe.outcome == ProbeOutcome.FAILURE and probe.peer is not None:
                 case = self._start_case(probe.node, probe.peer, now_s, TRUNK_CHECK_TIMEOUT_S)
                 pings = {probe.peer: self._start_ping(probe.peer, now_s)}
                 self._check_investigations[trunk] = _Investigation(now_s, pings, [case], [], [])
