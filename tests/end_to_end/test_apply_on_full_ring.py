@@ -3,7 +3,6 @@
 import asyncio
 
 import numpy as np
-import pytest
 from msgspec.structs import replace
 
 from relaytree.client import Client
@@ -28,7 +27,6 @@ VIEWER_COUNTS = {  # By edge, then by channel.
 }
 
 
-@pytest.mark.xfail(reason="G8", strict=False)
 async def test_streams_that_the_preview_keeps_are_not_interrupted(tmp_path) -> None:
     async def watch_stream(client: Client, edge: str, channel: str, viewer_count: int) -> None:
         async with client.subscribe(cluster.urls[edge], channel, viewer_count=viewer_count) as subscription:

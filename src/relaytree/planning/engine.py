@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 from relaytree.model.credentials import Credential
 from relaytree.model.directives import CapacityChange, Directives
 from relaytree.model.node_plan import NO_NODE, OriginStart
-from relaytree.model.plan import Plan, Table, compute_table_keys, create_empty_plan
+from relaytree.model.origin_assignment import OriginAssignment
+from relaytree.model.plan import Plan, Table, compute_pair_keys, compute_table_keys, create_empty_plan
 from relaytree.model.plan_delta import PlanDelta
 from relaytree.model.rate_requests import Purpose, RateRequest
 from relaytree.model.refusal import Resource
@@ -28,6 +29,7 @@ from relaytree.planning.capacity.reservations import (
 )
 from relaytree.planning.capacity.temporary_rates import TemporaryRates
 from relaytree.planning.capacity.unadmitted_pairs import UnadmittedPairs
+from relaytree.planning.capacity_migration import CapacityMigration
 from relaytree.planning.demand.reported_routes import ReportedRoutes
 from relaytree.planning.follower import PlanFollower
 from relaytree.planning.origin_failover import OriginFailover, OriginInputs
@@ -86,6 +88,9 @@ class PlanningEngine:
         self._retired_edges: set[int] = set()  # Retiring in the plan, and no further channel can leave them.
         self._planner = self._create_planner(compute_target_topology(saved_plan))
         self._topology_epoch = saved_plan.epoch  # The first epoch of the planner's topology, or a later one.
+        self._migration: CapacityMigration | None = None  # While it runs, the planner has the old capacities.
+        self._may_migrate = True  # The planner's first step has not yet shown whether the saved routes fit.
+        self.withheld_refusals = saved_plan.refusals[:0]  # Those that `plan` omits while channels move.
         self._unix_time_offset_s = 0.0
         self._acknowledgements = Acknowledgements()
         self._recent_links = deque[Table](maxlen=_RECENT_EPOCH_COUNT)  # `Plan.links`, the latest epoch's first.
@@ -264,6 +269,7 @@ class PlanningEngine:
 
     def set_topology(self, topology: Topology) -> None:
         """Replace the topology by one with the same site, node and channel indexes, and possibly more."""
+        self._migration, self._may_migrate = None, True
         viewer_counts = self._planner.network.state.viewer_counts
         channels, edges = np.nonzero(viewer_counts)
         self._failover.keep_active_origins(self._planner.network.topology, topology)
@@ -275,6 +281,10 @@ class PlanningEngine:
         self._invalidate_availability()
         self._schedule.cancel_job()
         self._is_started, self._topology_epoch = False, self.plan.epoch + 1
+
+    def is_migration_running(self) -> bool:
+        """Return whether channels are moving to routes that fit lower capacities."""
+        return self._migration is not None
 
     def register_origin(self, node: int, incarnation: int) -> None:
         """Make the next plan name `incarnation` in `origin_starts`, unless the current plan does."""
@@ -314,6 +324,7 @@ class PlanningEngine:
 
         Background work, such as a full plan, takes several calls, each of which does a short step and returns None.
         """
+        self._finish_migration()
         self._remove_retired_origins(now_s)
         self._remove_retired_edges(now_s)
         planner = self._planner
@@ -336,9 +347,17 @@ class PlanningEngine:
         if is_full or self._full_plan_s is None:
             self._full_plan_s = now_s + self._settings.full_plan_interval_s
         self._is_renewal_due |= is_full
+        assignments = self._failover.assignments
         self._update_routes(causes, now_s)
+        if self._start_migration(assignments):
+            for cause in causes - {Cause.INTERVAL}:
+                self._schedule.add_cause(cause)
+            return None
         if self.plan.epoch == 0:
             planner.refine_first_plan()
+        elif self._migration is not None:
+            self._is_headroom_stale |= self._migration.move_channels(now_s)
+            self._full_plan_s = now_s + self._settings.full_plan_interval_s  # It would undo the moves.
         else:
             unserved_count = self._count_unserved_pairs()
             is_due = is_full or unserved_count > len(self.plan.refusals)
@@ -352,6 +371,28 @@ class PlanningEngine:
         result = self._create_result(causes, is_full, is_renewing)
         self._close_evacuated_resources()
         return result
+
+    def _start_migration(self, assignments: dict[int, OriginAssignment]) -> bool:
+        """Return to the old capacities and to `assignments`, if the planner's first step has displaced a pair."""
+        may_migrate, self._may_migrate, network = self._may_migrate, False, self._planner.network
+        if not may_migrate or network.topology is self.plan.topology or self._retiring_edges:
+            return False
+        channels, edges = find_unserved_pairs(network, self._planner.resolver.find_congested_channels(), WATCHED)
+        is_displaced = ~np.isin(compute_pair_keys(edges, channels), compute_table_keys(self.plan.refusals))
+        if not (is_displaced.any() and list_exceeded_resources(network.topology, self.plan.links)):
+            return False
+        if not self._can_size_in_epoch():  # Repairs would wait for two more planners.
+            return False
+        topology, change = create_transition(self.plan.topology, network.topology)
+        self._failover.assignments, self._relief = assignments, Relief()
+        self.set_topology(topology)
+        self._migration, self._may_migrate = CapacityMigration(self._planner, change), False
+        return True
+
+    def _finish_migration(self) -> None:
+        if self._migration is not None and self._migration.is_finished:
+            self.set_topology(compute_target_topology(self.plan))
+            self._may_migrate = False
 
     def _remove_retired_origins(self, now_s: float) -> None:
         """A new topology takes long to plan, so it waits until the last handover's streams run again."""
@@ -401,6 +442,7 @@ class PlanningEngine:
         yield self._repair_end_s, Cause.RELEASE
         yield self._event_s, Cause.DEMAND
         yield self._get_retirement_time_s(), Cause.REQUEST
+        yield None if self._migration is None else self._migration.deadline_s, Cause.REQUEST
         yield self._surge_s, Cause.DEMAND
         yield planner.demand.viewer_edges.get_deadline_s(), Cause.DEMAND
         yield planner.lost_origins.get_deadline_s(), Cause.RELEASE
@@ -572,6 +614,7 @@ class PlanningEngine:
         for row in np.flatnonzero(~is_published):
             channel = int(refusals["channel"][row])
             is_published[row] = self._planner.descriptors.adopted.get(channel) != self.plan.descriptors.get(channel)
+        self.withheld_refusals = refusals[~is_published]
         published_refusals: Table = refusals[is_published]
         return published_refusals
 
@@ -604,6 +647,8 @@ class PlanningEngine:
     def _select_topology(self, links: Table, refusals: Table) -> tuple[Topology, CapacityChange | None]:
         """Return the next epoch's topology: the planner's, once `links` fit it and the refused edges know."""
         plan, target = self.plan, self._planner.network.topology
+        if self._migration is not None:
+            return target, self._migration.change
         if target is plan.topology:
             return target, None
         epochs = self._acknowledgements.epochs

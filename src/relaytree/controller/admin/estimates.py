@@ -154,11 +154,14 @@ class _VirtualCluster:
             last_result = result
             if result.statistics.is_full and full_plan_count > 0:
                 full_plan_count, end_time_s = full_plan_count - 1, self._now_s + _RELEASE_DURATION_S
+            if engine.is_migration_running():
+                end_time_s = max(end_time_s, self._now_s + _JOIN_DURATION_S)
             if result.plan.directives.capacity_change is not None:
                 # Real senders release capacity only after the refusals, which are withheld while channels move.
                 self._enforcement_end_s = self._now_s + _JOIN_DURATION_S
             if self._now_s <= self._enforcement_end_s:
-                self.enforced_refusals = _merge_refusals(self.enforced_refusals, result.plan.refusals)
+                refusals = _merge_refusals(result.plan.refusals, engine.withheld_refusals)
+                self.enforced_refusals = _merge_refusals(self.enforced_refusals, refusals)
         return _describe_outcome(last_result)
 
 

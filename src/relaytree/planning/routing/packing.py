@@ -8,10 +8,11 @@ from numpy.typing import NDArray
 from relaytree.model.node_plan import NO_NODE
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.routing.node_trees import LABEL_DTYPE, MOVE_DTYPE, RESOURCE_DTYPE, apply_moves
-from relaytree.planning.routing.refusals import count_unserved_viewers
+from relaytree.planning.routing.refusals import count_unserved_viewers, find_unserved_pairs
 from relaytree.planning.routing.replanning import OPTIONS_DTYPE, update_channels
 from relaytree.planning.routing.site_graph import SiteGraph
 from relaytree.planning.routing.tree_editor import TreeEditor
+from relaytree.planning.tables.floors import release_floors
 from relaytree.planning.tables.links import relax_queue_delays, remove_overlaps
 from relaytree.planning.tables.network import Network
 from relaytree.planning.tables.state import DRAINED, REQUESTED, ROWS_PER_NODE, Records
@@ -123,6 +124,44 @@ class Packer:
             self._move_channels(overlap_expiry_s)
         if self._editor.now_s >= self._overlap_expiry_s:
             self._pending_routes = {}
+
+    def search_fitting_routes(self, capacities_kbps: NDArray[np.float64]) -> None:
+        """Prepare a migration after which the served pairs fit `capacities_kbps`, by node and then by hop."""
+        network, self._pending_routes, self._was_drained = self._network, {}, self._find_drained_resources()
+        node_count, spare_kbps = len(network.state.nodes), np.zeros(len(capacities_kbps))
+        is_exceeded = self._select_exceeded_resources(capacities_kbps)
+        if not is_exceeded.any():
+            return
+        channels = self._select_channels(
+            network.find_channels_on(*map(np.flatnonzero, np.split(is_exceeded, [node_count])))
+        )
+        old_routes, served_counts = network.copy_active_routes(channels), network.state.channels["served_count"].copy()
+        end_step_count = self._step_count + _MAX_MIGRATION_STEP_COUNT
+        for _ in range(_MAX_PACKINGS_PER_SEARCH):
+            snapshot = network.create_snapshot(channels)
+            release_floors(network)
+            network.state.flags[find_unserved_pairs(network, channels, REQUESTED)] &= ~np.uint8(REQUESTED)
+            self._editor.admit_channels(channels)
+            limits_kbps = np.split((capacities_kbps - spare_kbps).clip(0), [node_count])
+            network.state.nodes["egress_kbps"], network.state.hops["capacity_kbps"] = limits_kbps
+            routes, is_packed = self._search_routes(channels, end_step_count - self._step_count)
+            is_packed &= bool((network.state.channels["served_count"] >= served_counts).all())
+            network.restore_snapshot(snapshot)
+            if not is_packed:
+                return
+            is_moved = (routes != old_routes).any(axis=1)
+            pending_routes = dict(zip(channels[is_moved].tolist(), routes[is_moved], strict=True))
+            self._simulate_migration(pending_routes)
+            if not self._select_exceeded_resources(capacities_kbps).any():
+                self._pending_routes = pending_routes
+            spare_kbps = self._find_blocking_resource(pending_routes)
+            network.restore_snapshot(snapshot)
+            if self._pending_routes or self._step_count >= end_step_count:
+                return
+
+    def _select_exceeded_resources(self, capacities_kbps: NDArray[np.float64]) -> NDArray[np.bool_]:
+        tables = self._network.state.nodes, self._network.state.hops
+        return np.concatenate([each["used_kbps"] - each["floor_kbps"] for each in tables]).round() > capacities_kbps
 
     def _merge_trunk_branches(self, channels: NDArray[np.intp]) -> dict[int, _Routes]:
         """Return routes with one trunk branch per site, for those of `channels` that have several on a full trunk."""
