@@ -1,19 +1,57 @@
 """An origin that `drain` has called safe to stop."""
 
+import asyncio
+import os
+import signal
+
 import pytest
 
 from relaytree.client import Client, RequestError
 from tests.support.operator import Deployment
 from tests.support.small_network import SmallNetwork
+from tests.support.waiting import wait_until
 
 NODES = ["origin,studio,origin,100", "backup,studio,origin,100", "far-1,far,edge,100"]
 deployment = SmallNetwork(NODES, ["studio,far,5,1,50"], ["a,origin,200,25,1,1,backup"]).create_fixture()
 
 
-@pytest.mark.xfail(reason="G5", strict=True)
-async def test_safe_origin_serves_no_channel_that_starts_later(deployment: Deployment) -> None:
-    await deployment.operator.run_command("drain", "node:origin")
-    async with deployment.publish_frames("origin", "a"), Client(deployment.tokens.view) as client:
+async def is_served(deployment: Deployment) -> bool:
+    try:
+        async with Client(deployment.tokens.view) as client, client.subscribe(deployment.get_url("far-1"), "a"):
+            return True
+    except RequestError:
+        return False
+
+
+@pytest.mark.parametrize(("origin", "other_origin"), [("origin", "backup"), ("backup", "origin")])
+async def test_safe_origin_serves_no_channel_that_starts_later(deployment: Deployment, origin, other_origin) -> None:
+    await deployment.operator.run_command("drain", f"node:{origin}")
+    async with deployment.publish_frames(origin, "a"), Client(deployment.tokens.view) as client:
+        await asyncio.sleep(2)  # Longer than a failover.
         with pytest.raises(RequestError):
             async with client.subscribe(deployment.get_url("far-1"), "a"):
                 pass
+        await deployment.operator.run_command("drain", f"node:{origin}")
+        async with deployment.publish_frames(other_origin, "a"):
+            await wait_until(lambda: is_served(deployment))
+            async with deployment.watch_without_gaps("far-1", "a"):
+                os.kill(deployment.get_pid(origin), signal.SIGSTOP)
+
+
+async def test_undrain_starts_the_publisher_and_an_unsafe_drain_lets_it_reconnect(deployment: Deployment) -> None:
+    await deployment.operator.run_command("drain", "node:origin")
+    async with deployment.publish_frames("origin", "a"):
+        await deployment.operator.run_command("undrain", "node:origin")
+        await wait_until(lambda: is_served(deployment))
+        async with deployment.watch_without_gaps("far-1", "a"):
+            await deployment.operator.run_command("drain", "node:origin", expected_status=1)
+    await asyncio.sleep(1)
+    async with deployment.publish_frames("origin", "a"), deployment.watch_without_gaps("far-1", "a"):
+        pass
+    await asyncio.sleep(1)
+    await deployment.operator.run_command("drain", "node:backup")
+    async with deployment.publish_frames("backup", "a"):
+        await asyncio.sleep(2)
+        assert not await is_served(deployment)
+        await deployment.operator.run_command("undrain", "node:backup")
+        await wait_until(lambda: is_served(deployment), 3)

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from relaytree.model.directives import Directives
 from relaytree.model.reports import NodeReport
+from relaytree.model.route_senders import find_route_senders
 from relaytree.model.topology import Node, Topology
 from relaytree.runtime.config import assign_node_addresses
 from tests.support.plan_validation import PlanInspector
@@ -233,7 +234,6 @@ def test_move_off_a_stopping_relay_takes_the_standbys_spare_although_its_release
     assert get_relay_limit_kbps() > old_limit_kbps - 500  # Otherwise the standby would get that rate back.
 
 
-@pytest.mark.xfail(reason="T5", strict=True)
 def test_removed_relay_whose_address_is_reused_hands_over() -> None:
     driver, relay = start_full_chain(8)
     topology = assign_node_addresses(driver.plan.topology)
@@ -242,3 +242,6 @@ def test_removed_relay_whose_address_is_reused_hands_over() -> None:
     nodes = [replace(node, is_removed=index == relay) for index, node in enumerate(topology.nodes)]
     driver.engine.set_topology(replace(topology, nodes=(*nodes, replace(topology.nodes[relay], name="successor"))))
     assert any(result.plan.directives.cutover_channels for result in driver.run_for(10))
+    last_plan = [result.plan for result in driver.results if result.plan.topology.nodes[relay].is_retiring][-1]
+    assert not find_route_senders(last_plan)[:, [relay, len(nodes)]].any()  # The successor cannot run yet.
+    assert driver.plan.topology.nodes[relay].is_removed

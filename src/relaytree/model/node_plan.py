@@ -224,7 +224,11 @@ class NodePlan:
         """Return whether this node is the channel's active origin, and is not handing it over."""
         if (assignment := self._assignments.get(channel)) is None:
             return self.directory.channels[channel].origin == self.index
-        return assignment.node == self.index and not assignment.handover_epoch
+        return assignment.node == self.index and not (assignment.handover_epoch or self.is_channel_closed(channel))
+
+    def is_channel_closed(self, channel: int) -> bool:
+        """Return whether a publisher of `channel` stands by at this origin because of its drain."""
+        return self.is_drained and self.get_assignment(channel).is_closed
 
     def get_descriptor(self, channel: int) -> Descriptor:
         return self._descriptors.get(channel) or compute_declared_descriptor(self.directory.channels[channel])

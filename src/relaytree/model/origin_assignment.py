@@ -29,6 +29,8 @@ class OriginAssignment(msgspec.Struct, frozen=True, gc=False, array_like=True):
     # `apply` changed the `origin` of a channel with a `backup_origin`, and the new one has not been active since.
     is_origin_pending: bool = False
     handover_delay_ms: int = 0  # The delay of the channel's slowest path, or 0 for its delay bound.
+    # The channel had no publisher when `drain` called one of its origins safe to stop, so no drained origin starts it.
+    is_closed: bool = False
 
     def get_handover_delay_s(self, channel: Channel) -> float:
         """Return the time in which the last frame before a handover reaches every edge."""

@@ -48,6 +48,7 @@ from relaytree.planning.tables.state import ACTIVE, ADMITTED, WATCHED
 from relaytree.planning.topology_transition import (
     compute_target_topology,
     create_transition,
+    list_address_successors,
     list_exceeded_resources,
     list_retiring_nodes,
     retain_active_origins,
@@ -252,6 +253,11 @@ class PlanningEngine:
             self._directives = directives
             self._invalidate_availability()
         self._planner.evacuation.restart_passes()  # An operator repeats a drain to try it again.
+
+    def close_channels(self, channels: Sequence[int]) -> None:
+        """Set `OriginAssignment.is_closed` of these idle channels."""
+        self._failover.close_channels(self._planner.network.topology, channels)
+        self._invalidate_availability()
 
     def get_drain_progress(self) -> DrainProgress:
         is_moving = self._is_availability_stale or self._planner.evacuation.deadline_s is not None
@@ -562,6 +568,8 @@ class PlanningEngine:
             self._failover.replace_failed_origins(self._get_origin_inputs())
         if planner.lost_origins.update_origins(self._lost_nodes, now_s) or is_stale:
             slowness, stopping_nodes = planner.slow_links.slowness, self._draining_nodes | self._retiring_edges
+            if self._retiring_edges:
+                stopping_nodes |= list_address_successors(planner.network.topology)
             impaired_nodes, impaired_trunks = frozenset(slowness.nodes | stopping_nodes), slowness.trunks
             planner.update_availability(
                 self._lost_nodes, impaired_nodes, self._lost_trunks, impaired_trunks, directives

@@ -101,6 +101,14 @@ class OriginFailover:
                 changes[index] = replace(current, is_origin_pending=is_pending)
         self.assignments = self.assignments | changes
 
+    def close_channels(self, topology: Topology, indexes: Iterable[int]) -> None:
+        self.assignments = self.assignments | {
+            index: replace(
+                self.assignments.get(index) or OriginAssignment(topology.channels[index].origin), is_closed=True
+            )
+            for index in indexes
+        }
+
     def allow_retry(self) -> None:
         """Let the next `update_working_origins` repeat the trials that have failed."""
         self._is_retry_due = True
@@ -149,6 +157,8 @@ class OriginFailover:
         if report is not None and (start is None or start.incarnation == report.incarnation):
             has_publisher, has_accepted = index in self._published_channels[node], index in report.accepted_handovers
             final_sequence = report.final_sequences.get(index) if report.epoch >= current.handover_epoch else None
+        if current.is_closed and node in inputs.drained_nodes:
+            has_publisher = False
         fields = {"is_limited": index in self._limited_channels, "is_required": current.is_blocked, **fields}
         values = is_lost, node in inputs.drained_nodes, has_publisher, final_sequence, has_accepted
         return OriginState(*values, **fields if node == current.node else {})
@@ -159,6 +169,10 @@ class OriginFailover:
 
     def _select_assignment(self, inputs: OriginInputs, index: int, **fields: bool) -> OriginAssignment:
         channel, current = inputs.planner.network.topology.channels[index], self._get_assignment(inputs, index)
+        if current.is_closed:
+            is_started = self._get_state(inputs, index, current.node, {}).has_publisher
+            if is_started or inputs.drained_nodes.isdisjoint({current.node, channel.origin, channel.backup_origin}):
+                current = replace(current, is_closed=False)
         # One epoch may end a handover or begin one, but not both.
         if current.epoch > inputs.plan.epoch and self._is_sending(inputs, index):
             return current
@@ -205,7 +219,11 @@ class OriginFailover:
                 is_moving = (
                     current.handover_epoch or current.is_offered or current.is_blocked or current.is_origin_pending
                 )
-                if is_moving or (node := current.node) not in (channel.origin, channel.backup_origin):
+                if (
+                    is_moving
+                    or current.is_closed
+                    or (node := current.node) not in (channel.origin, channel.backup_origin)
+                ):
                     indexes.append(index)
                     continue
             is_sent = index in sent_channels.get(node, ()) and index not in self._limited_channels

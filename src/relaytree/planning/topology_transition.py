@@ -52,7 +52,20 @@ def list_retiring_nodes(topology: Topology, *roles: NodeRole) -> set[int]:
 def retain_active_origins(target: Topology, plan: Plan) -> Topology:
     """Return `target`, in which each removed origin that is still active in `plan` is only retiring."""
     indexes = (index for index in range(len(plan.topology.channels)) if not target.channels[index].is_removed)
-    return _retain_nodes(target, plan, set(map(plan.get_active_origin, indexes)) & _list_removed_nodes(target, plan))
+    origins = set(map(plan.get_active_origin, indexes)) & _list_removed_nodes(target, plan)
+    # An origin cannot hand over to a successor that waits for its address.
+    addresses = {node.address for node in target.nodes if not node.is_removed} - {None}
+    return _retain_nodes(target, plan, {node for node in origins if target.nodes[node].address not in addresses})
+
+
+def list_address_successors(topology: Topology) -> set[int]:
+    """Return the edges that have the address of a retiring node, and so cannot relay yet."""
+    addresses = {node.address for node in topology.nodes if node.is_retiring} - {None}
+    return {
+        index
+        for index, node in enumerate(topology.nodes)
+        if node.address in addresses and node.role == "edge" and not (node.is_retiring or node.is_removed)
+    }
 
 
 def retain_loaded_relays(target: Topology, plan: Plan, retired_edges: set[int]) -> Topology:
@@ -71,12 +84,11 @@ def retain_loaded_relays(target: Topology, plan: Plan, retired_edges: set[int]) 
 
 
 def _list_removed_nodes(target: Topology, plan: Plan) -> set[int]:
-    """Return the nodes that run in `plan` and that `target` removes, unless it reuses their address."""
-    addresses = {node.address for node in target.nodes if not node.is_removed} - {None}
+    """Return the nodes that run in `plan` and that `target` removes."""
     return {
         index
         for index, (old, new) in enumerate(zip(plan.topology.nodes, target.nodes, strict=False))
-        if new.is_removed and not (old.is_removed or new.address in addresses or index in plan.lost_nodes)
+        if new.is_removed and not (old.is_removed or index in plan.lost_nodes)
     }
 
 

@@ -81,6 +81,26 @@ def list_active_channels(plan: Plan, target: DrainTarget) -> list[int]:
     return [index for index, each in channels if not each.is_removed and plan.get_active_origin(index) in target.nodes]
 
 
+def find_closed_channels(plan: Plan) -> set[int]:
+    """Return the channels that their active origin does not publish because of its drain."""
+    assignments = plan.origin_assignments.items()
+    return {index for index, each in assignments if each.is_closed and each.node in plan.directives.drained_nodes}
+
+
+def list_unclosed_channels(plan: Plan, target: DrainTarget, reports: Mapping[int, NodeReport]) -> list[int]:
+    """Return the channels without any publisher that one at an origin of the target would start."""
+    published_channels = {
+        each for node in reports.keys() - plan.lost_nodes for each in reports[node].published_channels
+    }
+    closed_channels = {index for index, each in plan.origin_assignments.items() if each.is_closed}
+    return [
+        index
+        for index, each in enumerate(plan.topology.channels)
+        if not (each.is_removed or index in published_channels or index in closed_channels)
+        and target.nodes & {each.origin, each.backup_origin, plan.get_active_origin(index)}
+    ]
+
+
 def check_backup_origins(plan: Plan, target: DrainTarget) -> None:
     """Raise `InputError` if the target has only origins, and is the only origin of a channel."""
     if target.site is not None:
@@ -127,7 +147,9 @@ def describe_remaining_channels(
     if origin not in reports or reports[origin].epoch < drain_epoch:
         return _describe_unconfirmed_nodes(plan.topology, [origin], drain_epoch), False
     active_channels = set(list_active_channels(plan, DrainTarget(frozenset([origin]))))
-    used_channels = active_channels & {*reports[origin].published_channels, *watched_channels}
+    used_channels = active_channels & {*reports[origin].published_channels, *watched_channels} - find_closed_channels(
+        plan
+    )
     ready_channels = {each for node in reports.keys() - unavailable_nodes for each in reports[node].published_channels}
     unready_channels = used_channels - ready_channels
     channel_names = names.format_name_list(channels[each].name for each in unready_channels or used_channels)

@@ -16,6 +16,7 @@ import msgspec
 import numpy as np
 
 from relaytree.consensus.service import ReplicaService
+from relaytree.controller.admin.drains import find_closed_channels
 from relaytree.controller.admin.live_demand import get_live_demand
 from relaytree.controller.admin.names import format_name_list
 from relaytree.controller.planner.replica import PlannerReplica
@@ -129,7 +130,7 @@ def find_published_channels(plan: Plan, reports: Mapping[int, NodeReport]) -> se
         for node in reports.keys() - plan.lost_nodes
         for channel in (all_channels if reports[node].omits_publishers else reports[node].published_channels)
         if channel < len(plan.topology.channels) and plan.get_active_origin(channel) == node
-    }
+    } - find_closed_channels(plan)
 
 
 class HealthMonitor:

@@ -192,7 +192,13 @@ class AdminApi:
             return "the leader or its planning worker is changing", False
         watched_channels = np.flatnonzero(np.bincount(demand.channels[~np.isin(demand.edges, list(target.nodes))]))
         arguments = self._replica.get_reports(), set(watched_channels.tolist()), progress
-        return await asyncio.to_thread(drains.find_obstacle, plan, target, *arguments)
+        obstacle = await asyncio.to_thread(drains.find_obstacle, plan, target, *arguments)
+        if obstacle[0] is None and (channels := drains.list_unclosed_channels(plan, target, arguments[0])):
+            try:
+                await self._replica.planning.submit_change(WorkerState.close_channels, channels)
+            except OperationError as error:
+                return str(error), False
+        return obstacle
 
     async def _put_topology(self, request: web.Request) -> web.Response:
         is_dry_run = _parse_dry_run(request)

@@ -99,6 +99,10 @@ class WorkerState:
         self.engine = None
         gc.collect()  # An engine between two steps is part of a reference cycle, and its tables take gigabytes.
 
+    def close_channels(self, channels: list[int]) -> None:
+        if self.engine is not None:
+            self.engine.close_channels(channels)
+
     def run_step(self, inputs: PlanningInputs) -> StepResult:
         engine, entry = self.engine, None
         assert engine is not None and self.plan is not None

@@ -168,6 +168,7 @@ class ChannelInput:
         definition, active_origin = plan.directory.channels[self._channel], plan.get_assignment(self._channel).node
         self._declared_interval_s = 1 / definition.fps
         has_publisher = any(now_s < each.frame_time_s + PUBLISHER_IDLE_TIMEOUT_S for each in publishers)
+        has_publisher &= not plan.is_channel_closed(self._channel)
         if has_publisher != self._has_publisher:
             self._has_publisher = has_publisher
             self._data_plane.set_publisher_state(self._channel, has_publisher)
