@@ -13,6 +13,7 @@ it when no further channel can move. With 12 and 24 channels on trunks at 96%, `
 
 **Cost.** `apply` waits for the handover, and the topology is planned twice. The relay's own viewers still end at once.
 
-**Still open.** The relay does not retire if the same `apply` reuses its address, which two nodes cannot share. Use two `apply` commands.
+**A reused address** at first prevented the retirement. The relay now retires then too, and the edge that waits for its address relays nothing
+meanwhile.
 
 **Tests.** `test_child_leaves_a_removed_relay` in tests/end_to_end/test_confirmed_changes.py, and tests/planning/test_drains.py.
