@@ -53,6 +53,7 @@ streams back onto the trunk that they had left. Nodes took the headroom for a de
 **Cost.** Together with [K17](K17-join-headroom-is-short.md), 10% of curlew's bill with the traces, and 40% of curlew-300's, whose
 links are thin. A link with one variable stream costs nearly twice as much.
 
-**Limit.** No reservation covers every scene. A larger one, or one behind a resource above 95%, can still be late.
+**Limit.** No reservation covers every scene. A larger one, or one behind a resource above 95%, can still be late. Seed 61 is the latter:
+two relays were reserved to 99%, so their links had no scene headroom.
 
 **Tests.** `tests/planning/test_scene_headroom.py`, and the test above, which now passes.
