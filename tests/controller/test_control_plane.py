@@ -130,6 +130,13 @@ async def test_edge_starts_twice_during_a_long_planning_step_and_its_last_report
     await control_plane.wait_for_leader(has_pair_count(2), timeout_s=60)
 
 
+@pytest.mark.xfail(reason="K11", strict=True)
+async def test_origin_starts_during_a_long_planning_step(control_plane, monkeypatch):
+    await start_endless_planning_step(control_plane, monkeypatch)
+    node = await restart_node(control_plane, ORIGIN)
+    await wait_until(lambda: node.plan.epoch, 3)
+
+
 async def test_worker_that_spins_without_end_is_replaced(control_plane, monkeypatch):
     await start_endless_planning_step(control_plane, monkeypatch)
     monkeypatch.setattr(planning_loop, "WORKER_CPU_LIMIT_S", 2.0, raising=False)

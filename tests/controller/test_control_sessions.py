@@ -31,6 +31,9 @@ class ScriptedConnection:
             raise ConnectionResetError
         return message
 
+    def has_recent_data(self, _max_age_s: float) -> bool:
+        return False
+
     def close(self) -> None:
         self._messages.put_nowait(None)
 

@@ -72,3 +72,25 @@ async def test_epoch_that_is_saved_as_two_frontends_lose_the_leader_is_adopted_i
             await cluster.set_network_faults(NetworkFaults(cut_trunks=tuple((leader_site, site) for site in cut_sites)))
             assert await measure_adoption_duration_s(cluster, leader, edges) < 0.45
             await cluster.set_network_faults(NetworkFaults())
+
+
+def create_long_chain():
+    """Each site has a planner and a frontend, and `s2` is over 0.5 s from the others."""
+    trunks = [("cloud", "s0", 5, 0.1), ("s0", "s1", 5, 0.1), ("s1", "s2", 520, 0.1)]
+    return create_topology({"s0": 2, "s1": 2, "s2": 2}, trunks, channel_count=1)
+
+
+async def test_distant_frontend_and_replica_become_ready(tmp_path) -> None:
+    async with start_cluster(create_long_chain(), tmp_path / "cluster") as cluster:
+        processes = [*cluster.file.select_processes("planner"), *cluster.file.select_processes("frontend")]
+        statuses = await cluster.fetch_statuses(each.name for each in processes if each.site == "s2")
+        assert len(statuses) == 2 and all(each.get("saved_epoch") or each["epoch"] for each in statuses.values())
+
+
+@pytest.mark.xfail(reason="B8", strict=True, raises=AssertionError)
+async def test_distant_edge_is_ready_within_two_seconds_of_its_restart(tmp_path) -> None:
+    async with start_cluster(create_long_chain(), tmp_path / "cluster") as cluster:
+        cluster.signal_process("s2-0", signal.SIGKILL)
+        await cluster.start_process("s2-0")
+        await asyncio.sleep(2)
+        assert await cluster.fetch_unready_reason("s2-0") is None

@@ -51,8 +51,17 @@ class RateLimitedProxy:
 
 @pytest.mark.parametrize("name", ["a-1", "frontend-1"])
 async def test_restarted_process_receives_a_large_snapshot(tmp_path, name) -> None:
+    await assert_ready_after_restart(tmp_path, name, 20_000, RATE_BYTES_PER_S)
+
+
+@pytest.mark.parametrize(("name", "channel_count", "bytes_per_s"), [("a-1", 800, 5000), ("frontend-1", 1000, 10_000)])
+async def test_snapshot_arrives_if_its_tls_records_outlast_the_timeout(tmp_path, name, channel_count, bytes_per_s):
+    await assert_ready_after_restart(tmp_path, name, channel_count, bytes_per_s)
+
+
+async def assert_ready_after_restart(tmp_path, name: str, channel_count: int, bytes_per_s: float) -> None:
     deployment, proxy, generator = Deployment(tmp_path), RateLimitedProxy(), random.Random(1)
-    topology = create_topology({"a": 3}, [("cloud", "a", 5, 0.5)], channel_count=20_000)
+    topology = create_topology({"a": 3}, [("cloud", "a", 5, 0.5)], channel_count)
     nodes = [replace(each, address=f"{deployment.host}:{10_000 + index}") for index, each in enumerate(topology.nodes)]
     channels = [replace(each, name=f"c{generator.randbytes(45).hex()}") for each in topology.channels]
     topology = replace(topology, nodes=tuple(nodes), channels=tuple(channels))
@@ -71,7 +80,7 @@ async def test_restarted_process_receives_a_large_snapshot(tmp_path, name) -> No
             deployment.start_process(process, *values, *(["--first-start"] if process in deployment.planners else []))
         await deployment.wait_until_ready(*options)
         deployment.kill_process(name)
-        proxy.bytes_per_s, deadline_s = RATE_BYTES_PER_S, time.monotonic() + READINESS_TIMEOUT_S
+        proxy.bytes_per_s, deadline_s = bytes_per_s, time.monotonic() + READINESS_TIMEOUT_S
         deployment.start_process(name, *options[name])
         while not await deployment.fetch_document(name, "/readyz"):
             assert time.monotonic() < deadline_s, f"{name} is not ready after {proxy.limited_size_bytes} bytes"

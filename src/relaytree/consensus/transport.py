@@ -12,6 +12,7 @@ import math
 import time
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 import structlog
@@ -33,7 +34,7 @@ from relaytree.runtime.config import (
     load_current_endpoint,
     load_planner_address,
 )
-from relaytree.runtime.messages import MessageConnection, MessageError, MessageProtocol, connect
+from relaytree.runtime.messages import MessageConnection, MessageError, MessageProtocol, connect, connect_with_retries
 from relaytree.runtime.tls import Identity, load_credentials
 
 MAX_MESSAGE_BYTES = 1 << 30
@@ -133,7 +134,7 @@ class Transport:
         replica = self._replicas[peer]
         while True:
             try:
-                async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                async with asyncio.timeout(None if sender.frontend is None else CONNECT_TIMEOUT_S):
                     connection = await self._open_connection(replica, sender.frontend)
             except OSError as error:
                 _logger.debug("replica_unreachable", replica=replica.name, error=str(error))
@@ -144,8 +145,10 @@ class Transport:
     async def _open_connection(self, replica: Endpoint, frontend: Endpoint | None) -> MessageConnection[None]:
         identity, source_host = Identity("planner", replica.name), self._options.source_host
         if frontend is None:
-            address = load_planner_address(self._options.config_directory, replica)
-            return await connect(address, self._credentials, PROTOCOL, identity, source_host)
+            get_address = partial(load_planner_address, self._options.config_directory, replica)
+            return await connect_with_retries(
+                get_address, self._credentials, PROTOCOL, identity, source_host, CONNECT_TIMEOUT_S
+            )
         frontend = load_current_endpoint(self._options.config_directory, frontend)
         frontend_identity = Identity("frontend", frontend.name)
         tunnel = await connect(frontend.address, self._credentials, TUNNEL_PROTOCOL, frontend_identity, source_host)

@@ -30,6 +30,7 @@ Received = TypeVar("Received")
 ClientMessage = TypeVar("ClientMessage")
 ServerMessage = TypeVar("ServerMessage")
 
+_TCP_INFO_RECEIVE_AGE = struct.Struct("=52xI")  # tcpi_last_data_recv
 _encoder = msgspec.msgpack.Encoder()
 _protocol_name_decoder = msgspec.msgpack.Decoder(str)
 _logger = structlog.get_logger()
@@ -102,6 +103,16 @@ class MessageConnection(Generic[Received]):
             self._writer.write(encoded_message[offset : offset + SLICE_SIZE_BYTES])
             await self._writer.drain()
             await asyncio.sleep(0)
+
+    def has_recent_data(self, max_age_s: float) -> bool:
+        """Return whether a byte has arrived within `max_age_s`. On a slow path, even one TLS record takes longer."""
+        if self.is_closed or (tcp_socket := self._writer.get_extra_info("socket")) is None:
+            return False
+        try:
+            info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_RECEIVE_AGE.size)
+        except OSError:  # The socket closes before its TLS transport.
+            return False
+        return bool(_TCP_INFO_RECEIVE_AGE.unpack(info)[0] < 1000 * max_age_s)
 
     def set_silence_timeout(self, timeout_s: int) -> None:
         """Make the kernel reset the connection once the peer's host has acknowledged nothing for `timeout_s`."""
@@ -213,6 +224,34 @@ async def connect(
     async with asyncio.timeout(timeout_s):
         reader, writer = await open_streams(address, source_host, credentials.client_context)
     return _start_protocol(reader, writer, protocol, [expected_peer])
+
+
+async def connect_with_retries(
+    get_address: Callable[[], str],
+    credentials: Credentials,
+    protocol: MessageProtocol[ClientMessage, ServerMessage],
+    expected_peer: Identity,
+    source_host: str | None,
+    retry_interval_s: float,
+) -> MessageConnection[ServerMessage]:
+    """Like `connect`, with a further attempt after each `retry_interval_s`. The first one that ends decides.
+
+    A new attempt succeeds soon after a heal, and the earlier ones continue because a long path needs more time.
+    """
+    attempts: list[asyncio.Task[Streams]] = []
+    try:
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
+            while not (finished := [each for each in attempts if each.done()]):
+                opening = open_streams(get_address(), source_host, credentials.client_context)
+                attempts.append(asyncio.create_task(opening))
+                await asyncio.wait(attempts, timeout=retry_interval_s, return_when=asyncio.FIRST_COMPLETED)
+        attempts.remove(finished[-1])
+        # Only this attempt names its protocol, so no other one replaces it at the server.
+        return _start_protocol(*finished[-1].result(), protocol, [expected_peer])
+    finally:
+        for attempt in attempts:
+            if not attempt.cancel() and not attempt.cancelled() and attempt.exception() is None:
+                attempt.result().writer.transport.abort()
 
 
 async def start_client_session(

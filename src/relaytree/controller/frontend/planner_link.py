@@ -94,7 +94,12 @@ class PlannerLink:
             await asyncio.sleep(PLANNER_HEARTBEAT_INTERVAL_S)
 
     def handle_tick(self, now_s: float) -> None:
-        if self.connection is not None and now_s - self._last_message_time_s > PLANNER_SILENCE_TIMEOUT_S:
+        is_overdue = now_s - self._last_message_time_s > PLANNER_SILENCE_TIMEOUT_S
+        if (
+            self.connection is not None
+            and is_overdue
+            and not self.connection.has_recent_data(PLANNER_SILENCE_TIMEOUT_S)
+        ):
             self.connection.close()
         if now_s >= self._next_heartbeat_time_s:
             self.flush_pending()

@@ -33,10 +33,12 @@ async def serve_frontend(options: ProcessOptions) -> None:
     config = load_config(options.config_directory)
     credentials = load_credentials(options.config_directory, options.name)
 
-    async def connect_planner(planner: Endpoint, timeout_s: float) -> messages.MessageConnection[PlannerMessage]:
+    async def connect_planner(planner: Endpoint, retry_interval_s: float) -> messages.MessageConnection[PlannerMessage]:
         identity = Identity("planner", planner.name)
-        address = load_planner_address(options.config_directory, planner)
-        return await messages.connect(address, credentials, FRONTEND_PROTOCOL, identity, options.source_host, timeout_s)
+        get_address = partial(load_planner_address, options.config_directory, planner)
+        return await messages.connect_with_retries(
+            get_address, credentials, FRONTEND_PROTOCOL, identity, options.source_host, retry_interval_s
+        )
 
     def get_unready_reason() -> Refusal | None:
         if frontend.distributor.builder is None:

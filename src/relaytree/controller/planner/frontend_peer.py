@@ -52,7 +52,8 @@ class FrontendPeer:
             raise errors.exceptions[0] from None
 
     def handle_tick(self, now_s: float, leader_name: str | None) -> None:
-        if now_s - self._last_message_time_s > PLANNER_SILENCE_TIMEOUT_S:
+        is_overdue = now_s - self._last_message_time_s > PLANNER_SILENCE_TIMEOUT_S
+        if is_overdue and not self.connection.has_recent_data(PLANNER_SILENCE_TIMEOUT_S):
             self.connection.close()
         elif now_s >= self._next_heartbeat_time_s:
             self._next_heartbeat_time_s = now_s + PLANNER_HEARTBEAT_INTERVAL_S

@@ -338,7 +338,8 @@ class SessionPool:
         self._start_response_timer(session, RESPONSE_CHECK_INTERVAL_S)
         if now_s - due_time_s < RESPONSE_CHECK_INTERVAL_S:  # After a stall, the answer may be waiting to be read.
             self._update_tunnel_requirement()
-            if min(session.get_waiting_time_s(now_s), now_s - session.progress_time_s) >= timeout_s:
+            is_overdue = min(session.get_waiting_time_s(now_s), now_s - session.progress_time_s) >= timeout_s
+            if is_overdue and (is_short or not session.connection.has_recent_data(timeout_s)):
                 if session not in self._tunnels:
                     self._timed_out_frontends.add(session.route)
                 session.connection.close()
