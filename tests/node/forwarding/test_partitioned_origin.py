@@ -40,6 +40,12 @@ def test_edges_that_missed_a_failover_continue_with_live_frames(duration_s):
     assert max(sink.max_delay_s for sink in sinks) < DELAY_BOUND_S
 
 
+@pytest.mark.parametrize("duration_s", [0.6, 1.2, 2.5])
+def test_edges_that_did_not_notice_their_partition_continue_with_live_frames(duration_s):
+    sinks, _ = run_missed_failover(duration_s, has_leader=True)
+    assert max(sink.max_delay_s for sink in sinks) < DELAY_BOUND_S
+
+
 def test_edges_that_only_skip_the_epoch_of_a_failover_get_its_first_frame():
     sinks, _ = run_missed_failover(0.2, has_leader=True)
     assert all((sink.gaps[0].last_sequence + 1) % 2**32 == 0 for sink in sinks)

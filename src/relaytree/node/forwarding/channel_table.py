@@ -137,6 +137,12 @@ class ChannelTable:
             _, self.expired_sequences, end_position = checkpoints.popleft()
             self._drop_buffers(end_position)
 
+    def has_advanced_since(self, slot: int, time_s: float) -> bool:
+        """Return whether a checkpoint after `time_s` has a lower last sequence number than the present one."""
+        checkpoint = next((each for each in self._checkpoints if each.time_s >= time_s), None)
+        sequences = () if checkpoint is None else checkpoint.last_sequences
+        return slot < len(sequences) and sequences[slot] < self.last_sequences[slot]
+
     def _drop_buffers(self, end_position: int) -> None:
         count = bisect_right(self._buffer_positions, end_position - 1)
         del self._buffers[:count], self._buffer_positions[:count]

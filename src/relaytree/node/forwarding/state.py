@@ -340,6 +340,7 @@ class Channel:
     is_shed: bool = False  # An overload has removed its parent, and its viewers and children are not yet ended.
     # The former origin has served it until a failover's late adoption, so the new one's earlier frames are repetitions.
     has_missed_failover: bool = False
+    was_live_at_failover: bool = False  # The next grant shows whether that adoption was late.
     is_held: bool = False  # The node's own overload keeps it from asking any parent.
     refusal: Refusal | None = None  # Why the last request failed.
     is_blocked: bool = False  # Every parent was tried since the channel was last healthy.

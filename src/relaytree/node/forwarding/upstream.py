@@ -209,6 +209,10 @@ class UpstreamManager:
         loss_age_s = 0.0 if channel.loss_time_s is None else self._node.clock() - channel.loss_time_s
         was_served = channel.last_parent != NO_NODE and loss_age_s < timing.OVERLAP_DURATION_S
         channel.has_missed_failover = is_late and was_served and not assignment.last_sequence
+        max_silence_s = 2 * timing.SUSPICION_TIMEOUT_S + 1 / self._node.plan.directory.channels[channel.index].fps
+        min_frame_time_s = self._node.clock() - max_silence_s
+        was_live = was_served and channel.buffer.table.has_advanced_since(channel.buffer.slot, min_frame_time_s)
+        channel.was_live_at_failover = was_live and not assignment.last_sequence
         for upstream in reversed(channel.get_upstreams()):
             self.close_upstream(upstream)
         channel.watermark, channel.loss_time_s = watermark, None
@@ -293,8 +297,9 @@ class UpstreamManager:
         if channel.listener is None and not channel.queues:  # No stream lacks the frames before the grant.
             channel.buffer.take_new_holes()
         if previous is None or not previous.is_healthy:
-            replay_limit = live_sequence + 1 if channel.has_missed_failover else grant.replay_limit
-            channel.has_missed_failover = False
+            is_repetition = channel.has_missed_failover or self._is_late_failover(channel, grant)
+            replay_limit = live_sequence + 1 if is_repetition else grant.replay_limit
+            channel.has_missed_failover = channel.was_live_at_failover = False
             channel.buffer.abandon_frames_before(replay_limit)
             replays.forward_replay_limit(node, channel)
         channel.tried_parents.clear()
@@ -306,6 +311,16 @@ class UpstreamManager:
         if channel.watcher is not None and (channel.listener is None or channel.loss_time_s is not None):
             channel.listener = channel.watcher
             channel.listener.handle_grant(live_sequence)
+
+    def _is_late_failover(self, channel: Channel, grant: Grant) -> bool:
+        """Return whether the new origin's first frames would be late for streams that the former one kept live."""
+        if not channel.was_live_at_failover:
+            return False
+        plan, definition = self._node.plan, self._node.plan.directory.channels[channel.index]
+        first_sequence = plan.get_assignment(channel.index).epoch << EPOCH_SHIFT
+        age_s = (grant.state.last_sequence - first_sequence) / definition.fps
+        is_retained_gop = grant.keyframe_sequence == first_sequence  # It is numbered at once, and players require it.
+        return not is_retained_gop and 1000 * age_s + grant.delay_ms > definition.delay_bound_ms
 
     def _adopt_slowness(self, upstream: Upstream, is_parent_path_slow: bool, age_ms: int | None = None) -> None:
         node, link, now_s = self._node, upstream.link, self._node.clock()

@@ -70,7 +70,8 @@ def is_frame_missing(channel: Channel, last_sequence: int, purpose: Purpose = Pu
 def request_frames(node: NodeState, channel: Channel, now_s: float) -> None:
     """Send the channel's ranges to its parent if they have changed. The request replaces the previous one."""
     upstream = channel.active if channel.is_healthy else channel.candidate
-    if upstream is None or upstream.phase in (Phase.PREPARING, Phase.READY) or channel.has_missed_failover:
+    may_skip_frames = channel.has_missed_failover or channel.was_live_at_failover
+    if upstream is None or upstream.phase in (Phase.PREPARING, Phase.READY) or may_skip_frames:
         return
     ranges = [each for each in channel.missing_ranges if _is_request_useful(node, upstream, each, now_s)]
     _send_request(node, upstream, ranges, now_s)
