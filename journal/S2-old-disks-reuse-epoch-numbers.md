@@ -20,8 +20,8 @@ wall clock alone would exclude it, but at 100 a second the 31 bits last 248 days
 
 **Second fix.** On real planners with no other process, a first start, two restores and another first start ended at epochs 2, 8,805, 7,581
 and 1. All of these replace only the data directory, so each planner now records its highest saved epoch in its process directory. The file is a
-witness, and votes carry it to the candidate, so one surviving file suffices. It costs one synced write of 128 bytes per epoch, which no
-epoch waits for.
+witness, and votes carry it to the candidate, so one surviving file suffices. It costs one synced write of 128 bytes
+[each second](C1-few-epochs-on-a-busy-host.md), which no epoch waits for.
 
 A restart's skip also used up the clock margin of a following restore, which then skipped about 100 numbers where 679ea37 documented 6,000.
 A restore, a majority of empty disks and a later witness now always get the whole margin. The cap is half of the numbers below 2^31, which for

@@ -10,10 +10,12 @@ from pathlib import Path
 import pytest
 
 from relaytree.consensus import arrival_time
+from relaytree.consensus.election import MAX_EPOCHS_PER_S
 from relaytree.consensus.log import Log
 from relaytree.consensus.protocol import Message
 from relaytree.consensus.storage import DAMAGED_SUFFIX, DATABASE_FILE, Storage
 from relaytree.consensus.transport import PROTOCOL, Transport
+from relaytree.consensus.witness_file import WitnessFile
 from relaytree.model.errors import InputError
 from tests.support.replicas import RecordingApplication, ReplicaGroup, flip_write_ahead_log_bit
 from tests.support.waiting import wait_until
@@ -282,6 +284,21 @@ async def test_second_recovery_reuses_no_number_if_one_planner_keeps_its_process
     monkeypatch.setattr(time, "time", lambda: get_time_s() + 3600)
     await replace_data_directories(group, second_copy_name)
     assert (await group.save_payload(b"second recovery")).epoch > used_epoch
+
+
+async def test_highest_epoch_is_written_in_batches_and_lags_by_less_than_a_skip_allows(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("relaytree.consensus.service.WITNESS_INTERVAL_S", 3600, raising=False)
+    group, recorded_epochs = ReplicaGroup(tmp_path), set()
+    group.start_replicas(0, 1, 2, is_first_start=True)
+    for _ in range(MAX_EPOCHS_PER_S + 10):
+        epoch = (await group.save_payload(b"payload")).epoch
+        recorded_epochs.add(WitnessFile(group.config_directory / "processes/planner-0").epoch)
+    await group.wait_for_convergence(epoch)
+    await wait_until(lambda: WitnessFile(group.config_directory / "processes/planner-0").epoch > epoch - 50)
+    await group.stop_replicas(0, 1, 2)
+    assert len(recorded_epochs) < 10
 
 
 async def test_unwritable_record_of_the_highest_epoch_stops_nothing(tmp_path: Path) -> None:

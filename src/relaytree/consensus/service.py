@@ -6,6 +6,7 @@ import random
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Literal, Protocol
 
@@ -20,7 +21,7 @@ from relaytree.consensus.state import DurableState
 from relaytree.consensus.storage import DamagedStorageError, Storage
 from relaytree.consensus.timing import COMPACTION_DELAY_S, QUORUM_TIMEOUT_S, TICK_INTERVAL_S
 from relaytree.consensus.transport import PROTOCOL, Transport
-from relaytree.consensus.witness_file import WitnessFile
+from relaytree.consensus.witness_file import MAX_WITNESS_LAG, WITNESS_INTERVAL_S, WitnessFile
 from relaytree.consensus.witnesses import Witnesses
 from relaytree.model.credentials import Credential
 from relaytree.model.errors import InputError, unwrap_expected_errors
@@ -377,6 +378,9 @@ class ReplicaService:
         while True:
             await self._wait_until(lambda: self._applied.epoch > self._witness_file.epoch)
             await asyncio.to_thread(self._witness_file.store_epoch, self._applied.epoch, self._applied.epoch_hash)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(WITNESS_INTERVAL_S):
+                    await self._wait_until(lambda: self._applied.epoch > self._witness_file.epoch + MAX_WITNESS_LAG)
 
     def _record_stored_epochs(self, entries: list[Entry]) -> None:
         for entry in entries:

@@ -39,7 +39,6 @@ from relaytree.model.errors import InputError, OperationError
 from relaytree.model.plan import Plan, Table
 from relaytree.model.refusal import describe_refusal
 from relaytree.model.topology import Topology
-from relaytree.planning.result import DrainProgress
 from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.topology_transition import compute_target_topology, list_exceeded_resources, list_retiring_nodes
 from relaytree.runtime.authorization import list_initial_credentials
@@ -111,7 +110,7 @@ class AdminApi:
                 plan = await self._get_confirmed_plan()
                 topology, directives = create_change(plan)
                 new_topology = None if topology is plan.topology else topology
-                epoch = await self._replica.planning.submit_change(_set_engine_inputs, new_topology, directives)
+                epoch = await self._replica.planning.submit_change(WorkerState.apply_change, new_topology, directives)
             log_change(request, "saved", epoch=epoch, **msgspec.to_builtins(log_fields))
             return epoch
 
@@ -185,7 +184,7 @@ class AdminApi:
     ) -> tuple[str | None, bool]:
         """Return why the drained `target` is not safe to stop, and whether nothing can replace it."""
         try:
-            progress = await self._replica.planning.call_worker(_get_drain_progress)
+            progress = await self._replica.planning.call_worker(WorkerState.get_drain_progress)
         except OperationError:
             progress = None
         if progress is None:
@@ -352,18 +351,6 @@ async def _handle_change(
 ) -> web.Response:
     with log_failed_change(request):
         return await handler(request)
-
-
-def _set_engine_inputs(state: WorkerState, topology: Topology | None, directives: Directives) -> None:
-    if state.engine is None:
-        raise InputError("the planner stopped leading before the change; nothing was saved")
-    if topology is not None:
-        state.engine.set_topology(topology)
-    state.engine.set_directives(directives)
-
-
-def _get_drain_progress(state: WorkerState) -> DrainProgress | None:
-    return None if state.engine is None else state.engine.get_drain_progress()
 
 
 def _parse_dry_run(request: web.Request) -> bool:

@@ -25,10 +25,12 @@ from relaytree.controller.lifecycle import reduce_garbage_collection
 from relaytree.controller.planner.report_table import collect_demand
 from relaytree.model.control_messages import SequencedReport
 from relaytree.model.credentials import Credential
+from relaytree.model.directives import Directives
 from relaytree.model.errors import InputError
 from relaytree.model.plan import Plan, create_empty_plan
 from relaytree.model.plan_delta import apply_delta, compute_delta, decode_delta, encode_delta
 from relaytree.model.topology import Topology
+from relaytree.planning.result import DrainProgress
 from relaytree.planning.settings import PlannerSettings
 from relaytree.runtime.process_control import set_parent_death_signal
 
@@ -56,7 +58,10 @@ class StepResult(NamedTuple):
 
 
 class WorkerState:
-    """The first argument of every call. A follower's `engine` only follows the saved plan."""
+    """The first argument of every call. A follower's `engine` only follows the saved plan.
+
+    Calls are its methods, because no epoch is planned while the worker imports the module of any other function.
+    """
 
     def __init__(self) -> None:
         self.settings = PlannerSettings()
@@ -102,6 +107,16 @@ class WorkerState:
     def close_channels(self, channels: list[int]) -> None:
         if self.engine is not None:
             self.engine.close_channels(channels)
+
+    def apply_change(self, topology: Topology | None, directives: Directives) -> None:
+        if self.engine is None:
+            raise InputError("the planner stopped leading before the change; nothing was saved")
+        if topology is not None:
+            self.engine.set_topology(topology)
+        self.engine.set_directives(directives)
+
+    def get_drain_progress(self) -> DrainProgress | None:
+        return None if self.engine is None else self.engine.get_drain_progress()
 
     def run_step(self, inputs: PlanningInputs) -> StepResult:
         engine, entry = self.engine, None
