@@ -307,3 +307,20 @@ async def test_concurrent_requests_share_one_lookup(monkeypatch):
         monkeypatch.setattr(socket, "getaddrinfo", record_lookup)
         await asyncio.gather(*(open_stream() for _ in range(20)))
     assert hosts == ["metro.localhost"]
+
+
+async def test_move_that_starts_before_the_first_frame_skips_none():
+    move_requested = asyncio.Event()
+
+    async def send_first_stream(request):
+        response = await start_stream(request, MOVE_RECORD)
+        await move_requested.wait()
+        await response.write(encode_frames(1))
+        return response
+
+    async def send_next_stream(request):
+        move_requested.set()
+        return await start_stream(request, encode_frames(*range(int(request.query.get("after", 4)) + 1, 9)))
+
+    async with follow_scripted_edge(send_first_stream, send_next_stream, send_next_stream) as records:
+        assert [(await anext(records)).sequence for _ in range(3)] == [1, 2, 3]

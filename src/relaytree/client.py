@@ -293,10 +293,15 @@ class _ChannelFollower:
                 has_progressed, self._failed_url = False, None
                 with closing(subscription), suppress(*_NETWORK_ERRORS):
                     while records := await self._read_records(subscription):
+                        should_move = any(record.kind == RecordKind.MOVE for record in records)
+                        has_move_without_after = self._after is None and self._move_task is not None
                         for new_record in filter(None, map(self._accept_record, records)):
                             has_progressed = True
                             yield new_record
-                        if self._check_move(any(record.kind == RecordKind.MOVE for record in records)):
+                        if has_move_without_after and self._after is not None:  # It may start above `_after` + 1.
+                            await self._cancel_move()
+                            should_move = True
+                        if self._check_move(should_move):
                             break
                 self._record_failure(subscription)
                 if not has_progressed:

@@ -766,3 +766,16 @@ def test_redirected_resume_of_an_expired_frame_gets_its_gap() -> None:
     edge.grant()
     live = edge.create_frames(2)
     assert sink.items == [Gap(missed[0], missed[-1]), *live]
+
+
+@pytest.mark.parametrize("path_delay_s", [0.3, pytest.param(0.005, marks=pytest.mark.xfail(reason="X1", strict=True))])
+def test_fall_of_the_frame_rate_does_not_expire_a_buffered_resume(path_delay_s: float) -> None:
+    edge, live = Edge(path_delay_s=path_delay_s), []
+    missed = edge.create_frames(25, is_delivered=False)
+    sink = edge.add_viewer(after=missed[0] - 1)
+    edge.grant()
+    for _ in range(5):
+        edge.clock.advance(0.12)
+        live += edge.create_frames(1)
+    edge.deliver_frames(missed)
+    assert sink.items == missed + live

@@ -186,7 +186,7 @@ class Admission:
                 viewer.was_expired_at_request = expiry_time_s <= viewer.arrival_time_s
             elif self._compute_age_s(first_sequence, is_extrapolated=False) > max_age_s:
                 viewer.was_expired_at_request = True
-            elif now_s >= viewer.replay_time_s + OVERLAP_DURATION_S or sequence <= self._starved_sequence:
+            elif self._is_replay_starved(viewer, now_s) or sequence <= self._starved_sequence:
                 # A parent holds queued frames beyond their expiry. That must not delay the retry of a starved replay.
                 while sequence in frames:
                     sequence += 1
@@ -196,6 +196,12 @@ class Admission:
                     viewer.was_expired_at_request = False
                     self._starved_sequence = max(self._starved_sequence, sequence)
         return bool(viewer.was_expired_at_request)
+
+    def _is_replay_starved(self, viewer: Viewer, now_s: float) -> bool:
+        """The first replayed frame can take a round trip to the origin, but the answer is due at its timeout."""
+        min_time_s = viewer.replay_time_s + OVERLAP_DURATION_S
+        deadline_s = min(min_time_s + self._liveness.get_round_trip_s(), viewer.request_time_s + ADMISSION_TIMEOUT_S)
+        return now_s >= max(min_time_s, deadline_s)
 
     def _read_frame_times(self) -> list[tuple[int, float]]:
         if self._frame_times_s is None:

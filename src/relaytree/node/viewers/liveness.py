@@ -135,6 +135,9 @@ class LivenessEstimator:
     def is_fresh(self, now_s: float) -> bool:
         return now_s - self.live_time_s < PARENT_TIMEOUT_S
 
+    def get_round_trip_s(self) -> float:
+        return 2 * self._path_delay_s
+
     def record_frame(
         self,
         origin_time_us: int,
