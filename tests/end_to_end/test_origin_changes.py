@@ -197,3 +197,25 @@ async def test_player_decodes_the_standby_encoder_within_two_seconds(cluster, or
             await process.communicate()
     print(f"the player stalled for {np.diff(times_s[False][-CHANNEL.fps :] + times_s[True]).max():.2f} s")
     assert times_s[False][-1] <= times_s[True][0] < times_s[False][4 * CHANNEL.fps - 1] + RECOVERY_LIMIT_S
+
+
+@pytest.mark.parametrize("is_leader_paused", [False, True])
+async def test_drain_outlasts_a_planner_outage_during_its_handover(broadcast: Broadcast, is_leader_paused) -> None:
+    cluster = broadcast.cluster
+    statuses = await cluster.fetch_statuses(each.name for each in cluster.file.select_processes("planner"))
+    planners = sorted(statuses, key=lambda name: statuses[name]["role"] != "leader")
+    paused_planners = planners[:2] if is_leader_paused else planners[1:]
+    async with cluster.session.put(f"{cluster.urls[planners[0]]}/v1/drains/node:main") as response:
+        response.raise_for_status()
+    async with asyncio.timeout(15):
+        while (await cluster.fetch_statuses(["main"]))["main"]["publishers"][CHANNEL.name]["is_active"]:
+            await asyncio.sleep(0.005)
+    for name in paused_planners:
+        cluster.signal_process(name, signal.SIGSTOP)
+    await asyncio.sleep(4)
+    for name in paused_planners:
+        cluster.signal_process(name, signal.SIGCONT)
+    for records in broadcast.records.values():
+        resumed_frames = [new[1] for old, new in itertools.pairwise(records) if new[0] - old[0] > 0.9]
+        assert [each.is_keyframe for each in resumed_frames] == [True]
+    await broadcast.assert_takeover("backup", expected_gap_count=0)

@@ -84,3 +84,16 @@ def test_planned_change_waits_for_the_last_sequence_number(driver: EngineDriver,
     report_publishers(driver, ORIGIN, [0, 1], final_sequences={channel: 77})
     assert get_roots(driver, channel) == {BACKUP}
     assert driver.plan.origin_assignments[channel] == OriginAssignment(BACKUP, driver.plan.epoch, 77)
+
+
+def test_canceled_handover_is_offered_again(driver: EngineDriver) -> None:
+    driver.engine.set_directives(Directives(drained_nodes=frozenset([ORIGIN])))
+    driver.settle(0)
+    report_publishers(driver, BACKUP, [0], accepted_handovers=[0])
+    driver.settle(0)
+    handover_epoch = driver.plan.origin_assignments[0].handover_epoch
+    report_publishers(driver, BACKUP, [0])
+    report_publishers(driver, ORIGIN, [0, 1], final_sequences={0: 77}, canceled_handovers=(0,))
+    driver.settle(3)
+    assignment = driver.plan.origin_assignments[0]
+    assert (assignment.node, assignment.is_offered) == (ORIGIN, True) and assignment.epoch > handover_epoch > 0

@@ -150,6 +150,7 @@ class NodePlan:
         self._assignments: dict[int, OriginAssignment] = {}
         # By channel: a lost epoch in which it had another assignment. It is not published until it has a later one.
         self.assignment_conflicts: dict[int, int] = {}
+        self.canceled_handovers: dict[int, int] = {}  # By channel: the `handover_epoch` that this node has canceled.
         self.channel_epochs: dict[int, int] = {}  # By channel that was added while this process ran: its first epoch.
         # Called in reverse order while the previous directory is still valid. Each discards its state of the indexes.
         self.stale_index_callbacks: list[Callable[[StaleIndexes], None]] = []
@@ -224,7 +225,8 @@ class NodePlan:
         """Return whether this node is the channel's active origin, and is not handing it over."""
         if (assignment := self._assignments.get(channel)) is None:
             return self.directory.channels[channel].origin == self.index
-        return assignment.node == self.index and not (assignment.handover_epoch or self.is_channel_closed(channel))
+        is_handing_over = assignment.handover_epoch not in (0, self.canceled_handovers.get(channel))
+        return assignment.node == self.index and not (is_handing_over or self.is_channel_closed(channel))
 
     def is_channel_closed(self, channel: int) -> bool:
         """Return whether a publisher of `channel` stands by at this origin because of its drain."""

@@ -22,7 +22,7 @@ class OriginAssignment(msgspec.Struct, frozen=True, gc=False, array_like=True):
     epoch: int = 0  # The first epoch in which `node` is active.
     # The previous origin's last frame after a handover. After a failover it is 0, and frames start at `epoch << 32`.
     last_sequence: int = 0
-    # Positive: from this epoch on, `node` publishes nothing and reports its last frame. That is never revoked.
+    # Positive: from this epoch on, `node` publishes nothing and reports its last frame. No epoch revokes that.
     handover_epoch: int = 0
     is_offered: bool = False  # A handover begins when the successor accepts it, just before its next keyframe.
     is_blocked: bool = False  # A handover is due, but the successor cannot serve every admitted viewer.
@@ -35,6 +35,14 @@ class OriginAssignment(msgspec.Struct, frozen=True, gc=False, array_like=True):
     def get_handover_delay_s(self, channel: Channel) -> float:
         """Return the time in which the last frame before a handover reaches every edge."""
         return (self.handover_delay_ms or channel.delay_bound_ms) / 1000
+
+
+class HandoverCancellation(NamedTuple):
+    """Asks a successor never to continue from `final_sequence`, because the active origin will."""
+
+    channel: int
+    handover_epoch: int
+    final_sequence: int
 
 
 class OriginState(NamedTuple):
@@ -51,6 +59,7 @@ class OriginState(NamedTuple):
     is_failing: bool = False  # A fault interrupts its streams, which cannot wait for a handover.
     is_limited: bool = False  # Some edges with viewers have no path from it.
     is_required: bool = False  # Of the active origin: its successor would not serve all of its viewers.
+    has_canceled_handover: bool = False  # It has published frames after `final_sequence`.
 
 
 def select_successor(
@@ -81,7 +90,8 @@ def select_assignment(
     is_silent = active.has_publisher is False
     is_required = active.is_required and not (is_silent or active.is_failing)
     if current.handover_epoch and active.final_sequence is not None:
-        if node is not None and ((is_ready and not is_required) or is_silent or active.is_lost):
+        is_complete = ((is_ready and not is_required) or is_silent) and not active.has_canceled_handover
+        if node is not None and (is_complete or active.is_lost or (is_ready and active.is_failing)):
             return assign_node(node, active.final_sequence)
         return assign_node(current.node, active.final_sequence, is_blocked=is_required)
     if node is None:

@@ -58,6 +58,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     accepted_handovers: list[int] = []
     # Origins only: the last frame of each channel that the node hands over, once that frame has reached every edge.
     final_sequences: dict[int, int] = {}
+    # The keys of `final_sequences` that the node publishes again, because no epoch completed their handovers in time.
+    canceled_handovers: tuple[int, ...] = ()
     # The keys of `NodePlan.assignment_conflicts`. Each of these channels requires an assignment after `epoch`.
     conflicting_channels: tuple[int, ...] = ()
     # The node sheds streams or stalls, because it lacks bandwidth or CPU time.

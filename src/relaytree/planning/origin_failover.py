@@ -160,6 +160,7 @@ class OriginFailover:
         if current.is_closed and node in inputs.drained_nodes:
             has_publisher = False
         fields = {"is_limited": index in self._limited_channels, "is_required": current.is_blocked, **fields}
+        fields["has_canceled_handover"] = report is not None and index in report.canceled_handovers
         values = is_lost, node in inputs.drained_nodes, has_publisher, final_sequence, has_accepted
         return OriginState(*values, **fields if node == current.node else {})
 

@@ -15,6 +15,7 @@ from relaytree.controller.planner.worker import PlanningInputs, WorkerState
 from relaytree.controller.planner.worker_process import WorkerError, WorkerProcess, start_worker
 from relaytree.controller.timing import (
     BATCH_DELAY_S,
+    MAX_MAJORITY_SILENCE_S,
     TICK_INTERVAL_S,
     WORKER_CPU_LIMIT_PER_ROUTE_S,
     WORKER_CPU_LIMIT_S,
@@ -59,6 +60,7 @@ class PlanningLoop:
         self._is_worker_initialized = False
         self.first_worker: WorkerProcess | None = None  # Started by the caller.
         self.confirm_epoch: Callable[[], Awaitable[int | None]] = self.request_epoch  # The log's needs no planning.
+        self.get_majority_silence_s: Callable[[], float] = lambda: 0.0
         self.worker_start_count = self._cpu_limit_count = 0
         self.planning_time_s = 0.0
         self._saved, self._initial_topology, self._settings = saved, initial_topology, settings
@@ -272,6 +274,9 @@ class PlanningLoop:
         limit_s = WORKER_CPU_LIMIT_S + WORKER_CPU_LIMIT_PER_ROUTE_S * len(topology.channels) * len(topology.nodes)
         return limit_s * 2.0**self._cpu_limit_count
 
+    def _has_final_sequences(self) -> bool:
+        return any(report.state.final_sequences for report in self.reports.reports.values())
+
     def _has_all_reports(self) -> bool:
         plan = self._saved.plan
         return plan is not None and all(
@@ -294,6 +299,10 @@ class PlanningLoop:
                 await self._start_engine(worker)
             sent_lost = None
             while leadership_count == self._leadership_count:
+                if self.get_majority_silence_s() > MAX_MAJORITY_SILENCE_S and self._has_final_sequences():
+                    # The proposal would be saved after the outage, and be a failover if the handover was canceled.
+                    await asyncio.sleep(TICK_INTERVAL_S)
+                    continue
                 self._has_input.clear()
                 lost, sent_lost = None if self._lost == sent_lost else self._lost, self._lost
                 inputs = PlanningInputs(

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from relaytree.model.origin_assignment import HandoverCancellation
 from relaytree.node.links.handshake import NONCE_SIZE, PROOF_SIZE, Handshake, Hello
 from relaytree.node.links.wire import LinkProtocolError
 from relaytree.node.timing import CHILD_TIMEOUT_S
@@ -36,7 +37,11 @@ class StandbyRequest(msgspec.Struct, tag=True):
     origin: int  # The requesting node.
 
 
-Request = TunnelRequest | PingRequest | StandbyRequest
+class FenceRequest(msgspec.Struct, tag=True):
+    cancellations: list[HandoverCancellation]  # The answer lists those that are fenced.
+
+
+Request = TunnelRequest | PingRequest | StandbyRequest | FenceRequest
 
 
 class PeerConnection:

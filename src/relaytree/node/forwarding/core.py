@@ -20,6 +20,7 @@ from collections.abc import Callable, Mapping, Set
 from operator import attrgetter
 
 from relaytree.model.node_plan import NO_NODE, NodePlan, NodeUpdate, StaleIndexes
+from relaytree.model.origin_assignment import HandoverCancellation
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
@@ -259,6 +260,15 @@ class ForwardingCore:
 
     def accept_handover(self, channel: int) -> None:
         self._origin.accept_handover(channel)
+
+    def collect_cancellations(self, has_leader: bool) -> dict[int, list[HandoverCancellation]]:
+        return self._origin.collect_cancellations(has_leader)
+
+    def add_handover_fence(self, request: HandoverCancellation) -> bool:
+        return self._origin.fences.add_fence(request)
+
+    def confirm_cancellation(self, successor: int, request: HandoverCancellation) -> None:
+        self._origin.confirm_cancellation(successor, request)
 
     def apply_update(self, update: NodeUpdate) -> None:
         node, plan = self.state, self.plan

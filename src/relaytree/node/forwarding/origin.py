@@ -8,13 +8,14 @@ import msgspec
 
 from relaytree.model.meter import PrecautionaryDescriptor
 from relaytree.model.node_plan import NodeUpdate, StaleIndexes
-from relaytree.model.origin_assignment import EPOCH_SHIFT
+from relaytree.model.origin_assignment import EPOCH_SHIFT, HandoverCancellation
 from relaytree.model.records import KEYFRAME_FLAG
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import REPLAY_DURATION_S, Descriptor, compute_declared_descriptor
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.forwarding import frames
+from relaytree.node.forwarding.handover_fences import HandoverFences
 from relaytree.node.forwarding.pacing import (
     FULL_LINK_DURATION_S,
     MAX_WAIT_S,
@@ -52,6 +53,8 @@ FAILOVER_TIMEOUT_S = 0.8 * RECOVERY_BOUND_S
 MIN_FAILOVER_WAIT_S = RECOVERY_BOUND_S / 4
 # The same from the report of a silence, which is late if frames are rare, and from that of a final sequence number.
 FAILOVER_EPOCH_TIMEOUT_S, HANDOVER_EPOCH_TIMEOUT_S = 0.4 * RECOVERY_BOUND_S, 0.6 * RECOVERY_BOUND_S
+# The streams of a handover outlast the request for its cancellation by at least this long.
+MIN_CANCELLATION_WAIT_S = RECOVERY_BOUND_S / 8
 # A new active origin waits this long for its first child, which would otherwise have to request the retained GOP.
 FIRST_CHILD_TIMEOUT_S = RECOVERY_BOUND_S / 4
 # A handover that began later than this after its acceptance would miss the keyframe.
@@ -79,8 +82,16 @@ class _Stream:
     stale_end_s: float = 0.0  # Equals `backdating_end_s` after a long stall, until the first frame that is not stale.
     assignment_epoch: int | None = None  # Of the latest assignment to this node, for which the counters are set.
     handover_end_s: float = math.inf  # When the last frame before a handover has reached every edge.
+    was_handover_canceled: bool = False  # Since this node became the active origin.
     first_child_deadline_s: float = -math.inf
     has_unannounced_limit: bool = False  # The children do not know yet that the latest frames have expired.
+
+
+@dataclass(slots=True)
+class _PendingCancellation:
+    request: HandoverCancellation
+    start_time_s: float
+    successors: set[int]  # Those that have not confirmed their fence.
 
 
 def _is_awaiting_child(stream: _Stream, now_s: float) -> bool:
@@ -140,6 +151,9 @@ class Origin:
         self._silence_times_s: dict[int, float] = {}  # By channel: when it last left `flowing_channels`.
         self._accepted_handovers: dict[int, float] = {}  # By channel: when the acceptance expires.
         self._final_sequences: dict[int, int] = {}
+        self.fences = HandoverFences(node.plan)
+        self._cancellations: dict[int, _PendingCancellation] = {}
+        self._directory_epoch = 0  # Of the latest update that had a directory.
         self._streams: dict[int, _Stream] = {}  # Kept without a publisher, so that counters continue.
         self._paced_streams: dict[int, _Stream] = {}  # Those in a catch-up.
         self._long_stall: tuple[float, float] | None = None  # The duration and the end of the latest one.
@@ -162,6 +176,9 @@ class Origin:
             _expect_burst(stream, *self._long_stall)
 
     def handle_epoch(self, update: NodeUpdate) -> None:
+        if update.directory is not None:
+            self._directory_epoch = update.epoch
+        self.fences.handle_epoch(update)
         get_assignment, accepted = self._node.plan.get_assignment, self._accepted_handovers
         self._accepted_handovers = {each: accepted[each] for each in accepted if get_assignment(each).is_offered}
         # A channel without a publisher or a child has no stream yet, and must report a final sequence number too.
@@ -182,6 +199,7 @@ class Origin:
                 stream.pacer.clear_frames()
             self._descriptors.pop(index, None)
             self._final_sequences.pop(index, None)
+            self._cancellations.pop(index, None)
             self.flowing_channels.discard(index)
             self._accepted_handovers.pop(index, None)
 
@@ -202,12 +220,46 @@ class Origin:
         self._accepted_handovers[index] = self._node.clock() + ACCEPTANCE_DURATION_S
         self._node.report_callback()
 
+    def collect_cancellations(self, has_leader: bool) -> dict[int, list[HandoverCancellation]]:
+        """Begin to cancel the handovers whose epoch is overdue. Return the unconfirmed requests by successor."""
+        plan, now_s, requests = self._node.plan, self._node.clock(), dict[int, list[HandoverCancellation]]()
+        timeout_s = HANDOVER_EPOCH_TIMEOUT_S if has_leader else HANDOVER_EPOCH_TIMEOUT_S / 2
+        for index in (self._final_sequences.keys() & self.flowing_channels) - plan.assignment_conflicts.keys():
+            stream, handover_epoch = self._streams[index], plan.get_assignment(index).handover_epoch
+            # A leader whose steps all exceed the timeout would otherwise never complete a handover.
+            is_due = now_s >= stream.handover_end_s + timeout_s and not (has_leader and stream.was_handover_canceled)
+            if is_due and index not in self._cancellations and (successors := self._find_successors(index)):
+                request = HandoverCancellation(index, handover_epoch, self._final_sequences[index])
+                self._cancellations[index] = _PendingCancellation(request, now_s, successors)
+        for cancellation in self._cancellations.values():
+            for successor in cancellation.successors:
+                requests.setdefault(successor, []).append(cancellation.request)
+        return requests
+
+    def confirm_cancellation(self, successor: int, request: HandoverCancellation) -> None:
+        """Record the fence of `successor`. After the last one, the channel is published again."""
+        cancellation = self._cancellations.get(request.channel)
+        if cancellation is not None and cancellation.request == request:
+            cancellation.successors.discard(successor)
+            if not cancellation.successors:
+                self._node.plan.canceled_handovers[request.channel] = request.handover_epoch
+                self._streams[request.channel].was_handover_canceled = True
+                self._node.report_callback()
+
+    def _find_successors(self, index: int) -> set[int]:
+        """Return the other origins of a channel as of its `handover_epoch`, or none if they are unknown."""
+        plan, definition = self._node.plan, self._node.plan.directory.channels[index]
+        if self._directory_epoch > plan.get_assignment(index).handover_epoch:
+            return set()
+        return {each for each in (definition.origin, definition.backup_origin) if each is not None} - {plan.index}
+
     def complete_report(self, report: NodeReport) -> None:
         plan, now_s = self._node.plan, self._node.clock()
         report.accepted_handovers = sorted(index for index, end_s in self._accepted_handovers.items() if now_s < end_s)
         waiting_channels = {index for index, stream in self._paced_streams.items() if stream.pacer.frames}
         report.published_channels = sorted(self.flowing_channels | waiting_channels)
         report.final_sequences = dict(self._final_sequences)
+        report.canceled_handovers = tuple(filter(plan.can_publish, self._final_sequences))
         for index, measured in self._descriptors.items():
             descriptor = Descriptor(measured.mean_kbps, measured.burst_kbit, measured.deviation_kbps)
             if descriptor != plan.get_descriptor(index) and plan.can_publish(index):
@@ -398,13 +450,20 @@ class Origin:
             if self._node.plan.can_publish(index):
                 return math.inf
             if stream.handover_end_s < math.inf:
-                return stream.handover_end_s + HANDOVER_EPOCH_TIMEOUT_S
+                return self._compute_handover_deadline_s(stream)
             return frame_time_s + FAILOVER_TIMEOUT_S  # Its assignment is of lost epochs.
         # A leader knows whether an unreachable origin still has its publisher, and then fails over.
         origins = self._standby_times_s.keys() - (self.unreachable_origins if self._node.has_leader else set())
         standby_time_s = min((self._standby_times_s[each].get(index, math.inf) for each in origins), default=math.inf)
         epoch_deadline_s = self._silence_times_s.get(index, -math.inf) + FAILOVER_EPOCH_TIMEOUT_S
         return max(frame_time_s + FAILOVER_TIMEOUT_S, standby_time_s + MIN_FAILOVER_WAIT_S, epoch_deadline_s)
+
+    def _compute_handover_deadline_s(self, stream: _Stream) -> float:
+        index, deadline_s = stream.channel.index, stream.handover_end_s + HANDOVER_EPOCH_TIMEOUT_S
+        if index in self._cancellations:
+            return max(deadline_s, self._cancellations[index].start_time_s + MIN_CANCELLATION_WAIT_S)
+        may_cancel = self._find_successors(index) and not stream.was_handover_canceled
+        return deadline_s + MIN_CANCELLATION_WAIT_S if may_cancel else deadline_s
 
     def _advance_watermark(self, channel: Channel) -> bool:
         """Return whether the watermark, which bounds the sequence numbers, stays below those of a later process.
@@ -425,10 +484,17 @@ class Origin:
         assignment, start = plan.get_assignment(channel.index), plan.origin_start
         assert start is not None
         if (assignment.node, assignment.epoch) != (plan.index, stream.assignment_epoch):
-            self._final_sequences.pop(channel.index, None)
-            stream.pacer.clear_frames()
+            final_sequence = self._final_sequences.pop(channel.index, None)
+            self._cancellations.pop(channel.index, None)
+            was_canceled = plan.canceled_handovers.pop(channel.index, None) is not None
+            is_uninterrupted = (
+                was_canceled and assignment.node == plan.index and assignment.last_sequence == final_sequence
+            )
+            if not is_uninterrupted:
+                stream.pacer.clear_frames()
             stream.handover_end_s = math.inf
             if assignment.node != plan.index:
+                stream.was_handover_canceled = False
                 return
             stream.assignment_epoch = assignment.epoch
             if channel.index in self.flowing_channels and start.epoch < assignment.epoch:
@@ -436,9 +502,12 @@ class Origin:
             # A channel that is added again after a loss of epochs must not repeat its earlier numbers.
             first_epoch = max(start.epoch, assignment.epoch, plan.channel_epochs.get(channel.index, 0))
             channel.watermark = channel.keepalive_watermark = first_epoch << EPOCH_SHIFT
-            is_continued = assignment.last_sequence and start.epoch < assignment.epoch
-            channel.buffer.abandon_frames_before(assignment.last_sequence + 1 if is_continued else channel.watermark)
-            channel.ended_sequence = channel.buffer.last_sequence
+            if not is_uninterrupted:
+                sequence = assignment.last_sequence
+                is_fenced = sequence != final_sequence and self.fences.is_fenced(channel.index, sequence)
+                is_continued = sequence and start.epoch < assignment.epoch and not is_fenced
+                channel.buffer.abandon_frames_before(sequence + 1 if is_continued else channel.watermark)
+                channel.ended_sequence = channel.buffer.last_sequence
         if assignment.handover_epoch and stream.handover_end_s == math.inf:
             delay_s = assignment.get_handover_delay_s(plan.directory.channels[channel.index])
             stream.handover_end_s = self._node.clock() + delay_s

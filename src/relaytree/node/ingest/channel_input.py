@@ -238,7 +238,8 @@ class ChannelInput:
         """Return what a publisher that takes over begins with, ending with `frame`; nothing to wait for a keyframe."""
         plan, age_s = self._data_plane.plan, now_s - publisher.keyframe_time_s
         definition = plan.directory.channels[self._channel]
-        is_failover = self._was_origin_inactive and not plan.get_assignment(self._channel).last_sequence
+        assignment = plan.get_assignment(self._channel)
+        is_failover = self._was_origin_inactive and not (assignment.last_sequence or assignment.handover_epoch)
         # The gap marker of a failover tells a client of the frames API to wait for a keyframe.
         if age_s == math.inf or (is_failover and not publisher.is_transport_stream):
             return [frame]
