@@ -6,7 +6,15 @@
 
 **Cause.** The first epoch of a handover stops the old origin irrevocably, and the new one needs a second epoch.
 
-**Fix.** Not attempted. Once the old origin has reported its final sequence number, it cannot know whether the second epoch was saved, so resuming could
-give two frames one number. A fix needs a handover between the two origins themselves.
+**Fix.** The old origin cannot know whether the second epoch was saved, so it asks the successor never to continue from the reported number. A successor
+that has not adopted that epoch agrees, and would then treat it as a failover. So does one that starts or is named during a handover, because it may not have been asked.
+The old origin asks 0.6 s after its report without a leader, and after 1.2 s with one. It then publishes again, and the next leader repeats the handover.
+A leader that hears no majority does not plan the second epoch, because that proposal would be saved after the outage.
 
-**Test.** `tests/node/forwarding/test_partitioned_origin.py`, expected to fail.
+**Cost.** One new request between origins, and one report field. A change whose successor is named during it gives a gap marker.
+While a leader answers, only the first handover is canceled, or a slow leader would complete none.
+
+**Open.** An epoch that was proposed just before the outage is still saved after it, and gives a gap marker. The stream continues at a keyframe, which can be late
+or up to a GOP away. The channel still stops if the successor is unreachable, or the origin has adopted a topology or snapshot since the handover began.
+
+**Tests.** `tests/node/forwarding/test_handover_cancellation.py`, and `test_drain_outlasts_a_planner_outage_during_its_handover` in `tests/end_to_end/test_origin_changes.py`.
