@@ -49,8 +49,8 @@ def test_link_of_a_lost_site_stays_reserved(driver: EngineDriver, site_edges: ra
     assert get_trunk_rates_kbps(driver, "reserved_kbps")[link] == rates_kbps[link]
 
 
-@pytest.mark.parametrize("crashed_index", [None, 0, 1, 2], ids=["silent", "origin", "sender", "receiver"])
-def test_link_that_a_lost_origin_may_still_feed_stays_reserved(crashed_index) -> None:
+def create_driver_with_lost_path():
+    """Return the driver, the trunk link that is lost with its origin, and its rate. Another channel needs the trunk."""
     trunks = [create_trunk(0, 1), create_trunk(1, 2, capacity_mbps=7)]
     channels = [create_channel(0, bitrate_kbps=4000), replace(create_channel(1, bitrate_kbps=4000), origin=9)]
     topology = create_topology([4, 4], trunks, channels)
@@ -62,9 +62,23 @@ def test_link_that_a_lost_origin_may_still_feed_stays_reserved(crashed_index) ->
     lost_nodes = {0, *link}
     run_without_nodes(driver, lost_nodes, 0.1)
     driver.set_viewers([(1, min(set(TARGET_EDGES) - lost_nodes))], 1)
+    return driver, link, rates_kbps[link]
+
+
+@pytest.mark.parametrize("crashed_index", [None, 0, 1, 2], ids=["silent", "origin", "sender", "receiver"])
+def test_link_that_a_lost_origin_may_still_feed_stays_reserved(crashed_index) -> None:
+    driver, link, rate_kbps = create_driver_with_lost_path()
+    lost_nodes = {0, *link}
     run_without_nodes(driver, lost_nodes, 70)
-    assert get_trunk_rates_kbps(driver, "reserved_kbps").get(link) == rates_kbps[link]
+    assert get_trunk_rates_kbps(driver, "reserved_kbps").get(link) == rate_kbps
     if crashed_index is not None:
         driver.engine.set_crashed_nodes(frozenset({(0, *link)[crashed_index]}))
         run_without_nodes(driver, lost_nodes, 1.5)
         assert link not in get_trunk_rates_kbps(driver, "reserved_kbps")
+
+
+@pytest.mark.xfail(reason="N3", strict=True)
+def test_link_of_a_silent_path_yields_to_the_channel_of_another_origin() -> None:
+    driver, link, _ = create_driver_with_lost_path()
+    run_without_nodes(driver, {0, *link}, 5)
+    assert max(get_trunk_rates_kbps(driver, "limit_kbps").values()) >= 4000

@@ -76,6 +76,19 @@ def test_small_step_of_a_wall_clock_during_an_outage_ends_no_stream(node, step_s
     assert [sink.refusal for sink in sinks] == [None]
 
 
+@pytest.mark.parametrize("step_s", [0, pytest.param(-0.7, marks=pytest.mark.xfail(reason="K35", strict=True))])
+def test_step_of_the_origins_clock_among_lost_frames_ends_no_stream(step_s):
+    cluster = start_cluster([1], [create_trunk(0, 1)])
+    sinks = cluster.add_viewers(0, 1)
+    cluster.network.run_for(3.0)
+    cluster.is_planner_running = False
+    cluster.partition_network((), [(0, 1), (1, 0)], 1.2)
+    cluster.network.run_for(0.7)
+    cluster.network.processes[0].wall_clock_offset_s += step_s
+    cluster.network.run_for(4.0)
+    assert [(sink.refusal, len(sink.gaps)) for sink in sinks] == [(None, 1)]
+
+
 @pytest.mark.xfail(reason="R3", strict=True)
 def test_distant_burst_beyond_the_standing_headroom_is_served():
     cluster = start_cluster([2], [create_trunk(0, 1, delay_ms=320)], channel_count=64, bitrate_kbps=200)

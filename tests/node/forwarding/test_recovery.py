@@ -258,6 +258,23 @@ def test_repair_without_an_epoch_uses_a_reserved_path_that_no_route_names(other_
     assert sink.frame_time_s > overlay.network.now_s - 0.2
 
 
+@pytest.mark.parametrize("source_count", [1, pytest.param(12, marks=pytest.mark.xfail(reason="R12", strict=True))])
+def test_repair_without_an_epoch_finds_a_reserved_path_among_sources_without_one(source_count):
+    sources = range(EDGE + 1, EDGE + 1 + source_count)
+    parents = {1: (0, 0), 2: (0, 0), 3: (0, 0), EDGE: (1, 2)} | dict.fromkeys(sources, (2, 2))
+    overlay = start_overlay([parents], [CHANNEL], AMPLE_KBPS)
+    limits_kbps = dict.fromkeys(get_route_links(overlay.routes), AMPLE_KBPS) | {(0, 2): 10, (3, EDGE): AMPLE_KBPS // 2}
+    for source in sources:
+        limits_kbps[source, EDGE] = AMPLE_KBPS
+        overlay.network.delays_s[source, EDGE] = overlay.network.delays_s[EDGE, source] = 0.06
+    overlay.set_plan(overlay.routes, limits_kbps)
+    sink = overlay.add_viewer(EDGE)
+    overlay.network.run_for(3.0)
+    overlay.network.isolate_node(1, 9.0)
+    overlay.network.run_for(3.0)
+    assert sink.refusal is None and sink.frame_time_s > overlay.network.now_s - 0.2
+
+
 def test_retry_of_an_ended_stream_is_not_displaced_after_its_grant():
     channels = [msgspec.structs.replace(CHANNEL, name=f"video-{index}", bitrate_kbps=400) for index in range(2)]
     overlay = start_overlay([{1: (0, 0), 2: (0, 0), 3: (1, 2), EDGE: (1, 2)}] * 2, channels, AMPLE_KBPS)
