@@ -2,7 +2,7 @@
 
 import pytest
 
-from relaytree.node.timing import STALL_TIMEOUT_S
+from relaytree.node.timing import RECOVERY_BOUND_S, STALL_TIMEOUT_S
 from tests.support.forwarding.small_clusters import list_late_times_s, start_cluster
 from tests.support.planning import create_trunk
 
@@ -96,3 +96,34 @@ def test_distant_burst_beyond_the_standing_headroom_is_served():
     requests = [cluster.add_viewers(channel, 1 + channel % 2) for channel in range(64)]
     cluster.network.run_for(3.0)
     assert not any(sink.refusal for sinks in requests for sink in sinks)
+
+
+def start_long_chain(seed):
+    """Return a chain of five sites with 641 ms in all, the sinks of a viewer at its end, and that viewer's ancestors."""
+    delays_ms = [157, 124, 100, 160, 100]
+    trunks = [create_trunk(site, site + 1, delay_ms=delay_ms) for site, delay_ms in enumerate(delays_ms)]
+    cluster = start_cluster([2] * 5, trunks, seed=seed, delay_bound_ms=1000)
+    sinks, path = cluster.add_viewers(0, 10), [10]
+    cluster.network.run_for(8.0)
+    while path[-1]:
+        path.append(cluster.network.processes[path[-1]].core.state.channels[0].active.link.source)
+    return cluster, sinks, path[1:]
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize("site", [1, 2, 3, 4])
+@pytest.mark.parametrize("has_backup_path", [True, False])
+def test_crash_in_a_long_chain_ends_only_streams_without_a_path(site, has_backup_path, seed):
+    cluster, sinks, ancestors = start_long_chain(seed)
+    sink, deadline_s = sinks[-1], cluster.network.now_s + RECOVERY_BOUND_S
+    site_nodes = set(cluster.topology.group_nodes_by_site()[site])
+    cluster.kill_nodes(site_nodes.intersection(ancestors) if has_backup_path else site_nodes)
+    cluster.network.run_for(5.0)
+    if has_backup_path:
+        assert sink.refusal is None
+        live_times_s = [time_s for time_s, send_time_s in sink.frame_times_s if time_s < send_time_s + 1]
+        assert any(deadline_s - 1 < time_s < deadline_s for time_s in live_times_s)
+        assert all(time_s < deadline_s for time_s, _ in sink.gap_records)
+        assert all(time_s < deadline_s for time_s in list_late_times_s([sink], 1.0))
+    else:
+        assert sink.close_time_s < deadline_s

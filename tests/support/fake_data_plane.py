@@ -135,6 +135,9 @@ class FakeDataPlane:
 
     get_loss_cause = get_overload
 
+    def get_failure_time_s(self, channel: int) -> float:
+        return float("-inf")
+
     def get_path_delay_s(self, channel: int) -> float:
         return self.plan.directory.channels[channel].delay_bound_ms / 1000
 

@@ -216,6 +216,9 @@ class DataPlane(Protocol):
     def get_loss_cause(self, channel: int) -> Refusal | None:
         """Return the overload on the present path of `channel`, if any, that explains its late or missing frames."""
 
+    def get_failure_time_s(self, channel: int) -> float:
+        """Return the earliest possible start of the latest failure on the path of `channel`, or -inf if unknown."""
+
     def get_path_delay_s(self, channel: int) -> float:
         """Return the delay of the present path of `channel` without its queues, which depends on no wall clock."""
 

@@ -223,6 +223,10 @@ class ForwardingCore:
         message = f"a node or link on the path to {self.plan.name} delays frames by over {1000 * MAX_LAG_S:.0f} ms"
         return self.get_overload(channel) or Refusal("capacity", message)
 
+    def get_failure_time_s(self, channel: int) -> float:
+        # A slowdown begins before the loss that it causes.
+        return -math.inf if self.get_loss_cause(channel) else self.state.channels[channel].failure_time_s
+
     def get_path_delay_s(self, channel: int) -> float:
         state = self.state.channels[channel]
         return (state.delay_ms + state.excess_delay_ms) / 1000

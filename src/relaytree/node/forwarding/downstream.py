@@ -145,8 +145,10 @@ class DownstreamManager:
                 if channel.slowdown_deadline_s < math.inf:
                     age_ms = int(1000 * min(now_s - channel.slowdown_start_s, RECOVERY_BOUND_S))
                 is_slow = channel.is_path_slow(now_s) or now_s < downstream.slow_path_end_s
-                slowness = is_slow, channel.excess_delay_ms, age_ms
-                self._node.send_to_child(downstream.link, PathNotice(channel.index, state, *fields, *slowness))
+                notice = PathNotice(channel.index, state, *fields, is_slow, channel.excess_delay_ms, age_ms)
+                if now_s < channel.failure_time_s + RECOVERY_BOUND_S:
+                    notice.failure_age_ms = math.ceil(1000 * (now_s - channel.failure_time_s))
+                self._node.send_to_child(downstream.link, notice)
 
     def answer_requests(self, channel: Channel) -> None:
         for downstream in list(channel.waiting_downstreams.values()):

@@ -221,6 +221,7 @@ class Upstream:
     delay_ms: float = 0.0
     excess_delay_ms: float = 0.0  # Without that of `link`.
     notified_state: PathState = PathState.HEALTHY
+    failure_time_s: float = -math.inf  # The parent's `Channel.failure_time_s`, on this node's clock.
 
     @property
     def path_state(self) -> PathState:
@@ -319,6 +320,7 @@ class Channel:
     notified_delay_ms: float | None = 0.0
     notified_excess_delay_ms: float = 0.0
     loss_time_s: float | None = None  # Set while a channel that the node received has no healthy upstream.
+    failure_time_s: float = -math.inf  # The node or link that caused the latest outage still worked at this time.
     missing_ranges: list[FrameRange] = field(default_factory=list)  # What viewers here or below wait for.
     is_notice_due: bool = False  # The children do not know of the newest frame, because it was not sent live.
     stale_times_us: range = range(0)  # The origin times of the frames that count as stale until `stale_end_s`.

@@ -64,6 +64,21 @@ def _find_next_sequence(channel: Channel) -> int | None:
     return min(filter(None, (each.next_sequence for each in channel.waiting_downstreams.values())), default=None)
 
 
+def _estimate_send_time_s(link: IncomingLink, now_s: float) -> float:
+    """Return when the source sent the latest bytes of `link`."""
+    return min(link.receive_time_s, now_s) - (link.row.fixed_delay_ms + link.delay.excess_ms) / 1000
+
+
+def _record_failure_time(channel: Channel, link: IncomingLink | None, now_s: float) -> None:
+    """`link` is from the lost parent. A second failure within `RECOVERY_BOUND_S` belongs to the same outage."""
+    if link is None or now_s < channel.failure_time_s + timing.RECOVERY_BOUND_S:
+        return
+    if channel.active is not None and channel.active.notified_state is not PathState.HEALTHY:
+        channel.failure_time_s = channel.active.failure_time_s
+    else:
+        channel.failure_time_s = _estimate_send_time_s(link, now_s)
+
+
 class UpstreamManager:
     def __init__(self, node: NodeState) -> None:
         self._node = node
@@ -86,6 +101,8 @@ class UpstreamManager:
         elif isinstance(message, PathNotice):
             upstream.notified_state, upstream.delay_ms = message.state, message.delay_ms
             upstream.excess_delay_ms = message.excess_delay_ms
+            age_ms = math.inf if message.failure_age_ms is None else message.failure_age_ms
+            upstream.failure_time_s = _estimate_send_time_s(link, self._node.clock()) - age_ms / 1000
             upstream.watermark = max(upstream.watermark, message.watermark)
             channel.is_notice_due |= message.last_sequence > channel.buffer.last_sequence
             if upstream is channel.active:
@@ -443,6 +460,7 @@ class UpstreamManager:
         demand = compute_demand(channel)
         if channel.loss_time_s is None and channel.last_parent != NO_NODE:
             channel.loss_time_s, deadline_s = now_s, now_s + timing.REPAIR_DURATION_S
+            _record_failure_time(channel, node.incoming_links.get(channel.last_parent), now_s)
             lost_range = FrameRange(channel.buffer.last_sequence + 1, OPEN_END, Purpose.LIVE, deadline_s)
             missing_frames.require_frames(channel, lost_range, now_s)
             self.allow_retry(channel)

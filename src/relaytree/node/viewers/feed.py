@@ -20,6 +20,7 @@ from relaytree.node.timing import (
     DISPLACEMENT_DURATION_S,
     GAP_TIMEOUT_S,
     KEEPALIVE_INTERVAL_S,
+    LONG_PATH_TIMEOUT_S,
     OUTAGE_TIMEOUT_S,
     RETRY_GRACE_S,
     STALL_TIMEOUT_S,
@@ -126,7 +127,7 @@ class ChannelFeed:
         if now_s >= self._liveness.silence_deadline_s:
             self._liveness.record_fault(now_s)
         previous_send_time_s = self._liveness.live_time_s
-        if now_s >= previous_send_time_s + STALL_TIMEOUT_S and not self._end_stalled_viewers():
+        if now_s >= self._compute_stall_deadline(previous_send_time_s) and not self._end_stalled_viewers():
             return
         admission = self._admission
         is_newest = sequence > admission.last_sequence
@@ -161,7 +162,7 @@ class ChannelFeed:
     def handle_keepalive(self, last_sequence: int, has_publisher: bool) -> None:
         now_s = self._clock.get_time_s()
         previous_send_time_s = self._liveness.live_time_s
-        if now_s >= previous_send_time_s + STALL_TIMEOUT_S and not self._end_stalled_viewers():
+        if now_s >= self._compute_stall_deadline(previous_send_time_s) and not self._end_stalled_viewers():
             return
         if last_sequence < self._admission.last_sequence:
             return  # From the slower of two parents.
@@ -227,7 +228,7 @@ class ChannelFeed:
             liveness.record_fault(now_s)
         send_time_s, repair_deadline_s = liveness.live_time_s, self._find_repair_deadline()
         is_blocked = math.isinf(self._admission.grant_time_s)
-        if now_s >= send_time_s + STALL_TIMEOUT_S or (is_blocked and now_s >= repair_deadline_s):
+        if now_s >= self._compute_stall_deadline(send_time_s) or (is_blocked and now_s >= repair_deadline_s):
             self._end_stalled_viewers()
         if self._waiting:
             self._admit_viewers(self._waiting, now_s)
@@ -247,7 +248,7 @@ class ChannelFeed:
             self._set_timer(max(deadline_s, now_s + min_interval_s))
         if self._streaming:
             silence_deadline_s = max(liveness.silence_deadline_s, liveness.timely_time_s + STALL_TIMEOUT_S)
-            self._set_timer(min(send_time_s + STALL_TIMEOUT_S, silence_deadline_s))
+            self._set_timer(min(self._compute_stall_deadline(send_time_s), silence_deadline_s))
             if repair_deadline_s > now_s:
                 self._set_timer(repair_deadline_s)
         elif not self._waiting:
@@ -317,7 +318,7 @@ class ChannelFeed:
         """Write what is in order or overdue. Before this event, the channel was live until `live_send_time_s`."""
         if cohort.gap_deadline_s == math.inf:
             cohort.gap_deadline_s = self._compute_gap_deadline(live_send_time_s)
-            cohort.stall_deadline_s = live_send_time_s + STALL_TIMEOUT_S
+            cohort.stall_deadline_s = self._compute_stall_deadline(live_send_time_s)
         last_sequence = self._admission.last_sequence
         is_overdue = now_s >= cohort.gap_deadline_s
         replay_limit = last_sequence + 1 if is_overdue else self._data_plane.get_replay_limit(self._channel)
@@ -344,6 +345,16 @@ class ChannelFeed:
                 cohort.gap_deadline_s = max(cohort.gap_deadline_s, self._compute_gap_deadline(send_time_s))
                 cohort.stall_deadline_s = max(cohort.stall_deadline_s, send_time_s + STALL_TIMEOUT_S)
         self._set_timer(cohort.gap_deadline_s if is_behind else cohort.stall_deadline_s)
+
+    def _compute_stall_deadline(self, live_send_time_s: float) -> float:
+        """On a long path, the deadline counts from the failure that has stopped the data, if its time is known."""
+        deadline_s = live_send_time_s + STALL_TIMEOUT_S
+        if self._is_watched and self._liveness.planned_delay_s > MAX_PATH_DELAY_S:
+            failure_time_s = self._data_plane.get_failure_time_s(self._channel)
+            arrival_time_s = live_send_time_s + MAX_PATH_DELAY_S
+            if self._delay_bound_s > MAX_PATH_DELAY_S and failure_time_s < arrival_time_s + KEEPALIVE_INTERVAL_S:
+                return max(deadline_s, min(failure_time_s, arrival_time_s) + LONG_PATH_TIMEOUT_S)
+        return deadline_s
 
     def _compute_gap_deadline(self, live_send_time_s: float) -> float:
         outage_start_s = self._liveness.find_outage_start(live_send_time_s)
