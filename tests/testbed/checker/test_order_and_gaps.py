@@ -359,6 +359,20 @@ def test_without_planner_majority_cut_trunk_is_repaired_within_reservations(hist
     assert history.check() == expected
 
 
+@pytest.mark.parametrize("cut_time_s", [5.15, 5.3, 5.7])
+@pytest.mark.parametrize(("free_duration_s", "expected"), [(0.2, set()), (0.7, {"interruption"})])
+def test_reservation_counts_only_if_it_was_free_in_time_for_a_repair(history, cut_time_s, free_duration_s, expected):
+    end_time_s = cut_time_s + 1.8
+    history.add_channel("sport")
+    history.save_epoch(2, 1, {("west-1", "east-2"): 2000})
+    history.subscribe("west-1", "east-2", 2, end_time_s - free_duration_s, channel="sport")
+    history.add_fault("pause", "planner:all", 2, 15)
+    history.add_fault("cut", "trunk:source/east", cut_time_s, 5)
+    history.east.end(cut_time_s, end_time_s)
+    history.resume(history.east, 11.5)
+    assert history.check() - {"missing_evidence"} == expected
+
+
 def test_without_planner_majority_admitted_viewer_survives_failure_of_one_edge(history):
     history.add_fault("pause", "planner:all", 2, 15)
     history.add_fault("pause", "node:east-1", 5, 6)

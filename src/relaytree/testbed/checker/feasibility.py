@@ -23,6 +23,8 @@ _RATE_MARGIN = 1.1
 _VIDEO_BURST_S, _VIDEO_RATE_EXCESS = 1.5, 1.5
 # Times a channel's largest recorded frame. A reservation must also cover the frames that a short run did not play.
 _RECORDED_BURST_MARGIN = 2.0
+# A refused repair is repeated within this time. A reservation that becomes free later cannot prevent a stream's end.
+_REPAIR_RETRY_S = 0.5
 
 
 class Capacity(Enum):
@@ -36,7 +38,7 @@ class Capacity(Enum):
 class _Usage:
     """The subscriptions and reservations of one second."""
 
-    def __init__(self, observations: Observations, second: int) -> None:
+    def __init__(self, observations: Observations, second: float) -> None:
         self.link_channels: defaultdict[LinkKey, set[int]] = defaultdict(set)
         self.children: defaultdict[tuple[int, int], list[int]] = defaultdict(list)  # By (channel, parent).
         for each in observations.subscriptions.subscriptions:
@@ -69,7 +71,8 @@ def find_feasible_path(
     capacity: Capacity,
 ) -> list[int] | None:
     """Return nodes from the origin to `edge` that avoid `outages`, over existing subscriptions and new branches."""
-    topology, usage = observations.topology, _measure_usage(observations, math.floor(time_s))
+    second = round(time_s - _REPAIR_RETRY_S, 1) if capacity is Capacity.RESERVED else math.floor(time_s)
+    topology, usage = observations.topology, _measure_usage(observations, second)
     required_kbps, taken_kbps = _compute_required_kbps(observations, [channel]), usage.taken_kbps[capacity]
     unavailable_nodes = {node for outage in outages for node in outage.unavailable_nodes}
     cut_trunks = {trunk for outage in outages for trunk in outage.trunks if trunk[0] != trunk[1]}
