@@ -14,4 +14,4 @@ finds its own steps from its monotonic clock, and the origin's from a replayed f
 
 **Remains.** If the origin's clock steps back by less than the outage, and those frames are not replayed, the later ones still seem late.
 
-**Test.** The three tests with clock offsets or steps in `tests/planning/test_long_paths.py`.
+**Test.** The tests with clock offsets or steps in `tests/planning/test_long_paths.py`. The one with lost frames is expected to fail.

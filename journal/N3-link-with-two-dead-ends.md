@@ -24,3 +24,4 @@ probe's result now says whether the peer's host refused or closed the connection
 
 A firewall that rejects connections instead of dropping them looks like a crash. If every node of the path is silent, no fix exists: a
 partition gives the leader the same evidence, its streams continue, and two copies of 4 Mbit/s exceed the test's trunk of 7.
+`test_link_of_a_silent_path_yields_to_the_channel_of_another_origin` shows that case, and is expected to fail.

@@ -25,3 +25,18 @@ nodes, was not run again.
 
 **Test.** `test_repair_without_an_epoch_uses_a_reserved_path_that_no_route_names` and
 `test_retry_of_an_ended_stream_is_not_displaced_after_its_grant` in `tests/node/forwarding/test_recovery.py`.
+
+## Second attempt
+
+The same simulation of curlew-300 later ended 140 streams, 32 of them with a reserved path. Traces show two causes:
+
+- For 14, the search spends its time on edges of its own site, which wait for each other or answer only after 1 s.
+- For 18, in two channels, the repair succeeds after 0.8 s, over about 13 hops. Live frames wait behind the replay at several of them, and are still about 0.46 s old at the deadline.
+
+| change | ended | with a path |
+| --- | ---: | ---: |
+| an overdue repair asks other sites first | 136 | 28 |
+| it also abandons a request after 0.25 s | 131 | 23 |
+
+These runs checked the path at 1.6 and 2.1 s. Neither change was kept: the first gains little, and the second would abandon working repairs of long paths (B7).
+The wait behind replays was not changed. `test_repair_without_an_epoch_finds_a_reserved_path_among_sources_without_one` shows the slow search, and is expected to fail.

@@ -99,7 +99,7 @@ def test_distant_burst_beyond_the_standing_headroom_is_served():
 
 
 def start_long_chain(seed):
-    """Return a chain of five sites with 641 ms in all, the sinks of a viewer at its end, and that viewer's ancestors."""
+    """Return a chain of five sites and 641 ms, the sinks of a viewer at its end, and that viewer's ancestors."""
     delays_ms = [157, 124, 100, 160, 100]
     trunks = [create_trunk(site, site + 1, delay_ms=delay_ms) for site, delay_ms in enumerate(delays_ms)]
     cluster = start_cluster([2] * 5, trunks, seed=seed, delay_bound_ms=1000)

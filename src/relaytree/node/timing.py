@@ -27,7 +27,7 @@ CHILD_TIMEOUT_S = PREPARE_TIMEOUT_S = 3 * PING_INTERVAL_S
 
 # A stream ends this long after the origin sent its last live data.
 STALL_TIMEOUT_S = RECOVERY_BOUND_S - RESPONSE_MARGIN_S
-# The repair of a path of over 400 ms may need a longer round trip, so its streams end this long after a located failure.
+# A repair on a path of over 400 ms has a long round trip, so its streams end this long after a located failure.
 LONG_PATH_TIMEOUT_S = RECOVERY_BOUND_S - RESPONSE_MARGIN_S / 3
 # A request is refused this long after it arrived. A gap marker is due this long after the start of an outage.
 ADMISSION_TIMEOUT_S = OUTAGE_TIMEOUT_S = STALL_TIMEOUT_S - CHECK_INTERVAL_S
