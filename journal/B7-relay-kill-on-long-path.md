@@ -15,6 +15,4 @@ An edge did not know where its path had failed. It assumed the origin, and sent 
 
 **Remains.** A repair whose notice and round trip take about 1.9 s or more still ends the stream: with three hops of 270 ms, they take 7 × 0.27 = 1.89 s. Only a standby that already receives the channel would be faster.
 
-**Also seen.** In the same chain, a frontend 484 ms from the leader never got an epoch, also at 679ea37. Its handshake probably exceeds `PLANNER_CONNECT_TIMEOUT_S`.
-
 **Test.** `test_crash_in_a_long_chain_ends_only_streams_without_a_path` in `tests/planning/test_long_paths.py`, and `tests/node/forwarding/test_long_path_changes.py`.
