@@ -10,7 +10,7 @@ each got a gap marker and 94 frames of the backup origin, up to 3.0 s late, whos
 **Fix.** An edge continues at the new origin's live frame if it had no leader contact, skipped the failover's epoch, and was served until the last 0.5 s.
 Requiring a healthy path at the adoption failed, because the former origin may adopt first and close it. Three live runs then had no late frame.
 
-**Cost.** MPEG-TS viewers there wait for the next keyframe, and that edge cannot serve a resume from the skipped frames.
+**Cost.** That edge cannot serve a resume from the skipped frames. For MPEG-TS, see `X3-frozen-player-after-missed-failover.md`.
 
 **Open.** The gap marker still comes at the heal. The numbers must jump, and the only alternative is to end working streams during the partition.
 Leader contact is sampled each second, so a shorter partition can still replay its frames.

@@ -4,6 +4,7 @@ import pytest
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.origin_assignment import OriginAssignment
+from relaytree.node.ingest.mpegts import NULL_PACKET
 from tests.node.forwarding.test_handovers import BACKUP, MAIN, HandoverOverlay
 from tests.node.forwarding.test_origin_changes import LIMIT_KBPS
 from tests.support.forwarding.checks import DELAY_BOUND_S, RECOVERY_BOUND_S
@@ -65,3 +66,30 @@ def test_stream_continues_if_no_epoch_completes_its_handover():
     overlay.assign_origin(OriginAssignment(MAIN, handover_epoch=overlay.epoch + 1))
     overlay.network.run_for(5)
     assert sink.refusal is None and sink.frame_time_s > overlay.network.now_s - DELAY_BOUND_S
+
+
+@pytest.fixture
+def transport_stream_sinks(monkeypatch):
+    """The sinks after a missed failover of MPEG-TS in which every 40th sequence number is a keyframe."""
+
+    def send_frame(overlay, node):
+        process, payload = overlay.get_process(node), 5 * NULL_PACKET
+        if process.core.plan.can_publish(0):
+            channel = process.core.state.get_or_create_channel(0)
+            if not channel.has_publisher:
+                process.core.set_publisher_state(0, True)
+            is_keyframe = (channel.buffer.last_sequence + 1) % 2**32 % 40 == 0
+            sequence = process.core.publish_frame(0, payload, is_keyframe, int(process.get_wall_time_s() * 1e6))
+            overlay.published[0][sequence] = overlay.network.now_s, payload
+
+    monkeypatch.setattr(HandoverOverlay, "_send_frame", send_frame)
+    return run_missed_failover(5)[0]
+
+
+def test_transport_stream_continues_at_the_latest_keyframe_after_a_missed_failover(transport_stream_sinks):
+    assert [(sink.gaps[0].last_sequence + 1) % 2**32 for sink in transport_stream_sinks] == [40] * 3
+
+
+@pytest.mark.xfail(reason="B1", strict=True)
+def test_transport_stream_has_no_late_frame_after_a_missed_failover(transport_stream_sinks):
+    assert max(sink.max_delay_s for sink in transport_stream_sinks) < DELAY_BOUND_S

@@ -44,6 +44,7 @@ from relaytree.node.links.wire import (
     UpdateDemand,
 )
 from relaytree.node.recovery import missing_frames, replays, trials
+from relaytree.node.recovery.missed_failovers import select_first_sequence
 from relaytree.node.recovery.ranges import OPEN_END, FrameRange
 
 # Ends a request or a probe that circulates among nodes whose epochs disagree.
@@ -315,7 +316,7 @@ class UpstreamManager:
             channel.buffer.take_new_holes()
         if previous is None or not previous.is_healthy:
             is_repetition = channel.has_missed_failover or self._is_late_failover(channel, grant)
-            replay_limit = live_sequence + 1 if is_repetition else grant.replay_limit
+            replay_limit = select_first_sequence(channel, grant) if is_repetition else grant.replay_limit
             channel.has_missed_failover = channel.was_live_at_failover = False
             channel.buffer.abandon_frames_before(replay_limit)
             replays.forward_replay_limit(node, channel)
