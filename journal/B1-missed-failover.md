@@ -13,6 +13,8 @@ Requiring a healthy path at the adoption failed, because the former origin may a
 **Cost.** That edge cannot serve a resume from the skipped frames. For MPEG-TS, see `X3-frozen-player-after-missed-failover.md`.
 
 **Open.** The gap marker still comes at the heal. The numbers must jump, and the only alternative is to end working streams during the partition.
-Leader contact is sampled each second, so a shorter partition can still replay its frames.
+
+**Short partitions.** Leader contact is sampled each second, so partitions of 1.3 and 1.7 s still gave 9 and 22 late frames. An edge that had frames until the
+adoption now also skips if the grant shows that the new origin's first frame would be late. Both cases then had none. Such an edge requests a replay one round trip later.
 
 **Test.** `tests/node/forwarding/test_partitioned_origin.py`.

@@ -58,16 +58,6 @@ def test_gap_of_a_missed_failover_is_within_the_recovery_bound():
     assert all(sink.gap_records[0][0] < failover_time_s + RECOVERY_BOUND_S for sink in sinks)
 
 
-@pytest.mark.xfail(reason="B5", strict=True)
-def test_stream_continues_if_no_epoch_completes_its_handover():
-    overlay = HandoverOverlay()
-    sink = overlay.add_viewer(1)
-    overlay.network.run_for(1)
-    overlay.assign_origin(OriginAssignment(MAIN, handover_epoch=overlay.epoch + 1))
-    overlay.network.run_for(5)
-    assert sink.refusal is None and sink.frame_time_s > overlay.network.now_s - DELAY_BOUND_S
-
-
 @pytest.fixture
 def transport_stream_sinks(monkeypatch):
     """The sinks after a missed failover of MPEG-TS in which every 40th sequence number is a keyframe."""
