@@ -15,3 +15,6 @@
 - **Remains.** A larger burst is refused once. Over a 510 ms path, the epoch and the request take 2 x 1.02 s, so only a standing
   reservation for every channel would serve it. Between 190 and about 380 ms, temporary rate on the open backup links would; it was not built.
 - **Test.** `test_distant_joins_beyond_the_headroom_are_served` in `tests/planning/test_long_paths.py`, and an expected failure for the rest.
+
+An independent tester (a model) measured a small, sparsely watched network with one site at 150 ms, once: its bill rose from 10.6 to 30.7,
+probably by this standing headroom. That of a ring of 15 ms trunks rose by 7%.

@@ -106,3 +106,13 @@ def test_padded_multiplex_that_arrives_by_picture_requires_about_its_rate(declar
         assert (
             now_s < 4 or 43_000 < compute_required_kbps(*compute_channel_load(meter.descriptor), 150.0) < 1.1 * 43_000
         )
+
+
+@pytest.mark.parametrize("scale", [0.5, 1])
+def test_equal_frames_that_are_all_keyframes_keep_the_declared_descriptor(scale: float) -> None:
+    channel = Channel("intra", 0, 500, 25, 1, 1)
+    stream_meter = StreamMeter(channel, compute_declared_descriptor(channel))
+    for index in range(250):
+        arrival_time_s = index // 10 * 10 / channel.fps
+        stream_meter.record_frame(round(scale * channel.frame_size_bytes), True, True, arrival_time_s)
+        assert stream_meter.descriptor == compute_declared_descriptor(channel)

@@ -53,6 +53,7 @@ class StreamMeter:
         self._meter = meter.create_meter(channel, descriptor)
         self._frame_interval_s = 1 / channel.fps
         self._keyframe_interval_s = channel.frames_per_keyframe / channel.fps
+        self._mean_picture_kbit = RATE_MARGIN * compute_declared_descriptor(channel).mean_kbps / channel.fps
         self._lag_s = _MAX_INITIAL_JITTER_S
         self._arrival_time_s: float | None = None
         self._keyframe_age_s = math.inf  # In stream time.
@@ -89,7 +90,8 @@ class StreamMeter:
         surplus_kbit = size_kbit * (1 - _MIN_PACED_SHARE) - first_kbit
         self._paced_surplus_kbit = self._paced_surplus_kbit * _PACED_SHARE_DECAY + surplus_kbit
         if self._paced_surplus_kbit <= 0 and not self.is_padded:
-            self._record_picture(size_kbit, self._advance_stream_time(self._is_keyframe, time_s), self._is_keyframe)
+            is_large_keyframe = self._is_keyframe and size_kbit > self._mean_picture_kbit
+            self._record_picture(size_kbit, self._advance_stream_time(is_large_keyframe, time_s), self._is_keyframe)
             return
         for size_kbit, time_s in frames:  # The meter does not compare the sizes of keyframes.
             self._record_picture(size_kbit, self._advance_paced_time(size_kbit, time_s), is_keyframe=True)
