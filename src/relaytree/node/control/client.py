@@ -193,11 +193,13 @@ class ControlClient:
             update = msgspec.structs.replace(update, origin_start=None)
         if update.neighbors is not None and self._tunnels is not None:
             self._tunnels.neighbors = update.neighbors
-        self._start_epoch = self._start_epoch or update.epoch
+        is_first_update, self._start_epoch = not self._start_epoch, self._start_epoch or update.epoch
         self._node.apply_update(decompress_update(update))
         if self._are_reports_stale:
             self._are_reports_stale, self._start_epoch = False, update.epoch
             self._send_report(is_snapshot=True)
+        # An earlier process can have this `start_epoch` too, with higher sequences if the clock has stepped back.
+        self._are_reports_stale = is_first_update
 
     def _invalidate_reports(self, _stale: StaleIndexes) -> None:
         """The next snapshot must replace this node's reports, and those of any node that had its index before."""
