@@ -469,3 +469,10 @@ def test_origin_restart_exempts_no_later_marker(history):
     for viewing in restart_origin(history, 2 << 32):
         viewing.skip_to_sequence(15, 15.5, 3 << 32)
     assert "gap" in history.check()
+
+
+def test_slightly_slowed_edge_has_at_most_two_seconds_of_its_running_time(history):
+    history.add_fault("slow", "node:east-2", 5, 12, level=0.9)
+    history.scenario_faults[0] = replace(history.scenario_faults[0], period_s=0.6)
+    history.east.hold_frames(8, 10.5)
+    assert history.check() == {"stall"}

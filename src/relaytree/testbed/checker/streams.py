@@ -64,7 +64,12 @@ class Pair:
     def extend_deadline_s(self, deadline_s: float) -> float:
         """A slow edge may be stopped at `deadline_s`, and then cannot write until its next period."""
         slowdowns = (each for each in self.own_slowdowns if each.overlaps(deadline_s, deadline_s))
-        return deadline_s + sum(map(self.observations.faults.find_slow_period_s, slowdowns))
+        return deadline_s + sum(map(self._compute_extension_s, slowdowns))
+
+    def _compute_extension_s(self, slowdown: Outage) -> float:
+        """Return one period, but at most the time for which the edge is stopped while it runs for 2 s."""
+        stopped_time_s = RECOVERY_LIMIT_S / (slowdown.fault.level or 1) - RECOVERY_LIMIT_S
+        return min(self.observations.faults.find_slow_period_s(slowdown), stopped_time_s)
 
     def get_recovery_window_s(self, outage: Outage) -> tuple[float, float]:
         """Return the interval in which one of `upstream_outages` may affect the pair's viewers."""

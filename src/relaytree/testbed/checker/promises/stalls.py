@@ -96,7 +96,8 @@ def _compute_resume_deadline_s(pair: Pair, pause: Outage) -> float:
     ]
     next_frame_time_s = max(pause.end_time_s, pause.start_time_s + pair.frame_period_s)
     deadline_s = max([next_frame_time_s + RESUME_LIMIT_S, *(each + RECOVERY_LIMIT_S for each in start_times_s)])
-    return deadline_s + pair.observations.clock_offset_s
+    max_deadline_s = max(pause.end_time_s + RESUME_LIMIT_S, pause.start_time_s + RECOVERY_LIMIT_S)
+    return min(deadline_s, max_deadline_s) + pair.observations.clock_offset_s
 
 
 def check_resumption(stream: Stream) -> Iterator[Violation]:
