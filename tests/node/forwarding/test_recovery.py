@@ -289,3 +289,22 @@ def test_retry_of_an_ended_stream_is_not_displaced_after_its_grant():
     overlay.set_plan(overlay.routes, limits_kbps | {(0, 2): 700})
     network.run_for(3.0)
     assert sink.refusal is None and sink.frame_count > 50
+
+
+@pytest.mark.parametrize("pause_s", [0, 0.3, 0.4, 0.5, 0.6])
+@pytest.mark.parametrize("delay_s", [0.01, 0.03, 0.06])
+def test_repeated_displacement_ends_no_stream_after_the_recovery_bound(delay_s, pause_s):
+    """The more watched channel takes link 2/3 at each retry, although node 2 cannot get it."""
+    channels = [msgspec.structs.replace(CHANNEL, name=f"video-{index}", bitrate_kbps=400) for index in range(2)]
+    parents = {1: (0, 0), 2: (0, 0), 3: (1, 2), EDGE: (0, 0)}
+    overlay = start_overlay([parents, parents | {2: (EDGE, EDGE)}], channels, AMPLE_KBPS)
+    network, limits_kbps = overlay.network, dict.fromkeys(get_route_links(overlay.routes), AMPLE_KBPS)
+    network.delays_s[2, EDGE] = network.delays_s[EDGE, 2] = delay_s
+    overlay.set_plan(overlay.routes, limits_kbps | {(0, EDGE): 10, (2, 3): 700})
+    sink, _ = overlay.add_viewer(3, 0), overlay.add_viewer(3, 1, viewer_count=9)
+    network.run_for(2.0)
+    deadline_s = network.now_s + RECOVERY_BOUND_S
+    network.isolate_node(1, 9.0)
+    network.pause_process(2, pause_s)
+    network.run_for(4.0)
+    assert sink.refusal is None or sink.close_time_s < deadline_s

@@ -37,6 +37,8 @@ from relaytree.node.timing import (
     DISPLACEMENT_DURATION_S,
     OVERLAP_DURATION_S,
     RECOVERY_BOUND_S,
+    REPAIR_DURATION_S,
+    SUSPICION_TIMEOUT_S,
 )
 
 # Smaller changes of the predicted delay are not passed on. A stale value that is too high could refuse a feasible join.
@@ -49,6 +51,7 @@ DISPLACEMENT_FACTOR = 2
 class DownstreamManager:
     def __init__(self, node: NodeState, origin: Origin, upstreams: UpstreamManager) -> None:
         self._node, self._origin, self._upstreams = node, origin, upstreams
+        self._displacement_times_s: dict[int, float] = {}  # By channel, of its latest granted repair.
 
     def handle_message(self, link: OutgoingLink, message: ChildMessage) -> None:
         if isinstance(message, Ping):
@@ -255,8 +258,18 @@ class DownstreamManager:
             total_load = admission.add_load(total_load, downstream.load, -1)
             if admission.can_admit_load(link.row, total_load):
                 for each in repairs[:count]:
+                    if each.phase is Phase.GRANTED:
+                        self._displacement_times_s[each.channel.index] = now_s
                     self.refuse_downstream(each, refusal)
                 return
+
+    def _is_displaceable_after_grant(self, downstream: Downstream) -> bool:
+        """Only the first repair of a recent loss is. New streams start on others, or restart their stall timeout."""
+        now_s = self._node.clock()
+        if now_s < self._displacement_times_s.get(downstream.channel.index, -math.inf) + RECOVERY_BOUND_S:
+            return False
+        deadlines_s = [each.deadline_s for each in downstream.requested_ranges if each.purpose is Purpose.LIVE]
+        return min(deadlines_s, default=-math.inf) > now_s + REPAIR_DURATION_S - SUSPICION_TIMEOUT_S
 
     def _check_capacity(self, link: OutgoingLink, total_load: Load, kind: RequestKind) -> Refusal | None:
         node, row, rate_kbps = self._node, link.row, total_load[0]
@@ -343,8 +356,8 @@ class DownstreamManager:
             return
         if is_join:
             link.join_slack_ms = min(link.join_slack_ms, slack_ms)
-        if not any(each.purpose is Purpose.LIVE for each in downstream.requested_ranges):
-            downstream.repair_time_s -= DISPLACEMENT_DURATION_S  # New streams start on it, so it is not displaced.
+        if not self._is_displaceable_after_grant(downstream):
+            downstream.repair_time_s -= DISPLACEMENT_DURATION_S
         self._record_event("subscription_granted", downstream)
         node.counters.granted_subscription_count += 1
         downstream.phase = Phase.GRANTED
