@@ -12,7 +12,7 @@ from tests.end_to_end.test_viewer_api import read_frames, run_publisher
 from tests.support.cluster import create_scenario
 
 
-@pytest.fixture(params=[1.4, pytest.param(2, marks=pytest.mark.xfail(reason="C11: depends on timing"))])
+@pytest.fixture(params=[1.4, 2])
 def scenario(request):
     """Houston's trunks carry `request.param` times the declared rate of the first channel."""
     scenario = create_scenario(origin_site_count=1)
