@@ -1,10 +1,20 @@
 """The capacity that variable streams get for a scene that is busier than their descriptors."""
 
+from unittest.mock import patch
+
 import pytest
 
 from relaytree.model.sizing import Descriptor, compute_channel_load, compute_envelope, compute_required_kbps
+from relaytree.planning.planner import Planner
 from relaytree.planning.settings import PlannerSettings, Protection
-from tests.support.planning import ORIGIN, EngineDriver, create_channel, create_topology, create_trunk
+from tests.support.planning import (
+    ORIGIN,
+    EngineDriver,
+    create_channel,
+    create_topology,
+    create_trunk,
+    create_video_descriptors,
+)
 
 DESCRIPTOR = Descriptor(4000.0, 3200.0, 1200.0)
 SETTINGS = PlannerSettings(protection=Protection.NONE, join_horizon_s=0.0)
@@ -14,6 +24,17 @@ def create_driver(edge_counts, trunks, channel_count, pairs):
     channels = [create_channel(index, 4000) for index in range(channel_count)]
     driver = EngineDriver(create_topology(edge_counts, trunks, channels), pairs, SETTINGS)
     driver.engine.set_descriptors(dict.fromkeys(range(channel_count), DESCRIPTOR))
+    return driver
+
+
+def create_protected_driver(capacities_mbps, edges):
+    """The streams become variable after the first plan. The capacities are of the trunks 0/1, 0/2, and 1/2 and 2/1."""
+    trunks = [create_trunk(0, 1, 0.1, 5, capacities_mbps[0]), create_trunk(0, 2, 1.0, 5, capacities_mbps[1])]
+    trunks += [create_trunk(*sites, capacity_mbps=capacities_mbps[2]) for sites in ((1, 2), (2, 1))]
+    topology = create_topology([3, 3], trunks, [create_channel(index) for index in range(20)])
+    driver = EngineDriver(topology, [(channel, edge) for channel in range(20) for edge in edges])
+    assert not driver.settle(2.0).find_unprotected_pairs()
+    driver.engine.set_descriptors(create_video_descriptors(topology))
     return driver
 
 
@@ -41,6 +62,22 @@ def test_variable_streams_leave_a_nearly_full_trunk_only_for_one_with_capacity(d
     assert (len(inspector.link_channels[ORIGIN, 1]) < 37) == is_moved
     driver.run_for(30.0)
     assert not any(result.statistics.moved_branch_count for result in driver.run_for(100.0))
+
+
+@pytest.mark.parametrize(
+    ("capacities_mbps", "edges"), [((26, 32, 28), (1, 2)), ((24, 1000, 1000), (1, 2)), ((27, 40, 38), (1, 5))]
+)
+def test_variable_streams_stay_on_a_full_trunk_if_a_move_would_displace_failure_spare(capacities_mbps, edges):
+    assert not create_protected_driver(capacities_mbps, edges).settle(5.0).find_unprotected_pairs()
+
+
+def test_epoch_that_moves_streams_off_a_full_trunk_sizes_their_failure_spare():
+    driver = create_protected_driver((24, 1000, 1000), (1, 5))
+    driver.run_for(1.5)
+    driver.engine.request_epoch()
+    with patch.object(Planner, "compute_headroom", autospec=True, side_effect=Planner.compute_headroom) as sizing:
+        assert any(result.statistics.moved_branch_count for result in driver.run_for(1.5))
+    assert sizing.called and not driver.settle().find_unprotected_pairs()
 
 
 def test_envelope_admits_a_busy_scene_until_its_descriptor_is_adopted():

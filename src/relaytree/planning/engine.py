@@ -533,7 +533,9 @@ class PlanningEngine:
             self._review_refusals()
         if Cause.INTERVAL not in causes:  # These moves have no limit, so they are no part of a full plan.
             self._is_headroom_stale |= self._evacuate_channels(now_s)
+            moved_count = planner.editor.moved_count
             planner.floors.displace_channels()
+            self._is_headroom_stale |= planner.editor.moved_count > moved_count
             self._settle_surges(now_s)
         expired_pairs = self._unadmitted_pairs.pop_expired(now_s, len(planner.network.state.channels))
         is_overdue = any(planner.network.state.flags[pair] & ACTIVE for pair in expired_pairs)

@@ -101,15 +101,21 @@ def _size_spare(
         link, headroom = state.links[index], state.headrooms[index]
         if link.branch_count == 0 and headroom.protection_kbps + headroom.join_kbps == 0:
             link.queue_delay_ms = np.rint(_SPARE_QUEUE_FACTOR * state.hops[link.hop].standby_queue_ms)
-        required_kbps = size_link(
-            link.rate_kbps + rate_kbps,
-            link.burst_power + bound_total(worst_joins[0], rate_kbps, np.inf),
-            link.variance + bound_total(worst_joins[1], rate_kbps, np.inf),
-            to_float(link.queue_delay_ms),
-        )
+        burst_power = link.burst_power + bound_total(worst_joins[0], rate_kbps, np.inf)
+        variance = link.variance + bound_total(worst_joins[1], rate_kbps, np.inf)
+        required_kbps = size_link(link.rate_kbps + rate_kbps, burst_power, variance, to_float(link.queue_delay_ms))
         required_kbps = (
             max(required_kbps, link.rate_kbps + rate_kbps + REPLAY_FRACTION * min(rate_kbps, floor_kbps)) + 1
         )
+        # `join_kbps` counts on the replay rate of the link's other spare, which this spare would count on again.
+        required_with_joins_kbps = size_link(
+            link.rate_kbps + rate_kbps + headroom.join_rate_kbps,
+            burst_power + headroom.join_burst_power,
+            variance + headroom.join_load_variance,
+            to_float(link.queue_delay_ms),
+        )
+        if headroom.join_rate_kbps > 0:
+            required_kbps = max(required_kbps, required_with_joins_kbps + 1 - headroom.join_kbps)
         headroom.deputy_kbps = max(headroom.deputy_kbps, required_kbps - link.required_kbps - headroom.protection_kbps)
 
 

@@ -140,11 +140,16 @@ class Router:
         rate_kbps, burst_power, variance = (records[field][channels].sum() for field in LOAD_FIELDS)
         added_kbps = compute_required_kbps(rate_kbps, burst_power, variance, TYPICAL_QUEUE_DELAY_MS)
         is_full = trunks["used_kbps"] + added_kbps > _MAX_DETOUR_UTILIZATION * trunks["capacity_kbps"]
+        # The failure spare has priority. The trunk that a stream leaves may have to hold the spare for its new path.
+        free_kbps = trunks["capacity_kbps"] - trunks["used_kbps"] - graph.trunk_spare_kbps
+        is_full |= (free_kbps >= 0) & (free_kbps < added_kbps)
+        lacks_spare = (free_kbps >= 0) & (free_kbps + rate_kbps < added_kbps) & graph.trunk_spare_kbps.any()
         batch = editor.describe_channels(channels)
         trees = editor.solve_trees(graph.update_costs() + FULL_COST_FACTOR * graph.price_scale * is_full, batch, 1)[0]
         is_changed = trees != batch.trees
         is_moved = (is_changed & np.append(excess_kbps > 0, False)[batch.trees]).any(axis=1)
         is_moved &= ~(is_changed & np.append(is_full | graph.is_avoided, False)[trees]).any(axis=1)
+        is_moved &= ~(is_changed & np.append(lacks_spare, False)[batch.trees]).any(axis=1)
         editor.apply_trees(batch.channels[is_moved], trees[is_moved], overlap_expiry_s=overlap_expiry_s)
         return editor.moved_count > moved_count
 
