@@ -14,5 +14,7 @@ neither.
 
 **Test.** `tests/planning/test_planner_outage.py::test_standby_failure_after_any_number_of_cold_joins_ends_no_stream`, seed 11
 
-**Still open.** With a `keyframe_ratio` of 8, one of 48 cases ends a standby's own stream: its deputy's link lacks 10 kbit/s. This is not traced.
-`test_standby_failure_ends_no_stream_with_large_keyframes` has the case.
+**Still open.** [Z1](Z1-deputy-spare-beside-joins.md) fixed two further cases. One of 450 with large keyframes remains: the deputy repairs
+one of its own channels from the origin, its primary parent, and so takes the spare for a channel that only the origin has.
+`test_standby_failure_ends_no_stream_with_large_keyframes` has it as seed 51. That seed passed with the smaller headroom of the earlier plan.
+Asking local sources before the origin did not fix it.

@@ -19,7 +19,7 @@ queue delay, up to twice its mean rate. The slowest keyframe of that case takes 
 
 **An error on the way.** A node takes a link whose join limit is below its limit for one with failure spare. An edge with such a link from another
 site acted as a deputy, and did not ask its own. A standby's failure then ended a stream in 9 of 48 cases. A deputy is now also recognised by its
-link to its standby. Two of 384 cases still fail, one of which also fails without this headroom; see [K18](K18-standby-failure-ends-stream.md).
+link to its standby. Two of 384 cases still failed; see [Z1](Z1-deputy-spare-beside-joins.md).
 
 **Still open.** With `--correlation-start`, every stream cuts a GOP short, and so exceeds its declaration. Even at a bill of 1.75, 46,389 pairs are
 late. Variable streams get no such headroom: their aligned keyframes need 3.8 times curlew's bound, which is over twice the bill.
