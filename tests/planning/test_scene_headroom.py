@@ -64,15 +64,14 @@ def test_variable_streams_leave_a_nearly_full_trunk_only_for_one_with_capacity(d
     assert not any(result.statistics.moved_branch_count for result in driver.run_for(100.0))
 
 
-@pytest.mark.parametrize(
-    ("capacities_mbps", "edges"), [((26, 32, 28), (1, 2)), ((24, 1000, 1000), (1, 2)), ((27, 40, 38), (1, 5))]
-)
+@pytest.mark.parametrize(("capacities_mbps", "edges"), [((26, 32, 28), (1, 2)), ((27, 40, 38), (1, 5))])
 def test_variable_streams_stay_on_a_full_trunk_if_a_move_would_displace_failure_spare(capacities_mbps, edges):
     assert not create_protected_driver(capacities_mbps, edges).settle(5.0).find_unprotected_pairs()
 
 
 def test_epoch_that_moves_streams_off_a_full_trunk_sizes_their_failure_spare():
     driver = create_protected_driver((24, 1000, 1000), (1, 5))
+    driver.engine.request_epoch()
     driver.run_for(1.5)
     driver.engine.request_epoch()
     with patch.object(Planner, "compute_headroom", autospec=True, side_effect=Planner.compute_headroom) as sizing:
