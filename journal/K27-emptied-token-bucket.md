@@ -15,7 +15,6 @@ A backlog that has stood for 1 s is now dropped only if it exceeds the planned q
 
 **Cost.** A replay of over 2 s gets only spare tokens.
 
-**Open.** Of the schedules 100000 to 101499, two without granted rate have a gap 2.3 and 2.4 s after a short isolation. The first fails since commit 00ca3c2, and the second
-since fd74558. The child stays with its healed parent, whose link has a backlog of 0.4 s, and then moves. Neither link has the tokens for the rest of the overlap.
+A later regression, with late gaps in two schedules, is [Y1](Y1-late-gap-in-a-move.md).
 
 **Test.** `tests/node/forwarding/test_emptied_buckets.py`.

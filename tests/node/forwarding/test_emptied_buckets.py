@@ -37,7 +37,6 @@ def test_move_does_not_wait_for_a_backlog_that_the_previous_parent_has_dropped(m
     assert (sink.gaps, sink.refusal) == ([], None) and sink.max_delay_s < 0.4
 
 
-@pytest.mark.xfail(reason="K27")
 @pytest.mark.parametrize("seed", [100647, 101019])
 def test_move_after_a_short_outage_without_granted_rate_causes_no_late_gap(seed):
     run_outages(seed)

@@ -20,3 +20,9 @@ def test_moves_on_links_without_spare_delay_no_frame(seed):
 @pytest.mark.parametrize("seed", [1627, 1667, 2040, 2357, 4415, 4646, 6431, 10743])
 def test_outages_meet_every_deadline(seed):
     run_outages(seed)
+
+
+@pytest.mark.xfail(reason="Y2")
+@pytest.mark.parametrize("seed", [3080, 4260, 5228])
+def test_moves_do_not_prolong_a_catch_up(seed):
+    run_schedule(seed)

@@ -22,6 +22,7 @@ from relaytree.node.timing import (
     KEEPALIVE_INTERVAL_S,
     LONG_PATH_TIMEOUT_S,
     OUTAGE_TIMEOUT_S,
+    OVERLAP_DURATION_S,
     RETRY_GRACE_S,
     STALL_TIMEOUT_S,
     SUSPICION_TIMEOUT_S,
@@ -357,10 +358,10 @@ class ChannelFeed:
         return deadline_s
 
     def _compute_gap_deadline(self, live_send_time_s: float) -> float:
-        outage_start_s = self._liveness.find_outage_start(live_send_time_s)
-        if self._data_plane.is_moving(self._channel):  # The frames are only reordered, which is no part of an outage.
-            outage_start_s = math.inf
-        return min(live_send_time_s + GAP_TIMEOUT_S, outage_start_s + OUTAGE_TIMEOUT_S)
+        outage_deadline_s = self._liveness.find_outage_start(live_send_time_s) + OUTAGE_TIMEOUT_S
+        if self._data_plane.is_moving(self._channel):  # Reordering within the overlap is no part of an outage.
+            outage_deadline_s = max(outage_deadline_s, live_send_time_s + OVERLAP_DURATION_S)
+        return min(live_send_time_s + GAP_TIMEOUT_S, outage_deadline_s)
 
     def _end_stalled_viewers(self) -> bool:
         """End every stream, and return whether the channel is still watched."""
