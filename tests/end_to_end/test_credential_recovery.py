@@ -121,6 +121,22 @@ async def test_revocation_survives_a_restore_in_one_planner_file_or_one_running_
         assert await has_current_credentials(name)
 
 
+async def test_new_cluster_ignores_the_credential_files_of_an_earlier_one(deployment, tmp_path):
+    await deployment.operator.run_command("token", "rotate", "admin", "--overlap-s", 0)
+    old_token = load_tokens(deployment.config_directory).admin
+    deployment.close()
+    shutil.rmtree(tmp_path / "data")
+    planners = [f"--planner={planner.address}" for planner in deployment.config.planners]
+    await Operator("--config-directory", tmp_path / "new").run_command("init", tmp_path / "scenario", *planners)
+    shutil.copytree(tmp_path / "new", deployment.config_directory, dirs_exist_ok=True)
+    deployment.load_configuration()
+    for name in deployment.planners:
+        deployment.start_process(name, "--first-start")
+    await deployment.wait_until_ready(*deployment.planners)
+    for name in deployment.planners:
+        assert await fetch_status_codes(deployment, name, old_token, deployment.tokens.admin) == [401, 200]
+
+
 async def test_renew_issues_the_directories_that_the_operator_has_not_kept(deployment, tmp_path):
     def read_process_files(directory):
         return {path.parent.name: path.read_bytes() for path in directory.glob("processes/*/process.json")}

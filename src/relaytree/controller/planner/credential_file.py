@@ -16,15 +16,22 @@ _RETRY_INTERVAL_S = 10.0
 _logger = structlog.get_logger()
 
 
+class _Content(msgspec.Struct, frozen=True):
+    cluster_id: str  # Copying a new cluster's process directory over an old one leaves the old file in it.
+    credentials: tuple[Credential, ...]
+
+
 class CredentialFile:
     """An I/O error is logged and stops nothing: the file matters only after the loss of more than f logs."""
 
-    def __init__(self, process_directory: Path) -> None:
-        self._path = process_directory / CREDENTIAL_FILE
+    def __init__(self, process_directory: Path, cluster_id: str) -> None:
+        self._path, self._cluster_id = process_directory / CREDENTIAL_FILE, cluster_id
         self.credentials: tuple[Credential, ...] = ()
         self._writes: asyncio.Queue[None] = asyncio.Queue()
         try:
-            self.credentials = msgspec.json.decode(self._path.read_bytes(), type=tuple[Credential, ...])
+            content = msgspec.json.decode(self._path.read_bytes(), type=_Content)
+            if content.cluster_id == cluster_id:
+                self.credentials = content.credentials
         except FileNotFoundError:
             pass
         except (OSError, ValueError) as error:
@@ -42,8 +49,9 @@ class CredentialFile:
         has_failed = False
         while True:
             await self._writes.get()
+            content = _Content(self._cluster_id, self.credentials)
             try:
-                await asyncio.to_thread(write_private_file, self._path, format_json(self.credentials))
+                await asyncio.to_thread(write_private_file, self._path, format_json(content))
                 has_failed = False
             except OSError as error:
                 if not has_failed:

@@ -64,7 +64,7 @@ async def serve_planner(
         replica.get_leader_silence_s = service.get_leader_silence_s
         replica.get_leader_name = lambda: service.get_status().leader_name
 
-        credential_file = _connect_credential_file(options, replica.planning, service)
+        credential_file = _connect_credential_file(options, config.cluster_id, replica.planning, service)
         replica.planning.add_credentials(config.credentials)
         replica.planning.add_credentials(load_restored_credentials(data_directory))
         authorizer = Authorizer(
@@ -93,10 +93,10 @@ async def serve_planner(
 
 
 def _connect_credential_file(
-    options: ProcessOptions, planning: PlanningLoop, service: ReplicaService
+    options: ProcessOptions, cluster_id: str, planning: PlanningLoop, service: ReplicaService
 ) -> CredentialFile:
     """Load the stored credentials, store and sign each later version, and exchange them in elections."""
-    credential_file = CredentialFile(get_process_directory(options.config_directory, options.name))
+    credential_file = CredentialFile(get_process_directory(options.config_directory, options.name), cluster_id)
     signer = CredentialSigner(options.config_directory, options.name)
 
     def handle_new_credentials() -> None:
