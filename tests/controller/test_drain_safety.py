@@ -57,6 +57,17 @@ def test_site_is_unsafe_while_a_channel_is_in_use_at_its_origin() -> None:
     assert find_obstacle(driver, target, {}) == (None, False)
 
 
+def test_closed_channel_is_in_use_at_an_origin_of_an_earlier_release() -> None:
+    driver = EngineDriver(create_mixed_site_topology(has_backup=False))
+    target = drain_target(driver, "site:site-0")
+    driver.engine.close_channels([0])
+    driver.run_for(5)
+    report = NodeReport(ORIGIN, 0, driver.plan.epoch, published_channels=[0])
+    expected = ("no other available origin has a publisher of channel-0", True)
+    assert find_obstacle(driver, target, {ORIGIN: report}) == expected
+    assert find_obstacle(driver, target, {ORIGIN: replace(report, supports_closed_channels=True)}) == (None, False)
+
+
 @pytest.mark.parametrize("report", [None, NodeReport(ORIGIN, 0, 1)], ids=["missing", "outdated"])
 def test_origin_without_a_current_report_is_unsafe(report: NodeReport | None) -> None:
     driver = EngineDriver(create_mixed_site_topology(has_backup=True))

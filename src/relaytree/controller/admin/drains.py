@@ -147,9 +147,9 @@ def describe_remaining_channels(
     if origin not in reports or reports[origin].epoch < drain_epoch:
         return _describe_unconfirmed_nodes(plan.topology, [origin], drain_epoch), False
     active_channels = set(list_active_channels(plan, DrainTarget(frozenset([origin]))))
-    used_channels = active_channels & {*reports[origin].published_channels, *watched_channels} - find_closed_channels(
-        plan
-    )
+    used_channels = active_channels & {*reports[origin].published_channels, *watched_channels}
+    if reports[origin].supports_closed_channels:
+        used_channels -= find_closed_channels(plan)
     ready_channels = {each for node in reports.keys() - unavailable_nodes for each in reports[node].published_channels}
     unready_channels = used_channels - ready_channels
     channel_names = names.format_name_list(channels[each].name for each in unready_channels or used_channels)
