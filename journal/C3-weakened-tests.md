@@ -7,7 +7,7 @@
 | test | restored form | result |
 | --- | --- | --- |
 | simulated outages (C3) | A frame within 2 s of the heal, whatever was refused | 13 of 2,000 seeds fail, all by K28 and all in 679ea37 too. `test_heal_deadline.py` pins them. Seed 23 also runs with a limit of 3 s. |
-| slow origin (C5) | A live frame or `end` in every 2 s; only an expired resume gets a late gap | Passes. One case still has a stream whose best frame is 435 ms old; it runs with 500 ms, and as an expected failure with 400. |
+| slow origin (C5) | A live frame or `end` in every 2 s; only an expired resume gets a late gap | Passes. One case needed a fix: no stream starts on a late frame of a path that is known to be slow. |
 | recovery (C11) | The full bitrate and long paths, the deleted probe test, 21 seeds | All pass. |
 | stream growth (C11) | A trunk of twice the bitrate | Passed 17 of 17 runs beside other load. At four keyframe phases, `end` took 1.9 to 2.0 s of the permitted 15. 81b934b had narrowed the trunk together with the growth. |
 | tight networks | No refusal | Passes at 1.2 times the capacity. At 1.5 times, 3 of 30 seeds refuse briefly (K10). |

@@ -8,8 +8,11 @@ also got one attempt, regardless of capacity.
 **Fix.** The bounds of primary and standby trees come from the path around the avoided resources. `routing/evacuation` retries the remaining
 channels on the trunks with capacity and then on the graph of nodes, and `drain` waits for it.
 
-Still open: under the throttle, the epoch with the detour is saved after 0.95 s, but streams can end once, after 1.75 s. The edge has first
-repaired to a standby behind the same trunk, and a gap on a slow path becomes `end`. Their retries are served.
+Under the throttle, streams still ended after 1.75 s, because the edge first repaired to a standby behind the same trunk. A gateway now
+notices that its first move took rate from its own link, and tells the standby that the trunk is full. The planner treats a slow trunk
+like a lost one when it grants rate for repairs.
+
+**Still open.** The live test failed once beside other load: one stream ended with `delay` after 2.01 s.
 
 **Cost.** Detours are longer and cost more than the avoided path.
 

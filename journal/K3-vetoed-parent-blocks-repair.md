@@ -6,3 +6,7 @@
   primary parent was never asked again.
 - **Fix.** After a veto, a repair considers its other parents, each with the same check. No stream ends at 40%. At 20%, 2 or 3 end instead of 11.
 - **Test.** `tests/node/forwarding/test_vetoed_parents.py`.
+
+A relay that was throttled to over half of its traffic also kept its children until their streams ended, because only a collapse counted as lost
+capacity. A link now remembers the rate that it has carried without a queue, and a lasting shortage below that rate moves its channels.
+`test_streams_leave_a_moderately_throttled_relay_within_two_seconds` has seven seeds.

@@ -6,5 +6,6 @@
 - **Fix.** A stall ends in a burst above the link's load, which a bottleneck cannot deliver. The child then withdraws its report at once.
   None of the 8 runs drains the sender now, and all 8 with a lasting throttle still do.
 - **Not chosen.** A minimum queue duration: a child that leaves a throttled link also ends its queue.
-- **Remains.** A stall that outlasts the confirmation still drains the sender. The runs on many machines were not repeated.
+- **Longer stalls.** If the children have moved and shed nothing, the planner waits 1.5 s before it drains an edge. A real drain then comes 1.2 s later.
+- **Remains.** The runs on many machines were not repeated.
 - **Test.** `tests/planning/test_lagging_links.py::test_only_a_lasting_shortage_of_a_wide_link_drains_its_sender`.

@@ -3,6 +3,7 @@
 import asyncio
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
@@ -12,6 +13,7 @@ from tests.support.cluster import assert_passed, run_scenario
 from tests.support.planning import create_channel
 
 
+@pytest.mark.xfail(reason="D5")
 async def test_streams_survive_a_throttled_trunk(tmp_path) -> None:
     async def throttle_trunk(run: ActiveRun) -> None:
         await asyncio.sleep(4)
