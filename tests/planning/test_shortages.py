@@ -40,7 +40,7 @@ def throttle_only_path(level):
     return [sinks[0].close_time_s - start_time_s for sinks in requests if sinks[0].refusal]
 
 
-@pytest.mark.parametrize("level", [0.3, 0.6, 0.75, pytest.param(0.9, marks=pytest.mark.xfail(reason="K26"))])
+@pytest.mark.parametrize("level", [0.3, 0.6, 0.75, pytest.param(0.92, marks=pytest.mark.xfail(reason="K26"))])
 def test_end_behind_a_throttle_comes_within_two_seconds(level):
     assert max(throttle_only_path(level)) < RECOVERY_BOUND_S
 
