@@ -42,6 +42,16 @@ class _ReportingParser:
 class _DrainingRequestHandler(web.RequestHandler):
     __slots__ = ()
 
+    def handle_error(
+        self, request: web.BaseRequest, status: int = 500, exc: BaseException | None = None, message: str | None = None
+    ) -> web.StreamResponse:
+        """Answer an error of the parser with JSON. No middleware gets such a request."""
+        response = super().handle_error(request, status, exc, message)
+        if status == 400:
+            response = web.json_response({"reason": "bad_request", "message": message}, status=status)
+            response.force_close()
+        return response
+
     def connection_lost(self, exc: BaseException | None) -> None:
         """Let a publisher's handler read what has arrived."""
         body, task, finish = getattr(self._parser, "published_body", None), self._task_handler, super().connection_lost
