@@ -22,6 +22,8 @@ PARENT_TIMEOUT_S = RECOVERY_BOUND_S / 2
 PING_INTERVAL_S = PARENT_TIMEOUT_S
 # For the answer to `Prepare`, and the silence after which a parent closes the connection.
 CHILD_TIMEOUT_S = PREPARE_TIMEOUT_S = 3 * PING_INTERVAL_S
+# The same silence on a link with a limit of 0. A repair may wait for the release of its reservation.
+UNPLANNED_CHILD_TIMEOUT_S = PING_INTERVAL_S + SUSPICION_TIMEOUT_S
 
 # Recovery.
 

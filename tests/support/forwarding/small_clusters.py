@@ -7,7 +7,7 @@ import numpy as np
 
 from relaytree.model.scenario import DEMAND_DTYPE, Scenario
 from relaytree.model.topology import Trunk
-from relaytree.testbed.video.settings import VideoSettings
+from relaytree.testbed.video.settings import VideoKind, VideoSettings
 from tests.support.forwarding.bottleneck import Bottleneck
 from tests.support.forwarding.checks import DELAY_BOUND_S, RecordingSink
 from tests.support.forwarding.cluster import SimulatedCluster
@@ -16,11 +16,16 @@ from tests.support.planning import create_channel, create_topology
 
 
 def start_cluster(
-    edge_counts: Sequence[int], trunks: Iterable[Trunk], channel_count: int = 1, seed: int = 1, **channel_fields: float
+    edge_counts: Sequence[int],
+    trunks: Iterable[Trunk],
+    channel_count: int = 1,
+    seed: int = 1,
+    video_kind: VideoKind = VideoKind.PERIODIC,
+    **channel_fields: float,
 ) -> SimulatedCluster:
     channels = [create_channel(index, **channel_fields) for index in range(channel_count)]
     scenario = Scenario(create_topology(edge_counts, trunks, channels), np.empty(0, DEMAND_DTYPE))
-    cluster = SimulatedCluster(scenario, VideoSettings(seed=seed), start_time_s=2.0)
+    cluster = SimulatedCluster(scenario, VideoSettings(kind=video_kind, seed=seed), start_time_s=2.0)
     cluster.network.jitter_share = 0.0
     cluster.network.run_for(3.0)
     return cluster

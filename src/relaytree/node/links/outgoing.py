@@ -15,7 +15,7 @@ from relaytree.node.links.wire import (
     decode_child_message,
 )
 from relaytree.node.recovery import paced_subscriptions, rate_requests, replays
-from relaytree.node.timing import CHILD_TIMEOUT_S
+from relaytree.node.timing import CHILD_TIMEOUT_S, UNPLANNED_CHILD_TIMEOUT_S
 
 
 class OutgoingLinkManager:
@@ -146,10 +146,11 @@ class OutgoingLinkManager:
     def _check_link(self, link: OutgoingLink, now_s: float) -> None:
         shaper = link.shaper
         is_drained = not (shaper.queue or shaper.backlog_bytes)
+        timeout_s = CHILD_TIMEOUT_S if link.row.limit_kbps else UNPLANNED_CHILD_TIMEOUT_S
         if is_drained and not link.downstreams and not link.deferred_prepares:
             del self._node.active_outgoing_links[link]
             link.withdraw_rate_request()
-        elif link.receive_time_s < now_s - CHILD_TIMEOUT_S or (
+        elif link.receive_time_s < now_s - timeout_s or (
             shaper.backlog_bytes > shaper.bucket.rate * CHILD_TIMEOUT_S + MAX_FRAME_MESSAGE_SIZE
         ):
             self._node.counters.link_failure_count += 1

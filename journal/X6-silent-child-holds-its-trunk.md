@@ -1,0 +1,22 @@
+# X6: a paused relay held the trunk that its repairs needed (partly fixed)
+
+**Found by** a developer (a model), on real processes.
+
+**Symptom.** Two sites had full trunks of 22 Mbit/s and 100 ms, and 11 of 18 pairs had no failure spare. A relay's pause ended a stream with
+"its repair was refused" in 3 of 7 runs, although the next plan served every pair.
+
+**Cause.** The repair's epoch set the limit of the link to the relay to 0. Its sender kept the subscriptions until the child had been silent for 3 s, and
+reported their rate until then. In a traced run, the verdict came after 1.0 s, and the new link got its reservation after 2.6 s.
+
+**Fix.** A sender closes a link with a limit of 0 after 1.2 s of silence, which is one missed ping. Of 48 simulated pauses behind trunks of 10 and 100 ms,
+7 ended a stream before, and 1 after.
+
+**Cost.** A child that still uses such a link, and delays a ping by 0.2 s, repairs instead of finishing its move.
+
+**Remains.** If the last ping just preceded the pause, the release takes 1.2 s, and its epoch and the subscriptions can be too late on 100 ms trunks.
+A shorter timeout would close the links of working children, which ping once a second.
+
+The case itself still ended streams in 2 of 4 runs. The release followed the verdict by 0.3 s in both, but the verdict took 1.4 s (1.0 to 1.8 s in all four).
+A link *from* the relay can also stay reserved for over 1.4 s after the verdict, probably while its target's handshake of an earlier epoch is pending.
+
+**Test.** `tests/planning/test_paused_relays.py`.
