@@ -29,8 +29,8 @@ from relaytree.planning.tables.state import (
 )
 
 _MAX_VALUE = 1e9
-# Before an admitted stream ends because it has grown, a link's queue takes this multiple of its allowance.
-_GROWTH_QUEUE_FACTOR = 1.6
+# Before an admitted stream ends because it has grown, a link's queue takes these multiples of its allowance in turn.
+_GROWTH_QUEUE_FACTORS = (1.6, 2.0)
 _MAX_DRIFT_FACTOR = 1.1  # A smaller rise of a stream's peak rate is the noise of its meter.
 
 
@@ -126,7 +126,7 @@ class ChannelDescriptors:
         # A shortage falls on the channels that cause it, and among those on the least watched.
         groups = channels[is_used & ~is_grown], channels[is_used & is_grown]
         channels = np.concatenate([self._demand.sort_by_value(group) for group in groups])
-        if _lengthen_queues(state):
+        if any(_lengthen_queues(state, factor) for factor in _GROWTH_QUEUE_FACTORS):
             self._editor.complete_routes(channels)
         else:
             self._readmit_served_pairs(channels)
@@ -164,12 +164,12 @@ def _is_above_capacity(state: State, link: Record) -> bool:
 
 
 @entry_kernel
-def _lengthen_queues(state: State) -> bool:
+def _lengthen_queues(state: State, factor: float) -> bool:
     """Give longer queues to the links of each resource that is above its capacity, and return whether all fit now."""
     links, is_fitting = state.links[: state.counters[LINK_COUNT]], True
     for link in links:
         if _is_above_capacity(state, link):
-            set_queue_delay(state, link, max(to_float(link.queue_delay_ms), _GROWTH_QUEUE_FACTOR * link.allowance_ms))
+            set_queue_delay(state, link, max(to_float(link.queue_delay_ms), factor * link.allowance_ms))
     for link in links:
         is_fitting &= not _is_above_capacity(state, link)
     return is_fitting

@@ -1,0 +1,8 @@
+# Z3: a growing stream ended viewers whose traffic fitted
+
+- **Found by** an independent tester (a model), in 2 of 100 simulations of tight networks with traces. 679ea37 kept those viewers.
+- **Cause.** When a descriptor grew on a full trunk, the queues grew to at most 1.6 times their allowance, although the delay bound permitted more.
+- **Fix.** If that does not fit, they grow to twice the allowance. This was not run on real processes.
+- **Cost.** Keyframes on such a link come closer to the bound.
+- **Remains.** One of the two had another cause: the planner withdrew an unstarted pair just as the nodes admitted it, and its stream ended 3 s later.
+- **Test.** `tests/planning/test_growing_streams.py`.
