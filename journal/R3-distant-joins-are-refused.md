@@ -18,3 +18,4 @@
 
 An independent tester (a model) measured a small, sparsely watched network with one site at 150 ms, once: its bill rose from 10.6 to 30.7,
 probably by this standing headroom. That of a ring of 15 ms trunks rose by 7%.
+[X4](X4-headroom-triples-small-bill.md) raised the threshold to 160 ms.

@@ -35,7 +35,7 @@ def test_join_waits_for_the_round_trip_of_a_long_path(delays_ms):
 
 @pytest.mark.parametrize(
     ("delay_ms", "edge_count", "watched_count"),
-    [(200, 2, 4), (250, 2, 4), (250, 3, 6), (250, 4, 8), (320, 4, 0), (190, 2, 0), (135, 3, 0)],
+    [(200, 2, 4), (250, 2, 4), (250, 3, 6), (250, 4, 8), (320, 4, 0), (190, 2, 0), (135, 3, 0), (160, 3, 0)],
 )
 def test_distant_joins_beyond_the_headroom_are_served(delay_ms, edge_count, watched_count):
     cluster = start_cluster([edge_count], [create_trunk(0, 1, delay_ms=delay_ms)], channel_count=24)
@@ -48,6 +48,16 @@ def test_distant_joins_beyond_the_headroom_are_served(delay_ms, edge_count, watc
     sinks = [sink for sinks in requests for sink in sinks]
     assert [(sink.refusal, sink.frame_count > 50) for sink in sinks] == [(None, True)] * 12
     assert list_late_times_s(sinks) == []
+
+
+def test_site_whose_joins_can_wait_for_an_epoch_has_no_standing_headroom():
+    reserved_kbps = []
+    for delay_ms in (135, 150):
+        cluster = start_cluster([2], [create_trunk(0, 1, delay_ms=delay_ms)], channel_count=24)
+        cluster.add_viewers(0, 1)
+        cluster.network.run_for(3.0)
+        reserved_kbps.append(cluster.engine.plan.links["reserved_kbps"].sum())
+    assert reserved_kbps[1] < 1.2 * reserved_kbps[0]
 
 
 @pytest.mark.parametrize("clock_offset_s", [-5, 0.3, 5])

@@ -45,7 +45,7 @@ _SITES_PER_BLOCK = 64
 _JOIN_GROUP_COUNT = 8
 # A join that needs an epoch crosses its path up to ten times, so beyond this delay the answer would take over 1.65 s.
 # Such a site has standing headroom for a burst of this many viewers. See journal/R3-distant-joins-are-refused.md.
-_MAX_EPOCH_JOIN_DELAY_MS, _DISTANT_ARRIVAL_COUNT = 140.0, 32
+_MAX_EPOCH_JOIN_DELAY_MS, _DISTANT_ARRIVAL_COUNT = 160.0, 32
 
 _WORST_JOINS_DTYPE = create_dtype(rate_kbps="f8", total="f8", density="f8")
 _EDGE_JOINS_DTYPE = create_dtype(**dict.fromkeys((*JOIN_SUM_FIELDS, *JOIN_MAX_FIELDS, "arrival_share"), "f4"))
