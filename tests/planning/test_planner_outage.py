@@ -129,7 +129,7 @@ def test_standby_failure_after_any_number_of_cold_joins_ends_no_stream(seed: int
 
 @pytest.mark.parametrize(
     ("keyframe_ratio", "seed", "site"),
-    [(10, 20, 1), (10, 25, 2), (8, 31, 2), (8, 34, 2), pytest.param(10, 51, 1, marks=pytest.mark.xfail(reason="K18"))],
+    [(10, 20, 1), (10, 25, 2), (8, 31, 2), (8, 34, 2), (10, 51, 1)],
 )
 def test_standby_failure_ends_no_stream_with_large_keyframes(monkeypatch, keyframe_ratio, seed, site) -> None:
     channel = msgspec.structs.replace(DEFAULT_CHANNEL, keyframe_ratio=keyframe_ratio, keyframe_interval_s=2.0)

@@ -163,7 +163,10 @@ class UpstreamManager:
         if channel.refusal is None or refusal.reason != "unreachable" or not channel.tried_parents:
             channel.refusal = refusal
         if upstream is channel.candidate:
-            channel.tried_parents.add(upstream.link.source)
+            # A repair that arrived while a join was pending may use the failure spare that the join was refused.
+            is_superseded = upstream.kind is RequestKind.JOIN and channel.request_kind is RequestKind.REPAIR
+            if not (is_superseded and refusal.reason == "capacity" and channel.overload is None):
+                channel.tried_parents.add(upstream.link.source)
             is_cut_off = is_known_to_parent and refusal.reason == "unreachable"
             channel.cut_off_parent = upstream.link.source if is_cut_off else NO_NODE
         self.close_upstream(upstream, is_known_to_parent)
