@@ -17,6 +17,7 @@ from relaytree.consensus.storage import DAMAGED_SUFFIX, DATABASE_FILE, Storage
 from relaytree.consensus.transport import PROTOCOL, Transport
 from relaytree.consensus.witness_file import WitnessFile
 from relaytree.model.errors import InputError
+from relaytree.runtime.config import load_config
 from tests.support.replicas import RecordingApplication, ReplicaGroup, flip_write_ahead_log_bit
 from tests.support.waiting import wait_until
 
@@ -291,12 +292,14 @@ async def test_highest_epoch_is_written_in_batches_and_lags_by_less_than_a_skip_
 ) -> None:
     monkeypatch.setattr("relaytree.consensus.service.WITNESS_INTERVAL_S", 3600, raising=False)
     group, recorded_epochs = ReplicaGroup(tmp_path), set()
+    process_directory = group.config_directory / "processes/planner-0"
+    cluster_id = load_config(group.config_directory).cluster_id
     group.start_replicas(0, 1, 2, is_first_start=True)
     for _ in range(MAX_EPOCHS_PER_S + 10):
         epoch = (await group.save_payload(b"payload")).epoch
-        recorded_epochs.add(WitnessFile(group.config_directory / "processes/planner-0").epoch)
+        recorded_epochs.add(WitnessFile(process_directory, cluster_id).epoch)
     await group.wait_for_convergence(epoch)
-    await wait_until(lambda: WitnessFile(group.config_directory / "processes/planner-0").epoch > epoch - 50)
+    await wait_until(lambda: WitnessFile(process_directory, cluster_id).epoch > epoch - 50)
     await group.stop_replicas(0, 1, 2)
     assert len(recorded_epochs) < 10
 

@@ -109,7 +109,8 @@ class ReplicaService:
         self._last_entry_time_s: float | None = None
         self._changed = asyncio.Event()
         self._witnesses = Witnesses()
-        self._witness_file = WitnessFile(get_process_directory(options.config_directory, options.name))
+        process_directory = get_process_directory(options.config_directory, options.name)
+        self._witness_file = WitnessFile(process_directory, config.cluster_id)
         self.handle_epoch_loss: Callable[[EpochLoss], None] = lambda _loss: None
         self.get_credentials: Callable[[], tuple[Credential, ...]] = tuple
         self.add_credentials: Callable[[tuple[Credential, ...]], None] = lambda _credentials: None

@@ -133,13 +133,14 @@ class Transport:
     async def _maintain_connection(self, peer: int, sender: _Sender) -> None:
         replica = self._replicas[peer]
         while True:
+            endpoints = self._load_route_endpoints(peer, sender)
             try:
                 async with asyncio.timeout(None if sender.frontend is None else CONNECT_TIMEOUT_S):
                     connection = await self._open_connection(replica, sender.frontend)
             except OSError as error:
                 _logger.debug("replica_unreachable", replica=replica.name, error=str(error))
             else:
-                await self._use_connection(peer, sender, connection)
+                await self._use_connection(peer, sender, connection, endpoints)
             await asyncio.sleep(RECONNECT_DELAY_S if sender.frontend is None else FIRST_RETRANSMISSION_TIMEOUT_S)
 
     async def _open_connection(self, replica: Endpoint, frontend: Endpoint | None) -> MessageConnection[None]:
@@ -159,7 +160,21 @@ class Transport:
             tunnel.close()
             raise
 
-    async def _use_connection(self, peer: int, sender: _Sender, connection: MessageConnection[None]) -> None:
+    def _load_route_endpoints(self, peer: int, sender: _Sender) -> list[Endpoint]:
+        endpoints = (self._replicas[peer], sender.frontend)
+        return [load_current_endpoint(self._options.config_directory, each) for each in endpoints if each is not None]
+
+    async def _detect_replacement(self, peer: int, sender: _Sender, endpoints: list[Endpoint]) -> None:
+        """Raise once one of the silent `endpoints` has a new address. A hung process's kernel keeps TCP open."""
+        while True:
+            await asyncio.sleep(CONNECT_TIMEOUT_S)
+            is_silent = time.monotonic() - sender.keepalive_time_s > CONNECT_TIMEOUT_S
+            if is_silent and self._load_route_endpoints(peer, sender) != endpoints:
+                raise ConnectionAbortedError(f"the route to {self._replicas[peer].name} has a new address")
+
+    async def _use_connection(
+        self, peer: int, sender: _Sender, connection: MessageConnection[None], endpoints: list[Endpoint]
+    ) -> None:
         sender.connection = connection
         connection.set_silence_timeout(SILENCE_TIMEOUT_S)
         if sender in self._select_route(peer):
@@ -167,6 +182,7 @@ class Transport:
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(sender.send_messages(connection))
+                tasks.create_task(self._detect_replacement(peer, sender, endpoints))
                 while True:
                     await connection.receive()
                     sender.keepalive_time_s = time.monotonic()

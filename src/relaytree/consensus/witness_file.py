@@ -19,12 +19,14 @@ _logger = structlog.get_logger()
 class WitnessFile:
     """An I/O error is logged and stops nothing: the file matters only after the loss of more than f logs."""
 
-    def __init__(self, process_directory: Path) -> None:
-        self._path = process_directory / WITNESS_FILE
+    def __init__(self, process_directory: Path, cluster_id: str) -> None:
+        self._path, self._cluster_id = process_directory / WITNESS_FILE, cluster_id
         self.epoch, self.epoch_hash = 0, ""
         self._is_directory_synced = self._has_write_failed = False
         try:
-            self.epoch, self.epoch_hash = msgspec.json.decode(self._path.read_bytes(), type=tuple[int, str])
+            epoch, epoch_hash, stored_id = msgspec.json.decode(self._path.read_bytes(), type=tuple[int, str, str])
+            if stored_id == cluster_id:  # A reused machine keeps the file of its previous cluster.
+                self.epoch, self.epoch_hash = epoch, epoch_hash
         except FileNotFoundError:
             pass
         except (OSError, ValueError) as error:
@@ -34,7 +36,7 @@ class WitnessFile:
         self.epoch, self.epoch_hash = epoch, epoch_hash
         try:
             with open(os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600), "wb") as file:
-                file.write(msgspec.json.encode((epoch, epoch_hash)).ljust(_RECORD_SIZE_BYTES))
+                file.write(msgspec.json.encode((epoch, epoch_hash, self._cluster_id)).ljust(_RECORD_SIZE_BYTES))
             if not self._is_directory_synced:
                 sync_directory(self._path.parent)
             self._is_directory_synced, self._has_write_failed = True, False
