@@ -65,3 +65,22 @@ def test_viewers_get_at_most_five_percent_of_the_bill(purpose: Purpose, duration
 def test_zapping_leaves_the_budget_for_the_resumes_after_a_heal() -> None:
     requests = [(0, 0, EXCESSIVE_KBPS), (0, 0, 0)] * 20 + [(0, EXCESSIVE_KBPS, 0)]
     assert measure_bills(create_driver(), requests)[-1] == pytest.approx(1 + MAX_TOTAL_SHARE, abs=0.01)
+
+
+def test_catch_up_precedes_failure_spare_that_fits_no_channel() -> None:
+    topology = create_topology([3], [create_trunk(0, 1, 0.5, capacity_mbps=2.3)], [create_channel(0, 2000)])
+    driver = EngineDriver(topology, [(0, edge) for edge in (1, 2, 3)])
+    driver.settle(5.0)
+
+    def get_limits_kbps() -> dict[int, int]:
+        links = driver.plan.links
+        return dict(links[links["source"] == ORIGIN][["target", "limit_kbps"]].tolist())
+
+    standing_kbps = get_limits_kbps()
+    gateway = max(standing_kbps, key=standing_kbps.__getitem__)
+    driver.engine.handle_report(NodeReport(ORIGIN, 0, driver.plan.epoch, rate_requests={gateway: (4000, 0, 0)}))
+    driver.run_for(1.0)
+    assert get_limits_kbps()[gateway] > 2280 and get_limits_kbps().keys() == standing_kbps.keys()
+    driver.engine.handle_report(NodeReport(ORIGIN, 0, driver.plan.epoch))
+    driver.settle(5.0)
+    assert get_limits_kbps() == pytest.approx(standing_kbps, abs=2)

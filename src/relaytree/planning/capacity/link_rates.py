@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, BURST_UNIT_KBIT, KBIT_PER_BYTE
+from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES, BURST_UNIT_KBIT, HEARTBEAT_KBPS, KBIT_PER_BYTE
 from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.links import compute_hop_delay_ms
 from relaytree.planning.tables.state import (
@@ -28,10 +28,10 @@ from relaytree.planning.tables.state import (
 
 # The stages up to `_SCENE` divide the capacities among the limits, and the others divide them again among the
 # reservations. The requests of `REQUIRED` and `RESERVED` are granted already.
-STAGE_COUNT = 19
-REQUIRED, _FLOOR, _PROTECTION, _MIN_REPLAY, _JOIN, _PEAK_FLOOR, _DEPUTY, _REPLAY, _HEAL, _LEASE, _RESUME = range(11)
-_SCENE, RESERVED, _RAISE, _HEADROOM, _SHORTER_QUEUE = range(11, 16)
-_HEAL_RESERVATION, _RESUME_RESERVATION, _SCENE_RESERVATION = range(16, STAGE_COUNT)
+STAGE_COUNT = 20
+REQUIRED, _FLOOR, _PROTECTION, _MIN_REPLAY, _UNUSABLE_PROTECTION, _JOIN, _PEAK_FLOOR, _DEPUTY, _REPLAY = range(9)
+_HEAL, _LEASE, _RESUME, _SCENE, RESERVED, _RAISE, _HEADROOM, _SHORTER_QUEUE = range(9, 17)
+_HEAL_RESERVATION, _RESUME_RESERVATION, _SCENE_RESERVATION = range(17, STAGE_COUNT)
 # A busy scene precedes its descriptor, so a link's scene headroom lets this many channels double their variability.
 _BUSY_CHANNEL_COUNT, _BUSY_FACTOR = 8, 2.0
 _BUSY_DEVIATION_S = 4.0  # A burst grows by at most this long at one deviation.
@@ -73,6 +73,7 @@ class RateInputs(NamedTuple):
     resources: Records
     shares: Floats  # [resource, stage]; read only for a link that has a resource with `is_full`.
     node_count: int
+    min_channel_kbps: float
     is_renewing: bool
 
 
@@ -134,13 +135,19 @@ def _compute_rates(inputs: RateInputs, row: int, requests_kbps: Floats) -> _Link
     routed_floor_kbps = floor_kbps = _grant_rate(
         inputs, link, requests_kbps, _FLOOR, min(full_floor_kbps, max_floor_kbps)
     )
-    protection_kbps = np.ceil(to_float(headroom.protection_kbps)) * is_usable
-    protection_kbps = _grant_rate(inputs, link, requests_kbps, _PROTECTION, protection_kbps)
+    full_protection_kbps = np.ceil(to_float(headroom.protection_kbps)) * is_usable
+    protection_kbps = unusable_kbps = _grant_rate(inputs, link, requests_kbps, _PROTECTION, full_protection_kbps)
+    if required_kbps == 0 and HEARTBEAT_KBPS < protection_kbps < min(inputs.min_channel_kbps, full_protection_kbps):
+        # This share fits no repair, so only the rate for the link's connection precedes the replays of other links.
+        connection_kbps = full_protection_kbps * HEARTBEAT_KBPS / protection_kbps
+        protection_kbps = _grant_rate(inputs, link, requests_kbps, _PROTECTION, connection_kbps)
+    unusable_kbps -= protection_kbps
     full_join_kbps = np.ceil(to_float(headroom.join_kbps))
     replay_kbps = inputs.replay_kbps[row] * (is_usable and ledger.limit_kbps > 0)
     min_replay_kbps = min(replay_kbps, _MIN_REPLAY_FACTOR * link.rate_kbps)
     min_replay_kbps -= required_kbps + floor_kbps + protection_kbps + full_join_kbps
     min_replay_kbps = _grant_rate(inputs, link, requests_kbps, _MIN_REPLAY, min_replay_kbps)
+    protection_kbps += _grant_rate(inputs, link, requests_kbps, _UNUSABLE_PROTECTION, unusable_kbps)
     join_kbps = _grant_rate(inputs, link, requests_kbps, _JOIN, full_join_kbps * is_joinable)
     floor_kbps += _grant_rate(inputs, link, requests_kbps, _PEAK_FLOOR, full_floor_kbps - max_floor_kbps)
     deputy_kbps = _grant_rate(inputs, link, requests_kbps, _DEPUTY, np.ceil(to_float(headroom.deputy_kbps)) * is_usable)

@@ -206,6 +206,7 @@ def _create_rate_inputs(
     resources = np.zeros(len(state.nodes) + len(state.hops), RESOURCE_DTYPE)
     resources["is_usable"] = np.append(state.nodes["rank"] < UNUSABLE, state.hops["is_usable"])
     resources["can_send_joins"], resources["can_receive_joins"] = _select_join_resources(network)
+    rates_kbps = state.channels["rate_kbps"]
     return RateInputs(
         nodes=state.nodes,
         hops=state.hops,
@@ -220,6 +221,7 @@ def _create_rate_inputs(
         resources=resources,
         shares=np.ones((len(resources), STAGE_COUNT)),
         node_count=len(state.nodes),
+        min_channel_kbps=float(rates_kbps.min(initial=np.inf, where=rates_kbps > 0)),
         is_renewing=bool(is_renewing),
     )
 
