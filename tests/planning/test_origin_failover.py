@@ -97,3 +97,37 @@ def test_canceled_handover_is_offered_again(driver: EngineDriver) -> None:
     driver.settle(3)
     assignment = driver.plan.origin_assignments[0]
     assert (assignment.node, assignment.is_offered) == (ORIGIN, True) and assignment.epoch > handover_epoch > 0
+
+
+def register_origins(driver: EngineDriver, origin: int, incarnations: list[int]) -> None:
+    for incarnation in incarnations:
+        driver.engine.register_origin(origin, incarnation)
+        driver.settle(0)
+
+
+@pytest.mark.parametrize("is_origin_lost_first", [False, True])
+def test_backup_takes_over_after_a_delayed_start_request(driver: EngineDriver, is_origin_lost_first: bool) -> None:
+    register_origins(driver, BACKUP, [1, 2])  # Process 1 runs. Process 2 exited before it started.
+    if not is_origin_lost_first:
+        report_publishers(driver, BACKUP, [0])
+    driver.engine.set_lost(frozenset([ORIGIN]), frozenset())
+    if is_origin_lost_first:
+        driver.settle(3)
+        assert driver.plan.get_active_origin(0) == ORIGIN
+        report_publishers(driver, BACKUP, [0])
+    assert get_roots(driver, 0) == {BACKUP}
+
+
+def test_delayed_start_request_causes_no_failover(driver: EngineDriver) -> None:
+    register_origins(driver, ORIGIN, [1, 2])
+    report_publishers(driver, BACKUP, [0, 1])
+    driver.settle(3)
+    report_publishers(driver, ORIGIN, [0, 1])
+    driver.settle(3)
+    assert not driver.plan.origin_assignments
+
+
+def test_first_report_of_a_restarted_origin_causes_a_failover(driver: EngineDriver) -> None:
+    register_origins(driver, ORIGIN, [1, 2])
+    driver.engine.handle_report(NodeReport(ORIGIN, 2, driver.plan.epoch))
+    assert get_roots(driver, 0) == {BACKUP}

@@ -50,9 +50,9 @@ class OriginState(NamedTuple):
 
     is_lost: bool  # Or removed.
     is_drained: bool
-    has_publisher: bool | None  # None until this planner has a report from the origin.
-    # From `NodeReport.final_sequences`, if the report is from the process that `origin_starts` names, and its epoch is
-    # at least the assignment's `handover_epoch`.
+    has_publisher: bool | None  # None until this planner has a report from the origin's latest process.
+    # From `NodeReport.final_sequences`, if the report is from the origin's latest process, and its epoch is at least
+    # the assignment's `handover_epoch`.
     final_sequence: int | None
     has_accepted_handover: bool = False
     # These two are of the active origin, and only if its successor would serve more viewers.

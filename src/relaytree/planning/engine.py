@@ -147,7 +147,7 @@ class PlanningEngine:
         )
         self._planner.slow_links.record_report(report)
         if not state.nodes["is_edge"][node]:
-            self._has_origin_report |= self._failover.record_report(report)
+            self._has_origin_report |= self._failover.record_report(report, self.plan)
         if self._failover.record_conflicts(report) | self._failover.record_shedding(report):
             self._invalidate_availability()
         if report.is_draining != (node in self._draining_nodes):

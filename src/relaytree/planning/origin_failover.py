@@ -39,6 +39,15 @@ def _is_lossless(_channel: int, was_served: NDArray[np.bool_], is_served: NDArra
     return not (was_served & ~is_served).any()
 
 
+def _is_report_current(report: NodeReport, plan: Plan) -> bool:
+    """Return whether no later process of the origin has started since `report`.
+
+    A delayed start request can name a process that has exited. The running one then adopts that epoch and reports it.
+    """
+    start = plan.origin_starts.get(report.node)
+    return start is None or start.incarnation == report.incarnation or report.epoch >= start.epoch
+
+
 def _is_cut_off(planner: Planner, channel: int, origin: int) -> bool:
     """Return whether `channel` has viewers, and no path within its delay bound leads from `origin` to any of them."""
     slot, is_watched = np.searchsorted(planner.network.origins, origin), planner.demand.site_viewers[channel] > 0
@@ -83,9 +92,11 @@ class OriginFailover:
         if changes:
             self.assignments = self.assignments | changes
 
-    def record_report(self, report: NodeReport) -> bool:
+    def record_report(self, report: NodeReport, plan: Plan) -> bool:
         """Record an origin's report, and return whether it can change an assignment."""
-        old_channels = self._published_channels.get(report.node)
+        old_report = self._reports.get(report.node)
+        was_current = old_report is not None and _is_report_current(old_report, plan)
+        old_channels = self._published_channels[report.node] if was_current else None
         self._reports[report.node] = report
         self._published_channels[report.node] = channels = frozenset(report.published_channels)
         return channels != old_channels or bool(report.final_sequences or report.accepted_handovers)
@@ -151,10 +162,8 @@ class OriginFailover:
         """`fields` replace those of the active origin."""
         current = self._get_assignment(inputs, index)
         is_lost = node in inputs.lost_nodes or inputs.planner.network.topology.nodes[node].is_removed
-        report, start = self._reports.get(node), inputs.plan.origin_starts.get(node)
-        has_publisher, final_sequence, has_accepted = None if report is None else False, None, False
-        # A new process has no publisher yet.
-        if report is not None and (start is None or start.incarnation == report.incarnation):
+        report, has_publisher, final_sequence, has_accepted = self._reports.get(node), None, None, False
+        if report is not None and _is_report_current(report, inputs.plan):
             has_publisher, has_accepted = index in self._published_channels[node], index in report.accepted_handovers
             final_sequence = report.final_sequences.get(index) if report.epoch >= current.handover_epoch else None
         if current.is_closed and node in inputs.drained_nodes:
@@ -206,12 +215,12 @@ class OriginFailover:
 
     def _list_unsettled_channels(self, inputs: OriginInputs) -> list[int]:
         """Return the channels with another origin, except those that stay where they are whatever its state."""
-        topology, starts, indexes = inputs.planner.network.topology, inputs.plan.origin_starts, []
+        topology, indexes = inputs.planner.network.topology, []
         sent_channels = {
             node: self._published_channels[node]
             for node, report in self._reports.items()
             if not (node in inputs.lost_nodes or node in inputs.drained_nodes or topology.nodes[node].is_removed)
-            and (node not in starts or starts[node].incarnation == report.incarnation)
+            and _is_report_current(report, inputs.plan)
         }
         published_channels = frozenset[int]().union(*self._published_channels.values())
         for index, channel in enumerate(topology.channels):

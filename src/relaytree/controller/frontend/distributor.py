@@ -79,7 +79,7 @@ class Distributor:
     def remove_session(self, node: int) -> None:
         session = self.sessions.pop(node)
         self.waiting_nodes.discard(node)
-        self._start_request_ids.pop(session, None)
+        self._is_request_outdated |= self._start_request_ids.pop(session, None) is not None
         self._start_epochs.pop(session, None)
 
     def apply_delta(self, delta: PlanDelta, epoch_hash: str) -> None:

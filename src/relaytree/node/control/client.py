@@ -191,6 +191,7 @@ class ControlClient:
         if plan.origin_start is not None and update.origin_start is not None:
             # A delayed request of an earlier process of this origin must not renumber this process's frames.
             update = msgspec.structs.replace(update, origin_start=None)
+            self._schedule_urgent_report()  # The planner ignores this process's reports of earlier epochs.
         if update.neighbors is not None and self._tunnels is not None:
             self._tunnels.neighbors = update.neighbors
         is_first_update, self._start_epoch = not self._start_epoch, self._start_epoch or update.epoch
