@@ -10,6 +10,9 @@
 
 **Cost.** Up to seven open attempts for each silent planner.
 
-**Open.** A restarted edge needs three round trips to a frontend in another site, and that one a round trip to the leader. With 250 ms for each way, that alone is 2 s.
+**Second fix.** A starting edge also uses the frontend of its own site ([B10](B10-start-with-silent-frontends.md)). At 520 ms from the leader, it is ready
+after 1.3 s instead of 3.6 s.
 
-**Tests.** The two with `distant` in their names in `tests/end_to_end/test_control_plane_deadlines.py`. That of the edge is expected to fail.
+**Open.** In a site without a frontend, a restarted edge needs three round trips to a frontend in another site, and that one a round trip to the leader. With 250 ms for each way, that alone is 2 s.
+
+**Tests.** The three with `distant` in their names in `tests/end_to_end/test_control_plane_deadlines.py`. That of the edge without a local frontend is expected to fail.

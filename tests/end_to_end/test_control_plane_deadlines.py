@@ -87,10 +87,38 @@ async def test_distant_frontend_and_replica_become_ready(tmp_path) -> None:
         assert len(statuses) == 2 and all(each.get("saved_epoch") or each["epoch"] for each in statuses.values())
 
 
-@pytest.mark.xfail(reason="B8", strict=True, raises=AssertionError)
+async def assert_edge_is_ready_after_restart(cluster, name: str) -> None:
+    cluster.signal_process(name, signal.SIGKILL)
+    await cluster.start_process(name)
+    await asyncio.sleep(2)
+    assert await cluster.fetch_unready_reason(name) is None
+
+
 async def test_distant_edge_is_ready_within_two_seconds_of_its_restart(tmp_path) -> None:
     async with start_cluster(create_long_chain(), tmp_path / "cluster") as cluster:
-        cluster.signal_process("s2-0", signal.SIGKILL)
-        await cluster.start_process("s2-0")
-        await asyncio.sleep(2)
-        assert await cluster.fetch_unready_reason("s2-0") is None
+        await assert_edge_is_ready_after_restart(cluster, "s2-0")
+
+
+@pytest.mark.xfail(reason="B8", strict=True, raises=AssertionError)
+async def test_distant_edge_without_a_local_frontend_is_ready_within_two_seconds_of_its_restart(tmp_path) -> None:
+    trunks = [("cloud", "s0", 5, 0.1), ("s0", "s1", 5, 0.1), ("s1", "s2", 5, 0.1), ("s2", "s3", 400, 0.1)]
+    topology = create_topology({"s0": 2, "s1": 2, "s2": 2, "s3": 1}, trunks, channel_count=1)
+    async with start_cluster(topology, tmp_path / "cluster") as cluster:
+        await assert_edge_is_ready_after_restart(cluster, "s3-0")
+
+
+async def test_restarted_edge_is_ready_within_two_seconds_if_only_its_local_frontend_answers(tmp_path) -> None:
+    sites = ["s0", "s1", "s2"]
+    trunks = [(*pair, 5, 0.1) for pair in itertools.combinations(["cloud", *sites], 2)]
+    topology = create_topology(dict.fromkeys(sites, 2), trunks, channel_count=1)
+    async with start_cluster(topology, tmp_path / "cluster") as cluster:
+        remote_frontends = [each.name for each in cluster.file.select_processes("frontend") if each.site != "s2"]
+        assert len(remote_frontends) == 2
+        for name in remote_frontends:
+            cluster.signal_process(name, signal.SIGSTOP)
+        try:
+            await asyncio.sleep(3)  # The other nodes connect to the remaining frontend.
+            await assert_edge_is_ready_after_restart(cluster, "s2-0")
+        finally:
+            for name in remote_frontends:
+                cluster.signal_process(name, signal.SIGCONT)

@@ -7,6 +7,7 @@ If one of them is silent then, the node also asks its neighbors for a *tunnel*, 
 """
 
 import asyncio
+import itertools
 import math
 import random
 from collections import deque
@@ -112,7 +113,7 @@ class SessionPool:
         self._long_connect_timeouts_s = [LONG_TIMEOUT_S, LONG_TIMEOUT_S]
         self._has_epoch = asyncio.Event()
         self._open_tunnel = open_tunnel
-        self._tunnels: list[Session] = []
+        self._tunnels: list[Session] = []  # Also the session of `_run_local_session`.
         self._opening_task: asyncio.Task[None] | None = None  # Of the next tunnel.
         self._is_tunnel_required = asyncio.Event()
         self._is_cut_off = True  # No frontend of a preferred site answers directly.
@@ -144,6 +145,8 @@ class SessionPool:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._run_slot(0))
+            if local_frontends := [each for each in self._frontends if each.site == self._avoided_site]:
+                tasks.create_task(self._run_local_session(local_frontends))
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._has_epoch.wait(), SECOND_CONNECTION_DELAY_S)
             if len(self._frontends) > 1:
@@ -191,6 +194,24 @@ class SessionPool:
             async with asyncio.TaskGroup() as tasks:
                 self._opening_task = tasks.create_task(open_next_tunnel())
 
+    async def _run_local_session(self, frontends: list[Endpoint]) -> None:
+        """Get the first epoch from one of `frontends`, in the node's own site, if the slots reach no leader.
+
+        The slots of a starting node have long timeouts, and tunnels exclude that site. It ends as a tunnel does.
+        """
+        delay_s = RESPONSE_CHECK_INTERVAL_S
+        for endpoint in itertools.cycle(frontends):
+            await asyncio.sleep(delay_s)
+            if self._has_epoch.is_set():
+                return
+            if endpoint not in self._endpoints and not self.has_responsive_leader():
+                delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
+                with suppress(OSError):
+                    session = Session(await self._connect(endpoint, MAX_CONNECT_TIMEOUT_S), endpoint)
+                    self._tunnels.append(session)
+                    self._listener.handle_connection(session)
+                    await self._run_tunnel(session)
+
     async def _run_tunnel(self, session: Session) -> None:
         with suppress(OSError):
             await self._receive_messages(session, lambda: False)
@@ -208,7 +229,7 @@ class SessionPool:
         if any(each.has_leader for each in direct):
             for tunnel in self._tunnels:
                 tunnel.connection.close()
-        has_route = any(each.has_leader for each in answering if each in (*direct, *self._tunnels))
+        has_route = any(each.has_leader for each in answering if each in direct or isinstance(each.route, Neighbor))
         is_required = not has_route and (bool(self._failed_slots) or answering != sessions)
         was_cut_off, self._is_cut_off = self._is_cut_off, not direct
         (self._is_tunnel_required.set if is_required else self._is_tunnel_required.clear)()
