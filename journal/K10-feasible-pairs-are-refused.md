@@ -1,4 +1,4 @@
-# K10: feasible pairs are refused in tight networks
+# K10, A9: feasible pairs are refused in tight networks
 
 Found by the project's own runs.
 

@@ -1,8 +1,8 @@
-# K18: a standby's failure without planners ends a stream
+# K18, C4: a standby's failure without planners ends a stream
 
 Found by the project's own runs.
 
-**Symptom.** One of 120 seeded cases ended a stream while all join headroom was in use.
+**Symptom.** One of 120 seeded cases ended a stream while all join headroom was in use. The suite ran only passing cases (C4), and now has that seed.
 
 **Cause.** The deputy had exact copies of the standby's two feeds, but divided the channels differently, so a large one fitted
 neither.

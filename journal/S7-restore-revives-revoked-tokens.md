@@ -1,4 +1,4 @@
-# S7: `restore` revived revoked tokens
+# S7, K12: `restore` revived revoked tokens
 
 **Finder.** An independent tester (a model).
 

@@ -17,6 +17,8 @@
 The same holds whenever frames are further apart than 2 s and the delay bound. Rejecting such channels would reject input that the
 documents accept. The third answer is kept: its keepalives tell the viewer within 0.25 s that the stream works.
 
+`stream.ts` has the same choice while the latest keyframe is over 3 s old, because a player cannot start without one. It waits for up to 15 s.
+
 **Cost:** None.
 
 **Test:** `tests/node/viewers/test_known_limits.py`, expected to fail
