@@ -8,7 +8,19 @@
   The ends in 120 runs with a throttled gateway stayed at 35.
 - **Tried and left out.** Cancelling pending joins on an overloaded link saved 3 more ends. Also denying a shed join its detour saved 10, but
   would end new viewers behind a throttled relay who have another path.
-- **Remains.** A rate limiter shows no queue until it is exceeded, so the joins that first exceed it are admitted and then ended. Several
-  within half a second still end older streams too.
-- **Tests.** In `tests/planning/test_shortages.py`: `test_join_that_has_moved_to_its_primary_parent_displaces_no_older_stream`, and for the
-  remainder `test_joins_above_the_real_capacity_are_refused_before_they_start`.
+- **Test.** `test_join_that_has_moved_to_its_primary_parent_displaces_no_older_stream`.
+
+## Joins above the capacity were admitted first
+
+- **Cause.** Only a lag started trials, and a path has none below its capacity. A join also escaped its trial by moving to its primary parent.
+- **Fix.** A bottleneck cuts keyframes long before it lags: reads end inside a message. In the emulator that began at 60% of the limit, and did not
+  happen without one. A node that sees it puts joins on trial, and a trial fails once the link waits 80% of the time. Waits that the sender's
+  token bucket can explain do not count. A load that has saturated the link is refused without a trial while the cuts continue.
+- **Result.** In `benchmarks.overload --case excess-demand`, 8 pairs were ended instead of 36, one run each.
+- **Cost.** Such a join's first frame takes 0.4 to 0.8 s longer. TCP pacing also cuts messages, so thin wide-area links may pay that without a shortage;
+  this was not measured.
+- **Failed.** A threshold of half a check interval saw nothing before the limit. Refusing every load that had once saturated a link also refused
+  feasible joins, because replays and moves saturate it too.
+- **Remains.** A trial cannot see an excess of under about 3%: in 0.8 s it uses up no more than a limiter's burst of 20 ms. Five channels of 2.012 Mbit/s
+  on 10 Mbit/s add 6 ms of queue a second. They are now shed at 240 ms instead of 120, which only postpones the end. Joins 0.2 s apart can also outrun the signal.
+- **Test.** `test_joins_above_the_real_capacity_are_refused_before_they_start`.

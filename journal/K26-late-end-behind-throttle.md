@@ -13,7 +13,9 @@
 
   A rate limiter's burst hides the start of the fault, so the edge cannot place the end between the last repairs and 2 s.
   A wrong end is worse than a late one, so both were undone. Repairs behind a throttle must become faster first.
-- **Fix,** after K3 had made repairs faster. The node at the bottleneck estimates when its queue began, and passes that time down the tree. Streams that are
-  not live end at the stall timeout from then, but no sooner than 0.8 s after the detection, which an epoch needs.
-- **Remains.** A queue that grows slowly is noticed late, so at 85% or more `end` can still take over 2 s.
+- **Fix,** after [K3](K3-vetoed-parent-blocks-repair.md). The node that measures the queue tells its descendants when it began. 1.7 s after that,
+  each edge checks once: a stream ends if it is not live, its path is still slow, and no repair is pending. Waiting gaps are written then too.
+  On real processes the ends at 75% came after 1.82 and 1.86 s.
+- **Cost.** `PathNotice` has one more optional field. A late stream that would have recovered after 2 s is ended.
+- **Remains.** At over about 90%, the queue is acted on after 1.2 s or more. The check then waits 0.8 s for an epoch that may have another route.
 - **Test.** `tests/planning/test_shortages.py::test_end_behind_a_throttle_comes_within_two_seconds`.

@@ -7,6 +7,17 @@
 - **Fix.** After a veto, a repair considers its other parents, each with the same check. No stream ends at 40%. At 20%, 2 or 3 end instead of 11.
 - **Test.** `tests/node/forwarding/test_vetoed_parents.py`.
 
-A relay that was throttled to over half of its traffic also kept its children until their streams ended, because only a collapse counted as lost
-capacity. A link now remembers the rate that it has carried without a queue, and a lasting shortage below that rate moves its channels.
-`test_streams_leave_a_moderately_throttled_relay_within_two_seconds` has seven seeds.
+## Streams stayed on a moderately throttled relay
+
+In 8 of 41 random throttles of a gateway, other edges had late frames, gaps or ends after 2 s. None has now.
+
+| cause | fix |
+| --- | --- |
+| A relay with over half of its ingress left shed its least watched channels one by one, and kept the most watched behind the queue. | Once it has shed an older stream, or has been short for 0.8 s, its children leave. |
+| The lags of its ingress and egress added up to late keyframes while each was below 120 ms. | A shortage with over 50 ms of lag moves channels after 0.8 s. |
+| In a shared FIFO queue, a thin link's segments were over 200 ms apart, and each pause reset its lag. | The lag holds through a pause of up to 0.4 s. |
+
+The first two apply only if the path has carried more before. Under growing demand they sent children to standbys that were full too.
+Shedding by the second rule was undone: it ended streams at an excess of 0.1%. The 300-node run was not repeated.
+
+**Cost.** More moves. **Tests.** `test_streams_leave_a_moderately_throttled_relay_within_two_seconds`, `test_throttled_relay_ends_no_stream_that_has_another_path`.

@@ -6,6 +6,8 @@
 - **Fix.** A stall ends in a burst above the link's load, which a bottleneck cannot deliver. The child then withdraws its report at once.
   None of the 8 runs drains the sender now, and all 8 with a lasting throttle still do.
 - **Not chosen.** A minimum queue duration: a child that leaves a throttled link also ends its queue.
-- **Longer stalls.** If the children have moved and shed nothing, the planner waits 1.5 s before it drains an edge. A real drain then comes 1.2 s later.
-- **Remains.** The runs on many machines were not repeated.
+- **Second fix.** A longer stall outlasted the confirmation, and the drain closed the link before its burst. Children that have moved do not
+  wait for a drain, so an edge is now blamed after 1.5 s, or after 0.3 s if a child has shed streams. Stalls of 0.7 to 1.3 s drain nothing.
+- **Cost.** The standby carries a throttled relay's channels for 1.2 s longer.
+- **Remains.** A stall of 2 s counts as a shortage. The runs on many machines were not repeated.
 - **Test.** `tests/planning/test_lagging_links.py::test_only_a_lasting_shortage_of_a_wide_link_drains_its_sender`.

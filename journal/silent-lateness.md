@@ -11,5 +11,7 @@
 - **Not chosen.** The wall clocks alone: a step during an outage would refuse a channel for good.
 - **Cost.** `Grant` and `PathNotice` have one more optional field. A late stream whose other path needs a handshake over a 300 ms trunk is
   ended before the move, and its retry is served.
-- **Remains.** An excess below 50 ms on a link does not count. An edge whose wall clock is behind notices lateness that much later.
+- **K34.** An excess below 50 ms on a link did not count, so three trunks that were each 35 ms slower left a stream late. The threshold is now 20 ms.
+- **Remains.** The excess is a minimum over three heartbeats, so jitter from busy hosts does not count. An edge whose wall clock is behind notices lateness that much later.
 - **Test.** `tests/planning/test_slower_trunks.py`.
+- **Busy host.** With 16 busy loops on the 4 CPUs of a chain of five 45 ms trunks, none of 22 streams was refused or ended at 20 ms (one run).

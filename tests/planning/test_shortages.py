@@ -40,7 +40,7 @@ def throttle_only_path(level):
     return [sinks[0].close_time_s - start_time_s for sinks in requests if sinks[0].refusal]
 
 
-@pytest.mark.parametrize("level", [0.3, 0.6, 0.75, pytest.param(0.92, marks=pytest.mark.xfail(reason="K26"))])
+@pytest.mark.parametrize("level", [0.3, 0.6, 0.75, 0.85, pytest.param(0.92, marks=pytest.mark.xfail(reason="K26"))])
 def test_end_behind_a_throttle_comes_within_two_seconds(level):
     assert max(throttle_only_path(level)) < RECOVERY_BOUND_S
 
@@ -59,6 +59,23 @@ def test_throttled_trunk_of_a_ring_ends_no_stream(level, seed, is_fair):
     limit_rate(cluster, list_trunk_paths(cluster, 1, 2), 12_000 * level, is_fair)
     cluster.network.run_for(4.0)
     assert count_ended_streams(cluster) == 0
+
+
+def test_lasting_shortage_causes_no_gap_after_two_seconds():
+    cluster = start_cluster([2, 2, 2], create_chain(3), channel_count=6, bitrate_kbps=2000)
+    requests = [cluster.add_viewers(channel, 5) for channel in range(6)]
+    cluster.network.run_for(4.0)
+    deadline_s = cluster.network.now_s + RECOVERY_BOUND_S
+    limit_rate(cluster, list_trunk_paths(cluster, 1, 2), 7200, is_fair=True)
+    cluster.network.run_for(10.0)
+    sinks = [sink for sinks in requests for sink in sinks if sink.frame_count]
+    assert len(sinks) > 6
+    for sink in sinks:  # The gap before the first frame of an expired resume is exempt.
+        assert all(time_s <= max(deadline_s, sink.frame_times_s[0][0]) for time_s, _ in sink.gap_records)
+
+
+def test_small_shortage_of_the_only_trunk_ends_at_most_a_third_of_the_streams():
+    assert len(throttle_only_path(0.93)) <= 2
 
 
 @pytest.mark.parametrize("is_path_cut", [True, False])
@@ -91,9 +108,14 @@ def test_join_that_has_moved_to_its_primary_parent_displaces_no_older_stream(cap
     assert [cluster.sinks[channel, 1][0].refusal for channel in range(4)] == [None] * 4
 
 
-@pytest.mark.xfail(reason="K2")
-def test_joins_above_the_real_capacity_are_refused_before_they_start():
-    assert count_ended_streams(exceed_capacity(10_000, interval_s=0.3)) == 0
+@pytest.mark.parametrize(
+    ("capacity_kbps", "interval_s"),
+    [(10_000, 0.3), (9000, 0.5), (9000, 1.0), pytest.param(11_000, 0.2, marks=pytest.mark.xfail(reason="K2"))],
+)
+def test_joins_above_the_real_capacity_are_refused_before_they_start(capacity_kbps, interval_s):
+    cluster = exceed_capacity(capacity_kbps, interval_s)
+    assert count_ended_streams(cluster) == 0
+    assert sum(bool(sinks[-1].frame_count) for sinks in cluster.sinks.values()) >= 4
 
 
 def test_throttled_relay_ends_no_stream_that_has_another_path():

@@ -35,6 +35,16 @@ def test_late_stream_is_ended_and_refused_until_the_heal(step_count, is_planner_
         assert sinks[-1].frame_count > 0
 
 
+def test_stream_that_several_slightly_slower_trunks_make_late_is_ended():
+    cluster, sinks = start_stream([create_trunk(site, site + 1, delay_ms=105) for site in range(3)], edge=3)
+    start_time_s = cluster.network.now_s
+    for site in range(3):
+        set_trunk_delay(cluster, site, site + 1, 0.14)
+    cluster.network.run_for(6.0)
+    assert max(list_late_times_s(sinks)) < start_time_s + RECOVERY_BOUND_S
+    assert sinks[0].refusal.reason == "delay"
+
+
 def test_late_stream_moves_to_another_path_before_it_is_ended():
     trunks = [create_trunk(0, 1), create_trunk(1, 2, delay_ms=100), create_trunk(0, 2, price=5.0, delay_ms=105)]
     cluster, sinks = start_stream(trunks, edge=2, delay_bound_ms=200)

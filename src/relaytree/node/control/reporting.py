@@ -58,7 +58,9 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
             each.source for each in links if _has_lagged(each, now_s) or _is_late(node, each)
         )
     report.short_sources = tuple(
-        link.source for link in node.incoming_links.values() if link.capacity.is_full(0, now_s)
+        link.source
+        for link in node.incoming_links.values()
+        if link.capacity.is_full(0, now_s) or link.saturation.is_nearly_full(now_s)
     )
     if now_s < overload.stall_end_s + HEARTBEAT_INTERVAL_S:
         report.short_sources += (node.plan.index,)

@@ -22,6 +22,7 @@ from relaytree.node.links.fragments import FragmentAssembler, PartialFrame
 from relaytree.node.links.heartbeats import HeartbeatTimer
 from relaytree.node.links.lag import LagMeter
 from relaytree.node.links.parser import MessageParser
+from relaytree.node.links.saturation import SaturationMeter
 from relaytree.node.links.shaper import Clock, Connection, Shaper
 from relaytree.node.links.wire import (
     MAX_VIEWER_COUNT,
@@ -99,6 +100,7 @@ class IncomingLink:
     move_hold_time_s: float = -math.inf  # When a move last waited because of `unplanned_delay_ms`.
     lag: LagMeter = field(default_factory=LagMeter)
     capacity: CapacityEstimator = field(default_factory=CapacityEstimator)
+    saturation: SaturationMeter = field(default_factory=SaturationMeter)
     delay: ExcessDelayMeter = field(default_factory=ExcessDelayMeter)
     is_source_slow: bool = False
     short_trunk_times_s: dict[int, float] = field(default_factory=dict)  # By site: when the source last reported it.
@@ -336,6 +338,7 @@ class Channel:
     move_time_s: float = 0.0
     leave_time_s: float = -math.inf  # When it last began to leave a slow parent.
     slow_path_time_s: float = -math.inf  # When it last learned that its present path is slow.
+    late_repair_time_s: float = -math.inf  # Its path then stays slow until the lost frames have ended its streams.
     slowdown_start_s: float = -math.inf  # When the queue that makes its path slow began.
     slowdown_deadline_s: float = math.inf  # Its streams end then if its path is still slow and they are not live.
     overload: Refusal | None = None  # An overload, here or upstream, has ended or refused it since it was last healthy.

@@ -347,6 +347,11 @@ class UpstreamManager:
         node, link, now_s = self._node, upstream.link, self._node.clock()
         if is_parent_path_slow:
             node.note_slow_path(upstream.channel, None if age_ms is None else now_s - age_ms / 1000)
+        elif _is_gap_overdue(upstream.channel, now_s):
+            upstream.channel.late_repair_time_s = now_s
+            node.note_slow_path(upstream.channel)
+        elif now_s < upstream.channel.late_repair_time_s + timing.PARENT_TIMEOUT_S:
+            return
         elif not (link.is_slow(now_s) or link.capacity.is_lagging or node.overload.is_shortage_widespread(now_s)):
             upstream.channel.slow_path_time_s = -math.inf
 
@@ -554,7 +559,9 @@ class UpstreamManager:
     def _block_channel(self, channel: Channel, now_s: float) -> None:
         node = self._node
         if channel.retry_time_s <= now_s:
-            self._schedule_retry(channel, now_s, timing.MAX_RETRY_DELAY_S)
+            # After a heal, each estimator on the path admits trials in steps, and a request must pass all in time.
+            is_urgent = channel.overload is not None and channel.loss_time_s is None and channel.retry_count < 5
+            self._schedule_retry(channel, now_s, timing.MAX_RETRY_DELAY_S / (2 if is_urgent else 1))
         if not channel.is_blocked and channel.watcher is not None and channel.overload is None:
             node.report_callback()
         channel.is_blocked = True
@@ -635,3 +642,12 @@ class UpstreamManager:
                 upstream.has_alternative, upstream.viewer_count = is_available, count
                 update = UpdateDemand(channel.index, is_available, count, upstream.spare_kbps)
                 self._node.send_to_parent(upstream.link, update)
+
+
+def _is_gap_overdue(channel: Channel, now_s: float) -> bool:
+    """Return whether a shortage that began over 2 s ago has interrupted `channel` for too long for a replay."""
+    if channel.loss_time_s is None or channel.slowdown_deadline_s < math.inf:
+        return False
+    has_shortage = any(each and each.reason == "capacity" for each in (channel.overload, channel.refusal))
+    replay_end_s = channel.loss_time_s + timing.REPAIR_DURATION_S - timing.OVERLAP_DURATION_S
+    return has_shortage and channel.is_path_slow(now_s) and now_s > replay_end_s

@@ -85,6 +85,11 @@ class CapacityEstimator:
         return self.is_lagging and self.is_short and self.queue_duration_s > TRIAL_DURATION_S
 
     @property
+    def is_balanced(self) -> bool:
+        """Whether the load equals the capacity, within the error of the measurement. The queue then hardly grows."""
+        return abs(self.load_kbps - self.capacity_kbps) < _DRAIN_SHARE / 2 * self.load_kbps
+
+    @property
     def is_severely_short(self) -> bool:
         """Whether the frames of all channels are late, or will be before a relief takes effect."""
         return self.has_collapsed or (self.is_overloaded and self.lag_s > 2 * MAX_LAG_S)
@@ -192,8 +197,9 @@ class CapacityEstimator:
         max_deviation_kbps = min(self._compute_deviation_kbps(count) / 2, _MAX_STEADY_DEVIATION * total.capacity_kbps)
         return total._compute_deviation_kbps(count) < max_deviation_kbps
 
-    def describe_shortage(self, resource: str, extra_kbps: float = 0.0) -> Refusal:
-        required_mbps, available_mbps = (self.load_kbps + extra_kbps) / 1000, self.capacity_kbps / 1000
+    def describe_shortage(self, resource: str, extra_kbps: float = 0.0, measured_kbps: float | None = None) -> Refusal:
+        required_mbps = (self.load_kbps + extra_kbps) / 1000
+        available_mbps = (self.capacity_kbps if measured_kbps is None else measured_kbps) / 1000
         values = f"{required_mbps:.2f} Mbit/s required, {available_mbps:.2f} Mbit/s measured"
         return Refusal("capacity", f"{resource}: {values}, {1000 * self.lag_s:.0f} ms queued")
 

@@ -4,10 +4,9 @@ import math
 from collections import deque
 
 from relaytree.node.links.wire import Heartbeat
-from relaytree.node.timing import MAX_ADMISSION_LAG_S
 
 _SAMPLE_COUNT = 3
-_MIN_EXCESS_MS = 1000 * MAX_ADMISSION_LAG_S
+_MIN_EXCESS_MS = 20.0  # A busy host also lengthens round trips, which must not make the planner avoid a link.
 _MAX_DRIFT_PER_PING_MS = 0.5
 # Each change causes a notice for every channel to every descendant, so the value changes in steps of this factor.
 _STEP_FACTOR = 1.25

@@ -9,6 +9,8 @@ from relaytree.node.links.capacity import CapacityEstimator
 from relaytree.node.timing import MAX_LAG_S, PARENT_TIMEOUT_S, RECOVERY_BOUND_S, SUSPICION_TIMEOUT_S
 
 MAX_CPU_UTILIZATION = 0.9
+_MIN_DETECTABLE_SHARE = 0.04
+_LIMIT_RETENTION_S = 1.25 * RECOVERY_BOUND_S  # Above a common keyframe interval.
 
 
 class OverloadState:
@@ -17,6 +19,7 @@ class OverloadState:
         self.ingress = CapacityEstimator()  # Of all incoming links together, and of the process that reads them.
         self.ingress_limit_time_s = -math.inf  # When `ingress`, and not one link, was last found to be the bottleneck.
         self.capacity_loss_time_s = -math.inf  # When that last removed a channel that had not just joined.
+        self.limit_time_s = -math.inf  # The latest `SaturationMeter.limit_time_s` of the incoming links.
         self.egress = CapacityEstimator()  # Of all outgoing links together.
         self.stall_end_s = -math.inf
         self._stalls: deque[tuple[float, float]] = deque(maxlen=4)  # The end and the duration.
@@ -49,6 +52,11 @@ class OverloadState:
             return False
         durations_s = [duration_s for end_s, duration_s in self._stalls if end_s > now_s - 2 * RECOVERY_BOUND_S]
         return sum(durations_s) > 2 * SUSPICION_TIMEOUT_S
+
+    def is_near_capacity(self, extra_kbps: float, now_s: float) -> bool:
+        """Return whether `extra_kbps` may exceed a capacity that is not measured yet, and a trial could show it."""
+        is_detectable = extra_kbps > _MIN_DETECTABLE_SHARE * self.ingress.load_kbps
+        return is_detectable and now_s < self.limit_time_s + _LIMIT_RETENTION_S
 
     def is_cpu_limited(self, now_s: float) -> bool:
         return now_s < self._busy_end_s

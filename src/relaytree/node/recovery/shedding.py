@@ -17,7 +17,7 @@ from relaytree.node.forwarding.state import IncomingLink, NodeState, Upstream
 from relaytree.node.forwarding.upstream import UpstreamManager
 from relaytree.node.links.capacity import CapacityEstimator
 from relaytree.node.links.wire import LagReport, RequestKind
-from relaytree.node.recovery.trials import describe_shortage, list_estimators
+from relaytree.node.recovery.trials import check_saturation, describe_shortage, extend_trial, list_estimators
 from relaytree.node.recovery.trunk_shortages import TrunkShortageDetector, check_shared_trunk
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
@@ -54,7 +54,7 @@ class LoadShedder:
         node, overload = self._node, self._node.overload
         queued_links = self._record_samples(poll_lag_s, now_s)
         self._locate_bottleneck(queued_links, poll_lag_s, now_s)
-        if queued_links or self._is_ingress_full:
+        if queued_links or self._is_ingress_full or overload.limit_time_s == now_s:
             self._end_failed_trials(now_s)
         if self._is_ingress_full:
             self._shed_excess(overload.ingress, node.incoming_links.values(), now_s)
@@ -109,6 +109,8 @@ class LoadShedder:
             read_state = link.received_size, link.receive_time_s, link.parser.missing_size > 0
             lag_s = link.lag.sample_lag_s(*read_state, max(link.row.limit_kbps, load_kbps), now_s)
             capacity.record_sample(link.received_size, lag_s, load_kbps, now_s)
+            link.saturation.record_check(link.received_size, load_kbps, link.row.limit_kbps, now_s)
+            node.overload.limit_time_s = max(node.overload.limit_time_s, link.saturation.limit_time_s)
             total_kbps += load_kbps
             if capacity.has_queue:
                 queued_links.append(link)
@@ -130,6 +132,11 @@ class LoadShedder:
                     if estimator.has_queue and not estimator.can_carry_load():
                         self._shed_channel(upstream, describe_shortage(node, upstream.link, estimator))
                         break
+                else:
+                    if (refusal := check_saturation(node, upstream.link, now_s)) is not None:
+                        self._shed_channel(upstream, refusal)
+                    elif any(link.saturation.is_busy for link in node.incoming_links.values()):
+                        extend_trial(upstream, now_s)
 
     def _check_egress(self, now_s: float) -> None:
         """A trial for one child can make the link of another lag, so the sender ends it. The children shed."""
@@ -179,6 +186,8 @@ class LoadShedder:
 
     def _shed_excess(self, estimator: CapacityEstimator, links: Iterable[IncomingLink], now_s: float) -> None:
         if not estimator.is_overloaded or estimator.queue_duration_s < OVERLAP_DURATION_S:
+            return
+        if estimator.is_balanced and not estimator.is_severely_short:
             return
         node, upstreams, excess_kbps = self._node, self._sort_upstreams(links, now_s), estimator.compute_excess_kbps()
         if not estimator.has_collapsed:  # Older streams go only if the queue still grows without the new ones.

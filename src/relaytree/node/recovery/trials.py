@@ -12,7 +12,13 @@ from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Up
 from relaytree.node.links.capacity import CapacityEstimator
 from relaytree.node.links.wire import RequestKind
 from relaytree.node.recovery.trunk_shortages import check_shared_trunk
-from relaytree.node.timing import AVOIDANCE_DURATION_S, MIN_TRIAL_DURATION_S, RECOVERY_BOUND_S, TRIAL_DURATION_S
+from relaytree.node.timing import (
+    AVOIDANCE_DURATION_S,
+    MIN_QUEUE_DURATION_S,
+    MIN_TRIAL_DURATION_S,
+    RECOVERY_BOUND_S,
+    TRIAL_DURATION_S,
+)
 
 
 def check_admission(
@@ -27,12 +33,43 @@ def check_admission(
         if is_detour and node.overload.has_several_shortages(now_s):
             return channel.overload or Refusal("capacity", f"2 or more paths of {node.plan.name} are full")
         return check_replay(node, channel, link, rate_kbps, now_s)
+    if kind is RequestKind.MOVE and _would_disturb_trial(node, channel, now_s):
+        return describe_trial(node)
     if node.overload.is_cpu_limited(now_s):
         return node.overload.get_refusal(now_s)
     for estimator in list_estimators(node, link, kind, now_s):
         if not estimator.can_admit_load(rate_kbps, now_s):
             return describe_shortage(node, link, estimator, rate_kbps)
+    if kind is RequestKind.JOIN and link.saturation.would_saturate(link.capacity.load_kbps + rate_kbps, now_s):
+        return _describe_saturation(node, link, rate_kbps)
     return None
+
+
+def _would_disturb_trial(node: NodeState, channel: Channel, now_s: float) -> bool:
+    """A move ends the trial of its own channel, and its overlap can make that of another fail."""
+    if channel.active is not None and channel.active.is_join_on_trial(now_s):
+        return True
+    rate_kbps = node.plan.get_descriptor(channel.index).mean_kbps
+    if node.overload.ingress.is_valid(now_s) or not node.overload.is_near_capacity(rate_kbps, now_s):
+        return False  # In a shortage, one trial follows another.
+    return any(
+        each.is_join_on_trial(now_s) for link in node.incoming_links.values() for each in link.upstreams.values()
+    )
+
+
+def check_saturation(node: NodeState, link: IncomingLink, now_s: float) -> Refusal | None:
+    """Return a refusal if `link`, or one that may share its bottleneck, is saturated below its load."""
+    for each in node.incoming_links.values():
+        # One link that is known to be slow must not keep joins from the others.
+        is_saturated = each.saturation.is_saturated and (each is link or not each.is_slow(now_s))
+        if is_saturated and each.capacity.load_kbps > each.capacity.compute_recent_rate_kbps():
+            return _describe_saturation(node, each, 0.0)
+    return None
+
+
+def _describe_saturation(node: NodeState, link: IncomingLink, extra_kbps: float) -> Refusal:
+    resource = f"link {node.get_node_name(link.source)}/{node.plan.name}"
+    return link.capacity.describe_shortage(resource, extra_kbps, link.capacity.compute_recent_rate_kbps())
 
 
 def check_replay(
@@ -57,6 +94,10 @@ def add_load(node: NodeState, upstream: Upstream, now_s: float) -> None:
     is_trunk_short = check_shared_trunk(node, upstream.channel, upstream.link, now_s - AVOIDANCE_DURATION_S)
     if is_trunk_short and not upstream.is_repair:
         upstream.trial_end_s = now_s + TRIAL_DURATION_S
+    elif upstream.kind is RequestKind.JOIN and node.overload.is_near_capacity(upstream.rate_kbps, now_s):
+        # A relay cannot extend its trial, and only a measured capacity would lengthen it below.
+        is_full_trial = upstream.channel.downstreams and not upstream.link.capacity.is_valid(now_s)
+        upstream.trial_end_s = now_s + (TRIAL_DURATION_S if is_full_trial else MIN_TRIAL_DURATION_S)
     for estimator in list_estimators(node, upstream.link, upstream.kind, now_s):
         trial_end_s = estimator.add_load(upstream.rate_kbps, now_s)
         if not upstream.is_repair:
@@ -68,6 +109,13 @@ def start_trial(upstream: Upstream, parent_trial_s: float, now_s: float) -> None
     if parent_trial_s or upstream.trial_end_s > -math.inf:
         duration_s = max(MIN_TRIAL_DURATION_S, parent_trial_s + upstream.link.answer_delay_s)
         upstream.trial_end_s = max(upstream.trial_end_s, now_s + duration_s)
+
+
+def extend_trial(upstream: Upstream, now_s: float) -> None:
+    """A trial does not pass while a path is busy, because a queue may be forming."""
+    end_s = min(now_s + MIN_QUEUE_DURATION_S, upstream.grant_time_s + TRIAL_DURATION_S)
+    if not upstream.channel.queues:  # A child has the end of the trial from its grant.
+        upstream.trial_end_s = max(upstream.trial_end_s, end_s)
 
 
 def describe_shortage(
