@@ -29,7 +29,7 @@ async def test_event_is_scheduled_only_where_it_fits_beside_future_events(deploy
 
     assert await add_event("first", "news", 1, 0) == []
     assert await add_event("overlapping", "film", 1.5, 1) == ["far-1"]
-    assert await add_event("later", "film", 2.1, 0) == []
+    assert await add_event("later", "film", 2.1, 1) == ["far-1"]  # The viewers of "first" may stay.
     events = (await deployment.operator.fetch_json("event", "list"))["events"]
     assert [event["edge_count"] for event in events] == [3, 2, 3]
 

@@ -12,7 +12,8 @@ from tests.support.small_network import SmallNetwork
 from tests.support.waiting import wait_until
 
 NODES = ["origin,studio,origin,100", "backup,studio,origin,100", "far-1,far,edge,100"]
-deployment = SmallNetwork(NODES, ["studio,far,5,1,50"], ["a,origin,200,25,1,1,backup"]).create_fixture()
+NETWORK = SmallNetwork(NODES, ["studio,far,5,1,50"], ["a,origin,200,25,1,1,backup"])
+deployment = NETWORK.create_fixture()
 
 
 async def is_served(deployment: Deployment) -> bool:
@@ -36,6 +37,29 @@ async def test_safe_origin_serves_no_channel_that_starts_later(deployment: Deplo
             await wait_until(lambda: is_served(deployment))
             async with deployment.watch_without_gaps("far-1", "a"):
                 os.kill(deployment.get_pid(origin), signal.SIGSTOP)
+
+
+@pytest.mark.parametrize("channel_row", ["a,origin,200,25,1,1,backup", "a,backup,200,25,1,1,"])
+async def test_safe_origin_serves_no_channel_that_apply_gives_it(deployment: Deployment, channel_row: str) -> None:
+    operator = deployment.operator
+    await operator.run_command("apply", NETWORK.write_scenario_files(deployment, channels=["a,origin,200,25,1,1,"]))
+    await operator.run_command("drain", "node:backup")
+    await operator.run_command("apply", NETWORK.write_scenario_files(deployment, channels=[channel_row]))
+    await asyncio.sleep(2)  # Longer than the handover of an idle channel.
+    async with deployment.publish_frames("backup", "a"):
+        await asyncio.sleep(2)
+        assert not await is_served(deployment)
+        await operator.run_command("undrain", "node:backup")
+        await wait_until(lambda: is_served(deployment))
+
+
+async def test_drained_backup_origin_that_apply_adds_ends_no_stream(deployment: Deployment) -> None:
+    operator = deployment.operator
+    await operator.run_command("apply", NETWORK.write_scenario_files(deployment, channels=["a,origin,200,25,1,1,"]))
+    await operator.run_command("drain", "node:backup")
+    async with deployment.publish_frames("origin", "a"), deployment.watch_without_gaps("far-1", "a"):
+        await operator.run_command("apply", NETWORK.write_scenario_files(deployment))
+        await asyncio.sleep(1)
 
 
 async def test_undrain_starts_the_publisher_and_an_unsafe_drain_lets_it_reconnect(deployment: Deployment) -> None:

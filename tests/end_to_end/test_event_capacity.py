@@ -12,6 +12,7 @@ NODES = ["origin,studio,origin,100", "hub-1,hub,edge,100", "far-1,far,edge,100"]
 TRUNKS = ["studio,far,5,1,1.8", "studio,hub,5,1,50", "hub,far,5,1,0.5"]
 CHANNELS = ["film,origin,1000,25,1,1", "news,origin,1000,25,1,1"]
 OPTIONS = ("--channel", "film", "--viewers", 1000, "--start", "2999-01-01T20:00Z", "--duration-s", 600)
+EARLIER_OPTIONS = ("--channel", "news", "--viewers", 1000, "--start", "2999-01-01T10:00Z", "--duration-s", 600)
 deployment = SmallNetwork(NODES, TRUNKS, CHANNELS).create_fixture()
 
 
@@ -29,5 +30,23 @@ async def test_event_added_during_a_drain_keeps_its_edges_and_then_their_capacit
                 pass
         await operator.run_command("event", "remove", "final")
         await asyncio.sleep(1)
+        async with deployment.watch_without_gaps("far-1", "news"):
+            pass
+
+
+async def test_successive_events_are_not_confirmed_on_capacity_for_one(deployment: Deployment) -> None:
+    operator = deployment.operator
+    await operator.run_command("event", "add", "final", *OPTIONS)
+    await operator.run_command("event", "add", "replay", *OPTIONS[:5], "2999-01-02T20:00Z", *OPTIONS[6:])
+    result = await operator.fetch_json("event", "add", "earlier", *EARLIER_OPTIONS, expected_status=1)
+    assert list(result["refusals"]) == ["far-1"]
+    assert [event["edge_count"] for event in (await operator.fetch_json("event", "list"))["events"]] == [2, 2, 2]
+    async with publish_at_rate(deployment, "news", 1000), Client(deployment.tokens.view) as client:
+        with pytest.raises(RequestError, match="capacity"):
+            async with client.subscribe(deployment.get_url("far-1"), "news"):
+                pass
+        for name in ("final", "replay"):
+            await operator.run_command("event", "remove", name)
+        await operator.run_command("event", "add", "earlier", *EARLIER_OPTIONS)
         async with deployment.watch_without_gaps("far-1", "news"):
             pass

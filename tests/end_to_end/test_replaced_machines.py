@@ -44,7 +44,6 @@ async def test_new_cluster_ignores_the_highest_epoch_of_the_previous_one(deploym
     assert status["saved_epoch"] < 1 << 20
 
 
-@pytest.mark.xfail(reason="G12", strict=True)
 async def test_safe_origin_serves_no_channel_that_is_added_later(deployment: Deployment) -> None:
     await deployment.operator.run_command("drain", "node:origin")
     channels = [*NETWORK.channels, "b,origin,200,25,1,1,backup"]
@@ -56,9 +55,12 @@ async def test_safe_origin_serves_no_channel_that_is_added_later(deployment: Dep
                 pass
 
 
-@pytest.mark.xfail(reason="G13", strict=True)
 async def test_site_without_nodes_can_be_undrained(deployment: Deployment) -> None:
     await deployment.operator.run_command("drain", "site:near")
     directory = NETWORK.write_scenario_files(deployment, NODES[:-1], NETWORK.trunks[:-1])
     await deployment.operator.run_command("apply", directory)
-    await deployment.operator.run_command("undrain", "site:near")
+    assert "site:near" in await deployment.operator.run_command("status")
+    assert not (await deployment.operator.fetch_json("undrain", "site:near"))["is_drained"]
+    await deployment.operator.run_command("apply", NETWORK.write_scenario_files(deployment))
+    status = await deployment.operator.fetch_json("status")
+    assert status["drained_sites"] == status["drained_nodes"] == []

@@ -64,10 +64,24 @@ def test_event_keeps_its_capacity_through_joins_leaders_and_price_changes(seed: 
     assert served_pairs | {(0, edge) for edge in edges} <= set(driver.settle().served_pairs) < driver.pairs
 
 
-@pytest.mark.parametrize("has_remaining_viewer", [False, pytest.param(True, marks=pytest.mark.xfail(reason="D13"))])
-def test_successive_events_share_a_trunk_before_a_waiting_viewer(has_remaining_viewer: bool) -> None:
+@pytest.mark.parametrize("start_time_s", [30, 100])
+def test_viewers_of_an_unconfirmed_event_do_not_keep_a_trunk_from_a_later_confirmed_one(start_time_s: int) -> None:
+    topology = create_topology([1], [create_trunk(0, 1, capacity_mbps=1.8)], map(create_channel, range(2)))
+    earlier = AudienceEvent("earlier", 1, (1,), 9, start_time_s, 200, unconfirmed_edges=(1,))
+    driver = EngineDriver(topology)
+    driver.engine.set_directives(Directives(events=(AudienceEvent("later", 0, (1,), 9, 300, 400), earlier)))
+    driver.settle(start_time_s - 30)
+    driver.set_viewers([(1, 1)], 500, is_blocked=True)
+    assert not driver.settle(300 - driver.now_s).served_pairs
+    driver.set_viewers([(0, 1)], 9, is_blocked=True)
+    assert (0, 1) in driver.settle().served_pairs
+
+
+@pytest.mark.parametrize("unconfirmed_edges", [(), (1,)])
+def test_successive_events_share_a_trunk_before_a_waiting_viewer(unconfirmed_edges: tuple) -> None:
     topology = create_topology([1], [create_trunk(0, 1, capacity_mbps=1.8)], map(create_channel, range(3)))
-    events = AudienceEvent("later", 0, (1,), 9, 300, 400), AudienceEvent("earlier", 1, (1,), 9, 100, 200)
+    later = AudienceEvent("later", 0, (1,), 9, 300, 400, unconfirmed_edges=unconfirmed_edges)
+    events = later, AudienceEvent("earlier", 1, (1,), 9, 100, 200)
     driver = EngineDriver(topology)
     for count in (1, 2):
         driver.engine.set_directives(Directives(events=events[:count]))
@@ -77,4 +91,4 @@ def test_successive_events_share_a_trunk_before_a_waiting_viewer(has_remaining_v
         driver.settle(event.start_time_s - driver.now_s)
         driver.set_viewers([(event.channel, 1)], 9, is_blocked=True)
         assert (event.channel, 1) in driver.settle().served_pairs
-        driver.set_viewers([(event.channel, 1)], has_remaining_viewer)
+        driver.set_viewers([(event.channel, 1)], 0)

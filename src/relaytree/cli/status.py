@@ -16,6 +16,7 @@ def command(
         print_json(status)
         return
     replica_count, refusals = len(status["replicas"]), status["refused_pair_counts"]
+    drained_sites = [f"site:{name}" for name in status.get("drained_sites", ())]
     rows = {
         "state": status["state"],
         "leader": status["leader"],
@@ -25,7 +26,7 @@ def command(
         "frontends": ", ".join(status["frontends"]) or None,
         "nodes": f"{status['connected_node_count']} of {status['node_count']} connected",
         "lost": ", ".join(status["lost_nodes"] + status["lost_trunks"]) or None,
-        "drained": ", ".join(status["drained_nodes"] + status["drained_trunks"]) or None,
+        "drained": ", ".join(drained_sites + status["drained_nodes"] + status["drained_trunks"]) or None,
         "channels failed over": _format_counts(Counter(status["backup_origin_channels"].values())) or None,
         "bill per month": "{total:,.2f} (origin {origin:,.2f}, trunk {trunk:,.2f}, local {local:,.2f})".format(
             **status["bill"]

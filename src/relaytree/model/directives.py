@@ -18,6 +18,11 @@ class AudienceEvent(msgspec.Struct, frozen=True):
     start_time_s: float  # Unix time.
     end_time_s: float
     sites: tuple[int, ...] | None = ()  # An edge that is added to one of these joins `edges`. None: every site.
+    # Those of `edges` whose capacity `event add` could not guarantee. They get what all confirmed edges leave.
+    unconfirmed_edges: tuple[int, ...] = ()
+
+    def list_confirmed_edges(self) -> list[int]:
+        return sorted(set(self.edges).difference(self.unconfirmed_edges))
 
 
 class CapacityChange(msgspec.Struct, frozen=True):

@@ -114,6 +114,7 @@ class NodeUpdate(msgspec.Struct, frozen=True, omit_defaults=True, tag=True):
     is_drained: bool = False  # By the operator.
     cutover_channels: tuple[int, ...] = ()  # A node leaves its old parent for these before the new one has the rate.
     event_channels: tuple[int, ...] = ()  # Join limits do not apply to these, because they exclude idle event branches.
+    event_targets: dict[int, tuple[int, ...]] = {}  # For some `event_channels`: the only children with that exemption.
     is_topology_changing: bool = False  # Refusals also end the streams that were admitted earlier.
     credentials: tuple[Credential, ...] = ()
     signed_credentials: SignedCredentials | None = None  # Set when they are new to this connection.
@@ -158,6 +159,7 @@ class NodePlan:
         self.directory_callbacks: list[Callable[[], None]] = []  # Called after an update that has a directory.
         self.cutover_channels: tuple[int, ...] = ()
         self.event_channels: tuple[int, ...] = ()
+        self._event_targets: dict[int, tuple[int, ...]] = {}
         self.site_edges: list[int] = []
         self._site_nodes: list[int] = []
         self._viewer_edges: dict[int, list[int]] = {}
@@ -202,9 +204,14 @@ class NodePlan:
         self.is_drained, self.is_topology_changing = update.is_drained, update.is_topology_changing
         self.credentials = merge_credentials(update.credentials, self.credentials)
         self.cutover_channels, self.event_channels = update.cutover_channels, update.event_channels
+        self._event_targets = update.event_targets
         self.epoch, self.epoch_hash = update.epoch, update.epoch_hash
         for callback in self.directory_callbacks if update.directory is not None else ():
             callback()
+
+    def is_event_branch(self, channel: int, target: int) -> bool:
+        """Return whether a join of `channel` from `target` may use the rate that its link reserves for events."""
+        return channel in self.event_channels and target in self._event_targets.get(channel, (target,))
 
     def is_channel_revoked(self, channel: int) -> bool:
         """Return whether the node must stop receiving `channel`, which has outgrown its path or the new topology."""

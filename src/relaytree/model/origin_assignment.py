@@ -29,7 +29,8 @@ class OriginAssignment(msgspec.Struct, frozen=True, gc=False, array_like=True):
     # `apply` changed the `origin` of a channel with a `backup_origin`, and the new one has not been active since.
     is_origin_pending: bool = False
     handover_delay_ms: int = 0  # The delay of the channel's slowest path, or 0 for its delay bound.
-    # The channel had no publisher when `drain` called one of its origins safe to stop, so no drained origin starts it.
+    # No drained origin starts the channel: it had no publisher when `drain` called one of its origins safe to stop, or
+    # when it was added or moved to a drained origin.
     is_closed: bool = False
 
     def get_handover_delay_s(self, channel: Channel) -> float:
@@ -83,7 +84,11 @@ def select_assignment(
 
     def assign_node(node: int, last_sequence: int = 0, is_blocked: bool = False) -> OriginAssignment:
         is_pending = current.is_origin_pending and node != channel.origin
-        return OriginAssignment(node, epoch, last_sequence, is_blocked=is_blocked, is_origin_pending=is_pending)
+        # An idle channel leaves a replaced origin even for a drained one.
+        is_closed = node != current.node and get_state(node).is_drained and not get_state(node).has_publisher
+        return OriginAssignment(
+            node, epoch, last_sequence, is_blocked=is_blocked, is_origin_pending=is_pending, is_closed=is_closed
+        )
 
     active, node = get_state(current.node), select_successor(channel, current, get_state)
     is_ready = node is not None and bool(get_state(node).has_publisher)

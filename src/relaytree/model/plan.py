@@ -135,11 +135,16 @@ def iterate_used_parents(
     for start in range(0, channel_count, _CHANNELS_PER_BATCH):
         stop = min(start + _CHANNELS_PER_BATCH, channel_count)
         parents, is_in_batch = compute_parents(plan, np.arange(start, stop)), (channels >= start) & (channels < stop)
-        rows, nodes, is_used = channels[is_in_batch] - start, edges[is_in_batch], np.zeros(parents.shape, np.bool_)
-        while len(rows):
-            is_used[rows, nodes] = True
-            nodes = parents[rows, nodes]
-            rows, nodes = rows[nodes != NO_NODE], nodes[nodes != NO_NODE]
-            is_new = ~is_used[rows, nodes]
-            rows, nodes = rows[is_new], nodes[is_new]
-        yield start, np.where(is_used, parents, NO_NODE)
+        yield start, select_used_parents(parents, channels[is_in_batch] - start, edges[is_in_batch])
+
+
+def select_used_parents(parents: NDArray[np.uint16], rows: NDArray[Any], nodes: NDArray[Any]) -> NDArray[np.uint16]:
+    """Return `parents` with NO_NODE off the paths to the (row, node) pairs."""
+    is_used = np.zeros(parents.shape, np.bool_)
+    while len(rows):
+        is_used[rows, nodes] = True
+        nodes = parents[rows, nodes]
+        rows, nodes = rows[nodes != NO_NODE], nodes[nodes != NO_NODE]
+        is_new = ~is_used[rows, nodes]
+        rows, nodes = rows[is_new], nodes[is_new]
+    return np.where(is_used, parents, NO_NODE)

@@ -42,16 +42,18 @@ class EventCapacity:
     def serve_after_events(self, channels: NDArray[Any], serve_channels: Callable[[], None]) -> None:
         """Serve the events, and then call `serve_channels`, which changes the routes of `channels`."""
         network, editor = self._network, self._editor
+        is_changed = self._demand.active_events != self._served_events
         self._serve_events()
+        if is_changed and self._events != self._demand.active_events and self._select_scarce_links().any():
+            self._serve_pending_events()
         if len(channels) and self._events != self._demand.active_events:
             snapshot, moved_counts = network.create_snapshot(channels), (editor.moved_count, editor.moved_trunk_count)
             serve_channels()
             if not self._select_scarce_links().any():
                 return
             network.restore_snapshot(snapshot)
-            (editor.moved_count, editor.moved_trunk_count), self.is_early = moved_counts, True
-            self._demand.update_events(self._events, self._time_s, is_early=True)
-            self._serve_events()
+            editor.moved_count, editor.moved_trunk_count = moved_counts
+            self._serve_pending_events()
         serve_channels()
 
     def lower_join_limits(self, links: Table) -> None:
@@ -74,8 +76,16 @@ class EventCapacity:
         min_limits_kbps = np.ceil(records["rate_kbps"] - idle_kbps).clip(0)
         links["join_limit_kbps"][rows] = limits_kbps.clip(min_limits_kbps, old_limits_kbps)
 
+    def _serve_pending_events(self) -> None:
+        self.is_early = True
+        self._demand.update_events(self._events, self._time_s, is_early=True)
+        self._serve_events()
+
     def _serve_events(self) -> None:
-        """After a change of the flagged events, give them capacity before other requests, and the earliest first."""
+        """After a change of the flagged events, give them capacity before other requests.
+
+        Confirmed edges precede unconfirmed ones, and within each kind the earliest event is first.
+        """
         events, state = self._demand.active_events, self._network.state
         if events == self._served_events:
             return
@@ -88,9 +98,11 @@ class EventCapacity:
             flags_by_channel = dict(zip(channels.tolist(), expected_flags, strict=True))
             state.flags[channels] ^= expected_flags
             self._editor.admit_channels(channels)
-            for event in events:
-                state.flags[event.channel, list(event.edges)] |= flags_by_channel[event.channel][list(event.edges)]
-                self._router.serve_channels(np.array([event.channel]))
+            requests = [(event.channel, event.list_confirmed_edges()) for event in events]
+            requests += [(event.channel, list(event.edges)) for event in events if event.unconfirmed_edges]
+            for channel, edges in requests:
+                state.flags[channel, edges] |= flags_by_channel[channel][edges]
+                self._router.serve_channels(np.array([channel]))
 
     def _select_scarce_links(self) -> NDArray[np.bool_]:
         """Return, by link, whether its sender or hop may not hold the events after the joins that nodes can admit."""

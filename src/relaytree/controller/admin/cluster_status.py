@@ -35,6 +35,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     lost_trunks: list[str]
     drained_nodes: list[str]
     drained_trunks: list[str]
+    drained_sites: list[str]  # Also those without nodes.
     backup_origin_channels: dict[str, str]  # The active origin of each channel that is not at its `origin`.
     bill: Bill
     pair_count: int  # With viewers, as of the latest reports; a join on standing headroom causes no epoch.
@@ -74,6 +75,7 @@ def create_cluster_status(
         lost_trunks=sorted(topology.format_trunk(trunk) for trunk in plan.lost_trunks),
         drained_nodes=sorted(topology.nodes[node].name for node in plan.directives.drained_nodes),
         drained_trunks=sorted(topology.format_trunk(trunk) for trunk in plan.directives.drained_trunks),
+        drained_sites=sorted(topology.sites[site].name for site in plan.directives.drained_sites),
         backup_origin_channels={
             channel.name: topology.nodes[assignment.node].name
             for index, assignment in plan.origin_assignments.items()

@@ -24,6 +24,8 @@ class DrainTarget(NamedTuple):
     partial_sites: frozenset[int] = frozenset()  # The site of a `node:` target.
 
     def is_drained(self, directives: Directives) -> bool:
+        if not (self.nodes or self.trunks):  # `apply` has removed the site's nodes.
+            return self.whole_sites <= directives.drained_sites
         return self.nodes <= directives.drained_nodes and self.trunks <= directives.drained_trunks
 
     def add_to(self, directives: Directives) -> Directives:
@@ -59,9 +61,7 @@ def parse_target(topology: Topology, text: str) -> DrainTarget:
         }
         if set(roles.values()) == {"origin"}:
             return DrainTarget(frozenset(roles), whole_sites=frozenset({site}))
-        return DrainTarget(
-            frozenset([*names.find_site_edges(topology, name), *roles]), site=site, whole_sites=frozenset({site})
-        )
+        return DrainTarget(frozenset(roles), site=site, whole_sites=frozenset({site}))
     if kind == "trunk":
         return DrainTarget(trunks=frozenset(names.find_trunks(topology, name)))
     raise InputError(f"target {text!r} is invalid; expected node:NAME, site:NAME or trunk:SITE_A/SITE_B")
@@ -99,6 +99,23 @@ def list_unclosed_channels(plan: Plan, target: DrainTarget, reports: Mapping[int
         if not (each.is_removed or index in published_channels or index in closed_channels)
         and target.nodes & {each.origin, each.backup_origin, plan.get_active_origin(index)}
     ]
+
+
+def list_added_channels(
+    plan: Plan, topology: Topology, drained_nodes: Set[int], reports: Mapping[int, NodeReport]
+) -> list[int]:
+    """Return the channels that `topology` adds to a drained origin, which may have been called safe to stop."""
+    indexes, old_channels = [], plan.topology.channels
+    for index, channel in enumerate(topology.channels):
+        origins = drained_nodes & {channel.origin, channel.backup_origin}
+        if origins and index < len(old_channels) and not (old_channel := old_channels[index]).is_removed:
+            node = plan.get_active_origin(index)
+            if node in drained_nodes and (node not in reports or index in reports[node].published_channels):
+                continue  # Closing the channel could end its streams.
+            origins -= {old_channel.origin, old_channel.backup_origin}
+        if origins and not channel.is_removed:
+            indexes.append(index)
+    return indexes
 
 
 def check_backup_origins(plan: Plan, target: DrainTarget) -> None:

@@ -55,15 +55,19 @@ def create_running_event(event: AudienceEvent) -> AudienceEvent:
     return replace(event, start_time_s=-math.inf, end_time_s=math.inf)
 
 
-def find_confirmed_edges(directives: Directives, event: AudienceEvent) -> set[int]:
-    """Return the edges of the saved event that `event` replaces, if it has the same channel and covers its period."""
-    return {
-        edge
-        for other in directives.events
-        if (other.name, other.channel) == (event.name, event.channel)
-        and other.start_time_s <= event.start_time_s <= event.end_time_s <= other.end_time_s
-        for edge in other.edges
-    }
+def find_covering_event(directives: Directives, event: AudienceEvent) -> AudienceEvent:
+    """Return the saved event that `event` replaces, if it covers its channel and period, else one without edges."""
+    for other in directives.events:
+        is_covering = other.start_time_s <= event.start_time_s <= event.end_time_s <= other.end_time_s
+        if is_covering and (other.name, other.channel) == (event.name, event.channel):
+            return other
+    return replace(event, edges=())
+
+
+def list_other_events(directives: Directives, event: AudienceEvent, now_s: float) -> list[AudienceEvent]:
+    """Return every other pending event as a running one, because viewers may stay after the end of an event."""
+    others = (other for other in directives.events if other.name != event.name and other.end_time_s > now_s)
+    return list(map(create_running_event, others))
 
 
 def list_simultaneous_events(directives: Directives, event: AudienceEvent, now_s: float) -> list[list[AudienceEvent]]:

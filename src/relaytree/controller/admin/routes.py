@@ -36,8 +36,8 @@ from relaytree.controller.planner.worker import WorkerState
 from relaytree.model.credentials import Credential, CredentialKind
 from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.model.errors import InputError, OperationError
-from relaytree.model.plan import Plan, Table
-from relaytree.model.refusal import describe_refusal
+from relaytree.model.plan import Plan
+from relaytree.model.refusal import Refusal, describe_refusal
 from relaytree.model.topology import Topology
 from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.topology_transition import compute_target_topology, list_exceeded_resources, list_retiring_nodes
@@ -110,7 +110,11 @@ class AdminApi:
                 plan = await self._get_confirmed_plan()
                 topology, directives = create_change(plan)
                 new_topology = None if topology is plan.topology else topology
-                epoch = await self._replica.planning.submit_change(WorkerState.apply_change, new_topology, directives)
+                drained_nodes, reports = directives.drained_nodes, self._replica.get_reports()
+                closed_channels = new_topology and drains.list_added_channels(plan, topology, drained_nodes, reports)
+                epoch = await self._replica.planning.submit_change(
+                    WorkerState.apply_change, new_topology, directives, closed_channels
+                )
             log_change(request, "saved", epoch=epoch, **msgspec.to_builtins(log_fields))
             return epoch
 
@@ -255,14 +259,7 @@ class AdminApi:
             base, demand = await self._get_plan_and_demand()
             topology, epoch = base.topology, None
             event = events.create_event(topology, request.match_info["name"], body, time.time())
-            preview, refusals = await self._estimate_event(base, demand, event)
-            omitted_edges = set(refusals["edge"].tolist()) - events.find_confirmed_edges(base.directives, event)
-            if omitted_edges and (base.directives.drained_nodes or base.directives.drained_trunks):
-                # Those that only a drain refuses stay in the event, and get their branches after `undrain`.
-                directives = Directives(events=base.directives.events, capacity_change=base.directives.capacity_change)
-                undrained_plan = dataclasses.replace(base, directives=directives)
-                omitted_edges &= set((await self._estimate_event(undrained_plan, demand, event))[1]["edge"].tolist())
-            served_edges = tuple(edge for edge in event.edges if edge not in omitted_edges)
+            preview, refusals, estimated_event = await self._estimate_event(base, demand, event)
 
             def create_change(plan: Plan) -> tuple[Topology, Directives]:
                 if not set(plan.directives.events) <= set(base.directives.events):
@@ -270,7 +267,7 @@ class AdminApi:
                 # An `apply` during the estimate has the same effect on the event as one after it.
                 latest_topology = compute_target_topology(plan)
                 names.find_channel(latest_topology, body.channel)
-                estimated = Directives(events=(msgspec.structs.replace(event, edges=served_edges),))
+                estimated = Directives(events=(estimated_event,))
                 (served_event,) = events.add_new_edges(estimated, topology, latest_topology).events
                 return plan.topology, events.add_event(plan.directives, served_event, time.time())
 
@@ -281,23 +278,37 @@ class AdminApi:
             "event": events.summarize_event(topology, event),
             "preview": preview,
             "is_feasible": len(refusals) == 0,
-            "refusals": {topology.nodes[row[0]].name: describe_refusal(topology, *row) for row in refusals.tolist()},
+            "refusals": {topology.nodes[edge].name: refusal for edge, refusal in refusals.items()},
         }
         return create_json_response(result)
 
-    async def _estimate_event(self, plan: Plan, demand: DemandRows, event: AudienceEvent) -> tuple[Preview, Table]:
-        """Return the preview of `event`, and the refusals of its edges beside the events that are already confirmed."""
+    async def _estimate_event(
+        self, plan: Plan, demand: DemandRows, event: AudienceEvent
+    ) -> tuple[Preview, dict[int, Refusal], AudienceEvent]:
+        """Return the preview of `event`, its refusals by edge beside every other event, and the event to save."""
         plan = dataclasses.replace(plan, lost_nodes=frozenset(), lost_trunks=frozenset())  # They will have returned.
-        running_event = events.create_running_event(event)
-        event_sets = [
-            [*others, running_event] for others in events.list_simultaneous_events(plan.directives, event, time.time())
-        ]
-        change = Change(None, events.add_event(plan.directives, running_event, time.time()))
-        (preview, _), refusals = await asyncio.gather(
-            self._estimate_change(plan, demand, change),
-            estimate_event_refusals(plan, demand, event_sets, self._settings),
+        directives, running_event, now_s = plan.directives, events.create_running_event(event), time.time()
+        all_events = [*events.list_other_events(directives, event, now_s), running_event]
+        (preview, _), rows = await asyncio.gather(
+            self._estimate_change(plan, demand, Change(None, events.add_event(directives, running_event, now_s))),
+            estimate_event_refusals(plan, demand, [all_events], self._settings),
         )
-        return preview, refusals
+        refusals = {row[0]: describe_refusal(plan.topology, *row) for row in rows.tolist()}
+        saved_event = events.find_covering_event(directives, event)
+        omitted_edges = refusals.keys() - saved_event.edges
+        event_sets = [[*each, running_event] for each in events.list_simultaneous_events(directives, event, now_s)]
+        if refusals and (directives.drained_nodes or directives.drained_trunks or event_sets != [all_events]):
+            # The edges that only a drain or an event of another period refuses stay, and get capacity once it is free.
+            undrained = Directives(events=directives.events, capacity_change=directives.capacity_change)
+            undrained_plan = dataclasses.replace(plan, directives=undrained)
+            rows = await estimate_event_refusals(undrained_plan, demand, event_sets, self._settings)
+            omitted_edges &= set(rows["edge"].tolist())
+            for edge in refusals.keys() - rows["edge"].tolist():
+                message = f"{refusals[edge].message}; only a drain or an event of another period causes this"
+                refusals[edge] = Refusal(refusals[edge].reason, message)
+        edges = tuple(edge for edge in event.edges if edge not in omitted_edges)
+        unconfirmed_edges = tuple(sorted(refusals.keys() - omitted_edges - set(saved_event.list_confirmed_edges())))
+        return preview, refusals, msgspec.structs.replace(event, edges=edges, unconfirmed_edges=unconfirmed_edges)
 
     async def _delete_event(self, request: web.Request) -> web.Response:
         name = request.match_info["name"]

@@ -9,8 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.neighbors import NeighborTable
-from relaytree.model.node_plan import Directory, NodeUpdate, SiteUpdate, compress_site_update, encode_directory
-from relaytree.model.plan import Plan, Table
+from relaytree.model.node_plan import NO_NODE, Directory, NodeUpdate, SiteUpdate, compress_site_update, encode_directory
+from relaytree.model.plan import Plan, Table, compute_parents, select_used_parents
 from relaytree.model.plan_delta import PlanDelta, apply_delta, get_changed_keys, select_rows, view_route_words
 from relaytree.model.refusal import Refusal, describe_refusal
 from relaytree.model.topology import Node, NodeRole
@@ -42,6 +42,7 @@ class UpdateBuilder:
         self._history: deque[_ChangedKeys] = deque(maxlen=MAX_HISTORY_LENGTH)
         self._hashes = deque([epoch_hash], maxlen=MAX_HISTORY_LENGTH + 1)  # Of consecutive epochs, the latest first.
         self._changes_by_base: dict[int | None, _Changes] = {}
+        self._event_targets = _EventTargets(self.plan)
         self._load_topology()
 
     def apply_delta(self, delta: PlanDelta, epoch_hash: str) -> set[int]:
@@ -49,6 +50,7 @@ class UpdateBuilder:
         self.plan = apply_delta(self.plan, delta, overwrite_routes=True)
         self.epoch_hash = epoch_hash
         self._changes_by_base.clear()
+        self._event_targets = _EventTargets(self.plan)
         if delta.is_snapshot:
             self._hashes.clear()
         self._hashes.appendleft(epoch_hash)
@@ -116,6 +118,7 @@ class UpdateBuilder:
             is_drained=node in plan.directives.drained_nodes,
             cutover_channels=plan.directives.cutover_channels,
             event_channels=changes.event_channels,
+            event_targets=self._event_targets.get_targets(node),
             is_topology_changing=plan.directives.capacity_change is not None,
         )
 
@@ -127,6 +130,31 @@ class UpdateBuilder:
         self._directory = encode_directory(Directory(topology.nodes, topology.channels))
         # Also for an equal directory: a node may hold another one, from an epoch that the snapshot skipped.
         self._directory_epoch = self.plan.epoch
+
+
+class _EventTargets:
+    """The branches to the confirmed edges of events. Other joins of their channels could take another event's rate."""
+
+    def __init__(self, plan: Plan) -> None:
+        edges_by_channel: dict[int, set[int]] = {}
+        for event in plan.directives.events if plan.directives.are_events_early else ():
+            edges_by_channel.setdefault(event.channel, set()).update(event.list_confirmed_edges())
+        self._channels: list[int] = []  # Without those whose events have every edge.
+        self._targets: dict[tuple[int, int], list[int]] = {}  # By (parent, channel).
+        if len(edges_by_channel) < 2:
+            return
+        all_edges = {
+            index for index, node in enumerate(plan.topology.nodes) if node.role == "edge" and not node.is_removed
+        }
+        self._channels = [channel for channel, edges in edges_by_channel.items() if not all_edges <= edges]
+        pairs = [(row, edge) for row, channel in enumerate(self._channels) for edge in edges_by_channel[channel]]
+        rows, edges = np.array(pairs, np.intp).reshape(-1, 2).T
+        parents = select_used_parents(compute_parents(plan, np.array(self._channels, np.intp)), rows, edges)
+        for row, target in np.argwhere(parents != NO_NODE).tolist():
+            self._targets.setdefault((int(parents[row, target]), self._channels[row]), []).append(target)
+
+    def get_targets(self, node: int) -> dict[int, tuple[int, ...]]:
+        return {channel: tuple(self._targets.get((node, channel), ())) for channel in self._channels}
 
 
 class _Changes:

@@ -108,12 +108,16 @@ class WorkerState:
         if self.engine is not None:
             self.engine.close_channels(channels)
 
-    def apply_change(self, topology: Topology | None, directives: Directives) -> None:
+    def apply_change(
+        self, topology: Topology | None, directives: Directives, closed_channels: list[int] | None = None
+    ) -> None:
         if self.engine is None:
             raise InputError("the planner stopped leading before the change; nothing was saved")
         if topology is not None:
             self.engine.set_topology(topology)
         self.engine.set_directives(directives)
+        if closed_channels:
+            self.engine.close_channels(closed_channels)
 
     def get_drain_progress(self) -> DrainProgress | None:
         return None if self.engine is None else self.engine.get_drain_progress()

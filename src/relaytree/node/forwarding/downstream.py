@@ -214,7 +214,7 @@ class DownstreamManager:
         if isinstance(request, Subscribe) and kind is RequestKind.REPAIR:
             self._displace_repairs(link, load, request.viewer_count)
         total_load = admission.add_load(link.load, load)
-        limit_kind = RequestKind.REPAIR if request.channel in node.plan.event_channels else kind
+        limit_kind = RequestKind.REPAIR if node.plan.is_event_branch(request.channel, link.target) else kind
         if (refusal := self._check_capacity(link, total_load, limit_kind)) is not None:
             self._send_refusal(link, request.channel, request.subscription_id, refusal)
             return None
