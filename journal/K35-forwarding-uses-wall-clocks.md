@@ -12,6 +12,13 @@ finds its own steps from its monotonic clock, and the origin's from a replayed f
 
 **Cost.** One lookup of the planned delay for each frame.
 
-**Remains.** If the origin's clock steps back by less than the outage, and those frames are not replayed, the later ones still seem late.
+**Second fix.** If the frames around a backward step were lost, the later ones seemed late. The edge now compares the origin's clock with the
+number of lost frames times their measured interval. Of 168 simulated outages of 0.8 to 1.2 s with steps of -3 to 3 s, 48 ended the stream before, and none after.
 
-**Test.** The tests with clock offsets or steps in `tests/planning/test_long_paths.py`. The one with lost frames is expected to fail.
+**Its cost.** A frame rate that rises during an outage looks like a step if a queue of at least the same duration follows. That queue is then
+found only by the links' measured lag.
+
+**Remains.** The interval is unknown after recent batches or stalls of the publisher. An exact fix needs the origin's steps in the link protocol.
+
+**Test.** The tests with clock offsets or steps in `tests/planning/test_long_paths.py`, and `tests/node/viewers/test_clock_steps.py`, where that with
+batches is expected to fail.

@@ -86,7 +86,7 @@ def test_small_step_of_a_wall_clock_during_an_outage_ends_no_stream(node, step_s
     assert [sink.refusal for sink in sinks] == [None]
 
 
-@pytest.mark.parametrize("step_s", [0, pytest.param(-0.7, marks=pytest.mark.xfail(reason="K35", strict=True))])
+@pytest.mark.parametrize("step_s", [0, -0.4, -0.7, -1.1, -1.2, -1.3, -3])
 def test_step_of_the_origins_clock_among_lost_frames_ends_no_stream(step_s):
     cluster = start_cluster([1], [create_trunk(0, 1)])
     sinks = cluster.add_viewers(0, 1)

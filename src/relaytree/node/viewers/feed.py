@@ -140,9 +140,7 @@ class ChannelFeed:
             self._frame_deadline_s = now_s + self._delay_bound_s - wall_delay_s
             is_late = wall_delay_s > self._delay_bound_s and bool(self._data_plane.check_measured_delay(self._channel))
             self._liveness.planned_delay_s = self._data_plane.get_path_delay_s(self._channel)
-            self._liveness.record_frame(
-                origin_time_us, wall_delay_s, now_s, sequence == self._live_sequence + 1, is_late
-            )
+            self._liveness.record_frame(origin_time_us, wall_delay_s, now_s, sequence - self._live_sequence, is_late)
             self._live_sequence = sequence
             admission.last_sequence, admission.has_publisher = sequence, True
         elif (self._liveness.is_late or sequence > self._live_sequence) and any(

@@ -34,6 +34,25 @@ _LONG_SILENCE_S = 0.6
 _CONNECTION_DELAY_S = 0.02
 _MIN_CLOCK_STEP_S = 0.02
 _MAX_CLOCK_DRIFT = 0.001
+_FRAME_INTERVAL_WEIGHT = 1 / 32
+_MAX_FRAME_INTERVAL_DECAY = 0.99
+
+
+class _FrameIntervals:
+    """The moving mean and the decaying maximum of the origin-time intervals between consecutive frames."""
+
+    __slots__ = ("_max_s", "_mean_s")
+
+    def __init__(self) -> None:
+        self._mean_s = self._max_s = 0.0
+
+    def record_interval(self, interval_s: float) -> None:
+        self._mean_s += (interval_s - self._mean_s) * (_FRAME_INTERVAL_WEIGHT if self._mean_s else 1.0)
+        self._max_s = max(interval_s, self._max_s * _MAX_FRAME_INTERVAL_DECAY)
+
+    def estimate_duration_s(self, frame_count: int) -> float:
+        """Return how long the origin needs for `frame_count` frames, or 0 after recent batches or stalls."""
+        return frame_count * self._mean_s if self._max_s < 2 * self._mean_s else 0.0
 
 
 class _DelayBaseline:
@@ -86,6 +105,7 @@ class LivenessEstimator:
         "_baseline",
         "_delay_bound_s",
         "_fault_end_s",
+        "_frame_intervals",
         "_late_delay_s",
         "_live_clock_offset_s",
         "_live_planned_delay_s",
@@ -109,7 +129,7 @@ class LivenessEstimator:
         self.live_time_s = self._send_time_s = self._outage_start_s = self._outage_end_s = -math.inf
         self._arrival_time_s = self._max_silence_s = self.silence_deadline_s = math.inf
         self.timely_time_s = self._fault_end_s = -math.inf
-        self._baseline = _DelayBaseline()
+        self._baseline, self._frame_intervals = _DelayBaseline(), _FrameIntervals()
         self._origin_time_us: int | None = None
         self._path_delay_s = self._late_delay_s = self._delay_bound_s = 0.0
         self.is_late = False
@@ -143,15 +163,19 @@ class LivenessEstimator:
         origin_time_us: int,
         wall_delay_s: float,
         now_s: float,
-        is_contiguous: bool = False,
+        sequence_increment: int,
         is_path_late: bool = False,
     ) -> None:
         """Account for the newest frame, whose delay is `wall_delay_s` according to the two wall clocks.
 
-        `is_contiguous`: it directly follows the previous newest frame.
+        `sequence_increment`: its sequence number minus that of the previous newest frame.
         `is_path_late`: the wall clocks and the measured delays of the links agree that it exceeds the bound.
         """
-        silence_s = now_s - self._arrival_time_s
+        silence_s, is_contiguous = now_s - self._arrival_time_s, sequence_increment == 1
+        if not is_contiguous:
+            self._detect_step_among_lost_frames(origin_time_us, sequence_increment, now_s)
+        elif self._origin_time_us is not None and origin_time_us >= self._origin_time_us:
+            self._frame_intervals.record_interval((origin_time_us - self._origin_time_us) / 1e6)
         if silence_s > self._max_silence_s:
             # A pause of the publisher is no outage. Only a longer one than `KEEPALIVE_INTERVAL_S` has keepalives.
             pause_s = math.inf if self._origin_time_us is None else (origin_time_us - self._origin_time_us) / 1e6
@@ -244,6 +268,22 @@ class LivenessEstimator:
         if self._origin_time_us is None:
             return -math.inf
         return self._send_time_s - max(0, self._origin_time_us - origin_time_us) / 1e6
+
+    def _detect_step_among_lost_frames(self, origin_time_us: int, sequence_increment: int, now_s: float) -> None:
+        """The origin's clock has stepped back if it advanced less than `sequence_increment` frames require.
+
+        A higher frame rate has that effect too, but does not add the difference to the frame's apparent delay.
+        """
+        if self._origin_time_us is None or self._live_clock_offset_s is None:
+            return
+        if (interval_s := (origin_time_us - self._origin_time_us) / 1e6) < -_MIN_CLOCK_STEP_S:
+            return  # `record_frame` needs no frame rate for that step.
+        step_s = self._frame_intervals.estimate_duration_s(sequence_increment) - interval_s
+        excess_delay_s = now_s - origin_time_us / 1e6 - self._live_clock_offset_s
+        if _RECOVERY_MARGIN_S < step_s < excess_delay_s + self._path_delay_s + _RECOVERY_MARGIN_S:
+            self._baseline.add_clock_step(step_s)
+            self._live_clock_offset_s += step_s
+            self._origin_time_us -= int(step_s * 1e6)
 
     def _exceeds_recovery_delay(self, wall_delay_s: float, clock_offset_s: float) -> bool:
         if wall_delay_s < self._delay_bound_s - _CONNECTION_DELAY_S:
