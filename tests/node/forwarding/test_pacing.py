@@ -174,3 +174,16 @@ def test_takeover_behind_a_full_link_meets_the_bound_again_within_two_seconds():
     chain = RelayChain(2, FULL)
     run_beside_other_channels(chain, add_stall(create_pictures(VIDEO, 8), 1.99, 1.3), 10)
     assert chain.get_max_delay_s(0, 5.3) < DELAY_BOUND_S
+
+
+@pytest.mark.parametrize("has_wide_path", [False, True])
+def test_takeover_behind_a_full_link_ends_no_stream(has_wide_path):
+    chain = RelayChain(2, [20.0, 20.0, 1.0, 20.0])
+    if has_wide_path:
+        chain.overlay.add_viewer(2)
+    chain.schedule_pictures(1, create_pictures(VIDEO, 16, phase=20))
+    pictures = create_pictures(VIDEO, 16)
+    chain.schedule_input(0, {"main": [each for each in pictures if each.time_s < 2.8], "backup": pictures})
+    chain.network.run_for(18)
+    chain.assert_complete_delivery()
+    assert chain.sinks[0].frame_count > len(pictures) and chain.get_max_delay_s(1) < DELAY_BOUND_S

@@ -3,12 +3,16 @@
 import math
 import random
 from functools import partial
+from types import SimpleNamespace
 from typing import NamedTuple
 
 import msgspec
 
 from relaytree.model.node_plan import NO_NODE
 from relaytree.model.topology import Channel
+from relaytree.node.ingest.channel_input import ChannelInput, Publisher, Role
+from relaytree.node.ingest.stream_meter import StreamMeter
+from relaytree.node.interface import FrameSource
 from tests.support.forwarding.overlay import Overlay, compute_limit_kbps
 
 VIDEO = Channel("video", 0, bitrate_kbps=2000, fps=30, keyframe_interval_s=2, keyframe_ratio=5)
@@ -66,6 +70,28 @@ class RelayChain:
             publish_picture = partial(self._publish_picture, channel, picture)
             self.network.schedule(self._start_time_s + picture.time_s, self.origin, publish_picture)
 
+    def schedule_input(self, channel: int, pictures_by_role: dict[Role, list[Picture]]) -> None:
+        """Publish through a `ChannelInput`, which selects the publisher. All publishers stay connected."""
+        core, generator = self.origin.core, self.network.generator
+        data_plane = SimpleNamespace(
+            plan=core.plan,
+            publish_frame=self._publish_frame,
+            report_input=core.report_input,
+            set_publisher_state=core.set_publisher_state,
+        )
+        channel_input = ChannelInput(data_plane, channel)
+
+        def send_picture(publisher: Publisher, picture: Picture) -> None:
+            payload, time_us = generator.randbytes(int(picture.size_bytes)), int(self.origin.get_wall_time_s() * 1e6)
+            channel_input.receive_frame(publisher, payload, picture.is_keyframe, True, core.state.clock(), time_us)
+
+        for role, pictures in pictures_by_role.items():
+            meter = StreamMeter(self.overlay.channels[channel], core.plan.get_descriptor(channel))
+            publisher = channel_input.publishers[role] = Publisher(role, meter, False, core.state.clock())
+            for picture in pictures:
+                time_s = self._start_time_s + picture.time_s
+                self.network.schedule(time_s, self.origin, partial(send_picture, publisher, picture))
+
     def set_parent(self, node: int, parent: int) -> None:
         self._standing_kbps = self._standing_kbps | {(parent, node): self._standing_kbps[0, 1]}
         self._limits_kbps = self._standing_kbps | self._limits_kbps
@@ -88,9 +114,15 @@ class RelayChain:
             self.network.generator.randbytes(int(picture.size_bytes)),
             self.origin.get_wall_time_s() * 1e6,
         )
-        sequence = self.origin.core.publish_frame(channel, payload, picture.is_keyframe, int(time_us))
+        self._publish_frame(channel, payload, picture.is_keyframe, int(time_us))
+
+    def _publish_frame(
+        self, channel: int, payload: bytes, flags: int, time_us: int, source: FrameSource | None = None
+    ) -> int:
+        sequence = self.origin.core.publish_frame(channel, payload, flags, time_us, source)
         assert isinstance(sequence, int), sequence
         self.overlay.published[channel][sequence] = self.network.now_s, payload
+        return sequence
 
     def _grant_rates(self) -> None:
         requested_kbps = self.overlay.add_requested_rates(dict(self._standing_kbps))

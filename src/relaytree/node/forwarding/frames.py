@@ -240,6 +240,8 @@ def _receive_pacing_notice(node: NodeState, upstream: Upstream, state: PacingSta
 def forward_keepalive(node: NodeState, channel: Channel, keepalive: Keepalive) -> None:
     node.send_to_children(channel, keepalive)
     spare_rates.record_poll(node, channel, keepalive.requested_kbps)
+    if keepalive.is_takeover:
+        paced_subscriptions.record_takeover(channel)
     if channel.listener is not None and keepalive.is_failover_overdue:
         channel.listener.handle_overdue_failover()
     elif channel.listener is not None and keepalive.is_idle:

@@ -71,6 +71,7 @@ class _Stream:
     keepalive_time_s: float = 0.0
     poll_time_s: float = 0.0  # Of the next keepalive of a catch-up.
     source: FrameSource = field(default_factory=FrameSource)  # Of the latest frame.
+    has_takeover: bool = False  # The waiting frames include, or have waited behind, a retained GOP.
     is_end_pending: bool = False  # The publisher has left, and its last frames wait.
     release_time_s: float = -math.inf  # When the latest frame that waited was numbered.
     timely_time_s: float = 0.0  # When the oldest waiting frame was last within the delay bound.
@@ -96,6 +97,10 @@ class _PendingCancellation:
 
 def _is_awaiting_child(stream: _Stream, now_s: float) -> bool:
     return now_s < stream.first_child_deadline_s and not stream.channel.queues
+
+
+def _is_takeover_recent(stream: _Stream, now_s: float) -> bool:
+    return now_s < stream.source.takeover_time_s + FULL_LINK_DURATION_S
 
 
 def _estimate_socket_wait_s(stream: _Stream, source: FrameSource, now_s: float) -> float:
@@ -319,7 +324,8 @@ class Origin:
         else:
             self._node.counters.excess_frame_count += 1
             if not pacer.frames:
-                stream.timely_time_s = now_s
+                stream.timely_time_s, stream.has_takeover = now_s, False
+            stream.has_takeover |= _is_takeover_recent(stream, now_s)
             pacer.add_frame(frame)
             self._paced_streams[index] = stream
         return sequence
@@ -395,7 +401,8 @@ class Origin:
         if not self._node.has_leader:  # Then a link without spare rate need not be full.
             stream.timely_time_s = now_s
         wait_s = now_s - stream.pacer.frames[0].arrival_time_s
-        if wait_s < self._node.plan.directory.channels[stream.channel.index].delay_bound_ms / 1000:
+        bound_s = self._node.plan.directory.channels[stream.channel.index].delay_bound_ms / 1000
+        if wait_s < bound_s or (stream.has_takeover and wait_s < REPLAY_DURATION_S):
             stream.timely_time_s = now_s
         spare_kbps = spare_rates.get_spare_kbps(self._node, stream.channel)
         if stream.timely_time_s == now_s or not stream.pacer.is_backlog_excessive(spare_kbps):
@@ -441,6 +448,7 @@ class Origin:
             keepalive = msgspec.structs.replace(
                 keepalive, is_failover_overdue=is_overdue, requested_kbps=stream.pacer.requested_kbps, is_idle=is_idle
             )
+            keepalive.is_takeover = _is_takeover_recent(stream, now_s)
             frames.forward_keepalive(self._node, channel, keepalive)
 
     def _compute_failover_deadline_s(self, stream: _Stream) -> float:

@@ -146,6 +146,8 @@ class ChannelInput:
             publisher.retain_frame(frames[0], now_s)
             frames = self._select_first_frames(publisher, frames[0], now_s)
             publisher.is_standing_by, publisher.retained_frames = not frames, []
+            if len(frames) > 1:
+                publisher.source.takeover_time_s = now_s
         # Retained frames get the present time too, because edges infer from it when a frame leaves the buffers.
         for frame in frames:
             result = self._data_plane.publish_frame(self._channel, *frame, time_us, publisher.source)

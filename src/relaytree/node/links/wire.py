@@ -152,6 +152,7 @@ class Keepalive(Message, tag=7):
     # Set in a pacing notice (`recovery.paced_subscriptions`). Its counters are 0, so an earlier release ignores it.
     wait_ms: Counter | None = None
     lag_ms: Counter = 0
+    is_takeover: bool = False  # The backlog is the retained GOP of a publisher that has taken over.
 
 
 class Grant(Message, tag=8):

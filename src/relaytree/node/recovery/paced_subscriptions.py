@@ -10,7 +10,7 @@ import math
 from collections.abc import Sequence
 
 from relaytree.model.admission import add_load
-from relaytree.model.sizing import KBIT_PER_BYTE, RATE_MARGIN, compute_burst_kbit
+from relaytree.model.sizing import KBIT_PER_BYTE, RATE_MARGIN, REPLAY_DURATION_S, compute_burst_kbit
 from relaytree.node.forwarding.pacing import (
     FULL_LINK_DURATION_S,
     FULL_LINK_SHARE,
@@ -53,6 +53,12 @@ def collect_messages(channel: Channel, now_s: float) -> None:
     for downstream in channel.downstreams.values():
         if downstream.paced_queue is not None:
             downstream.paced_queue.collect_messages(channel.pacing_state.wait_ms, now_s)
+
+
+def record_takeover(channel: Channel) -> None:
+    for downstream in channel.downstreams.values():
+        if downstream.paced_queue is not None:
+            downstream.paced_queue.has_takeover = True
 
 
 def update_link_poll(node: NodeState, downstream: Downstream) -> None:
@@ -175,8 +181,9 @@ def _check_timeout(node: NodeState, downstream: Downstream, queue: PacedQueue, s
         return False
     if downstream.channel.is_path_slow(now_s):  # As after the origin has abandoned the rest of the backlog.
         return True
-    if not node.has_leader:
-        queue.timely_time_s = now_s
+    # A takeover closes no viewer connection. Its GOP is at most `REPLAY_DURATION_S` long.
+    if not node.has_leader or (queue.has_takeover and wait_s < REPLAY_DURATION_S):
+        queue.timely_time_s = queue.spare_time_s = now_s
     is_link_full = min(wait_s, now_s - queue.spare_time_s) > FULL_LINK_DURATION_S
     return is_link_full or max(wait_s, now_s - queue.timely_time_s) > MAX_WAIT_S
 
