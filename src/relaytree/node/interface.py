@@ -79,7 +79,8 @@ class FrameSource(msgspec.Struct, eq=False):
     """What has become of the frames of one publisher. The data plane updates it."""
 
     start_time_s: float = -math.inf  # On the monotonic clock. None of its frames reached the machine earlier.
-    takeover_time_s: float = -math.inf  # When its retained frames were last published.
+    takeover_time_s: float = -math.inf  # When its retained frames were last published. The caller sets it.
+    stall_time_s: float = math.inf  # Without another frame, it counts as stalled from then on. The caller sets it.
     waiting_count: int = 0
     numbered_count: int = 0
     last_sequence: int | None = None

@@ -22,6 +22,7 @@ from relaytree.node.forwarding.pacing import (
     PEAK_RATE_FACTOR,
     FramePacer,
     WaitingFrame,
+    update_request_kbps,
 )
 from relaytree.node.forwarding.state import Channel, NodeState
 from relaytree.node.interface import Buffer, FrameSource
@@ -57,6 +58,8 @@ FAILOVER_EPOCH_TIMEOUT_S, HANDOVER_EPOCH_TIMEOUT_S = 0.4 * RECOVERY_BOUND_S, 0.6
 MIN_CANCELLATION_WAIT_S = RECOVERY_BOUND_S / 8
 # A new active origin waits this long for its first child, which would otherwise have to request the retained GOP.
 FIRST_CHILD_TIMEOUT_S = RECOVERY_BOUND_S / 4
+# The request during a publisher's stall covers this much more backlog, and outlasts the stall by as long.
+STALL_REQUEST_LEAD_S = KEEPALIVE_INTERVAL_S
 # A handover that began later than this after its acceptance would miss the keyframe.
 ACCEPTANCE_DURATION_S = RECOVERY_BOUND_S / 4
 
@@ -72,6 +75,8 @@ class _Stream:
     poll_time_s: float = 0.0  # Of the next keepalive of a catch-up.
     source: FrameSource = field(default_factory=FrameSource)  # Of the latest frame.
     has_takeover: bool = False  # The waiting frames include, or have waited behind, a retained GOP.
+    stall_request_kbps: int = 0  # Above the mean rate, for the backlog that a stalled publisher is about to send.
+    stall_request_end_s: float = -math.inf
     is_end_pending: bool = False  # The publisher has left, and its last frames wait.
     release_time_s: float = -math.inf  # When the latest frame that waited was numbered.
     timely_time_s: float = 0.0  # When the oldest waiting frame was last within the delay bound.
@@ -278,6 +283,7 @@ class Origin:
             self._long_stall = stall_s, now_s
         for stream in self._streams.values():
             _expect_burst(stream, stall_s, now_s)
+            stream.source.stall_time_s += stall_s  # Its frames may wait in the socket.
 
     def set_publisher_state(self, index: int, has_publisher: bool) -> None:
         stream = self._get_stream(index)
@@ -429,11 +435,38 @@ class Origin:
 
     def send_due_keepalives(self, now_s: float) -> None:
         for stream in self._streams.values():
+            if stream.source.stall_time_s <= now_s or stream.stall_request_kbps:
+                self._update_stall_request(stream, now_s)
             if stream.keepalive_time_s <= now_s and stream.channel.queues:
                 self.send_keepalive(stream.channel)
             if stream.handover_end_s <= now_s and stream.channel.index not in self._final_sequences:
                 self._final_sequences[stream.channel.index] = stream.channel.buffer.last_sequence
                 self._node.report_callback()
+
+    def _update_stall_request(self, stream: _Stream, now_s: float) -> None:
+        """Request the rate for a backlog before it arrives, so that it waits for no epoch and no round trip."""
+        channel, previous_kbps = stream.channel, stream.stall_request_kbps
+        if self._is_backlog_expected(stream, now_s):
+            descriptor = self._node.plan.get_descriptor(channel.index)
+            backlog_bytes = int(descriptor.mean_kbps * 125 * (now_s - stream.frame_time_s + STALL_REQUEST_LEAD_S))
+            stream.stall_request_kbps = update_request_kbps(previous_kbps, backlog_bytes, descriptor, math.inf)
+            stream.stall_request_end_s = now_s + STALL_REQUEST_LEAD_S
+        elif now_s >= stream.stall_request_end_s:
+            stream.stall_request_kbps = 0
+        if stream.stall_request_kbps != previous_kbps or (previous_kbps and now_s >= stream.poll_time_s):
+            stream.poll_time_s = now_s + spare_rates.POLL_INTERVAL_S
+            self.send_keepalive(channel, is_idle=False)
+
+    def _is_backlog_expected(self, stream: _Stream, now_s: float) -> bool:
+        """If a publisher stands by at another origin, a stall causes a failover, whose tree needs the capacity."""
+        channel = stream.channel
+        return (
+            0 <= now_s - stream.source.stall_time_s < REPLAY_DURATION_S
+            and channel.has_publisher
+            and not stream.is_end_pending
+            and self._node.plan.can_publish(channel.index)
+            and not any(channel.index in times_s for times_s in self._standby_times_s.values())
+        )
 
     def send_keepalive(self, channel: Channel, is_idle: bool = True) -> None:
         stream, now_s = self._streams[channel.index], self._node.clock()
@@ -445,8 +478,9 @@ class Origin:
             is_overdue = is_idle and now_s >= deadline_s
             if is_idle:
                 stream.keepalive_time_s = min(now_s + KEEPALIVE_INTERVAL_S, math.inf if is_overdue else deadline_s)
+            requested_kbps = max(stream.pacer.requested_kbps, stream.stall_request_kbps)
             keepalive = msgspec.structs.replace(
-                keepalive, is_failover_overdue=is_overdue, requested_kbps=stream.pacer.requested_kbps, is_idle=is_idle
+                keepalive, is_failover_overdue=is_overdue, requested_kbps=requested_kbps, is_idle=is_idle
             )
             keepalive.is_takeover = _is_takeover_recent(stream, now_s)
             frames.forward_keepalive(self._node, channel, keepalive)

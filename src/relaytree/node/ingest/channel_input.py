@@ -20,6 +20,8 @@ Frame = tuple[bytes, int]  # Payload and flags.
 
 # A publisher whose next frame is this late yields to one that stands by. Encoders stall for up to 0.5 s.
 TAKEOVER_TIMEOUT_S = 0.3 * RECOVERY_BOUND_S
+# A publisher whose next frame is this late has stalled, so the origin requests the rate for its backlog.
+MIN_STALL_DURATION_S = 0.3
 # With two origins, the inactive one reports a silence this much earlier and the active one this much later. So a stall
 # of the source that both encoders share causes no failover.
 _INACTIVE_SILENCE_LEAD_S, _ACTIVE_SILENCE_DELAY_S = 0.04, 0.06
@@ -154,6 +156,7 @@ class ChannelInput:
             if isinstance(result, Refusal):
                 return result
             self._was_origin_inactive = False
+            publisher.source.stall_time_s = now_s + self._get_frame_interval_s(publisher) + MIN_STALL_DURATION_S
         return None
 
     def discard_waiting_frames(self, publisher: Publisher) -> None:
@@ -197,10 +200,12 @@ class ChannelInput:
             self._descriptor, self.deadline_s = compute_declared_descriptor(definition), math.inf
         self._data_plane.report_input(self._channel, self._descriptor, self._is_flowing)
 
-    def _get_silence_timeout_s(self, publisher: Publisher) -> float:
+    def _get_frame_interval_s(self, publisher: Publisher) -> float:
         measured_s, declared_s = publisher.frame_intervals.interval_s, self._declared_interval_s
-        interval_s = declared_s if measured_s is None else max(measured_s, min(declared_s, _MIN_PAUSE_S))
-        return TAKEOVER_TIMEOUT_S + interval_s
+        return declared_s if measured_s is None else max(measured_s, min(declared_s, _MIN_PAUSE_S))
+
+    def _get_silence_timeout_s(self, publisher: Publisher) -> float:
+        return TAKEOVER_TIMEOUT_S + self._get_frame_interval_s(publisher)
 
     def _get_report_deadline_s(self, publisher: Publisher) -> float:
         """Return when the planner is told that `publisher` is silent, unless it sends a frame."""
