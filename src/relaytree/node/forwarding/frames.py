@@ -15,6 +15,7 @@ from relaytree.node.links.wire import (
     FRAME_HEADER_SIZE,
     FRAME_ROUTING_HEADER,
     Keepalive,
+    KeepaliveKind,
     MessageKind,
     encode_fragment,
     replace_watermark,
@@ -215,7 +216,7 @@ def receive_keepalive(node: NodeState, upstream: Upstream, keepalive: Keepalive)
         node.mark_changed(channel)
     if keepalive.wait_ms is not None:
         state = PacingState(keepalive.wait_ms, keepalive.lag_ms, keepalive.requested_kbps)
-        _receive_pacing_notice(node, upstream, state, keepalive.is_idle)
+        _receive_pacing_notice(node, upstream, state, keepalive.kind is KeepaliveKind.IDLE)
     elif receive_channel_state(upstream, keepalive):
         keepalive = msgspec.structs.replace(keepalive, watermark=channel.watermark)
         if channel.pacing_state.is_delayed:  # The origin's request may have waited in a queue.
@@ -240,9 +241,9 @@ def _receive_pacing_notice(node: NodeState, upstream: Upstream, state: PacingSta
 def forward_keepalive(node: NodeState, channel: Channel, keepalive: Keepalive) -> None:
     node.send_to_children(channel, keepalive)
     spare_rates.record_poll(node, channel, keepalive.requested_kbps)
-    if keepalive.is_takeover:
+    if keepalive.kind is KeepaliveKind.TAKEOVER:
         paced_subscriptions.record_takeover(channel)
     if channel.listener is not None and keepalive.is_failover_overdue:
         channel.listener.handle_overdue_failover()
-    elif channel.listener is not None and keepalive.is_idle:
+    elif channel.listener is not None and keepalive.kind is KeepaliveKind.IDLE:
         channel.listener.handle_keepalive(keepalive.last_sequence, keepalive.has_publisher)

@@ -31,6 +31,7 @@ from relaytree.node.links.wire import (
     EXCESS_WATERMARK,
     FRAME_HEADER_SIZE,
     MAX_FRAME_MESSAGE_SIZE,
+    KeepaliveKind,
     MessageKind,
     encode_fragment,
     encode_frame,
@@ -480,9 +481,11 @@ class Origin:
                 stream.keepalive_time_s = min(now_s + KEEPALIVE_INTERVAL_S, math.inf if is_overdue else deadline_s)
             requested_kbps = max(stream.pacer.requested_kbps, stream.stall_request_kbps)
             keepalive = msgspec.structs.replace(
-                keepalive, is_failover_overdue=is_overdue, requested_kbps=requested_kbps, is_idle=is_idle
+                keepalive, is_failover_overdue=is_overdue, requested_kbps=requested_kbps
             )
-            keepalive.is_takeover = _is_takeover_recent(stream, now_s)
+            if not is_idle:
+                is_takeover = _is_takeover_recent(stream, now_s)
+                keepalive.kind = KeepaliveKind.TAKEOVER if is_takeover else KeepaliveKind.CATCH_UP
             frames.forward_keepalive(self._node, channel, keepalive)
 
     def _compute_failover_deadline_s(self, stream: _Stream) -> float:

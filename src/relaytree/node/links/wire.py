@@ -67,6 +67,12 @@ class PathState(IntEnum):
     FAILED = 2  # The node has tried all of its parents.
 
 
+class KeepaliveKind(IntEnum):
+    IDLE = 0  # Only this kind gives viewers a keepalive record.
+    CATCH_UP = 1
+    TAKEOVER = 2  # A catch-up whose backlog is the retained GOP of a publisher that has taken over.
+
+
 class Message(msgspec.Struct, gc=False, array_like=True):
     pass
 
@@ -148,11 +154,10 @@ class Keepalive(Message, tag=7):
     ended_sequence: Counter  # The last frame of the publishers that have ended.
     is_failover_overdue: bool = False  # The channel is silent although one of its origins has a publisher.
     requested_kbps: Annotated[int, msgspec.Meta(ge=0, le=MAX_RATE_KBPS)] = 0  # Above the mean, for a catch-up.
-    is_idle: bool = True  # Otherwise frames are flowing, and viewers get no keepalive record.
+    kind: KeepaliveKind = KeepaliveKind.IDLE
     # Set in a pacing notice (`recovery.paced_subscriptions`). Its counters are 0, so an earlier release ignores it.
     wait_ms: Counter | None = None
     lag_ms: Counter = 0
-    is_takeover: bool = False  # The backlog is the retained GOP of a publisher that has taken over.
 
 
 class Grant(Message, tag=8):

@@ -21,7 +21,14 @@ from relaytree.node.forwarding.pacing import (
 from relaytree.node.forwarding.state import Channel, Downstream, NodeState, OutgoingLink
 from relaytree.node.interface import Buffer, read_origin_time_us
 from relaytree.node.links.shaper import LIVE_FRAGMENT_DURATION_S, SPARE_BYTES
-from relaytree.node.links.wire import Keepalive, MessageKind, ReplayLimit, encode_message, is_end_of_frame
+from relaytree.node.links.wire import (
+    Keepalive,
+    KeepaliveKind,
+    MessageKind,
+    ReplayLimit,
+    encode_message,
+    is_end_of_frame,
+)
 from relaytree.node.recovery import replays
 from relaytree.node.recovery.paced_queue import PacedQueue, PacingState
 from relaytree.node.timing import (
@@ -164,7 +171,8 @@ def _send_notice(node: NodeState, downstream: Downstream, queue: PacedQueue, now
         queue.announced_state, queue.announcement_time_s = state, now_s
         if is_idle := bool(queue.messages) and now_s >= queue.progress_time_s + KEEPALIVE_INTERVAL_S:
             queue.progress_time_s = now_s
-        notice = Keepalive(downstream.channel.index, 0, 0, 0, False, 0, is_idle=is_idle)
+        kind = KeepaliveKind.IDLE if is_idle else KeepaliveKind.CATCH_UP
+        notice = Keepalive(downstream.channel.index, 0, 0, 0, False, 0, kind=kind)
         notice.wait_ms, notice.lag_ms, notice.requested_kbps = state
         downstream.output_queue.append(encode_message(notice))
 
@@ -181,7 +189,7 @@ def _check_timeout(node: NodeState, downstream: Downstream, queue: PacedQueue, s
         return False
     if downstream.channel.is_path_slow(now_s):  # As after the origin has abandoned the rest of the backlog.
         return True
-    # A takeover closes no viewer connection. Its GOP is at most `REPLAY_DURATION_S` long.
+    # A takeover must end no stream. Its retained GOP is at most `REPLAY_DURATION_S` long.
     if not node.has_leader or (queue.has_takeover and wait_s < REPLAY_DURATION_S):
         queue.timely_time_s = queue.spare_time_s = now_s
     is_link_full = min(wait_s, now_s - queue.spare_time_s) > FULL_LINK_DURATION_S
