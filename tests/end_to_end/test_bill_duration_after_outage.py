@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 import signal
 
 from relaytree.client import Client
@@ -45,3 +46,22 @@ async def test_bill_covers_an_outage_with_a_pending_epoch(deployment: Deployment
 
 async def test_bill_covers_an_outage_without_a_pending_epoch(deployment: Deployment) -> None:
     assert abs(await measure_unbilled_duration_s(deployment, has_pending_epoch=False)) < 1
+
+
+async def test_bill_covers_the_time_since_a_restored_backup(deployment: Deployment, tmp_path) -> None:
+    """The restored replica starts last, so one with an empty disk is ready to plan first."""
+    operator, (restored, *empty_replicas) = deployment.operator, deployment.planners
+    await operator.run_command("backup", tmp_path / "backup")
+    for name in deployment.planners:
+        deployment.kill_process(name)
+        shutil.rmtree(deployment.get_data_directory(name))
+    data_directory = deployment.get_data_directory(restored)
+    await operator.run_command("restore", tmp_path / "backup", "--data-directory", data_directory)
+    for name in empty_replicas:
+        deployment.start_process(name)
+    await asyncio.sleep(15)
+    deployment.start_process(restored)
+    await deployment.wait_until_ready(*deployment.planners)
+    await operator.run_command("undrain", "node:hub-1")  # Saves an epoch.
+    bill = await operator.fetch_json("bill")
+    assert bill["duration_s"] > 15

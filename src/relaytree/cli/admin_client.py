@@ -137,7 +137,7 @@ async def _send_request(
         async with timeout, session.request(method, url, json=body) as response:
             content = await response.read()
     except (aiohttp.ClientError, TimeoutError) as error:
-        if method == "GET":
+        if method == "GET" or isinstance(error, aiohttp.ClientConnectorError):  # Without a connection nothing was sent.
             raise NoLeaderError(f"the leader did not answer: {error!r}") from error
         error_type = SilentLeaderError if timeout.expired() else OperationError
         raise error_type(f"the leader did not answer, so the change may or may not be saved: {error!r}") from error

@@ -266,12 +266,15 @@ class ReplicaService:
             self._replica.handle_message(peer, message, time.monotonic())
             self._flush_output()
             if isinstance(message, Heartbeat) and message.saved_epoch == self._replica.state.log.last.epoch:
-                self._record_last_entry_age(message.last_entry_age_s)
+                self._record_last_entry_age(self._replica.state.log.last.epoch_hash, message.last_entry_age_s)
 
-    def _record_last_entry_age(self, age_s: float | None) -> None:
+    def _record_last_entry_age(self, epoch_hash: str, age_s: float | None) -> None:
         """A replica that catches up receives the last entry long after its proposal."""
-        if age_s is not None and self._last_entry_time_s is not None:
-            self._last_entry_time_s = min(self._last_entry_time_s, time.monotonic() - age_s)
+        if age_s is None:
+            return
+        if self._last_entry_time_s is None:
+            self._last_hash, self._last_entry_time_s = epoch_hash, time.monotonic()
+        self._last_entry_time_s = min(self._last_entry_time_s, time.monotonic() - age_s)
 
     def _handle_disconnection(self, peer: int) -> None:
         if self._replica is not None:
@@ -317,8 +320,9 @@ class ReplicaService:
             self._event_log.record_event("replica_recovered")
         last = self._replica.state.log.last
         is_new = last.epoch_hash != self._last_hash and not (isinstance(last, Entry) and not last.payload)
-        # The last entry of a running leader is recent, whatever its wall clock shows.
-        if is_new or (self._last_entry_time_s is None and self._replica.leader_index not in (None, self._index)):
+        # The first log that a replica receives may be a restored one of any age, so only a heartbeat can date it.
+        is_proposal = isinstance(last, Entry) and self._replica.leader_index == self._index
+        if is_new and (is_proposal or self._last_entry_time_s is not None):
             self._last_hash, self._last_entry_time_s = last.epoch_hash, time.monotonic()
         self._notify_change()
 
