@@ -20,7 +20,10 @@ named exactly the interrupted streams. In 40 engine runs, those that displaced m
 **Cost.** Such an `apply` takes 0.8 s for each of up to 10 rounds of moves, and builds three planners instead of one. Repairs wait for each, so
 a plan of over 50,000 branches does not migrate; its preview names the displaced pairs.
 
-**Still open.** If the search finds no routes for all pairs, a pair can be displaced and then served again. The preview names it, but it could
-still get a gap instead of `end`. The search is random, so the leader's could also fail where the estimate's succeeded; in 100 engine runs they agreed.
+**Second fix.** If the search finds no routes for all pairs, a pair can be displaced and then served again. The preview names it, but it got a gap with
+`upstream_failure` in 2 of 40 simulated changes. The edge now keeps the refusal as the cause of missing frames, so such a stream gets `end` with
+`capacity`; none of 160 changes had a gap. Ending it at the refusal was rejected: in 6 of the 40 changes, displaced streams recover every frame.
+
+**Limit.** The search is random, so the leader's could also fail where the estimate's succeeded; in 100 engine runs they agreed.
 
 **Tests.** tests/planning/test_capacity_migration.py, tests/end_to_end/test_apply_on_full_ring.py.

@@ -3,7 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from relaytree.planning.engine import PlanningEngine
 from tests.end_to_end.test_apply_on_full_ring import TRUNK_ROWS, VIEWER_COUNTS
+from tests.support.forwarding.convergence import has_ended, is_served, start_cluster
 from tests.support.planning import EngineDriver, PlanInspector, create_channel, create_topology, create_trunk
 
 
@@ -44,3 +46,19 @@ def test_interrupted_migration_ends_with_the_latest_topology(driver, has_new_lea
         driver.engine.set_topology(target := create_ring({3: 50}))
     assert driver.settle(12).served_pairs == driver.pairs
     assert driver.plan.topology == target
+
+
+@pytest.mark.parametrize(("seed", "egress_mbps"), [(34, {5: 1.5, 1: 4, 4: 3}), (39, {3: 1.5, 4: 2})])
+def test_displaced_stream_that_is_served_again_gets_no_gap(seed, egress_mbps):
+    cluster = start_cluster(create_ring({}), seed)
+    for channel, edge in sorted((channel, edge) for edge, row in VIEWER_COUNTS.items() for channel in row):
+        cluster.add_viewers(channel, edge, VIEWER_COUNTS[edge][channel])
+    cluster.network.run_for(10)
+    streams = {pair: sinks[-1] for pair, sinks in cluster.sinks.items() if is_served(sinks)}
+    cluster.change_engine(PlanningEngine.set_topology, create_ring(egress_mbps))
+    cluster.network.run_for(8)
+    refused_pairs = {(row[1], row[0]) for _, result in cluster.epochs for row in result.plan.refusals.tolist()}
+    assert any(is_served(cluster.sinks[pair]) for pair in refused_pairs)
+    assert not any(sink.gaps for sink in streams.values())
+    for pair in (pair for pair, sink in streams.items() if has_ended([sink])):
+        assert pair in refused_pairs and streams[pair].refusal.reason == "capacity"

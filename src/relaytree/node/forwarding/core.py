@@ -218,6 +218,8 @@ class ForwardingCore:
 
     def get_loss_cause(self, channel: int) -> Refusal | None:
         node, now_s = self.state, self.state.clock()
+        if now_s < node.channels[channel].displacement_end_s:
+            return node.channels[channel].displacement
         if not (node.channels[channel].is_path_slow(now_s) or node.overload.is_ingress_limited(now_s)):
             return self.get_overload(channel)
         message = f"a node or link on the path to {self.plan.name} delays frames by over {1000 * MAX_LAG_S:.0f} ms"
@@ -361,6 +363,9 @@ class ForwardingCore:
                 )
         is_late = revocation.check_path_delay(self.state, channel) is not None
         if self.plan.is_channel_revoked(channel.index) and self.plan.refusals[channel.index].reason != "delay":
+            if channel.is_healthy:
+                channel.displacement = self.plan.refusals[channel.index]
+                channel.displacement_end_s = self.state.clock() + STALL_TIMEOUT_S
             for upstream in channel.get_upstreams():
                 self._upstreams.fail_upstream(upstream, self.plan.refusals[channel.index])
         parents = self.plan.get_parents(channel.index)

@@ -352,6 +352,9 @@ class Channel:
     watch_time_s: float = math.inf  # When `watcher` was set.
     is_join_slow: bool = False  # `watcher` has waited for its first grant for `JOIN_REPORT_DELAY_S`, or will.
     is_detoured: bool = False
+    # The plan's latest refusal that closed its subscriptions. Until the time, it is the cause of missing frames.
+    displacement: Refusal | None = None
+    displacement_end_s: float = -math.inf
     revocation_time_s: float = math.inf  # When its subscriptions end, unless the plan or its path changes first.
     notified_refusal: Refusal | None = None  # As last told to `watcher`.
 
