@@ -29,5 +29,14 @@ A request cannot return to the edge that redirected it, so those that began at t
 The requests that search for the last capacity then come only from full edges. The cost is 0.25 s for the waiting requests, and such a burst
 uses every edge at which it arrived. `test_edge_keeps_its_requests_if_the_other_edges_fill_the_home` shows it.
 
-**Remains.** A request is refused if, during its redirect, other viewers take the last capacity of all edges but the one that it asked.
-Only a return could serve it, and the documented rule for `via` forbids that.
+## A target that fills during the redirect
+
+A request was still refused if other viewers took the last capacity of all edges but the one that it had asked. It may now return once, if no
+unvisited edge has capacity. On two real edges, a redirect that was followed after its target had filled got 503 before, and 200 now.
+`test_request_is_served_if_its_target_has_filled_and_only_the_asked_edge_has_capacity` shows it.
+
+**Cost.** The documented rule that no request returns to an edge in `via` gives way to the promise that no feasible request is refused. Three redirects remain
+the limit, so there is no loop. An edge whose link is full returns no request, because the previous edge's link may be full too.
+
+**Remains.** A request is refused if its third target has filled too. A fourth `via` gets 400 from earlier releases, and any limit leaves the same race.
+Closing it needs a reservation at the target before each redirect, which was not attempted.

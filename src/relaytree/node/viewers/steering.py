@@ -1,7 +1,8 @@
 """Which edge of this site serves a request to /v1/watch. See journal/steering-redirects.md.
 
 The plan says where a channel should be watched, and the edges themselves say whether they are alive and have capacity,
-so a redirect needs no planner. Each redirect appends the edge to `via`, and no request returns to an edge in `via`.
+so a redirect needs no planner. Each redirect appends the edge to `via`. A request returns to an edge in `via` at most
+once, and only if no other edge has capacity for it.
 """
 
 import asyncio
@@ -171,8 +172,8 @@ class SteeredRequest:
         self.start_time_s = self._arrival_time_s - min(waited_ms, _MAX_WAITED_MS) / 1000
         self.redirect_deadline_s = self.start_time_s + _MAX_WAITED_MS / 1000
 
-    async def find_redirect(self, can_serve_here: bool) -> str | None:
-        """Return the URL of the request at a better edge, if there is one."""
+    async def find_redirect(self, can_serve_here: bool, can_return: bool = True) -> str | None:
+        """Return the URL of the request at a better edge, if there is one. `can_return` permits an edge in `via`."""
         plan, visited_edges = self._router.plan, self._visited_edges
         is_late = time.monotonic() > self.redirect_deadline_s
         if is_late or len(visited_edges) == MAX_REDIRECT_COUNT or (visited_edges and can_serve_here):
@@ -180,9 +181,11 @@ class SteeredRequest:
         excluded_edges = visited_edges if can_serve_here else [*visited_edges, plan.index]
         is_last_redirect = len(visited_edges) == MAX_REDIRECT_COUNT - 1
         edge = await self._router.select_edge(self._channel, excluded_edges, is_last_redirect)
+        if edge is None and visited_edges and can_return and plan.index not in visited_edges:
+            edge = await self._router.select_edge(self._channel, [plan.index], is_last_redirect)
         if edge is None or edge == plan.index or edge not in plan.site_edges:
             return None
-        # The request cannot return, so it would be refused if a burst filled all the other edges.
+        # If a burst filled all the other edges, the request could use up its redirects before it returns.
         if can_serve_here and not await self._router.confirm_capacity(self._channel, edge):
             return None
         url, waited_ms = self._url, round((time.monotonic() - self._arrival_time_s) * 1000)
