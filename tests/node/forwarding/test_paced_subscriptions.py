@@ -70,6 +70,18 @@ def test_move_away_from_a_full_link_continues_the_backlog_on_the_new_path():
     assert chain.get_max_delay_s(0, 4.5) < DELAY_BOUND_S
 
 
+def test_move_to_a_relay_without_the_channel_continues_the_backlog():
+    chain = RelayChain(2, [20.0, 1.1, 20.0, 20.0])
+    chain.overlay.add_viewer(1)
+    chain.set_parent(4, 1)
+    chain.set_parent(3, 0)
+    start_publishers(chain, add_stall(create_pictures(VIDEO, 7), 2.1, 1.5), 7)
+    chain.network.call_later(4, partial(chain.set_parent, 4, 3))
+    chain.network.run_for(8)
+    chain.assert_complete_delivery()
+    assert chain.get_max_delay_s(0, 3.5) > DELAY_BOUND_S > chain.get_max_delay_s(0, 4.7)
+
+
 @pytest.mark.parametrize("is_killed", [True, False], ids=["kill", "pause"])
 def test_repair_during_a_catch_up_without_granted_rate_loses_no_frame(is_killed):
     metros = Metros(channel_count=4, bitrate_kbps=2000)

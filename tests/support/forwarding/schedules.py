@@ -202,8 +202,7 @@ class Schedule:
         are_edges_serving = partial(self._are_edges_serving, self._has_recently_numbered_frame)
         self._wait_until(are_edges_serving, RECOVERY_BOUND_S, "new viewers get no frame")
         resume_deadline_s = network.now_s + RESUME_TIMEOUT_S
-        self._wait_until(lambda: self._are_edges_serving() or self._is_on_primary_parents(), 4.0, "nodes still move")
-        timeout_s = max(deadline_s - network.now_s, DELAY_BOUND_S) + backlog_duration_s
+        timeout_s = deadline_s + backlog_duration_s - network.now_s
         self._wait_until(self._are_edges_serving, timeout_s, "new viewers get no live frame")
         self._wait_until(self._are_viewers_live, resume_deadline_s - network.now_s, "viewers are not live")
 

@@ -159,9 +159,8 @@ class DownstreamManager:
                 if channel.candidate is None and not self._is_ancestor_repairing(downstream):
                     refusal = channel.overload or channel.refusal or self._describe_loss()
                     self.refuse_downstream(downstream, refusal, is_overload=channel.overload is not None)
-            elif downstream.kind is RequestKind.MOVE and downstream.next_sequence and not _can_continue(downstream):
-                message = f"{self._node.plan.name} cannot continue a catch-up at frame {downstream.next_sequence}"
-                self.refuse_downstream(downstream, Refusal("unreachable", message))
+            elif downstream.kind is RequestKind.MOVE and _is_position_unavailable(downstream):
+                self._defer_move(downstream)
             elif self._is_awaiting_catch_up(downstream):
                 self._node.channel_deadlines_s[channel] = self._node.clock()
             elif downstream.phase is Phase.PREPARING:
@@ -196,7 +195,8 @@ class DownstreamManager:
                 return
             downstream.phase, downstream.watermark = Phase.PENDING, request.watermark
             downstream.has_alternative, downstream.is_backup = request.has_alternative, request.is_backup
-            downstream.next_sequence = request.next_sequence
+            downstream.next_sequence, downstream.next_offset = request.next_sequence, request.next_offset
+            downstream.subscribe_time_s = self._node.clock()
             _set_viewer_count(downstream, request.viewer_count)
             self._node.mark_changed(downstream.channel)
 
@@ -223,6 +223,7 @@ class DownstreamManager:
             self._origin.start_channel(channel)
         downstream = Downstream(channel, link, request.subscription_id, kind, Phase.PREPARING, request.hop_count, load)
         downstream.is_behind_origin = isinstance(request, Prepare) and request.is_behind_origin
+        downstream.next_sequence = request.next_sequence
         if kind is RequestKind.REPAIR:
             downstream.repair_time_s = node.clock()
         elif kind is RequestKind.JOIN and node.overload.egress.is_valid(node.clock()):
@@ -316,8 +317,18 @@ class DownstreamManager:
             return False  # A bypass may lead through the child.
         return not downstream.has_alternative and child != active.link.source
 
+    def _defer_move(self, downstream: Downstream) -> None:
+        """Wait for the child's position. Refuse after `OVERLAP_DURATION_S`, since the move adds the wait to its lag."""
+        node = self._node
+        if node.clock() < downstream.subscribe_time_s + OVERLAP_DURATION_S:
+            node.channel_deadlines_s[downstream.channel] = node.clock()
+        else:
+            message = f"{node.plan.name} cannot continue a catch-up at frame {downstream.next_sequence}"
+            self.refuse_downstream(downstream, Refusal("unreachable", message))
+
     def _is_awaiting_catch_up(self, downstream: Downstream) -> bool:
-        if downstream.kind is RequestKind.REPAIR or downstream.is_behind_origin or downstream.next_sequence:
+        has_position = downstream.phase is Phase.PENDING and downstream.next_sequence
+        if downstream.kind is RequestKind.REPAIR or downstream.is_behind_origin or has_position:
             return False
         would_be_late = downstream.kind is RequestKind.MOVE and downstream.channel.is_behind_origin
         return would_be_late or self._would_block_link(downstream)
@@ -435,6 +446,14 @@ def _can_continue(downstream: Downstream) -> bool:
     buffer = downstream.channel.buffer
     sequences = range(buffer.find_contiguous_start(buffer.last_sequence), buffer.last_sequence + 2)
     return (downstream.next_sequence or 0) in sequences
+
+
+def _is_position_unavailable(downstream: Downstream) -> bool:
+    """Return whether `Subscribe` names a position in a catch-up that the node has not reached or no longer has."""
+    if downstream.phase is not Phase.PENDING or not downstream.next_sequence:
+        return False
+    own_position = downstream.channel.buffer.last_sequence + 1, frames.get_forwarded_size(downstream.channel)
+    return own_position < (downstream.next_sequence, downstream.next_offset) or not _can_continue(downstream)
 
 
 def _set_viewer_count(downstream: Downstream, viewer_count: int) -> None:

@@ -211,7 +211,6 @@ class Upstream:
     spare_kbps: int | None = None  # As last told to the parent.
     pacing_state: PacingState = NO_PACING  # Of the latest pacing notice.
     is_behind_origin: bool = False  # As last told to the parent.
-    first_sequence: int = 0  # Of `Ready`.
     requested_ranges: list[FrameRange] = field(default_factory=list)  # As last told to the parent.
     grant_time_s: float = math.inf
     grant_sequence: int = 0  # The parent sends the frames above this one as live frames.
@@ -256,7 +255,9 @@ class Downstream:
     has_alternative: bool = True
     spare_kbps: int | None = None  # Of the widest path from the child to a viewer.
     is_behind_origin: bool = False  # Of `Prepare`.
-    next_sequence: int | None = None  # Of `Subscribe`.
+    next_sequence: int | None = None  # Of `Prepare`, and then of `Subscribe`.
+    next_offset: int = 0
+    subscribe_time_s: float = math.inf
     paced_queue: PacedQueue | None = None  # During a catch-up.
     slow_path_end_s: float = -math.inf  # Until this time its path counts as slow, because its backlog was abandoned.
     is_backup: bool = False

@@ -58,11 +58,14 @@ def _is_outdated(candidate: Upstream) -> bool:
     return candidate.channel.is_behind_origin and not (candidate.is_behind_origin or candidate.phase is Phase.READY)
 
 
-def _find_next_sequence(channel: Channel) -> int | None:
-    """Return where a catch-up continues. A standby that has no frame yet starts where its children are."""
+def _find_next_sequence(upstream: Upstream) -> int | None:
+    """Return where a catch-up continues. A relay that has no frame yet starts where its children are."""
+    channel, is_move = upstream.channel, upstream.kind is RequestKind.MOVE
     if channel.buffer.last_sequence:
-        return channel.buffer.last_sequence + 1 if channel.is_behind_origin else None
-    return min(filter(None, (each.next_sequence for each in channel.waiting_downstreams.values())), default=None)
+        is_catching_up = channel.pacing_state.is_delayed if is_move else channel.is_behind_origin
+        return channel.buffer.last_sequence + 1 if is_catching_up else None
+    children = (each for each in channel.waiting_downstreams.values() if is_move or each.kind is not RequestKind.MOVE)
+    return min(filter(None, (each.next_sequence for each in children)), default=None)
 
 
 def _estimate_send_time_s(link: IncomingLink, now_s: float) -> float:
@@ -289,7 +292,7 @@ class UpstreamManager:
         elif upstream.phase is not (Phase.PREPARING if isinstance(answer, Ready) else Phase.PENDING):
             raise LinkProtocolError(f"{type(answer).__name__} for channel {answer.channel} in {upstream.phase}")
         elif isinstance(answer, Ready):
-            upstream.phase, upstream.first_sequence = Phase.READY, answer.first_sequence
+            upstream.phase = Phase.READY
         elif answer.trial_ms and upstream.is_repair and upstream.channel.loss_time_s is not None:
             refusal = upstream.channel.overload = upstream.channel.overload or trials.describe_trial(self._node)
             self.fail_upstream(upstream, refusal)
@@ -424,7 +427,9 @@ class UpstreamManager:
             self.close_upstream(candidate)
         if channel.tried_parents:
             channel.tried_parents.clear()
-            self._schedule_retry(channel, now_s, timing.AVOIDANCE_DURATION_S)
+            # The frames that a catch-up lacks are about to expire at the new parent.
+            max_delay_s = timing.MAX_RETRY_DELAY_S if channel.is_behind_origin else timing.AVOIDANCE_DURATION_S
+            self._schedule_retry(channel, now_s, max_delay_s)
         if channel.active.link.source == primary or channel.previous is not None or now_s < channel.retry_time_s:
             return
         link = get_usable_link(node, channel, primary)
@@ -591,6 +596,9 @@ class UpstreamManager:
                 node.send_to_parent(link, Ping(int(now_s * 1000)))
             prepare = Prepare(channel.index, upstream.subscription_id, demand.hop_count, node.plan.epoch or 0)
             prepare.is_behind_origin = upstream.is_behind_origin = channel.is_behind_origin
+            prepare.next_sequence = _find_next_sequence(upstream)
+            if not channel.buffer.last_sequence:  # It has no stream that a parent's lag would delay.
+                prepare.is_behind_origin = prepare.next_sequence is not None
             node.send_to_parent(link, prepare)
         else:
             upstream.has_alternative = has_alternative(node, channel, link.source, demand)
@@ -603,15 +611,8 @@ class UpstreamManager:
         link = upstream.link
         if link.unplanned_delay_ms:
             link.move_hold_time_s, link.ping_time_s = now_s, min(link.ping_time_s, now_s + timing.HEARTBEAT_INTERVAL_S)
-        elif not upstream.channel.is_behind_origin or self._can_move_catch_up(upstream):
+        else:
             self._send_subscribe(upstream, hop_count, now_s)
-
-    def _can_move_catch_up(self, candidate: Upstream) -> bool:
-        """Return whether the new parent has the next frame, and would not repeat much of an outsized one."""
-        channel = candidate.channel
-        burst_bytes = self._node.plan.get_descriptor(channel.index).burst_kbit * 125
-        is_buffered = channel.buffer.last_sequence + 1 >= candidate.first_sequence
-        return is_buffered and frames.get_forwarded_size(channel) <= burst_bytes
 
     def _send_subscribe(self, upstream: Upstream, hop_count: int, now_s: float) -> None:
         channel = upstream.channel
@@ -624,7 +625,8 @@ class UpstreamManager:
         name = self._node.plan.directory.channels[channel.index].name
         subscribe = Subscribe(channel.index, *fields, channel.watermark, upstream.viewer_count, name)
         upstream.is_behind_origin = channel.is_behind_origin
-        subscribe.next_sequence = _find_next_sequence(channel)
+        subscribe.next_sequence = _find_next_sequence(upstream)
+        subscribe.next_offset = frames.get_forwarded_size(channel) if subscribe.next_sequence else 0
         self._node.send_to_parent(upstream.link, subscribe)
 
     def _compute_extra_timeout_s(self, channel: Channel, link: IncomingLink) -> float:

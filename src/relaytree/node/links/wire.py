@@ -85,6 +85,7 @@ class Prepare(Message, tag=0):
     hop_count: Counter
     epoch: Counter
     is_behind_origin: bool = False  # In a catch-up. Otherwise `Ready` waits while the parent is.
+    next_sequence: Counter | None = None  # As in `Subscribe`. A parent that lacks the channel starts there.
 
 
 class Subscribe(Message, tag=1):
@@ -97,7 +98,8 @@ class Subscribe(Message, tag=1):
     watermark: Counter
     viewer_count: ViewerCount  # At the child and below it.
     channel_name: str | None = None  # After a loss of epochs, two nodes may give `channel` different names.
-    next_sequence: Counter | None = None  # Where a child continues that is behind the origin in a catch-up.
+    next_sequence: Counter | None = None  # Where the child continues a catch-up.
+    next_offset: Counter = 0  # The child has this many bytes of that frame's payload.
 
 
 class UpdateDemand(Message, tag=2):
@@ -142,7 +144,6 @@ class LagReport(Message, tag=13):
 class Ready(Message, tag=6):
     channel: ChannelIndex
     subscription_id: Counter
-    first_sequence: Counter = 0  # The parent has every frame from this one on.
 
 
 class Keepalive(Message, tag=7):

@@ -37,7 +37,8 @@ class PacedMessage(NamedTuple):
 
 
 class PacedQueue:
-    def __init__(self, now_s: float) -> None:
+    def __init__(self, now_s: float, start_position: tuple[int, int] = (0, 0)) -> None:
+        self._start_position = start_position  # A sequence number, and the bytes of that frame that the child has.
         self.new_messages: list[Buffer] = []  # Replaces `Shaper.queue`.
         self.messages: deque[PacedMessage] = deque()
         self.size_bytes = 0
@@ -53,9 +54,19 @@ class PacedQueue:
 
     def collect_messages(self, earlier_wait_ms: int, now_s: float) -> None:
         for buffer in self.new_messages:
-            self.messages.extend(PacedMessage(each, now_s, earlier_wait_ms) for each in split_frames(buffer))
-            self.size_bytes += len(buffer)
+            for data in filter(None, map(self._trim_message, split_frames(buffer))):
+                self.messages.append(PacedMessage(data, now_s, earlier_wait_ms))
+                self.size_bytes += len(data)
         self.new_messages.clear()
+
+    def _trim_message(self, data: Buffer) -> Buffer:
+        """Return `data` without the bytes that the child has from its previous parent."""
+        sequence, offset = self._start_position
+        if not offset or data[0] == MessageKind.CONTROL or FRAME_ROUTING_HEADER.unpack_from(data)[5] != sequence:
+            return data
+        if offset <= (offsets := get_payload_range(data)).start:
+            return data
+        return encode_fragment(MessageKind.LIVE_FRAGMENT, data, offset, len(data)) if offset in offsets else b""
 
     def clear_messages(self) -> None:
         self.messages.clear()

@@ -47,7 +47,8 @@ def start_pacing(node: NodeState, downstream: Downstream, backlog: Sequence[Buff
     """Give a granted subscription its queue if the channel is in a catch-up, or the child lacks `backlog`."""
     channel, now_s = downstream.channel, node.clock()
     if downstream.paced_queue is None and (backlog or _is_catching_up(node, channel)):
-        queue = downstream.paced_queue = downstream.link.paced_queues[downstream] = PacedQueue(now_s)
+        queue = PacedQueue(now_s, (downstream.next_sequence or 0, downstream.next_offset))
+        downstream.paced_queue = downstream.link.paced_queues[downstream] = queue
         replays.update_queues(node, channel)
         for frame in backlog:
             age_ms = max(0, read_origin_time_us(backlog[-1]) - read_origin_time_us(frame)) // 1000
