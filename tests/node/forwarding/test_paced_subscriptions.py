@@ -118,3 +118,22 @@ def test_first_keyframe_of_real_video_meets_the_bound_before_it_is_measured(bitr
     chain.network.run_for(5)
     chain.assert_complete_delivery()
     assert near_sink.frame_count == len(pictures) + 1 and near_sink.max_delay_s < DELAY_BOUND_S
+
+
+@pytest.mark.parametrize("has_leader", [True, False])
+def test_new_viewer_behind_a_standing_backlog_is_refused_instead_of_late(has_leader):
+    chain, pictures = RelayChain(2, [20.0, 20.0, 1.03, 20.0]), create_pictures(VIDEO, 20)
+    for node in range(5):
+        chain.overlay.get_process(node).core.set_leader_contact(has_leader)
+    chain.overlay.add_viewer(2)
+    start_publishers(chain, add_stall(pictures, 2.1, 1.3), 20)
+    chain.network.run_for(6)
+    refused_sink, near_sink = chain.overlay.add_viewer(4), chain.overlay.add_viewer(2)
+    resumed_sink = chain.overlay.add_viewer(4, 0, chain.sinks[0].next_sequence - 5)
+    chain.network.run_for(12)
+    later_sink = chain.overlay.add_viewer(4)
+    chain.network.run_for(3)
+    chain.assert_complete_delivery()
+    assert refused_sink.frame_count == 0 and refused_sink.refusal.reason == "capacity"
+    assert all(sink.frame_count and not (sink.gaps or sink.refusal) for sink in (near_sink, resumed_sink, later_sink))
+    assert max(near_sink.max_delay_s, later_sink.max_delay_s) < DELAY_BOUND_S

@@ -31,6 +31,7 @@ from relaytree.node.viewers.admission import Admission, compute_next_deadline_s
 from relaytree.node.viewers.liveness import MAX_PATH_DELAY_S, LivenessEstimator
 from relaytree.node.viewers.ordering import Gap, ReorderBuffer
 from relaytree.node.viewers.rate_meter import RateMeter
+from relaytree.node.viewers.standing_backlog import StandingBacklogDetector
 from relaytree.node.viewers.viewer import Clock, Cohort, SinkGroup, Viewer
 
 # From the last frame before a failure: its detection, the path of the requests, and their displacement.
@@ -60,6 +61,7 @@ class ChannelFeed:
         self._live_sequence = -1  # Of the newest frame or keepalive, but not of a grant.
         self._frame_deadline_s = math.inf  # When that frame exceeds the delay bound, by the wall clocks.
         self._pacing_wait_us = 0  # Added to origin times.
+        self._backlog = StandingBacklogDetector()
         self._timer_deadline_s = self._delay_bound_s = math.inf
         self._cancel_timer: Callable[[], None] | None = None
         self._admission = Admission(channel, data_plane, self._liveness)
@@ -86,6 +88,12 @@ class ChannelFeed:
             self._admission = Admission(self._channel, self._data_plane, self._liveness)
             self._delay_bound_s, arrival_interval_s = self._get_limits_s()
             self._liveness.start_subscription(self._delay_bound_s, arrival_interval_s)
+        elif self._backlog.is_standing and self._streaming and viewer.after_sequence is None:
+            # It would share the late subscription of the running streams. A resume accepts old frames.
+            name, wait_ms = self._data_plane.plan.directory.channels[self._channel].name, self._pacing_wait_us // 1000
+            message = f"a full link on the path to {self._data_plane.plan.name} delays {name} by {wait_ms} ms"
+            viewer.sink.close(Refusal("capacity", message))
+            return
         self._waiting[viewer] = None
         self._add_demand(viewer.viewer_count)
         self._admit_viewers([viewer], now_s)
@@ -181,6 +189,8 @@ class ChannelFeed:
 
     def set_pacing_wait(self, wait_ms: int) -> None:
         self._pacing_wait_us = 1000 * wait_ms
+        max_wait_s = self._delay_bound_s - self._data_plane.get_path_delay_s(self._channel)
+        self._backlog.record_wait(wait_ms / 1000, max(max_wait_s, 0.0), self._clock.get_time_s())
 
     def handle_overdue_failover(self) -> None:
         message = f"the active origin is silent, and no epoch after {self._data_plane.plan.epoch} has replaced it"
