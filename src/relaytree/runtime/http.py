@@ -26,6 +26,7 @@ from relaytree.runtime.https_certificate import ServerCertificate
 from relaytree.runtime.limits import raise_descriptor_limit
 from relaytree.runtime.metrics import Metrics
 from relaytree.runtime.request_bodies import report_body_errors
+from relaytree.runtime.request_pacer import RequestPacer
 from relaytree.runtime.tls_listener import TlsListener
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -42,6 +43,9 @@ _REJECTED_HANDSHAKE_COUNT = 64
 _SHUTDOWN_TIMEOUT_S = 0.25
 # After an early error response the rest of the body is discarded for this long, so that the client can read the error.
 _LINGERING_TIME_S = 1.0
+# Requests without a valid token get this share of the time, which is above their rate limit at this estimated cost.
+_MAX_ANONYMOUS_SHARE, _REQUEST_DURATION_S = 0.5, 0.0002
+_MAX_METRICS_SHARE = 0.1  # Rendering takes several times as long as any other public request.
 # Any page may read a viewer's response: the credential is a token that the page supplies, never a cookie.
 CORS_HEADERS = {"Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "*"}
 _PREFLIGHT_HEADERS = {
@@ -131,10 +135,12 @@ class HttpServer:
             name: _create_request_bucket(limits) for name in (*get_args(TokenRole), "unauthenticated", "public")
         }
         self._error_counts: Counter[str] = Counter()
+        self._anonymous_pacer = RequestPacer(_MAX_ANONYMOUS_SHARE)
+        self._metrics_pacer = RequestPacer(_MAX_METRICS_SHARE)
         self._rejection_log_bucket, self._unlogged_rejection_count = _create_request_bucket(limits), 0
         self._publisher_routes: set[web.AbstractRoute] = set()
         self._application = web.Application(
-            middlewares=[web.middleware(lambda request, handler: self._convert_errors(request, handler))],
+            middlewares=[web.middleware(lambda request, handler: self._handle_request(request, handler))],
             client_max_size=limits.max_body_size_bytes,
         )
         self._application[_BODY_TIMEOUT_KEY] = limits.idle_timeout_s
@@ -318,6 +324,14 @@ class HttpServer:
             raise HttpError(429, "rate_limit", f"the request rate exceeds {limit}")
         bucket.tokens -= 1
 
+    async def _handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """A connection's next request waits for this answer, and even a 429 takes CPU time."""
+        response = await self._convert_errors(request, handler)
+        if PERMISSION_KEY not in request:
+            await self._anonymous_pacer.wait_for_budget()
+            self._anonymous_pacer.record_work(_REQUEST_DURATION_S)
+        return response
+
     async def _convert_errors(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         allow_header: dict[str, str] = {}
         try:
@@ -378,7 +392,11 @@ class HttpServer:
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
         headers = {hdrs.CONTENT_TYPE: "text/plain; version=0.0.4; charset=utf-8"}
-        return web.Response(body=self.metrics.render_text(), headers=headers)
+        await self._metrics_pacer.wait_for_budget()
+        start_time_s = time.thread_time()
+        body = self.metrics.render_text()
+        self._metrics_pacer.record_work(time.thread_time() - start_time_s)
+        return web.Response(body=body, headers=headers)
 
 
 def read_token(authorization_header: str, url: URL) -> str:

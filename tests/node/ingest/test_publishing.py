@@ -58,6 +58,15 @@ async def test_request_that_cannot_publish_leaves_the_publisher(origin, send_put
     await wait_until(lambda: get_payloads(origin.data_plane) == [b"frame"])
 
 
+async def test_empty_chunked_body_leaves_the_publisher(origin, send_put):
+    _, writer = await send_put(ENDLESS_BODY)
+    await wait_until(lambda: origin.data_plane.has_publisher)
+    reader, _ = await send_put("Transfer-Encoding: chunked\r\n", b"0\r\n\r\n")
+    assert (await reader.readline()).split()[1] == b"200"
+    writer.write(encode_record(RecordKind.FRAME, b"frame"))
+    await wait_until(lambda: get_payloads(origin.data_plane) == [b"frame"])
+
+
 @pytest.mark.parametrize("kind", [RecordKind.FRAME, RecordKind.KEEPALIVE])
 async def test_flood_of_empty_records_is_refused(origin, send_put, kind):
     reader, _ = await send_put(ENDLESS_BODY, RECORD_HEADER.pack(kind, 0, 0, 0, 0) * 200_000)

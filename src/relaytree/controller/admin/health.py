@@ -174,7 +174,7 @@ class HealthMonitor:
 
     def _count_unserved_viewers(self, plan: Plan) -> None:
         """A pair keeps its largest audience, because its viewers leave between their retries."""
-        reports = self._replica.planning.reports.reports
+        reports = self._replica.get_sequenced_reports()
         published_channels = find_published_channels(plan, self._replica.get_reports())
         edges = {edge for _, edge in self._unserved.pairs} & reports.keys() - plan.lost_nodes
         pairs = [pair for pair in self._unserved.pairs if pair[0] in published_channels and pair[1] in edges]

@@ -19,7 +19,7 @@ from relaytree.controller.planner.planning_loop import EpochLog, PlanningLoop
 from relaytree.controller.planner.report_table import DemandRows, compute_current_demand
 from relaytree.controller.planner.saved_epochs import SavedEntry, SavedEpochs
 from relaytree.controller.timing import MIN_LEADER_SILENCE_S, TICK_INTERVAL_S
-from relaytree.model.control_messages import FrontendMessage, FrontendState, ProbeBatch
+from relaytree.model.control_messages import FrontendMessage, FrontendState, ProbeBatch, SequencedReport
 from relaytree.model.delay_histogram import add_histograms
 from relaytree.model.lost_epochs import EpochLoss
 from relaytree.model.plan import Plan, create_empty_plan
@@ -76,7 +76,13 @@ class PlannerReplica:
 
     def get_reports(self) -> dict[int, NodeReport]:
         """Return each node's latest report, without viewer counts; `NodeReport.epoch` is the epoch that it adopted."""
-        return {node: report.state for node, report in self.planning.reports.reports.items()}
+        return {node: report.state for node, report in self.get_sequenced_reports().items()}
+
+    def get_sequenced_reports(self) -> dict[int, SequencedReport]:
+        """Return the reports with their viewer counts, except the last ones of nodes that `apply` has removed."""
+        nodes = self.saved.plan.topology.nodes if self.saved.plan else ()
+        removed_nodes = {index for index, node in enumerate(nodes) if node.is_removed}
+        return {node: report for node, report in self.planning.reports.reports.items() if node not in removed_nodes}
 
     async def get_demand(self) -> DemandRows:
         """Return the (channel, edge) pairs that have viewers, without those of lost nodes."""

@@ -120,9 +120,9 @@ class PublishingService:
         role, plan = _parse_role(request), self._data_plane.plan
         if (error := self._check_origin(channel)) is not None:
             raise error
-        if not request.body_exists:
-            if request.content_length is None:
-                raise HttpError(411, "length_required", "expected Transfer-Encoding: chunked, or a Content-Length")
+        if not request.body_exists and request.content_length is None:
+            raise HttpError(411, "length_required", "expected Transfer-Encoding: chunked, or a Content-Length")
+        if request.content.at_eof():
             return create_json_response({"frame_count": 0, "last_sequence": None})
         if channel not in self._inputs:
             self._inputs[channel] = ChannelInput(self._data_plane, channel)

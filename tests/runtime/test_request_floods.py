@@ -1,0 +1,48 @@
+"""Requests without a token, on many connections that pipeline them."""
+
+import asyncio
+import contextlib
+import time
+
+from relaytree.runtime.authorization import Authorizer
+from relaytree.runtime.http import HttpServer
+
+CONNECTION_COUNT = 20
+
+
+async def send_requests(port: int, path: str, request_count: int, status: int) -> None:
+    reader, writer = await asyncio.open_connection("127.0.0.1", port, limit=1 << 20)
+    with contextlib.closing(writer):
+        writer.write(f"GET {path} HTTP/1.1\r\nHost: node\r\n\r\n".encode() * request_count)
+        for _ in range(request_count):
+            await reader.readuntil(b"HTTP/1.1 %d" % status)
+
+
+async def measure_flood_duration_s(server: HttpServer, path: str, request_count: int, status: int) -> float:
+    port, start_time_s = await server.start("127.0.0.1:0"), time.monotonic()
+    try:
+        await asyncio.gather(*(send_requests(port, path, request_count, status) for _ in range(CONNECTION_COUNT)))
+        return time.monotonic() - start_time_s
+    finally:
+        await server.close()
+
+
+async def test_metrics_take_a_small_share_of_the_time_and_answer_every_request() -> None:
+    render_duration_s, request_count = 0.002, 5
+
+    def compute_value() -> float:
+        end_time_s = time.thread_time() + render_duration_s
+        while time.thread_time() < end_time_s:
+            pass
+        return 1.0
+
+    server = HttpServer(Authorizer({}), lambda: None)
+    server.metrics.add_gauge("expensive", "A value that takes CPU time.", compute_value)
+    duration_s = await measure_flood_duration_s(server, "/metrics", request_count, 200)
+    assert CONNECTION_COUNT * request_count * render_duration_s < 0.15 * duration_s
+
+
+async def test_requests_that_no_rate_limit_counts_are_paced() -> None:
+    request_count = 200
+    duration_s = await measure_flood_duration_s(HttpServer(Authorizer({}), lambda: None), "/none", request_count, 404)
+    assert CONNECTION_COUNT * request_count / duration_s < 2600
