@@ -9,7 +9,14 @@ from the former origin. The failover's gap covered them.
 
 **Fix:** The edge first writes the frames that it has from `after` + 1 on, if they are at most 3 s old.
 
-**Open:** An edge that did not carry the channel does not get those frames from its parent. `ReplayLimit` is one number per channel, and a
-failover raises it above the former origin's frames. A replay below it needs a change of the link protocol, which was not attempted.
+**Edges that did not carry the channel:** A failover raises the replay limit above the former origin's frames, so no node requested them. The gap also
+covered the new origin's buffered frames. `Grant` and `ReplayLimit` now name the frames below the limit that the parent or an ancestor still has. A resume
+in that range requests them and the new origin's frames, and gets the same gap as a running stream. After a handover it gets all frames instead of 503.
+On real processes, 6 of 6 edges then delivered the former origin's 14 frames, instead of 2.
+
+**Cost:** One field in two messages. Those resumes wait for their replay, 0.4 s in that run, and can get 503 `capacity` like any other.
+
+**Open:** Frames that only nodes beside the edge's new path have are still a gap. That was so in 25 of 38 random trees with a single viewer.
+Fetching them needs a subscription outside the plan's links.
 
 **Test:** `tests/node/forwarding/test_resume_across_failover.py`

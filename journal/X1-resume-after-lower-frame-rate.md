@@ -1,4 +1,4 @@
-# X1: a buffered resume got a gap after the frame rate fell (partly fixed)
+# X1: a buffered resume got a gap after the frame rate fell
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -6,10 +6,15 @@
 
 **Cause.** After 0.5 s without a replayed frame, the edge estimates the age of `after` from the present frame rate. The round trip was longer.
 
-**Fix.** That timeout includes the path's round trip, up to the deadline of the answer.
+**First fix.** That timeout includes the path's round trip, up to the deadline of the answer. The estimate was still too high if a full link starved the replay.
 
-**Cost.** A starved replay gets its gap or refusal that much later.
+**Failed attempt.** Each grant carried samples of the parent's buffer ages. They missed the frames of an outage, and 9 of 300 outage schedules healed late instead of 3.
 
-**Open.** The estimate is still too high if a full link starves the replay. An exact age needs a new field in the link protocol, which was not attempted.
+**Fix.** The parent answers a resume's request with the origin time of its first frame, ahead of the frames, and relays pass it on. Only a known time or the replay
+limit now justifies a gap. The estimate decides only when a starved replay is refused. The same 3 of 300 schedules heal late as before.
 
-**Test.** `test_fall_of_the_frame_rate_does_not_expire_a_buffered_resume` in `tests/node/viewers/test_feed.py`.
+**Cost.** One control message for each first frame that a resume requests. Below a parent of an earlier release, or while an overloaded edge requests no replay,
+an expired resume can get 503 for up to 3 s before it gets its gap.
+
+**Tests.** `tests/node/forwarding/test_resume_after_frame_rate_change.py`, and `test_fall_of_the_frame_rate_does_not_expire_a_buffered_resume` in
+`tests/node/viewers/test_feed.py`.

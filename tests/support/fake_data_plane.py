@@ -11,7 +11,7 @@ from relaytree.model.records import KEYFRAME_FLAG, RecordKind, encode_record
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import Descriptor
 from relaytree.model.topology import Channel, Node
-from relaytree.node.interface import RECORD_OFFSET, ChannelListener, NodeCounters, NodeStatus
+from relaytree.node.interface import RECORD_OFFSET, ChannelListener, NodeCounters, NodeStatus, read_origin_time_us
 from relaytree.node.requests import get_unready_reason
 from relaytree.node.server import NodeApi
 from relaytree.node.workers.pool import WorkerPool
@@ -49,6 +49,8 @@ class FakeDataPlane:
         self.announced_sequence = -1  # Known to the data plane from a parent, and not to the listener.
         self.keyframe_sequence: int | None = None
         self.replay_limit = 0
+        self.parent_frames: dict[int, bytes] = {}  # The origin time of each is announced when a resume requests it.
+        self._announced_times_us: dict[int, int] = {}
         self.overload: Refusal | None = None
         self.replay_requests: list[int] = []
         self.descriptor: Descriptor | None = None
@@ -126,9 +128,17 @@ class FakeDataPlane:
         assert self.listener is not None
         return self.replay_limit
 
+    def find_retained_sequences(self, channel: int) -> range:
+        return range(0)
+
+    def get_announced_times_us(self, channel: int) -> dict[int, int]:
+        return self._announced_times_us
+
     def request_replay(self, channel: int, first_sequence: int, purpose: Purpose) -> None:
         assert self.listener is not None
         self.replay_requests.append(first_sequence - 1)
+        if purpose is Purpose.RESUME and first_sequence in self.parent_frames:
+            self._announced_times_us[first_sequence] = read_origin_time_us(self.parent_frames[first_sequence])
 
     def get_overload(self, channel: int | None = None) -> Refusal | None:
         return self.overload

@@ -203,6 +203,12 @@ class DataPlane(Protocol):
     def get_replay_limit(self, channel: int) -> int:
         """Return the sequence number below which missing frames will not arrive, because they have expired."""
 
+    def find_retained_sequences(self, channel: int) -> range:
+        """Return the frames below the replay limit that a resume can request, such as those of the former origin."""
+
+    def get_announced_times_us(self, channel: int) -> Mapping[int, int]:
+        """Return by sequence number the origin times that the parent has sent for the first frames of resumes."""
+
     def get_handover_time_s(self, channel: int) -> float:
         """Return when the node learned that the former origin stops. The assignment must have a `last_sequence`."""
 

@@ -198,6 +198,12 @@ class ForwardingCore:
     def get_replay_limit(self, channel: int) -> int:
         return self.state.channels[channel].buffer.replay_limit
 
+    def find_retained_sequences(self, channel: int) -> range:
+        return range(*self.state.channels[channel].buffer.find_retained_range() or (0, 0))
+
+    def get_announced_times_us(self, channel: int) -> Mapping[int, int]:
+        return self.state.channels[channel].buffer.announced_times_us
+
     def get_handover_time_s(self, channel: int) -> float:
         return self._handover_times.start_times_s[channel]
 

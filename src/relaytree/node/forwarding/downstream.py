@@ -386,11 +386,12 @@ class DownstreamManager:
             trial_end_s = max(trial_end_s, channel.active.trial_end_s)
         trial_ms = int(1000 * min(max(0.0, trial_end_s - now_s), RECOVERY_BOUND_S))
         slowness = channel.is_path_slow(now_s), channel.excess_delay_ms
-        node.send_to_child(link, Grant(channel.index, *fields, trial_ms, *slowness))
+        node.send_to_child(link, Grant(channel.index, *fields, trial_ms, *slowness, buffer.find_retained_range()))
         downstream.grant_sequence = state.last_sequence
         frames.forward_earlier_fragments(downstream)
         if downstream.requested_ranges:
             replays.serve_requests(node, downstream)
+            replays.announce_origin_times(node, downstream, replays.collect_resume_starts(downstream))
 
     def _compute_slack_ms(self, downstream: Downstream) -> float:
         bound_ms = self._node.plan.directory.channels[downstream.channel.index].delay_bound_ms
@@ -402,6 +403,7 @@ class DownstreamManager:
         start_s = now_s - max(0.0, 2 * downstream.link.row.fixed_delay_ms / 1000 - CHECK_INTERVAL_S)
         # A replay that starts too late to finish would only take rate from those that can.
         is_new = downstream.phase is Phase.PENDING and not downstream.requested_ranges
+        old_starts = replays.collect_resume_starts(downstream)
         downstream.requested_ranges = [
             decode_range(each, start_s)
             for each in request.ranges
@@ -412,6 +414,8 @@ class DownstreamManager:
                 missing_frames.require_frames(channel, decode_range(each, start_s), now_s)
         if downstream.phase is Phase.GRANTED:
             replays.serve_requests(self._node, downstream)
+            new_starts = replays.collect_resume_starts(downstream) - old_starts
+            replays.announce_origin_times(self._node, downstream, new_starts)
         if channel.missing_ranges:
             self._node.mark_changed(channel)
 

@@ -115,9 +115,7 @@ class UpstreamManager:
             channel.buffer.note_keyframe(message.keyframe_sequence)
             self._node.mark_changed(channel)
         elif upstream is channel.active:
-            channel.buffer.abandon_frames_before(message.first_sequence)
-            replays.forward_replay_limit(self._node, channel)
-            self._node.mark_changed(channel)
+            replays.receive_replay_limit(self._node, channel, message)
 
     def handle_cycle_probe(self, channel: Channel, probe: CycleProbe) -> None:
         """Requests that alternate between the two planes can wait for each other in a cycle, until they time out."""
@@ -318,6 +316,7 @@ class UpstreamManager:
         else:
             frames.receive_channel_state(upstream, grant.state)
         channel.buffer.note_keyframe(grant.keyframe_sequence)
+        channel.buffer.parent_retained_range = grant.retained_range
         if channel.listener is None and not channel.queues:  # No stream lacks the frames before the grant.
             channel.buffer.take_new_holes()
         if previous is None or not previous.is_healthy:

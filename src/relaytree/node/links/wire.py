@@ -40,6 +40,7 @@ Counter = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 ShortDuration = Annotated[int, msgspec.Meta(ge=0, le=10_000)]
 ViewerCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_VIEWER_COUNT)]
 Delay = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+SequenceRange = tuple[Counter, Counter]  # The first sequence number, and the one after the last.
 
 
 class LinkProtocolError(Exception):
@@ -171,6 +172,7 @@ class Grant(Message, tag=8):
     trial_ms: ShortDuration = 0  # The rest of the trial of the parent's own subscription.
     is_slow: bool = False  # As in `PathNotice`.
     excess_delay_ms: Delay = 0.0  # As in `PathNotice`.
+    retained_range: SequenceRange | None = None  # As in `ReplayLimit`.
 
 
 class Refuse(Message, tag=9):
@@ -196,6 +198,9 @@ class PathNotice(Message, tag=10):
 class ReplayLimit(Message, tag=11):
     channel: ChannelIndex
     first_sequence: Counter
+    retained_range: SequenceRange | None = None  # Frames below `first_sequence` that a resume can still request.
+    # By sequence number, of the first frames of resumes. Then `first_sequence` is 0, which earlier releases ignore.
+    origin_times_us: dict[Counter, int] | None = None
 
 
 class Heartbeat(Message, tag=12):

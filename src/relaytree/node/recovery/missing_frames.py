@@ -103,10 +103,14 @@ def _trim_range(channel: Channel, frame_range: FrameRange, now_s: float) -> bool
     last_sequence = buffer.find_contiguous_start(last_sequence) - 1
     while first_sequence <= last_sequence and first_sequence in buffer:
         first_sequence += 1
+    is_available = first_sequence >= buffer.replay_limit
+    if not is_available and frame_range.purpose is Purpose.RESUME:
+        start, stop = buffer.find_retained_range() or (0, 0)
+        is_available, last_sequence = first_sequence >= start, min(last_sequence, stop - 1)
     frame_range.first_sequence, frame_range.last_sequence = first_sequence, last_sequence
     if frame_range.purpose is Purpose.KEYFRAME and (buffer.keyframe_sequence or 0) > last_sequence:
         return False
-    return buffer.replay_limit <= first_sequence <= last_sequence and now_s < frame_range.deadline_s
+    return is_available and first_sequence <= last_sequence and now_s < frame_range.deadline_s
 
 
 def _is_request_useful(node: NodeState, upstream: Upstream, frame_range: FrameRange, now_s: float) -> bool:

@@ -4,20 +4,31 @@ from collections.abc import Iterator, Mapping
 from itertools import chain
 
 from relaytree.node.forwarding.channel_table import ChannelTable
-from relaytree.node.interface import Buffer
-from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_HEADER
+from relaytree.node.interface import Buffer, read_origin_time_us
+from relaytree.node.links.wire import EXCESS_WATERMARK, FRAME_HEADER, SequenceRange
 
 
 class ReplayBuffer(Mapping[int, Buffer]):
     """The frames by sequence number. The hot path appends to `table` directly, and `table` expires the frames."""
 
-    __slots__ = ("_channel", "_earlier_positions", "_new_holes", "_replay_limit", "slot", "table")
+    __slots__ = (
+        "_channel",
+        "_earlier_positions",
+        "_new_holes",
+        "_replay_limit",
+        "announced_times_us",
+        "parent_retained_range",
+        "slot",
+        "table",
+    )
 
     def __init__(self, table: ChannelTable, channel: int) -> None:
         self.table, self.slot, self._channel = table, table.allocate_slot(channel), channel
         self._earlier_positions: dict[int, int] = {}  # By sequence number, of the frames that precede the tail.
         self._new_holes: list[range] = []
         self._replay_limit = 1
+        self.parent_retained_range: SequenceRange | None = None  # Of the parent's latest `Grant` or `ReplayLimit`.
+        self.announced_times_us: dict[int, int] = {}  # By sequence number, from `ReplayLimit.origin_times_us`.
 
     @property
     def last_sequence(self) -> int:
@@ -103,6 +114,28 @@ class ReplayBuffer(Mapping[int, Buffer]):
     def has_frames(self, first_sequence: int, last_sequence: int) -> bool:
         return all(sequence in self for sequence in range(max(first_sequence, self.replay_limit), last_sequence + 1))
 
+    def find_retained_range(self) -> SequenceRange | None:
+        """Return the newest consecutive frames below `replay_limit` that this node or an ancestor has buffered.
+
+        A change of the origin raises the limit above the former origin's frames, which a resume may still require.
+        """
+        min_sequence, limit = self.expired_sequence + 1, self.replay_limit
+        if limit == min_sequence:
+            return None
+        start, stop = self.parent_retained_range or (0, 0)
+        start, stop = max(start, min_sequence), min(stop, limit)
+        if start >= stop:
+            start = stop = 0
+        own_sequence = max((each for each in self if each < limit), default=-1)
+        if own_sequence >= start:
+            own_start = self.find_contiguous_start(own_sequence)
+            start, stop = min(start, own_start) if own_start <= stop else own_start, max(stop, own_sequence + 1)
+        return (start, stop) if stop else None
+
+    def find_origin_time_us(self, sequence: int) -> int | None:
+        frame = self.get(sequence)
+        return self.announced_times_us.get(sequence) if frame is None else read_origin_time_us(frame)
+
     def is_frame_demoted(self, sequence: int) -> bool:
         frame = self.get(sequence)
         return frame is not None and FRAME_HEADER.unpack_from(frame)[2] == EXCESS_WATERMARK
@@ -118,6 +151,8 @@ class ReplayBuffer(Mapping[int, Buffer]):
         del table.collect_tail(slot)[: sequence - table.last_sequences[slot] or None]
         if self._earlier_positions:
             self._earlier_positions = {key: value for key, value in self._earlier_positions.items() if key > sequence}
+        if self.announced_times_us:
+            self.announced_times_us = {key: value for key, value in self.announced_times_us.items() if key > sequence}
 
     def release_slot(self) -> None:
         """Drop the frames, and move to a table of its own, so that no remaining reference reaches another channel."""

@@ -1,5 +1,7 @@
 """The parent's side of recovery: which of the frames that a child requests are queued, awaited or gone."""
 
+from collections.abc import Set
+
 from relaytree.model.rate_requests import Purpose
 from relaytree.node.forwarding.state import Channel, Downstream, NodeState, OutgoingLink
 from relaytree.node.interface import Buffer, read_origin_time_us
@@ -68,6 +70,30 @@ def withhold_frame(node: NodeState, downstream: Downstream, sequence: int, frame
         _queue_frame(node, downstream, sequence, frame, min(ranges, key=_get_priority))
 
 
+def collect_resume_starts(downstream: Downstream) -> set[int]:
+    return {each.first_sequence for each in downstream.requested_ranges if each.purpose is Purpose.RESUME}
+
+
+def announce_origin_times(node: NodeState, downstream: Downstream, sequences: Set[int]) -> None:
+    """Send the known origin times of `sequences` ahead of the frames, which may wait for rate until they expire."""
+    buffer = downstream.channel.buffer
+    times_us = {each: time_us for each in sequences if (time_us := buffer.find_origin_time_us(each)) is not None}
+    if times_us:
+        node.send_to_child(downstream.link, ReplayLimit(downstream.channel.index, 0, origin_times_us=times_us))
+
+
+def receive_replay_limit(node: NodeState, channel: Channel, message: ReplayLimit) -> None:
+    if message.origin_times_us is None:
+        channel.buffer.parent_retained_range = message.retained_range
+        channel.buffer.abandon_frames_before(message.first_sequence)
+        forward_replay_limit(node, channel)
+        node.mark_changed(channel)
+        return
+    channel.buffer.announced_times_us |= message.origin_times_us
+    for downstream in channel.get_granted_downstreams():
+        announce_origin_times(node, downstream, collect_resume_starts(downstream) & message.origin_times_us.keys())
+
+
 def forward_replay_limit(node: NodeState, channel: Channel) -> None:
     """Tell those who wait for frames below the buffer's `replay_limit` that they will not arrive."""
     for downstream in channel.get_granted_downstreams():
@@ -95,14 +121,16 @@ def _select_frames(node: NodeState, downstream: Downstream) -> dict[int, FrameRa
         first_sequence, last_sequence = frame_range.first_sequence, min(frame_range.last_sequence, buffer.last_sequence)
         entry = entries.get(first_sequence)
         if first_sequence < limit and (entry is None or not (entry.is_sent or entry.frame)):
-            first_sequence, has_expired_range = limit, True
-            if frame_range.purpose is not Purpose.LIVE:  # A viewer can use only a complete replay.
-                continue
+            start, stop = buffer.find_retained_range() or (0, 0)
+            if not (frame_range.purpose is Purpose.RESUME and start <= first_sequence <= last_sequence < stop):
+                first_sequence, has_expired_range = limit, True
+                if frame_range.purpose is not Purpose.LIVE:  # A viewer can use only a complete replay.
+                    continue
         for sequence in range(max(first_sequence, last_sequence - MAX_RANGE_LENGTH), last_sequence + 1):
             if sequence not in requests and _is_frame_owed(downstream, sequence):
                 requests[sequence] = frame_range
     if has_expired_range:
-        node.send_to_child(downstream.link, ReplayLimit(downstream.channel.index, limit))
+        node.send_to_child(downstream.link, ReplayLimit(downstream.channel.index, limit, buffer.find_retained_range()))
     return requests
 
 

@@ -11,6 +11,7 @@ from bisect import bisect_left
 from collections.abc import Iterable
 from itertools import pairwise
 
+from relaytree.model.origin_assignment import EPOCH_SHIFT
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import REPLAY_DURATION_S
@@ -40,6 +41,11 @@ def compute_next_deadline_s(viewer: Viewer, now_s: float) -> float:
     return min((each for each in deadlines_s if each > now_s), default=now_s + MIN_RETRY_DELAY_S)
 
 
+def _count_intervals(old_sequence: int, new_sequence: int) -> int:
+    """The numbers that a failover or a restart of the origin skips are no frames."""
+    return new_sequence - max(old_sequence, (new_sequence >> EPOCH_SHIFT << EPOCH_SHIFT) - 1)
+
+
 class Admission:
     """Decides by what the edge has learned since it began to watch `channel`. The feed sets the public fields."""
 
@@ -51,7 +57,7 @@ class Admission:
         self.has_publisher: bool | None = None  # None until a frame or a keepalive arrives.
         self.upstream_refusal: Refusal | None = None
         self.grant_time_s = math.inf  # Of the first grant since `upstream_refusal`.
-        # The sequence numbers and origin times of the buffered frames, read at most once in each `select_starts`.
+        # The sequence numbers and origin times of the buffered or announced frames, read once in a `select_starts`.
         self._frame_times_s: list[tuple[int, float]] | None = None
         self._frame_interval_s = 0.0  # Their median, or 0 if there are too few.
         self._jitter_share = 1.0  # The relative error of that interval.
@@ -77,7 +83,7 @@ class Admission:
                 if is_incomplete and self._is_resumption_expired(viewer, now_s):
                     viewer.after_sequence = viewer.was_expired_at_request = None
             sequence = self._get_first_sequence(viewer, live_sequence)
-            if sequence is None:
+            if sequence is None or self._request_retained_frames(viewer, contiguous_sequence, now_s):
                 continue
             first_frame = max(sequence, contiguous_sequence)
             if sequence == first_frame or self._is_resumption_expired(viewer, now_s):
@@ -167,6 +173,29 @@ class Admission:
         keyframe = self._data_plane.get_keyframe_sequence(self._channel)
         return keyframe if keyframe is not None and self.ended_sequence < keyframe <= self.last_sequence else None
 
+    def _request_retained_frames(self, viewer: Viewer, contiguous_sequence: int, now_s: float) -> bool:
+        """Return whether a resume from before a change of the origin waits for frames that an ancestor has."""
+        if viewer.after_sequence is None or not viewer.accepts_gap or viewer.was_expired_at_request is not None:
+            return False
+        sequence, replay_limit = viewer.after_sequence + 1, self._data_plane.get_replay_limit(self._channel)
+        if sequence >= min(replay_limit, contiguous_sequence):
+            return False
+        if self._compute_age_s(sequence, is_extrapolated=False) > REPLAY_DURATION_S + now_s - viewer.request_time_s:
+            return False
+        retained = self._data_plane.find_retained_sequences(self._channel)
+        requested_sequences = viewer.retained_replay_sequences
+        if not retained or sequence < retained.start:
+            if sequence in requested_sequences and sequence in self._data_plane.get_announced_times_us(self._channel):
+                viewer.was_expired_at_request = False
+            return False
+        first_sequences = {replay_limit} if contiguous_sequence > replay_limit else set()
+        if sequence < min(self._data_plane.find_contiguous_start(self._channel, retained.stop - 1), retained.stop):
+            first_sequences.add(sequence)
+        for first_sequence in sorted(first_sequences - requested_sequences):
+            self._data_plane.request_replay(self._channel, first_sequence, Purpose.RESUME)
+        requested_sequences |= first_sequences
+        return bool(first_sequences)
+
     def _is_resumption_expired(self, viewer: Viewer, now_s: float) -> bool:
         """Return whether the viewer's `after` was older than the replay buffers at its request, which permits a gap."""
         if viewer.after_sequence is not None and viewer.was_expired_at_request is None:
@@ -190,9 +219,9 @@ class Admission:
                 # A parent holds queued frames beyond their expiry. That must not delay the retry of a starved replay.
                 while sequence in frames:
                     sequence += 1
-                if self._compute_age_s(first_sequence, is_extrapolated=True) > max_age_s:
-                    viewer.was_expired_at_request = True
-                elif self._compute_age_s(sequence, is_extrapolated=True) * (1 - self._jitter_share) > REPLAY_DURATION_S:
+                # The frame rate may have fallen, so an estimate justifies only a refusal, and no gap.
+                age_s = min(self._compute_age_s(each, is_extrapolated=True) for each in (first_sequence, sequence))
+                if age_s * (1 - self._jitter_share) > REPLAY_DURATION_S:
                     viewer.was_expired_at_request = False
                     self._starved_sequence = max(self._starved_sequence, sequence)
         return bool(viewer.was_expired_at_request)
@@ -206,7 +235,9 @@ class Admission:
     def _read_frame_times(self) -> list[tuple[int, float]]:
         if self._frame_times_s is None:
             frames = self._data_plane.get_buffered_frames(self._channel)
-            self._frame_times_s = sorted((key, read_origin_time_us(frame) / 1e6) for key, frame in frames.items())
+            times_us = {key: read_origin_time_us(frame) for key, frame in frames.items()}
+            times_us |= self._data_plane.get_announced_times_us(self._channel)
+            self._frame_times_s = sorted((key, time_us / 1e6) for key, time_us in times_us.items())
             intervals_s = [new[1] - old[1] for old, new in pairwise(self._frame_times_s) if new[0] == old[0] + 1]
             is_measured = len(intervals_s) >= _MIN_INTERVAL_COUNT
             self._frame_interval_s = max(statistics.median_low(intervals_s), 0.0) if is_measured else 0.0
@@ -214,7 +245,7 @@ class Admission:
         return self._frame_times_s
 
     def _compute_age_s(self, sequence: int, is_extrapolated: bool) -> float:
-        """Return how much older than the newest frame the first buffered one from `sequence` on is.
+        """Return how much older than the newest frame the first buffered or announced one from `sequence` on is.
 
         `is_extrapolated` adds the frames between the two at the recent frame rate, which they may not have had.
         """
@@ -223,7 +254,9 @@ class Admission:
             return 0.0
         buffered_sequence, time_s = times_s[index]
         interval_s = self._frame_interval_s
-        pauses_s = (new[1] - old[1] - (new[0] - old[0]) * interval_s for old, new in pairwise(times_s[index:]))
+        pauses_s = (
+            new[1] - old[1] - _count_intervals(old[0], new[0]) * interval_s for old, new in pairwise(times_s[index:])
+        )
         # The longest pause is omitted, because it may be a step of the origin's wall clock.
         age_s = times_s[-1][1] - time_s - max((0.0, *pauses_s))
         return age_s + is_extrapolated * (buffered_sequence - sequence) * interval_s
@@ -236,5 +269,9 @@ class Admission:
             message = f"after={viewer.after_sequence} is ahead of {name}, which is at {self.last_sequence}"
             return Refusal("sequence_ahead", message)
         received_count = sum(each >= sequence for each in self._data_plane.get_buffered_frames(self._channel))
-        counts = f"{self.last_sequence - sequence + 1} frames required, {received_count} received"
+        required_count = self.last_sequence - sequence + 1
+        if viewer.retained_replay_sequences:  # It would get a gap from the retained frames to the replay limit.
+            retained_stop = max(sequence, self._data_plane.find_retained_sequences(self._channel).stop)
+            required_count -= max(0, self._data_plane.get_replay_limit(self._channel) - retained_stop)
+        counts = f"{required_count} frames required, {received_count} received"
         return Refusal("capacity", f"spare link capacity for the replay of {name}: {counts} in {timeout_s:g} s")

@@ -89,3 +89,5 @@ class Viewer:
     was_expired_at_request: bool | None = field(default=None, init=False)
     replay_time_s: float = field(default=math.inf, init=False)  # Of its first replay request.
     replay_sequence: int | None = field(default=None, init=False)  # The first frame of its latest replay request.
+    # For a resume from below the replay limit: the first frames of the replays that it has requested.
+    retained_replay_sequences: set[int] = field(default_factory=set, init=False)
