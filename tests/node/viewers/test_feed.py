@@ -779,3 +779,15 @@ def test_fall_of_the_frame_rate_does_not_expire_a_buffered_resume(path_delay_s: 
         live += edge.create_frames(1)
     edge.deliver_frames(missed)
     assert sink.items == missed + live
+
+
+def test_resume_does_not_start_on_a_newest_frame_that_is_late() -> None:
+    edge = Edge()
+    edge.add_viewer()
+    edge.grant()
+    buffered = edge.create_frames(5)
+    edge.clock.advance(0.45)
+    sink = edge.add_viewer(after=buffered[0] - 1)
+    assert sink.items == []
+    live = edge.create_frames(1)
+    assert sink.items == buffered + live

@@ -24,7 +24,7 @@ from relaytree.node.timing import (
     OVERLAP_DURATION_S,
     REPAIR_DURATION_S,
 )
-from relaytree.node.viewers.liveness import LivenessEstimator
+from relaytree.node.viewers.liveness import MAX_PATH_DELAY_S, LivenessEstimator
 from relaytree.node.viewers.viewer import Viewer
 
 # For a pair that the plan refuses. After the loss of an origin all its viewers retry at once, and reach the edge late.
@@ -77,6 +77,9 @@ class Admission:
         contiguous_sequence = self._data_plane.find_contiguous_start(self._channel, self.last_sequence)
         is_idle = live_sequence == self.last_sequence + 1
         is_live, starts = self._is_live(now_s) and (is_idle or not self._is_newest_frame_demoted()), []
+        if live_sequence is None:  # A stream would begin late, and the next data shows whether the path still works.
+            max_age_s = max(self._definition.delay_bound_ms / 1000, MAX_PATH_DELAY_S)
+            is_live &= now_s <= self._liveness.live_time_s + max_age_s
         for viewer in viewers:
             if not viewer.accepts_gap and viewer.after_sequence is not None:
                 is_incomplete = viewer.after_sequence + 1 < contiguous_sequence

@@ -1,0 +1,13 @@
+# OR1: a resume started although its path had stalled
+
+**Found by** a developer (a model), when a grant that was one byte longer changed the schedule of `test_no_stream_of_a_slow_origin_has_only_late_frames`.
+
+**Symptom.** Below a throttled origin, a resume got only frames that were at least 0.44 s old, and then `end`.
+
+**Cause.** A timer started it 0.42 s after the newest frame had arrived. Data counted as live for 1 s.
+
+**Fix.** A stream starts between two arrivals only while the newest data is within the delay bound, or 0.4 s. Otherwise it waits for the next frame or keepalive.
+
+**Cost.** That wait. With 40 other seeds of that test, one still has such a stream, whose newest frame arrived late.
+
+**Test.** `test_resume_does_not_start_on_a_newest_frame_that_is_late` in `tests/node/viewers/test_feed.py`.
