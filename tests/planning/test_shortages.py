@@ -118,6 +118,33 @@ def test_joins_above_the_real_capacity_are_refused_before_they_start(capacity_kb
     assert sum(bool(sinks[-1].frame_count) for sinks in cluster.sinks.values()) >= 4
 
 
+@pytest.mark.parametrize(
+    ("rate_kbps", "is_fair", "delay_s", "interval_s"),
+    [
+        (480, False, 4.0, 0.5),
+        (480, True, 4.0, 0.5),
+        (900, True, 4.0, 0.5),
+        pytest.param(480, True, 0.7, 0.0, marks=pytest.mark.xfail(reason="E6")),
+    ],
+)
+def test_joins_avoid_a_gateway_whose_throttled_ingress_has_lost_its_channels(rate_kbps, is_fair, delay_s, interval_s):
+    cluster = start_cluster([5, 2], create_chain(2), channel_count=20, bitrate_kbps=1000)
+    network, plan = cluster.network, cluster.network.processes[1].core.plan
+    cluster.add_viewers(0, 1)
+    network.run_for(2.0)
+    homes = {channel: plan.list_viewer_edges(channel)[0] for channel in range(1, 20)}
+    channels = [channel for channel, edge in homes.items() if edge == 2]
+    for channel in homes.keys() - channels[2:]:
+        cluster.add_viewers(channel, homes[channel])
+    network.run_for(3.0)
+    limit_rate(cluster, [(None, 2)], rate_kbps, is_fair)
+    network.run_for(delay_s)
+    requests = [cluster.add_viewers(channel, 3, delay_s=interval_s * index) for index, channel in enumerate(channels)]
+    network.run_for(6.0)
+    assert [(sinks[0].frame_count > 0, sinks[0].refusal) for sinks in requests] == [(True, None)] * len(channels)
+    assert network.processes[2].core.get_overload() is not None
+
+
 def test_throttled_relay_ends_no_stream_that_has_another_path():
     run_slowdown(75)
 

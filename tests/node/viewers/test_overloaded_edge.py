@@ -1,19 +1,36 @@
 """What an overloaded edge tells the edges that steer viewers to it."""
 
+import time
+
+import aiohttp
 import pytest
 
 from relaytree.model.refusal import Refusal
+from relaytree.node.viewers.steering import SteeredRequest
 from relaytree.node.viewers.subscriptions import SubscriptionService
 from relaytree.node.workers.pool import WorkerPool
-from tests.support.fake_data_plane import FakeDataPlane
+from tests.support.fake_data_plane import FakeDataPlane, serve_fake_node
 
 
-@pytest.mark.parametrize(
-    "is_overloaded", [False, pytest.param(True, marks=pytest.mark.xfail(reason="E6", strict=True))]
-)
+@pytest.mark.parametrize("is_overloaded", [False, True])
 async def test_edge_with_a_full_ingress_offers_no_capacity(is_overloaded):
     data_plane, pool = FakeDataPlane("edge-1"), WorkerPool(0)
     data_plane.overload = Refusal("capacity", "ingress of edge-1") if is_overloaded else None
     free_share = SubscriptionService(data_plane, pool).get_free_share()
     await pool.close()
     assert (free_share == 0) == is_overloaded
+
+
+async def test_waiting_request_is_redirected_when_the_overload_begins_after_its_arrival(monkeypatch):
+    data_plane = FakeDataPlane("edge-1")
+
+    async def find_redirect(steering, can_serve_here):
+        data_plane.overload = Refusal("capacity", "ingress of edge-1")
+        is_late = time.monotonic() > steering.redirect_deadline_s
+        return None if can_serve_here or is_late else "http://127.0.0.1/edge-2"
+
+    monkeypatch.setattr(SteeredRequest, "find_redirect", find_redirect)
+    async with serve_fake_node(data_plane) as node, aiohttp.ClientSession() as session:
+        url = f"{node.url}/v1/watch/channel-1/frames?token=view-token"
+        async with session.get(url, allow_redirects=False) as response:
+            assert response.status == 307

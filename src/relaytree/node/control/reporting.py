@@ -24,6 +24,7 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
         report.viewer_counts = {index: each.viewer_count for index, each in node.channels.items() if each.viewer_count}
     now_s, overload = node.clock(), node.overload
     report.is_overloaded = overload.is_slow(now_s) or now_s < overload.capacity_loss_time_s + RECOVERY_BOUND_S
+    report.is_overloaded |= overload.is_starved(now_s)
     # The planner answers these two lists with more rate, which cannot help against an overload.
     for channel in node.off_primary_channels:
         primary_link = node.incoming_links.get(channel.parents[0])

@@ -6,10 +6,17 @@ from collections.abc import Hashable
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.links.capacity import CapacityEstimator
-from relaytree.node.timing import MAX_LAG_S, PARENT_TIMEOUT_S, RECOVERY_BOUND_S, SUSPICION_TIMEOUT_S
+from relaytree.node.timing import (
+    AVOIDANCE_DURATION_S,
+    MAX_LAG_S,
+    PARENT_TIMEOUT_S,
+    RECOVERY_BOUND_S,
+    SUSPICION_TIMEOUT_S,
+)
 
 MAX_CPU_UTILIZATION = 0.9
 _MIN_DETECTABLE_SHARE = 0.04
+_STARVED_SHARE = 0.55
 _LIMIT_RETENTION_S = 1.25 * RECOVERY_BOUND_S  # Above a common keyframe interval.
 
 
@@ -26,6 +33,9 @@ class OverloadState:
         self._busy_end_s = self._cpu_sample_time_s = -math.inf
         self._cpu_time_s = 0.0
         self._shortage_times_s: dict[Hashable, float] = {}  # Of the last two paths with a shortage, the latest last.
+        self._ingress_shortage_time_s = self._starvation_time_s = -math.inf
+        self._required_kbps = 0.0  # The highest load during the recent shortages of `ingress`.
+        self._ingress_refusal: Refusal | None = None  # Describes the latest of them.
 
     def record_stall(self, stall_s: float, now_s: float) -> None:
         self.stall_end_s = now_s
@@ -40,6 +50,20 @@ class OverloadState:
     def record_shortage(self, path: Hashable, now_s: float) -> None:
         others = [item for item in self._shortage_times_s.items() if item[0] != path]
         self._shortage_times_s = dict([*others[-1:], (path, now_s)])
+
+    def record_ingress_load(self, is_short: bool, now_s: float) -> None:
+        """Call this at each check. `is_short` means that the ingress itself, and not one path, limits the load."""
+        if self.ingress.has_recovered or now_s > self._ingress_shortage_time_s + AVOIDANCE_DURATION_S:
+            self._required_kbps = 0.0
+        if is_short:
+            self._ingress_shortage_time_s, self._ingress_refusal = now_s, self.describe_ingress_shortage()
+            self._required_kbps = max(self._required_kbps, self.ingress.load_kbps)
+        if self._required_kbps and self.ingress.load_kbps <= _STARVED_SHARE * self._required_kbps:
+            self._starvation_time_s = now_s
+
+    def is_starved(self, now_s: float) -> bool:
+        """Return whether a shortage of the ingress has removed half of the load or more. Its queue is then gone."""
+        return now_s < self._starvation_time_s + PARENT_TIMEOUT_S  # A trial restores the load for less than this.
 
     def has_several_shortages(self, now_s: float) -> bool:
         """Return whether independent paths have recently been short. A move would then only displace other streams."""
@@ -90,4 +114,4 @@ class OverloadState:
             return Refusal("capacity", message)
         if self.is_ingress_limited(now_s) and self.ingress.is_lagging:
             return self.describe_ingress_shortage()
-        return None
+        return self._ingress_refusal if self.is_starved(now_s) else None

@@ -249,6 +249,16 @@ class LoadShedder:
         paths = {self._node.get_path(link.source) for link in links}
         if self._is_ingress_full or (len(paths) > 1 and overload.ingress.is_overloaded):
             overload.ingress_limit_time_s = now_s
+        is_short = overload.ingress.is_short and (
+            overload.is_ingress_limited(now_s) or self._has_unrelated_shortages(now_s)
+        )
+        overload.record_ingress_load(is_short, now_s)
+
+    def _has_unrelated_shortages(self, now_s: float) -> bool:
+        """Return whether links that share only this node's ingress were recently short, even at different times."""
+        node = self._node
+        links = (link for link in node.incoming_links.values() if link.capacity.has_recent_shortage(now_s))
+        return len({node.get_path(link.source) for link in links}) > 1
 
     def _sort_upstreams(self, links: Iterable[IncomingLink], now_s: float) -> list[Upstream]:
         """Return the active upstreams on `links`, in the order in which they are removed."""

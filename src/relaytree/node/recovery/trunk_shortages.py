@@ -56,7 +56,7 @@ class TrunkShortageDetector:
     def check_link(self, link: IncomingLink, now_s: float) -> None:
         """Call this at each check while `link` has a queue."""
         node, move = self._node, self._get_move(link, now_s)
-        if move is None:
+        if move is None or node.overload.is_starved(now_s):
             return
         if now_s < move.time_s + TRIAL_DURATION_S and link.capacity.is_lagging and link.parser.missing_size:
             lost_kbps = move.min_link_kbps - link.capacity.compute_recent_rate_kbps()

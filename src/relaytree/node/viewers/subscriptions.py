@@ -144,7 +144,8 @@ class SubscriptionService:
 
     def get_free_share(self) -> float:
         """Return the share of this edge's viewer capacity that is open to steered viewers."""
-        is_open = self._data_plane.is_ready() and not self._data_plane.is_draining()
+        data_plane = self._data_plane
+        is_open = data_plane.is_ready() and not data_plane.is_draining() and data_plane.get_overload() is None
         return self.capacity.get_free_share() if is_open else 0.0
 
     def get_steered_share(self) -> float:
@@ -248,11 +249,12 @@ class SubscriptionService:
 
     def _is_blocked_locally(self, channel: int) -> bool:
         """Another edge does better only if this one or its link is full. All share the rest of the path."""
+        if self._data_plane.get_overload() is not None:
+            return True
         if not self._feeds[channel].is_blocked_by_capacity:
             return False
         plan = self._data_plane.plan
-        is_ingress = any(plan.index in plan.list_ingress_nodes(channel, tree) for tree in (PRIMARY_TREE, BACKUP_TREE))
-        return not is_ingress or self._data_plane.get_overload() is not None
+        return not any(plan.index in plan.list_ingress_nodes(channel, tree) for tree in (PRIMARY_TREE, BACKUP_TREE))
 
     def _release_viewer(self, subscription_id: str, allocation: Allocation) -> None:
         self._feeds[allocation.channel].remove_viewer(allocation.viewer)
