@@ -441,3 +441,48 @@ def test_one_way_trunk_is_checked_from_its_target_site(monkeypatch):
     monkeypatch.setattr(cluster, "_get_outcome", fail_probes_from_origin)
     cluster.run_for(20)
     cluster.assert_verdicts()
+
+
+def silence_origin(cluster):
+    cluster.silent_nodes.add(ORIGIN)
+    for reporter in (SITE_1[0], SITE_2[0], SINGLE_NODE):
+        cluster.detector.set_suspicions(reporter, [ORIGIN])
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_node_verdict_waits_for_no_prober_behind_a_long_trunk(seed):
+    cluster = Cluster(seed)
+    trunks = tuple(replace(each, delay_ms=150) if 3 in each.sites else each for each in TOPOLOGY.trunks)
+    cluster.detector.set_topology(replace(TOPOLOGY, trunks=trunks), cluster.now_s)
+    silence_origin(cluster)
+    cluster.run_for(0.6)
+    cluster.assert_verdicts(([ORIGIN], []))
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_node_verdict_waits_for_no_prober_that_has_stalled_before(seed):
+    cluster, (relay, child, _) = Cluster(seed), SITE_1
+    for _ in range(7):
+        cluster.silent_nodes.add(relay)
+        cluster.detector.set_suspicions(child, [relay])
+        while not cluster.detector.lost_nodes:
+            cluster.run_for(STEP_S)
+        cluster.silent_nodes.clear()
+        cluster.detector.set_suspicions(child, [])
+        cluster.run_for(0.5)
+    silence_origin(cluster)
+    cluster.run_for(0.8)
+    assert cluster.detector.lost_nodes == {ORIGIN}
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_distant_witness_still_clears_a_node_that_only_one_site_cannot_reach(seed):
+    cluster = Cluster(seed)
+    trunks = tuple(each if 1 in each.sites else replace(each, delay_ms=150) for each in TOPOLOGY.trunks)
+    cluster.detector.set_topology(replace(TOPOLOGY, trunks=trunks), cluster.now_s)
+    cluster.unmanaged_nodes.add(ORIGIN)
+    cluster.cut_trunks.add(frozenset({0, 1}))
+    cluster.control_delays_s = dict.fromkeys((*SITE_2, SINGLE_NODE), 0.6)
+    cluster.detector.set_suspicions(SITE_1[0], [ORIGIN])
+    cluster.run_for(2)
+    assert not any(nodes for nodes, _ in cluster.verdicts)

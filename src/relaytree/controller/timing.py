@@ -41,6 +41,8 @@ FULL_PASS_INTERVAL_S = 0.4 * REPORT_INTERVAL_S
 PING_TIMEOUT_S = 0.3
 DATA_PROBE_TIMEOUT_S = PING_TIMEOUT_S + 2 * TICK_INTERVAL_S
 SITE_PING_DELAY_S = PING_TIMEOUT_S / 4  # The time for a suspect's answer before the rest of its site is pinged.
+# After this time, an investigation with enough failed probes awaits no others. Later, a failover would end its streams.
+SLOW_PROBER_TIMEOUT_S = 1.5 * DATA_PROBE_TIMEOUT_S
 # The interval of return probes. An investigation that lasts longer will probably end in a verdict.
 SCAN_INTERVAL_S = 4 * TICK_INTERVAL_S
 INVESTIGATION_INTERVAL_S = 2.5 * SCAN_INTERVAL_S  # Between the starts of two investigations of one site.

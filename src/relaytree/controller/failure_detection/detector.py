@@ -39,6 +39,7 @@ from relaytree.controller.timing import (
     RETURN_HOLD_S,
     SCAN_INTERVAL_S,
     SITE_PING_DELAY_S,
+    SLOW_PROBER_TIMEOUT_S,
     TRUNK_CHECK_INTERVAL_S,
     TRUNK_CHECK_TIMEOUT_S,
 )
@@ -80,12 +81,16 @@ class _Investigation:
 
     @property
     def is_complete(self) -> bool:
+        return self.is_complete_without(frozenset())
+
+    def is_complete_without(self, failed_suspects: Collection[int | None]) -> bool:
         if not all(ping.is_complete for ping in self.pings.values()):
             return False
         pings = (*self.pings.values(), *self.prober_pings)
         # A prober that answered no ping will not answer its probe either.
         silent_nodes = {ping.node for ping in pings if ping.is_complete and ping.outcome not in _ANSWERED_OUTCOMES}
-        return all(probe.is_complete or probe.node in silent_nodes for probe in self.get_data_probes())
+        cases = [case for case in self.cases if case.probe.peer not in silent_nodes.intersection(failed_suspects)]
+        return all(probe.is_complete or probe.node in silent_nodes for case in cases for probe in filter(None, case))
 
     def get_data_probes(self) -> list[ProbeState]:
         return [probe for case in self.cases for probe in case if probe is not None]
@@ -226,8 +231,9 @@ class FailureDetector:
                 }
             self._start_detour_checks(site, investigation, now_s)
             self._evaluate_trunks(site, investigation, now_s)
-            if investigation.is_complete:
-                self._evaluate_nodes(self._investigations.pop(site), now_s)
+            failed_suspects = self._find_failed_suspects(site, investigation, now_s)
+            if investigation.is_complete_without(failed_suspects):
+                self._evaluate_nodes(self._investigations.pop(site), failed_suspects, now_s)
         self._evaluate_detour_checks(now_s)
         is_scan_due = now_s >= self._next_scan_time_s
         if is_scan_due:
@@ -352,8 +358,25 @@ class FailureDetector:
                 self._scales.record_verdict({trunk, trunk[::-1]}, now_s)
                 self.lost_trunks |= new_trunks
 
-    def _evaluate_nodes(self, investigation: _Investigation, now_s: float) -> None:
+    def _find_failed_suspects(self, site: int, investigation: _Investigation, now_s: float) -> set[int | None]:
+        """Return those for which no distant or recently stalled prober is awaited, because others have failed.
+
+        That takes a probe inside `site`, or probes from two sites, or from the only site that probes.
+        """
+        if now_s < investigation.start_time_s + SLOW_PROBER_TIMEOUT_S:
+            return set()
+        nodes, probes = self._topology.nodes, (*investigation.get_data_probes(), *investigation.extra_probes)
+        failed_suspects = set()
+        for suspect in {case.probe.peer for case in investigation.cases} - investigation.get_reached_nodes():
+            outcomes = [(nodes[probe.node].site, probe.outcome) for probe in probes if probe.peer == suspect]
+            failed_sites = {prober_site for prober_site, outcome in outcomes if outcome == ProbeOutcome.FAILURE}
+            if site in failed_sites or len(failed_sites) >= min(2, len(dict(outcomes))):
+                failed_suspects.add(suspect)
+        return failed_suspects
+
+    def _evaluate_nodes(self, investigation: _Investigation, failed_suspects: set[int | None], now_s: float) -> None:
         failed_peers = {case.probe.peer for case in investigation.cases if case.probe.outcome == ProbeOutcome.FAILURE}
+        failed_peers |= failed_suspects
         reached_nodes, closed_nodes = investigation.get_reached_nodes(), self._router.closed_nodes
         outcomes = {node: ping.outcome for node, ping in investigation.pings.items() if node not in reached_nodes}
         lost_nodes = {node for node in outcomes if node in failed_peers and outcomes[node] not in _ANSWERED_OUTCOMES}
