@@ -56,6 +56,7 @@ CASES = {
     "no publisher": ({name_problem_series("no_publisher"): 1}, 180, {"NoPublisher"}),
     "outdated view of a follower": ({name_problem_series("no_publisher", FOLLOWER): 1}, 180, set()),
     "frontend down": ({name_problem_series("frontend_down"): 1}, 180, {"Degraded"}),
+    "pairs without video": ({name_problem_series("unserved_pairs"): 1}, 180, {"Degraded"}),
     "refusal": ({f'relaytree_planner_pairs{{{LEADER}, state="refused"}}': 1}, 60, {"RefusedPairs"}),
     "no protection": ({f'relaytree_planner_pairs{{{LEADER}, state="unprotected"}}': 11}, 660, {"UnprotectedPairs"}),
     "lost trunk": ({f"relaytree_planner_lost_trunks{{{LEADER}}}": 2}, 90, {"LostNodesOrTrunks"}),

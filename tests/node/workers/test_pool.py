@@ -67,6 +67,19 @@ async def test_failed_worker_ends_only_its_viewers_and_is_replaced(one_viewer_pe
         assert (len(edge.node.pool.processes), edge.node.pool.failure_count) == (2, 1)
 
 
+async def test_worker_that_hangs_during_its_start_is_replaced(one_viewer_per_worker) -> None:
+    async with serve_live_edge(max_worker_count=2) as edge:
+        await edge.subscribe()
+        request = asyncio.create_task(edge.subscribe())
+        while not edge.node.pool.processes:
+            await asyncio.sleep(0)
+        os.kill(edge.node.pool.processes[0].pid, signal.SIGSTOP)
+        async with asyncio.timeout(5):
+            await asyncio.gather(request, return_exceptions=True)
+            await read_frames(await edge.subscribe(), 5)
+        await wait_until(lambda: edge.node.pool.failure_count == 1)
+
+
 async def test_resume_gets_the_same_frames_from_shared_memory_and_from_the_replay_buffer(monkeypatch) -> None:
     monkeypatch.setattr(pool, "MAX_LOCAL_LOAD", 0)
     monkeypatch.setattr(pool, "_RETAINED_REPORT_COUNT", 6)

@@ -21,10 +21,10 @@ GROWTH_FACTOR = 1.5
 DECAY_FACTOR = 0.9
 
 
-def read_scheduler_times_ns() -> tuple[int, int]:
+def read_scheduler_times_ns(pid: int | str = "self") -> tuple[int, int]:
     """Return the total time that the main thread has run, and has waited to run."""
     try:
-        with open("/proc/self/schedstat", "rb", buffering=0) as file:
+        with open(f"/proc/{pid}/schedstat", "rb", buffering=0) as file:
             run_time_ns, wait_time_ns, _ = file.read(100).split()
     except OSError:  # The kernel has no scheduler statistics, or no descriptor is free. The tick stays as it is.
         return 0, 0

@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 
 import uvloop
 
+from relaytree.node.io.tick import read_scheduler_times_ns
 from relaytree.node.timing import HEARTBEAT_INTERVAL_S, REPAIR_DURATION_S
 from relaytree.node.workers.messages import MessagePipe
 
@@ -58,10 +59,21 @@ class ChildProcess:
         self.pipe = MessagePipe(message_type, handle_message, handle_exit)
         connection = asyncio.get_running_loop().create_unix_connection(lambda: self.pipe, sock=message_socket)
         self._connect_task = asyncio.create_task(connection)
+        self._scheduler_times_ns, self._progress_count = (0, 0), 0  # Of its start, and the requests at that time.
 
     def kill_if_silent(self, unanswered_count: int, has_reported: bool) -> bool:
-        """Return whether the process was killed because `unanswered_count` report requests are too many."""
-        is_silent = unanswered_count * REPORT_INTERVAL_S > (_SILENCE_TIMEOUT_S if has_reported else _START_TIMEOUT_S)
+        """Return whether the process was killed because `unanswered_count` report requests are too many.
+
+        A starting process is silent only while it does not run either, because a busy host prolongs its imports.
+        """
+        silent_count = unanswered_count
+        if not has_reported:
+            times_ns = read_scheduler_times_ns(self.process.pid)
+            if times_ns != self._scheduler_times_ns or not any(times_ns):
+                self._scheduler_times_ns, self._progress_count = times_ns, unanswered_count
+            silent_count -= self._progress_count
+        is_silent = silent_count * REPORT_INTERVAL_S > _SILENCE_TIMEOUT_S
+        is_silent |= unanswered_count * REPORT_INTERVAL_S > _START_TIMEOUT_S
         if is_silent:
             self.process.kill()
         return is_silent

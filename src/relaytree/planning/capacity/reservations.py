@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.plan import LINK_DTYPE, Table, compute_pair_keys
 from relaytree.model.plan_delta import select_rows
-from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES
+from relaytree.model.sizing import compute_refill_duration_s
 from relaytree.planning.capacity.link_rates import (
     MAX_HEAL_UTILIZATION,
     RESOURCE_DTYPE,
@@ -132,7 +132,7 @@ def release_reservations(
     reserved_kbps, refill_times_s = ledger["reserved_kbps"][rows], ledger["refill_time_s"][rows]
     promised_kbps = promised_kbps.clip(ledger["limit_kbps"][rows], reserved_kbps)
     is_starting = (promised_kbps == 0) & (refill_times_s == 0)
-    refill_times_s[is_starting] = now_s + BURST_DURATION_S + BURST_SIZE_BYTES / (125 * reserved_kbps[is_starting])
+    refill_times_s[is_starting] = [now_s + compute_refill_duration_s(each) for each in reserved_kbps[is_starting]]
     refill_times_s[is_starting & is_abandoned] += _ABANDONED_LINK_DELAY_S
     is_refilling = (promised_kbps == 0) & (refill_times_s > now_s)
     if is_raise_waiting:  # A running sender keeps the bucket of a deleted link.
