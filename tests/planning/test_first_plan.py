@@ -23,7 +23,14 @@ from tests.support.planning import (
 UNPROTECTED = PlannerSettings(protection=Protection.NONE)
 
 
-@pytest.mark.parametrize(("name", "max_bill_ratio"), [("curlew-24", 1.86), ("curlew-300", 1.86)])
+@pytest.mark.parametrize(
+    ("name", "max_bill_ratio"),
+    [
+        ("curlew-24", 1.86),
+        ("curlew-300", 1.86),
+        pytest.param("curlew-300", 1.53, marks=pytest.mark.xfail(reason="C12", strict=True)),
+    ],
+)
 def test_builtin_scenario_is_served_protected_and_joinable(name: str, max_bill_ratio: float) -> None:
     scenario = load_scenario(name, seed=7)
     demand, topology = scenario.get_demand_at(0), scenario.topology
