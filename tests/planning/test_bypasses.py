@@ -90,7 +90,13 @@ def start_random_ring(seed, is_cut):
         (930, (6, 7)),
         (3110, (9, 8)),
         (3210, (2, 1)),
-        pytest.param(3368, (4, 3), marks=pytest.mark.xfail(reason="R2")),
+        (3368, (4, 3)),
+        (3130, (8, 7)),
+        (3436, (9, 1)),
+        (3575, (6, 7)),
+        (3726, (8, 1)),
+        (3852, (7, 8)),
+        pytest.param(3101, (8, 7), marks=pytest.mark.xfail(reason="R2")),
     ],
 )
 def test_cut_of_an_irregular_ring_ends_no_stream(seed, trunk):

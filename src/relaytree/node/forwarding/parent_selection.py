@@ -91,6 +91,14 @@ def select_parent(
     return avoided_link if is_trial and not avoided_link.is_source_slow else None
 
 
+def select_parent_for_late_path(node: NodeState, channel: Channel) -> IncomingLink | None:
+    """Return the link of the next parent to ask, for a channel whose healthy upstream exceeds the delay bound."""
+    parents = (*channel.parents, *_find_sources_with_spare(node, channel))
+    children = {each.link.target for each in channel.get_granted_downstreams()}
+    links = (get_usable_link(node, channel, parent) for parent in parents if parent not in children)
+    return next(filter(None, links), None)
+
+
 def has_unimpaired_alternative(node: NodeState, channel: Channel, parent: int, now_s: float) -> bool:
     """Return whether the node, or else each of its children, can ask another parent over a link that is not slow."""
     if not compute_demand(channel).requires_backup:
@@ -181,6 +189,20 @@ def _is_deputy_or_standby(node: NodeState, channel: Channel) -> bool:
     return backup not in node.plan.site_edges or (link is not None and _has_failure_spare(link.row))
 
 
+def _find_sources_with_spare(node: NodeState, channel: Channel) -> list[int]:
+    """Return the sources of the links with failure spare, without the channel's parents and other origins."""
+    nodes, origin = node.plan.directory.nodes, node.plan.get_assignment(channel.index).node
+    sources = [
+        source
+        for source, link in node.incoming_links.items()
+        if _has_failure_spare(link.row)
+        and source not in channel.parents
+        and (nodes[source].role == "edge" or source == origin)
+    ]
+    # The origin's spare is for the channels that no edge receives.
+    return sorted(sources, key=lambda source: source == origin)
+
+
 def find_fallback_parents(node: NodeState, channel: Channel) -> list[int]:
     """Return the sources of the other links with failure spare: deputies of a failed standby, and then bypasses."""
     plan, links = node.plan, node.incoming_links
@@ -188,14 +210,7 @@ def find_fallback_parents(node: NodeState, channel: Channel) -> list[int]:
         return []
     nodes, origin = plan.directory.nodes, plan.get_assignment(channel.index).node
     sites = [nodes[each].site for each in (plan.index, *reversed(plan.get_sources(channel.index))) if each != NO_NODE]
-    sources = [
-        source
-        for source, link in links.items()
-        if _has_failure_spare(link.row)
-        and source not in channel.parents
-        and (nodes[source].role == "edge" or source == origin)
-    ]
-    sources.sort(key=lambda source: source == origin)  # The origin's spare is for the channels that no edge receives.
+    sources = _find_sources_with_spare(node, channel)
     deputies = [source for source in sources if nodes[source].site in sites]
     # A deputy has a source in another site. Its local ones are relays, whose spare is for their own channels.
     if _is_deputy_or_standby(node, channel):

@@ -24,7 +24,9 @@ from relaytree.node.forwarding.parent_selection import (
     is_replacing_failed_relay,
     requires_fallback,
     select_parent,
+    select_parent_for_late_path,
 )
+from relaytree.node.forwarding.revocation import check_path_delay
 from relaytree.node.forwarding.state import Channel, IncomingLink, NodeState, Phase, Upstream, has_count_changed
 from relaytree.node.links.wire import (
     CycleProbe,
@@ -56,6 +58,13 @@ ChannelMessage = Ready | Keepalive | Grant | Refuse | PathNotice | ReplayLimit
 def _is_outdated(candidate: Upstream) -> bool:
     """Return whether a catch-up has put the channel behind its origin since the request."""
     return candidate.channel.is_behind_origin and not (candidate.is_behind_origin or candidate.phase is Phase.READY)
+
+
+def _is_repaired_above(channel: Channel, demand: Demand) -> bool:
+    """Return whether the node waits for its backup parent, which is repairing the path."""
+    active = channel.active
+    is_lost = active is not None and active.path_state is PathState.LOST and active.link.source == channel.parents[1]
+    return is_lost and demand.requires_backup
 
 
 def _find_next_sequence(upstream: Upstream) -> int | None:
@@ -122,11 +131,18 @@ class UpstreamManager:
         node, upstream = self._node, channel.candidate or channel.active
         if channel.is_healthy or upstream is None or probe.hop_count > MAX_HOP_COUNT:
             return
+        # The probe can arrive with the request that makes this node leave `active`, before its next update.
+        if upstream is channel.active and self._will_request_other_parent(channel):
+            return
         if probe.initiator != node.plan.index:
             self._send_cycle_probe(upstream, probe)
         elif upstream is channel.candidate and probe.subscription_id in (None, upstream.subscription_id):
             name = node.get_node_name(upstream.link.source)
             self.fail_upstream(upstream, Refusal("unreachable", f"{name} waits for {node.plan.name}"))
+
+    def _will_request_other_parent(self, channel: Channel) -> bool:
+        demand = compute_demand(channel)
+        return not _is_repaired_above(channel, demand) and select_parent(self._node, channel, demand) is not None
 
     def _send_cycle_probe(self, upstream: Upstream, received_probe: CycleProbe | None = None) -> None:
         """The first node that can ask another site becomes `initiator`. Any other may end all requests of the cycle."""
@@ -398,9 +414,15 @@ class UpstreamManager:
             self.close_upstream(previous)
 
     def _has_crossed_request(self, candidate: Upstream) -> bool:
-        """Return whether the requested parent has meanwhile asked this node, which does not receive the channel."""
+        """Return whether the requested parent has meanwhile asked this node, which does not receive the channel.
+
+        A move also yields to that parent's repair, which the node's frozen watermark would delay.
+        """
         downstream = candidate.channel.waiting_downstreams.get(candidate.link.source)
-        return downstream is not None and downstream.kind is not RequestKind.MOVE and not candidate.channel.is_healthy
+        if downstream is None or downstream.kind is RequestKind.MOVE:
+            return False
+        is_yielding = candidate.kind is RequestKind.MOVE and downstream.kind is RequestKind.REPAIR
+        return is_yielding or not candidate.channel.is_healthy
 
     def _record_recovery(self, channel: Channel, now_s: float) -> None:
         assert channel.active is not None
@@ -415,15 +437,18 @@ class UpstreamManager:
     def _advance_move(self, channel: Channel, now_s: float) -> None:
         node, candidate = self._node, channel.candidate
         assert channel.active is not None
-        primary = channel.parents[0]
+        primary, is_late = channel.parents[0], check_path_delay(node, channel) is not None
         if candidate is not None:
             if candidate.kind is RequestKind.MOVE and candidate.link.source == primary and not _is_outdated(candidate):
                 if candidate.phase is Phase.READY:
                     self._subscribe_if_timely(candidate, 0, now_s)
                 return
-            if self._is_repair_required(candidate, now_s):
+            if (is_late and candidate.is_repair) or self._is_repair_required(candidate, now_s):
                 return
             self.close_upstream(candidate)
+        if is_late:
+            self._repair_late_path(channel, now_s)
+            return
         if channel.tried_parents:
             channel.tried_parents.clear()
             # The frames that a catch-up lacks are about to expire at the new parent.
@@ -437,6 +462,17 @@ class UpstreamManager:
         elif link is not None:
             channel.move_parent, channel.move_time_s = primary, now_s
             self._open_upstream(channel, link, Demand(RequestKind.MOVE, 0, False), now_s)
+
+    def _repair_late_path(self, channel: Channel, now_s: float) -> None:
+        """Ask the other parents before a path that exceeds the delay bound is revoked. Each grant checks that bound."""
+        channel.retry_time_s = min(channel.retry_time_s, now_s + timing.OVERLAP_DURATION_S)
+        if channel.previous is not None or now_s < channel.retry_time_s:
+            return
+        if (link := select_parent_for_late_path(self._node, channel)) is not None:
+            self._open_upstream(channel, link, Demand(RequestKind.REPAIR, 0, True), now_s)
+        else:
+            channel.tried_parents.clear()
+            self._schedule_retry(channel, now_s, timing.MAX_RETRY_DELAY_S)
 
     def _is_repair_required(self, candidate: Upstream, now_s: float) -> bool:
         """Return whether a repair outlasts the recovery of the primary path, which may lack rate for a replay.
@@ -479,7 +515,9 @@ class UpstreamManager:
             self.allow_retry(channel)
             if not demand.requires_backup:
                 self._probe_link(node.incoming_links.get(channel.parents[1]), now_s)
-        if demand.kind > channel.request_kind or (channel.is_blocked and 0 < channel.retry_time_s <= now_s):
+        # A new round would abandon a pending request to a deputy or a bypass, for parents that have just failed.
+        is_retry_due = channel.is_blocked and channel.candidate is None and 0 < channel.retry_time_s <= now_s
+        if demand.kind > channel.request_kind or is_retry_due:
             channel.tried_parents.clear()
             channel.retry_time_s = 0.0
         channel.request_kind = demand.kind
@@ -492,12 +530,7 @@ class UpstreamManager:
             candidate.probe_time_s = now_s + timing.CYCLE_PROBE_INTERVAL_S
             if channel.downstreams:
                 self._send_cycle_probe(candidate)
-        is_repaired_above = (
-            active is not None
-            and active.path_state is PathState.LOST
-            and active.link.source == channel.parents[1]
-            and demand.requires_backup
-        )
+        is_repaired_above = _is_repaired_above(channel, demand)
         if channel.candidate is None and not is_repaired_above:
             self._request_channel(channel, demand, now_s)
         self._update_demand(channel, demand)
@@ -565,6 +598,8 @@ class UpstreamManager:
         if channel.retry_time_s <= now_s:
             # After a heal, each estimator on the path admits trials in steps, and a request must pass all in time.
             is_urgent = channel.overload is not None and channel.loss_time_s is None and channel.retry_count < 5
+            # Each epoch permits a retry. Without epochs, the backoff would outlast the streams that wait.
+            is_urgent |= is_epoch_overdue(node, channel) and not (channel.overload or channel.is_path_slow(now_s))
             self._schedule_retry(channel, now_s, timing.MAX_RETRY_DELAY_S / (2 if is_urgent else 1))
         if not channel.is_blocked and channel.watcher is not None and channel.overload is None:
             node.report_callback()

@@ -11,6 +11,9 @@ from relaytree.node.recovery.ranges import FrameRange
 from relaytree.node.timing import MIN_RETRY_DELAY_S, RECOVERY_BOUND_S, SUSPICION_TIMEOUT_S
 
 MAX_RANGE_LENGTH = 4096  # Exceeds the frames of a replay buffer, and bounds the work for one request.
+# The waits of live frames add up over the hops of a path. A deferral therefore ends earlier by this multiple of the
+# path's delay beyond the second value. See journal/R2-cut-with-long-trunks.md.
+_DEFERRAL_REDUCTION_FACTOR, _SHORT_PATH_DELAY_S = 1.5, 0.1
 
 
 def serve_requests(node: NodeState, downstream: Downstream) -> None:
@@ -177,5 +180,7 @@ def _queue_frame(
     is_settled = downstream.kind is not RequestKind.REPAIR and age_s > SUSPICION_TIMEOUT_S
     is_child_waiting = sequence > downstream.grant_sequence or not is_settled
     if entry.priority is Purpose.LIVE and is_child_waiting and downstream.channel.index not in deferrals:
-        deferrals[downstream.channel.index] = Deferral(frame_range.deadline_s)
+        excess_delay_s = max(0.0, downstream.notified_delay_ms / 1000 - _SHORT_PATH_DELAY_S)
+        deadline_s = frame_range.deadline_s - _DEFERRAL_REDUCTION_FACTOR * excess_delay_s
+        deferrals[downstream.channel.index] = Deferral(deadline_s)
         update_queues(node, downstream.channel)
