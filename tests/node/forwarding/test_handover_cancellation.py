@@ -74,6 +74,15 @@ def test_epoch_that_completes_a_canceled_handover_causes_no_gap():
     overlay.assert_live_streams(gap_count=0)
 
 
+@pytest.mark.xfail(reason="B5", strict=True)
+def test_stream_continues_if_no_epoch_completes_its_handover_and_the_successor_is_unreachable():
+    overlay = CancellationOverlay()
+    for _ in range(100):
+        overlay.origin.collect_cancellations(has_leader=False)
+        overlay.network.run_for(0.05)
+    overlay.assert_live_streams(gap_count=0)
+
+
 def test_successor_that_has_continued_refuses_the_cancellation():
     overlay = CancellationOverlay()
     overlay.draw_adoption_delay_s = lambda node: 100 if node == MAIN else 0.01

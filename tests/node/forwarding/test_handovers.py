@@ -114,3 +114,15 @@ def test_publisher_of_an_unreachable_origin_counts_only_without_a_leader(has_lea
     overlay.report_input(is_flowing=False)
     overlay.network.run_for(1.9)
     assert (sink.refusal and sink.refusal.reason) == expected_reason
+
+
+def test_edge_that_restarts_after_a_handover_answers_an_expired_resume_with_a_gap():
+    overlay = HandoverOverlay()
+    overlay.network.run_for(4)
+    final_sequence = overlay.run_handover(0.65)
+    overlay.network.run_for(3.5)
+    overlay.restart_node(EDGES[0])
+    overlay.network.run_for(0.3)
+    sink = overlay.add_viewer(EDGES[0], after_sequence=final_sequence - 3)
+    overlay.network.run_for(1)
+    assert (sink.refusal, [gap.first_sequence for gap in sink.gaps]) == (None, [final_sequence - 2])
