@@ -39,4 +39,4 @@ unvisited edge has capacity. On two real edges, a redirect that was followed aft
 the limit, so there is no loop. An edge whose link is full returns no request, because the previous edge's link may be full too.
 
 **Remains.** A request is refused if its third target has filled too. A fourth `via` gets 400 from earlier releases, and any limit leaves the same race.
-Closing it needs a reservation at the target before each redirect, which was not attempted.
+[E8](E8-last-redirect-to-full-edge.md) reserves that target's declared rate. Direct requests can still take it, and CPU time and connections are not reserved.

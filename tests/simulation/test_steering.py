@@ -113,9 +113,12 @@ async def test_simulated_choice_of_edge_is_that_of_nodes():
     async def probe_edge(edge: int, timeout_s: float) -> float:
         return float(shares[edge])
 
+    async def reserve_capacity(edge: int, channel: int, timeout_s: float) -> bool:
+        return bool(shares[edge])
+
     for _ in range(200):
         shares = rng.choice(np.arange(-30, 20), len(TOPOLOGY.nodes), replace=False).clip(0) / 100
-        edge = await Router(node_plan, probe_edge, partial(float, shares[1])).select_edge(0, [])
+        edge = await Router(node_plan, probe_edge, partial(float, shares[1]), reserve_capacity).select_edge(0, [])
         choices = {select_edge(0, planned_edges, standby, np.array(EDGES), shares, value / 20) for value in range(20)}
         assert (NO_NODE if edge is None else edge) in choices
 

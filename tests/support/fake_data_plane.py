@@ -90,6 +90,9 @@ class FakeDataPlane:
     async def probe_free_share(self, node: int, timeout_s: float) -> None:
         """The site has no other edge."""
 
+    async def reserve_viewer_capacity(self, node: int, channel: int, timeout_s: float) -> None:
+        """The site has no other edge."""
+
     def watch_channel(self, channel: int, listener: ChannelListener) -> None:
         assert self.listener is None
         self.listener = listener

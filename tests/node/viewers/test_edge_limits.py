@@ -64,6 +64,17 @@ async def test_excess_of_a_burst_is_redirected(overflow_edge, monkeypatch) -> No
         assert await fetch_statuses(edge.node, WATCH_TARGET, 60) == [200] * 10 + [307] * 50
 
 
+async def test_reserved_capacity_is_kept_for_last_redirects_until_it_expires(overflow_edge) -> None:
+    async with serve_live_edge() as edge:
+        set_viewer_egress(edge.node, 41)
+        load = edge.node.data_plane.viewer_load
+        assert [load.reserve_capacity(0) for _ in range(11)] == [True] * 10 + [False]
+        assert load.get_free_share() < 0.1
+        await wait_until(lambda: load.get_free_share() > 0.9)
+        assert all(load.reserve_capacity(0) for _ in range(10))
+        assert await fetch_statuses(edge.node, f"{WATCH_TARGET}&via=4&via=5&via=6", 10) == [200] * 10
+
+
 async def test_request_that_waits_for_a_cpu_measurement_is_redirected_in_time(overflow_edge, monkeypatch) -> None:
     monkeypatch.setattr(WorkerLoad, "is_awaiting_measurement", lambda _load: True)
     async with serve_live_edge() as edge:

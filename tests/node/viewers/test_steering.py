@@ -35,7 +35,10 @@ def create_router(edge: int, shares: dict[int, float | None], home: int = HOME) 
     async def probe_edge(node: int, timeout_s: float) -> float | None:
         return shares.get(node, 1.0)
 
-    return Router(plan, probe_edge, lambda: shares.get(edge, 1.0))
+    async def reserve_capacity(node: int, channel: int, timeout_s: float) -> bool:
+        return bool(shares.get(node, 1.0))
+
+    return Router(plan, probe_edge, lambda: shares.get(edge, 1.0), reserve_capacity)
 
 
 async def select_from_every_edge(shares: dict[int, float | None]) -> set[int | None]:
@@ -124,8 +127,20 @@ async def test_request_returns_only_once_and_as_the_last_option(query, free_edge
     assert (location and URL(location).host) == expected_host
 
 
+async def test_last_redirect_skips_the_edges_that_have_filled_since_their_probes() -> None:
+    shares: dict[int, float | None] = {}
+    router = create_router(HOME, shares)
+    nodes = tuple(msgspec.structs.replace(node, viewer_egress_mbps=201) for node in NODES)
+    router.plan.directory = msgspec.structs.replace(router.plan.directory, nodes=nodes)
+    await router.select_edge(0, [HOME], is_last_redirect=True)
+    shares |= dict.fromkeys(EDGES, 0) | {9: 1.0}
+    requests = [SteeredRequest(router, URL("/v1/watch/a/frames?via=4&via=5"), 0, time.monotonic()) for _ in range(5)]
+    locations = await asyncio.gather(*(request.find_redirect(can_serve_here=False) for request in requests))
+    assert [URL(location).host for location in locations] == ["edge-9"] * 5
+
+
 @pytest.mark.xfail(reason="V3", strict=True)
-async def test_request_is_served_if_three_targets_in_succession_have_filled() -> None:
+async def test_request_is_served_if_its_third_target_has_filled_despite_the_reservation() -> None:
     router = create_router(HOME, dict.fromkeys(EDGES, 0) | {9: 1.0})
     steering = SteeredRequest(router, URL("/v1/watch/a/frames?via=4&via=5&via=6"), 0, time.monotonic())
     assert await steering.find_redirect(can_serve_here=False) is not None

@@ -119,14 +119,19 @@ class NetworkNode(ForwardingCore):
         answer = await self._send_probe(node, timeout_s)
         return None if answer is None or answer == handshake.NOT_READY_ANSWER else answer[0] / 255
 
-    async def _send_probe(self, node: int, timeout_s: float) -> bytes | None:
+    async def reserve_viewer_capacity(self, node: int, channel: int, timeout_s: float) -> bool | None:
+        answer = await self._send_probe(node, timeout_s, channel)
+        return None if answer is None else answer != handshake.NOT_READY_ANSWER and answer[0] > 0
+
+    async def _send_probe(self, node: int, timeout_s: float, reserved_channel: int = -1) -> bytes | None:
         if not 0 <= node < len(self.plan.directory.nodes):
             return None
         try:
             async with asyncio.timeout(timeout_s):
                 with contextlib.closing(await self._open_connection(node)) as connection:
                     exchange = Handshake(self._link_secret, self.state.get_node_name(node))
-                    await connection.write_all(exchange.create_hello(Hello(True, self.plan.index, 0)))
+                    hello = Hello(True, self.plan.index, reserved_channel + 1)
+                    await connection.write_all(exchange.create_hello(hello))
                     max_size = len(handshake.NOT_READY_ANSWER)
                     answer = await asyncio.get_running_loop().sock_recv(connection.socket, max_size)
             is_refused = not answer
@@ -239,6 +244,8 @@ class NetworkNode(ForwardingCore):
             return self.serve_management_connection is not None
         if hello.is_probe:
             free_share = 0 if self._viewer_load is None else self._viewer_load.get_free_share()
+            if hello.epoch and self._viewer_load and not self._viewer_load.reserve_capacity(hello.epoch - 1):
+                free_share = 0
             answer = bytes([math.ceil(255 * free_share)])
             await connection.write_all(answer if self.is_ready() else handshake.NOT_READY_ANSWER)
             return False

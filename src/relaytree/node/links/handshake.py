@@ -28,7 +28,7 @@ CHALLENGE_SIZE = NONCE_SIZE + PROOF_SIZE
 class Hello(NamedTuple):
     is_probe: bool
     target: int
-    epoch: int
+    epoch: int  # In a probe: 0, or 1 plus the channel for whose next viewer it reserves capacity.
     is_management: bool = False
 
 

@@ -11,7 +11,7 @@ import asyncio
 import heapq
 import math
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -41,6 +41,7 @@ _NETWORK_SHED_INTERVAL_S = 0.15
 _NETWORK_RECOVERY_DURATION_S = 60.0
 _NETWORK_DOUBLING_DURATION_S = 120.0
 _RATE_CHECK_INTERVAL_S = 0.5
+_RESERVATION_DURATION_S = RECOVERY_BOUND_S / 4  # For the viewer's round trips after a redirect.
 _RATE_TOLERANCE = 0.05  # A smaller relative difference between a received rate and the plan's is noise.
 
 
@@ -75,6 +76,9 @@ class ViewerCapacity:
         self._rate_time_s = -math.inf
         self.admitted_mbps = 0.0  # Of the streams.
         self._pending_mbps = 0.0  # Of the other allocations with `is_start_expected`.
+        # The expiry time and the rate of each request that another edge is redirecting here, and their total rate.
+        self._reservations = deque[tuple[float, float]]()
+        self._reserved_mbps = 0.0
         self._channel_allocations: dict[int, set[Allocation]] = {}
         self._rate_epoch: int | None = None  # The allocations have the rates of this epoch.
         self._allocations: dict[Allocation, None] = {}  # Oldest first.
@@ -118,14 +122,32 @@ class ViewerCapacity:
         is_network_full = self.admitted_mbps * (1 + 1 / max(len(self._allocations), 1)) > network_limit_mbps
         if is_network_full or self._find_full_cpu_reason(load, capacity) or self._find_shared_refusal(0.0):
             return 0.0
-        rate_mbps = self.admitted_mbps + self._pending_mbps
+        rate_mbps = self.admitted_mbps + self._compute_expected_mbps()
         declared_share = (rate_mbps + max(self._excess_mbps, 0.0)) / self._get_declared_limit_mbps()
         rate_share = max(declared_share, rate_mbps / network_limit_mbps)
         return min(max(1 - max(load / capacity, rate_share, self._pool.get_connection_share()), 0.0), 1.0)
 
     def is_oversubscribed(self, allocation: Allocation) -> bool:
         """Return whether `allocation` would be refused if all the requests that wait for their start preceded it."""
-        return self._find_shared_refusal(self._pending_mbps + allocation.rate_mbps, allocation.channel) is not None
+        rate_mbps = self._compute_expected_mbps() + allocation.rate_mbps
+        return self._find_shared_refusal(rate_mbps, allocation.channel) is not None
+
+    def add_reservation(self, channel: int) -> bool:
+        """Count one viewer of `channel` as waiting for its start, if it fits. That diverts only steered requests."""
+        self._update_rates()
+        _, rate_mbps = self._compute_costs(channel)
+        if self._find_shared_refusal(self._compute_expected_mbps() + rate_mbps, channel) is not None:
+            return False
+        self._reservations.append((time.monotonic() + _RESERVATION_DURATION_S, rate_mbps))
+        self._reserved_mbps = round(self._reserved_mbps + rate_mbps, 9)
+        return True
+
+    def remove_reservation(self, channel: int) -> None:
+        """Remove the oldest reservation for the rate of `channel`, if there is one."""
+        _, rate_mbps = self._compute_costs(channel)
+        if (reservation := next((each for each in self._reservations if each[1] == rate_mbps), None)) is not None:
+            self._reservations.remove(reservation)
+            self._reserved_mbps = round(self._reserved_mbps - rate_mbps, 9)
 
     def start_stream(self, allocation: Allocation) -> Refusal | None:
         """Take the rate of `allocation`, and its CPU capacity unless `acquire` has; or return why it does not fit."""
@@ -148,6 +170,12 @@ class ViewerCapacity:
             if not self._channel_allocations[allocation.channel]:
                 del self._channel_allocations[allocation.channel]
             self._count_allocation(allocation, -1)
+
+    def _compute_expected_mbps(self) -> float:
+        """Return the rate of the requests that wait for their start or have a reservation."""
+        while self._reservations and self._reservations[0][0] <= time.monotonic():
+            self._reserved_mbps = round(self._reserved_mbps - self._reservations.popleft()[1], 9)
+        return self._pending_mbps + (self._reserved_mbps if self._reservations else 0.0)
 
     def _add_allocation(self, allocation: Allocation) -> None:
         self._update_rates()

@@ -30,10 +30,19 @@ _SLOW_PROBE_DURATION_S = PROBE_TIMEOUT_S / 5
 
 # Takes an edge and a timeout. Returns the free share of that edge's viewer capacity, or None if it has failed.
 ProbeEdge = Callable[[int, float], Awaitable[float | None]]
+# Takes an edge, a channel and a timeout. Returns whether that edge holds capacity for a viewer; None if it is silent.
+ReserveCapacity = Callable[[int, int, float], Awaitable[bool | None]]
 
 
 class Router:
-    def __init__(self, plan: NodePlan, probe_edge: ProbeEdge, get_free_share: Callable[[], float]) -> None:
+    def __init__(
+        self,
+        plan: NodePlan,
+        probe_edge: ProbeEdge,
+        get_free_share: Callable[[], float],
+        reserve_capacity: ReserveCapacity,
+    ) -> None:
+        self._reserve_capacity = reserve_capacity
         self.plan, self._probe_edge, self._get_free_share = plan, probe_edge, get_free_share
         self.redirect_count = 0
         self._probes: dict[int, asyncio.Future[float | None]] = {}
@@ -99,8 +108,13 @@ class Router:
         await asyncio.sleep(PROBE_TIMEOUT_S)
         return await self._find_free_edge(channel, [edge], 0.0, {}) is not None
 
-    def record_redirect(self, channel: int, edge: int) -> None:
-        self.redirect_count += 1
+    async def reserve_capacity(self, channel: int, edge: int) -> bool:
+        """Return False if `edge` declares a limit and answers that one more viewer of `channel` exceeds it."""
+        if self.plan.directory.nodes[edge].viewer_egress_mbps is None:
+            return True
+        return await self._reserve_capacity(edge, channel, PROBE_TIMEOUT_S) is not False
+
+    def subtract_viewer_share(self, channel: int, edge: int) -> None:
         if edge in self._probes:
             rate_kbps, limit_kbps = self._get_rates_kbps(channel, edge)
             self._redirected_shares[edge] = self._redirected_shares.get(edge, 0.0) + rate_kbps / limit_kbps
@@ -168,27 +182,40 @@ class SteeredRequest:
         waited_ms = sum(parse_integer("waited_ms", text) for text in url.query.getall("waited_ms", []))
         waited_ms += len(self._visited_edges) * _REDIRECT_DURATION_MS
         self._arrival_time_s = arrival_time_s
+        self.has_used_all_redirects = len(self._visited_edges) == MAX_REDIRECT_COUNT
         # The promised time to an answer counts from the viewer's first request.
         self.start_time_s = self._arrival_time_s - min(waited_ms, _MAX_WAITED_MS) / 1000
         self.redirect_deadline_s = self.start_time_s + _MAX_WAITED_MS / 1000
 
     async def find_redirect(self, can_serve_here: bool, can_return: bool = True) -> str | None:
         """Return the URL of the request at a better edge, if there is one. `can_return` permits an edge in `via`."""
-        plan, visited_edges = self._router.plan, self._visited_edges
+        router, plan, visited_edges = self._router, self._router.plan, self._visited_edges
         is_late = time.monotonic() > self.redirect_deadline_s
-        if is_late or len(visited_edges) == MAX_REDIRECT_COUNT or (visited_edges and can_serve_here):
+        if is_late or self.has_used_all_redirects or (visited_edges and can_serve_here):
             return None
-        excluded_edges = visited_edges if can_serve_here else [*visited_edges, plan.index]
-        is_last_redirect = len(visited_edges) == MAX_REDIRECT_COUNT - 1
-        edge = await self._router.select_edge(self._channel, excluded_edges, is_last_redirect)
+        full_edges = [] if can_serve_here else [plan.index]
+        while (edge := await self._select_target(full_edges, can_return)) is not None:
+            # If a burst filled all the other edges, the request could use up its redirects before it returns.
+            if can_serve_here and not await router.confirm_capacity(self._channel, edge):
+                return None
+            router.subtract_viewer_share(self._channel, edge)
+            has_time = time.monotonic() + PROBE_TIMEOUT_S < self.redirect_deadline_s
+            http_url = plan.directory.nodes[edge].http_url
+            # The last target cannot redirect, and other edges may have filled it since its probe.
+            if not (self._is_last_redirect() and has_time) or await router.reserve_capacity(self._channel, edge):
+                url, waited_ms = self._url, round((time.monotonic() - self._arrival_time_s) * 1000)
+                query = "&".join(filter(None, [url.raw_query_string, f"via={plan.index}", f"waited_ms={waited_ms}"]))
+                router.redirect_count += 1
+                return f"{http_url}{url.raw_path}?{query}"
+            full_edges.append(edge)
+        return None
+
+    def _is_last_redirect(self) -> bool:
+        return len(self._visited_edges) == MAX_REDIRECT_COUNT - 1
+
+    async def _select_target(self, full_edges: list[int], can_return: bool) -> int | None:
+        router, plan, visited_edges = self._router, self._router.plan, self._visited_edges
+        edge = await router.select_edge(self._channel, [*visited_edges, *full_edges], self._is_last_redirect())
         if edge is None and visited_edges and can_return and plan.index not in visited_edges:
-            edge = await self._router.select_edge(self._channel, [plan.index], is_last_redirect)
-        if edge is None or edge == plan.index or edge not in plan.site_edges:
-            return None
-        # If a burst filled all the other edges, the request could use up its redirects before it returns.
-        if can_serve_here and not await self._router.confirm_capacity(self._channel, edge):
-            return None
-        url, waited_ms = self._url, round((time.monotonic() - self._arrival_time_s) * 1000)
-        query = "&".join(filter(None, [url.raw_query_string, f"via={plan.index}", f"waited_ms={waited_ms}"]))
-        self._router.record_redirect(self._channel, edge)
-        return f"{plan.directory.nodes[edge].http_url}{url.raw_path}?{query}"
+            edge = await router.select_edge(self._channel, full_edges, self._is_last_redirect())
+        return edge if edge != plan.index and edge in plan.site_edges else None

@@ -80,7 +80,9 @@ class SubscriptionService:
         self.subscriptions: dict[str, tuple[ChannelFeed, Viewer]] = {}
         self._data_plane, self._steered_count = data_plane, 0
         self._feeds: dict[int, ChannelFeed] = {}
-        self.router = Router(data_plane.plan, data_plane.probe_free_share, self.get_free_share)
+        self.router = Router(
+            data_plane.plan, data_plane.probe_free_share, self.get_free_share, data_plane.reserve_viewer_capacity
+        )
         self._invitations = Invitations(self.router, self._feeds, self.subscriptions)
         data_plane.set_viewer_load(self)
         data_plane.plan.stale_index_callbacks.append(self._discard_channels)
@@ -92,6 +94,8 @@ class SubscriptionService:
         channel = resolve_channel(self._data_plane, request.channel_name)
         if request.collection == "watch":
             steering = SteeredRequest(self.router, request.url, channel, protocol.get_arrival_time_s())
+            if steering.has_used_all_redirects:
+                self.capacity.remove_reservation(channel)
             can_serve_here = protocol.transport.refusal is None and self.get_free_share() > 0
             if (location := await steering.find_redirect(can_serve_here)) is not None:
                 return location
@@ -147,6 +151,9 @@ class SubscriptionService:
         data_plane = self._data_plane
         is_open = data_plane.is_ready() and not data_plane.is_draining() and data_plane.get_overload() is None
         return self.capacity.get_free_share() if is_open else 0.0
+
+    def reserve_capacity(self, channel: int) -> bool:
+        return self.get_free_share() > 0 and self.capacity.add_reservation(channel)
 
     def get_steered_share(self) -> float:
         return self._steered_count / max(len(self.subscriptions), 1)
