@@ -5,7 +5,18 @@ Found by the project's own runs. aiohttp cancels a handler when its connection c
 **Fix.** For a publisher's request, the loss of the connection ends the body, and takes effect when the handler has finished.
 **Cost.** This uses private attributes of aiohttp. A publisher that is killed inside a record is now logged as rejected.
 
-**Open.** Open GOPs still give decode errors at a join, and the other programs of a multiplex start at the reference stream's keyframe.
-Both need a filter for each viewer that changes the bytes; none was tried.
+**Second fix.** A new publisher's other videos began at the reference stream's first keyframe, so the previous publisher's viewers decoded them against the
+wrong pictures. The segmenter now discards each video up to its own first keyframe.
 
-**Test.** `tests/node/ingest/test_publisher_close.py`.
+**Open.** At a join or a takeover, an open GOP can give decode errors, and the other programs of a multiplex start at the reference stream's keyframe.
+
+**Attempt.** A prototype of a filter for each viewer blanked the pictures before a video's keyframe, and those with an earlier PTS. ffmpeg 5.1 decoded three joins
+of each stream. It showed the same pictures with and without the filter, all of them correct, so the filter was not added to the edge's shared output.
+
+| stream | error messages | with the filter |
+| --- | --- | --- |
+| open GOP, H.264 | 1 (`mmco: unref short failure`) | 1 |
+| open GOP, H.265 or MPEG-2 | 0 | 0 |
+| second program, H.264 | 44 to 142 | 0 |
+
+**Tests.** `tests/node/ingest/test_publisher_close.py`, `test_start_points.py`.

@@ -2,8 +2,8 @@
 
 A frame is a run of whole packets. A new one starts at each PES packet of the reference stream; see `mpegts_programs`.
 A keyframe starts with the PAT and the PMT, so a player can begin at any keyframe. They are repeated if the source did
-not send them there, and their continuity counters are renumbered accordingly. Video before the first keyframe is
-discarded, because the viewers of a previous publisher would decode it against the wrong pictures.
+not send them there, and their continuity counters are renumbered accordingly. Each video's pictures before its first
+keyframe are discarded, because the viewers of a previous publisher would decode it against the wrong pictures.
 """
 
 import math
@@ -37,6 +37,7 @@ class TransportStreamSegmenter:
         self._unclassified_packets = b""  # From the start of a picture whose headers are incomplete.
         self._payload = bytearray()
         self._is_keyframe = self._is_picture_start = self._has_started = False
+        self._has_keyframe_by_pid: dict[int, bool] = {}  # For the video streams that have begun a picture.
         self._table_deadline_s = math.inf
         self._segments: list[Segment] = []
 
@@ -81,11 +82,19 @@ class TransportStreamSegmenter:
             elif stream:
                 programs.record_input(now_s)
                 stream.expiry_s = now_s + SILENCE_TIMEOUT_S
-                if stream is programs.select_reference_stream(now_s):
+                is_reference = stream is programs.select_reference_stream(now_s)
+                is_starting = stream.detector.is_video and not self._has_keyframe_by_pid.get(pid)
+                if is_reference or is_starting:
                     headers, is_incomplete = stream.detector.read_headers(packets, offset)
                     if is_incomplete and can_wait:
                         break
-                    self._start_picture(stream, stream.detector.classify_picture(packet, headers, now_s))
+                    is_keyframe = stream.detector.classify_picture(packet, headers, now_s)
+                    if is_reference:
+                        self._start_picture(stream, is_keyframe)
+                    if is_starting:
+                        self._has_keyframe_by_pid[pid] = is_keyframe
+                        if is_keyframe:
+                            self._payload = bytearray(_remove_packets(bytes(self._payload), pid.__eq__))
             self._append_packets(packet)
             offset += PACKET_SIZE
         self._unclassified_packets = packets[offset:]
@@ -118,15 +127,26 @@ class TransportStreamSegmenter:
     def _emit_segment(self) -> None:
         payload = bytes(self._payload)
         if not self._has_started:
-            payload = b"".join(packet for packet in split_packets(payload) if not self._may_be_video(read_pid(packet)))
+            payload = _remove_packets(payload, self._may_be_video)
+        elif not all(self._has_keyframe_by_pid.values()):
+            payload = _remove_packets(payload, self._is_awaiting_keyframe)
         if payload:
             self._segments.append(Segment(payload, self._is_keyframe, self._is_picture_start))
         self._payload, self._is_keyframe, self._is_picture_start = bytearray(), False, False
 
+    def _is_awaiting_keyframe(self, pid: int) -> bool:
+        stream = self._programs.streams.get(pid)
+        return stream is not None and stream.detector.is_video and not self._has_keyframe_by_pid.get(pid)
+
     def _may_be_video(self, pid: int) -> bool:
-        if stream := self._programs.streams.get(pid):
-            return stream.detector.is_video
+        if pid in self._programs.streams:
+            return self._is_awaiting_keyframe(pid)
         return pid in _STREAM_PIDS and pid not in self._programs.tables and self._get_time_s() < self._table_deadline_s
+
+
+def _remove_packets(payload: bytes, is_removed: Callable[[int], bool]) -> bytes:
+    """Return `payload` without the packets for whose PID `is_removed` holds."""
+    return b"".join(packet for packet in split_packets(payload) if not is_removed(read_pid(packet)))
 
 
 def _compile_plain_run_pattern(table_pids: Iterable[int]) -> re.Pattern[bytes]:
