@@ -17,5 +17,6 @@
   each edge checks once: a stream ends if it is not live, its path is still slow, and no repair is pending. Waiting gaps are written then too.
   On real processes the ends at 75% came after 1.82 and 1.86 s.
 - **Cost.** `PathNotice` has one more optional field. A late stream that would have recovered after 2 s is ended.
-- **Remains.** At over about 90%, the queue is acted on after 1.2 s or more. The check then waits 0.8 s for an epoch that may have another route.
+- **Second fix.** At 92%, a second stream was [shed needlessly](K8-small-shortage-ends-most-streams.md) and ended after 3.3 s. In 12 runs, the last end now comes after 1.7 to 2.1 s.
+- **Remains.** If the first relief only just suffices, as at 88 to 90%, another stream is shed later and ends after up to 3.5 s. At over about 95%, the queue is acted on after 1.2 s or more. The check then waits 0.8 s for an epoch that may have another route.
 - **Test.** `tests/planning/test_shortages.py::test_end_behind_a_throttle_comes_within_two_seconds`.

@@ -12,6 +12,19 @@
 - **Regression, fixed.** With fewer trials, nodes reported fewer full links, and the planner drained a relay in a general shortage: 61% of the frames were live.
   A link now also counts as full while it cuts messages after a saturation.
 - **Cost.** `LagReport` has one more optional field.
-- **Remains.** The move's replay adds up to 0.3 s of queue, so at 85% still 2 to 6 streams end. Without a margin for the rate's variation, 2 of 41 throttled
+- **Second cause.** A lag is as old as the queue is long, so it keeps rising after a relief, and more streams were shed although the load already fitted.
+  The capacity also stayed too low for 0.8 s after the standby had returned its share of the trunk. Shedding now waits for bytes that were sent
+  after the load fell, and the earlier capacity applies until those samples have expired.
+
+| on the virtual clock | before | after |
+| --- | ---: | ---: |
+| ends in 12 runs of six streams, only trunk at 92%; 85%; 75% | 18; 35; 58 | 12; 25; 58 |
+| every edge at 90%, mean of 16 seeds: pairs ended, of about 147; served throughout | 38; 68% | 34; 71% |
+
+- **Tried and left out,** for edges at 90%, 8 seeds each. None changed the served share by more than its standard error of about 2 points, beside the fix:
+  no repair onto a full egress or above a measured peak; at a full ingress, shedding only from lagging links; ending that state when the ingress's rate falls;
+  shedding a join at a lag of 50 ms after its trial, at the child or at the sender.
+- **Remains.** About 28 pairs end in the first 3 s, because each child of a full relay sheds for itself, in whole channels of about 20% of its link.
+  At 75% of the only trunk, the move's replay adds 0.3 s of queue, which makes all streams late. Without a margin for the rate's variation, 2 of 41 throttled
   relays were taken for trunks. In `benchmarks.overload --case edges-throttle`, about 60% of the pairs stay served.
-- **Test.** `tests/planning/test_shortages.py::test_shortage_of_a_sixth_ends_at_most_a_third_of_the_streams`.
+- **Tests.** `test_shortage_of_a_sixth_ends_at_most_a_third_of_the_streams` and the next one, in `tests/planning/test_shortages.py`.

@@ -40,14 +40,20 @@ def throttle_only_path(level):
     return [sinks[0].close_time_s - start_time_s for sinks in requests if sinks[0].refusal]
 
 
-@pytest.mark.parametrize("level", [0.3, 0.6, 0.75, 0.85, pytest.param(0.92, marks=pytest.mark.xfail(reason="K26"))])
+@pytest.mark.parametrize(
+    "level", [0.3, 0.6, 0.75, 0.85, 0.92, pytest.param(0.9, marks=pytest.mark.xfail(reason="K26"))]
+)
 def test_end_behind_a_throttle_comes_within_two_seconds(level):
     assert max(throttle_only_path(level)) < RECOVERY_BOUND_S
 
 
-@pytest.mark.xfail(reason="K8")
 def test_shortage_of_a_sixth_ends_at_most_a_third_of_the_streams():
     assert len(throttle_only_path(0.85)) <= 2
+
+
+@pytest.mark.xfail(reason="K8")
+def test_shortage_of_a_quarter_ends_at_most_half_of_the_streams():
+    assert len(throttle_only_path(0.75)) <= 3
 
 
 @pytest.mark.parametrize(("level", "seed", "is_fair"), [(0.2, 3, False), (0.5, 1, True), (0.85, 1, True)])

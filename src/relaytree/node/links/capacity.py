@@ -10,6 +10,7 @@ from relaytree.model.sizing import KBIT_PER_BYTE
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
     CHECK_INTERVAL_S,
+    HEARTBEAT_INTERVAL_S,
     MAX_ADMISSION_LAG_S,
     MAX_LAG_S,
     MIN_QUEUE_DURATION_S,
@@ -25,6 +26,7 @@ _MIN_QUEUE_LAG_S = 0.3 * MAX_ADMISSION_LAG_S
 # These shares of a capacity stay free, so that a queue drains, and so that a replay causes none.
 _DRAIN_SHARE, _REPLAY_SHARE = 0.025, 0.25
 _MAX_DRAIN_SHARE = 0.5
+_RELIEF_DELAY_S = 3 * HEARTBEAT_INTERVAL_S  # For `Unsubscribe` to reach the sender, and for two heartbeats.
 # Trials may exceed a capacity by this share at first. It doubles with each `MIN_QUEUE_DURATION_S` without a queue.
 _TRIAL_SHARE = 0.1
 # A rate is that of a bottleneck if this many samples deviate from their mean by less than this share of it.
@@ -46,6 +48,7 @@ class CapacityEstimator:
     def __init__(self) -> None:
         self._samples: deque[_Sample] = deque(maxlen=_SAMPLE_COUNT + 1)  # The latest first.
         self._relieved_lag_s = 0.0  # The lag at which load was last shed from the present queue.
+        self._load_drop_time_s = -math.inf
         self.capacity_kbps = math.inf
         self._queued_kbps = self._peak_kbps = 0.0  # The rate of the latest queue, and the highest since then.
         self.load_kbps = self.lag_s = self.queue_duration_s = 0.0  # The load is the sum of the channels' mean rates.
@@ -107,6 +110,8 @@ class CapacityEstimator:
         samples, sample = self._samples, _Sample(now_s, received_size * KBIT_PER_BYTE, lag_s, load_kbps)
         if samples and not (samples[0].load_kbps or self.lag_s):
             samples.clear()
+        if samples and load_kbps < samples[0].load_kbps:
+            self.record_load_drop(now_s)
         samples.appendleft(sample)
         self.lag_s, self.load_kbps = lag_s, load_kbps
         if self.queue_start_s == math.inf:
@@ -140,6 +145,13 @@ class CapacityEstimator:
 
     def record_relief(self) -> None:
         self._relieved_lag_s = self.lag_s
+
+    def record_load_drop(self, now_s: float) -> None:
+        self._load_drop_time_s = now_s
+
+    def is_relief_pending(self, now_s: float) -> bool:
+        """Return whether the load fits, and `lag_s` is that of bytes which the sender queued before it did."""
+        return not self.is_short and now_s - self.lag_s < self._load_drop_time_s + _RELIEF_DELAY_S
 
     def is_valid(self, now_s: float) -> bool:
         return now_s < self.queue_time_s + RECOVERY_BOUND_S or self.has_recent_shortage(now_s)

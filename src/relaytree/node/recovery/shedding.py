@@ -187,7 +187,7 @@ class LoadShedder:
     def _shed_excess(self, estimator: CapacityEstimator, links: Iterable[IncomingLink], now_s: float) -> None:
         if not estimator.is_overloaded or estimator.queue_duration_s < OVERLAP_DURATION_S:
             return
-        if estimator.is_balanced and not estimator.is_severely_short:
+        if estimator.is_relief_pending(now_s) or (estimator.is_balanced and not estimator.is_severely_short):
             return
         node, upstreams, excess_kbps = self._node, self._sort_upstreams(links, now_s), estimator.compute_excess_kbps()
         if not estimator.has_collapsed:  # Older streams go only if the queue still grows without the new ones.

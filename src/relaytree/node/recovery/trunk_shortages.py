@@ -62,8 +62,11 @@ class TrunkShortageDetector:
             lost_kbps = move.min_link_kbps - link.capacity.compute_recent_rate_kbps()
             # The node's other links could have taken that rate at its own ingress.
             lost_kbps -= max(0.0, self._sum_other_rates_kbps(link) - move.other_links_kbps)
-            move.is_trunk_short |= lost_kbps > _MIN_LOST_SHARE * min(move.moved_kbps, move.link_kbps)
-        if move.is_trunk_short and now_s < move.time_s + TRIAL_DURATION_S:  # The standby returns what it has taken.
+            if not move.is_trunk_short and lost_kbps > _MIN_LOST_SHARE * min(move.moved_kbps, move.link_kbps):
+                move.is_trunk_short = True
+                link.capacity.record_load_drop(now_s)
+        # The standby returns the rate that it has taken, but the estimator's samples show that loss for longer.
+        if move.is_trunk_short and now_s < move.time_s + 2 * TRIAL_DURATION_S:
             link.capacity.capacity_kbps = max(link.capacity.capacity_kbps, move.link_kbps)
         for standby in move.standbys & node.incoming_links.keys() if move.is_trunk_short else ():
             node.send_to_parent(node.incoming_links[standby], LagReport(0, False, node.get_path(link.source)[0]))
