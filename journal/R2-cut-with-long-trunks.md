@@ -52,4 +52,4 @@ replay's deadline saved none of the traced cuts, and was dropped.
 **Cost.** The shorter deferral raised the lost frames of the first 300 cuts from 1,853 to 2,359.
 
 **Remains.** With seed 3101, which passed before these changes, the requests circle among the four edges of one site until the stream ends. That is
-the slow search of [R12](R12-repair-was-refused.md), and is expected to fail.
+the slow search of [R12](R12-repair-was-refused.md), and depends on the timing: after unrelated changes, none of the 300 cuts ended a stream.

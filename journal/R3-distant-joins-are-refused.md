@@ -12,9 +12,12 @@
   190 ms. A site that is over 140 ms from a channel's origin now has standing headroom for a burst of 32 viewers. Both cases then refused
   none (local clusters, one run each).
 - **Its cost.** Such a site pays for up to about 50 channels on its join path, even when it is idle. Curlew has none.
-- **Remains.** A larger burst is refused once. Over a 510 ms path, the epoch and the request take 2 x 1.02 s, so only a standing
-  reservation for every channel would serve it. Between 190 and about 380 ms, temporary rate on the open backup links would; it was not built.
-- **Test.** `test_distant_joins_beyond_the_headroom_are_served` in `tests/planning/test_long_paths.py`, and an expected failure for the rest.
+- **Third fix.** In a larger burst, the epoch arrived while the join waited on the backup path, whose headroom that epoch had removed. Such a join now
+  returns to a long primary link whose join limit has risen, if the time suffices. Of 9,216 simulated joins in sites of 1 to 5 edges at 100 to 350 ms,
+  581 are refused instead of 958, and none in sites of up to 2 edges.
+- **Remains.** In the traced refusals, the epoch chose a new gateway, whose link first needed its handshake. Over a 510 ms path, the epoch and the request take 2 x 1.02 s, so only a standing
+  reservation for every channel would serve it. Up to about 380 ms, keeping such joins on open links would; it was not built.
+- **Test.** The two with `distant` in their names in `tests/planning/test_long_paths.py`. The burst with three edges is expected to fail.
 
 An independent tester (a model) measured a small, sparsely watched network with one site at 150 ms, once: its bill rose from 10.6 to 30.7,
 probably by this standing headroom. That of a ring of 15 ms trunks rose by 7%.

@@ -99,11 +99,11 @@ def test_step_of_the_origins_clock_among_lost_frames_ends_no_stream(step_s):
     assert [(sink.refusal, len(sink.gaps)) for sink in sinks] == [(None, 1)]
 
 
-@pytest.mark.xfail(reason="R3", strict=True)
-def test_distant_burst_beyond_the_standing_headroom_is_served():
-    cluster = start_cluster([2], [create_trunk(0, 1, delay_ms=320)], channel_count=64, bitrate_kbps=200)
-    cluster.control_delays_s[1:] = [0.32] * 2
-    requests = [cluster.add_viewers(channel, 1 + channel % 2) for channel in range(64)]
+@pytest.mark.parametrize("edge_count", [2, pytest.param(3, marks=pytest.mark.xfail(reason="R3", strict=True))])
+def test_distant_burst_beyond_the_standing_headroom_is_served(edge_count):
+    cluster = start_cluster([edge_count], [create_trunk(0, 1, delay_ms=320)], channel_count=64, bitrate_kbps=200)
+    cluster.control_delays_s[1:] = [0.32] * edge_count
+    requests = [cluster.add_viewers(channel, 1 + channel % edge_count) for channel in range(64)]
     cluster.network.run_for(3.0)
     assert not any(sink.refusal for sinks in requests for sink in sinks)
 

@@ -218,7 +218,10 @@ class UpstreamManager:
         candidate, loss_time_s = channel.candidate, channel.loss_time_s
         # A repair that is still pending yields to a new primary parent, whose path is shorter.
         is_overdue = loss_time_s is not None and self._node.clock() >= loss_time_s + timing.MAX_RETRY_DELAY_S
-        if is_overdue and candidate is not None and parents[0] not in (channel.parents[0], candidate.link.source):
+        if candidate is not None and (
+            (is_overdue and parents[0] not in (channel.parents[0], candidate.link.source))
+            or self._is_backup_join_superseded(candidate, parents[0])
+        ):
             self.close_upstream(candidate)
         if parents[0] != channel.parents[0] and channel.slowdown_deadline_s < math.inf:
             self._shorten_replay(channel)
@@ -227,6 +230,24 @@ class UpstreamManager:
         channel.parents = parents
         self.allow_retry(channel)
         channel.retry_count = retry_count
+
+    def _is_backup_join_superseded(self, candidate: Upstream, primary: int) -> bool:
+        """Return whether the new epoch has raised the join limit of a long link from `primary` for a reported join.
+
+        That epoch also takes the join headroom from the backup path, whose refusal would cost a further round trip.
+        """
+        node, channel = self._node, candidate.channel
+        link, row = node.incoming_links.get(primary), node.plan.incoming_links.get(primary)
+        if link is None or row is None or link is candidate.link or not link.is_reachable:
+            return False
+        round_trip_s = 2 * row.fixed_delay_ms / 1000
+        remaining_s = channel.watch_time_s + timing.ADMISSION_TIMEOUT_S - node.clock()
+        return (
+            candidate.kind is RequestKind.JOIN
+            and channel.is_join_slow
+            and row.join_limit_kbps >= link.row.join_limit_kbps + candidate.rate_kbps  # `link.row` is the former one.
+            and timing.JOIN_REPORT_DELAY_S <= round_trip_s < remaining_s - timing.MIN_RETRY_DELAY_S
+        )
 
     def _shorten_replay(self, channel: Channel) -> None:
         """Live frames wait for a replay until its deadline, which counts from the loss and not from the slowdown."""
