@@ -87,6 +87,23 @@ async def test_backup_publisher_continues_when_the_main_one_disconnects(origin, 
     await wait_until(lambda: get_payloads(origin.data_plane) == [b"main", b"last", b"keyframe", b"next"])
 
 
+async def test_replacement_of_the_main_publisher_inserts_no_frames_of_the_backup(origin, send_put):
+    main_reader, main = await send_put(ENDLESS_BODY, encode_record(RecordKind.FRAME, b"main"))
+    await wait_until(lambda: get_payloads(origin.data_plane))
+    _, backup = await send_put(ENDLESS_BODY, encode_record(RecordKind.FRAME, b"keyframe", flags=1), "&role=backup")
+    await asyncio.sleep(0.05)
+    main.write(encode_record(RecordKind.FRAME, b"last"))
+    await wait_until(lambda: len(get_payloads(origin.data_plane)) == 2)
+    _, replacement = await send_put(ENDLESS_BODY)
+    await asyncio.sleep(0.05)
+    backup.write(encode_record(RecordKind.FRAME, b"next"))
+    await asyncio.sleep(0.05)
+    replacement.write(encode_record(RecordKind.FRAME, b"new"))
+    await wait_until(lambda: b"new" in get_payloads(origin.data_plane))
+    assert get_payloads(origin.data_plane) == [b"main", b"last", b"new"]
+    assert (await main_reader.readline()).split()[1] == b"409"
+
+
 class SimulatedInput:
     """Each payload is the publisher's role and the index of the frame."""
 

@@ -136,12 +136,9 @@ class PublishingService:
         publication.first_frame_callback = partial(self._start_publication, channel, role)
         try:
             async with publication.timeout:
-                # An encoder can take seconds until its first frame, and that silence would cause a failover.
-                if (
-                    definition.backup_origin is None
-                    or replaced is None
-                    or not channel_input.is_sending(replaced, time.monotonic())
-                ):
+                # An encoder can take seconds until its first frame, and that silence would cause a takeover.
+                has_standby = definition.backup_origin is not None or len(channel_input.publishers) > 1
+                if not has_standby or replaced is None or not channel_input.is_sending(replaced, time.monotonic()):
                     self._start_publication(channel, role)
                 await read_body(request.content, publication)
         except TimeoutError:
