@@ -46,6 +46,13 @@ class HandoverCancellation(NamedTuple):
     final_sequence: int
 
 
+class SuccessorStatus(NamedTuple):
+    """The leader's latest probes of what a change of origin depends on."""
+
+    unresponsive_origins: frozenset[int] = frozenset()
+    verified_trunks: frozenset[tuple[int, int]] | None = None  # None: nothing is probed, as in an estimate.
+
+
 class OriginState(NamedTuple):
     """What the planner knows about one origin of one channel."""
 
@@ -61,6 +68,7 @@ class OriginState(NamedTuple):
     is_limited: bool = False  # Some edges with viewers have no path from it.
     is_required: bool = False  # Of the active origin: its successor would not serve all of its viewers.
     has_canceled_handover: bool = False  # It has published frames after `final_sequence`.
+    has_unverified_trunks: bool = False  # Of the active origin: its successor's routes use a trunk that may be cut.
 
 
 def select_successor(
@@ -95,7 +103,8 @@ def select_assignment(
     is_silent = active.has_publisher is False
     is_required = active.is_required and not (is_silent or active.is_failing)
     if current.handover_epoch and active.final_sequence is not None:
-        is_complete = ((is_ready and not is_required) or is_silent) and not active.has_canceled_handover
+        is_replaceable = is_ready and not (is_required or active.has_unverified_trunks)
+        is_complete = (is_replaceable or is_silent) and not active.has_canceled_handover
         if node is not None and (is_complete or active.is_lost or (is_ready and active.is_failing)):
             return assign_node(node, active.final_sequence)
         return assign_node(current.node, active.final_sequence, is_blocked=is_required)

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from relaytree.model.credentials import Credential
 from relaytree.model.directives import CapacityChange, Directives
 from relaytree.model.node_plan import NO_NODE, OriginStart
-from relaytree.model.origin_assignment import OriginAssignment
+from relaytree.model.origin_assignment import OriginAssignment, SuccessorStatus
 from relaytree.model.plan import Plan, Table, compute_pair_keys, compute_table_keys, create_empty_plan
 from relaytree.model.plan_delta import PlanDelta
 from relaytree.model.rate_requests import Purpose, RateRequest
@@ -299,6 +299,13 @@ class PlanningEngine:
         if start is None or start.incarnation != incarnation:
             self._incarnations[node] = incarnation
             self.request_epoch()
+
+    def set_successor_status(self, status: SuccessorStatus) -> None:
+        self._has_origin_report |= self._failover.record_successor_status(status)
+
+    def find_handover_trunks(self) -> frozenset[tuple[int, int]]:
+        """Return the idle trunks whose probes the offered and running handovers wait for."""
+        return self._failover.find_handover_trunks()
 
     def request_epoch(self) -> None:
         """Make the next `compute_plan` return an epoch, even if nothing changes."""

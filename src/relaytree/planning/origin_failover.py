@@ -3,18 +3,31 @@
 import math
 from collections.abc import Iterable, Mapping, Set
 from functools import cache, partial
+from itertools import filterfalse
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from relaytree.model.origin_assignment import OriginAssignment, OriginState, select_assignment, select_successor
+from relaytree.model.origin_assignment import (
+    OriginAssignment,
+    OriginState,
+    SuccessorStatus,
+    select_assignment,
+    select_successor,
+)
 from relaytree.model.plan import Plan, compute_pair_keys, compute_table_keys
 from relaytree.model.reports import NodeReport
 from relaytree.model.topology import DEFAULT_DELAY_BOUND_MS, Topology
 from relaytree.planning.failures.slow_links import MIN_RETENTION_S
-from relaytree.planning.origin_moves import MoveCondition, compute_tree_delay_ms, move_channels, try_moves
+from relaytree.planning.origin_moves import (
+    MoveCondition,
+    compute_tree_delay_ms,
+    find_tree_trunks,
+    move_channels,
+    try_moves,
+)
 from relaytree.planning.planner import Planner
 from relaytree.planning.routing.refusals import find_unserved_pairs
 from relaytree.planning.tables.state import WATCHED
@@ -67,6 +80,35 @@ class OriginFailover:
         self._conflicting_channels: set[int] = set()
         self._shed_sources: dict[int, tuple[int, ...]] = {}  # By reporting node.
         self._return_times_s: dict[int, float] = {}  # By channel: until when a shortage does not move it again.
+        self._successor_status = SuccessorStatus()
+        # By channel with an offered or running handover: the idle trunks that the successor's routes use.
+        self._handover_trunks: dict[int, set[tuple[int, int]]] = {}
+        self._accepted_channels: dict[int, set[int]] = {}  # By origin.
+
+    def record_successor_status(self, status: SuccessorStatus) -> bool:
+        """Record `status`, and return whether it can change an assignment."""
+        old_status, self._successor_status = self._successor_status, status
+        return status.unresponsive_origins != old_status.unresponsive_origins
+
+    def find_handover_trunks(self) -> frozenset[tuple[int, int]]:
+        """Return the trunks that handovers require in `SuccessorStatus.verified_trunks`."""
+        self._handover_trunks = {
+            index: trunks
+            for index, trunks in self._handover_trunks.items()
+            if (each := self.assignments.get(index)) is not None and (each.is_offered or each.handover_epoch)
+        }
+        return frozenset[tuple[int, int]]().union(*self._handover_trunks.values())
+
+    def _has_unverified_trunks(self, index: int) -> bool:
+        if (verified_trunks := self._successor_status.verified_trunks) is None:
+            return False
+        if index in self._handover_trunks:
+            return not self._handover_trunks[index] <= verified_trunks
+        # An earlier leader made the offer, and verified the trunks if the handover has begun.
+        return index in self.assignments and self.assignments[index].is_offered
+
+    def _has_untried_offers(self) -> bool:
+        return any(each.is_offered and index not in self._handover_trunks for index, each in self.assignments.items())
 
     def record_shedding(self, report: NodeReport) -> bool:
         """Record `report.shed_sources` of any node, and return whether it has newly shed streams of an origin."""
@@ -99,6 +141,8 @@ class OriginFailover:
         old_channels = self._published_channels[report.node] if was_current else None
         self._reports[report.node] = report
         self._published_channels[report.node] = channels = frozenset(report.published_channels)
+        # An acceptance that waited for a probe would miss its keyframe, so the successor must repeat it.
+        self._accepted_channels[report.node] = set(filterfalse(self._has_unverified_trunks, report.accepted_handovers))
         return channels != old_channels or bool(report.final_sequences or report.accepted_handovers)
 
     def keep_active_origins(self, old_topology: Topology, topology: Topology) -> None:
@@ -132,7 +176,9 @@ class OriginFailover:
 
     def is_update_due(self, inputs: OriginInputs) -> bool:
         """Return whether the origins' reports can change an assignment."""
-        return bool(self._find_changes(inputs) or self._find_cut_off_channels(inputs).keys() - self._tried_channels)
+        return self._has_untried_offers() or bool(
+            self._find_changes(inputs) or self._find_cut_off_channels(inputs).keys() - self._tried_channels
+        )
 
     def replace_failed_origins(self, inputs: OriginInputs) -> None:
         """Move the channels of origins that are lost or silent. Precedes `Planner.update_availability`."""
@@ -150,6 +196,7 @@ class OriginFailover:
         has_moved = bool(self._move_failing_channels(inputs) | self._move_shed_channels(inputs))
         old_limited_channels = self._limited_channels
         self._update_limited_channels(inputs)
+        self._has_other_changes |= self._has_untried_offers()
         if self._has_other_changes or self._is_retry_due or self._limited_channels != old_limited_channels:
             has_moved |= self._advance_handovers(inputs)
         self._is_retry_due = self._has_other_changes = False
@@ -164,12 +211,18 @@ class OriginFailover:
         is_lost = node in inputs.lost_nodes or inputs.planner.network.topology.nodes[node].is_removed
         report, has_publisher, final_sequence, has_accepted = self._reports.get(node), None, None, False
         if report is not None and _is_report_current(report, inputs.plan):
-            has_publisher, has_accepted = index in self._published_channels[node], index in report.accepted_handovers
+            has_publisher = index in self._published_channels[node]
+            has_accepted = index in self._accepted_channels[node] and not self._has_unverified_trunks(index)
             final_sequence = report.final_sequences.get(index) if report.epoch >= current.handover_epoch else None
+        # Its report may be old. Streams that a fault has interrupted have no better alternative.
+        is_interrupted = current.node in inputs.lost_nodes or fields.get("is_failing")
+        if node != current.node and node in self._successor_status.unresponsive_origins and not is_interrupted:
+            has_publisher = None
         if current.is_closed and node in inputs.drained_nodes:
             has_publisher = False
         fields = {"is_limited": index in self._limited_channels, "is_required": current.is_blocked, **fields}
         fields["has_canceled_handover"] = report is not None and index in report.canceled_handovers
+        fields["has_unverified_trunks"] = self._has_unverified_trunks(index)
         values = is_lost, node in inputs.drained_nodes, has_publisher, final_sequence, has_accepted
         return OriginState(*values, **fields if node == current.node else {})
 
@@ -348,12 +401,26 @@ class OriginFailover:
         blocked = completed.keys() - try_moves(inputs.planner, completed, _is_lossless, is_kept=True)
         if failovers := {index: node for index, node in origins.items() if index not in completed}:
             move_channels(inputs.planner, failovers)
-        if any(each.is_offered and not old[index].is_offered for index, each in changes.items()):
+        assignments = self.assignments | changes
+        offered = {index for index, each in assignments.items() if each.is_offered}
+        has_new_offer = any(index in offered and not old[index].is_offered for index in changes)
+        if has_new_offer or (offered and (self._is_retry_due or self._has_untried_offers())):
             # The handovers that are under way need their capacity too.
-            assignments = self.assignments | changes
             indexes = [index for index, each in assignments.items() if each.is_offered or each.handover_epoch]
-            successors = self._find_successors(inputs, indexes)
-            blocked |= successors.keys() - try_moves(inputs.planner, successors, _is_lossless, is_kept=False)
+            blocked |= self._try_handovers(inputs, self._find_successors(inputs, indexes), offered)
         changes |= {index: self._select_assignment(inputs, index, is_required=True) for index in blocked}
         self._store_changes(inputs, changes)
         return bool(origins.keys() - blocked)
+
+    def _try_handovers(self, inputs: OriginInputs, successors: Mapping[int, int], offered: Set[int]) -> set[int]:
+        """Record the trunks that the channels `offered` require. Return the channels that would lose a viewer."""
+        network = inputs.planner.network
+        used_trunks = {trunk for index in successors for trunk in find_tree_trunks(network, index)}
+        used_trunks |= {(target, source) for source, target in used_trunks}  # A child reports the cut of these.
+
+        def check_move(channel: int, was_served: NDArray[np.bool_], is_served: NDArray[np.bool_]) -> bool:
+            if channel in offered:
+                self._handover_trunks[channel] = find_tree_trunks(network, channel) - used_trunks
+            return _is_lossless(channel, was_served, is_served)
+
+        return successors.keys() - try_moves(inputs.planner, successors, check_move, is_kept=False)

@@ -79,6 +79,14 @@ def compute_tree_delay_ms(network: Network, channel: int) -> float:
     return float(delays_ms.max())
 
 
+def find_tree_trunks(network: Network, channel: int) -> set[tuple[int, int]]:
+    """Return the source and target sites of the active branches of `channel` that cross a trunk."""
+    state, sites = network.state, network.state.nodes["site"]
+    nodes = np.flatnonzero((state.flags[channel, : len(state.nodes)] & ACTIVE != 0) & state.nodes["is_edge"])
+    sources, targets = sites[state.parents[channel, nodes]], sites[nodes]
+    return set(zip(sources[sources != targets].tolist(), targets[sources != targets].tolist(), strict=True))
+
+
 def _find_served_edges(network: Network, channels: NDArray[Any]) -> NDArray[np.bool_]:
     flags = network.state.flags[channels, : len(network.state.nodes)]
     return np.asarray((flags & ACTIVE != 0) & (flags & REQUESTED != 0))

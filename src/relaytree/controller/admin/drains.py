@@ -7,9 +7,10 @@ import msgspec
 import numpy as np
 
 from relaytree.controller.admin import names
+from relaytree.controller.planner.report_table import DemandRows
 from relaytree.model.directives import Directives
 from relaytree.model.errors import InputError
-from relaytree.model.plan import Plan
+from relaytree.model.plan import Plan, find_refused_pairs
 from relaytree.model.reports import NodeReport
 from relaytree.model.route_senders import find_route_senders
 from relaytree.model.topology import Topology
@@ -192,6 +193,45 @@ def describe_remaining_channels(
     if active_channels and (count := reports[origin].child_subscription_count):
         return f"{plan.topology.nodes[origin].name} still serves {count} child subscriptions", False
     return None, False
+
+
+class SuccessorConfirmations:
+    """Waits until each edge receives the channels that a drained origin could take back from their active origins.
+
+    A pair that has confirmed once is not checked again, nor is a later join, or an audience in flux would never pass.
+    """
+
+    def __init__(self) -> None:
+        # By target: the assignment epochs of its channels, and their unconfirmed (channel, edge) pairs.
+        self._pending: dict[DrainTarget, tuple[dict[int, int], set[tuple[int, int]]]] = {}
+
+    def describe_unconfirmed_edges(
+        self, plan: Plan, target: DrainTarget, reports: Mapping[int, NodeReport], demand: DemandRows
+    ) -> str | None:
+        epochs = {
+            index: plan.origin_assignments[index].epoch
+            for node in (target.nodes & reports.keys()) - plan.lost_nodes
+            for index in reports[node].published_channels
+            if index in plan.origin_assignments and plan.get_active_origin(index) not in target.nodes
+        }
+        is_affected = np.isin(demand.channels, list(epochs)) & ~np.isin(demand.edges, [*target.nodes, *plan.lost_nodes])
+        channels, edges = demand.channels[is_affected], demand.edges[is_affected]
+        is_admitted = ~find_refused_pairs(plan, channels, edges)
+        pairs = {
+            (channel, edge)
+            for channel, edge in zip(channels[is_admitted].tolist(), edges[is_admitted].tolist(), strict=True)
+            if (report := reports.get(edge)) is None
+            or report.epoch < epochs[channel]
+            or channel in report.unserved_channels
+        }
+        old_epochs, old_pairs = self._pending.pop(target, ({}, set()))
+        pairs = {pair for pair in pairs if pair in old_pairs or old_epochs.get(pair[0]) != epochs[pair[0]]}
+        if epochs:
+            self._pending[target] = epochs, pairs
+        if not pairs:
+            return None
+        edge_names = _format_nodes(plan.topology, sorted({edge for _, edge in pairs}))
+        return f"{edge_names} did not yet receive every channel from its new origin"
 
 
 def find_dependent_sites(plan: Plan, target: DrainTarget) -> list[int]:

@@ -65,6 +65,7 @@ class AdminApi:
         self._health_monitor = health_monitor
         self._config, self._settings = config, settings
         self._replica, self._billed_log, self._service = replica, billed_log, service
+        self._successor_confirmations = drains.SuccessorConfirmations()
         self._change_lock, self._estimate_lock = asyncio.Lock(), asyncio.Lock()
         self._event_lock = asyncio.Lock()  # The estimate of an event includes every earlier one.
 
@@ -197,6 +198,9 @@ class AdminApi:
         watched_channels = np.flatnonzero(np.bincount(demand.channels[~np.isin(demand.edges, list(target.nodes))]))
         arguments = self._replica.get_reports(), set(watched_channels.tolist()), progress
         obstacle = await asyncio.to_thread(drains.find_obstacle, plan, target, *arguments)
+        if obstacle[0] is None:
+            describe_edges = self._successor_confirmations.describe_unconfirmed_edges
+            obstacle = await asyncio.to_thread(describe_edges, plan, target, arguments[0], demand), False
         if obstacle[0] is None and (channels := drains.list_unclosed_channels(plan, target, arguments[0])):
             try:
                 await self._replica.planning.submit_change(WorkerState.close_channels, channels)

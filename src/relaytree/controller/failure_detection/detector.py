@@ -26,6 +26,7 @@ from typing import NamedTuple
 from relaytree.controller.failure_detection.crash_checks import CrashChecks
 from relaytree.controller.failure_detection.probe_router import ProbeRouter, ProbeState
 from relaytree.controller.failure_detection.site_partitions import SitePartitions
+from relaytree.controller.failure_detection.successor_checks import SuccessorChecks
 from relaytree.controller.failure_detection.timeout_scales import SitePair, TimeoutScales
 from relaytree.controller.timing import (
     DATA_PROBE_TIMEOUT_S,
@@ -121,6 +122,7 @@ class FailureDetector:
         self._blocked_reporters: set[int] = set()
         self._partitions = SitePartitions(self._start_data_probe, self._choose_remote_witness, self._is_in_service)
         self.crash_checks = CrashChecks(self._start_witness_probe)
+        self.successor_checks = SuccessorChecks(self._start_origin_ping, self._start_trunk_probe)
         self._has_new_suspicion = False
         self._readdressed_nodes: set[int] = set()  # They listen on their old address until they restart.
         self._first_connection_deadlines_s: dict[int, float] = {}
@@ -151,6 +153,7 @@ class FailureDetector:
             if old.address != new.address:
                 self._readdressed_nodes.add(node)
         self._topology = topology
+        self.successor_checks.set_topology(topology)
         self._unchecked_trunks, self._check_probes, self._check_investigations = [], {}, {}
         self._detour_checks = {}
         self._source_sites = [[] for _ in topology.sites]
@@ -200,6 +203,7 @@ class FailureDetector:
 
         A new leader continues the running investigations, so its evidence is no older than any other leader's.
         """
+        self.successor_checks.clear_results(now_s)
         if MIN_LEADER_SILENCE_S <= leader_silence_s <= MAX_LEADER_SILENCE_S:
             self.set_lost(lost_nodes, lost_trunks)
             self.advance_probes(now_s)
@@ -481,6 +485,17 @@ class FailureDetector:
 
     def _start_ping(self, node: int, now_s: float) -> ProbeState:
         return self._router.start_probe(node, None, PING_TIMEOUT_S * self._scales.get_scale(node), now_s)
+
+    def _start_origin_ping(self, node: int, now_s: float) -> ProbeState:
+        return self._router.start_probe(node, None, TRUNK_CHECK_TIMEOUT_S, now_s)
+
+    def _start_trunk_probe(self, trunk: SitePair, now_s: float) -> ProbeState | None:
+        if trunk not in self._trunk_delays_s:  # The epoch that adds it is not saved yet.
+            return None
+        peer, prober = map(self._choose_node, trunk)
+        if peer is None or prober is None:
+            return None
+        return self._start_data_probe(prober, peer, now_s, TRUNK_CHECK_TIMEOUT_S)
 
     def _start_witness_probe(self, peer: int, now_s: float) -> ProbeState | None:
         witness = self._choose_witness(self._topology.nodes[peer].site, excluded_site=None)

@@ -25,6 +25,7 @@ from relaytree.model.credentials import Credential, SignedCredentials, merge_cre
 from relaytree.model.errors import OperationError
 from relaytree.model.lost_epochs import EpochSkip
 from relaytree.model.node_plan import OriginStart
+from relaytree.model.origin_assignment import SuccessorStatus
 from relaytree.model.plan import Plan
 from relaytree.model.plan_delta import PlanDelta, compute_snapshot, encode_delta
 from relaytree.model.topology import Topology
@@ -71,6 +72,8 @@ class PlanningLoop:
         self._new_reports = ReportTable()
         self.partitioned_nodes: frozenset[int] = frozenset()  # Empty on a follower.
         self._crashed_nodes: frozenset[int] = frozenset()
+        self.handover_trunks: frozenset[tuple[int, int]] = frozenset()  # Empty without a running engine.
+        self._successor_status = SuccessorStatus(verified_trunks=frozenset())
         self._lost: Lost = (frozenset(), frozenset())
         self._origin_incarnations: dict[int, int] = {}
         self._epoch_requests: list[asyncio.Future[int | None]] = []
@@ -136,6 +139,11 @@ class PlanningLoop:
     def set_crashed_nodes(self, nodes: frozenset[int]) -> None:
         if nodes != self._crashed_nodes:
             self._crashed_nodes = nodes
+            self._has_input.set()
+
+    def set_successor_status(self, status: SuccessorStatus) -> None:
+        if status != self._successor_status:
+            self._successor_status = status
             self._has_input.set()
 
     def set_verdict_likely(self, is_verdict_likely: bool) -> None:
@@ -314,11 +322,12 @@ class PlanningLoop:
                     self.credentials,
                     partitioned_nodes=self.partitioned_nodes,
                     crashed_nodes=self._crashed_nodes,
+                    successor_status=self._successor_status,
                 )
                 included_requests += self._epoch_requests
                 self._origin_incarnations, self._epoch_requests = {}, []
                 start_time_s = time.monotonic()
-                entry, delay_s = await worker.call(WorkerState.run_step, inputs)
+                entry, delay_s, self.handover_trunks = await worker.call(WorkerState.run_step, inputs)
                 self.planning_time_s += time.monotonic() - start_time_s
                 if entry is None:
                     await self._wait_for_input(delay_s)
@@ -329,7 +338,7 @@ class PlanningLoop:
                     self._may_start_engine = False
                     return
         finally:
-            self._is_engine_running = False
+            self._is_engine_running, self.handover_trunks = False, frozenset()
             self._stopped_engine_count += 1
             _resolve_requests(included_requests, None)
 

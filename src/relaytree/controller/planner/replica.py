@@ -183,6 +183,8 @@ class PlannerReplica:
         detector = self._detector
         self.planning.set_verdict_likely(detector.is_verdict_likely(now_s))
         self.planning.set_partitioned_nodes(detector.partitioned_nodes)
+        status = detector.successor_checks.check_successors(self.planning.handover_trunks, now_s)
+        self.planning.set_successor_status(status)
         self.planning.set_crashed_nodes(detector.crash_checks.crashed_nodes)
         lost = detector.lost_nodes, detector.lost_trunks
         if lost != self._published_lost:

@@ -27,6 +27,7 @@ from relaytree.model.control_messages import SequencedReport
 from relaytree.model.credentials import Credential
 from relaytree.model.directives import Directives
 from relaytree.model.errors import InputError
+from relaytree.model.origin_assignment import SuccessorStatus
 from relaytree.model.plan import Plan, create_empty_plan
 from relaytree.model.plan_delta import apply_delta, compute_delta, decode_delta, encode_delta
 from relaytree.model.topology import Topology
@@ -50,11 +51,13 @@ class PlanningInputs:
     credentials: tuple[Credential, ...] = ()
     partitioned_nodes: frozenset[int] = frozenset()
     crashed_nodes: frozenset[int] = frozenset()
+    successor_status: SuccessorStatus = field(default_factory=SuccessorStatus)
 
 
 class StepResult(NamedTuple):
     entry: bytes | None  # The next epoch.
     delay_s: float  # Until the next step is due, if no input arrives.
+    handover_trunks: frozenset[tuple[int, int]] = frozenset()  # To be probed for `PlanningInputs.successor_status`.
 
 
 class WorkerState:
@@ -125,6 +128,7 @@ class WorkerState:
     def run_step(self, inputs: PlanningInputs) -> StepResult:
         engine, entry = self.engine, None
         assert engine is not None and self.plan is not None
+        engine.set_successor_status(inputs.successor_status)
         self._feed_reports(engine, inputs.reports)
         engine.add_credentials(inputs.credentials)
         if inputs.lost is not None:
@@ -143,7 +147,7 @@ class WorkerState:
             statistics = msgspec.to_builtins(result.statistics, enc_hook=np.generic.item)
             entry = encode_delta(msgspec.structs.replace(delta, time_s=time.time(), statistics=statistics))
             self.plan = result.plan
-        return StepResult(entry, max(0.0, engine.get_deadline_s() - time.monotonic()))
+        return StepResult(entry, max(0.0, engine.get_deadline_s() - time.monotonic()), engine.find_handover_trunks())
 
     @staticmethod
     def _feed_reports(engine: "PlanningEngine", reports: list[SequencedReport]) -> None:

@@ -1,0 +1,11 @@
+# B15: a publisher's stall failed over to an origin that had been silent for seconds
+
+- **Found by** an independent tester (a model).
+- **Symptom.** The backup origin was isolated, and 2.5 or 5 s later the main publisher stalled for 0.9 s. The channel moved there and back: 4 to 6 of 6
+  streams ended, and 66 frames were lost (ORDER-4, ORDER-7, PUB-13).
+- **Cause.** No child suspects an idle origin, so it is lost only after about 7 s. Until then, its last report counted as a publisher that stands by.
+- **Fix.** The leader pings both origins of each channel with a `backup_origin` (`successor_checks`). While a ping is overdue, a silent channel does not move to that origin.
+- **Rejected.** The active origin's own view of its peer: two origins that cannot reach each other must still fail over. An acceptance, as in a handover, adds an epoch to each failover.
+- **Cost.** Ten pings a second for each such origin. A failover waits for nothing new while they are answered.
+- **Limit.** A backup that falls silent within about 0.4 s of the decision is still chosen.
+- **Tests.** `tests/end_to_end/test_idle_successor_faults.py`, `tests/planning/test_successor_status.py` and `tests/controller/test_successor_checks.py`.

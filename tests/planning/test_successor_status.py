@@ -1,0 +1,62 @@
+"""A channel leaves a working origin only for one that answers pings, and a handover requires probed trunks."""
+
+import pytest
+
+from relaytree.model.origin_assignment import SuccessorStatus
+from relaytree.planning.engine import PlanningEngine
+from relaytree.planning.settings import PlannerSettings
+from tests.planning.test_origin_selection import BACKUP, BACKUP_SITE, EAST, OriginDriver, create_network
+from tests.support.planning import ORIGIN
+
+IDLE_TRUNKS = frozenset({(BACKUP_SITE, EAST)})
+UNVERIFIED, VERIFIED = SuccessorStatus(verified_trunks=frozenset()), SuccessorStatus(verified_trunks=IDLE_TRUNKS)
+
+
+def test_silent_origin_stays_active_until_its_backup_answers_a_ping():
+    driver = OriginDriver(create_network())
+    driver.engine.set_successor_status(SuccessorStatus(frozenset([BACKUP])))
+    driver.publishing_origins = {BACKUP}
+    driver.run_handovers()
+    assert driver.get_origins() == [ORIGIN] * 4
+    driver.engine.set_successor_status(SuccessorStatus())
+    driver.settle(0)
+    assert driver.get_origins() == [BACKUP] * 4
+
+
+def test_lost_origin_fails_over_without_a_ping():
+    driver = OriginDriver(create_network())
+    driver.engine.set_successor_status(SuccessorStatus(frozenset([BACKUP])))
+    driver.engine.set_lost(frozenset([ORIGIN]), frozenset())
+    driver.settle(0)
+    assert driver.get_origins() == [BACKUP] * 4
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_handover_begins_when_its_idle_trunks_are_verified(has_new_leader):
+    driver = OriginDriver(create_network())
+    driver.engine.set_successor_status(UNVERIFIED)
+    driver.drain_origin()
+    driver.run_handovers(1)
+    if has_new_leader:
+        driver.engine = PlanningEngine(driver.plan, PlannerSettings())
+        driver.set_viewers(driver.pairs, 1)
+        driver.engine.set_successor_status(UNVERIFIED)
+    driver.run_handovers()
+    assert driver.engine.find_handover_trunks() == IDLE_TRUNKS
+    assert not any(each.handover_epoch for result in driver.results for each in result.plan.origin_assignments.values())
+    driver.engine.set_successor_status(VERIFIED)
+    driver.run_handovers()
+    assert driver.get_origins() == [BACKUP] * 4 and not driver.has_failed_over()
+    assert not driver.engine.find_handover_trunks()
+
+
+def test_handover_returns_to_its_origin_if_a_probe_fails_meanwhile():
+    driver = OriginDriver(create_network())
+    driver.engine.set_successor_status(VERIFIED)
+    driver.drain_origin()
+    driver.run_handovers(2)
+    assert all(each.handover_epoch for each in driver.plan.origin_assignments.values())
+    driver.engine.set_successor_status(UNVERIFIED)
+    driver.run_handovers()
+    assert driver.get_origins() == [ORIGIN] * 4 and not driver.has_failed_over()
+    assert all(each.is_offered for each in driver.plan.origin_assignments.values())
