@@ -43,7 +43,26 @@ of large sites lacked the egress for their headroom, because their number follow
 
 Three deviations and the largest channel cost 1.76, and left 3 of 948 joins on seeds 1 to 20.
 
-**Still open.** The forecast learns from departures, so it does not cover an audience that grows.
+**Tests.** `test_all_joins_of_20_s_need_no_planner` and its variant for curlew-300.
 
-**Tests.** `test_all_joins_of_20_s_need_no_planner` and its variant for curlew-300 pass. `test_joins_of_a_growing_audience_need_no_planner`
-is expected to fail.
+## Third attempt
+
+**Cause.** The forecast learns from departures, so it did not cover an audience that grows.
+
+**Fix.** `planning/demand/growth.py` takes the median growth of each site's channels and pairs over five windows of 4 s, so that a start or a heal
+does not count. If that exceeds two deviations of steady demand, it is added to the arrivals.
+
+**Cost.** Bill / bound, and the joins that were served in an outage of 30 s. The workloads are those of `benchmarks.forecasts`, with seeds 2 to 5.
+
+| workload | before | after |
+| --- | --- | --- |
+| curlew-300 | 1.811, 582 of 584 | 1.849, 582 of 584 |
+| zapping-300 | 2.565, 4,170 of 4,173 | 2.577, 4,170 of 4,173 |
+| ramp-300, in which every audience triples | 1.839, 1,971 of 2,201 | 2.279, 2,182 of 2,201 |
+
+The bill of `simulate curlew-300` rose from 414.90 to 425.68. That of the first 60 s of curlew is unchanged.
+
+**Still open.** The median needs 12 s of growth, and a new leader or an `apply` starts without samples. A shorter history would take every heal for a surge.
+
+**Tests.** `test_joins_of_a_growing_audience_need_no_planner` and `test_joins_of_watched_channels_at_further_edges_need_no_planner`.
+`test_joins_of_a_growth_that_has_just_begun_need_no_planner` is expected to fail.

@@ -19,4 +19,7 @@ A shorter timeout would close the links of working children, which ping once a s
 The case itself still ended streams in 2 of 4 runs. The release followed the verdict by 0.3 s in both, but the verdict took 1.4 s (1.0 to 1.8 s in all four).
 A link *from* the relay can also stay reserved for over 1.4 s after the verdict, probably while its target's handshake of an earlier epoch is pending.
 
+**Dropped attempt.** A verdict that waits for no distant witness, once a reporter in the suspect's site has failed its probe, passed a unit test. It showed
+no improvement on real processes, and was not kept.
+
 **Test.** `tests/planning/test_paused_relays.py`.

@@ -71,11 +71,31 @@ def test_streams_that_cut_their_gops_short_together_are_on_time():
     assert simulate_scenario(scenario, settings).late_frame_pair_count == 0
 
 
-@pytest.mark.xfail(reason="K17", strict=True)
 def test_joins_of_a_growing_audience_need_no_planner():
     channels = [Channel(f"c{index}", 0, 1000, 25, 2, 5) for index in range(40)]
     demand = np.array([(index, index, 1, 1) for index in range(40)], DEMAND_DTYPE)
     scenario = Scenario(create_topology([2], [create_trunk(0, 1)], channels), demand)
     settings = SimulationSettings(40, outage_start_s=20, outage_duration_s=20, delay_check_count=0)
     outage = simulate_scenario(scenario, settings).outage
+    assert outage.served_join_count == outage.join_count
+
+
+def simulate_outage_during_growth(demand, edge_count):
+    channels = [Channel(f"c{index}", 0, 1000, 25, 2, 5) for index in range(40)]
+    topology = create_topology([edge_count], [create_trunk(0, 1)], channels)
+    settings = SimulationSettings(41, outage_start_s=21, outage_duration_s=20, delay_check_count=0)
+    return simulate_scenario(Scenario(topology, np.array(demand, DEMAND_DTYPE)), settings).outage
+
+
+def test_joins_of_watched_channels_at_further_edges_need_no_planner():
+    demand = [(0, channel, 1 + channel % 3, 1) for channel in range(40)]
+    demand += [(1 + channel, channel, 1 + (channel + 1) % 3, 1) for channel in range(40)]
+    outage = simulate_outage_during_growth(demand, edge_count=3)
+    assert outage.served_join_count == outage.join_count > 15
+
+
+@pytest.mark.xfail(reason="K17", strict=True)
+def test_joins_of_a_growth_that_has_just_begun_need_no_planner():
+    demand = [(0, 0, 1, 1), *((13 + channel, channel, 1, 1) for channel in range(1, 28))]
+    outage = simulate_outage_during_growth(demand, edge_count=2)
     assert outage.served_join_count == outage.join_count

@@ -256,6 +256,7 @@ class Planner:
             self.editor.complete_routes(update_join_relays(self.network, self.graph))
 
     def serve_changed_demand(self) -> None:
+        self.demand.record_growth(self.editor.now_s)
         self.update_lanes()
         channels, is_incremental = self.demand.pop_changed_channels()
         self.events.serve_after_events(

@@ -2,7 +2,7 @@
 
 Sessions are modelled as an M/M/infinity queue in equilibrium: an audience of n gains n / session duration viewers per
 second. The session duration is learned from departures, and each edge's share of its site from its channel count.
-Trends and shrinkage toward channel popularity gained too little for their cost; see journal/forecast.md.
+Shrinkage toward channel popularity gained too little for its cost; see journal/forecast.md. `growth` adds the trend.
 """
 
 import math
