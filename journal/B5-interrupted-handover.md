@@ -17,4 +17,14 @@ While a leader answers, only the first handover is canceled, or a slow leader wo
 **Open.** An epoch that was proposed just before the outage is still saved after it, and gives a gap marker. The stream continues at a keyframe, which can be late
 or up to a GOP away. The channel still stops if the successor is unreachable, or the origin has adopted a topology or snapshot since the handover began.
 
+**Designs for the gap, none implemented.**
+
+| design | obstacle |
+| --- | --- |
+| The successor continues from the former origin's real last frame. | Edges leave that origin when they adopt the epoch, and only it has the frames that were in flight. No reserved link joins the origins. |
+| The fenced successor never publishes, and the next epoch returns the channel. | A new leader can need 2 to 5 s to plan, so streams would end instead of getting a gap. |
+| The same with a timeout. | The former origin must then fence the successor a second time, or numbers could decrease. A timeout adds to the pause before the gap. |
+
+An origin that cannot reach its successor cannot tell a lost epoch from one that the successor has adopted, so publishing could give one number two frames.
+
 **Tests.** `tests/node/forwarding/test_handover_cancellation.py`, and `test_drain_outlasts_a_planner_outage_during_its_handover` in `tests/end_to_end/test_origin_changes.py`.
