@@ -31,5 +31,5 @@ On real processes, a viewer that came 4 s after a takeover had been 0.5 to 1.1 s
 because a gap without a fault is not allowed. A new viewer shares the edge's subscription, for which the link has no second copy. It is late if it comes in the first second, or while the delay changes faster.
 
 **Tests.** `test_paced_subscriptions.py`, `test_pacing.py::test_documented_stall_is_on_time_before_a_full_link`, `tests/end_to_end/test_stall_beside_full_trunk.py`.
-The chaos schedules give only a channel that has exceeded its envelope more than 2 s to be live: the time that the planned links need for its queues.
-Without that, seed 44 fails, which `test_simulation.py` shows.
+The chaos schedules require new viewers to be live within 2 s, which 52 of the first 4,000 miss, and `test_simulation.py` expects of six seeds.
+With `--allow-backlog`, a channel that has exceeded its envelope also gets the time that the planned links need for its queues. Then none of 12,000 fails.

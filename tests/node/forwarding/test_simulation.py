@@ -15,11 +15,12 @@ from relaytree.node.links.wire import LinkProtocolError
 from relaytree.node.recovery import missing_frames, replays
 from tests.support.forwarding.checks import ViolationError
 from tests.support.forwarding.outages import VARIABLE_SIZE_DEVIATION, run_outages
-from tests.support.forwarding.schedules import Schedule, run_schedule, run_tight_moves
+from tests.support.forwarding.schedules import run_schedule, run_tight_moves
 
 SCHEDULE_COUNT = 500
 OUTAGE_SCHEDULE_COUNT = 40
 TIGHT_MOVE_SCHEDULE_COUNT = 6
+BACKLOG_SEEDS = 12, 44, 138, 288, 302, 5330760  # They show Q1, and must keep every other promise.
 
 
 @pytest.fixture(autouse=True)
@@ -30,13 +31,13 @@ def remove_queue_allowance(monkeypatch):
 
 def test_random_schedules_keep_every_promise():
     for seed in range(SCHEDULE_COUNT):
-        run_schedule(seed)
+        run_schedule(seed, allows_backlog=seed in BACKLOG_SEEDS)
 
 
 @pytest.mark.xfail(reason="Q1", raises=ViolationError, strict=True)
-def test_new_viewers_are_live_within_two_seconds_despite_a_backlog_at_the_origin(monkeypatch):
-    monkeypatch.setattr(Schedule, "_compute_backlog_duration_s", lambda _: 0.0)
-    run_schedule(44)
+@pytest.mark.parametrize("seed", BACKLOG_SEEDS)
+def test_new_viewers_are_live_within_two_seconds_despite_a_backlog_at_the_origin(seed):
+    run_schedule(seed)
 
 
 @pytest.mark.parametrize("size_deviation", [0.0, VARIABLE_SIZE_DEVIATION], ids=["periodic", "variable"])
@@ -161,7 +162,7 @@ def test_simulation_fails_without_rule(monkeypatch, remove_rule, expected_kinds,
     remove_rule(monkeypatch)
     for seed in range(first_seed, first_seed + 3000):
         try:
-            run_schedule(seed)
+            run_schedule(seed, allows_backlog=True)  # Otherwise Q1 would count as the rule's violation.
         except ViolationError as error:
             if error.kind in expected_kinds:
                 return

@@ -42,7 +42,8 @@ def draw_arbitrary_parents(generator: random.Random, node_count: int) -> Parents
 
 
 class Schedule:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, allows_backlog: bool = False) -> None:
+        self._allows_backlog = allows_backlog
         self.generator = generator = random.Random(seed)
         self.node_count = generator.randint(4, 6)
         channel_count = 1 + (generator.random() < 0.2)
@@ -107,7 +108,7 @@ class Schedule:
         self.network.run_until(max(self.network.now_s, self._fault_end_time_s))
         self._set_valid_plan()
         self.network.run_for(0.01)
-        if backlog_duration_s := self._compute_backlog_duration_s():
+        if self._allows_backlog and (backlog_duration_s := self._compute_backlog_duration_s()):
             self._check_catch_up(backlog_duration_s)
         else:
             self._wait_until(self._are_edges_serving, RECOVERY_BOUND_S, "new viewers get no frame")
@@ -295,14 +296,17 @@ TIGHT_MOVES_PERIOD = 97  # Such a schedule costs as much as twenty others.
 MODES = (*[Schedule.run_chaos, Schedule.run_moves] * 2, Schedule.run_single_fault, Schedule.run_reservation_changes)
 
 
-def run_schedule(seed: int) -> None:
-    """Raise `ViolationError`, with the seed in a note, if the schedule breaks a promise."""
+def run_schedule(seed: int, allows_backlog: bool = False) -> None:
+    """Raise `ViolationError`, with the seed in a note, if the schedule breaks a promise.
+
+    `allows_backlog` excuses the known issue Q1: the viewers of a channel above its envelope may be live later.
+    """
     is_tight, mode = seed % TIGHT_MOVES_PERIOD == TIGHT_MOVES_PERIOD - 1, MODES[seed % len(MODES)]
     try:
         if is_tight:
             run_tight_moves(seed)
         else:
-            schedule = Schedule(seed)
+            schedule = Schedule(seed, allows_backlog)
             mode(schedule)
             schedule.check_release()
     except Exception as error:
@@ -323,9 +327,11 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--count", type=int, default=10_000)
     parser.add_argument("--workers", type=int, default=None)
+    run_with_backlog = partial(run_schedule, allows_backlog=True)
     parser.add_argument("--outages", dest="run_seed", action="store_const", const=run_outages, default=run_schedule)
     run_variable_outages = partial(run_outages, size_deviation=VARIABLE_SIZE_DEVIATION)
     parser.add_argument("--variable-outages", dest="run_seed", action="store_const", const=run_variable_outages)
+    parser.add_argument("--allow-backlog", dest="run_seed", action="store_const", const=run_with_backlog)
     parser.add_argument("--slowdowns", dest="run_seed", action="store_const", const=run_slowdown)
     arguments, start_time_s, failure_count = parser.parse_args(), time.monotonic(), 0
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
