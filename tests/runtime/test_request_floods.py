@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 
+from relaytree.runtime import http
 from relaytree.runtime.authorization import Authorizer
 from relaytree.runtime.http import HttpServer
 
@@ -28,9 +29,10 @@ async def measure_flood_duration_s(server: HttpServer, path: str, request_count:
 
 
 async def test_metrics_take_a_small_share_of_the_time_and_answer_every_request() -> None:
-    render_duration_s, request_count = 0.002, 5
+    render_duration_s, request_count, render_times_s = 0.005, 100, []
 
     def compute_value() -> float:
+        render_times_s.append(time.monotonic())
         end_time_s = time.thread_time() + render_duration_s
         while time.thread_time() < end_time_s:
             pass
@@ -39,10 +41,29 @@ async def test_metrics_take_a_small_share_of_the_time_and_answer_every_request()
     server = HttpServer(Authorizer({}), lambda: None)
     server.metrics.add_gauge("expensive", "A value that takes CPU time.", compute_value)
     duration_s = await measure_flood_duration_s(server, "/metrics", request_count, 200)
-    assert CONNECTION_COUNT * request_count * render_duration_s < 0.15 * duration_s
+    assert len(render_times_s) * render_duration_s < 0.15 * duration_s
+    assert duration_s < CONNECTION_COUNT * request_count * render_duration_s  # No request waits for a rendering.
 
 
 async def test_requests_that_no_rate_limit_counts_are_paced() -> None:
     request_count = 200
     duration_s = await measure_flood_duration_s(HttpServer(Authorizer({}), lambda: None), "/none", request_count, 404)
     assert CONNECTION_COUNT * request_count / duration_s < 2600
+
+
+async def test_request_beyond_the_queue_limit_is_answered_and_frees_its_connection(monkeypatch) -> None:
+    monkeypatch.setattr(http, "_MAX_WAITING_REQUEST_COUNT", 1, raising=False)
+    monkeypatch.setattr(http, "_REQUEST_DURATION_S", 100.0)
+    server = HttpServer(Authorizer({}), lambda: None)
+    port = await server.start("127.0.0.1:0")
+    try:
+        await send_requests(port, "/healthz", 1, 200)
+        waiting_request = asyncio.create_task(send_requests(port, "/healthz", 1, 200))
+        await asyncio.sleep(0.5)
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        with contextlib.closing(writer):
+            writer.write(b"GET /healthz HTTP/1.1\r\nHost: node\r\n\r\n")
+            assert (await asyncio.wait_for(reader.read(), 5)).startswith(b"HTTP/1.1 200")
+        waiting_request.cancel()
+    finally:
+        await server.close()

@@ -45,7 +45,8 @@ _SHUTDOWN_TIMEOUT_S = 0.25
 _LINGERING_TIME_S = 1.0
 # Requests without a valid token get this share of the time, which is above their rate limit at this estimated cost.
 _MAX_ANONYMOUS_SHARE, _REQUEST_DURATION_S = 0.5, 0.0002
-_MAX_METRICS_SHARE = 0.1  # Rendering takes several times as long as any other public request.
+_MAX_WAITING_REQUEST_COUNT = 1000  # Each holds a connection. A further one is answered at once, and closed.
+_MAX_METRICS_SHARE = 0.1  # For rendering. Beyond it, a request gets the previous text.
 # Any page may read a viewer's response: the credential is a token that the page supplies, never a cookie.
 CORS_HEADERS = {"Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "*"}
 _PREFLIGHT_HEADERS = {
@@ -136,7 +137,7 @@ class HttpServer:
         }
         self._error_counts: Counter[str] = Counter()
         self._anonymous_pacer = RequestPacer(_MAX_ANONYMOUS_SHARE)
-        self._metrics_pacer = RequestPacer(_MAX_METRICS_SHARE)
+        self._metrics_pacer, self._metrics_text = RequestPacer(_MAX_METRICS_SHARE), b""
         self._rejection_log_bucket, self._unlogged_rejection_count = _create_request_bucket(limits), 0
         self._publisher_routes: set[web.AbstractRoute] = set()
         self._application = web.Application(
@@ -327,7 +328,11 @@ class HttpServer:
     async def _handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         """A connection's next request waits for this answer, and even a 429 takes CPU time."""
         response = await self._convert_errors(request, handler)
-        if PERMISSION_KEY not in request:
+        if PERMISSION_KEY in request:
+            return response
+        if self._anonymous_pacer.waiting_count >= _MAX_WAITING_REQUEST_COUNT:
+            response.force_close()
+        else:
             await self._anonymous_pacer.wait_for_budget()
             self._anonymous_pacer.record_work(_REQUEST_DURATION_S)
         return response
@@ -392,11 +397,11 @@ class HttpServer:
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
         headers = {hdrs.CONTENT_TYPE: "text/plain; version=0.0.4; charset=utf-8"}
-        await self._metrics_pacer.wait_for_budget()
-        start_time_s = time.thread_time()
-        body = self.metrics.render_text()
-        self._metrics_pacer.record_work(time.thread_time() - start_time_s)
-        return web.Response(body=body, headers=headers)
+        if self._metrics_pacer.has_budget():
+            start_time_s = time.thread_time()
+            self._metrics_text = self.metrics.render_text()
+            self._metrics_pacer.record_work(time.thread_time() - start_time_s)
+        return web.Response(body=self._metrics_text, headers=headers)
 
 
 def read_token(authorization_header: str, url: URL) -> str:
