@@ -28,5 +28,13 @@ Shortening every repair's replay by the link's lag was undone: it ended streams 
 
 **Cost.** Temporary rate can double the bill for 2 s after a trunk is found slow.
 
+## On a busy host (open)
+
+With two of these clusters and four busy loops on 4 CPUs, 5 of 6 live runs failed. The lag is noticed after 0.63 s, and the first move shares the trunk.
+The epoch arrives after 1.1 to 1.2 s, and the eight hops have granted after 1.45 to 1.6 s. The replay's rate follows up to 0.3 s later, and the streams
+end at about 2 s. In 2 of 14 runs, the move to the new primary parent instead caused a gap of one frame just after 2 s.
+
+Failed attempt: a standby that loses a repaired channel on a slow path limits its own replay to 1 s after the child's request. 6 of 8 runs still failed.
+
 **Tests.** tests/planning/test_drains.py, tests/end_to_end/test_throttled_ring.py, `test_throttled_trunk_of_a_ring_ends_no_stream` and
 `test_move_soon_after_an_outage_loses_no_frame`.

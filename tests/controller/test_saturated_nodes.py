@@ -1,0 +1,30 @@
+"""The failure detector's verdicts while the retries of refused viewers keep the nodes' CPUs saturated."""
+
+import pytest
+
+from relaytree.controller.timing import DATA_PROBE_TIMEOUT_S
+from relaytree.model.control_messages import Probe, ProbeOutcome
+from tests.controller.test_failure_detector import Cluster
+
+
+class SaturatedCluster(Cluster):
+    """A data probe takes `probe_duration_s`, and fails if that exceeds its timeout."""
+
+    probe_duration_s = 0.0
+
+    def _get_outcome(self, probe: Probe, elapsed_s: float) -> ProbeOutcome | None:
+        if probe.peer is not None and elapsed_s < self.probe_duration_s:
+            return ProbeOutcome.FAILURE if elapsed_s >= probe.timeout_s else None
+        return super()._get_outcome(probe, elapsed_s)
+
+
+@pytest.mark.parametrize("timeout_share", [0.5, pytest.param(2.0, marks=pytest.mark.xfail(reason="K6", strict=True))])
+def test_healed_trunk_returns_although_its_nodes_answer_slowly(timeout_share):
+    cluster = SaturatedCluster()
+    cluster.cut_trunks.add(frozenset({0, 1}))
+    cluster.run_for(6)
+    assert cluster.detector.lost_trunks
+    cluster.cut_trunks.clear()
+    cluster.probe_duration_s = timeout_share * DATA_PROBE_TIMEOUT_S
+    cluster.run_for(10)
+    assert not cluster.detector.lost_trunks
