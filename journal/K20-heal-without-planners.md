@@ -15,8 +15,12 @@ links keep the headroom for its own joins.
 
 **Cost.** That headroom, while the standby is lost.
 
-**Still open.** Heal headroom fills at most 95% of a resource. A standby with its old epoch gets only its join headroom, and a new leader drops that.
+**Second fix.** The epoch that replaces a standby also closes the links from its former primary parents, and puts its heal headroom on one that its
+old epoch names for other channels. Without a leader, a viewer's join whose primary link is down now also asks the site's other sources. In 18 simulated heals,
+the standby regains all 12 channels instead of 2 to 5. Each such source costs a local round trip before a refusal.
 
-**Tests.** In `tests/planning/test_planner_outage.py`: `test_heal_headroom_precedes_the_unused_rate_of_departed_channels`,
-`test_lost_main_standby_joins_after_the_heal_with_its_old_epoch`, and `test_lost_main_standby_regains_every_pair_with_its_old_epoch`, which is
-expected to fail.
+**Still open.** Heal headroom fills at most 95% of a resource, because each raise for a blocked join would otherwise wait for its release. The second fix needs
+a link from the new parent in the old epoch.
+
+**Tests.** In `tests/planning/test_planner_outage.py`: `test_heal_headroom_precedes_the_unused_rate_of_departed_channels`, the two with
+`lost_main_standby` in their names, and `test_site_behind_a_nearly_full_sender_regains_every_pair`, which is expected to fail.

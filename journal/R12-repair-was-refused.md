@@ -40,3 +40,6 @@ The same simulation of curlew-300 later ended 140 streams, 32 of them with a res
 
 These runs checked the path at 1.6 and 2.1 s. Neither change was kept: the first gains little, and the second would abandon working repairs of long paths (B7).
 The wait behind replays was not changed. `test_repair_without_an_epoch_finds_a_reserved_path_among_sources_without_one` shows the slow search, and is expected to fail.
+
+[R2](R2-cut-with-long-trunks.md)'s second fix later shortened the wait behind replays on long paths, and the backoff of an overdue repair. The simulation of
+curlew-300 was not repeated with it.

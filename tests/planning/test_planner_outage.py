@@ -193,6 +193,8 @@ def assert_pairs_join_after_heal(
     sinks = request_pairs(overlay, pairs)
     play_partition(driver, overlay, lost_nodes, lost_trunks, 5.0, 5.0 if is_epoch_delivered else 60.0)
     assert any(sink.refusal for sink in sinks.values())
+    for node in () if is_epoch_delivered else lost_nodes:
+        overlay.network.processes[node].core.set_leader_contact(False)
     assert list(request_pairs(overlay, pairs)) == pairs
 
 
@@ -223,6 +225,17 @@ def test_heal_headroom_precedes_the_unused_rate_of_departed_channels() -> None:
 
 
 @pytest.mark.xfail(reason="K20", strict=True)
+def test_site_behind_a_nearly_full_sender_regains_every_pair() -> None:
+    channels = [create_channel(index) for index in range(8)]
+    topology = create_topology([1, 1], [create_trunk(0, 1), create_trunk(0, 2)], channels, {ORIGIN: 17.0})
+    pairs = list(product(range(8), (1, 2)))
+    driver = EngineDriver(topology, pairs, PlannerSettings(protection=Protection.NONE, join_horizon_s=0.0))
+    assert list(request_pairs(start_overlay(driver.settle(0)), pairs)) == pairs
+    driver.engine.set_lost(frozenset([2]), frozenset())
+    driver.run_for(5.0)
+    assert list(request_pairs(start_overlay(PlanInspector(driver.plan, ())), pairs)) == pairs
+
+
 def test_lost_main_standby_regains_every_pair_with_its_old_epoch() -> None:
     driver = create_random_demand(random.Random(0))
     standby = int(driver.settle(0).backup_parents[0, 5])

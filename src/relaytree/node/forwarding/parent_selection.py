@@ -78,6 +78,8 @@ def select_parent(
             parents.sort(key=lambda parent: parent == primary or parent in node.plan.site_edges)
         if is_epoch_overdue(node, channel) and not channel.is_path_slow(node.clock()):
             parents += _find_parents_with_capacity(node, channel)
+    elif demand.kind is RequestKind.JOIN:
+        parents += find_substitute_relays(node, channel)
     avoided_link, now_s = None, node.clock()
     for parent in (each for each in parents if each not in excluded_parents):
         if not _depends_on_node(channel, parent) and (link := get_usable_link(node, channel, parent)) is not None:
@@ -221,6 +223,17 @@ def find_fallback_parents(node: NodeState, channel: Channel) -> list[int]:
         return deputies
     bypasses = [source for source in sources if nodes[source].site not in sites]
     return deputies + sorted(bypasses, key=lambda source: (source != origin, links[source].row.fixed_delay_ms))
+
+
+def find_substitute_relays(node: NodeState, channel: Channel) -> list[int]:
+    """Return the site's other sources, for a viewer's join without a leader or a link from its primary parent.
+
+    An epoch that the node missed while it was lost may have moved its heal headroom to one of them.
+    """
+    primary_link = node.incoming_links.get(channel.parents[0])
+    if node.has_leader or channel.watcher is None or primary_link is None or primary_link.is_reachable:
+        return []
+    return [each for each in node.incoming_links if each in node.plan.site_edges and each not in channel.parents]
 
 
 def is_epoch_overdue(node: NodeState, channel: Channel) -> bool:

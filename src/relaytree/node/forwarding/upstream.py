@@ -17,6 +17,7 @@ from relaytree.node.forwarding.parent_selection import (
     Demand,
     compute_demand,
     find_fallback_parents,
+    find_substitute_relays,
     get_usable_link,
     has_alternative,
     is_epoch_overdue,
@@ -608,6 +609,8 @@ class UpstreamManager:
             return True
         source, channel = candidate.link.source, candidate.channel
         if source in channel.parents or (candidate.is_repair and is_epoch_overdue(self._node, channel)):
+            return False
+        if candidate.kind is RequestKind.JOIN and source in find_substitute_relays(self._node, channel):
             return False
         has_usable_parent = any(get_usable_link(self._node, channel, parent) for parent in channel.parents)
         if candidate.is_repair and not has_usable_parent:
