@@ -4,18 +4,20 @@ That epoch tries one new tree for each channel, regardless of capacity. These st
 channel's delay bound, and repeat when the overlaps of earlier moves have freed capacity.
 
 A stopping edge cannot wait for capacity that holds both branches of a move. Its remaining channels take a *cutover*,
-one at a time: the nodes leave their old parents first, and the new ones replay the frames in between.
+a few at a time: the nodes leave their old parents first, and the new ones replay the frames in between. Channels on one
+link share its burst headroom, so some fit only if they take the cutover together.
 
 Each step for a stopping edge is a *handover*. The next one starts as soon as the nodes have completed it.
 """
 
 import math
-from collections.abc import Set
+from collections.abc import Iterator, Set
 
 import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.node_plan import NO_NODE
+from relaytree.model.sizing import BURST_SIZE_BYTES, KBIT_PER_BYTE
 from relaytree.planning.demand.demand import Demand
 from relaytree.planning.routing.avoidance import LEVEL_COST_FACTORS, select_paths
 from relaytree.planning.routing.packing import Packer
@@ -29,6 +31,9 @@ from relaytree.planning.tables.state import DRAINED, RESERVE_RELAY
 
 _CHANNELS_PER_STEP = 24  # An epoch waits for a step.
 _MAX_FAILURE_COUNT = 96  # A pass ends after this many consecutive channels that could not move.
+# The frames that this rate misses in a pause of 0.25 s take half of the smallest token bucket.
+_MAX_CUTOVER_KBPS = BURST_SIZE_BYTES * KBIT_PER_BYTE / 2 / 0.25
+_MAX_GROUP_SIZE = 64  # Of the channels that take one cutover. An epoch waits for their search.
 _START_COUNT, _NODE_SEARCH_COUNT = 2, 3
 _SEED = 1
 _FULL_RATE_FACTOR = 2  # A hop with less than this multiple of a channel's mean rate free may not hold its bursts.
@@ -95,18 +100,19 @@ class Evacuation:
     def assign_replay_spare(self) -> bool:
         """Give a cutover's links the spare of their full trunks and senders. Returns whether there is a cutover."""
         network, state, links = self._network, self._network.state, self._network.links
+        spare_kbps, replay_kbps = state.headrooms["protection_kbps"][: len(links)], np.zeros(len(links))
         for channel in self.list_cutover_channels():
             routes, rate_kbps = network.copy_active_routes(channel), state.channels["rate_kbps"][channel]
             rows = state.link_indexes[routes[routes != NO_NODE], np.flatnonzero(routes != NO_NODE)]
-            spare_kbps, is_full = state.headrooms["protection_kbps"][: len(links)], np.zeros(len(links), np.bool_)
+            is_full = np.zeros(len(links), np.bool_)
             for column, free_kbps in (
                 ("hop", state.hops["capacity_kbps"] - state.hops["used_kbps"]),
                 ("source", state.nodes["egress_kbps"] - state.nodes["used_kbps"]),
             ):
                 is_scarce = free_kbps[links[column]] < _FULL_RATE_FACTOR * rate_kbps
                 is_full |= is_scarce & np.isin(links[column], links[column][rows])
-            spare_kbps[is_full] = 0
-            spare_kbps[rows[is_full[rows]]] = rate_kbps
+            replay_kbps[rows[is_full[rows]]] += rate_kbps
+            spare_kbps[is_full] = replay_kbps[is_full]
         return bool(self.list_cutover_channels())
 
     def _select_stopping_links(self) -> NDArray[np.bool_]:
@@ -130,18 +136,83 @@ class Evacuation:
         """Hold the stopping nodes' overlaps, or without any, start one cutover. Returns whether it did either."""
         is_stopping = self._select_stopping_links()[self._network.overlaps["link"]]
         self._network.overlaps["expiry_s"][is_stopping] = self._editor.now_s + _HANDOVER_TIMEOUT_S
-        return bool(is_stopping.any()) or any(map(self._start_cutover, unmoved_channels))
+        if is_stopping.any() or self._start_cutovers(unmoved_channels):
+            return True
+        return bool(unmoved_channels) and not self._pending_channels and self._start_group_cutover(unmoved_channels)
+
+    def _start_cutovers(self, channels: list[int]) -> bool:
+        """Start the cutover of the first of `channels` that fits by itself, and more within `_MAX_CUTOVER_KBPS`."""
+        rates_kbps, total_kbps = self._network.state.channels["rate_kbps"], 0.0
+        for channel in channels:
+            is_allowed = not total_kbps or total_kbps + rates_kbps[channel] <= _MAX_CUTOVER_KBPS
+            if is_allowed and self._start_cutover(channel):
+                total_kbps += rates_kbps[channel]
+                self._cutover_channels += (channel,)
+        return bool(self._cutover_channels)
+
+    def _start_group_cutover(self, tried_channels: list[int]) -> bool:
+        """Start the cutover of the smallest group that fits, among groups whose sizes double."""
+        network = self._network
+        channels = np.array(self._list_movable_channels(), np.intp)
+        routes = network.copy_active_routes(channels)
+        is_relayed = np.isin(routes, self._stopping_nodes)
+        # Channels of the same links are adjacent, so that a group can free a whole link.
+        rows = [row for row in np.lexsort(is_relayed.T).tolist() if is_relayed[row].any()]
+        if not 1 < len(rows) <= _MAX_GROUP_SIZE or any(map(self._wait_for_overlaps, channels[rows].tolist())):
+            return False
+        if self._start_cutovers([each for each in channels[rows].tolist() if each not in tried_channels]):
+            return True
+        for size in (2**exponent for exponent in range(1, (len(rows) - 1).bit_length() + 1)):
+            for group in map(list, dict.fromkeys((tuple(rows[:size]), tuple(rows[-size:])))):
+                if any(self._replace_group(channels[group], each) for each in self._propose_routes(routes[group])):
+                    self._cutover_channels = tuple(channels[group].tolist())
+                    return True
+        return False
+
+    def _propose_routes(self, routes: NDArray[np.uint16]) -> Iterator[NDArray[np.uint16]]:
+        """Yield `routes` with another edge of its site in place of a stopping relay, and then without those relays."""
+        nodes, relays = self._network.state.nodes, np.intersect1d(routes, self._stopping_nodes)
+        relay, sources = relays[0], routes[:, relays[0]]
+        is_in_site = nodes["site"] == nodes["site"][relay]
+        edges = np.flatnonzero(nodes["is_edge"] & (nodes["rank"] < DRAINED) & is_in_site)
+        is_gateway = (sources != NO_NODE) & ~is_in_site.take(sources, mode="clip")
+        for edge in edges[np.argsort((nodes["used_kbps"] - nodes["egress_kbps"])[edges])][:_NODE_SEARCH_COUNT]:
+            # The trunks get no more links than they have, so their requirements do not rise.
+            new_routes = routes.copy()
+            new_routes[routes == relay] = NO_NODE
+            new_routes[(routes == relay) & is_gateway[:, None]] = new_routes[is_gateway, relay] = edge
+            new_routes[is_gateway, edge] = sources[is_gateway]
+            yield new_routes
+        is_removed = np.isin(routes, relays)
+        is_removed[:, relays] = True
+        yield np.where(is_removed, NO_NODE, routes)
+
+    def _replace_group(self, channels: NDArray[np.intp], routes: NDArray[np.uint16]) -> bool:
+        """Give `channels` these partial `routes` without overlaps, if they then fit and avoid the stopping nodes."""
+        network, snapshot = self._network, self._network.create_snapshot(channels)
+        network.state.channels["is_live"][channels] = False
+        is_complete = self._packer.replace_trees(channels, routes)
+        if is_complete and not np.isin(network.copy_active_routes(channels), self._stopping_nodes).any():
+            network.state.channels["is_live"][channels] = True
+            return True
+        network.restore_snapshot(snapshot)
+        return False
+
+    def _wait_for_overlaps(self, channel: int) -> bool:
+        """Extend the passes and return True if another move is about to free capacity on a full hop of `channel`."""
+        network = self._network
+        _, hops = self._list_branches(network.copy_active_routes(channel))
+        free_kbps = (network.state.hops["capacity_kbps"] - network.state.hops["used_kbps"])[hops]
+        full_hops = hops[free_kbps < _FULL_RATE_FACTOR * network.state.channels["rate_kbps"][channel]]
+        if is_waiting := bool(np.isin(network.links["hop"][network.overlaps["link"]], full_hops).any()):
+            self._last_pass_s = max(self._last_pass_s, self._editor.now_s + _PASS_INTERVAL_S)
+        return is_waiting
 
     def _start_cutover(self, channel: int) -> bool:
         """Move `channel` off the stopping nodes without an overlap, and return whether that was possible."""
-        network, now_s = self._network, self._editor.now_s
-        senders, hops = self._list_branches(network.copy_active_routes(channel))
-        if not np.isin(senders, self._stopping_nodes).any():
-            return False
-        free_kbps = (network.state.hops["capacity_kbps"] - network.state.hops["used_kbps"])[hops]
-        full_hops = hops[free_kbps < _FULL_RATE_FACTOR * network.state.channels["rate_kbps"][channel]]
-        if np.isin(network.links["hop"][network.overlaps["link"]], full_hops).any():  # Another move frees capacity.
-            self._last_pass_s = max(self._last_pass_s, now_s + _PASS_INTERVAL_S)
+        network = self._network
+        is_relayed = np.isin(network.copy_active_routes(channel), self._stopping_nodes).any()
+        if not is_relayed or self._wait_for_overlaps(channel):
             return False
         snapshot = network.create_snapshot(np.array([channel]))
         network.state.channels["is_live"][channel] = False
@@ -149,7 +220,6 @@ class Evacuation:
             network.restore_snapshot(snapshot)
             return False
         network.state.channels["is_live"][channel] = True
-        self._cutover_channels = (channel,)
         return True
 
     def _list_movable_channels(self) -> list[int]:

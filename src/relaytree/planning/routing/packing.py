@@ -82,14 +82,20 @@ class Packer:
         """
         network, channels = self._network, np.array([channel])
         snapshot, old_routes = network.create_snapshot(channels), network.copy_active_routes(channel)
-        is_served = (old_routes != NO_NODE) & (network.state.flags[channel, : len(old_routes)] & REQUESTED != 0)
         kept_routes = old_routes.copy()
         kept_routes[nodes] = NO_NODE
-        self._replace_routes(channels, kept_routes[None])
-        self.extend_trees(channels)
+        is_complete = self.replace_trees(channels, kept_routes[None])
         routes = network.copy_active_routes(channel)
         network.restore_snapshot(snapshot)
-        return routes if (routes[is_served] != NO_NODE).all() else old_routes
+        return routes if is_complete else old_routes
+
+    def replace_trees(self, channels: NDArray[Any], new_routes: _Routes) -> bool:
+        """Admit `new_routes` without overlaps and extend them. Returns whether every edge that was served still is."""
+        network, routes = self._network, self._network.copy_active_routes(channels)
+        is_served = (routes != NO_NODE) & (network.state.flags[channels, : routes.shape[1]] & REQUESTED != 0)
+        self._replace_routes(channels, new_routes)
+        self.extend_trees(channels)
+        return bool((network.copy_active_routes(channels)[is_served] != NO_NODE).all())
 
     def pack_channels(self, congested_channels: NDArray[Any]) -> None:
         """Reroute these channels and their competitors, none of which is live yet, if that serves more viewers."""
