@@ -40,3 +40,6 @@ the limit, so there is no loop. An edge whose link is full returns no request, b
 
 **Remains.** A request is refused if its third target has filled too. A fourth `via` gets 400 from earlier releases, and any limit leaves the same race.
 [E8](E8-last-redirect-to-full-edge.md) reserves that target's declared rate. Direct requests can still take it, and CPU time and connections are not reserved.
+
+**The return was undone.** docs/steering.md promises that no request returns to an edge in `via`, and one promise must not be kept by weakening another.
+The reservation of E8 could instead cover every redirect that leaves no other edge, which was not attempted.

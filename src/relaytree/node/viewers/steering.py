@@ -1,8 +1,7 @@
 """Which edge of this site serves a request to /v1/watch. See journal/steering-redirects.md.
 
 The plan says where a channel should be watched, and the edges themselves say whether they are alive and have capacity,
-so a redirect needs no planner. Each redirect appends the edge to `via`. A request returns to an edge in `via` at most
-once, and only if no other edge has capacity for it.
+so a redirect needs no planner. Each redirect appends the edge to `via`. No request returns to an edge in `via`.
 """
 
 import asyncio
@@ -187,15 +186,15 @@ class SteeredRequest:
         self.start_time_s = self._arrival_time_s - min(waited_ms, _MAX_WAITED_MS) / 1000
         self.redirect_deadline_s = self.start_time_s + _MAX_WAITED_MS / 1000
 
-    async def find_redirect(self, can_serve_here: bool, can_return: bool = True) -> str | None:
-        """Return the URL of the request at a better edge, if there is one. `can_return` permits an edge in `via`."""
+    async def find_redirect(self, can_serve_here: bool) -> str | None:
+        """Return the URL of the request at a better edge, if there is one."""
         router, plan, visited_edges = self._router, self._router.plan, self._visited_edges
         is_late = time.monotonic() > self.redirect_deadline_s
         if is_late or self.has_used_all_redirects or (visited_edges and can_serve_here):
             return None
         full_edges = [] if can_serve_here else [plan.index]
-        while (edge := await self._select_target(full_edges, can_return)) is not None:
-            # If a burst filled all the other edges, the request could use up its redirects before it returns.
+        while (edge := await self._select_target(full_edges)) is not None:
+            # The request cannot return, so it would be refused if a burst filled all the other edges.
             if can_serve_here and not await router.confirm_capacity(self._channel, edge):
                 return None
             router.subtract_viewer_share(self._channel, edge)
@@ -213,9 +212,7 @@ class SteeredRequest:
     def _is_last_redirect(self) -> bool:
         return len(self._visited_edges) == MAX_REDIRECT_COUNT - 1
 
-    async def _select_target(self, full_edges: list[int], can_return: bool) -> int | None:
+    async def _select_target(self, full_edges: list[int]) -> int | None:
         router, plan, visited_edges = self._router, self._router.plan, self._visited_edges
         edge = await router.select_edge(self._channel, [*visited_edges, *full_edges], self._is_last_redirect())
-        if edge is None and visited_edges and can_return and plan.index not in visited_edges:
-            edge = await router.select_edge(self._channel, full_edges, self._is_last_redirect())
         return edge if edge != plan.index and edge in plan.site_edges else None

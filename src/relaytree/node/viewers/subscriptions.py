@@ -248,8 +248,7 @@ class SubscriptionService:
         while not sink.decision.done() and time.monotonic() < steering.redirect_deadline_s:
             await asyncio.wait([sink.decision], timeout=timeout_s)
             if not sink.decision.done() and self._is_blocked_locally(channel):
-                # The previous edge's link may be full too, and the next epoch makes room only for a waiting request.
-                location = await steering.find_redirect(can_serve_here=False, can_return=False)
+                location = await steering.find_redirect(can_serve_here=False)
                 return None if sink.decision.done() else location
             timeout_s = MIN_RETRY_DELAY_S
         return None
