@@ -8,7 +8,7 @@ from relaytree.controller.admin import drains
 from relaytree.controller.planner.report_table import DemandRows
 from relaytree.model.origin_assignment import SuccessorStatus
 from relaytree.model.reports import NodeReport
-from tests.controller.test_failure_detector import ORIGIN, SINGLE_NODE, STEP_S, TOPOLOGY, Cluster
+from tests.controller.test_failure_detector import ORIGIN, SINGLE_NODE, SITE_1, STEP_S, TOPOLOGY, Cluster
 from tests.planning.test_origin_selection import EAST_EDGE, WEST_EDGE, OriginDriver, create_network
 
 TRUNKS = frozenset({(1, 2)})
@@ -56,3 +56,19 @@ def test_drained_origin_is_required_until_each_edge_has_received_from_its_succes
     assert describe_edges(plan.origin_assignments[0].epoch - 1) == expected
     assert describe_edges(plan.epoch, unserved_edge=WEST_EDGE) == expected
     assert describe_edges(plan.epoch, unserved_edge=EAST_EDGE) is None  # A later join.
+
+
+@pytest.mark.parametrize("is_origin_silent", [True, False], ids=["silent origin", "silent publisher"])
+def test_failover_finds_the_cut_of_its_successors_idle_trunk(is_origin_silent):
+    cluster, successor = Cluster(), SITE_1[0]
+    channels = tuple(replace(each, backup_origin=successor) for each in TOPOLOGY.channels)
+    cluster.detector.set_topology(replace(TOPOLOGY, channels=channels), cluster.now_s)
+    cluster.run_for(0.5)
+    cluster.cut_trunks.add(frozenset({1, 2}))
+    if is_origin_silent:
+        cluster.silent_nodes.add(ORIGIN)
+        cluster.detector.set_suspicions(SITE_1[1], [ORIGIN])
+    else:
+        cluster.detector.check_successor_trunks(successor, cluster.now_s)
+    cluster.run_for(0.8)
+    assert cluster.detector.lost_trunks == {(1, 2), (2, 1)}

@@ -100,6 +100,14 @@ class _Investigation:
         return {probe.peer for probe in (*self.get_data_probes(), *self.extra_probes) if probe.outcome == _SUCCESS}
 
 
+@dataclass
+class _FailoverCheck:
+    """Investigations of the trunks that leave the site of a successor."""
+
+    investigations: list[_Investigation]
+    suspect: int | None  # The origin whose loss would cause the failover, or None once that has happened.
+
+
 class FailureDetector:
     """Feed `router` and `set_suspicions`, call `advance_probes` after each input and periodically, and send them."""
 
@@ -135,6 +143,8 @@ class FailureDetector:
         self._check_investigations: dict[SitePair, _Investigation] = {}
         # By suspected trunk: the investigations of the trunks that its repair may use, with their source sites.
         self._detour_checks: dict[SitePair, list[tuple[int, _Investigation]]] = {}
+        self._failover_checks: dict[int, _FailoverCheck] = {}  # By the successor's site.
+        self._other_origins: dict[int, set[int]] = {}  # By origin: those that share a channel with it.
         self._unchecked_trunks: list[SitePair] = []  # The rest of the current round.
         self._next_scan_time_s = self._next_check_time_s = 0.0
 
@@ -153,9 +163,13 @@ class FailureDetector:
             if old.address != new.address:
                 self._readdressed_nodes.add(node)
         self._topology = topology
-        self.successor_checks.set_topology(topology)
         self._unchecked_trunks, self._check_probes, self._check_investigations = [], {}, {}
-        self._detour_checks = {}
+        self._detour_checks, self._failover_checks, self._other_origins = {}, {}, {}
+        for channel in topology.channels:
+            if channel.backup_origin is not None and not channel.is_removed:
+                self._other_origins.setdefault(channel.origin, set()).add(channel.backup_origin)
+                self._other_origins.setdefault(channel.backup_origin, set()).add(channel.origin)
+        self.successor_checks.origins = self._other_origins.keys()
         self._source_sites = [[] for _ in topology.sites]
         for trunk in sorted(topology.trunks, key=lambda trunk: trunk.price_per_mbps):
             self._source_sites[trunk.target_site].append(trunk.source_site)
@@ -214,6 +228,7 @@ class FailureDetector:
             self._partitions.clear_verdicts()
             self.crash_checks.check_nodes(frozenset(), now_s)
             self._detour_checks.clear()
+            self._failover_checks.clear()
             self._check_probes.clear()
             self._check_investigations.clear()
 
@@ -234,11 +249,13 @@ class FailureDetector:
                     node: self._start_ping(node, now_s) for node in filter(self._is_in_service, nodes)
                 }
             self._start_detour_checks(site, investigation, now_s)
+            self._start_failover_checks(investigation, now_s)
             self._evaluate_trunks(site, investigation, now_s)
             failed_suspects = self._find_failed_suspects(site, investigation, now_s)
             if investigation.is_complete_without(failed_suspects):
                 self._evaluate_nodes(self._investigations.pop(site), failed_suspects, now_s)
         self._evaluate_detour_checks(now_s)
+        self._evaluate_failover_checks(now_s)
         is_scan_due = now_s >= self._next_scan_time_s
         if is_scan_due:
             self._next_scan_time_s = now_s + SCAN_INTERVAL_S * self.timeout_scale
@@ -464,6 +481,41 @@ class FailureDetector:
             is_decided = trunk in self.lost_trunks or trunk[0] not in self._investigations
             if is_decided and all(each.is_complete for _, each in checks):
                 del self._detour_checks[trunk]
+
+    def _start_failover_checks(self, investigation: _Investigation, now_s: float) -> None:
+        if now_s >= investigation.start_time_s + SCAN_INTERVAL_S:
+            for suspect in (investigation.pings.keys() & self._other_origins.keys()) - self.lost_nodes:
+                if investigation.pings[suspect].outcome not in _ANSWERED_OUTCOMES:
+                    for successor in self._other_origins[suspect]:
+                        self.check_successor_trunks(successor, now_s, suspect)
+
+    def check_successor_trunks(self, successor: int, now_s: float, suspect: int | None = None) -> None:
+        """Probe the trunks out of the site of `successor`, because a failover leaves no time for a second repair.
+
+        With `suspect`, the results count only if that origin is lost.
+        """
+        site = self._topology.nodes[successor].site
+        if site in self._failover_checks:
+            if suspect is None:
+                self._failover_checks[site].suspect = None
+        elif self._is_available(successor):
+            trunks = [(site, each) for each in self._neighbor_sites[site] if (site, each) in self._trunk_delays_s]
+            probers = [self._choose_node(trunk[1]) for trunk in trunks if trunk not in self.lost_trunks]
+            cases = [self._start_case(prober, successor, now_s) for prober in probers if prober is not None]
+            pings = {successor: self._start_ping(successor, now_s)}
+            investigations = [_Investigation(now_s, pings, [case], [], []) for case in cases]
+            self._failover_checks[site] = _FailoverCheck(investigations, suspect)
+
+    def _evaluate_failover_checks(self, now_s: float) -> None:
+        """They count only beside the failover and a working trunk, which rule out a general stall."""
+        for site, check in list(self._failover_checks.items()):
+            suspect = None if check.suspect in self.lost_nodes else check.suspect
+            if suspect is None and any(each.cases[0].probe.outcome == _SUCCESS for each in check.investigations):
+                for investigation in check.investigations:
+                    self._evaluate_trunks(site, investigation, now_s)
+            is_decided = suspect is None or self._topology.nodes[suspect].site not in self._investigations
+            if is_decided and all(each.is_complete for each in check.investigations):
+                del self._failover_checks[site]
 
     def _start_return_probes(self, now_s: float) -> None:
         for source_site, target_site in self.lost_trunks:

@@ -12,7 +12,6 @@ from relaytree.controller.failure_detection.timeout_scales import SitePair
 from relaytree.controller.timing import PING_TIMEOUT_S, SCAN_INTERVAL_S
 from relaytree.model.control_messages import ProbeOutcome
 from relaytree.model.origin_assignment import SuccessorStatus
-from relaytree.model.topology import Topology
 
 MAX_PROBES_PER_SCAN = 10
 
@@ -68,21 +67,13 @@ class SuccessorChecks:
         start_ping: Callable[[int, float], ProbeState],
         start_trunk_probe: Callable[[SitePair, float], ProbeState | None],
     ) -> None:
-        self._origins: set[int] = set()
+        self.origins: Set[int] = frozenset()  # Of the channels with a `backup_origin`.
         self._pings = _ProbeSet[int](start_ping, {ProbeOutcome.SUCCESS, ProbeOutcome.FAILURE})
         self._trunk_probes = _ProbeSet[SitePair](start_trunk_probe, {ProbeOutcome.SUCCESS})
 
-    def set_topology(self, topology: Topology) -> None:
-        self._origins = {
-            node
-            for channel in topology.channels
-            if channel.backup_origin is not None and not channel.is_removed
-            for node in (channel.origin, channel.backup_origin)
-        }
-
     def check_successors(self, trunks: Set[SitePair], now_s: float) -> SuccessorStatus:
         """Advance the probes of the origins and of `trunks`, and return their latest results."""
-        self._pings.advance_probes(self._origins, now_s)
+        self._pings.advance_probes(self.origins, now_s)
         self._trunk_probes.advance_probes(trunks, now_s)
         return SuccessorStatus(self._pings.select_targets(False), self._trunk_probes.select_targets(True))
 
