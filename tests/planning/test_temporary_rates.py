@@ -48,6 +48,34 @@ def test_requests_of_many_links_share_the_budget() -> None:
     assert bill / standing_bill == pytest.approx(1 + MAX_TOTAL_SHARE, abs=0.01)
 
 
+def measure_granted_kbps(report: NodeReport) -> list[int]:
+    """Return the temporary rate that `report` gets on the links from the origin to eight sites."""
+    sites = range(1, 9)
+    topology = create_topology([1] * 8, [create_trunk(0, site) for site in sites], map(create_channel, range(4)))
+    driver = EngineDriver(topology, [(channel, edge) for channel in range(4) for edge in sites])
+    driver.settle(35.0)
+    standing_kbps, report.epoch = driver.plan.links["limit_kbps"].copy(), driver.plan.epoch
+    driver.engine.handle_report(report)
+    driver.run_for(0.5)
+    return (driver.plan.links["limit_kbps"] - standing_kbps).tolist()
+
+
+@pytest.mark.parametrize("purpose", Purpose)
+def test_speculative_request_takes_no_rate_from_another_request(purpose: Purpose) -> None:
+    limits_kbps = [0, 0, 0]
+    limits_kbps[purpose] = 20_000
+    requests, speculative_kbps = {1: tuple(limits_kbps)}, dict.fromkeys(range(2, 9), EXCESSIVE_KBPS)
+    expected_kbps = measure_granted_kbps(NodeReport(ORIGIN, 0, 0, rate_requests=requests))[0]
+    report = NodeReport(ORIGIN, 0, 0, rate_requests=requests, speculative_limits_kbps=speculative_kbps)
+    assert measure_granted_kbps(report)[0] == expected_kbps > 0
+
+
+def test_speculative_requests_alone_get_the_budget_of_running_streams() -> None:
+    requests = dict.fromkeys(range(1, 9), (EXCESSIVE_KBPS, 0, 0))
+    report = NodeReport(ORIGIN, 0, 0, speculative_limits_kbps=dict.fromkeys(requests, EXCESSIVE_KBPS))
+    assert measure_granted_kbps(report) == measure_granted_kbps(NodeReport(ORIGIN, 0, 0, rate_requests=requests))
+
+
 def test_share_is_larger_only_while_streams_catch_up_after_the_loss_of_a_trunk() -> None:
     driver = create_driver()
     driver.engine.set_lost(frozenset(), frozenset([(1, 0)]))

@@ -31,6 +31,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     excess_kbps: dict[int, int] = {}
     # By target: the limits that each outgoing link requires for a short time. They are granted within a budget.
     rate_requests: dict[int, RateRequest] = {}
+    # By target: the limit for the backlogs that stalled publishers may send. It gets what `rate_requests` leave.
+    speculative_limits_kbps: dict[int, int] = {}
     # By target: the rate that the measured aggregate of a link's channels requires, where it exceeds the sizing rule.
     floor_kbps: dict[int, int] = {}
     # Sources of incoming links with reserved_kbps > limit_kbps to which the node has no connection.

@@ -145,6 +145,8 @@ class PlanningEngine:
         self.set_rate_requests(
             node, {key: value for key, value in report.rate_requests.items() if 0 <= key < node_count}
         )
+        limits_kbps = {key: value for key, value in report.speculative_limits_kbps.items() if 0 <= key < node_count}
+        self._set_speculative_limits(node, limits_kbps)
         self._planner.slow_links.record_report(report)
         if not state.nodes["is_edge"][node]:
             self._has_origin_report |= self._failover.record_report(report, self.plan)
@@ -246,6 +248,12 @@ class PlanningEngine:
             self._schedule.add_cause(Cause.REPLAY if is_replay else Cause.RATE)
         elif is_changed:
             self._schedule.add_cause(Cause.RELEASE)
+
+    def _set_speculative_limits(self, source: int, limits_kbps: dict[int, int]) -> None:
+        old_kbps = self._temporary_rates.replace_speculative_limits(source, limits_kbps)
+        if limits_kbps != old_kbps:
+            is_raised = any(limit_kbps > old_kbps.get(target, 0) for target, limit_kbps in limits_kbps.items())
+            self._schedule.add_cause(Cause.RATE if is_raised else Cause.RELEASE)
 
     def set_directives(self, directives: Directives) -> None:
         """Replace the operator's directives. The fields that the planner sets are ignored."""

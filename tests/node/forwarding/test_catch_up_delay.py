@@ -52,6 +52,17 @@ def test_silent_publisher_gets_temporary_rate_for_three_seconds():
     assert 2.3 < times_s[0] < 2.7 and 5.3 < times_s[-1] < 6.0
 
 
+def test_request_is_speculative_on_every_link_until_the_backlog_arrives():
+    chain = create_empty_chain()
+    chain.schedule_input(0, {"main": add_stall(create_pictures(CHANNEL, 6), 2.1, 2.0)})
+    cores = [chain.overlay.get_process(node).core for node in range(4)]
+    for duration_s, is_speculative in ((3.5, True), (0.7, False)):
+        chain.network.run_for(duration_s)
+        for report in (core.create_report(is_snapshot=True) for core in cores):
+            assert bool(report.rate_requests) != is_speculative
+            assert bool(report.speculative_limits_kbps) == is_speculative
+
+
 def test_publisher_that_has_left_gets_no_temporary_rate():
     chain = create_empty_chain()
     chain.schedule_input(0, {"main": create_pictures(CHANNEL, 2)})

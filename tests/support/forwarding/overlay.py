@@ -152,7 +152,10 @@ class Overlay:
         for process in filter(None, self.network.processes):
             is_running = process.resume_time_s <= self.network.now_s and process.core.is_ready()
             if is_running and process.node not in unreachable_nodes:
-                for target, request in process.core.create_report(is_snapshot=True).rate_requests.items():
+                report = process.core.create_report(is_snapshot=True)
+                for target, limit_kbps in report.speculative_limits_kbps.items():
+                    limits_kbps[process.node, target] = max(limits_kbps[process.node, target], limit_kbps)
+                for target, request in report.rate_requests.items():
                     limits_kbps[process.node, target] = max(limits_kbps[process.node, target], *request)
         return limits_kbps
 

@@ -37,6 +37,8 @@ def create_report(node: NodeState, is_snapshot: bool) -> NodeReport:
     for target, outgoing_link in node.outgoing_links.items():
         if outgoing_link.rate_request != NO_RATE_REQUEST:
             report.rate_requests[target] = outgoing_link.rate_request
+        if outgoing_link.speculative_limit_kbps:
+            report.speculative_limits_kbps[target] = outgoing_link.speculative_limit_kbps
         rate_kbps = outgoing_link.shaper.rate_kbps
         if outgoing_link.downstreams:  # Their descriptors may have risen since they were admitted.
             rate_kbps = max(rate_kbps, compute_link_requirement_kbps(outgoing_link.row, outgoing_link.load))

@@ -221,6 +221,8 @@ def receive_keepalive(node: NodeState, upstream: Upstream, keepalive: Keepalive)
         keepalive = msgspec.structs.replace(keepalive, watermark=channel.watermark)
         if channel.pacing_state.is_delayed:  # The origin's request may have waited in a queue.
             keepalive.requested_kbps = channel.pacing_state.requested_kbps
+            if keepalive.kind is KeepaliveKind.STALL:
+                keepalive.kind = KeepaliveKind.CATCH_UP
         forward_keepalive(node, channel, keepalive)
 
 
@@ -231,7 +233,7 @@ def _receive_pacing_notice(node: NodeState, upstream: Upstream, state: PacingSta
     if channel.is_behind_origin != was_behind_origin:
         node.mark_changed(channel)
     if upstream is channel.active:
-        spare_rates.record_poll(node, channel, state.requested_kbps)
+        spare_rates.record_poll(node, channel, state.requested_kbps, KeepaliveKind.CATCH_UP)
         if channel.listener is not None:
             channel.listener.set_pacing_wait(state.wait_ms)
             if is_idle:
@@ -240,7 +242,7 @@ def _receive_pacing_notice(node: NodeState, upstream: Upstream, state: PacingSta
 
 def forward_keepalive(node: NodeState, channel: Channel, keepalive: Keepalive) -> None:
     node.send_to_children(channel, keepalive)
-    spare_rates.record_poll(node, channel, keepalive.requested_kbps)
+    spare_rates.record_poll(node, channel, keepalive.requested_kbps, keepalive.kind)
     if keepalive.kind is KeepaliveKind.TAKEOVER:
         paced_subscriptions.record_takeover(channel)
     if channel.listener is not None and keepalive.is_failover_overdue:

@@ -483,7 +483,9 @@ class Origin:
             keepalive = msgspec.structs.replace(
                 keepalive, is_failover_overdue=is_overdue, requested_kbps=requested_kbps
             )
-            if not is_idle:
+            if not is_idle and requested_kbps and not stream.pacer.requested_kbps:
+                keepalive.kind = KeepaliveKind.STALL
+            elif not is_idle:
                 is_takeover = _is_takeover_recent(stream, now_s)
                 keepalive.kind = KeepaliveKind.TAKEOVER if is_takeover else KeepaliveKind.CATCH_UP
             frames.forward_keepalive(self._node, channel, keepalive)

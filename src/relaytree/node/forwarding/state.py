@@ -168,6 +168,8 @@ class OutgoingLink:
     polled_channels: set[int] = field(default_factory=set)  # See `spare_rates`.
     peak_catch_up_kbps: int = 0  # The largest sum of `catch_up_rates_kbps` that `rate_request` includes.
     catch_up_rates_kbps: dict[int, int] = field(default_factory=dict)  # By channel: what its catch-up asks for.
+    speculative_channels: set[int] = field(default_factory=set)  # Those whose backlog has not reached the origin.
+    speculative_limit_kbps: int = 0  # Requested for `speculative_channels`, which `rate_request` excludes.
     paced_queues: dict["Downstream", PacedQueue] = field(default_factory=dict)
     parser: MessageParser = field(default_factory=MessageParser)
 
@@ -180,18 +182,22 @@ class OutgoingLink:
         """Return whether the network provides less than is reserved."""
         return self.shaper.is_socket_limited(now_s) or now_s < self.lag_report_time_s + HEARTBEAT_INTERVAL_S
 
-    def set_poll(self, channel: int, requested_kbps: int) -> None:
+    def set_poll(self, channel: int, requested_kbps: int, is_speculative: bool) -> None:
         self.remove_poll(channel)
         self.polled_channels.add(channel)
         if requested_kbps:
             self.catch_up_rates_kbps[channel] = requested_kbps
+            if is_speculative:
+                self.speculative_channels.add(channel)
 
     def remove_poll(self, channel: int) -> None:
         self.polled_channels.discard(channel)
+        self.speculative_channels.discard(channel)
         self.catch_up_rates_kbps.pop(channel, None)
 
     def withdraw_rate_request(self) -> None:
         self.backlog_state, self.rate_request = [0.0] * BACKLOG_STATE_SIZE, NO_RATE_REQUEST
+        self.speculative_limit_kbps = 0
 
 
 @dataclass(slots=True, eq=False)
@@ -292,6 +298,7 @@ class SparePoll:
     start_s: float
     end_s: float = math.inf
     requested_kbps: int = 0
+    is_speculative: bool = False  # See `KeepaliveKind.STALL`.
     spare_kbps: int = 0  # Of the widest path from the node to a viewer.
 
 

@@ -72,6 +72,7 @@ class KeepaliveKind(IntEnum):
     IDLE = 0  # Only this kind gives viewers a keepalive record.
     CATCH_UP = 1
     TAKEOVER = 2  # A catch-up whose backlog is the retained GOP of a publisher that has taken over.
+    STALL = 3  # The request is speculative: its backlog has not reached the origin.
 
 
 class Message(msgspec.Struct, gc=False, array_like=True):

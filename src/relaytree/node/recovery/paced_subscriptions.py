@@ -70,8 +70,10 @@ def record_takeover(channel: Channel) -> None:
 
 
 def update_link_poll(node: NodeState, downstream: Downstream) -> None:
-    if downstream.paced_queue is not None or downstream.channel in node.spare_polls:
-        downstream.link.set_poll(downstream.channel.index, _get_requested_kbps(node, downstream))
+    poll, queue = node.spare_polls.get(downstream.channel), downstream.paced_queue
+    if queue is not None or poll is not None:
+        is_speculative = poll is not None and poll.is_speculative and not (queue is not None and queue.requested_kbps)
+        downstream.link.set_poll(downstream.channel.index, _get_requested_kbps(node, downstream), is_speculative)
     else:
         downstream.link.remove_poll(downstream.channel.index)
 

@@ -53,15 +53,35 @@ def check_backlog(node: NodeState, link: OutgoingLink, now_s: float) -> None:
 
 def request_catch_up_rate(node: NodeState, link: OutgoingLink, now_s: float) -> int:
     """Request and return what the origins ask for. A catch-up behind a full link is long, so its request can fall."""
-    rate_kbps, limit_kbps = sum(link.catch_up_rates_kbps.values()), link.rate_request[Purpose.LIVE]
-    is_short = link.load[0] + rate_kbps > max(limit_kbps, link.row.limit_kbps) and _can_use_more_rate(node, link, now_s)
+    speculative_kbps = sum(link.catch_up_rates_kbps[channel] for channel in link.speculative_channels)
+    rate_kbps, limit_kbps = sum(link.catch_up_rates_kbps.values()) - speculative_kbps, link.rate_request[Purpose.LIVE]
+    is_short = link.load[0] + rate_kbps > max(limit_kbps, _get_assured_limit_kbps(link))
+    is_short = is_short and _can_use_more_rate(node, link, now_s)
     if rate_kbps and (is_short or (limit_kbps and 2 * rate_kbps < link.peak_catch_up_kbps)):
         link.rate_request = math.ceil(link.load[0] + REQUEST_MARGIN * rate_kbps), *link.rate_request[1:]
         link.peak_catch_up_kbps = rate_kbps
         node.report_callback()
     elif not rate_kbps:
         link.peak_catch_up_kbps = 0
+    _update_speculative_limit(node, link, speculative_kbps and rate_kbps + speculative_kbps, now_s)
     return rate_kbps
+
+
+def _update_speculative_limit(node: NodeState, link: OutgoingLink, rate_kbps: int, now_s: float) -> None:
+    """Request `rate_kbps` above the mean rate at the lowest priority. The request does not fall until it is 0."""
+    limit_kbps = link.speculative_limit_kbps
+    if not rate_kbps:
+        limit_kbps = 0
+    elif link.load[0] + rate_kbps > max(limit_kbps, link.row.limit_kbps) and _can_use_more_rate(node, link, now_s):
+        limit_kbps = math.ceil(link.load[0] + REQUEST_MARGIN * rate_kbps)
+    if limit_kbps != link.speculative_limit_kbps:
+        link.speculative_limit_kbps = limit_kbps
+        node.report_callback()
+
+
+def _get_assured_limit_kbps(link: OutgoingLink) -> int:
+    """Return the limit up to which no request is required. The planner may withdraw a speculative grant at any time."""
+    return 0 if link.speculative_limit_kbps else link.row.limit_kbps
 
 
 def _can_use_more_rate(node: NodeState, link: OutgoingLink, now_s: float) -> bool:
@@ -102,7 +122,7 @@ def _update_request(node: NodeState, link: OutgoingLink, rates_kbps: list[float]
         extra_kbps += rate_kbps
         if not rate_kbps:
             limits_kbps[purpose] = 0
-        elif may_rise and live_kbps + extra_kbps > max(limits_kbps[purpose], link.row.limit_kbps):
+        elif may_rise and live_kbps + extra_kbps > max(limits_kbps[purpose], _get_assured_limit_kbps(link)):
             limits_kbps[purpose] = math.ceil(live_kbps + REQUEST_MARGIN * extra_kbps)
     if (request := (limits_kbps[0], limits_kbps[1], limits_kbps[2])) != link.rate_request:
         link.rate_request = request

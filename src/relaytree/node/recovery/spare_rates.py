@@ -8,7 +8,7 @@ answer when a publisher starts or ends a stall.
 
 from relaytree.model.sizing import KBIT_PER_BYTE, RATE_MARGIN, compute_burst_kbit
 from relaytree.node.forwarding.state import Channel, NodeState, OutgoingLink, Phase, SparePoll
-from relaytree.node.links.wire import MAX_RATE_KBPS, UpdateDemand
+from relaytree.node.links.wire import MAX_RATE_KBPS, KeepaliveKind, UpdateDemand
 from relaytree.node.recovery import paced_subscriptions
 from relaytree.node.recovery.rate_requests import request_catch_up_rate
 from relaytree.node.timing import (
@@ -27,12 +27,14 @@ _BALANCE_DURATION_S = MAX_RETRY_DELAY_S
 _SURPLUS_SHARE, _REPORT_TOLERANCE = 0.9, 0.1
 
 
-def record_poll(node: NodeState, channel: Channel, requested_kbps: int) -> None:
+def record_poll(node: NodeState, channel: Channel, requested_kbps: int, kind: KeepaliveKind) -> None:
     now_s, sequence = node.clock(), channel.buffer.last_sequence + 1
     poll = node.spare_polls.setdefault(channel, SparePoll(start_s=now_s))
     if requested_kbps or poll.requested_kbps:
         channel.paced_sequences = range(channel.paced_sequences.start if poll.requested_kbps else sequence, sequence)
     poll.end_s, poll.requested_kbps = now_s + _POLL_TIMEOUT_S, requested_kbps
+    if kind is not KeepaliveKind.IDLE:
+        poll.is_speculative = kind is KeepaliveKind.STALL
     node.due_spare_polls[channel] = None
     for downstream in channel.get_granted_downstreams():
         paced_subscriptions.start_pacing(node, downstream)

@@ -21,6 +21,10 @@ _GRANT_DURATION_S = 1.0
 _MIN_BRANCH_COUNT = 20
 # Its running streams get that minimum for each of this many links, because a frame waits for the slowest of its path.
 _PATH_LINK_COUNT = 8
+# The columns of limits and rates are the purposes, and then the speculative request.
+_SPECULATIVE_COLUMN = len(Purpose)
+_VIEWER_COLUMNS = slice(Purpose.RESUME, _SPECULATIVE_COLUMN)
+_STREAM_COLUMNS = [Purpose.LIVE, _SPECULATIVE_COLUMN]
 
 
 class TemporaryRates:
@@ -28,6 +32,7 @@ class TemporaryRates:
 
     def __init__(self) -> None:
         self._requests: dict[int, dict[int, RateRequest]] = {}  # By source, then by target.
+        self._speculative_kbps: dict[int, dict[int, int]] = {}  # By source, then by target.
         self._viewer_kbps: dict[tuple[int, int], float] = {}  # Granted for viewers, and not yet released.
         self._viewer_share = self._debt_s = 0.0
         self._update_time_s: float | None = None
@@ -45,6 +50,13 @@ class TemporaryRates:
         }
         return requests != old_requests, risen_purposes
 
+    def replace_speculative_limits(self, source: int, limits_kbps: dict[int, int]) -> dict[int, int]:
+        """Replace `NodeReport.speculative_limits_kbps` of `source`, and return the previous value."""
+        old_kbps = self._speculative_kbps.pop(source, {})
+        if limits_kbps:
+            self._speculative_kbps[source] = limits_kbps
+        return old_kbps
+
     def list_live_requests(self) -> dict[int, dict[int, int]]:
         """Return the limits in kbit/s that running streams request, by source and target."""
         return {
@@ -57,7 +69,10 @@ class TemporaryRates:
         elapsed_s = 0.0 if self._update_time_s is None else now_s - self._update_time_s
         self._debt_s = max(0.0, self._debt_s + (self._viewer_share - VIEWER_SHARE) * elapsed_s)
         self._update_time_s, self._viewer_share = now_s, 0.0
-        requests = dict.fromkeys(self._viewer_kbps, (0, 0, 0)) | {
+        speculative_kbps = {
+            (source, target): rate for source, each in self._speculative_kbps.items() for target, rate in each.items()
+        }
+        requests = dict.fromkeys([*self._viewer_kbps, *speculative_kbps], (0, 0, 0)) | {
             (source, target): request for source, each in self._requests.items() for target, request in each.items()
         }
         if not requests:
@@ -69,16 +84,22 @@ class TemporaryRates:
         min_rate_kbps = _MIN_BRANCH_COUNT * float(np.median(state.channels["rate_kbps"]))
         lease_bill = float((prices * state.ledger["lease_kbps"][: len(links)]).sum())
         standing_bill = max(lease_bill, min_rate_kbps * float(row_prices.max()))
-        limits_kbps = np.array(list(requests.values()), np.float64) * (rows != NO_LINK)[:, None]
+        limits_kbps = np.array([(*each, speculative_kbps.get(key, 0)) for key, each in requests.items()], np.float64)
+        limits_kbps *= (rows != NO_LINK)[:, None]
+        has_replay = limits_kbps[:, _VIEWER_COLUMNS].max(axis=1) > ledger["lease_kbps"]
+        for resource in ("source", "hop"):  # All grants on a full egress or trunk would shrink by the same fraction.
+            indexes = state.links[resource][rows]
+            limits_kbps[np.isin(indexes, indexes[has_replay]), _SPECULATIVE_COLUMN] = 0
         max_share = MAX_UNPROTECTED_SHARE if is_loss_unprotected else MAX_TOTAL_SHARE
         budget = max_share * standing_bill
         if lease_bill < standing_bill:
-            path_price = float(np.sort(row_prices[limits_kbps[:, Purpose.LIVE] > 0])[-_PATH_LINK_COUNT:].sum())
+            has_stream_request = limits_kbps[:, _STREAM_COLUMNS].any(axis=1)
+            path_price = float(np.sort(row_prices[has_stream_request])[-_PATH_LINK_COUNT:].sum())
             budget = max(budget, MAX_TOTAL_SHARE * min_rate_kbps * path_price)
         granted_kbps = self._divide_budget(limits_kbps, ledger["lease_kbps"], row_prices, standing_bill, budget)
-        unreleased_kbps = ledger["reserved_kbps"] - ledger["lease_kbps"] - granted_kbps[:, Purpose.LIVE]
+        unreleased_kbps = ledger["reserved_kbps"] - ledger["lease_kbps"] - granted_kbps[:, _STREAM_COLUMNS].sum(axis=1)
         viewer_kbps = np.minimum([self._viewer_kbps.get(key, 0.0) for key in requests], unreleased_kbps)
-        viewer_kbps = np.maximum(viewer_kbps, granted_kbps[:, Purpose.RESUME :].sum(axis=1))
+        viewer_kbps = np.maximum(viewer_kbps, granted_kbps[:, _VIEWER_COLUMNS].sum(axis=1))
         self._viewer_kbps = {key: rate for key, rate in zip(requests, viewer_kbps.tolist(), strict=True) if rate > 0}
         self._viewer_share = float(row_prices @ viewer_kbps) / standing_bill if standing_bill else 0.0
         grants: dict[int, dict[int, int]] = {}
@@ -97,7 +118,7 @@ class TemporaryRates:
         bill: float,
         total_budget: float,
     ) -> NDArray[np.float64]:
-        """Return the rates above `leases_kbps` by [link, purpose]. A purpose's requests all get the same fraction."""
+        """Return the rates above `leases_kbps` by [link, column]. A column's requests all get the same fraction."""
         rates_kbps = np.diff(np.maximum.accumulate(np.column_stack([leases_kbps, limits_kbps]), axis=1))
         viewer_cost = 0.0
         for purpose in Purpose:
@@ -108,4 +129,6 @@ class TemporaryRates:
                 cost = budget
             total_budget -= cost
             viewer_cost += cost * (purpose is not Purpose.LIVE)
+        if (cost := float(prices @ rates_kbps[:, _SPECULATIVE_COLUMN])) > total_budget:
+            rates_kbps[:, _SPECULATIVE_COLUMN] *= total_budget / cost
         return rates_kbps
