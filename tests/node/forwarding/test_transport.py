@@ -32,6 +32,8 @@ from tests.support.waiting import wait_until
 CHANNEL = Channel("channel", 0, bitrate_kbps=400_000, fps=30, keyframe_interval_s=2, keyframe_ratio=2)
 LIMIT_KBPS = 1_000_000
 CHAIN = {1: (0, NO_NODE), 2: (1, NO_NODE)}
+# Generated in advance: the nodes share the test's event loop, and discard their links after a pause of over 1 s.
+RANDOM_BYTES = random.randbytes(2 * MAX_FRAME_SIZE_BYTES)
 
 
 @pytest.fixture
@@ -64,7 +66,8 @@ async def watch_channel(node) -> RecordingListener:
 
 
 async def assert_delivery(origin, listener, sizes=(100,)):
-    payloads = [random.randbytes(size) for size in sizes]
+    offsets = random.sample(range(MAX_FRAME_SIZE_BYTES), len(sizes))
+    payloads = [RANDOM_BYTES[offset : offset + size] for offset, size in zip(offsets, sizes, strict=True)]
     expected = {origin.publish_frame(0, payload, 0, 0): payload for payload in payloads}
     await wait_until(lambda: expected.keys() <= listener.frames.keys())
     assert {sequence: listener.frames[sequence][FRAME_HEADER_SIZE:] for sequence in expected} == expected
