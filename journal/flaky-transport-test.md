@@ -6,3 +6,5 @@ Found by a run of the test suite, in which frames were still missing after 10 s.
 for 1.1 s, half of it for the payloads. After a pause of over `PARENT_TIMEOUT_S`, a node closes its links as stale. That is a fault, after which a gap is allowed.
 
 **Fix.** The payloads are slices of bytes that are generated at import. The sizes, the single burst and the timeout are unchanged.
+With four copies on each CPU, 64 of 64 runs pass. With eight, 2 of 64 still fail: the nodes themselves use up to 0.12 s of CPU time in one iteration of the loop,
+and yielding after each large frame did not shorten that.
