@@ -134,8 +134,3 @@ def compute_queue_allowance_ms(slack_ms: float) -> float:
     # A change of a link's queue delay needs the sender's acknowledgement, so long delays change in steps.
     step_ms = _QUEUE_DELAY_STEP_MS if allowance_ms > 5 * _QUEUE_DELAY_STEP_MS else 1.0
     return step_ms * math.floor(allowance_ms / step_ms)
-
-
-def compute_refill_duration_s(reserved_kbps: float) -> float:
-    """Return the time in which a link's empty token bucket fills."""
-    return BURST_DURATION_S + BURST_SIZE_BYTES / (125 * reserved_kbps)

@@ -38,7 +38,6 @@ from relaytree.model.directives import AudienceEvent, Directives
 from relaytree.model.errors import InputError, OperationError
 from relaytree.model.plan import Plan
 from relaytree.model.refusal import Refusal, describe_refusal
-from relaytree.model.sizing import compute_refill_duration_s
 from relaytree.model.topology import Topology
 from relaytree.planning.settings import PlannerSettings
 from relaytree.planning.topology_transition import compute_target_topology, list_exceeded_resources, list_retiring_nodes
@@ -239,21 +238,13 @@ class AdminApi:
         )
 
     async def _wait_for_release(self) -> list[str]:
-        """Wait until an epoch has the applied topology. After `RELEASE_TIMEOUT_S`, return what prevents that.
-
-        A link is deleted only once its token bucket has refilled, so that time does not count.
-        """
+        """Wait until an epoch has the applied topology. After `RELEASE_TIMEOUT_S`, return what prevents that."""
         deadline_s = time.monotonic() + RELEASE_TIMEOUT_S
         while (plan := self._replica.saved.plan) is not None:
             relays = [plan.topology.nodes[node].name for node in list_retiring_nodes(plan.topology, "edge")]
             if plan.directives.capacity_change is None and not relays:
                 break
-            unused_kbps = plan.links["reserved_kbps"][
-                (plan.links["limit_kbps"] == 0) & (plan.links["reserved_kbps"] > 0)
-            ]
-            if time.monotonic() > deadline_s + (
-                compute_refill_duration_s(unused_kbps.min()) if len(unused_kbps) else 0
-            ):
+            if time.monotonic() > deadline_s:
                 resources = list_exceeded_resources(compute_target_topology(plan), plan.links)
                 return resources + [f"relay {name}" for name in sorted(relays)]
             await asyncio.sleep(RELEASE_POLL_INTERVAL_S)

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from relaytree.model.plan import LINK_DTYPE, Table, compute_pair_keys
 from relaytree.model.plan_delta import select_rows
-from relaytree.model.sizing import compute_refill_duration_s
+from relaytree.model.sizing import BURST_DURATION_S, BURST_SIZE_BYTES
 from relaytree.planning.capacity.link_rates import (
     MAX_HEAL_UTILIZATION,
     RESOURCE_DTYPE,
@@ -29,7 +29,7 @@ from relaytree.planning.result import RESERVATION_COMPONENTS
 from relaytree.planning.steiner.graph import Floats
 from relaytree.planning.tables.links import set_queue_delay
 from relaytree.planning.tables.network import Network
-from relaytree.planning.tables.state import NO_LINK, UNUSABLE, Positions, State, entry_kernel, to_float
+from relaytree.planning.tables.state import NO_INDEX, NO_LINK, UNUSABLE, Positions, State, entry_kernel, to_float
 
 _MIN_LINKS_PER_THREAD = 50_000
 # This long after its verdict, a paused node has stalled for so long that it closes its incoming links when it resumes.
@@ -132,11 +132,15 @@ def release_reservations(
     reserved_kbps, refill_times_s = ledger["reserved_kbps"][rows], ledger["refill_time_s"][rows]
     promised_kbps = promised_kbps.clip(ledger["limit_kbps"][rows], reserved_kbps)
     is_starting = (promised_kbps == 0) & (refill_times_s == 0)
-    refill_times_s[is_starting] = [now_s + compute_refill_duration_s(each) for each in reserved_kbps[is_starting]]
+    refill_times_s[is_starting] = now_s + BURST_DURATION_S + BURST_SIZE_BYTES / (125 * reserved_kbps[is_starting])
     refill_times_s[is_starting & is_abandoned] += _ABANDONED_LINK_DELAY_S
     is_refilling = (promised_kbps == 0) & (refill_times_s > now_s)
-    if is_raise_waiting:  # A running sender keeps the bucket of a deleted link.
-        is_refilling &= epochs[sources] < lowered_epochs
+    # A running sender keeps the bucket of a deleted link, and a link without any capacity cannot be planned again.
+    hops = state.hops[links["hop"][rows]]
+    can_return = (
+        (hops["target_site"] != NO_INDEX) & (hops["capacity_kbps"] > 0) & (state.nodes["egress_kbps"][sources] > 0)
+    )
+    is_refilling &= (epochs[sources] < lowered_epochs) | (can_return & (not is_raise_waiting))
     ledger["reserved_kbps"][rows] = np.where(is_refilling, reserved_kbps, promised_kbps)
     ledger["refill_time_s"][rows] = refill_times_s * is_refilling
     return float(refill_times_s[is_refilling].min(initial=math.inf))
