@@ -486,3 +486,19 @@ def test_distant_witness_still_clears_a_node_that_only_one_site_cannot_reach(see
     cluster.detector.set_suspicions(SITE_1[0], [ORIGIN])
     cluster.run_for(2)
     assert not any(nodes for nodes, _ in cluster.verdicts)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_distant_site_that_still_receives_frames_is_awaited(seed):
+    cluster = Cluster(seed)
+    trunks = tuple(replace(each, delay_ms=150) if 3 in each.sites else each for each in TOPOLOGY.trunks)
+    cluster.detector.set_topology(replace(TOPOLOGY, trunks=trunks), cluster.now_s)
+    cluster.detector._frontend_sites = [TOPOLOGY.sites[site].name for site in (1, 2)]
+    cluster.detector.has_child_in_site = lambda node, _site: node == ORIGIN
+    cluster.unmanaged_nodes.add(ORIGIN)
+    cluster.cut_trunks |= {frozenset({0, 1}), frozenset({0, 2})}
+    cluster.control_delays_s = {SINGLE_NODE: 0.8}
+    for reporter in (SITE_1[0], SITE_2[0]):
+        cluster.detector.set_suspicions(reporter, [ORIGIN])
+    cluster.run_for(2)
+    assert not any(nodes for nodes, _ in cluster.verdicts)

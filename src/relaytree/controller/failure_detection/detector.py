@@ -17,8 +17,8 @@ Each trunk is also *checked* periodically, because an idle one has no reporter. 
 
 import math
 import random
-from collections.abc import Collection
-from dataclasses import dataclass
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import filterfalse
 from typing import NamedTuple
@@ -73,6 +73,9 @@ class _Investigation:
     prober_pings: list[ProbeState]  # They end the wait for a silent prober, and make no node lost.
     extra_probes: list[ProbeState]  # From further sites. Nothing waits for them, but a success shows a live suspect.
     is_site_pinged: bool = False
+    child_sites: dict[tuple[int, int], bool] = field(
+        default_factory=dict
+    )  # By (suspect, site): whether it has a child.
 
     def is_site_ping_due(self, now_s: float) -> bool:
         is_late = now_s - self.start_time_s >= SITE_PING_DELAY_S
@@ -117,6 +120,7 @@ class FailureDetector:
         self.lost_nodes: frozenset[int] = frozenset()
         self.lost_trunks: frozenset[SitePair] = frozenset()
         self._scales = TimeoutScales()
+        self.has_child_in_site: Callable[[int, int], bool] = lambda _node, _site: False
         self._node_verdict_time_s = -math.inf
         self._router, self._random, self._frontend_sites = router, random_generator, frontend_sites
         self._topology = Topology((), (), (), ())
@@ -382,18 +386,28 @@ class FailureDetector:
     def _find_failed_suspects(self, site: int, investigation: _Investigation, now_s: float) -> set[int | None]:
         """Return those for which no distant or recently stalled prober is awaited, because others have failed.
 
-        That takes a probe inside `site`, or probes from two sites, or from the only site that probes.
+        That takes a probe inside `site`, or probes from two sites, or from the only site that probes. A site that
+        receives frames from the suspect and reports no silence is always awaited.
         """
         if now_s < investigation.start_time_s + SLOW_PROBER_TIMEOUT_S:
             return set()
         nodes, probes = self._topology.nodes, (*investigation.get_data_probes(), *investigation.extra_probes)
-        failed_suspects = set()
+        failed_suspects: set[int | None] = set()
         for suspect in {case.probe.peer for case in investigation.cases} - investigation.get_reached_nodes():
             outcomes = [(nodes[probe.node].site, probe.outcome) for probe in probes if probe.peer == suspect]
             failed_sites = {prober_site for prober_site, outcome in outcomes if outcome == ProbeOutcome.FAILURE}
-            if site in failed_sites or len(failed_sites) >= min(2, len(dict(outcomes))):
-                failed_suspects.add(suspect)
+            if suspect is not None and (site in failed_sites or len(failed_sites) >= min(2, len(dict(outcomes)))):
+                pending_sites = {prober_site for prober_site, _ in outcomes} - failed_sites
+                if not any(self._is_receiving(investigation, suspect, each) for each in pending_sites):
+                    failed_suspects.add(suspect)
         return failed_suspects
+
+    def _is_receiving(self, investigation: _Investigation, suspect: int, site: int) -> bool:
+        if any(suspect in self._suspicions.get(node, ()) for node in self._site_nodes[site]):
+            return False
+        if (suspect, site) not in investigation.child_sites:
+            investigation.child_sites[suspect, site] = self.has_child_in_site(suspect, site)
+        return investigation.child_sites[suspect, site]
 
     def _evaluate_nodes(self, investigation: _Investigation, failed_suspects: set[int | None], now_s: float) -> None:
         failed_peers = {case.probe.peer for case in investigation.cases if case.probe.outcome == ProbeOutcome.FAILURE}

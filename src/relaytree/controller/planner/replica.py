@@ -12,6 +12,7 @@ import structlog
 
 from relaytree.consensus.log import Entry
 from relaytree.controller.clock import StallAwareClock
+from relaytree.controller.failure_detection.child_sites import has_child_in_site
 from relaytree.controller.failure_detection.detector import FailureDetector
 from relaytree.controller.failure_detection.probe_router import ProbeRouter
 from relaytree.controller.planner.frontend_peer import FrontendPeer
@@ -61,6 +62,7 @@ class PlannerReplica:
         self.get_leader_name: Callable[[], str | None] = lambda: None
         self._clock = StallAwareClock()
         self._detector = FailureDetector(self.router, random.Random(), frontend_sites)
+        self._detector.has_child_in_site = self._has_child_in_site
         self._published_lost = (self._detector.lost_nodes, self._detector.lost_trunks)
 
     async def run(self, log: EpochLog) -> None:
@@ -89,6 +91,10 @@ class PlannerReplica:
         lost_nodes = self.saved.plan.lost_nodes if self.saved.plan else frozenset()
         reports = [report for node, report in self.planning.reports.reports.items() if node not in lost_nodes]
         return await asyncio.to_thread(compute_current_demand, reports)
+
+    def _has_child_in_site(self, node: int, site: int) -> bool:
+        plan = self.saved.plan
+        return plan is not None and has_child_in_site(plan, self.planning.reports.reports, node, site)
 
     def record_epoch_loss(self, loss: EpochLoss | None) -> None:
         if loss is not None and (self.epoch_loss is None or loss.last_epoch > self.epoch_loss.last_epoch):
