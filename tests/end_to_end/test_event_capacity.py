@@ -50,3 +50,10 @@ async def test_successive_events_are_not_confirmed_on_capacity_for_one(deploymen
         await operator.run_command("event", "add", "earlier", *EARLIER_OPTIONS)
         async with deployment.watch_without_gaps("far-1", "news"):
             pass
+
+
+async def test_repeated_event_stays_confirmed_beside_an_unconfirmed_one(deployment: Deployment) -> None:
+    await deployment.operator.run_command("event", "add", "earlier", *EARLIER_OPTIONS)
+    await deployment.operator.run_command("event", "add", "final", *OPTIONS, expected_status=1)
+    await deployment.operator.run_command("event", "add", "earlier", *EARLIER_OPTIONS)
+    await deployment.operator.run_command("event", "add", "final", *OPTIONS, expected_status=1)

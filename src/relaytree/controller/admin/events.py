@@ -65,9 +65,13 @@ def find_covering_event(directives: Directives, event: AudienceEvent) -> Audienc
 
 
 def list_other_events(directives: Directives, event: AudienceEvent, now_s: float) -> list[AudienceEvent]:
-    """Return every other pending event as a running one, because viewers may stay after the end of an event."""
+    """Return the confirmed part of every other pending event as running, because viewers may stay after its end."""
     others = (other for other in directives.events if other.name != event.name and other.end_time_s > now_s)
-    return list(map(create_running_event, others))
+    return [
+        replace(create_running_event(other), edges=tuple(edges), unconfirmed_edges=())
+        for other in others
+        if (edges := other.list_confirmed_edges())
+    ]
 
 
 def list_simultaneous_events(directives: Directives, event: AudienceEvent, now_s: float) -> list[list[AudienceEvent]]:
