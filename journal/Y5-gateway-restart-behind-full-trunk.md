@@ -6,6 +6,7 @@ edges were up to 1.3 s late and got a gap marker. Within 2 s of a backup encoder
 **Cause (inferred, not traced).** The trunk cannot hold both branches, so the handover interrupts the stream. The test's gaps have 6 or 7 frames, which 5% spare
 replays in about 4 s, and a gap marker is due after 1.5 s. After a takeover, the new subscription's `PacedQueue` also lacks `has_takeover`, because `Grant` does not carry it.
 
-**Fix.** Not attempted. The new branch could continue at the next frame through a paced subscription, like a catch-up. Its viewers would then be late for seconds instead.
+**Fix.** The live frames of a cutover now wait for its replay; see [J3](J3-stop-exceeds-ten-seconds.md). The test then passed 11 of 11 runs, and
+failed 2 of 2 without it. The case after a takeover was not run again, and stays open.
 
-**Test.** `tests/end_to_end/test_restart_of_gateway.py`, expected to fail. It omits the takeover.
+**Test.** `tests/end_to_end/test_restart_of_gateway.py`. It omits the takeover.

@@ -3,15 +3,12 @@
 import asyncio
 import signal
 
-import pytest
-
 from relaytree.testbed.cluster.launcher import start_cluster
 from tests.support.recorded_load import create_topology, record_load
 
 EDGES = "site-0", "site-1", "site-2"
 
 
-@pytest.mark.xfail(reason="Y5", strict=False)
 async def test_no_other_edge_loses_a_frame(tmp_path) -> None:
     trunks = [("cloud", "site", 8, 0.5)]
     topology = create_topology({"site": 3}, trunks, channel_count=1, bitrate_kbps=2000, capacity_mbps=2.1)
