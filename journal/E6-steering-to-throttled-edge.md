@@ -14,7 +14,7 @@ requests to `/v1/watch` for its home channels got 503 `capacity`. Without the li
 - It took its own shortage for a full trunk, and told its standby to refuse its channels.
 
 **Fix.** An edge is *starved* while a shortage of its ingress in the last 10 s keeps it at about half of its load or less. The shortage is its own
-if links of two different paths have had it. A starved edge reports its overload, answers probes with no capacity, fails `/readyz`, redirects waiting
+if links of two different paths have had it. A starved edge reports its overload, is the [last choice](X7-healed-edge-stays-unready.md) of steering, redirects waiting
 requests, and reports no full trunk. A smaller loss does not count, because drains in a general shortage cause one another.
 
 | measurement | before | after |
@@ -22,7 +22,7 @@ requests, and reports no full trunk. A smaller loss does not count, because drai
 | steered requests that failed, real processes, one run of each of two loads | 23 and 13 of 46 | 0 and 1 |
 | direct joins at healthy edges that failed, 60 random runs on the virtual clock | 63 of 1,274 | 5 |
 
-**Cost.** An edge above 90% of a core also answers probes with no capacity. A starved edge is drained for 30 s, even if its viewers have left.
+**Cost.** An edge above 90% of a core is also the last choice. A starved edge is drained for 30 s, even if its viewers have left.
 
 **Remains.** Until the planner has confirmed the report, for about 3.5 s, a join through the edge fails if the standby has no headroom for it.
 An edge that uses only one link cannot tell its ingress from that link's path.

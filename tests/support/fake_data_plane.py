@@ -146,7 +146,7 @@ class FakeDataPlane:
     def get_overload(self, channel: int | None = None) -> Refusal | None:
         return self.overload
 
-    get_loss_cause = get_overload
+    get_loss_cause = get_present_overload = get_overload
 
     def get_failure_time_s(self, channel: int) -> float:
         return float("-inf")

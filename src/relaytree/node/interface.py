@@ -227,6 +227,9 @@ class DataPlane(Protocol):
     def get_overload(self, channel: int | None = None) -> Refusal | None:
         """Return why no stream of the watched `channel` may start now. Without one: why the node is overloaded."""
 
+    def get_present_overload(self) -> Refusal | None:
+        """Like `get_overload` without a channel, but without a recent shortage that may have ended."""
+
     def get_loss_cause(self, channel: int) -> Refusal | None:
         """Return the overload on the present path of `channel`, if any, that explains its late or missing frames."""
 

@@ -44,7 +44,7 @@ class NodeApi:
         server.add_route("PATCH", "/v1/subscriptions/{id}", "view", subscriptions.patch_subscription)
         server.add_status_route(self._get_status, {"epoch": None, "channels": {}, "links": []})
         server.add_readiness_check(self._find_full_reason)
-        server.add_readiness_check(data_plane.get_overload)
+        server.add_readiness_check(data_plane.get_present_overload)
         server.metrics.add_source(self._collect_metrics)
         server.metrics.add_counter(
             "viewer_redirects", "Steered redirects.", lambda: subscriptions.router.redirect_count

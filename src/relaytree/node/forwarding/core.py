@@ -216,11 +216,14 @@ class ForwardingCore:
     def get_overload(self, channel: int | None = None) -> Refusal | None:
         overload, now_s = self.state.overload, self.state.clock()
         if channel is None:
-            return overload.get_refusal(now_s)
+            return overload.get_recent_refusal(now_s)
         state = self.state.channels[channel]
         if state.active is not None and state.active.is_join_on_trial(now_s):
             return trials.describe_trial(self.state)
         return state.overload or revocation.check_path_delay(self.state, state)
+
+    def get_present_overload(self) -> Refusal | None:
+        return self.state.overload.get_refusal(self.state.clock())
 
     def get_loss_cause(self, channel: int) -> Refusal | None:
         node, now_s = self.state, self.state.clock()

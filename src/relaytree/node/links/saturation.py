@@ -5,6 +5,7 @@ journal/K2-new-join-displaces-older-stream.md.
 """
 
 import math
+from collections import deque
 
 from relaytree.model.sizing import BURST_SIZE_BYTES, KBIT_PER_BYTE
 from relaytree.node.timing import AVOIDANCE_DURATION_S, CHECK_INTERVAL_S, PING_INTERVAL_S, SUSPICION_TIMEOUT_S
@@ -18,12 +19,15 @@ _MIN_WAIT_COUNT = 3
 _MAX_TOKEN_DEFICIT_BYTES = 0.75 * BURST_SIZE_BYTES
 # Most reads of a wide or paced link end inside a message, so only up to this multiple of an idle load is saturation.
 _MAX_LOAD_FACTOR = 3
+_MIN_BURST_FACTOR = 1.5  # A rate limiter's saved tokens raise one sample by less than this.
+BURST_RETENTION_S = 2.5  # Above a common keyframe interval.
 
 
 class SaturationMeter:
     def __init__(self) -> None:
         self.is_busy = self.is_saturated = False
         self.limit_time_s = -math.inf  # When the path last slowed a burst, such as a keyframe.
+        self._rate_samples: deque[tuple[float, float]] = deque(maxlen=round(BURST_RETENTION_S / CHECK_INTERVAL_S))
         self._read_time_s = self._check_time_s = -math.inf
         self._is_inside_message = False
         self._wait_count = self._received_size = 0  # The count and `_wait_s` are since the latest check.
@@ -38,6 +42,11 @@ class SaturationMeter:
         is_limited = self._wait_share > _MAX_IDLE_SHARE and now_s < self.limit_time_s + SUSPICION_TIMEOUT_S
         is_recent = now_s < self._saturation_time_s + AVOIDANCE_DURATION_S
         return is_limited and is_recent and round(load_kbps) >= round(max(self._saturating_load_kbps, self._peak_kbps))
+
+    def has_headroom(self, load_kbps: float, now_s: float) -> bool:
+        """Return whether a recent burst has shown that the path carries far more than `load_kbps`."""
+        rates_kbps = (rate_kbps for time_s, rate_kbps in self._rate_samples if now_s < time_s + BURST_RETENTION_S)
+        return max(rates_kbps, default=0.0) > _MIN_BURST_FACTOR * load_kbps
 
     def is_nearly_full(self, now_s: float) -> bool:
         """Return whether the path was recently saturated and still cuts messages, even if it has no queue."""
@@ -55,6 +64,8 @@ class SaturationMeter:
     def record_check(self, received_size: int, load_kbps: float, limit_kbps: float, now_s: float) -> None:
         interval_s = min(now_s - self._check_time_s, 4 * CHECK_INTERVAL_S)
         size, refill_bytes = max(0, received_size - self._received_size), limit_kbps / KBIT_PER_BYTE * interval_s
+        rate_kbps = size * KBIT_PER_BYTE / max(now_s - self._check_time_s, CHECK_INTERVAL_S)
+        self._rate_samples.append((now_s, rate_kbps))
         deficit_bytes = min(max(0.0, self._token_deficit_bytes + size - refill_bytes), 2 * BURST_SIZE_BYTES)
         if max(deficit_bytes, self._token_deficit_bytes) < _MAX_TOKEN_DEFICIT_BYTES:
             self._rate_kbps += _SMOOTHING_FACTOR * (size * KBIT_PER_BYTE / interval_s - self._rate_kbps)

@@ -6,6 +6,7 @@ from collections.abc import Hashable
 
 from relaytree.model.refusal import Refusal
 from relaytree.node.links.capacity import CapacityEstimator
+from relaytree.node.links.saturation import BURST_RETENTION_S
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
     MAX_LAG_S,
@@ -17,7 +18,6 @@ from relaytree.node.timing import (
 MAX_CPU_UTILIZATION = 0.9
 _MIN_DETECTABLE_SHARE = 0.04
 _STARVED_SHARE = 0.55
-_LIMIT_RETENTION_S = 1.25 * RECOVERY_BOUND_S  # Above a common keyframe interval.
 
 
 class OverloadState:
@@ -80,7 +80,7 @@ class OverloadState:
     def is_near_capacity(self, extra_kbps: float, now_s: float) -> bool:
         """Return whether `extra_kbps` may exceed a capacity that is not measured yet, and a trial could show it."""
         is_detectable = extra_kbps > _MIN_DETECTABLE_SHARE * self.ingress.load_kbps
-        return is_detectable and now_s < self.limit_time_s + _LIMIT_RETENTION_S
+        return is_detectable and now_s < self.limit_time_s + BURST_RETENTION_S
 
     def is_cpu_limited(self, now_s: float) -> bool:
         return now_s < self._busy_end_s
@@ -114,4 +114,8 @@ class OverloadState:
             return Refusal("capacity", message)
         if self.is_ingress_limited(now_s) and self.ingress.is_lagging:
             return self.describe_ingress_shortage()
-        return self._ingress_refusal if self.is_starved(now_s) else None
+        return None
+
+    def get_recent_refusal(self, now_s: float) -> Refusal | None:
+        """Like `get_refusal`, but also while the node is starved. That shortage may have ended unnoticed."""
+        return self.get_refusal(now_s) or (self._ingress_refusal if self.is_starved(now_s) else None)

@@ -20,6 +20,9 @@ from relaytree.node.timing import (
     TRIAL_DURATION_S,
 )
 
+# On a longer link, the round trips and an epoch leave no time for a trial before `ADMISSION_TIMEOUT_S`.
+_MAX_UNMEASURED_TRIAL_DELAY_MS = 120.0
+
 
 def check_admission(
     node: NodeState, channel: Channel, link: IncomingLink, kind: RequestKind, now_s: float
@@ -89,12 +92,21 @@ def check_replay(
     return None
 
 
+def _may_exceed_capacity(node: NodeState, upstream: Upstream, now_s: float) -> bool:
+    """Return whether a join needs a trial although no queue has shown a capacity."""
+    link, overload = upstream.link, node.overload
+    if link.row.fixed_delay_ms > _MAX_UNMEASURED_TRIAL_DELAY_MS:
+        return False
+    has_headroom = link.saturation.has_headroom(overload.ingress.load_kbps + upstream.rate_kbps, now_s)
+    return overload.is_near_capacity(upstream.rate_kbps, now_s) and not has_headroom
+
+
 def add_load(node: NodeState, upstream: Upstream, now_s: float) -> None:
     """Count a new request, and put it on trial if it may not fit."""
     is_trunk_short = check_shared_trunk(node, upstream.channel, upstream.link, now_s - AVOIDANCE_DURATION_S)
     if is_trunk_short and not upstream.is_repair:
         upstream.trial_end_s = now_s + TRIAL_DURATION_S
-    elif upstream.kind is RequestKind.JOIN and node.overload.is_near_capacity(upstream.rate_kbps, now_s):
+    elif upstream.kind is RequestKind.JOIN and _may_exceed_capacity(node, upstream, now_s):
         # A relay cannot extend its trial, and only a measured capacity would lengthen it below.
         is_full_trial = upstream.channel.downstreams and not upstream.link.capacity.is_valid(now_s)
         upstream.trial_end_s = now_s + (TRIAL_DURATION_S if is_full_trial else MIN_TRIAL_DURATION_S)

@@ -24,6 +24,7 @@ BLOCKED_TIMEOUT_S = 0.5
 _MAX_WAITED_MS = 1000
 _REDIRECT_DURATION_MS = 100  # Allowed for the viewer's round trips, which no edge observes.
 _PROBE_BATCH_SIZE = 8
+LAST_CHOICE_SHARE = 1 / 255  # The lowest positive answer to a probe. An overloaded edge gives it.
 # After this long without an answer, all edges of the site are probed, so that the timeouts of silent ones overlap.
 _SLOW_PROBE_DURATION_S = PROBE_TIMEOUT_S / 5
 
@@ -82,6 +83,7 @@ class Router:
             return edge
         edges = [edge for edge, share in shares.items() if self._has_capacity(channel, edge, share)]
         edges = edges or [edge for edge, share in shares.items() if self._may_have_capacity(channel, edge, share)]
+        edges = edges or [edge for edge in plan.site_edges if shares.get(edge) == LAST_CHOICE_SHARE]
         return random.choices(edges, [shares[edge] or 0 for edge in edges])[0] if edges else None
 
     async def can_reach_source(self, channel: int) -> bool:
@@ -146,7 +148,7 @@ class Router:
 
     def _has_capacity(self, channel: int, edge: int, share: float | None) -> bool:
         """Like `_may_have_capacity`, whatever the rounding has added."""
-        if share is None or not self._may_have_capacity(channel, edge, share):
+        if share is None or share <= LAST_CHOICE_SHARE or not self._may_have_capacity(channel, edge, share):
             return False
         rate_kbps, limit_kbps = self._get_rates_kbps(channel, edge)
         return math.isinf(limit_kbps) or share >= compute_viewer_share(rate_kbps, limit_kbps)

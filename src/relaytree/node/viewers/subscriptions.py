@@ -21,7 +21,7 @@ from relaytree.node.viewers.capacity import Allocation, ViewerCapacity
 from relaytree.node.viewers.feed import ChannelFeed
 from relaytree.node.viewers.invitations import Invitations
 from relaytree.node.viewers.responses import RecordResponse, ResponseGroup, StreamCounters, TransportStreamResponse
-from relaytree.node.viewers.steering import BLOCKED_TIMEOUT_S, Router, SteeredRequest
+from relaytree.node.viewers.steering import BLOCKED_TIMEOUT_S, LAST_CHOICE_SHARE, Router, SteeredRequest
 from relaytree.node.viewers.stream_protocol import StreamProtocol, StreamRequest
 from relaytree.node.viewers.viewer import Viewer
 from relaytree.node.workers.messages import StreamFormat
@@ -149,8 +149,9 @@ class SubscriptionService:
     def get_free_share(self) -> float:
         """Return the share of this edge's viewer capacity that is open to steered viewers."""
         data_plane = self._data_plane
-        is_open = data_plane.is_ready() and not data_plane.is_draining() and data_plane.get_overload() is None
-        return self.capacity.get_free_share() if is_open else 0.0
+        is_open = data_plane.is_ready() and not data_plane.is_draining()
+        share = self.capacity.get_free_share() if is_open else 0.0
+        return share if data_plane.get_overload() is None else min(share, LAST_CHOICE_SHARE)
 
     def reserve_capacity(self, channel: int) -> bool:
         return self.get_free_share() > 0 and self.capacity.add_reservation(channel)
