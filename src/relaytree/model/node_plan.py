@@ -152,6 +152,7 @@ class NodePlan:
         # By channel: a lost epoch in which it had another assignment. It is not published until it has a later one.
         self.assignment_conflicts: dict[int, int] = {}
         self.canceled_handovers: dict[int, int] = {}  # By channel: the `handover_epoch` that this node has canceled.
+        self.deferred_handovers: dict[int, int] = {}  # The same for a handover for which it has not stopped yet.
         self.channel_epochs: dict[int, int] = {}  # By channel that was added while this process ran: its first epoch.
         # Called in reverse order while the previous directory is still valid. Each discards its state of the indexes.
         self.stale_index_callbacks: list[Callable[[StaleIndexes], None]] = []
@@ -232,7 +233,8 @@ class NodePlan:
         """Return whether this node is the channel's active origin, and is not handing it over."""
         if (assignment := self._assignments.get(channel)) is None:
             return self.directory.channels[channel].origin == self.index
-        is_handing_over = assignment.handover_epoch not in (0, self.canceled_handovers.get(channel))
+        exempt_epochs = 0, self.canceled_handovers.get(channel), self.deferred_handovers.get(channel)
+        is_handing_over = assignment.handover_epoch not in exempt_epochs
         return assignment.node == self.index and not (is_handing_over or self.is_channel_closed(channel))
 
     def is_channel_closed(self, channel: int) -> bool:

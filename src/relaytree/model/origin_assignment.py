@@ -6,7 +6,7 @@ See journal/origin-failover.md.
 """
 
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -22,7 +22,7 @@ class OriginAssignment(msgspec.Struct, frozen=True, gc=False, array_like=True):
     epoch: int = 0  # The first epoch in which `node` is active.
     # The previous origin's last frame after a handover. After a failover it is 0, and frames start at `epoch << 32`.
     last_sequence: int = 0
-    # Positive: from this epoch on, `node` publishes nothing and reports its last frame. No epoch revokes that.
+    # Positive: after adopting this epoch, `node` stops publishing and reports its last frame. No epoch revokes that.
     handover_epoch: int = 0
     is_offered: bool = False  # A handover begins when the successor accepts it, just before its next keyframe.
     is_blocked: bool = False  # A handover is due, but the successor cannot serve every admitted viewer.
@@ -44,6 +44,16 @@ class HandoverCancellation(NamedTuple):
     channel: int
     handover_epoch: int
     final_sequence: int
+
+
+class KeyframeSchedule(NamedTuple):
+    """The expected keyframes of a publisher that stands by."""
+
+    next_time_s: float | None  # None while a scene cut or an overdue keyframe makes it unpredictable.
+    interval_s: Annotated[float, msgspec.Meta(gt=0)]
+
+    def shift_time(self, offset_s: float) -> "KeyframeSchedule":
+        return self if self.next_time_s is None else self._replace(next_time_s=self.next_time_s + offset_s)
 
 
 class SuccessorStatus(NamedTuple):

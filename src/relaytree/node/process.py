@@ -12,6 +12,7 @@ import uvloop
 
 from relaytree.node.control.client import run_control_connection
 from relaytree.node.control.handover_cancellations import HandoverCancellations
+from relaytree.node.control.keyframe_polls import KeyframePolls
 from relaytree.node.control.peers import PeerService
 from relaytree.node.control.standby_publishers import StandbyPublishers
 from relaytree.node.io.transport import NetworkNode
@@ -60,6 +61,7 @@ async def _serve_until_signal(options: ProcessOptions, event_log: EventLog) -> N
         if process_config.role == "origin":
             control_tasks.append(tasks.create_task(StandbyPublishers(node, peers).run()))
             control_tasks.append(tasks.create_task(HandoverCancellations(node, peers).run()))
+            control_tasks.append(tasks.create_task(KeyframePolls(node, peers, api.predict_standby_keyframes).run()))
         gc.set_threshold(GC_THRESHOLD)
         gc.freeze()  # Later collections skip the imported modules, which take 40 ms to traverse.
         _logger.info("node_started", listen_address=options.listen_address, http_address=options.http_address)

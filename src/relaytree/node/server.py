@@ -31,6 +31,7 @@ class NodeApi:
         self._data_plane, self._pool = data_plane, pool
         self._subscriptions = subscriptions = SubscriptionService(data_plane, pool)
         self._publishing = publishing = PublishingService(data_plane)
+        self.predict_standby_keyframes = publishing.predict_standby_keyframes
         pool.create_protocol = self._create_protocol = partial(
             StreamProtocol, server, subscriptions.open_stream, subscriptions.raise_if_cut_off
         )

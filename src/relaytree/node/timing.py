@@ -55,6 +55,17 @@ JOIN_REPORT_DELAY_S = CYCLE_PROBE_INTERVAL_S
 MIN_RETRY_DELAY_S = 2 * CHECK_INTERVAL_S
 MAX_RETRY_DELAY_S = RECOVERY_BOUND_S / 5
 
+# Changes of the publisher or the origin.
+
+# A takeover waits for a keyframe that is due within this time. A replay from the previous one would take as long.
+MAX_KEYFRAME_WAIT_S = RECOVERY_BOUND_S / 4
+# A handover takes the channel's delay bound and two epochs. This allows for the epochs.
+HANDOVER_LEAD_S = RECOVERY_BOUND_S / 4
+# The same as `MAX_KEYFRAME_WAIT_S` after a handover, which can end a whole lead before its keyframe.
+MAX_HANDOVER_KEYFRAME_WAIT_S = HANDOVER_LEAD_S + MAX_KEYFRAME_WAIT_S
+# The successor may accept a handover up to this much later than that lead requires.
+ACCEPTANCE_WINDOW_S = HANDOVER_LEAD_S / 5
+
 # Overload. See journal/overload.md.
 
 # A link or a process that lags by more than this takes no new load.

@@ -8,10 +8,9 @@ import msgspec
 
 from relaytree.model.node_plan import NodePlan
 from relaytree.model.origin_assignment import HandoverCancellation
-from relaytree.node.control.peers import FenceRequest, PeerConnection, PeerService
+from relaytree.node.control.peers import MAX_BATCH_COUNT, FenceRequest, PeerConnection, PeerService
 from relaytree.node.timing import CHECK_INTERVAL_S, CHILD_TIMEOUT_S, MAX_RETRY_DELAY_S
 
-_MAX_BATCH_COUNT = 8192  # It fits one message.
 _answer_decoder = msgspec.msgpack.Decoder(list[HandoverCancellation])
 
 
@@ -42,7 +41,7 @@ class HandoverCancellations:
                 now_s = asyncio.get_running_loop().time()
                 retry_times_s = {key: time_s for key, time_s in retry_times_s.items() if time_s > now_s}
                 for successor, requests in self._node.collect_cancellations(self._node.has_leader_contact()).items():
-                    batch = [each for each in requests if (successor, each) not in retry_times_s][:_MAX_BATCH_COUNT]
+                    batch = [each for each in requests if (successor, each) not in retry_times_s][:MAX_BATCH_COUNT]
                     retry_times_s |= {(successor, each): now_s + MAX_RETRY_DELAY_S for each in batch}
                     if batch:
                         tasks.create_task(self._request_fences(successor, FenceRequest(batch)))

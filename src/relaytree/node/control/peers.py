@@ -20,6 +20,7 @@ from relaytree.runtime.messages import MessageError, encode_message, read_messag
 from relaytree.runtime.streams import Streams, open_streams
 
 _MAX_MESSAGE_BYTES = 256 << 10
+MAX_BATCH_COUNT = 8192  # The entries of this many channels fit one message.
 _bytes_decoder = msgspec.msgpack.Decoder(bytes)
 _Message = TypeVar("_Message")
 
@@ -41,7 +42,11 @@ class FenceRequest(msgspec.Struct, tag=True):
     cancellations: list[HandoverCancellation]  # The answer lists those that are fenced.
 
 
-Request = TunnelRequest | PingRequest | StandbyRequest | FenceRequest
+class KeyframePollRequest(msgspec.Struct, tag=True):
+    """Lists of channels follow, and each is answered with their `KeyframeSchedule`s."""
+
+
+Request = TunnelRequest | PingRequest | StandbyRequest | FenceRequest | KeyframePollRequest
 
 
 class PeerConnection:

@@ -20,7 +20,7 @@ from collections.abc import Callable, Mapping, Set
 from operator import attrgetter
 
 from relaytree.model.node_plan import NO_NODE, NodePlan, NodeUpdate, StaleIndexes
-from relaytree.model.origin_assignment import HandoverCancellation
+from relaytree.model.origin_assignment import HandoverCancellation, KeyframeSchedule
 from relaytree.model.rate_requests import Purpose
 from relaytree.model.refusal import Refusal
 from relaytree.model.reports import NodeReport
@@ -276,6 +276,12 @@ class ForwardingCore:
     def accept_handover(self, channel: int) -> None:
         self._origin.accept_handover(channel)
 
+    def collect_keyframe_polls(self) -> dict[int, list[int]]:
+        return self._origin.collect_keyframe_polls()
+
+    def record_keyframe_schedules(self, successor: int, schedules: Mapping[int, KeyframeSchedule]) -> None:
+        self._origin.deferrals.record_schedules(successor, schedules)
+
     def collect_cancellations(self, has_leader: bool) -> dict[int, list[HandoverCancellation]]:
         return self._origin.collect_cancellations(has_leader)
 
@@ -292,7 +298,7 @@ class ForwardingCore:
         }
         plan.apply_update(update)
         node.epoch_time_s = node.clock()
-        self._handover_times.record_assignments(update.origin_assignments, node.epoch_time_s)
+        self._handover_times.record_assignments(update.origin_assignments, plan.directory.channels, node.epoch_time_s)
         node.environment.record_event("epoch_adopted", epoch=update.epoch, epoch_hash=update.epoch_hash)
         have_envelopes_changed = bool(update.descriptors) or update.directory is not None or update.base_epoch is None
         for index, assignment in assignments.items():

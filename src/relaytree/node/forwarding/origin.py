@@ -15,6 +15,7 @@ from relaytree.model.reports import NodeReport
 from relaytree.model.sizing import REPLAY_DURATION_S, Descriptor, compute_declared_descriptor
 from relaytree.model.token_bucket import TokenBucket
 from relaytree.node.forwarding import frames
+from relaytree.node.forwarding.handover_deferrals import HandoverDeferrals
 from relaytree.node.forwarding.handover_fences import HandoverFences
 from relaytree.node.forwarding.pacing import (
     FULL_LINK_DURATION_S,
@@ -162,6 +163,8 @@ class Origin:
         self._silence_times_s: dict[int, float] = {}  # By channel: when it last left `flowing_channels`.
         self._accepted_handovers: dict[int, float] = {}  # By channel: when the acceptance expires.
         self._final_sequences: dict[int, int] = {}
+        self._offered_channels: set[int] = set()  # Those of this origin whose assignment `is_offered`.
+        self.deferrals = HandoverDeferrals(node.plan)
         self.fences = HandoverFences(node.plan)
         self._cancellations: dict[int, _PendingCancellation] = {}
         self._directory_epoch = 0  # Of the latest update that had a directory.
@@ -213,6 +216,8 @@ class Origin:
             self._cancellations.pop(index, None)
             self.flowing_channels.discard(index)
             self._accepted_handovers.pop(index, None)
+            self._offered_channels.discard(index)
+            self.deferrals.end_deferral(index)
 
     def report_input(self, index: int, descriptor: Descriptor, is_flowing: bool) -> None:
         if (descriptor, is_flowing) != (self._descriptors.get(index), index in self.flowing_channels):
@@ -230,6 +235,15 @@ class Origin:
     def accept_handover(self, index: int) -> None:
         self._accepted_handovers[index] = self._node.clock() + ACCEPTANCE_DURATION_S
         self._node.report_callback()
+
+    def collect_keyframe_polls(self) -> dict[int, list[int]]:
+        """Return by successor the channels whose `KeyframeSchedule` the caller must pass to `deferrals`."""
+        channels: dict[int, list[int]] = {}
+        for index in (*self._node.plan.deferred_handovers, *self._offered_channels):
+            for successor in self._list_other_origins(index):
+                channels.setdefault(successor, []).append(index)
+        self.deferrals.set_polled_channels(channels)
+        return channels
 
     def collect_cancellations(self, has_leader: bool) -> dict[int, list[HandoverCancellation]]:
         """Begin to cancel the handovers whose epoch is overdue. Return the unconfirmed requests by successor."""
@@ -259,10 +273,15 @@ class Origin:
 
     def _find_successors(self, index: int) -> set[int]:
         """Return the other origins of a channel as of its `handover_epoch`, or none if they are unknown."""
-        plan, definition = self._node.plan, self._node.plan.directory.channels[index]
-        if self._directory_epoch > plan.get_assignment(index).handover_epoch:
+        if self._directory_epoch > self._node.plan.get_assignment(index).handover_epoch:
             return set()
-        return {each for each in (definition.origin, definition.backup_origin) if each is not None} - {plan.index}
+        return set(self._list_other_origins(index))
+
+    def _list_other_origins(self, index: int) -> list[int]:
+        plan, definition = self._node.plan, self._node.plan.directory.channels[index]
+        return [
+            each for each in (definition.origin, definition.backup_origin) if each is not None and each != plan.index
+        ]
 
     def complete_report(self, report: NodeReport) -> None:
         plan, now_s = self._node.plan, self._node.clock()
@@ -435,6 +454,8 @@ class Origin:
             frames.withhold_frame(self._node, channel, sequence, message)
 
     def send_due_keepalives(self, now_s: float) -> None:
+        for index in list(self._node.plan.deferred_handovers):
+            self._stop_for_handover(self._streams[index])
         for stream in self._streams.values():
             if stream.source.stall_time_s <= now_s or stream.stall_request_kbps:
                 self._update_stall_request(stream, now_s)
@@ -530,6 +551,10 @@ class Origin:
         plan, channel = self._node.plan, stream.channel
         assignment, start = plan.get_assignment(channel.index), plan.origin_start
         assert start is not None
+        is_offered = assignment.is_offered and assignment.node == plan.index
+        (self._offered_channels.add if is_offered else self._offered_channels.discard)(channel.index)
+        if assignment.handover_epoch != plan.deferred_handovers.get(channel.index):
+            self.deferrals.end_deferral(channel.index)
         if (assignment.node, assignment.epoch) != (plan.index, stream.assignment_epoch):
             final_sequence = self._final_sequences.pop(channel.index, None)
             self._cancellations.pop(channel.index, None)
@@ -556,8 +581,17 @@ class Origin:
                 channel.buffer.abandon_frames_before(sequence + 1 if is_continued else channel.watermark)
                 channel.ended_sequence = channel.buffer.last_sequence
         if assignment.handover_epoch and stream.handover_end_s == math.inf:
-            delay_s = assignment.get_handover_delay_s(plan.directory.channels[channel.index])
-            stream.handover_end_s = self._node.clock() + delay_s
+            self._stop_for_handover(stream)
+
+    def _stop_for_handover(self, stream: _Stream) -> None:
+        """Stop publishing, unless the handover would then miss the successor's keyframe."""
+        plan, index, now_s = self._node.plan, stream.channel.index, self._node.clock()
+        successors = [each for each in self._list_other_origins(index) if each not in self.unreachable_origins]
+        may_defer = index in self.flowing_channels and index not in plan.assignment_conflicts
+        if not (may_defer and self.deferrals.defer_stop(index, successors, self._node.has_leader, now_s)):
+            self.deferrals.end_deferral(index)
+            delay_s = plan.get_assignment(index).get_handover_delay_s(plan.directory.channels[index])
+            stream.handover_end_s = now_s + delay_s
 
     def _get_stream(self, index: int) -> _Stream:
         if index not in self._streams:

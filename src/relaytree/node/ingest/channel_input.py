@@ -8,12 +8,19 @@ import math
 from collections import deque
 from typing import Literal
 
+from relaytree.model.origin_assignment import KeyframeSchedule
 from relaytree.model.records import KEYFRAME_FLAG, MAX_FRAME_SIZE_BYTES
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import REPLAY_DURATION_S, compute_declared_descriptor
 from relaytree.node.ingest.stream_meter import StreamMeter
 from relaytree.node.interface import DataPlane, FrameSource
-from relaytree.node.timing import RECOVERY_BOUND_S
+from relaytree.node.timing import (
+    ACCEPTANCE_WINDOW_S,
+    HANDOVER_LEAD_S,
+    MAX_HANDOVER_KEYFRAME_WAIT_S,
+    MAX_KEYFRAME_WAIT_S,
+    RECOVERY_BOUND_S,
+)
 
 Role = Literal["main", "backup"]
 Frame = tuple[bytes, int]  # Payload and flags.
@@ -31,14 +38,6 @@ BACKUP_START_DELAY_S = 2 * TAKEOVER_TIMEOUT_S
 PUBLISHER_IDLE_TIMEOUT_S = 10.0
 # A measured descriptor stays reserved this long for a publisher that reconnects.
 DESCRIPTOR_RETENTION_S = 3 * PUBLISHER_IDLE_TIMEOUT_S
-# A takeover waits for a keyframe that is due within this time. A replay from the previous one would take as long.
-MAX_KEYFRAME_WAIT_S = RECOVERY_BOUND_S / 4
-# A handover takes the channel's delay bound and two epochs. This allows for the epochs.
-HANDOVER_LEAD_S = RECOVERY_BOUND_S / 4
-# The same as `MAX_KEYFRAME_WAIT_S` after a handover, which can end a whole lead before its keyframe.
-MAX_HANDOVER_KEYFRAME_WAIT_S = HANDOVER_LEAD_S + MAX_KEYFRAME_WAIT_S
-# The successor may accept a handover up to this much later than that lead requires.
-ACCEPTANCE_WINDOW_S = HANDOVER_LEAD_S / 5
 MAX_RETAINED_BYTES = 2 * MAX_FRAME_SIZE_BYTES
 # A longer interval between two frames is a pause. Consecutive pauses are the stream's frame interval.
 _MIN_PAUSE_S = 0.1
@@ -87,6 +86,20 @@ class Publisher:
             self.retained_frames = []
         elif self.retained_frames:
             self.retained_frames.append(frame)
+
+    def predict_keyframes(self, min_interval_s: float, now_s: float) -> KeyframeSchedule | None:
+        """Return None if the stream has no keyframes, or they are at most `min_interval_s` apart."""
+        # A scene cut shortens one interval, and says nothing about the next.
+        intervals_s, age_s = self.keyframe_intervals_s, now_s - self.keyframe_time_s
+        if (interval_s := max(intervals_s, default=math.inf)) <= min_interval_s or age_s == math.inf:
+            return None
+        is_on_schedule = age_s - ACCEPTANCE_WINDOW_S < interval_s < math.inf
+        # After a scene cut, some encoders keep their schedule of keyframes and others restart it.
+        if not is_on_schedule or intervals_s[-1] < interval_s - MAX_KEYFRAME_WAIT_S:
+            return KeyframeSchedule(None, interval_s)
+        # With jitter, the shortest interval counts: a keyframe that comes later only lengthens the pause.
+        interval_s = min(each for each in intervals_s if each >= max(interval_s - MAX_KEYFRAME_WAIT_S, interval_s / 2))
+        return KeyframeSchedule(self.keyframe_time_s + interval_s, interval_s)
 
 
 class ChannelInput:
@@ -159,6 +172,12 @@ class ChannelInput:
             publisher.source.stall_time_s = now_s + self._get_frame_interval_s(publisher) + MIN_STALL_DURATION_S
         return None
 
+    def predict_standby_keyframes(self, now_s: float) -> KeyframeSchedule | None:
+        """Return None without a ready publisher, or if a handover may end at any time without a replay."""
+        if self._selected is None or not self._is_flowing or not self._selected.keyframe_intervals_s:
+            return None
+        return self._selected.predict_keyframes(MAX_HANDOVER_KEYFRAME_WAIT_S, now_s)
+
     def discard_waiting_frames(self, publisher: Publisher) -> None:
         """The frames of a publisher that is replaced or rejected must not delay those of its successor."""
         self._data_plane.discard_waiting_frames(self._channel, publisher.source)
@@ -220,24 +239,14 @@ class ChannelInput:
         Otherwise return when that is next the case, or infinity if that is unknown.
         """
         plan = self._data_plane.plan
-        assignment, intervals_s = plan.get_assignment(self._channel), publisher.keyframe_intervals_s
-        if not assignment.is_offered:
+        if not (assignment := plan.get_assignment(self._channel)).is_offered:
             return math.inf
-        # A scene cut shortens one interval, and says nothing about the next.
-        interval_s, age_s = max(intervals_s, default=math.inf), now_s - publisher.keyframe_time_s
-        if age_s < math.inf and interval_s > ACCEPTANCE_WINDOW_S:
-            if not age_s - ACCEPTANCE_WINDOW_S < interval_s < math.inf:
+        if (schedule := publisher.predict_keyframes(ACCEPTANCE_WINDOW_S, now_s)) is not None:
+            if schedule.next_time_s is None:
                 return math.inf
-            # After a scene cut, some encoders keep their schedule of keyframes and others restart it.
-            if intervals_s[-1] < interval_s - MAX_KEYFRAME_WAIT_S:
-                return math.inf
-            # With jitter, the shortest interval counts: a keyframe that comes later only lengthens the pause.
-            interval_s = min(
-                each for each in intervals_s if each >= max(interval_s - MAX_KEYFRAME_WAIT_S, interval_s / 2)
-            )
             duration_s = assignment.get_handover_delay_s(plan.directory.channels[self._channel]) + HANDOVER_LEAD_S
-            if (lateness_s := (age_s + duration_s) % interval_s) >= ACCEPTANCE_WINDOW_S:
-                return now_s + interval_s - lateness_s + ACCEPTANCE_WINDOW_S / 10
+            if (lateness_s := (now_s + duration_s - schedule.next_time_s) % schedule.interval_s) >= ACCEPTANCE_WINDOW_S:
+                return now_s + schedule.interval_s - lateness_s + ACCEPTANCE_WINDOW_S / 10
         self._data_plane.accept_handover(self._channel)
         return math.inf
 

@@ -14,6 +14,7 @@ from aiohttp import StreamReader, web
 
 from relaytree.model.errors import InputError
 from relaytree.model.node_plan import StaleIndexes
+from relaytree.model.origin_assignment import KeyframeSchedule
 from relaytree.model.records import KEYFRAME_FLAG, RecordKind, RecordParser, RecordSizeError
 from relaytree.model.refusal import Refusal
 from relaytree.model.sizing import compute_envelope
@@ -95,6 +96,9 @@ class PublishingService:
     def close_all(self, refusal: Refusal) -> None:
         for publication in (*self.publications.values(), *self._replacements.values()):
             publication.abort(HttpError(503, refusal.reason, refusal.message))
+
+    def predict_standby_keyframes(self, channel: int, now_s: float) -> KeyframeSchedule | None:
+        return self._inputs[channel].predict_standby_keyframes(now_s) if channel in self._inputs else None
 
     def describe_publishers(self, role: Role) -> dict[str, dict[str, object]]:
         """Return the status of the publishers with `role`, by channel name."""
