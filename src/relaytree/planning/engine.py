@@ -578,7 +578,7 @@ class PlanningEngine:
 
     def _update_availability(self, now_s: float) -> None:
         planner, directives, is_stale = self._planner, self._directives, self._is_availability_stale
-        if (slowed_channels := planner.slow_links.update_delays(now_s)) is not None:
+        if (slowed_channels := planner.slow_links.update_delays(now_s, self._unix_time_offset_s)) is not None:
             planner.demand.is_changed[slowed_channels] = is_stale = True
         self._failover.resolve_conflicts(planner.network.topology, self.plan.epoch + 1)
         if is_stale:

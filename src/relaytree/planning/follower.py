@@ -78,7 +78,9 @@ class PlanFollower:
 
     def _follow_saved_state(self, plan: Plan) -> bool:
         if plan.planner_state != self._planner_state:
-            own_state, saved_state = decode_state(self._planner.encode_state()), decode_state(plan.planner_state)
+            saved_state = decode_state(plan.planner_state)
+            self._planner.slow_links.set_saved_retentions(saved_state.slow_retentions)
+            own_state = decode_state(self._planner.encode_state())
             followed_state = msgspec.structs.replace(own_state, lanes=saved_state.lanes, trees=saved_state.trees)
             if saved_state.lanes is None or followed_state != saved_state:
                 return False

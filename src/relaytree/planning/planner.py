@@ -84,7 +84,7 @@ class Planner:
         retained_nodes = self._saved_state.retained_nodes
         self.lost_origins = LostOrigins(self.network, self.demand, saved_plan.lost_nodes, retained_nodes)
         self.disconnected_pairs = DisconnectedPairs(self.network, self.graph, self._saved_state.disconnected_channels)
-        self.slow_links = SlowLinks(self.network, self._saved_state.slow_resources)
+        self.slow_links = SlowLinks(self.network, self._saved_state)
         self.standby_plane = StandbyPlane(self.network, self.graph, settings, self._saved_state)
         self.lanes = LaneLayout(self.network, self.graph, self.editor, settings, strategy, self._saved_state.lanes)
         self._lane_descriptors = self.descriptors.adopted  # Those that `update_lanes` has seen.
@@ -105,7 +105,7 @@ class Planner:
         state = self.standby_plane.create_saved_state()
         state.disconnected_channels = self.disconnected_pairs.channel_bitmaps
         state.retained_nodes, state.slow_resources = self.lost_origins.node_bitmaps, self.slow_links.list_saved_rows()
-        state.lanes = self.lanes.saved_lanes
+        state.lanes, state.slow_retentions = self.lanes.saved_lanes, self.slow_links.saved_retentions
         if state != self._saved_state:
             self._saved_state, self._encoded_state = state, encode_state(state)
         return self._encoded_state

@@ -8,8 +8,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from relaytree.model.control_messages import REPORT_INTERVAL_S
 from relaytree.model.reports import NodeReport
 from relaytree.planning.tables.network import Network
+from relaytree.planning.tables.saved_state import SavedRetention, SavedState
 from relaytree.planning.tables.state import NO_LINK, UNUSABLE
 
 # Paths leave more than this unallocated, so a smaller excess cannot make a frame late.
@@ -23,6 +25,8 @@ SENDER_CONFIRMATION_TIME_S = 1.5
 # A link that the plan allows for is no longer reported, so its delay expires and is measured again. A resource that is
 # slow again within the longest retention gets twice its previous one.
 MIN_RETENTION_S, _MAX_RETENTION_S = 30.0, 960.0
+# A restored retention lasts until every node has reported whether its shortage continues.
+_MIN_RESTORED_RETENTION_S = 2 * REPORT_INTERVAL_S
 # If more than this share and this number of links are slow, the hosts are overloaded and moves cannot help.
 _MAX_SLOW_FRACTION, _MIN_OVERLOAD_COUNT = 0.25, 8
 # The same for the nodes and trunks that are short of capacity, as a share of the nodes.
@@ -56,7 +60,7 @@ class _Retention(NamedTuple):
 class SlowLinks:
     """Writes `extra_delay_ms` of the links and `delay_ms` of the trunks."""
 
-    def __init__(self, network: Network, saved_rows: list[tuple[str, int, int, float]]) -> None:
+    def __init__(self, network: Network, saved_state: SavedState) -> None:
         self._network = network
         self._trunk_delays_ms = network.trunks["delay_ms"].copy()
         self._reports: dict[int, dict[int, float]] = {}  # By target, then by source: the excess in ms.
@@ -71,13 +75,14 @@ class SlowLinks:
         self._trunks = {trunk.sites for trunk in network.topology.trunks}
         self._extra_delays_ms = {
             SlowResource(ResourceKind(kind), source, target): delay_ms
-            for kind, source, target, delay_ms in saved_rows
+            for kind, source, target, delay_ms in saved_state.slow_resources
             if kind != ResourceKind.TRUNK or (source, target) in self._trunks
         }
         self._written_delays_ms: dict[SlowResource, float] = {}
         self._retentions: dict[SlowResource, _Retention] = {}  # Also those that have expired recently.
         self.slowness = Slowness()
         self._new_keys: set[tuple[int, int]] = set()
+        self.set_saved_retentions(saved_state.slow_retentions)
 
     @property
     def has_new_reports(self) -> bool:
@@ -97,6 +102,10 @@ class SlowLinks:
 
     def list_saved_rows(self) -> list[tuple[str, int, int, float]]:
         return [(*resource, delay_ms) for resource, delay_ms in self._extra_delays_ms.items()]
+
+    def set_saved_retentions(self, rows: list[SavedRetention]) -> None:
+        """Adopt the retentions of another planner. They take effect in the next `update_delays`."""
+        self.saved_retentions, self._are_retentions_stale = rows, True
 
     def record_report(self, report: NodeReport) -> None:
         """An overloaded node cannot measure its sources."""
@@ -129,9 +138,11 @@ class SlowLinks:
             self._reports[target] = excesses_ms
         self._new_keys.update((source, target) for source in excesses_ms.keys() - old_excesses_ms)
 
-    def update_delays(self, now_s: float) -> NDArray[np.intp] | None:
+    def update_delays(self, now_s: float, unix_time_offset_s: float) -> NDArray[np.intp] | None:
         """Return the channels whose links became slower or faster, or None if no delay changed."""
-        keys = list(self._first_times_s)
+        if self._are_retentions_stale:
+            self._restore_retentions(now_s, unix_time_offset_s)
+        keys, old_retentions = list(self._first_times_s), dict(self._retentions)
         if due_keys := [key for key in keys if self._get_confirmation_time_s(key) <= now_s]:
             self._check_spread(now_s)
             self._postpone_sender_shortages(due_keys)
@@ -149,6 +160,11 @@ class SlowLinks:
             self._extra_delays_ms[resource] = self._extra_delays_ms.get(resource, 0.0) + excess_ms
             self._start_retention(resource, now_s)
         self._expire_delays(now_s)
+        if self._retentions != old_retentions:
+            self.saved_retentions = [
+                (*resource, duration_s, expiry_s + unix_time_offset_s)
+                for resource, (duration_s, expiry_s) in self._retentions.items()
+            ]
         return None if self._extra_delays_ms == self._written_delays_ms else self._write_delays()
 
     def _select_sources(self, sources: tuple[int, ...], target: int) -> list[int]:
@@ -245,8 +261,20 @@ class SlowLinks:
             duration_s = min(2 * duration_s, _MAX_RETENTION_S)
         self._retentions[resource] = _Retention(duration_s, now_s + duration_s)
 
+    def _restore_retentions(self, now_s: float, unix_time_offset_s: float) -> None:
+        """The wall clocks of two planners can differ, so at most `duration_s` remains of a retention."""
+        self._retentions, self._are_retentions_stale = {}, False
+        for kind, source, target, duration_s, unix_expiry_s in self.saved_retentions:
+            resource = SlowResource(ResourceKind(kind), source, target)
+            remaining_s = unix_expiry_s - unix_time_offset_s - now_s
+            if resource in self._extra_delays_ms:
+                remaining_s = min(max(remaining_s, _MIN_RESTORED_RETENTION_S), duration_s)
+            else:
+                remaining_s = min(remaining_s, 0.0)
+            self._retentions[resource] = _Retention(duration_s, now_s + remaining_s)
+
     def _expire_delays(self, now_s: float) -> None:
-        for resource in self._extra_delays_ms.keys() - self._retentions:  # Saved by an earlier planner.
+        for resource in self._extra_delays_ms.keys() - self._retentions:  # Saved by an earlier release.
             self._start_retention(resource, now_s)
         if expired_resources := {each for each in self._extra_delays_ms if self._retentions[each].expiry_s <= now_s}:
             for resource in expired_resources & self._find_lagging_resources():  # A lasting report is confirmed once.

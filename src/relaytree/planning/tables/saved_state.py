@@ -6,6 +6,9 @@ import msgspec
 
 _VERSION = 1
 
+# The arguments of a slow_links.SlowResource, its retention in seconds, and the Unix time of its expiry.
+SavedRetention = tuple[str, int, int, float, float]
+
 
 class SavedLanes(msgspec.Struct, array_like=True):
     lane_count: int
@@ -32,6 +35,7 @@ class SavedState(msgspec.Struct, array_like=True):
     expected_spare_kbps: list[
         list[float]
     ] = []  # The rows of `LaneLayout.spare_kbps` for which the standbys were chosen.
+    slow_retentions: list[SavedRetention] = []
 
 
 def encode_state(state: SavedState) -> bytes:
