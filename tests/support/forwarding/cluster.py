@@ -18,6 +18,7 @@ from relaytree.model.plan_delta import PlanDelta, compute_delta, compute_snapsho
 from relaytree.model.reports import NodeReport
 from relaytree.model.scenario import Scenario
 from relaytree.node.control.client import MIN_URGENT_REPORT_INTERVAL_S
+from relaytree.node.interface import FrameSource
 from relaytree.node.io.tick import EXTENDED_TICK_S
 from relaytree.node.viewers.viewer import Viewer
 from relaytree.planning.engine import PlanningEngine
@@ -55,6 +56,7 @@ class SimulatedCluster:
         self._streams = create_streams(video, topology.channels)
         self._origins = Origins(topology.channels, video, MIN_STREAM_AGE_S)
         self._published: list[dict[int, tuple[float, bytes]]] = [{} for _ in topology.channels]
+        self._sources: dict[int, FrameSource] = {}  # By channel, where it is not the origin's default.
         self._isolated_nodes: Collection[int] = ()
         self._planning_time_s, self._save_time_s = math.inf, 0.0
         self._plan_history(scenario, start_time_s)
@@ -232,12 +234,15 @@ class SimulatedCluster:
         self.network.schedule(self._streams[channel].get_time_s(index), None, publish_frame)
 
     def _publish_frame(self, channel: int, index: int) -> None:
+        self._send_frame(channel, index)
+        self._schedule_frame(channel, index + 1)
+
+    def _send_frame(self, channel: int, index: int) -> None:
         origin, (size_bytes, is_keyframe) = self._get_origin(channel), self._streams[channel].get_frame(index)
-        payload = index.to_bytes(4) * (size_bytes // 4)
-        sequence = origin.core.publish_frame(channel, payload, is_keyframe, int(origin.get_wall_time_s() * 1e6))
+        payload, time_us = index.to_bytes(4) * (size_bytes // 4), int(origin.get_wall_time_s() * 1e6)
+        sequence = origin.core.publish_frame(channel, payload, is_keyframe, time_us, self._sources.get(channel))
         assert isinstance(sequence, int), sequence
         self._published[channel][sequence] = self.network.now_s, payload
-        self._schedule_frame(channel, index + 1)
 
     def _poll_viewer(self, channel: int, edge: int, viewer_count: int, sinks: list[RecordingSink]) -> None:
         network, process = self.network, self.network.processes[edge]

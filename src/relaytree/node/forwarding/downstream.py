@@ -30,7 +30,7 @@ from relaytree.node.links.wire import (
     UpdateDemand,
 )
 from relaytree.node.recovery import missing_frames, paced_subscriptions, replays
-from relaytree.node.recovery.ranges import decode_range
+from relaytree.node.recovery.ranges import OPEN_END, decode_range
 from relaytree.node.timing import (
     AVOIDANCE_DURATION_S,
     CHECK_INTERVAL_S,
@@ -46,6 +46,8 @@ DELAY_DECREASE_THRESHOLD_MS = 0.005
 DELAY_INCREASE_THRESHOLD_MS = 2.0
 # A repair displaces another only with this many times its viewers. Counts are incomplete while requests still arrive.
 DISPLACEMENT_FACTOR = 2
+# A cutover that has missed more video, as with a takeover during its pause, continues as a catch-up.
+MAX_CUTOVER_REPLAY_S = 2 * SUSPICION_TIMEOUT_S
 
 
 class DownstreamManager:
@@ -196,7 +198,7 @@ class DownstreamManager:
             downstream.phase, downstream.watermark = Phase.PENDING, request.watermark
             downstream.has_alternative, downstream.is_backup = request.has_alternative, request.is_backup
             downstream.next_sequence, downstream.next_offset = request.next_sequence, request.next_offset
-            downstream.subscribe_time_s = self._node.clock()
+            downstream.subscribe_time_s, downstream.has_takeover = self._node.clock(), request.has_takeover
             _set_viewer_count(downstream, request.viewer_count)
             self._node.mark_changed(downstream.channel)
 
@@ -223,7 +225,7 @@ class DownstreamManager:
             self._origin.start_channel(channel)
         downstream = Downstream(channel, link, request.subscription_id, kind, Phase.PREPARING, request.hop_count, load)
         downstream.is_behind_origin = isinstance(request, Prepare) and request.is_behind_origin
-        downstream.next_sequence = request.next_sequence
+        downstream.next_sequence, downstream.has_takeover = request.next_sequence, request.has_takeover
         if kind is RequestKind.REPAIR:
             downstream.repair_time_s = node.clock()
         elif kind is RequestKind.JOIN and node.overload.egress.is_valid(node.clock()):
@@ -376,10 +378,12 @@ class DownstreamManager:
         channel.queues.append(downstream.queue)
         state, buffer = frames.create_keepalive(channel), channel.buffer
         keyframe_sequence = buffer.keyframe_sequence
+        if channel.index in node.plan.cutover_channels and (sequence := self._find_long_replay_start(downstream)):
+            downstream.next_sequence, downstream.has_takeover = downstream.next_sequence or sequence, True
         if downstream.next_sequence and _can_continue(downstream):
             state.last_sequence, keyframe_sequence = downstream.next_sequence - 1, None
         backlog = [buffer[sequence] for sequence in range(state.last_sequence + 1, buffer.last_sequence + 1)]
-        paced_subscriptions.start_pacing(node, downstream, backlog)
+        paced_subscriptions.start_pacing(node, downstream, backlog, downstream.has_takeover)
         fields = downstream.subscription_id, state, keyframe_sequence, buffer.replay_limit, delay_ms
         now_s, trial_end_s = node.clock(), downstream.trial_end_s
         if channel.active is not None and channel.active.is_join_on_trial(now_s):
@@ -392,6 +396,16 @@ class DownstreamManager:
         if downstream.requested_ranges:
             replays.serve_requests(node, downstream)
             replays.announce_origin_times(node, downstream, replays.collect_resume_starts(downstream))
+
+    def _find_long_replay_start(self, downstream: Downstream) -> int | None:
+        """Return the first frame that a repair has missed, if it has missed over `MAX_CUTOVER_REPLAY_S` of video."""
+        channel, ranges = downstream.channel, downstream.requested_ranges
+        max_frame_count = MAX_CUTOVER_REPLAY_S * self._node.plan.directory.channels[channel.index].fps
+        for each in ranges:
+            is_long = channel.buffer.last_sequence - each.first_sequence >= max_frame_count
+            if is_long and each.purpose is Purpose.LIVE and each.last_sequence == OPEN_END:
+                return each.first_sequence
+        return None
 
     def _compute_slack_ms(self, downstream: Downstream) -> float:
         bound_ms = self._node.plan.directory.channels[downstream.channel.index].delay_bound_ms

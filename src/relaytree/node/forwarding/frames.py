@@ -243,8 +243,7 @@ def _receive_pacing_notice(node: NodeState, upstream: Upstream, state: PacingSta
 def forward_keepalive(node: NodeState, channel: Channel, keepalive: Keepalive) -> None:
     node.send_to_children(channel, keepalive)
     spare_rates.record_poll(node, channel, keepalive.requested_kbps, keepalive.kind)
-    if keepalive.kind is KeepaliveKind.TAKEOVER:
-        paced_subscriptions.record_takeover(channel)
+    paced_subscriptions.record_takeover(node, channel, keepalive.kind is KeepaliveKind.TAKEOVER)
     if channel.listener is not None and keepalive.is_failover_overdue:
         channel.listener.handle_overdue_failover()
     elif channel.listener is not None and keepalive.kind is KeepaliveKind.IDLE:

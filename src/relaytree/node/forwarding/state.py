@@ -263,6 +263,7 @@ class Downstream:
     is_behind_origin: bool = False  # Of `Prepare`.
     next_sequence: int | None = None  # Of `Prepare`, and then of `Subscribe`.
     next_offset: int = 0
+    has_takeover: bool = False  # Of `Prepare`, and then of `Subscribe`.
     subscribe_time_s: float = math.inf
     paced_queue: PacedQueue | None = None  # During a catch-up.
     slow_path_end_s: float = -math.inf  # Until this time its path counts as slow, because its backlog was abandoned.
@@ -336,6 +337,7 @@ class Channel:
     stale_times_us: range = range(0)  # The origin times of the frames that count as stale until `stale_end_s`.
     stale_end_s: float = 0.0
     paced_sequences: range = range(0)  # The frames of the origin's latest catch-up.
+    has_takeover: bool = False  # The node's present catch-up includes a retained GOP.
     own_pacing_state: PacingState = NO_PACING  # Of the frames that an origin sends, or of the latest lost upstream.
     request_kind: RequestKind = RequestKind.MOVE  # That of the requests which filled `tried_parents`.
     tried_parents: set[int] = field(default_factory=set)

@@ -73,9 +73,15 @@ def _find_next_sequence(upstream: Upstream) -> int | None:
     channel, is_move = upstream.channel, upstream.kind is RequestKind.MOVE
     if channel.buffer.last_sequence:
         is_catching_up = channel.pacing_state.is_delayed if is_move else channel.is_behind_origin
-        return channel.buffer.last_sequence + 1 if is_catching_up else None
+        return channel.buffer.last_sequence + 1 if is_catching_up or (channel.has_takeover and not is_move) else None
     children = (each for each in channel.waiting_downstreams.values() if is_move or each.kind is not RequestKind.MOVE)
     return min(filter(None, (each.next_sequence for each in children)), default=None)
+
+
+def _adopt_takeover(channel: Channel) -> None:
+    """A relay that has no frame yet continues the catch-up of its children."""
+    if not channel.buffer.last_sequence:
+        channel.has_takeover = any(each.has_takeover for each in channel.waiting_downstreams.values())
 
 
 def _estimate_send_time_s(link: IncomingLink, now_s: float) -> float:
@@ -293,6 +299,7 @@ class UpstreamManager:
     def update_upstreams(self, channel: Channel, now_s: float) -> PathState:
         """Open and close subscriptions for a channel that has viewers or children; return the state of its path."""
         missing_frames.update_ranges(channel, now_s)
+        _adopt_takeover(channel)
         self._close_obsolete_upstreams(channel, now_s)
         if channel.is_healthy:
             self._record_recovery(channel, now_s)
@@ -654,7 +661,7 @@ class UpstreamManager:
                 node.send_to_parent(link, Ping(int(now_s * 1000)))
             prepare = Prepare(channel.index, upstream.subscription_id, demand.hop_count, node.plan.epoch or 0)
             prepare.is_behind_origin = upstream.is_behind_origin = channel.is_behind_origin
-            prepare.next_sequence = _find_next_sequence(upstream)
+            prepare.next_sequence, prepare.has_takeover = _find_next_sequence(upstream), channel.has_takeover
             if not channel.buffer.last_sequence:  # It has no stream that a parent's lag would delay.
                 prepare.is_behind_origin = prepare.next_sequence is not None
             node.send_to_parent(link, prepare)
@@ -683,7 +690,7 @@ class UpstreamManager:
         name = self._node.plan.directory.channels[channel.index].name
         subscribe = Subscribe(channel.index, *fields, channel.watermark, upstream.viewer_count, name)
         upstream.is_behind_origin = channel.is_behind_origin
-        subscribe.next_sequence = _find_next_sequence(upstream)
+        subscribe.next_sequence, subscribe.has_takeover = _find_next_sequence(upstream), channel.has_takeover
         subscribe.next_offset = frames.get_forwarded_size(channel) if subscribe.next_sequence else 0
         self._node.send_to_parent(upstream.link, subscribe)
 

@@ -88,6 +88,7 @@ class Prepare(Message, tag=0):
     epoch: Counter
     is_behind_origin: bool = False  # In a catch-up. Otherwise `Ready` waits while the parent is.
     next_sequence: Counter | None = None  # As in `Subscribe`. A parent that lacks the channel starts there.
+    has_takeover: bool = False  # As in `Subscribe`.
 
 
 class Subscribe(Message, tag=1):
@@ -102,6 +103,7 @@ class Subscribe(Message, tag=1):
     channel_name: str | None = None  # After a loss of epochs, two nodes may give `channel` different names.
     next_sequence: Counter | None = None  # Where the child continues a catch-up.
     next_offset: Counter = 0  # The child has this many bytes of that frame's payload.
+    has_takeover: bool = False  # The child's catch-up includes a retained GOP; see `KeepaliveKind.TAKEOVER`.
 
 
 class UpdateDemand(Message, tag=2):

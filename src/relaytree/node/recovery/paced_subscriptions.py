@@ -43,11 +43,14 @@ from relaytree.node.timing import (
 _MIN_ANNOUNCED_WAIT_MS, _WAIT_TOLERANCE_MS = 1000 * CHECK_INTERVAL_S, 20
 
 
-def start_pacing(node: NodeState, downstream: Downstream, backlog: Sequence[Buffer] = ()) -> None:
+def start_pacing(
+    node: NodeState, downstream: Downstream, backlog: Sequence[Buffer] = (), has_takeover: bool = False
+) -> None:
     """Give a granted subscription its queue if the channel is in a catch-up, or the child lacks `backlog`."""
     channel, now_s = downstream.channel, node.clock()
     if downstream.paced_queue is None and (backlog or _is_catching_up(node, channel)):
         queue = PacedQueue(now_s, (downstream.next_sequence or 0, downstream.next_offset))
+        queue.has_takeover = has_takeover
         downstream.paced_queue = downstream.link.paced_queues[downstream] = queue
         replays.update_queues(node, channel)
         for frame in backlog:
@@ -63,8 +66,10 @@ def collect_messages(channel: Channel, now_s: float) -> None:
             downstream.paced_queue.collect_messages(channel.pacing_state.wait_ms, now_s)
 
 
-def record_takeover(channel: Channel) -> None:
-    for downstream in channel.downstreams.values():
+def record_takeover(node: NodeState, channel: Channel, is_takeover: bool) -> None:
+    """Call this after each poll. `channel.has_takeover` lasts until the node has caught up."""
+    channel.has_takeover = is_takeover or (channel.has_takeover and _is_catching_up(node, channel))
+    for downstream in channel.downstreams.values() if is_takeover else ():
         if downstream.paced_queue is not None:
             downstream.paced_queue.has_takeover = True
 
