@@ -9,7 +9,7 @@ from typing import Protocol, TypeVar
 import msgspec
 import structlog
 
-from relaytree.controller.planner.report_table import ReportList, ReportTable, restrict_report
+from relaytree.controller.planner.report_table import ReportList, ReportTable, remove_stale_publishers, restrict_report
 from relaytree.controller.planner.saved_epochs import SavedEpochs
 from relaytree.controller.planner.worker import PlanningInputs, WorkerState
 from relaytree.controller.planner.worker_process import WorkerError, WorkerProcess, start_worker
@@ -96,11 +96,20 @@ class PlanningLoop:
             report = restrict_report(report, report.state.node, plan.topology)
         if not self.reports.is_next(report):
             return False
+        self._store_report(report if plan is None else remove_stale_publishers(report, plan))
+        return True
+
+    def handle_topology(self, plan: Plan) -> None:
+        """Discard the publishers of the origins that `plan` has removed."""
+        for report in list(self.reports.reports.values()):
+            if (new_report := remove_stale_publishers(report, plan)) is not report:
+                self._store_report(new_report)
+
+    def _store_report(self, report: SequencedReport) -> None:
         self.reports.add_report(report)
         self._new_reports.add_report(report)
         if self._is_engine_running:
             self._has_input.set()
-        return True
 
     def handle_skip(self) -> None:
         """Take the reports again, because those that preceded the skip may have indexes of a lost topology."""

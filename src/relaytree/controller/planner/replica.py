@@ -134,6 +134,7 @@ class PlannerReplica:
         assert plan is not None
         if previous_plan is None or plan.topology is not previous_plan.topology:
             self._detector.set_topology(plan.topology, self._clock.get_time_s())
+            self.planning.handle_topology(plan)
         if previous_plan is not None and self.planning.is_leader:
             assignments = plan.origin_assignments.values()
             for node in {each.node for each in assignments if each.epoch == plan.epoch and not each.last_sequence}:

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relaytree.model.control_messages import SequencedReport
-from relaytree.model.plan import compute_pair_keys
+from relaytree.model.plan import Plan, compute_pair_keys
 from relaytree.model.reports import NodeReport
 from relaytree.model.scenario import find_last_rows
 from relaytree.model.topology import Topology
@@ -145,6 +145,19 @@ def restrict_report(report: SequencedReport, node: int, topology: Topology) -> S
     )
     pairs = np.frombuffer(report.viewer_counts, np.uint32).reshape(-1, 2)
     return SequencedReport(report.start_epoch, report.sequence, state, pairs[pairs[:, 0] < channel_count].tobytes())
+
+
+def remove_stale_publishers(report: SequencedReport, plan: Plan) -> SequencedReport:
+    """Return `report`, without its publishers if `plan` has removed the node. `apply` can add that index again."""
+    state, nodes = report.state, plan.topology.nodes
+    if (
+        state.epoch > plan.epoch
+        or state.node >= len(nodes)
+        or not (nodes[state.node].is_removed and state.published_channels)
+    ):
+        return report
+    state = msgspec.structs.replace(state, published_channels=[], accepted_handovers=[])
+    return msgspec.structs.replace(report, state=state)
 
 
 def _share_empty_lists(state: NodeReport) -> None:
