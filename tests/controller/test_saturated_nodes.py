@@ -18,7 +18,7 @@ class SaturatedCluster(Cluster):
         return super()._get_outcome(probe, elapsed_s)
 
 
-@pytest.mark.parametrize("timeout_share", [0.5, pytest.param(2.0, marks=pytest.mark.xfail(reason="K6", strict=True))])
+@pytest.mark.parametrize("timeout_share", [0.5, 2.0])
 def test_healed_trunk_returns_although_its_nodes_answer_slowly(timeout_share):
     cluster = SaturatedCluster()
     cluster.cut_trunks.add(frozenset({0, 1}))

@@ -20,7 +20,7 @@ import random
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import filterfalse
+from itertools import filterfalse, product
 from typing import NamedTuple
 
 from relaytree.controller.failure_detection.crash_checks import CrashChecks
@@ -141,7 +141,7 @@ class FailureDetector:
         self._investigations: dict[int, _Investigation] = {}
         self._next_investigation_times_s: dict[int, float] = {}
         self._return_pings: dict[int, ProbeState] = {}
-        self._return_probes: dict[SitePair, ProbeState] = {}
+        self._return_probes: dict[tuple[SitePair, float], ProbeState] = {}  # By trunk and timeout.
         # By (the peer's site, the prober's site): a check's first probe, and the investigation after its failure.
         self._check_probes: dict[SitePair, ProbeState] = {}
         self._check_investigations: dict[SitePair, _Investigation] = {}
@@ -532,19 +532,20 @@ class FailureDetector:
                 del self._failover_checks[site]
 
     def _start_return_probes(self, now_s: float) -> None:
-        for source_site, target_site in self.lost_trunks:
-            if not {(source_site, target_site), (target_site, source_site)} & self._return_probes.keys():
-                prober, peer = self._choose_node(target_site), self._choose_node(source_site)
+        """A short timeout notices a heal early. Nodes on a saturated host answer only within the long one."""
+        for trunk, timeout_s in product(self.lost_trunks, (DATA_PROBE_TIMEOUT_S, TRUNK_CHECK_TIMEOUT_S)):
+            if not {(trunk, timeout_s), (trunk[::-1], timeout_s)} & self._return_probes.keys():
+                prober, peer = self._choose_node(trunk[1]), self._choose_node(trunk[0])
                 if prober is not None and peer is not None:
-                    self._return_probes[source_site, target_site] = self._start_data_probe(prober, peer, now_s)
+                    self._return_probes[trunk, timeout_s] = self._start_data_probe(prober, peer, now_s, timeout_s)
 
     def _evaluate_return_probes(self, now_s: float) -> None:
         for node in [node for node, ping in self._return_pings.items() if ping.is_complete]:
             if self._return_pings.pop(node).outcome in _ANSWERED_OUTCOMES:
                 self.lost_nodes -= {node}
                 self._scales.record_return(node, now_s)
-        for trunk in [trunk for trunk, probe in self._return_probes.items() if probe.is_complete]:
-            if self._return_probes.pop(trunk).outcome == _SUCCESS:
+        for trunk, timeout_s in [key for key, probe in self._return_probes.items() if probe.is_complete]:
+            if self._return_probes.pop((trunk, timeout_s)).outcome == _SUCCESS and trunk in self.lost_trunks:
                 self.lost_trunks -= {trunk, trunk[::-1]}
                 self._trunk_return_times_s[trunk] = self._trunk_return_times_s[trunk[::-1]] = now_s + RETURN_HOLD_S
                 self._scales.record_return(trunk, now_s)
