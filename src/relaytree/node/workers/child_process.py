@@ -11,6 +11,7 @@ import signal
 import socket
 import subprocess
 import sys
+from collections import deque
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -22,9 +23,11 @@ from relaytree.node.workers.messages import MessagePipe
 
 REPORT_INTERVAL_S = HEARTBEAT_INTERVAL_S
 RESTART_DELAY_S = 1.0
-# These two are counted in report requests, so a pause of the whole node does not count.
-_SILENCE_TIMEOUT_S = REPAIR_DURATION_S
+# These three are counted in report requests, so a pause of the whole node does not count.
+SILENCE_TIMEOUT_S = REPAIR_DURATION_S
 _START_TIMEOUT_S = 10.0
+_BLOCKED_START_TIMEOUT_S = 60.0  # It includes the time with `is_blocked`, and bounds the queued messages.
+_BLOCKED_INTERVAL_COUNT, _MIN_RUNNABLE_SHARE = 2, 0.5
 _STOP_TIMEOUT_S = 1.0
 _GC_THRESHOLD = 100_000  # Connections form no reference cycles, and a collection would traverse all of them.
 
@@ -36,6 +39,15 @@ def create_descriptor_sockets() -> tuple[socket.socket, socket.socket]:
     sender, receiver = socket.socketpair(type=socket.SOCK_SEQPACKET)
     sender.setblocking(False)
     return sender, receiver
+
+
+def _read_process_state(pid: int) -> bytes:
+    """Return the state letter of proc(5), or nothing if no descriptor is free."""
+    try:
+        with open(f"/proc/{pid}/stat", "rb", buffering=0) as file:
+            return file.read(100).rpartition(b") ")[2][:1]
+    except OSError:
+        return b""
 
 
 class ChildProcess:
@@ -59,24 +71,45 @@ class ChildProcess:
         self.pipe = MessagePipe(message_type, handle_message, handle_exit)
         connection = asyncio.get_running_loop().create_unix_connection(lambda: self.pipe, sock=message_socket)
         self._connect_task = asyncio.create_task(connection)
-        self._scheduler_times_ns, self._progress_count = (0, 0), 0  # Of its start, and the requests at that time.
+        self.is_blocked = False  # Its report is overdue, although it neither runs nor waits for a CPU.
+        self._runnable_times_s = deque[float](maxlen=_BLOCKED_INTERVAL_COUNT + 1)  # While a report is outstanding.
+        # During its start: the requests until its latest progress, and those at which it was not blocked.
+        self._progress_count = self._unblocked_count = 0
 
     def kill_if_silent(self, unanswered_count: int, has_reported: bool) -> bool:
         """Return whether the process was killed because `unanswered_count` report requests are too many.
 
-        A starting process is silent only while it does not run either, because a busy host prolongs its imports.
+        Call this before each request. A starting process is silent only while it neither runs nor waits for its disk,
+        because a busy host or a slow disk prolongs its imports.
         """
-        silent_count = unanswered_count
-        if not has_reported:
-            times_ns = read_scheduler_times_ns(self.process.pid)
-            if times_ns != self._scheduler_times_ns or not any(times_ns):
-                self._scheduler_times_ns, self._progress_count = times_ns, unanswered_count
-            silent_count -= self._progress_count
-        is_silent = silent_count * REPORT_INTERVAL_S > _SILENCE_TIMEOUT_S
-        is_silent |= unanswered_count * REPORT_INTERVAL_S > _START_TIMEOUT_S
+        has_progressed = self._sample_scheduler(unanswered_count)
+        if has_reported:
+            is_silent = unanswered_count * REPORT_INTERVAL_S > SILENCE_TIMEOUT_S
+        else:
+            self._progress_count = unanswered_count if has_progressed else self._progress_count
+            self._unblocked_count += not self.is_blocked
+            is_silent = (
+                (unanswered_count - self._progress_count) * REPORT_INTERVAL_S > SILENCE_TIMEOUT_S
+                or self._unblocked_count * REPORT_INTERVAL_S > _START_TIMEOUT_S
+                or unanswered_count * REPORT_INTERVAL_S > _BLOCKED_START_TIMEOUT_S
+            )
         if is_silent:
             self.process.kill()
         return is_silent
+
+    def _sample_scheduler(self, unanswered_count: int) -> bool:
+        """Update `is_blocked`. Return False if the process has not run since the previous call, nor waits for I/O."""
+        times_s = self._runnable_times_s
+        if not unanswered_count or not (time_s := sum(read_scheduler_times_ns(self.process.pid)) / 1e9):
+            times_s.clear()
+            self.is_blocked = False
+            return True
+        times_s.append(time_s)
+        state = _read_process_state(self.process.pid)
+        runnable_share = (time_s - times_s[0]) / (_BLOCKED_INTERVAL_COUNT * REPORT_INTERVAL_S)
+        # The kernel adds a wait for a CPU only at its end.
+        self.is_blocked = len(times_s) == times_s.maxlen and runnable_share < _MIN_RUNNABLE_SHARE and state != b"R"
+        return len(times_s) == 1 or time_s > times_s[-2] or state in (b"R", b"D")
 
     async def stop(self) -> int:
         """Let the process apply the messages that it has received, and return its exit status."""

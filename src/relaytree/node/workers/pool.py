@@ -14,7 +14,7 @@ from relaytree.model.delay_histogram import DELAY_BUCKET_COUNT, add_histograms
 from relaytree.model.errors import InputError
 from relaytree.node.io.connections import TCP_NOTSENT_LOWAT
 from relaytree.node.workers import messages
-from relaytree.node.workers.child_process import REPORT_INTERVAL_S, RESTART_DELAY_S
+from relaytree.node.workers.child_process import REPORT_INTERVAL_S, RESTART_DELAY_S, SILENCE_TIMEOUT_S
 from relaytree.node.workers.frame_store import FrameStore
 from relaytree.node.workers.handle import LocalWorker, ProcessQueue, WorkerHandle, WorkerProcess, WorkerTransport
 from relaytree.node.workers.load import MAX_BUSY_SHARE, MIN_CAPACITY
@@ -139,8 +139,7 @@ class WorkerPool:
                 transport.refusal = settings.limit_refusal
                 self._excess_transports.add(transport)
             connection_count += 1
-            worker.transports[connection_id], worker.new_transports[transport] = transport, None
-            self._unsent_sockets[worker][connection_id] = client_socket
+            self._add_transport(transport, client_socket)
         self._send_sockets()
         self._schedule_reports()
 
@@ -154,7 +153,13 @@ class WorkerPool:
             max_local_load = 0 if is_relay_busy and self.processes else min(max_local_load, _BUSY_RELAY_LOCAL_LOAD)
         if local_worker.load.project_load(len(local_worker.transports)) < max_local_load:
             return local_worker
-        for process in self.processes:
+        processes = [process for process in self.processes if not process.child.is_blocked]
+        # A further start would wait for the same disk.
+        is_start_blocked = any(each.child.is_blocked and not each.has_reported for each in self.processes)
+        if is_start_blocked:
+            processes = [process for process in processes if process.has_reported]
+            self._restart_time_s = time.monotonic() + RESTART_DELAY_S
+        for process in processes:
             if len(process.new_transports) < max_new_count and process.load.is_below_target(len(process.transports)):
                 return process
         if len(self.processes) < self.max_process_count and time.monotonic() >= self._restart_time_s:
@@ -163,7 +168,7 @@ class WorkerPool:
             except OSError as error:
                 _logger.error("viewer_worker_not_started", error=str(error))
                 self._restart_time_s = time.monotonic() + RESTART_DELAY_S
-        workers: list[WorkerHandle] = [*self.processes] or [local_worker]
+        workers: list[WorkerHandle] = [*processes] or [local_worker]
         return min(workers, key=lambda each: each.load.rank_for_connection(len(each.transports)))
 
     def _start_process(self) -> WorkerProcess:
@@ -188,15 +193,33 @@ class WorkerPool:
     def _send_sockets(self) -> None:
         for worker, sockets in list(self._unsent_sockets.items()):
             self._update_certificate(worker)
+            if isinstance(worker, WorkerProcess) and not worker.has_reported:  # Another worker may have to take them.
+                continue
             while batch := dict(itertools.islice(sockets.items(), _ACCEPT_BATCH_SIZE)):
                 try:
                     worker.send_sockets(batch)
-                except OSError:  # The process is starting or has exited. The next round of reports tries again.
+                except OSError:  # The process is busy or has exited. The next round of reports tries again.
                     break
                 for connection_id in batch:
                     sockets.pop(connection_id).close()
             else:
                 del self._unsent_sockets[worker]
+
+    def _reassign_unsent_sockets(self, process: WorkerProcess) -> None:
+        for connection_id, client_socket in self._unsent_sockets.pop(process, {}).items():
+            transport = process.transports.pop(connection_id)
+            del process.new_transports[transport]
+            transport.worker = self._select_worker()
+            self._add_transport(transport, client_socket)
+
+    def _add_transport(self, transport: WorkerTransport, client_socket: socket.socket) -> None:
+        worker, connection_id = transport.worker, transport.connection_id
+        worker.transports[connection_id], worker.new_transports[transport] = transport, None
+        self._unsent_sockets[worker][connection_id] = client_socket
+
+    def _is_unsent(self, transport: WorkerTransport) -> bool:
+        """Return whether the worker lacks the socket, and so would ignore a command for it."""
+        return transport.connection_id in self._unsent_sockets.get(transport.worker, ())
 
     def _load_certificate(self, pem: bytes) -> None:
         """Select `pem` for the workers, unless their TLS library rejects it, which is stricter than `ssl`."""
@@ -246,7 +269,12 @@ class WorkerPool:
         self._excess_transports.discard(transport)
 
     def _record_report(self, worker: WorkerHandle, report: messages.Report) -> None:
-        worker.report_number, worker.has_reported = report.number, True
+        worker.report_number = report.number
+        # After a long start, the first reports answer old requests.
+        age_s = (self._report_number - report.number) * REPORT_INTERVAL_S
+        if not worker.has_reported and age_s < SILENCE_TIMEOUT_S / 2:
+            worker.has_reported = True
+            self._send_sockets()
         worker.load.record_report(report)
         if worker is self.local_worker:
             self._request_duration_s += report.background_duration_s
@@ -264,7 +292,7 @@ class WorkerPool:
         self._send_sockets()
         for worker in self.list_workers():
             while (transport := next(iter(worker.new_transports), None)) is not None:
-                if now_s < transport.connect_time_s + FIRST_REQUEST_TIMEOUT_S:
+                if now_s < transport.connect_time_s + FIRST_REQUEST_TIMEOUT_S or self._is_unsent(transport):
                     break
                 del worker.new_transports[transport]
                 transport.close()
@@ -284,7 +312,8 @@ class WorkerPool:
     def _refuse_idle_excess_connections(self, now_s: float) -> None:
         for transport in self._excess_transports:
             new_transports = transport.worker.new_transports
-            if now_s >= transport.connect_time_s + _EXCESS_REQUEST_TIMEOUT_S and transport in new_transports:
+            is_overdue = now_s >= transport.connect_time_s + _EXCESS_REQUEST_TIMEOUT_S
+            if is_overdue and transport in new_transports and not self._is_unsent(transport):
                 del new_transports[transport]
                 if self._certificate_pem is None:
                     transport.receive_data(b"", now_s)  # Any input but a request to /v1/watch gets the refusal.
@@ -315,20 +344,25 @@ class WorkerPool:
 
     def _supervise_processes(self) -> None:
         for process in list(self.processes):
-            process.idle_report_count = 0 if process.transports else process.idle_report_count + 1
+            is_idle = process.has_reported and not process.transports
+            process.idle_report_count = process.idle_report_count + 1 if is_idle else 0
             if process.child.kill_if_silent(self._report_number - process.report_number, process.has_reported):
                 self._remove_process(process, "silent")
             elif process.idle_report_count * REPORT_INTERVAL_S > IDLE_PROCESS_TIMEOUT_S:
                 self._remove_process(process, None)
+        for process in [each for each in self.processes if each.child.is_blocked]:
+            self._reassign_unsent_sockets(process)
 
     def _remove_process(self, process: WorkerProcess, failure: str | None) -> None:
         if process not in self.processes:
             return
         process.queue.flush_commands()
         self.processes.remove(process)
-        self._drop_connections(process)
         if not process.has_reported:
             self._restart_time_s = time.monotonic() + RESTART_DELAY_S
+        if failure is not None:
+            self._reassign_unsent_sockets(process)
+        self._drop_connections(process)
         task = asyncio.create_task(self._stop_process(process, failure))
         self._stop_tasks.add(task)
         task.add_done_callback(self._stop_tasks.remove)
