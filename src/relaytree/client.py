@@ -15,7 +15,7 @@ import ssl
 import time
 from collections import deque
 from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import aclosing, asynccontextmanager, closing, suppress
+from contextlib import ExitStack, aclosing, asynccontextmanager, closing, suppress
 from functools import partial
 from typing import NamedTuple, Self
 from urllib.parse import quote
@@ -37,6 +37,8 @@ _FAILOVER_CHECK_INTERVAL_S = 0.05
 # A request without any response for this share of the failover delay is hedged by one to the next edge.
 _HEDGE_DELAY_SHARE = 0.75
 _MAX_HEDGE_COUNT = 3  # Per resume or move, which bounds the load that slow edges cause.
+# After this share of the timeout, `subscribe` probes the edge's host, which has as long again to acknowledge that.
+_HOST_PROBE_SHARE = 0.25
 _RETRY_INTERVAL_S = 0.2
 _MAX_REDIRECT_COUNT = 10
 _AVOIDANCE_DURATION_S = 3.0  # After a stream has failed, its address is the last of its host name for this long.
@@ -123,6 +125,7 @@ class Subscription:
         self._session, self._response = session, response
         self._parser = RecordParser()
         self._unread_records: deque[Record] = deque()
+        self._read_time_s: float | None = None  # The start of the latest read, until a probe follows it.
 
     @property
     def received_bytes(self) -> int:
@@ -141,9 +144,31 @@ class Subscription:
 
     async def _receive_records(self) -> bool:
         """Wait for an unread record, and return False at the end of the stream."""
-        while not self._unread_records and (chunk := await self._response.content.readany()):
+        while not self._unread_records:
+            self._read_time_s = time.monotonic()
+            if not (chunk := await self._response.content.readany()):
+                return False
             self._unread_records.extend(self._parser.parse_chunk(chunk))
-        return bool(self._unread_records)
+        return True
+
+    async def _probe_silent_host(self, timeout_s: float) -> None:
+        """After each silence of `timeout_s`, break the connection unless the host acknowledges a segment in that time.
+
+        An edge that repairs its path is silent too. The segment is an empty line, which HTTP servers ignore.
+        """
+        while hasattr(socket, "TCP_USER_TIMEOUT") and (connection := self._response.connection) is not None:
+            if connection.protocol is None or connection.transport is None or connection.transport.is_closing():
+                return
+            delay_s = timeout_s if self._read_time_s is None else self._read_time_s + timeout_s - time.monotonic()
+            if delay_s > 0:
+                await asyncio.sleep(delay_s)
+                continue
+            self._read_time_s = None
+            connection.protocol.force_close()  # No later request may inherit the socket option.
+            if (tcp_socket := connection.transport.get_extra_info("socket")) is not None:
+                with suppress(OSError):  # The socket closes before its TLS transport.
+                    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, round(1000 * timeout_s))
+                    connection.transport.write(b"\r\n")
 
     async def set_viewer_count(self, viewer_count: int) -> None:
         # The host name may have the addresses of several edges, of which only one has the subscription.
@@ -212,7 +237,11 @@ class Client:
         With `is_steered`, the edge may redirect to another edge of its site; see `Subscription.edge_url`.
         """
         options = _StreamOptions(channel, viewer_count, start_at_keyframe, is_steered)
-        with closing(await self._open_subscription(options, edge_url, after, on_redirect)) as subscription:
+        subscription = await self._open_subscription(options, edge_url, after, on_redirect)
+        with closing(subscription), ExitStack() as stack:
+            if silence_timeout_s := self._session.timeout.sock_read:
+                task = asyncio.create_task(subscription._probe_silent_host(_HOST_PROBE_SHARE * silence_timeout_s))
+                stack.callback(task.cancel)
             yield subscription
 
     async def follow_channel(
