@@ -17,17 +17,21 @@ NETWORK = SmallNetwork(NODES, TRUNKS, CHANNELS)
 deployment = NETWORK.create_fixture()
 
 
-async def fetch_remaining_days(deployment: Deployment, shortened_file_name: str) -> float:
-    """Issue the certificate in `shortened_file_name` again for one day, and restart far-1."""
+def reissue_certificate(deployment: Deployment, file_name: str, duration_s: float) -> None:
     key = serialization.load_pem_private_key((deployment.config_directory / "operator/ca.key").read_bytes(), None)
-    path = deployment.config_directory / shortened_file_name
+    path = deployment.config_directory / file_name
     old = x509.load_pem_x509_certificate(path.read_bytes())
-    period = old.not_valid_before_utc, datetime.datetime.now(datetime.UTC) + datetime.timedelta(days=1)
+    period = old.not_valid_before_utc, datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=duration_s)
     builder = x509.CertificateBuilder(
         old.issuer, old.subject, old.public_key(), old.serial_number, *period, [*old.extensions]
     )
     certificate_pem = builder.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
     path.write_bytes(path.read_bytes().partition(b"-----BEGIN CERTIFICATE")[0] + certificate_pem)
+
+
+async def fetch_remaining_days(deployment: Deployment, shortened_file_name: str) -> float:
+    """Issue the certificate in `shortened_file_name` again for one day, and restart far-1."""
+    reissue_certificate(deployment, shortened_file_name, 86_400)
     deployment.kill_process("far-1")
     deployment.start_process("far-1")
     await deployment.wait_until_ready("far-1")

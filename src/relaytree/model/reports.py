@@ -70,6 +70,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     is_overloaded: bool = False
     # The node received SIGTERM and asks to be relieved of its children.
     is_draining: bool = False
+    # Its identity, its HTTPS certificate or its copy of the authority has ended.
+    has_expired_certificate: bool = False
     child_subscription_count: int = 0
     # The share of the open subscriptions that came through /v1/watch.
     steered_percent: Annotated[int, msgspec.Meta(ge=0, le=100)] = 0

@@ -56,7 +56,9 @@ async def _serve_until_signal(options: ProcessOptions, event_log: EventLog) -> N
     peers = PeerService(process_config.link_secret, options.source_host)
     node.serve_management_connection = peers.serve_connection
     async with node.serve_links(), serve_api(node, config, options) as api, asyncio.TaskGroup() as tasks:
-        control = run_control_connection(node, config, options, api.take_delay_histogram, peers, node.set_leader_check)
+        control = run_control_connection(
+            node, config, options, api.take_delay_histogram, peers, node.set_leader_check, api.has_expired_certificate
+        )
         control_tasks = [tasks.create_task(control)]
         if process_config.role == "origin":
             control_tasks.append(tasks.create_task(StandbyPublishers(node, peers).run()))

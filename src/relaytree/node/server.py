@@ -29,6 +29,7 @@ class NodeApi:
 
     def __init__(self, data_plane: DataPlane, server: HttpServer, pool: WorkerPool) -> None:
         self._data_plane, self._pool = data_plane, pool
+        self.has_expired_certificate = lambda: server.has_expired_certificate()  # Its start replaces that function.
         self._subscriptions = subscriptions = SubscriptionService(data_plane, pool)
         self._publishing = publishing = PublishingService(data_plane)
         self.predict_standby_keyframes = publishing.predict_standby_keyframes

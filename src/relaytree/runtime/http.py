@@ -128,6 +128,7 @@ class HttpServer:
         limits: HttpLimits = HttpLimits(),
     ) -> None:
         self.metrics = Metrics()
+        self.has_expired_certificate: Callable[[], bool] = lambda: False  # `start_for_process` sets it.
         self._authorizer = authorizer
         self._readiness_checks = [get_unready_reason]
         self._initial_status: dict[str, object] = {}
@@ -257,6 +258,7 @@ class HttpServer:
         """Listen on `options.http_address`, with TLS if `config.http_tls` is set, and return the port."""
         authority_pem = (options.config_directory / CA_CERTIFICATE_FILE).read_bytes()
         certificate = ServerCertificate(get_process_directory(options.config_directory, options.name), authority_pem)
+        self.has_expired_certificate = certificate.is_expired
         self.metrics.add_labeled_gauge(
             "certificate_expiry_timestamp_seconds",
             "When a certificate in use ends.",

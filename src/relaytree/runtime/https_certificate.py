@@ -1,9 +1,13 @@
 """The certificate of a process's HTTPS listener, which the operator may replace while the process runs."""
 
+import base64
 import contextlib
 import functools
+import re
 import ssl
+import time
 from collections.abc import Callable
+from datetime import datetime
 from pathlib import Path
 
 import structlog
@@ -12,6 +16,8 @@ from relaytree.model.errors import InputError
 from relaytree.runtime.config import HTTPS_IDENTITY_FILE, IDENTITY_FILE
 
 _MAX_ROUND_TRIP_COUNT = 3  # Of a handshake, with a HelloRetryRequest.
+_CERTIFICATE_PATTERN = re.compile(rb"-----BEGIN (?:X509 )?CERTIFICATE-----([^-]+)-----END")
+_SEQUENCE_TAG, _UTC_TIME_TAG = 0x30, 0x17
 
 _logger = structlog.get_logger()
 
@@ -41,6 +47,12 @@ class ServerCertificate:
     def get_expiry_times_s(self) -> dict[str, float]:
         self.get_context()
         return {use: _parse_expiry_time_s(content) for use, content in self._contents.items()}
+
+    def is_expired(self) -> bool:
+        """Return whether any certificate of the process has ended. Only new connections fail then."""
+        if min(map(_parse_expiry_time_s, self._contents.values())) >= time.time():
+            return False  # Each report calls this, and must not wait for the disk.
+        return min(self.get_expiry_times_s().values()) < time.time()
 
     def _select_path(self) -> Path:
         own_path = self._directory / HTTPS_IDENTITY_FILE
@@ -87,10 +99,27 @@ def check_handshake(continue_server_handshake: Callable[[bytes], bytes]) -> None
 
 @functools.lru_cache(maxsize=3)
 def _parse_expiry_time_s(pem: bytes) -> float:
-    from cryptography import x509  # It adds 7 MiB, which the nodes of a local cluster never need.
+    """Return the earliest `notAfter`. Every node reads it, and importing `cryptography` would add 7 MiB to each."""
+    if not (blocks := _CERTIFICATE_PATTERN.findall(pem)):
+        raise ValueError("the file has no CERTIFICATE block")
+    return min(_parse_not_after_s(base64.b64decode(block)) for block in blocks)
 
-    try:
-        certificates = x509.load_pem_x509_certificates(pem)
-    except x509.InvalidVersion as error:
-        raise ValueError(str(error)) from error
-    return min(certificate.not_valid_after_utc.timestamp() for certificate in certificates)
+
+def _parse_not_after_s(certificate: bytes) -> float:
+    """`certificate` is DER that OpenSSL has loaded. See RFC 5280, section 4.1."""
+    fields = _split_der(_split_der(_split_der(certificate)[0][1])[0][1])
+    _, _, validity, *_ = (content for tag, content in fields if tag == _SEQUENCE_TAG)
+    tag, text = _split_der(validity)[1]
+    century = "" if tag != _UTC_TIME_TAG else "20" if text < b"50" else "19"
+    return datetime.strptime(century + text.decode(), "%Y%m%d%H%M%S%z").timestamp()
+
+
+def _split_der(data: bytes) -> list[tuple[int, bytes]]:
+    """Return the tag and the content of each consecutive value in `data`."""
+    values = []
+    while len(data) >= 2:
+        start = 2 + max(data[1] - 0x80, 0)
+        end = start + (int.from_bytes(data[2:start]) if start > 2 else data[1])
+        values.append((data[0], data[start:end]))
+        data = data[end:]
+    return values

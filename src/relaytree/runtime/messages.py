@@ -6,10 +6,13 @@ protocols. Every failure, a malformed or oversized message included, is raised a
 
 import asyncio
 import socket
+import ssl
 import struct
+import time
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
+from weakref import WeakSet
 
 import msgspec
 import structlog
@@ -59,7 +62,9 @@ class MessageConnection(Generic[Received]):
         max_received_bytes: int,
         max_backlog_bytes: int,
     ) -> None:
-        self.peer: Identity = get_peer_identity(writer.get_extra_info("peercert"))
+        peer_certificate = writer.get_extra_info("peercert")
+        self.peer: Identity = get_peer_identity(peer_certificate)
+        self.peer_expiry_time_s = ssl.cert_time_to_seconds(peer_certificate["notAfter"])
         self._reader, self._writer, self._decoder = reader, writer, decoder
         self._max_received_bytes, self._max_backlog_bytes = max_received_bytes, max_backlog_bytes
         # Called for each part of a large message, so that its owner can tell a slow connection from a silent one.
@@ -152,6 +157,7 @@ class MessageServer:
     def __init__(self, handlers: Mapping[MessageProtocol[Any, Any], Handler]) -> None:
         self._handlers = {protocol.name: (protocol, handler) for protocol, handler in handlers.items()}
         self._tasks: dict[asyncio.StreamWriter, asyncio.Task[None]] = {}
+        self._connections: WeakSet[MessageConnection[Any]] = WeakSet()
 
     @property
     def port(self) -> int:
@@ -175,6 +181,11 @@ class MessageServer:
         for writer in self._tasks:
             writer.transport.abort()
 
+    def list_expired_peers(self) -> set[str]:
+        """Return the names of the connected clients whose certificates have ended since their handshakes."""
+        now_s = time.time()
+        return {each.peer.name for each in self._connections if each.peer_expiry_time_s < now_s and not each.is_closed}
+
     def _start_handler(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         # If `start_server` created the task, Python 3.11 would log its cancellation at exit as an error.
         self._tasks[writer] = asyncio.create_task(self._handle_connection(reader, writer))
@@ -195,6 +206,7 @@ class MessageServer:
             )
             if connection.peer.role not in protocol.client_roles:
                 raise MessageError(f"{connection.peer} may not use protocol {name!r}")
+            self._connections.add(connection)
             await handler(connection)
         except MessageError as error:
             _logger.warning("connection_rejected", peer_address=writer.get_extra_info("peername"), error=str(error))

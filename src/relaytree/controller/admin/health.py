@@ -6,7 +6,7 @@
 import asyncio
 import time
 from collections import Counter, deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from datetime import UTC, datetime
 from enum import StrEnum
 from itertools import compress, zip_longest
@@ -64,6 +64,7 @@ class ProblemKind(StrEnum):
     REPLICA_DOWN = "replica_down"
     FRONTEND_DOWN = "frontend_down"
     UNRELEASED_CAPACITY = "unreleased_capacity"
+    EXPIRED_CERTIFICATES = "expired_certificates"
 
 
 _STATES = {
@@ -136,6 +137,7 @@ def find_published_channels(plan: Plan, reports: Mapping[int, NodeReport]) -> se
 class HealthMonitor:
     def __init__(self, name: str, config: ClusterConfig, replica: PlannerReplica, service: ReplicaService) -> None:
         self.delays = DelayWindow()
+        self.list_expired_controllers: Callable[[], set[str]] = set  # Planners and frontends with ended certificates.
         self._name, self._replica, self._service = name, replica, service
         self._frontend_names = {frontend.name for frontend in config.frontends}
         self._start_times: dict[ProblemKind, datetime] = {}
@@ -247,6 +249,9 @@ class HealthMonitor:
         if plan.directives.capacity_change is not None:
             resources = list_exceeded_resources(compute_target_topology(plan), plan.links)
             yield _Finding(ProblemKind.UNRELEASED_CAPACITY, "reserved above the applied capacity", resources)
+        nodes = [node for node in serving_nodes & reports.keys() if reports[node].has_expired_certificate]
+        expired_names = [*self.list_expired_controllers(), *(names[node] for node in nodes)]
+        yield _Finding(ProblemKind.EXPIRED_CERTIFICATES, "certificates expired, so new connections fail", expired_names)
 
     def _inspect_streams(self, plan: Plan, reports: Mapping[int, NodeReport]) -> Iterator[_Finding]:
         channels = plan.topology.channels

@@ -83,7 +83,11 @@ async def serve_planner(
         await http_server.start_for_process(config, options)
 
         handlers = {**service.handlers, FRONTEND_PROTOCOL: replica.handle_frontend_connection}
-        stack.callback((await messages.serve(options.listen_address, credentials, handlers)).close)
+        message_server = await messages.serve(options.listen_address, credentials, handlers)
+        stack.callback(message_server.close)
+        health_monitor.list_expired_controllers = lambda: (
+            message_server.list_expired_peers() | ({options.name} if http_server.has_expired_certificate() else set())
+        )
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(service.run())
             tasks.create_task(health_monitor.run())
