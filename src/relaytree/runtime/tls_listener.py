@@ -5,6 +5,7 @@ import contextlib
 import socket
 import ssl
 from collections.abc import Callable
+from typing import Any, cast
 
 from relaytree.runtime.messages import HANDSHAKE_TIMEOUT_S
 
@@ -50,9 +51,12 @@ class TlsListener:
 
     async def _run_handshake(self, tcp_socket: socket.socket) -> None:
         with contextlib.suppress(OSError):  # The transport has closed the socket.
-            await self._loop.connect_accepted_socket(
+            transport, _ = await self._loop.connect_accepted_socket(
                 self._create_protocol,
                 tcp_socket,
                 ssl=self._get_ssl_context(),
                 ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S,
             )
+            # uvloop discards the ciphertext that a paused transport holds when it reads the end of the TCP stream.
+            if not transport.is_closing():
+                cast(Any, transport).set_read_buffer_limits(high=1, low=0)
