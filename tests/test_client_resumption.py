@@ -324,3 +324,22 @@ async def test_move_that_starts_before_the_first_frame_skips_none():
 
     async with follow_scripted_edge(send_first_stream, send_next_stream, send_next_stream) as records:
         assert [(await anext(records)).sequence for _ in range(3)] == [1, 2, 3]
+
+
+async def test_move_waits_until_the_present_stream_has_covered_the_gap_of_the_next():
+    async def send_backlog(request):
+        response = await start_stream(request, encode_frames(1) + MOVE_RECORD)
+        for sequence in (2, 3, 4):
+            await asyncio.sleep(0.2)
+            await response.write(encode_frames(sequence))
+        await asyncio.Future()
+
+    async def send_gap(request):
+        gap = encode_record(RecordKind.GAP, msgspec.json.encode(GapPayload(4, "not_buffered")), sequence=2)
+        await start_stream(request, gap + encode_frames(5))
+        await asyncio.Future()
+
+    async with follow_scripted_edge(send_backlog, send_gap) as records:
+        for sequence in range(1, 6):
+            record = await anext(records)
+            assert (record.kind, record.sequence) == (RecordKind.FRAME, sequence)

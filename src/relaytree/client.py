@@ -182,6 +182,11 @@ class Subscription:
             await _raise_for_error(response)
             await response.read()
 
+    async def _find_initial_gap_end(self) -> int:
+        """Return the last sequence number of the gap with which the unread records begin, or -1."""
+        is_gap = await self._receive_records() and self._unread_records[0].kind == RecordKind.GAP
+        return decode_gap(self._unread_records[0]).last_sequence if is_gap else -1
+
     def close(self) -> None:
         self._response.close()
 
@@ -314,6 +319,7 @@ class _ChannelFollower:
         self._redirect_target_url: str | None = None  # Of the latest request.
         self._failed_url: str | None = None  # Of the stream that has just ended or is silent.
         self._move_task: asyncio.Task[Subscription] | None = None  # Opens the next stream beside the present one.
+        self._move_gap_end = -1  # That stream lacks the frames up to this one, because the consumer is behind.
 
     async def generate_records(self) -> AsyncGenerator[Record, None]:
         try:
@@ -330,7 +336,7 @@ class _ChannelFollower:
                         if has_move_without_after and self._after is not None:  # It may start above `_after` + 1.
                             await self._cancel_move()
                             should_move = True
-                        if self._check_move(should_move):
+                        if self._check_move(should_move) and self._move_gap_end <= (self._after or 0):
                             break
                 self._record_failure(subscription)
                 if not has_progressed:
@@ -380,7 +386,7 @@ class _ChannelFollower:
                 return True
             self._move_task = None
         if should_start and self._move_task is None:
-            self._move_task = asyncio.create_task(self._request_each_edge())
+            self._move_task = asyncio.create_task(self._open_next_stream())
         return False
 
     async def _cancel_move(self) -> None:
@@ -406,6 +412,13 @@ class _ChannelFollower:
             except _NETWORK_ERRORS:
                 pass
             await asyncio.sleep(_RETRY_INTERVAL_S)
+
+    async def _open_next_stream(self) -> Subscription:
+        with ExitStack() as stack:
+            subscription = stack.enter_context(closing(await self._request_each_edge()))
+            self._move_gap_end = await subscription._find_initial_gap_end()
+            stack.pop_all()
+        return subscription
 
     async def _request_each_edge(self) -> Subscription:
         self._hedge_count = 0
