@@ -183,3 +183,15 @@ async def test_plan_entry_of_another_version_is_bad_input():
 def test_dashboard_ignores_the_demand_of_a_later_topology():
     demand = DemandRows(channels=np.array([0, 2, 1]), edges=np.array([1, 1, 4]), viewer_counts=np.array([5, 6, 7]))
     assert SiteTraffic(create_plan(1, {}), select_present_pairs(demand, TOPOLOGY)).viewer_counts.sum() == 5
+
+
+@pytest.mark.parametrize(
+    ("has_address", "other_url", "expected_url"),
+    [(True, None, None), (True, "http://a", None), (False, "http://a", None), (False, None, "http://a")],
+)
+def test_merge_clears_or_moves_an_http_url(has_address, other_url, expected_url):
+    origin, first, second, far = TOPOLOGY.nodes
+    current = replace(TOPOLOGY, nodes=(origin, replace(first, http_url="http://a"), second, far))
+    first = replace(first, address=first.address if has_address else None)
+    merged = merge_topology(current, replace(TOPOLOGY, nodes=(origin, first, replace(second, http_url=other_url), far)))
+    assert [node.http_url for node in merged.nodes[1:3]] == [expected_url, other_url]

@@ -40,13 +40,16 @@ def merge_topology(current: Topology, requested: Topology) -> Topology:
     sites = _merge_by_name(current.sites, requested.sites, "sites", MAX_SITE_COUNT)
     site_indexes = _map_indexes(requested.sites, sites)
     addresses = {node.name: node.address for node in current.nodes}
-    urls = {node.name: node.http_url for node in current.nodes}
+    requested_urls = {node.http_url for node in requested.nodes}
+    # A row without an address keeps the URL that a local cluster assigned, unless another node has that now.
+    url_owners = {node.http_url: node.name for node in sorted(current.nodes, key=lambda node: not node.is_removed)}
+    urls = {name: url for url, name in url_owners.items() if url not in requested_urls}
     requested_nodes = [
         replace(
             node,
             site=site_indexes[node.site],
             address=node.address or addresses.get(node.name),
-            http_url=node.http_url or urls.get(node.name),
+            http_url=node.http_url or (None if node.address else urls.get(node.name)),
         )
         for node in requested.nodes
     ]
