@@ -102,3 +102,25 @@ def test_viewer_uses_the_idle_capacity_of_an_event_that_is_a_week_away() -> None
     driver.settle()
     driver.set_viewers([(1, 1)], 1, is_blocked=True)
     assert (1, 1) in driver.settle().served_pairs
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+@pytest.mark.parametrize(
+    ("event_edge", "lost_nodes"), [(1, {1}), pytest.param(3, {3}, marks=pytest.mark.xfail(reason="CC2", strict=True))]
+)
+def test_event_has_its_capacity_after_a_restart_of_its_edge(event_edge, lost_nodes, has_new_leader) -> None:
+    trunks = [create_trunk(0, 1, capacity_mbps=1.8), create_trunk(1, 2)]
+    driver = EngineDriver(create_topology([2, 1], trunks, map(create_channel, range(2))))
+    driver.engine.set_directives(Directives(events=(AudienceEvent("final", 0, (event_edge,), 9, 0, math.inf),)))
+    driver.settle()
+    driver.set_viewers([(1, 2)], 500, is_blocked=True)
+    assert not driver.settle().served_pairs
+    driver.engine.set_lost(frozenset(lost_nodes), frozenset())
+    driver.settle(40)
+    if has_new_leader:
+        driver = EngineDriver(driver.plan, driver.pairs)
+        driver.settle(10)
+    driver.engine.set_lost(frozenset(), frozenset())
+    driver.settle(10)
+    driver.set_viewers([(0, event_edge)], 9, is_blocked=True)
+    assert set(driver.settle().served_pairs) == {(0, event_edge)}
