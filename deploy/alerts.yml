@@ -24,7 +24,7 @@ groups:
         annotations: {summary: "{{ $value }} watched channels have no publisher; relaytree status names them."}
       - alert: RelaytreeDegraded
         expr: >-
-          max by (kind) (relaytree_planner_problems{kind=~"no_nodes|disconnected_nodes|partitioned_nodes|overloaded_nodes|frontend_down|unreleased_capacity|unserved_pairs"}
+          max by (kind) (relaytree_planner_problems{kind=~"no_nodes|disconnected_nodes|partitioned_nodes|overloaded_nodes|frontend_down|unreleased_capacity|unserved_pairs|full_edges"}
           and on (instance) relaytree_planner_is_leader == 1) > 0
         for: 2m
         labels: {severity: ticket}

@@ -8,6 +8,14 @@ from relaytree.model.rate_requests import RateRequest
 from relaytree.model.sizing import Descriptor
 
 
+class ViewerShortage(msgspec.Struct, frozen=True):
+    """An edge's own capacity is too low for another viewer."""
+
+    message: str
+    free_kbps: float  # A channel of at most this rate still fits.
+    has_refused_request: bool  # In the last few seconds. Otherwise the edge has redirected them all, or has had none.
+
+
 class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     """A node's state at the time it held `epoch`. Only `viewer_counts` is incremental; the rest is the whole state."""
 
@@ -72,6 +80,7 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     is_draining: bool = False
     # Its identity, its HTTPS certificate or its copy of the authority has ended.
     has_expired_certificate: bool = False
+    viewer_shortage: ViewerShortage | None = None
     child_subscription_count: int = 0
     # The share of the open subscriptions that came through /v1/watch.
     steered_percent: Annotated[int, msgspec.Meta(ge=0, le=100)] = 0

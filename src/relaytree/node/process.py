@@ -57,7 +57,7 @@ async def _serve_until_signal(options: ProcessOptions, event_log: EventLog) -> N
     node.serve_management_connection = peers.serve_connection
     async with node.serve_links(), serve_api(node, config, options) as api, asyncio.TaskGroup() as tasks:
         control = run_control_connection(
-            node, config, options, api.take_delay_histogram, peers, node.set_leader_check, api.has_expired_certificate
+            node, config, options, api.take_delay_histogram, peers, node.set_leader_check, api.complete_report
         )
         control_tasks = [tasks.create_task(control)]
         if process_config.role == "origin":

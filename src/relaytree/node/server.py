@@ -11,6 +11,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Histo
 
 from relaytree.model.delay_histogram import DELAY_BUCKET_BOUNDS_MS, DELAY_BUCKET_COUNT
 from relaytree.model.refusal import Refusal
+from relaytree.model.reports import NodeReport
 from relaytree.node.ingest.publishing import PublishingService
 from relaytree.node.interface import DataPlane
 from relaytree.node.requests import get_drain_reason, get_unready_reason, resolve_channel
@@ -28,8 +29,7 @@ class NodeApi:
     """Adds a node's routes and metrics to `server`."""
 
     def __init__(self, data_plane: DataPlane, server: HttpServer, pool: WorkerPool) -> None:
-        self._data_plane, self._pool = data_plane, pool
-        self.has_expired_certificate = lambda: server.has_expired_certificate()  # Its start replaces that function.
+        self._data_plane, self._server, self._pool = data_plane, server, pool
         self._subscriptions = subscriptions = SubscriptionService(data_plane, pool)
         self._publishing = publishing = PublishingService(data_plane)
         self.predict_standby_keyframes = publishing.predict_standby_keyframes
@@ -59,6 +59,11 @@ class NodeApi:
         previous_counts = self._reported_delay_counts
         self._reported_delay_counts = counts = self._pool.delay_frame_counts.copy()
         return [count - previous_count for count, previous_count in zip(counts, previous_counts, strict=True)]
+
+    def complete_report(self, report: NodeReport) -> None:
+        """Set the fields that the data plane does not know."""
+        report.has_expired_certificate = self._server.has_expired_certificate()
+        report.viewer_shortage = self._subscriptions.capacity.find_shortage()
 
     def close_streams(self) -> None:
         refusal = Refusal("shutdown", f"{self._data_plane.plan.name} is stopping")

@@ -7,6 +7,7 @@ from relaytree.model.node_plan import NO_NODE, Link
 from relaytree.model.plan import Plan, compute_pair_keys, compute_parents
 from relaytree.model.plan_delta import select_rows
 from relaytree.model.refusal import describe_refusal
+from relaytree.model.reports import NodeReport
 from relaytree.planning.bill import LinkPricing
 
 
@@ -42,10 +43,17 @@ class Explanation(msgspec.Struct, frozen=True):
 
 
 def explain_pair(
-    plan: Plan, channel: int, edge: int, viewer_count: int, epoch: int, has_publisher: bool
+    plan: Plan,
+    channel: int,
+    edge: int,
+    viewer_count: int,
+    epoch: int,
+    has_publisher: bool,
+    edge_report: NodeReport | None = None,
 ) -> Explanation:
     """`plan` is the saved `epoch`, or an estimate that started from it."""
     topology, refusal = plan.topology, None
+    shortage = None if edge_report is None else edge_report.viewer_shortage
     rows, is_refused = select_rows(plan.refusals, compute_pair_keys(np.array([edge]), np.array([channel])))
     if is_refused[0]:
         _, _, resource, resource_index, required, available = rows[0].tolist()
@@ -53,6 +61,8 @@ def explain_pair(
         refusal = PairRefusal(description.reason, description.message, required, available)
     elif lost_nodes := plan.lost_nodes & {edge, plan.get_active_origin(channel)}:
         refusal = PairRefusal("unreachable", f"{topology.nodes[min(lost_nodes)].name} is lost", 0.0, 0.0)
+    elif not viewer_count and shortage and (rate_kbps := plan.get_descriptor(channel).mean_kbps) > shortage.free_kbps:
+        refusal = PairRefusal("capacity", shortage.message, rate_kbps / 1000, shortage.free_kbps / 1000)
     path = [] if refusal else _trace_path(plan, channel, edge, is_backup=False)
     return Explanation(
         channel=topology.channels[channel].name,

@@ -56,6 +56,7 @@ class ProblemKind(StrEnum):
     UNSERVED_PAIRS = "unserved_pairs"
     DELAY = "delay"
     OVERLOADED_NODES = "overloaded_nodes"
+    FULL_EDGES = "full_edges"
     LOST_NODES = "lost_nodes"
     LOST_TRUNKS = "lost_trunks"
     PARTITIONED_NODES = "partitioned_nodes"
@@ -70,7 +71,7 @@ class ProblemKind(StrEnum):
 _STATES = {
     **dict.fromkeys(ProblemKind, State.DEGRADED),
     **dict.fromkeys((ProblemKind.NO_PUBLISHER, ProblemKind.REFUSED_PAIRS, ProblemKind.DELAY), State.IMPAIRED),
-    **dict.fromkeys((ProblemKind.UNSERVED_PAIRS, ProblemKind.OVERLOADED_NODES), State.IMPAIRED),
+    **dict.fromkeys((ProblemKind.UNSERVED_PAIRS, ProblemKind.OVERLOADED_NODES, ProblemKind.FULL_EDGES), State.IMPAIRED),
     **dict.fromkeys((ProblemKind.NO_LEADER, ProblemKind.NO_NODES), State.UNKNOWN),
 }
 
@@ -241,6 +242,9 @@ class HealthMonitor:
         )
         nodes = [node for node in serving_nodes & reports.keys() if reports[node].is_overloaded]
         yield _Finding(ProblemKind.OVERLOADED_NODES, "nodes overloaded", [names[node] for node in nodes])
+        shortages = {node: reports[node].viewer_shortage for node in serving_nodes & reports.keys()}
+        full_names = [names[node] for node, shortage in shortages.items() if shortage and shortage.has_refused_request]
+        yield _Finding(ProblemKind.FULL_EDGES, "full edges refuse viewers", full_names)
         slow_names = {
             topology.format_trunk((source, target)) if resource_kind == "trunk" else topology.nodes[source].name
             for resource_kind, source, target, _ in decode_state(plan.planner_state).slow_resources

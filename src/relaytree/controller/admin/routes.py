@@ -147,14 +147,15 @@ class AdminApi:
         channel = names.find_channel(plan.topology, request.query.get("channel", ""))
         edge = names.find_edge(plan.topology, request.query.get("edge", ""))
         viewer_count = int(demand.viewer_counts[(demand.channels == channel) & (demand.edges == edge)].sum())
-        has_publisher = channel in find_published_channels(plan, self._replica.get_reports())
-        explanation = explain_pair(plan, channel, edge, viewer_count, plan.epoch, has_publisher)
+        reports = self._replica.get_reports()
+        has_publisher, report = channel in find_published_channels(plan, reports), reports.get(edge)
+        explanation = explain_pair(plan, channel, edge, viewer_count, plan.epoch, has_publisher, report)
         # The route of a pair without viewers says nothing about the capacity that a viewer would find on it.
         if explanation.refusal is None and not (explanation.path and viewer_count):
             added_demand = create_first_viewers(demand, channel, [edge])
             async with self._estimate_lock:
                 estimated_plan = await estimate_plan(plan, demand, added_demand, self._settings)
-            explanation = explain_pair(estimated_plan, channel, edge, viewer_count, plan.epoch, has_publisher)
+            explanation = explain_pair(estimated_plan, channel, edge, viewer_count, plan.epoch, has_publisher, report)
         return create_json_response(explanation)
 
     async def _handle_drain(self, request: web.Request) -> web.Response:

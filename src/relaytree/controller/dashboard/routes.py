@@ -143,8 +143,9 @@ class Dashboard:
         if edge is None:
             return [view.create_map(traffic, channel)]
         viewer_count = int(demand.viewer_counts[(demand.channels == channel) & (demand.edges == edge)].sum())
-        has_publisher = channel in find_published_channels(plan, self._replica.get_reports())
-        explanation = explain_pair(plan, channel, edge, viewer_count, plan.epoch, has_publisher)
+        reports = self._replica.get_reports()
+        has_publisher = channel in find_published_channels(plan, reports)
+        explanation = explain_pair(plan, channel, edge, viewer_count, plan.epoch, has_publisher, reports.get(edge))
         return [view.create_path_panel(explanation), view.create_map(traffic, channel)]
 
 

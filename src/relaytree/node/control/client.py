@@ -74,7 +74,7 @@ async def run_control_connection(
     take_delay_histogram: Callable[[], list[int]] = list,
     peers: PeerService | None = None,
     set_leader_check: Callable[[Callable[[], bool]], None] = lambda _check: None,
-    has_expired_certificate: Callable[[], bool] = lambda: False,
+    complete_report: Callable[[NodeReport], None] = lambda _report: None,
 ) -> None:
     """Run until cancelled. Without `peers`, the node neither uses nor offers tunnels."""
     credentials = load_credentials(options.config_directory, options.name)
@@ -92,7 +92,7 @@ async def run_control_connection(
         tunnels = Tunnels(peers, credentials, process.site, config.frontends)
         tunnels.neighbors = process.neighbors
     client = ControlClient(data_plane, process.site, config.frontends, connect_frontend, take_delay_histogram, tunnels)
-    client.has_expired_certificate = has_expired_certificate
+    client.complete_report = complete_report
     if peers is not None and tunnels is not None:
         peers.handlers[TunnelRequest] = partial(tunnels.serve_tunnel, find_current_route)
     set_leader_check(client.has_responsive_leader)
@@ -122,7 +122,7 @@ class ControlClient:
         )
         self._pool = SessionPool(node.plan.name, site, frontends, connect_frontend, self, open_tunnel)
         self.has_responsive_leader = self._pool.has_responsive_leader
-        self.has_expired_certificate: Callable[[], bool] = lambda: False
+        self.complete_report: Callable[[NodeReport], None] = lambda _report: None
         self._loop = asyncio.get_running_loop()
         self._tasks = asyncio.TaskGroup()
         self._start_epoch = 0
@@ -272,7 +272,7 @@ class ControlClient:
         if not sessions:
             return False
         plan, state = self._node.plan, self._node.create_report(is_snapshot)
-        state.has_expired_certificate = self.has_expired_certificate()
+        self.complete_report(state)
         if self._pool.has_tunnel or plan.directory.nodes[plan.index].role == "origin":
             self._is_verification_due.set()
         else:

@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 
 from relaytree.model.node_plan import NodePlan
 from relaytree.model.refusal import Refusal
+from relaytree.model.reports import ViewerShortage
 from relaytree.node.timing import AVOIDANCE_DURATION_S, CHECK_INTERVAL_S, RECOVERY_BOUND_S
 from relaytree.node.viewers.viewer import Viewer
 from relaytree.node.workers.load import WorkerLoad, compute_load
@@ -41,6 +42,7 @@ _NETWORK_SHED_INTERVAL_S = 0.15
 _NETWORK_RECOVERY_DURATION_S = 60.0
 _NETWORK_DOUBLING_DURATION_S = 120.0
 _RATE_CHECK_INTERVAL_S = 0.5
+_REFUSAL_RETENTION_S = 5.0  # It covers the interval of a refused viewer's retries.
 _RESERVATION_DURATION_S = RECOVERY_BOUND_S / 4  # For the viewer's round trips after a redirect.
 _RATE_TOLERANCE = 0.05  # A smaller relative difference between a received rate and the plan's is noise.
 
@@ -87,6 +89,7 @@ class ViewerCapacity:
         self._network_overload_time_s = -math.inf
         self._overloaded_mbps = self._relieved_mbps = 0.0  # The admitted rate before and after that overload.
         self._waiting_requests: dict[WorkerLoad, list[_WaitingRequest]] = {}  # Heaps.
+        self._refused_channel, self._refusal_time_s = 0, -math.inf  # Of the latest `record_refusal` that counted.
         pool.handle_reports = self._shed_overload
 
     def create_allocation(self, viewer: Viewer, channel: int, worker_load: WorkerLoad, time_s: float) -> Allocation:
@@ -113,6 +116,26 @@ class ViewerCapacity:
         self._update_rates()
         mean_mbps = self.admitted_mbps / max(len(self._allocations), 1)
         return self._find_full_cpu_reason(*self._sum_loads()) or self._find_shared_refusal(mean_mbps)
+
+    def record_refusal(self, channel: int) -> None:
+        """Record that a request got 503 `capacity`. That counts only if the edge itself is too full for `channel`."""
+        if self._find_channel_refusal(channel) is not None:
+            self._refused_channel, self._refusal_time_s = channel, time.monotonic()
+
+    def find_shortage(self) -> ViewerShortage | None:
+        is_recent = time.monotonic() < self._refusal_time_s + _REFUSAL_RETENTION_S
+        recent_refusal = self._find_channel_refusal(self._refused_channel) if is_recent else None
+        if (refusal := recent_refusal or (self.find_full_reason() if self._allocations else None)) is None:
+            return None
+        declared_mbps = self._get_declared_limit_mbps() - max(self._excess_mbps, 0.0)
+        free_mbps = min(declared_mbps, self._compute_network_limit_mbps()) - self.admitted_mbps
+        if self._find_full_cpu_reason(*self._sum_loads()) or self._find_shared_refusal(0.0):
+            free_mbps = 0.0
+        return ViewerShortage(refusal.message, round(1000 * free_mbps, 0), recent_refusal is not None)
+
+    def _find_channel_refusal(self, channel: int) -> Refusal | None:
+        _, rate_mbps = self._compute_costs(channel)
+        return self._find_full_cpu_reason(*self._sum_loads()) or self._find_shared_refusal(rate_mbps, channel)
 
     def get_free_share(self) -> float:
         """It counts the requests that wait for their start. Other edges compare it with the rate of their channel."""

@@ -110,9 +110,10 @@ class SubscriptionService:
         try:
             return await self._serve_viewer(request, protocol, channel, viewer, steering)
         except HttpError as error:
-            if steering is None or error.reason != "capacity":
+            if error.reason != "capacity":
                 raise
-            if (location := await steering.find_redirect(can_serve_here=False)) is None:
+            if steering is None or (location := await steering.find_redirect(can_serve_here=False)) is None:
+                self.capacity.record_refusal(channel)
                 raise
             return location
 
