@@ -4,9 +4,12 @@ import asyncio
 import contextlib
 import socket
 import ssl
+from unittest.mock import Mock
 
 import uvloop
+from aiohttp import web
 
+from relaytree.runtime.request_bodies import report_body_errors
 from relaytree.runtime.tls_listener import TlsListener
 from tests.node import test_https_certificates
 
@@ -29,3 +32,19 @@ def test_paused_reader_gets_every_byte_that_preceded_the_close(certificate):
             return await asyncio.wait_for(reader.read(), 10)
 
     assert len(uvloop.run(read_after_close())) == CHUNK_COUNT * CHUNK_SIZE_BYTES
+
+
+async def test_body_includes_the_chunks_that_the_paused_parser_holds_at_the_close():
+    """The TLS layer passes a whole backlog and the close in one call."""
+    body, chunk_count = asyncio.Future(), 5000
+
+    async def read_body(request):
+        body.set_result(await request.content.read())
+        return web.Response()
+
+    protocol = report_body_errors(web.Server(read_body)())
+    protocol.connection_made(Mock(get_extra_info=lambda *_: None))
+    protocol.data_received(b"PUT /v1/channels/a/frames HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n")
+    protocol.data_received(b"100\r\n%b\r\n" % bytes(0x100) * chunk_count)
+    protocol.connection_lost(None)
+    assert len(await asyncio.wait_for(body, 10)) == chunk_count * 0x100

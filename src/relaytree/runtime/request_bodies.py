@@ -5,6 +5,7 @@ When a connection closes, it cancels the handler and discards the unread part of
 """
 
 import asyncio
+import contextlib
 from typing import Any, cast
 
 from aiohttp import StreamReader, hdrs, web
@@ -18,6 +19,18 @@ class _ReportingParser:
         self._parser = parser
         self._body: StreamReader | None = None  # Of the latest request.
         self.published_body: StreamReader | None = None  # The same, if that request is a publisher's.
+        self._is_connection_lost = False
+
+    def pause_reading(self) -> None:
+        if not self._is_connection_lost:
+            self._parser.pause_reading()
+
+    def parse_remaining_data(self) -> None:
+        """Pass the data that a pause has left in the parser to the body."""
+        self._is_connection_lost = True
+        with contextlib.suppress(HttpProcessingError):
+            for _ in range(2):  # A pause that is still pending ends the first call.
+                self.feed_data(b"")
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._parser, name)
@@ -58,6 +71,7 @@ class _DrainingRequestHandler(web.RequestHandler):
         if body is None or task is None or task.done():
             finish(exc)
             return
+        cast(_ReportingParser, self._parser).parse_remaining_data()
         if not body.is_eof():
             body.feed_eof()
         self.close()
