@@ -4,6 +4,7 @@ import asyncio
 import socket
 import ssl
 import subprocess
+from unittest.mock import patch
 
 import aiohttp
 import pytest
@@ -46,3 +47,14 @@ async def test_origin_sends_a_publisher_nothing_that_would_turn_its_close_into_a
 
     async with serve_fake_node(FakeDataPlane("origin-1"), certificate=certificate) as node:
         assert await asyncio.to_thread(read_after_handshake, node.port) == ("TLSv1.3", False)
+
+
+def test_link_to_an_unreadable_certificate_keeps_the_previous_one(certificate, tmp_path):
+    """`stat` fails for the long name as it does in a private directory, also for root."""
+    write_certificate(path := tmp_path / "https.pem", "rsa:2048")
+    context = certificate.get_context()
+    path.unlink()
+    path.symlink_to("x" * 300)
+    with patch("relaytree.runtime.https_certificate._logger") as logger:
+        assert certificate.get_context() is certificate.get_context() is context
+    assert [call.args[0] for call in logger.warning.call_args_list] == ["certificate_not_reloaded"]

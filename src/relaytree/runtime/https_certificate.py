@@ -56,12 +56,14 @@ class ServerCertificate:
 
     def _select_path(self) -> Path:
         own_path = self._directory / HTTPS_IDENTITY_FILE
-        return own_path if own_path.exists() else self._directory / IDENTITY_FILE
+        try:
+            return own_path if own_path.exists() else self._directory / IDENTITY_FILE
+        except OSError:  # A link into a private directory is an invalid file.
+            return own_path
 
     def _load_file(self, path: Path) -> None:
         try:
-            status = path.stat()
-            if (file_version := (path, status.st_ctime_ns, status.st_size)) == self._file_version:
+            if (file_version := _read_file_version(path)) == self._file_version:
                 return
             self._file_version, context = file_version, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
             context.load_cert_chain(path, password="")  # Without a password, OpenSSL would prompt for one.
@@ -74,6 +76,14 @@ class ServerCertificate:
         except (OSError, ValueError) as error:
             raise InputError(f"{path}: expected an unencrypted key and its certificate chain: {error}") from error
         self._context, self._contents["https"] = context, content
+
+
+def _read_file_version(path: Path) -> tuple[Path, int, int]:
+    try:
+        status = path.stat()
+    except OSError:  # Loading the file reports the error, once.
+        return path, 0, 0
+    return path, status.st_ctime_ns, status.st_size
 
 
 class _MemoryHandshake:
