@@ -43,3 +43,15 @@ the limit, so there is no loop. An edge whose link is full returns no request, b
 
 **The return was undone.** docs/steering.md promises that no request returns to an edge in `via`, and one promise must not be kept by weakening another.
 The reservation of E8 could instead cover every redirect that leaves no other edge, which was not attempted.
+
+## The only free edge keeps its requests
+
+An edge that can serve no longer redirects to one with under 10% free, unless a third edge has capacity. That needs no reservation, so it also covers direct
+requests, CPU time and connections. Two real edges for 20 viewers each had a mean of 23 viewers, 10 joins a second, and 0.1 s for each redirect.
+Of 400 requests, 3, 3 and 7 were refused before, and none in three runs after. Three edges refused none in either version.
+
+**Cost.** In such a site, a channel reaches the second edge up to 10% earlier.
+
+**Remains.** A target can lose over 10% of its capacity during one redirect, or fill together with the third edge.
+
+**Test.** `test_only_free_edge_redirects_no_request_to_a_nearly_full_one` in `tests/node/viewers/test_steering.py`.

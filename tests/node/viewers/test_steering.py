@@ -105,6 +105,15 @@ async def test_edge_keeps_its_requests_if_the_other_edges_fill_the_home(later_sh
     assert [URL(location).host for location in locations if location] == [f"edge-{HOME}"] * expected_count
 
 
+@pytest.mark.parametrize(
+    ("home_share", "other_share", "is_redirected"), [(0.05, 0.0, False), (0.05, 1.0, True), (0.5, 0.0, True)]
+)
+async def test_only_free_edge_redirects_no_request_to_a_nearly_full_one(home_share, other_share, is_redirected) -> None:
+    router = create_router(STANDBY, dict.fromkeys(EDGES, other_share) | {HOME: home_share, STANDBY: 1.0})
+    steering = SteeredRequest(router, URL("/v1/watch/a/frames"), 0, time.monotonic())
+    assert (await steering.find_redirect(can_serve_here=True) is not None) == is_redirected
+
+
 @pytest.mark.xfail(reason="V3", strict=True)
 async def test_request_is_served_if_its_target_has_filled_and_only_the_asked_edge_has_capacity() -> None:
     router = create_router(HOME, dict.fromkeys(EDGES, 0) | {STANDBY: 1.0})

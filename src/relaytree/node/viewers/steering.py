@@ -109,6 +109,13 @@ class Router:
         await asyncio.sleep(PROBE_TIMEOUT_S)
         return await self._find_free_edge(channel, [edge], 0.0, {}) is not None
 
+    async def has_spare_capacity(self, channel: int, edge: int) -> bool:
+        """Return False if the selected `edge` is nearly full, and could redirect a request only back to this edge."""
+        share = (await asyncio.shield(self._start_probe(edge)) or 0.0) - self._redirected_shares.get(edge, 0.0)
+        if self._may_have_capacity(channel, edge, share - SMALL_CHANNEL_SHARE):
+            return True
+        return await self.select_edge(channel, [self.plan.index, edge]) is not None
+
     async def reserve_capacity(self, channel: int, edge: int) -> bool:
         """Return False if `edge` declares a limit and answers that one more viewer of `channel` exceeds it."""
         if self.plan.directory.nodes[edge].viewer_egress_mbps is None:
@@ -197,6 +204,8 @@ class SteeredRequest:
         full_edges = [] if can_serve_here else [plan.index]
         while (edge := await self._select_target(full_edges)) is not None:
             # The request cannot return, so it would be refused if a burst filled all the other edges.
+            if can_serve_here and not await router.has_spare_capacity(self._channel, edge):
+                return None
             if can_serve_here and not await router.confirm_capacity(self._channel, edge):
                 return None
             router.subtract_viewer_share(self._channel, edge)
