@@ -147,3 +147,13 @@ def test_no_stream_uses_a_safe_target_after_later_drains_joins_and_leader_change
             for each in safe_targets:
                 assert source < 2 or source not in each.nodes or is_internal, (each, source, receiver)
                 assert (sites[source], sites[receiver]) not in each.trunks, (each, source, receiver)
+
+
+def test_lost_origin_is_unsafe_while_its_channel_has_no_other_publisher() -> None:
+    driver = EngineDriver(create_mixed_site_topology(has_backup=True))
+    driver.engine.set_lost(frozenset([ORIGIN]), frozenset())
+    target = drain_target(driver, f"node:{driver.plan.topology.nodes[ORIGIN].name}")
+    expected = ("no other available origin has a publisher of channel-0", True)
+    assert find_obstacle(driver, target, {ORIGIN: NodeReport(ORIGIN, 0, 1, published_channels=[0])}) == expected
+    assert find_obstacle(driver, target, {ORIGIN: None}, watched_channels=[0]) == expected
+    assert find_obstacle(driver, target, {ORIGIN: NodeReport(ORIGIN, 0, 1, child_subscription_count=1)})[0] is None

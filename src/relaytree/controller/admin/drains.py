@@ -144,7 +144,7 @@ def find_obstacle(
     origins = {node for node in target.nodes if plan.topology.nodes[node].role == "origin"}
     obstacles = [
         describe_remaining_channels(plan, origin, reports, watched_channels, progress.evacuated_epoch)
-        for origin in origins - plan.lost_nodes
+        for origin in origins
     ]
     target = target._replace(nodes=target.nodes - origins)
     if not (dependent_sites := find_dependent_sites(plan, target)):
@@ -162,11 +162,12 @@ def describe_remaining_channels(
 ) -> tuple[str | None, bool]:
     """Return why streams depend on the drained `origin`, and whether that lasts until the operator acts."""
     channels, unavailable_nodes = plan.topology.channels, plan.lost_nodes | plan.directives.drained_nodes
-    if origin not in reports or reports[origin].epoch < drain_epoch:
+    report, is_lost = reports.get(origin, NodeReport(origin, 0, -1)), origin in plan.lost_nodes
+    if report.epoch < drain_epoch and not is_lost:
         return _describe_unconfirmed_nodes(plan.topology, [origin], drain_epoch), False
     active_channels = set(list_active_channels(plan, DrainTarget(frozenset([origin]))))
-    used_channels = active_channels & {*reports[origin].published_channels, *watched_channels}
-    if reports[origin].supports_closed_channels:
+    used_channels = active_channels & {*report.published_channels, *watched_channels}
+    if report.supports_closed_channels or is_lost:
         used_channels -= find_closed_channels(plan)
     ready_channels = {each for node in reports.keys() - unavailable_nodes for each in reports[node].published_channels}
     unready_channels = used_channels - ready_channels
@@ -181,6 +182,8 @@ def describe_remaining_channels(
         return f"no other origin has the paths and the capacity for every viewer of {channel_names}", True
     if used_channels:
         return f"it did not yet hand over {channel_names}", False
+    if is_lost:
+        return None, False
     # A handover that has begun is never revoked, even if its successor is drained meanwhile.
     if arriving_names := [
         channels[index].name
@@ -190,7 +193,7 @@ def describe_remaining_channels(
         and origin in {channels[index].origin, channels[index].backup_origin} - {assignment.node}
     ]:
         return f"another origin is handing over {names.format_name_list(arriving_names)} to it", False
-    if active_channels and (count := reports[origin].child_subscription_count):
+    if active_channels and (count := report.child_subscription_count):
         return f"{plan.topology.nodes[origin].name} still serves {count} child subscriptions", False
     return None, False
 
