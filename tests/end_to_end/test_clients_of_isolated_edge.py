@@ -1,6 +1,7 @@
 """`follow_channel` with a list of edges, of which one is cut off from the cluster but still reachable by viewers."""
 
 import asyncio
+import signal
 import time
 from contextlib import aclosing
 
@@ -67,3 +68,14 @@ async def test_isolated_edge_answers_an_unknown_token_with_503(cluster) -> None:
     await cluster.set_network_faults(NetworkFaults(isolated_groups=(frozenset(METRO_EDGES[:1]),)))
     await asyncio.sleep(2)
     assert [await fetch_status(method) for method in ("GET", "HEAD")] == [503, 503]
+
+
+async def test_edge_gives_no_final_answer_to_an_unknown_token_just_after_a_pause(cluster) -> None:
+    url = f"{cluster.urls[METRO_EDGES[0]]}/v1/channels/{cluster.topology.channels[0].name}/frames?token=unknown"
+    cluster.signal_process(METRO_EDGES[0], signal.SIGSTOP)
+    asyncio.get_running_loop().call_later(3, cluster.signal_process, METRO_EDGES[0], signal.SIGCONT)
+    async with aiohttp.request("GET", url) as response:
+        assert response.status == 503
+    await asyncio.sleep(4)
+    async with aiohttp.request("GET", url) as response:
+        assert response.status == 401

@@ -20,6 +20,7 @@ from relaytree.node.timing import ADMISSION_TIMEOUT_S, MIN_RETRY_DELAY_S, RESPON
 from relaytree.node.viewers.capacity import Allocation, ViewerCapacity
 from relaytree.node.viewers.feed import ChannelFeed
 from relaytree.node.viewers.invitations import Invitations
+from relaytree.node.viewers.pauses import PauseDetector
 from relaytree.node.viewers.responses import RecordResponse, ResponseGroup, StreamCounters, TransportStreamResponse
 from relaytree.node.viewers.steering import BLOCKED_TIMEOUT_S, LAST_CHOICE_SHARE, Router, SteeredRequest
 from relaytree.node.viewers.stream_protocol import StreamProtocol, StreamRequest
@@ -84,6 +85,7 @@ class SubscriptionService:
             data_plane.plan, data_plane.probe_free_share, self.get_free_share, data_plane.reserve_viewer_capacity
         )
         self._invitations = Invitations(self.router, self._feeds, self.subscriptions)
+        self._pauses = PauseDetector()
         data_plane.set_viewer_load(self)
         data_plane.plan.stale_index_callbacks.append(self._discard_channels)
         data_plane.plan.directory_callbacks.append(self._end_streams_if_removed)
@@ -122,6 +124,9 @@ class SubscriptionService:
         if not token or error.reason not in ("unauthorized", "unknown_channel"):  # A client does not retry after these.
             return
         plan = self._data_plane.plan
+        if self._pauses.has_recent_pause():
+            message = f"{plan.name} was paused, and the token or the channel is unknown in its epoch {plan.epoch}"
+            raise HttpError(503, "unreachable", message)
         if self._data_plane.has_leader_contact() or not plan.channel_indexes:
             return
         channel = plan.channel_indexes.get(channel_name, next(iter(plan.channel_indexes.values())))
@@ -144,6 +149,7 @@ class SubscriptionService:
         return create_json_response({"id": subscription_id, "viewers": change.viewers})
 
     def close_all(self, refusal: Refusal) -> None:
+        self._pauses.close()
         for _, viewer in self.subscriptions.values():
             viewer.sink.close(refusal)
 
