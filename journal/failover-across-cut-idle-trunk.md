@@ -7,5 +7,7 @@
 - **Fix.** The leader probes the trunks out of the successor's site together with the investigation of a silent origin, or else when it saves the failover.
   In 15 runs with a kill, an isolation or a stall, no stream ended, and each had one gap marker within 1.6 s.
 - **Cost.** Three probes for each such trunk, for each failover and each investigation of an origin that misses its ping for 0.1 s.
-- **Limit.** Idle trunks further down the new trees are not probed. That case was not tried.
+- **Further down.** A cut below the first hop still ended a stream after a pause of the origin, in 3 of 3 runs. Up to 32 further trunks are now probed too,
+  those of the successor's cheapest paths first (`failover_trunks`).
+- **Limit.** In a larger network, a cut of another trunk in the last 5 s is still found only by a child.
 - **Tests.** `tests/end_to_end/test_failover_across_cut_trunk.py`, and `test_failover_finds_the_cut_of_its_successors_idle_trunk` in `tests/controller/test_successor_checks.py`.

@@ -1,15 +1,20 @@
 """The probes of standby origins and idle trunks, and the edges' confirmation of a drained origin's successor."""
 
+import itertools
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from relaytree.controller.admin import drains
+from relaytree.controller.failure_detection.failover_trunks import MAX_DOWNSTREAM_TRUNK_COUNT, list_failover_trunks
 from relaytree.controller.planner.report_table import DemandRows
 from relaytree.model.origin_assignment import SuccessorStatus
 from relaytree.model.reports import NodeReport
+from relaytree.model.topology import Trunk
 from tests.controller.test_failure_detector import ORIGIN, SINGLE_NODE, SITE_1, STEP_S, TOPOLOGY, Cluster
 from tests.planning.test_origin_selection import EAST_EDGE, WEST_EDGE, OriginDriver, create_network
+from tests.support.plans import create_topology
 
 TRUNKS = frozenset({(1, 2)})
 
@@ -72,3 +77,12 @@ def test_failover_finds_the_cut_of_its_successors_idle_trunk(is_origin_silent):
         cluster.detector.check_successor_trunks(successor, cluster.now_s)
     cluster.run_for(0.8)
     assert cluster.detector.lost_trunks == {(1, 2), (2, 1)}
+
+
+def test_failover_trunks_of_a_full_mesh_include_its_cheapest_paths():
+    topology = create_topology((1,) * 20)
+    pairs = itertools.permutations(range(20), 2)
+    topology = replace(topology, trunks=tuple(Trunk(*each, 10, (each[0] - each[1]) ** 2, 1000) for each in pairs))
+    trunks = list_failover_trunks(topology, 0, lost_trunks={(5, 6)})
+    assert {(site, site + 1) for site in range(19)} - set(trunks) == {(5, 6)}
+    assert len(trunks) == len(set(map(frozenset, trunks))) == 19 + MAX_DOWNSTREAM_TRUNK_COUNT

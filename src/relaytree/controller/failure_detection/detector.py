@@ -24,6 +24,7 @@ from itertools import filterfalse, product
 from typing import NamedTuple
 
 from relaytree.controller.failure_detection.crash_checks import CrashChecks
+from relaytree.controller.failure_detection.failover_trunks import list_failover_trunks
 from relaytree.controller.failure_detection.probe_router import ProbeRouter, ProbeState
 from relaytree.controller.failure_detection.site_partitions import SitePartitions
 from relaytree.controller.failure_detection.successor_checks import SuccessorChecks
@@ -105,9 +106,9 @@ class _Investigation:
 
 @dataclass
 class _FailoverCheck:
-    """Investigations of the trunks that leave the site of a successor."""
+    """Investigations of the trunks that a successor may require."""
 
-    investigations: list[_Investigation]
+    investigations: list[tuple[int, _Investigation]]  # With their source sites.
     suspect: int | None  # The origin whose loss would cause the failover, or None once that has happened.
 
 
@@ -504,7 +505,7 @@ class FailureDetector:
                         self.check_successor_trunks(successor, now_s, suspect)
 
     def check_successor_trunks(self, successor: int, now_s: float, suspect: int | None = None) -> None:
-        """Probe the trunks out of the site of `successor`, because a failover leaves no time for a second repair.
+        """Probe the trunks that `successor` may require, because a failover leaves no time for a second repair.
 
         With `suspect`, the results count only if that origin is lost.
         """
@@ -513,22 +514,25 @@ class FailureDetector:
             if suspect is None:
                 self._failover_checks[site].suspect = None
         elif self._is_available(successor):
-            trunks = [(site, each) for each in self._neighbor_sites[site] if (site, each) in self._trunk_delays_s]
-            probers = [self._choose_node(trunk[1]) for trunk in trunks if trunk not in self.lost_trunks]
-            cases = [self._start_case(prober, successor, now_s) for prober in probers if prober is not None]
-            pings = {successor: self._start_ping(successor, now_s)}
-            investigations = [_Investigation(now_s, pings, [case], [], []) for case in cases]
+            peers, pings, investigations = {site: successor}, dict[int, ProbeState](), []
+            for source_site, target_site in list_failover_trunks(self._topology, site, self.lost_trunks):
+                peer, prober = peers.get(source_site, self._choose_node(source_site)), self._choose_node(target_site)
+                if peer is not None and prober is not None:
+                    if peer not in pings:
+                        peers[source_site], pings[peer] = peer, self._start_ping(peer, now_s)
+                    case = self._start_case(prober, peer, now_s)
+                    investigations.append((source_site, _Investigation(now_s, {peer: pings[peer]}, [case], [], [])))
             self._failover_checks[site] = _FailoverCheck(investigations, suspect)
 
     def _evaluate_failover_checks(self, now_s: float) -> None:
         """They count only beside the failover and a working trunk, which rule out a general stall."""
         for site, check in list(self._failover_checks.items()):
             suspect = None if check.suspect in self.lost_nodes else check.suspect
-            if suspect is None and any(each.cases[0].probe.outcome == _SUCCESS for each in check.investigations):
-                for investigation in check.investigations:
-                    self._evaluate_trunks(site, investigation, now_s)
+            if suspect is None and any(each.cases[0].probe.outcome == _SUCCESS for _, each in check.investigations):
+                for source_site, investigation in check.investigations:
+                    self._evaluate_trunks(source_site, investigation, now_s)
             is_decided = suspect is None or self._topology.nodes[suspect].site not in self._investigations
-            if is_decided and all(each.is_complete for each in check.investigations):
+            if is_decided and all(each.is_complete for _, each in check.investigations):
                 del self._failover_checks[site]
 
     def _start_return_probes(self, now_s: float) -> None:
