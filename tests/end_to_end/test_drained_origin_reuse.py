@@ -1,14 +1,16 @@
 """An origin that `drain` has called safe to stop."""
 
 import asyncio
+import contextlib
 import os
 import signal
 
 import pytest
 
 from relaytree.client import Client, RequestError
+from relaytree.model.records import RecordKind
 from tests.support.operator import Deployment
-from tests.support.small_network import SmallNetwork
+from tests.support.small_network import SmallNetwork, record_stream
 from tests.support.waiting import wait_until
 
 NODES = ["origin,studio,origin,100", "backup,studio,origin,100", "far-1,far,edge,100"]
@@ -79,3 +81,23 @@ async def test_undrain_starts_the_publisher_and_an_unsafe_drain_lets_it_reconnec
         assert not await is_served(deployment)
         await deployment.operator.run_command("undrain", "node:backup")
         await wait_until(lambda: is_served(deployment), 3)
+
+
+@pytest.mark.parametrize("is_drained_first", [True, False])
+async def test_safe_origin_serves_no_channel_that_starts_again(deployment: Deployment, is_drained_first) -> None:
+    """CC3, and CO2: its publisher does not end the open streams of that idle channel either."""
+    async with contextlib.AsyncExitStack() as publisher:
+        if is_drained_first:
+            await deployment.operator.run_command("drain", "node:origin")
+        await publisher.enter_async_context(deployment.publish_frames("backup", "a"))
+        await wait_until(lambda: is_served(deployment))
+        async with record_stream(deployment, "a") as records:
+            await deployment.operator.run_command("drain", "node:origin")
+            await publisher.aclose()
+            await asyncio.sleep(1)
+            async with deployment.publish_frames("origin", "a"):
+                records.clear()
+                await asyncio.sleep(4)
+                assert {record.kind for record in records} == {RecordKind.KEEPALIVE}
+                async with deployment.publish_frames("backup", "a"):
+                    await wait_until(lambda: records[-1].kind == RecordKind.FRAME)

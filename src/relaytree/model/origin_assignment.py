@@ -30,7 +30,7 @@ class OriginAssignment(msgspec.Struct, frozen=True, gc=False, array_like=True):
     is_origin_pending: bool = False
     handover_delay_ms: int = 0  # The delay of the channel's slowest path, or 0 for its delay bound.
     # No drained origin starts the channel: it had no publisher when `drain` called one of its origins safe to stop, or
-    # when it was added or moved to a drained origin.
+    # when it was added or moved to a drained origin, or it has had none while only an inactive origin was drained.
     is_closed: bool = False
 
     def get_handover_delay_s(self, channel: Channel) -> float:
@@ -79,6 +79,7 @@ class OriginState(NamedTuple):
     is_required: bool = False  # Of the active origin: its successor would not serve all of its viewers.
     has_canceled_handover: bool = False  # It has published frames after `final_sequence`.
     has_unverified_trunks: bool = False  # Of the active origin: its successor's routes use a trunk that may be cut.
+    may_resume: bool = False  # Its latest report has a publisher, which may have stalled or be lost with it.
 
 
 def select_successor(
@@ -114,7 +115,7 @@ def select_assignment(
     is_required = active.is_required and not (is_silent or active.is_failing)
     if current.handover_epoch and active.final_sequence is not None:
         is_replaceable = is_ready and not (is_required or active.has_unverified_trunks)
-        is_complete = (is_replaceable or is_silent) and not active.has_canceled_handover
+        is_complete = (is_replaceable or (is_silent and not active.may_resume)) and not active.has_canceled_handover
         if node is not None and (is_complete or active.is_lost or (is_ready and active.is_failing)):
             return assign_node(node, active.final_sequence)
         return assign_node(current.node, active.final_sequence, is_blocked=is_required)
@@ -123,14 +124,16 @@ def select_assignment(
     successor = get_state(node)
     is_replaced = current.node not in (channel.origin, channel.backup_origin)
     is_replaced |= current.is_origin_pending and node == channel.origin
+    # A replaced origin disconnects its publisher when the channel leaves it, and is never selected again.
+    is_abandoned = is_replaced and not active.may_resume
     if active.is_lost:
-        return assign_node(node) if is_ready or is_replaced else current
+        return assign_node(node) if is_ready or is_abandoned else current
     if active.is_failing and is_ready:
         return assign_node(node)
     if current.handover_epoch:
         return current
     is_preferred = (is_replaced or active.is_drained or active.is_limited) and not successor.is_drained
-    is_due = (is_preferred and is_ready) or (is_replaced and is_silent)
+    is_due = (is_preferred and is_ready) or (is_abandoned and is_silent)
     if is_due and (is_silent or (successor.has_accepted_handover and not is_required)):
         return msgspec.structs.replace(current, handover_epoch=epoch, is_offered=False, is_blocked=False)
     if is_silent and is_ready:

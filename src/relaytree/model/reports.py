@@ -62,6 +62,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True, tag=True, gc=False):
     conforming_channels: tuple[int, ...] = ()
     # Origins only: the channels that have a working publisher, which may stand by.
     published_channels: list[int] = []
+    # Origins only: the other channels whose publisher is connected, and has not been idle for long enough to be absent.
+    stalled_channels: tuple[int, ...] = ()
     # Set by the frontend for an origin that may be of release 0.1.0, which has no `published_channels`.
     omits_publishers: bool = False
     # Set by the frontend for an origin that applies `OriginAssignment.is_closed`, which earlier releases ignore.

@@ -61,6 +61,13 @@ def _is_report_current(report: NodeReport, plan: Plan) -> bool:
     return start is None or start.incarnation == report.incarnation or report.epoch >= start.epoch
 
 
+def _is_loss_final(inputs: OriginInputs, channel: int, origin: int) -> bool:
+    """Return whether `apply` has removed the lost `origin`, or takes `channel` from it in the next epoch."""
+    topology, old_channels = inputs.planner.network.topology, inputs.plan.topology.channels
+    is_moved = channel < len(old_channels) and old_channels[channel].origin != topology.channels[channel].origin
+    return is_moved or topology.nodes[origin].is_removed or topology.nodes[origin].is_retiring
+
+
 def _is_cut_off(planner: Planner, channel: int, origin: int) -> bool:
     """Return whether `channel` has viewers, and no path within its delay bound leads from `origin` to any of them."""
     slot, is_watched = np.searchsorted(planner.network.origins, origin), planner.demand.site_viewers[channel] > 0
@@ -73,6 +80,7 @@ class OriginFailover:
         self.assignments = assignments  # Replaced, never modified, because plans share it.
         self._reports: dict[int, NodeReport] = {}  # By origin.
         self._published_channels: dict[int, frozenset[int]] = {}
+        self._stalled_channels: dict[int, frozenset[int]] = {}
         self._limited_channels: set[int] = set()  # See `OriginState.is_limited`.
         self._tried_channels: set[int] = set()  # Those whose unserved viewers were tried at the successor.
         self._is_retry_due = True
@@ -138,9 +146,12 @@ class OriginFailover:
         """Record an origin's report, and return whether it can change an assignment."""
         old_report = self._reports.get(report.node)
         was_current = old_report is not None and _is_report_current(old_report, plan)
-        old_channels = self._published_channels[report.node] if was_current else None
+        old_channels = (
+            (self._published_channels[report.node], self._stalled_channels[report.node]) if was_current else None
+        )
         self._reports[report.node] = report
-        self._published_channels[report.node] = channels = frozenset(report.published_channels)
+        channels = frozenset(report.published_channels), frozenset(report.stalled_channels)
+        self._published_channels[report.node], self._stalled_channels[report.node] = channels
         # An acceptance that waited for a probe would miss its keyframe, so the successor must repeat it.
         self._accepted_channels[report.node] = set(filterfalse(self._has_unverified_trunks, report.accepted_handovers))
         return channels != old_channels or bool(report.final_sequences or report.accepted_handovers)
@@ -210,8 +221,11 @@ class OriginFailover:
         current = self._get_assignment(inputs, index)
         is_lost = node in inputs.lost_nodes or inputs.planner.network.topology.nodes[node].is_removed
         report, has_publisher, final_sequence, has_accepted = self._reports.get(node), None, None, False
+        may_resume = False
         if report is not None and _is_report_current(report, inputs.plan):
             has_publisher = index in self._published_channels[node]
+            may_resume = has_publisher or index in self._stalled_channels[node]
+            may_resume &= not (is_lost and _is_loss_final(inputs, index, node))
             has_accepted = index in self._accepted_channels[node] and not self._has_unverified_trunks(index)
             final_sequence = report.final_sequences.get(index) if report.epoch >= current.handover_epoch else None
         # Its report may be old. Streams that a fault has interrupted have no better alternative.
@@ -219,16 +233,31 @@ class OriginFailover:
         if node != current.node and node in self._successor_status.unresponsive_origins and not is_interrupted:
             has_publisher = None
         if current.is_closed and node in inputs.drained_nodes:
-            has_publisher = False
+            has_publisher = may_resume = False
         fields = {"is_limited": index in self._limited_channels, "is_required": current.is_blocked, **fields}
         fields["has_canceled_handover"] = report is not None and index in report.canceled_handovers
         fields["has_unverified_trunks"] = self._has_unverified_trunks(index)
         values = is_lost, node in inputs.drained_nodes, has_publisher, final_sequence, has_accepted
-        return OriginState(*values, **fields if node == current.node else {})
+        return OriginState(*values, may_resume=may_resume, **fields if node == current.node else {})
 
     def _is_sending(self, inputs: OriginInputs, index: int) -> bool:
         active = self._get_state(inputs, index, self._get_assignment(inputs, index).node, {})
         return not active.is_lost and active.has_publisher is not False
+
+    def _is_idle_with_drained_successor(self, inputs: OriginInputs, index: int) -> bool:
+        channel, active_origin = (
+            inputs.planner.network.topology.channels[index],
+            self._get_assignment(inputs, index).node,
+        )
+        origins = {active_origin, *(inputs.drained_nodes & {channel.origin, channel.backup_origin})}
+        if len(origins) == 1 or active_origin in inputs.drained_nodes:
+            return False
+        states = [
+            self._get_state(inputs, index, node, {})
+            for node in origins
+            if node == active_origin or node not in inputs.lost_nodes
+        ]
+        return all(each.has_publisher is False and not (each.may_resume or each.is_lost) for each in states)
 
     def _select_assignment(self, inputs: OriginInputs, index: int, **fields: bool) -> OriginAssignment:
         channel, current = inputs.planner.network.topology.channels[index], self._get_assignment(inputs, index)
@@ -236,6 +265,8 @@ class OriginFailover:
             is_started = self._get_state(inputs, index, current.node, {}).has_publisher
             if is_started or inputs.drained_nodes.isdisjoint({current.node, channel.origin, channel.backup_origin}):
                 current = replace(current, is_closed=False)
+        elif self._is_idle_with_drained_successor(inputs, index):
+            current = replace(current, is_closed=True)
         # One epoch may end a handover or begin one, but not both.
         if current.epoch > inputs.plan.epoch and self._is_sending(inputs, index):
             return current
@@ -268,7 +299,7 @@ class OriginFailover:
 
     def _list_unsettled_channels(self, inputs: OriginInputs) -> list[int]:
         """Return the channels with another origin, except those that stay where they are whatever its state."""
-        topology, indexes = inputs.planner.network.topology, []
+        topology, drained_nodes, indexes = inputs.planner.network.topology, inputs.drained_nodes, []
         sent_channels = {
             node: self._published_channels[node]
             for node, report in self._reports.items()
@@ -290,7 +321,10 @@ class OriginFailover:
                     indexes.append(index)
                     continue
             is_sent = index in sent_channels.get(node, ()) and index not in self._limited_channels
-            if channel.backup_origin is not None and index in published_channels and not is_sent:
+            may_change = (
+                index in published_channels or channel.origin in drained_nodes or channel.backup_origin in drained_nodes
+            )
+            if channel.backup_origin is not None and may_change and not is_sent:
                 indexes.append(index)
         return indexes
 

@@ -288,6 +288,8 @@ class Origin:
         report.accepted_handovers = sorted(index for index, end_s in self._accepted_handovers.items() if now_s < end_s)
         waiting_channels = {index for index, stream in self._paced_streams.items() if stream.pacer.frames}
         report.published_channels = sorted(self.flowing_channels | waiting_channels)
+        connected_channels = {index for index, stream in self._streams.items() if stream.channel.has_publisher}
+        report.stalled_channels = tuple(sorted(connected_channels.difference(report.published_channels)))
         report.final_sequences = dict(self._final_sequences)
         report.canceled_handovers = tuple(filter(plan.can_publish, self._final_sequences))
         for index, measured in self._descriptors.items():

@@ -1,0 +1,11 @@
+# CC1: a short interruption stopped a channel whose new origin had no publisher yet (partly open)
+
+- **Found by** an independent tester (a model), on real processes.
+- **Symptom.** After `apply` named a new `origin`, a pause of the old one for 1.2 s, or a stall of its publisher, moved the channel. The only publisher got 409
+  `wrong_node`, and viewers got no further frame (PUB-14, ORDER-9).
+- **Cause.** A publisher that was 0.7 s late, or whose origin was lost, counted as absent. A replaced origin is never selected again.
+- **Fix.** Origins report `stalled_channels`. A replaced origin keeps its channel while its latest report has a publisher, until the new origin has one.
+- **Cost.** An optional field of the report. If the old origin never returns, the new one's publisher starts with a failover.
+- **Open.** An origin that `apply` has also removed still leaves at its loss. Otherwise the removal of a destroyed machine would not complete without a new publisher,
+  which `test_removed_origin_serves_until_its_handover_or_its_loss` forbids.
+- **Test.** `tests/end_to_end/test_pending_origin_change.py`.
